@@ -1,4 +1,18 @@
 //! GF(2^8) modulo x^8 + x^4 + x^3 + x + 1 (0x11B), the field that GFNI implements. Addition is XOR.
+//!
+//! [`multiply_add`] is the matrix product behind every scan, encoding and fold. It has one file for each instruction
+//! set, and [`Kernel`] picks among them at run time.
+
+#[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code)]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code)]
+mod gfni;
+mod kernel;
+mod portable;
+
+pub use kernel::{Kernel, KernelError};
 
 /// The product of two elements, in a time that depends on neither.
 pub const fn mul(mut a: u8, mut b: u8) -> u8 {
@@ -43,12 +57,5 @@ pub const fn pow(mut base: u8, mut exponent: usize) -> u8 {
 /// All outputs have one length. An input may be shorter, and then counts as padded with zeros.
 /// The work depends on the lengths alone, never on the values.
 pub fn multiply_add(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
-    assert_eq!(coefficients.len(), inputs.len() * outputs.len(), "one coefficient for each input and output");
-    for (o, output) in outputs.iter_mut().enumerate() {
-        for (input, &coefficient) in inputs.iter().zip(&coefficients[o * inputs.len()..]) {
-            for (sum, &byte) in output.iter_mut().zip(*input) {
-                *sum ^= mul(coefficient, byte);
-            }
-        }
-    }
+    Kernel::chosen().multiply_add(coefficients, inputs, outputs);
 }

@@ -1,0 +1,107 @@
+//! Which instruction set does the matrix product.
+
+use std::{fmt, sync::LazyLock};
+
+const VARIABLE: &str = "LANTERNFOLD_KERNEL";
+
+/// One implementation of [`multiply_add`](crate::multiply_add). All give the same bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kernel {
+    /// Plain Rust, for any processor: the reference for the others.
+    Portable,
+    /// Products looked up a nibble at a time, inside 256-bit registers.
+    Avx2,
+    /// The processor's own field multiplier, on 512-bit registers.
+    Gfni,
+}
+
+/// Why a kernel that was asked for by name cannot be used.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum KernelError {
+    #[error("there is no kernel named {0:?}; set {VARIABLE} to portable, avx2 or gfni, or unset it")]
+    Unknown(String),
+    #[error("this processor cannot run the {0} kernel; unset {VARIABLE} to use the fastest one it can")]
+    Unsupported(Kernel),
+}
+
+impl Kernel {
+    /// Slowest first.
+    const ALL: [Self; 3] = [Self::Portable, Self::Avx2, Self::Gfni];
+
+    /// The kernels this processor can run, slowest first.
+    pub fn available() -> impl Iterator<Item = Self> {
+        Self::ALL.into_iter().filter(|kernel| kernel.is_supported())
+    }
+
+    /// The kernel of this name, if this processor can run it.
+    pub fn named(name: &str) -> Result<Self, KernelError> {
+        match Self::ALL.into_iter().find(|kernel| kernel.name() == name) {
+            Some(kernel) if kernel.is_supported() => Ok(kernel),
+            Some(kernel) => Err(KernelError::Unsupported(kernel)),
+            None => Err(KernelError::Unknown(name.to_owned())),
+        }
+    }
+
+    /// The kernel that `LANTERNFOLD_KERNEL` names, or else the fastest. A program calls this as it starts, to report
+    /// a bad setting in its own way.
+    pub fn from_environment() -> Result<Self, KernelError> {
+        match std::env::var_os(VARIABLE).filter(|name| !name.is_empty()) {
+            Some(name) => Self::named(&name.to_string_lossy()),
+            None => Ok(Self::available().last().unwrap_or(Self::Portable)),
+        }
+    }
+
+    /// The kernel behind [`multiply_add`](crate::multiply_add). Panics if [`Self::from_environment`] fails, since
+    /// falling back in silence would mislabel a measurement.
+    pub fn chosen() -> Self {
+        static CHOSEN: LazyLock<Kernel> =
+            LazyLock::new(|| Kernel::from_environment().unwrap_or_else(|error| panic!("{error}")));
+        *CHOSEN
+    }
+
+    /// [`multiply_add`](crate::multiply_add) with this kernel, which must be one of [`Self::available`].
+    pub fn multiply_add(self, coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
+        assert_eq!(coefficients.len(), inputs.len() * outputs.len(), "one coefficient for each input and output");
+        let Some(width) = outputs.first().map(|output| output.len()) else { return };
+        assert!(outputs.iter().all(|output| output.len() == width), "all outputs have one length");
+        assert!(inputs.iter().all(|input| input.len() <= width), "no input is longer than the outputs");
+        if inputs.is_empty() {
+            return;
+        }
+        match self {
+            Self::Portable => crate::portable::multiply_add(coefficients, inputs, outputs),
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx2 => crate::avx2::multiply_add(coefficients, inputs, outputs),
+            #[cfg(target_arch = "x86_64")]
+            Self::Gfni => crate::gfni::multiply_add(coefficients, inputs, outputs),
+            #[cfg(not(target_arch = "x86_64"))]
+            _ => panic!("{}", KernelError::Unsupported(self)),
+        }
+    }
+
+    fn is_supported(self) -> bool {
+        match self {
+            Self::Portable => true,
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx2 => crate::avx2::is_supported(),
+            #[cfg(target_arch = "x86_64")]
+            Self::Gfni => crate::gfni::is_supported(),
+            #[cfg(not(target_arch = "x86_64"))]
+            _ => false,
+        }
+    }
+
+    fn name(self) -> &'static str {
+        match self {
+            Self::Portable => "portable",
+            Self::Avx2 => "avx2",
+            Self::Gfni => "gfni",
+        }
+    }
+}
+
+impl fmt::Display for Kernel {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(self.name())
+    }
+}
