@@ -1,0 +1,70 @@
+//! Outcomes against outages: retrievals complete while enough servers are up, everything is refused promptly when
+//! too few are, and nothing is acknowledged that too few servers can hold.
+
+use std::collections::BTreeSet;
+
+use super::outages::{Outages, Spans};
+use super::{Case, Promise, Verdict};
+use crate::{Layout, Micros, Node, Operation, Outcome, Refusal, SECOND};
+
+const REFUSAL_LIMIT: Micros = 5 * SECOND;
+
+pub(super) fn check(case: &Case, verdict: &mut Verdict) {
+    let layout = &case.histories[0].header.layout;
+    let outages = Outages::new(case.histories.iter().flat_map(|history| &history.faults).collect(), case.clock_error);
+    let excused = outages.maybe.when(|down| layout.may_refuse_reads(down));
+    let faulty = outages.maybe.when(|down| !down.is_empty());
+    let unreadable = outages.surely.when(|down| layout.cannot_read(down));
+    let unwritable =
+        outages.surely.when(|down| (0..layout.cell_slices.len()).any(|cell| layout.is_lost(&[cell], down)));
+    let shed = |op: &&Operation| matches!(op.outcome, Outcome::Refused { why: Refusal::Overload, .. });
+    let shedding = Spans::new(case.operations().filter(shed).map(|op| op.called..op.returned).collect());
+
+    for op in case.operations() {
+        let during = |spans: &Spans| spans.overlap(op.called, op.returned);
+        let impossible = during(if op.is_get() { &unreadable } else { &unwritable });
+        let throughout = impossible == Some(op.returned - op.called);
+        let (promise, what) = match &op.outcome {
+            Outcome::Stalled => (Promise::PromptRefusal, "never returned".into()),
+            Outcome::Acknowledged { .. } if throughout => {
+                (Promise::Quorum, "was acknowledged while too many servers were down to hold it".into())
+            }
+            Outcome::Read { .. } if throughout => {
+                (Promise::PromptRefusal, "completed while too many servers were down to answer it".into())
+            }
+            _ if impossible > Some(REFUSAL_LIMIT) => (Promise::PromptRefusal, "waited over 5 s in an outage".into()),
+            Outcome::Refused { why: Refusal::Overload, .. } => continue,
+            // With every node up, or while load is being shed, running out of time is overload too.
+            Outcome::Refused { why: Refusal::Deadline, .. }
+                if during(&faulty).is_none() || during(&shedding).is_some() =>
+            {
+                continue;
+            }
+            Outcome::Refused { message, .. } | Outcome::Failed { message } | Outcome::Unknown { message }
+                if op.is_get() && during(&excused).is_none() =>
+            {
+                (Promise::Completion, format!("failed though enough servers were up: {message}"))
+            }
+            _ => continue,
+        };
+        verdict.violations.push(case.violation(promise, op, what));
+    }
+}
+
+impl Layout {
+    /// Whether these cells, taken together, lack more shares than they may.
+    fn is_lost(&self, cells: &[usize], down: &BTreeSet<Node>) -> bool {
+        let is_out = |share: &usize| cells.iter().all(|cell| down.contains(&Node::Server(cell * self.shares + share)));
+        (0..self.shares).filter(is_out).count() > self.tolerated
+    }
+
+    /// Reads must complete while every slice has one cell in order and, if they use relays, one is up.
+    fn may_refuse_reads(&self, down: &BTreeSet<Node>) -> bool {
+        let no_relay = self.relays > 0 && (0..self.relays).all(|relay| down.contains(&Node::Relay(relay)));
+        no_relay || self.slices().iter().any(|cells| cells.iter().all(|cell| self.is_lost(&[*cell], down)))
+    }
+
+    fn cannot_read(&self, down: &BTreeSet<Node>) -> bool {
+        self.slices().iter().any(|cells| self.is_lost(cells, down))
+    }
+}

@@ -1,0 +1,149 @@
+//! One checker for each promise.
+//!
+//! Every violation is a proof: where a history leaves room for an innocent explanation (clocks that differ, a write
+//! in doubt, a writer whose history is missing) the checkers take it, and the verdict's notes say what that cost.
+
+mod availability;
+mod contents;
+mod linearizable;
+mod order;
+mod outages;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use serde::Serialize;
+
+use crate::{Digest, History, Micros, Operation, SECOND};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Promise {
+    /// A retrieval returns what the name held at the snapshot it pinned.
+    ExactBytes,
+    /// Retrievals complete while no more servers are down than a cell may lose.
+    Completion,
+    /// With more down, reads and writes are refused promptly.
+    PromptRefusal,
+    /// A write is acknowledged only while enough servers can hold it.
+    Quorum,
+    /// What starts after an acknowledgment sees it.
+    Visibility,
+    /// A client's snapshots never go back.
+    NeverOlder,
+    AtMostOnce,
+    RefusedWritesVanish,
+    /// Each name behaves like a single register.
+    Linearizable,
+}
+
+#[derive(Clone, Debug)]
+pub struct Violation {
+    pub promise: Promise,
+    pub evidence: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}: {}", self.promise, self.evidence)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Verdict {
+    pub violations: Vec<Violation>,
+    /// Reads of what a writer outside these histories may have written. Only the reader's own check vouches for them.
+    pub unexplained_reads: usize,
+    /// What could not be judged, and why.
+    pub notes: Vec<String>,
+}
+
+/// Judges histories of one library together. The clocks of any two may differ by up to `clock_error`.
+pub fn check(histories: &[History], clock_error: Micros) -> Verdict {
+    let mut verdict = Verdict::default();
+    if let Some(case) = Case::new(histories, clock_error) {
+        contents::check(&case, &mut verdict);
+        order::check(&case, &mut verdict);
+        availability::check(&case, &mut verdict);
+        linearizable::check(&case, &mut verdict);
+    }
+    verdict
+}
+
+/// The histories, arranged for the checkers.
+struct Case<'a> {
+    histories: &'a [History],
+    start: Micros,
+    clock_error: Micros,
+    strangers: Strangers,
+    names: BTreeMap<&'a str, Vec<&'a Operation>>,
+}
+
+/// Whether anyone wrote whose history is not here.
+#[derive(Clone, Copy, PartialEq)]
+enum Strangers {
+    Never,
+    Earlier,
+    Meanwhile,
+}
+
+impl<'a> Case<'a> {
+    fn new(histories: &'a [History], clock_error: Micros) -> Option<Self> {
+        let start = histories.iter().map(|history| history.header.start).min()?;
+        let mut names = BTreeMap::<_, Vec<_>>::new();
+        for operation in histories.iter().flat_map(|history| &history.operations) {
+            names.entry(operation.name.as_str()).or_default().push(operation);
+        }
+        let clock_error = if histories.len() > 1 { clock_error } else { 0 };
+        Some(Self { histories, start, clock_error, strangers: Strangers::in_library_of(histories), names })
+    }
+
+    fn operations(&self) -> impl Iterator<Item = &'a Operation> + use<'a> {
+        self.histories.iter().flat_map(|history| &history.operations)
+    }
+
+    fn generated(&self, name: &str) -> Option<Digest> {
+        self.histories.iter().find_map(|history| history.generated.get(name).copied())
+    }
+
+    /// Says enough about an operation to find it in its history.
+    fn describe(&self, operation: &Operation) -> String {
+        let Operation { client, name, action, called, returned, .. } = operation;
+        let verb = match action {
+            crate::Action::Get => "get",
+            crate::Action::Put(_) => "put",
+            crate::Action::Delete => "delete",
+        };
+        let [from, until] = [called, returned].map(|time| (time - self.start) as f64 / SECOND as f64);
+        format!("client {client}'s {verb} of {name:?} from {from:.4} s to {until:.4} s")
+    }
+
+    fn violation(&self, promise: Promise, operation: &Operation, what: impl fmt::Display) -> Violation {
+        Violation { promise, evidence: format!("{} {what}", self.describe(operation)) }
+    }
+}
+
+impl Strangers {
+    /// Strangers show as missing parts, or as more snapshots than the recorded writes can have made.
+    fn in_library_of(histories: &[History]) -> Self {
+        let headers = || histories.iter().map(|history| &history.header);
+        if headers().all(|header| header.sole_writer) {
+            return Self::Never;
+        }
+        let operations = || histories.iter().flat_map(|history| &history.operations);
+        let first = headers().map(|header| header.first_snapshot).min().unwrap_or(0);
+        let last = operations().filter_map(Operation::snapshot).fold(first, u64::max);
+        let committed: BTreeSet<u64> =
+            operations().filter(|op| op.is_acknowledged()).filter_map(Operation::snapshot).collect();
+        let explained = committed.range(first + 1..).count() + operations().filter(|op| op.is_in_doubt()).count();
+        let part_missing = headers()
+            .any(|header| headers().filter(|other| other.start == header.start).count() < header.parts as usize);
+        if part_missing || last - first > explained as u64 {
+            Self::Meanwhile
+        } else if headers().any(|header| header.generated_snapshot < first) {
+            Self::Earlier
+        } else {
+            Self::Never
+        }
+    }
+}

@@ -1,0 +1,16 @@
+//! What clients sent and got back, and what that says about the promises.
+//!
+//! A [`History`] is the record of one load generator. [`check`] judges any number of them together and
+//! [`Summary`] condenses them. Nothing here knows the library's code, so its bugs cannot hide from the checkers.
+
+mod check;
+mod file;
+mod record;
+mod summary;
+
+pub use check::{Promise, Verdict, Violation, check};
+pub use file::ReadError;
+pub use record::{
+    Action, Costs, Digest, Fault, FaultKind, Header, History, Layout, Micros, Node, Operation, Outcome, Refusal, SECOND,
+};
+pub use summary::{Second, Summary, timeline};

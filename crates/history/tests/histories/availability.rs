@@ -1,0 +1,78 @@
+use lanternfold_history::FaultKind::*;
+
+use super::*;
+
+const FINE: [Promise; 0] = [];
+
+fn fault(at: i64, kind: FaultKind, servers: Range<usize>) -> Fault {
+    Fault { kind, nodes: servers.map(Node::Server).collect(), began: at * 1000, done: at * 1000 + 1000 }
+}
+
+fn failed_get(time: Range<i64>, why: Refusal) -> Operation {
+    operation(time, Action::Get, refused(why))
+}
+
+fn under(faults: &[Fault], operation: Operation) -> Vec<Promise> {
+    broken(&[History { faults: faults.to_vec(), ..history([operation]) }])
+}
+
+#[test]
+fn six_down_excuse_no_refusal_and_seven_do() {
+    let faults = [fault(0, Kill, 0..2), fault(0, Pause, 1..4), fault(0, Cut, 4..6), fault(1000, Kill, 6..7)];
+    for why in [Refusal::Unavailable, Refusal::Deadline] {
+        assert_eq!(under(&faults, failed_get(100..200, why)), [Promise::Completion]);
+        assert_eq!(under(&faults, failed_get(900..1100, why)), FINE);
+    }
+}
+
+#[test]
+fn overload_is_no_violation() {
+    let faults = vec![fault(0, Pause, 0..6)];
+    let shedding = [failed_get(100..4000, Refusal::Deadline), failed_get(200..201, Refusal::Overload)];
+    assert_eq!(broken(&[History { faults, ..history(shedding) }]), FINE);
+    assert_eq!(under(&[], failed_get(100..4000, Refusal::Deadline)), FINE);
+}
+
+#[test]
+fn a_slow_refusal_or_none_at_all_is_caught() {
+    let faults = [fault(0, Pause, 0..7)];
+    assert_eq!(under(&faults, failed_get(100..5000, Refusal::Deadline)), FINE);
+    assert_eq!(under(&faults, failed_get(100..5200, Refusal::Deadline)), [Promise::PromptRefusal]);
+    assert_eq!(under(&faults, put(100..5200, "new", unknown())), [Promise::PromptRefusal]);
+    assert_eq!(under(&[], operation(0..30_000, Action::Get, Outcome::Stalled)), [Promise::PromptRefusal]);
+}
+
+#[test]
+fn an_acknowledgment_with_seven_down_is_caught() {
+    let faults = [fault(50, Kill, 0..7)];
+    assert_eq!(under(&faults, put(100..200, "new", acknowledged(2))), [Promise::Quorum]);
+    assert_eq!(under(&faults, put(40..200, "new", acknowledged(2))), FINE);
+}
+
+#[test]
+fn service_must_resume_once_a_started_server_is_ready_or_has_had_time_to_be() {
+    let faults = [fault(0, Wipe, 0..7), fault(1000, Start, 0..1), fault(20_000, Ready, 0..1)];
+    assert_eq!(under(&faults, failed_get(19_000..19_001, Refusal::Unavailable)), FINE);
+    assert_eq!(under(&faults, failed_get(26_000..26_001, Refusal::Unavailable)), [Promise::Completion]);
+    assert_eq!(under(&faults[..2], failed_get(26_000..26_001, Refusal::Unavailable)), FINE);
+    assert_eq!(under(&faults[..2], failed_get(130_000..130_001, Refusal::Unavailable)), [Promise::Completion]);
+}
+
+#[test]
+fn a_lost_cell_stops_reads_only_if_it_has_no_replica() {
+    let mut history =
+        History { faults: vec![fault(0, Cut, 40..80)], ..history([failed_get(5..9, Refusal::Unavailable)]) };
+    history.header.layout.cell_slices = vec![0, 1];
+    assert_eq!(broken(&[history.clone()]), FINE);
+    history.header.layout.cell_slices = vec![0, 0];
+    assert_eq!(broken(&[history]), [Promise::Completion]);
+}
+
+#[test]
+fn a_lost_relay_stops_reads_only_if_it_was_the_last() {
+    let faults = vec![Fault { nodes: vec![Node::Relay(0)], ..fault(0, Kill, 0..0) }];
+    let mut history = History { faults, ..history([failed_get(5..9, Refusal::Unavailable)]) };
+    assert_eq!(broken(&[history.clone()]), FINE);
+    history.header.layout.relays = 2;
+    assert_eq!(broken(&[history]), [Promise::Completion]);
+}

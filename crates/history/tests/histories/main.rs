@@ -1,0 +1,72 @@
+//! Hand-made histories: each checker fails on a bad one, and passes the innocent one most like it.
+//! Times are in milliseconds.
+
+mod availability;
+mod figures;
+mod safety;
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use lanternfold_history::*;
+
+/// A library of one cell and one relay in which "doc" holds "original" at snapshot 1.
+fn history(operations: impl IntoIterator<Item = Operation>) -> History {
+    History {
+        header: Header {
+            library: "test".into(),
+            layout: Layout { shares: 40, tolerated: 6, cell_slices: vec![0], relays: 1 },
+            start: 0,
+            seed: 0,
+            generated_snapshot: 1,
+            first_snapshot: 1,
+            sole_writer: true,
+            parts: 1,
+            shared: String::new(),
+        },
+        generated: [("doc".into(), digest("original"))].into(),
+        operations: operations.into_iter().collect(),
+        faults: Vec::new(),
+        costs: Costs::default(),
+    }
+}
+
+fn digest(text: &str) -> Digest {
+    Digest::of(text.as_bytes())
+}
+
+/// Each is by a client of its own.
+fn operation(time: Range<i64>, action: Action, outcome: Outcome) -> Operation {
+    let (called, returned) = (time.start * 1000, time.end * 1000);
+    Operation { client: time.start as u32, name: "doc".into(), action, at: called, called, returned, outcome }
+}
+
+fn get(time: Range<i64>, snapshot: u64, text: &str) -> Operation {
+    operation(time, Action::Get, Outcome::Read { snapshot, value: Some(digest(text)) })
+}
+
+fn miss(time: Range<i64>, snapshot: u64) -> Operation {
+    operation(time, Action::Get, Outcome::Read { snapshot, value: None })
+}
+
+fn put(time: Range<i64>, text: &str, outcome: Outcome) -> Operation {
+    operation(time, Action::Put(digest(text)), outcome)
+}
+
+fn acknowledged(snapshot: u64) -> Outcome {
+    Outcome::Acknowledged { snapshot, existed: true }
+}
+
+fn refused(why: Refusal) -> Outcome {
+    Outcome::Refused { why, message: String::new() }
+}
+
+fn unknown() -> Outcome {
+    Outcome::Unknown { message: String::new() }
+}
+
+/// The promises broken, with clocks that may differ by 50 ms.
+fn broken(histories: &[History]) -> Vec<Promise> {
+    let promises: BTreeSet<_> = check(histories, 50_000).violations.iter().map(|violation| violation.promise).collect();
+    promises.into_iter().collect()
+}
