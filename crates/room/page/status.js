@@ -1,0 +1,85 @@
+// The library's health: a line in the masthead, a banner when it is degraded, and the status view.
+
+import * as api from "./api.js";
+import { announce, byId, counted, make, number, setText } from "./dom.js";
+
+const STATES = { up: ["good", "Up"], catching_up: ["warn", "Catching up"], down: ["bad", "Down"] };
+let drawn;
+let checking = false;
+
+function verdict({ shares, shares_up: up, shares_needed: needed }) {
+  const spare = up - needed;
+  const down = `${shares - up} of ${shares} shares ${shares - up === 1 ? "is" : "are"} down`;
+  if (spare < 0) {
+    const detail = `${down}, and ${needed} must answer. Search still works; opening and adding are refused until ${-spare} more ${spare === -1 ? "returns" : "return"}.`;
+    return { tone: "bad", title: "The library cannot answer", detail };
+  }
+  if (up < shares) {
+    const margin = spare ? `It can lose ${spare} more.` : "If one more fails, opening will be refused.";
+    return { tone: "warn", title: "The library is degraded", detail: `${down}. Documents still open, as privately as ever. ${margin}` };
+  }
+  return { tone: "good", title: "The library is healthy", detail: `Any ${needed} of its ${shares} shares are enough to open a document.` };
+}
+
+function showHealth(tone, line, banner) {
+  byId("health").dataset.tone = byId("banner").dataset.tone = tone;
+  byId("banner").hidden = !banner || (!byId("status").hidden && Boolean(drawn));
+  setText("health", line);
+  setText("banner", banner || "");
+}
+
+export function showClosed() {
+  drawn = null;
+  showHealth("bad", "Not running", "The reading room has stopped. Start Lanternfold again to go on.");
+}
+
+export function update({ status, status_age_seconds: age, catalog, refresh_problem }) {
+  if (!status) return;
+  const { tone, title, detail } = verdict(status);
+  const stale = catalog && refresh_problem && `The list of names may be out of date: ${refresh_problem.message}`;
+  showHealth(tone, `${status.shares_up} of ${status.shares} shares up`, tone === "good" ? stale : `${title}. ${detail}`);
+  if (!checking) setText("checked", age < 60 ? "Checked less than a minute ago" : `Checked ${counted(Math.floor(age / 60), "minute")} ago`);
+
+  const state = JSON.stringify([status, catalog]);
+  if (state === drawn) return;
+  drawn = state;
+  setText("status-title", title);
+  setText("status-lead", detail);
+  const figure = (label, value, tone) => make("div", { "data-tone": tone }, make("dt", {}, label), make("dd", {}, value));
+  byId("figures").replaceChildren(
+    figure("Shares up", `${status.shares_up} of ${status.shares}`),
+    figure("More failures it can take", `${Math.max(0, status.shares_up - status.shares_needed)}`, tone),
+    figure("Documents", catalog ? number(catalog.documents) : "Unknown"),
+    figure("Newest snapshot", status.snapshot === null ? "Unknown" : number(status.snapshot)),
+  );
+  const tiles = Array.from({ length: status.shares }, (_, share) => tile(share, status.nodes.filter((node) => node.share === share)));
+  byId("shares").replaceChildren(...tiles);
+  byId("services").replaceChildren(...status.nodes.filter(({ role }) => role !== "server").map(service));
+}
+
+/** A share has one server in each cell. */
+function tile(share, servers) {
+  const up = servers.filter(({ state }) => state === "up").length;
+  const mixed = servers.some(({ state }) => state !== servers[0].state);
+  const [tone, label] = mixed ? ["warn", `${up} of ${servers.length} up`] : STATES[servers[0].state];
+  const title = servers.map(({ address, snapshot }) => (snapshot === null ? address : `${address}, snapshot ${snapshot}`)).join("\n");
+  return make("li", { "data-tone": tone, title }, make("b", {}, make("span", { class: "unseen" }, "Share "), `${share} `), label);
+}
+
+function service({ role, index, state, address }) {
+  const [tone, label] = STATES[state];
+  return make("li", { title: address }, `${role === "relay" ? "Relay" : "Librarian"} ${index} `, make("span", { "data-tone": tone }, label));
+}
+
+/** Only ever because a person asked. The room keeps what it learns, and the next overview brings it here. */
+async function check() {
+  if (checking) return;
+  checking = true;
+  setText("checked", "Checking…");
+  const [status] = await Promise.allSettled([api.status(), api.refresh()]);
+  checking = false;
+  if (status.value) announce(verdict(status.value).title);
+}
+
+byId("check").addEventListener("click", check);
+byId("status").addEventListener("shown", check);

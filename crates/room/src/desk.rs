@@ -1,0 +1,124 @@
+//! Everything that the reading room sends to the library starts here.
+//!
+//! There are three causes: the clock, a request for a status, a refresh or a write, and an opening, which is one
+//! retrieval and nothing else. None looks at a name that is read, or at how a retrieval ended.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::task::{JoinHandle, spawn_blocking};
+
+use crate::library::{Download, Library, Receipt, Retrieved, Status};
+use crate::problem::{Kind, Problem};
+use crate::shelf::{Results, Shelf, Stock};
+
+/// Until there is a catalog nothing can be searched, so the first one is tried for more often.
+const FIRST_CATALOG_RETRY: Duration = Duration::from_secs(5);
+
+pub struct Desk {
+    library: Arc<dyn Library>,
+    shelf: Shelf,
+    last_status: Mutex<Option<(Instant, Status)>>,
+    refresh_problem: Mutex<Option<Problem>>,
+}
+
+/// What the room knows without asking anyone.
+#[derive(Serialize)]
+pub struct Overview {
+    catalog: Option<Stock>,
+    download: Download,
+    refresh_problem: Option<Problem>,
+    can_write: bool,
+    slot_bytes: usize,
+    status: Option<Status>,
+    status_age_seconds: Option<u64>,
+}
+
+impl Desk {
+    pub fn new(library: Arc<dyn Library>) -> Arc<Self> {
+        let (last_status, refresh_problem) = Default::default();
+        Arc::new(Self { library, shelf: Shelf::default(), last_status, refresh_problem })
+    }
+
+    /// Refreshes the catalog and the status now and at every `period`, whether or not a page is open. Never ends.
+    pub async fn keep_current(self: Arc<Self>, period: Duration) {
+        // A catalog kept from last time can be searched while the library is out of reach.
+        self.restock().await;
+        loop {
+            let (_kept_for_the_overview, _) = tokio::join!(self.refresh(), self.status());
+            let wait = if self.shelf.stock().is_some() { period } else { period.min(FIRST_CATALOG_RETRY) };
+            tokio::time::sleep(wait).await;
+        }
+    }
+
+    pub fn overview(&self) -> Overview {
+        let (asked, status) = self.last_status.lock().clone().unzip();
+        Overview {
+            catalog: self.shelf.stock(),
+            download: self.library.download(),
+            refresh_problem: self.refresh_problem.lock().clone(),
+            can_write: self.library.can_write(),
+            slot_bytes: self.library.slot_bytes(),
+            status,
+            status_age_seconds: asked.map(|asked| asked.elapsed().as_secs()),
+        }
+    }
+
+    pub async fn search(self: Arc<Self>, typed: String, limit: usize) -> Result<Results, Problem> {
+        let results = spawn_blocking(move || self.shelf.search(&typed, limit)).await?;
+        results.ok_or_else(|| Problem::new(Kind::NoCatalog, "The catalog has not arrived yet. Try again shortly."))
+    }
+
+    pub async fn refresh(self: &Arc<Self>) -> Result<(), Problem> {
+        let outcome = self.library.refresh().await;
+        *self.refresh_problem.lock() = outcome.clone().err();
+        self.restock().await;
+        outcome
+    }
+
+    pub async fn status(&self) -> Status {
+        let status = self.library.status().await;
+        *self.last_status.lock() = Some((Instant::now(), status.clone()));
+        status
+    }
+
+    /// Starts one retrieval, which runs to its end even if the caller leaves: only the network may cut one short.
+    pub fn get(self: &Arc<Self>, name: String) -> JoinHandle<Result<Retrieved, Problem>> {
+        let desk = self.clone();
+        tokio::spawn(async move {
+            let retrieved = desk.library.get(&name).await;
+            // Its pin may have moved the catalog on.
+            tokio::spawn(async move { desk.restock().await });
+            retrieved
+        })
+    }
+
+    pub async fn put(self: &Arc<Self>, name: &str, bytes: Bytes, may_replace: bool) -> Result<Receipt, Problem> {
+        if !may_replace {
+            self.library.refresh().await?;
+            if self.library.holds(name) {
+                return Err(Problem::new(Kind::Exists, "The library already holds a document of this name."));
+            }
+        }
+        Ok(self.show(self.library.put(name, bytes).await?).await)
+    }
+
+    pub async fn delete(self: &Arc<Self>, name: &str) -> Result<Receipt, Problem> {
+        Ok(self.show(self.library.delete(name).await?).await)
+    }
+
+    /// Lets the next search see a write. It is acknowledged already, so a refresh that fails does not fail it.
+    async fn show(self: &Arc<Self>, receipt: Receipt) -> Receipt {
+        let _kept_for_the_overview = self.refresh().await;
+        receipt
+    }
+
+    async fn restock(self: &Arc<Self>) {
+        let desk = self.clone();
+        // This fails only when the runtime is stopping.
+        let _ = spawn_blocking(move || desk.shelf.restock(&*desk.library)).await;
+    }
+}

@@ -1,0 +1,76 @@
+//! The reading room: a page and an HTTP API on loopback, through which people and programs use a library.
+//!
+//! `door` admits requests, `api` and `page` answer them, and `desk` alone speaks to the library. Searches go to the
+//! `shelf` and PDFs to `pdf`, neither of which can reach the network. `docs/reading-room.md` is the guide.
+
+mod api;
+mod desk;
+mod door;
+mod library;
+mod page;
+mod pdf;
+mod problem;
+mod shelf;
+
+use std::ffi::OsString;
+use std::io;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use tokio::net::TcpListener;
+
+pub use door::{Token, WeakToken};
+pub use library::*;
+pub use pdf::draw_pdf;
+pub use problem::{Kind, Problem};
+
+pub struct Settings {
+    /// 0 takes any free one.
+    pub port: u16,
+    pub token: Token,
+    /// The wait between refreshes of the catalog and the status.
+    pub refresh_period: Duration,
+    /// A program and its arguments that calls [`draw_pdf`].
+    pub draw_command: Vec<OsString>,
+}
+
+pub struct Room {
+    listener: TcpListener,
+    address: String,
+    router: Router,
+    desk: Arc<desk::Desk>,
+    refresh_period: Duration,
+}
+
+impl Room {
+    pub async fn bind(library: Arc<dyn Library>, settings: Settings) -> io::Result<Self> {
+        let Settings { port, token, refresh_period, draw_command } = settings;
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await?;
+        let local = listener.local_addr()?;
+        let root = format!("/{}", token.as_str());
+        let (slot_bytes, desk) = (library.slot_bytes(), desk::Desk::new(library));
+        let services = api::Services { desk: desk.clone(), drawer: Arc::new(pdf::Drawer::new(draw_command)) };
+        let door = Arc::new(door::Door { port: local.port(), token });
+        let routes = api::router(&root, services, slot_bytes).merge(page::router(&root));
+        // The door stands before the routing, whose answers would otherwise tell a right token from a wrong one.
+        let router =
+            Router::new().fallback_service(routes).layer(axum::middleware::from_fn_with_state(door, door::guard));
+        Ok(Self { listener, address: format!("http://{local}{root}/"), router, desk, refresh_period })
+    }
+
+    /// The page's address, and the root of the API. It holds the token, so it is a secret.
+    pub fn address(&self) -> &str {
+        &self.address
+    }
+
+    /// Serves until dropped.
+    pub async fn serve(self) -> io::Result<()> {
+        let serving = axum::serve(self.listener, self.router).into_future();
+        tokio::select! {
+            ended = serving => ended,
+            () = self.desk.keep_current(self.refresh_period) => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,290 @@
+openapi: 3.1.0
+info:
+  title: Lanternfold reading room
+  version: "1"
+  description: |
+    What `lanternfold open` serves on the reader's own machine. The first line it prints is the root of every path.
+    That address holds a secret token. A request without it, with another `Host` or from another `Origin` gets 403.
+
+    Servers see that a retrieval happened and when, never what for. So do not let what a document says, or whether it
+    was found or verified, decide whether or when you ask for another, and keep no cache that spares a retrieval.
+servers:
+  - url: http://127.0.0.1:{port}/{token}
+    variables:
+      port: { default: "0", description: "As printed, or as given with --port" }
+      token: { default: TOKEN, description: "As printed, or as given in LANTERNFOLD_ROOM_TOKEN" }
+security: []
+paths:
+  /v1/search:
+    get:
+      operationId: search
+      summary: Search the names in the local catalog
+      description: Forgives word order, punctuation, accents and small typos. Sends nothing to the library.
+      parameters:
+        - { name: q, in: query, schema: { type: string }, description: Without it every name matches. }
+        - { name: limit, in: query, schema: { type: integer, minimum: 0, maximum: 1000, default: 50 } }
+      responses:
+        "200":
+          description: The best matches, best first
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [snapshot, total, partial, documents]
+                properties:
+                  snapshot: { type: integer }
+                  total: { type: integer, description: "How many names matched, listed or not" }
+                  partial: { type: boolean, description: "No name had every word, so these lack one" }
+                  documents:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, bytes]
+                      properties: { name: { type: string }, bytes: { type: integer } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/document:
+    parameters:
+      - { name: name, in: query, required: true, schema: { type: string } }
+    get:
+      operationId: get
+      summary: Retrieve one document privately
+      description: Exactly one retrieval, whether or not the name exists. `Range` and conditional headers are ignored.
+      responses:
+        "200":
+          description: The verified bytes
+          headers:
+            Lanternfold-Snapshot: { schema: { type: integer }, description: The snapshot they were verified at }
+          content:
+            application/octet-stream: {}
+        default: { $ref: "#/components/responses/Problem" }
+    put:
+      operationId: put
+      summary: Add or replace a document
+      description: Needs a writer's profile. Writes are not private.
+      parameters:
+        - name: replace
+          in: query
+          schema: { type: boolean, default: true }
+          description: If false, a name that is taken gives 409. Two writers adding one name at once can both pass.
+      requestBody: { $ref: "#/components/requestBodies/Bytes" }
+      responses:
+        "200": { $ref: "#/components/responses/Receipt" }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      operationId: delete
+      summary: Delete a document
+      description: Needs a writer's profile. Writes are not private.
+      responses:
+        "200": { $ref: "#/components/responses/Receipt" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/retrievals:
+    post:
+      operationId: getSeveral
+      summary: Retrieve several documents privately
+      description: One retrieval for each name, repeats too, all started at once. Servers see how many.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [names]
+              properties:
+                names: { type: array, maxItems: 16, items: { type: string } }
+      responses:
+        "200":
+          description: An outcome for each name, in order
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [documents]
+                properties:
+                  documents:
+                    type: array
+                    items:
+                      oneOf:
+                        - type: object
+                          required: [name, snapshot, base64]
+                          properties:
+                            name: { type: string }
+                            snapshot: { type: integer }
+                            base64: { type: string, contentEncoding: base64 }
+                        - $ref: "#/components/schemas/Problem"
+                          required: [name]
+                          properties: { name: { type: string } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/status:
+    get:
+      operationId: status
+      summary: Ask every node for its state
+      responses:
+        "200":
+          description: What they said just now
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Status" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/overview:
+    get:
+      operationId: overview
+      summary: What the room already knows
+      description: Sends nothing to the library, so it can be polled freely.
+      responses:
+        "200": { $ref: "#/components/responses/Overview" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/refresh:
+    post:
+      operationId: refresh
+      summary: Bring the local catalog up to date now
+      description: The room also does so on a timer, after each write, and as part of each retrieval.
+      responses:
+        "200": { $ref: "#/components/responses/Overview" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/pdf/text:
+    post:
+      operationId: pdfText
+      summary: The pages and lines of text of the PDF sent
+      description: Sends nothing to the library. Lengths are in points from the top left corner.
+      requestBody: { $ref: "#/components/requestBodies/Bytes" }
+      responses:
+        "200":
+          description: One entry for each page
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  required: [width, height, lines]
+                  properties:
+                    width: { type: number }
+                    height: { type: number }
+                    lines:
+                      type: array
+                      items:
+                        type: object
+                        required: [text, left, right, baseline, size]
+                        properties:
+                          text: { type: string }
+                          left: { type: number }
+                          right: { type: number }
+                          baseline: { type: number }
+                          size: { type: number }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/pdf/picture:
+    post:
+      operationId: pdfPicture
+      summary: A picture of one page of the PDF sent
+      description: Sends nothing to the library. Neither side will be longer than 4,096 pixels.
+      parameters:
+        - { name: page, in: query, required: true, schema: { type: integer, minimum: 1 } }
+        - { name: width, in: query, required: true, schema: { type: integer, minimum: 1, maximum: 4096 } }
+      requestBody: { $ref: "#/components/requestBodies/Bytes" }
+      responses:
+        "200":
+          description: The page
+          content:
+            image/png: {}
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/openapi.yaml:
+    get:
+      operationId: describe
+      summary: This description
+      responses:
+        "200":
+          description: This description
+          content:
+            application/yaml: {}
+        default: { $ref: "#/components/responses/Problem" }
+components:
+  requestBodies:
+    Bytes:
+      required: true
+      description: At most the library's slot size
+      content:
+        application/octet-stream: {}
+  responses:
+    Problem:
+      description: |
+        | Status | `error` | Meaning |
+        | --- | --- | --- |
+        | 400 | `bad_input` | A parameter or a name is not valid |
+        | 403 | `forbidden` | Wrong token, host or origin |
+        | 403 | `not_authorised` | The profile may not do this |
+        | 404 | `not_found` | No such document at the snapshot |
+        | 409 | `exists` | The name is taken, and `replace` was false |
+        | 413 | `too_large` | Larger than the library's slots |
+        | 422 | `unreadable` | The PDF could not be drawn |
+        | 500 | `internal` | Anything else |
+        | 502 | `verification` | The answer was wrong. Do not retry on this by yourself |
+        | 503 | `refused` | Too few servers, overload or the deadline. Safe to retry |
+        | 503 | `no_catalog` | The first catalog has not arrived yet |
+        | 504 | `unknown_outcome` | A write may or may not have been applied |
+      content:
+        application/json:
+          schema: { $ref: "#/components/schemas/Problem" }
+    Receipt:
+      description: Acknowledged. Every retrieval that starts from now on sees it.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [snapshot, existed]
+            properties:
+              snapshot: { type: integer }
+              existed: { type: boolean, description: Whether the name was in the library before }
+    Overview:
+      description: The local catalog, the profile's rights and the last status
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [catalog, download, refresh_problem, can_write, slot_bytes, status, status_age_seconds]
+            properties:
+              catalog:
+                type: [object, "null"]
+                description: Null until the first one has arrived
+                required: [snapshot, documents]
+                properties: { snapshot: { type: integer }, documents: { type: integer } }
+              download:
+                type: object
+                description: How far the latest download of the catalog has come
+                required: [done_bytes, total_bytes]
+                properties: { done_bytes: { type: integer }, total_bytes: { type: integer } }
+              refresh_problem:
+                oneOf: [{ $ref: "#/components/schemas/Problem" }, { type: "null" }]
+              can_write: { type: boolean }
+              slot_bytes: { type: integer, description: The size of the largest document }
+              status:
+                oneOf: [{ $ref: "#/components/schemas/Status" }, { type: "null" }]
+              status_age_seconds: { type: [integer, "null"] }
+  schemas:
+    Problem:
+      type: object
+      required: [error, message]
+      properties:
+        error:
+          enum: [bad_input, forbidden, not_authorised, not_found, exists, too_large, unreadable, internal,
+                 verification, refused, no_catalog, unknown_outcome]
+        message: { type: string }
+    Status:
+      type: object
+      required: [snapshot, shares, shares_needed, shares_up, nodes]
+      properties:
+        snapshot: { type: [integer, "null"], description: The newest that any node reported }
+        shares: { type: integer }
+        shares_needed: { type: integer }
+        shares_up: { type: integer, description: Retrievals are refused while this is below shares_needed }
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [role, index, share, address, state, snapshot]
+            properties:
+              role: { enum: [server, relay, librarian] }
+              index: { type: integer }
+              share: { type: [integer, "null"] }
+              address: { type: string }
+              state: { enum: [up, catching_up, down] }
+              snapshot: { type: [integer, "null"] }
