@@ -1,0 +1,15 @@
+//! Star-product private retrieval over a Reed-Solomon code, with no I/O.
+//!
+//! The papers' n, k, T, R, L and A are [`Settings`]' `servers`, `seats`, `colluders`, `silent`, `lanes` and `axes`.
+//! A reader makes one [query](Scheme::query) for each share. A server [expands](Scheme::expand) its query into one
+//! coefficient for each piece of its shard. Anyone can [fold](Scheme::fold) enough answers into one, and only the
+//! reader, who knows the seat, can [unfold](Scheme::unfold) that.
+
+mod code;
+mod decode;
+mod linear;
+mod query;
+mod settings;
+
+pub use query::{Query, QueryLengthError, Slot};
+pub use settings::{Scheme, Settings, SettingsError};

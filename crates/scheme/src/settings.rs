@@ -1,0 +1,139 @@
+//! A library's parameters, checked once. Every quorum and size derives from them here.
+
+use serde::{Deserialize, Serialize};
+
+/// The parameters as a person writes them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// Servers in a cell, one for each share (n).
+    pub servers: usize,
+    /// Documents in a stripe (k).
+    pub seats: usize,
+    /// Servers that may pool their views and learn nothing (T).
+    pub colluders: usize,
+    /// Servers that may be down while retrievals complete (R).
+    pub silent: usize,
+    /// Parts of a document that one query fetches side by side (L).
+    pub lanes: usize,
+    /// Factors that a query vector is sent as (A).
+    pub axes: usize,
+    /// Cells that split every piece between them.
+    pub slices: usize,
+    /// The largest document.
+    pub slot_bytes: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { servers: 40, seats: 24, colluders: 4, silent: 6, lanes: 7, axes: 1, slices: 1, slot_bytes: 256 << 10 }
+    }
+}
+
+/// Settings under which the promises can be kept.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Settings", into = "Settings")]
+pub struct Scheme(Settings);
+
+#[derive(Debug, thiserror::Error)]
+#[error("these settings cannot work: {0}")]
+pub struct SettingsError(&'static str);
+
+impl TryFrom<Settings> for Scheme {
+    type Error = SettingsError;
+
+    fn try_from(s: Settings) -> Result<Self, SettingsError> {
+        let require = |holds: bool, rule| if holds { Ok(()) } else { Err(SettingsError(rule)) };
+        let counts = [s.servers, s.seats, s.colluders, s.lanes];
+        require(
+            counts.iter().all(|count| (1..256).contains(count)),
+            "servers, seats, colluders and lanes are 1 to 255",
+        )?;
+        require(s.servers + s.seats <= 256, "servers and seats together need more points than the field's 256")?;
+        require(s.silent < s.servers, "some servers must answer")?;
+        require((1..=2).contains(&s.axes), "a query has one or two axes")?;
+        require(s.lanes <= s.seats, "each lane of a document needs a seat's point of its own")?;
+        require((1..=64).contains(&s.slices), "a library has 1 to 64 slices")?;
+        require((1..=1 << 20).contains(&s.slot_bytes), "a slot holds 1 byte to 1 MiB")?;
+        let scheme = Self(s);
+        require(
+            scheme.answers_needed() <= scheme.write_quorum(),
+            "seats + axes × colluders − 1 + lanes answers are needed, more than the servers that are not silent",
+        )?;
+        require(s.seats + 2 * s.silent <= s.servers, "too few servers could rebuild a stripe when an outage moves")?;
+        require(scheme.pin_quorum() < scheme.write_quorum(), "too few servers to outvote the lagging and the lying")?;
+        Ok(scheme)
+    }
+}
+
+impl From<Scheme> for Settings {
+    fn from(scheme: Scheme) -> Self {
+        scheme.0
+    }
+}
+
+impl std::ops::Deref for Scheme {
+    type Target = Settings;
+
+    fn deref(&self) -> &Settings {
+        &self.0
+    }
+}
+
+impl Scheme {
+    /// Stripes come in this many widths, so that short documents do not cost a scan of their padding.
+    const WIDTHS: usize = 16;
+
+    /// Answers that decode: the interference, and one more for each lane.
+    pub fn answers_needed(&self) -> usize {
+        self.interference() + self.lanes
+    }
+
+    /// Servers of every cell that must hold a write before it is acknowledged.
+    pub fn write_quorum(&self) -> usize {
+        self.servers - self.silent
+    }
+
+    /// Replies of one cell among which some honest server knows the newest head that anyone has acted on.
+    /// The least that would do is raised to a majority, for slack.
+    pub fn pin_quorum(&self) -> usize {
+        let lagging = self.servers - self.answers_needed();
+        (lagging + self.colluders + 1).max(self.servers / 2 + 1)
+    }
+
+    /// The length of every answer, and the width of the widest stripe.
+    pub fn answer_bytes(&self) -> usize {
+        self.part_bytes(self.slot_bytes)
+    }
+
+    /// What a retrieval decodes and verifies: a slot, and the filler that rounds its parts up.
+    pub fn padded_bytes(&self) -> usize {
+        self.answer_bytes() * self.lanes * self.slices
+    }
+
+    /// The bytes in each lane of a stripe that seats documents of this length. The rest would be zeros.
+    pub fn stripe_width(&self, document_bytes: usize) -> usize {
+        let step = self.answer_bytes().div_ceil(Self::WIDTHS).next_multiple_of(256);
+        self.part_bytes(document_bytes).max(1).next_multiple_of(step).min(self.answer_bytes())
+    }
+
+    /// A document is cut evenly, into one part for each slice and lane.
+    pub(crate) fn part_bytes(&self, document_bytes: usize) -> usize {
+        document_bytes.div_ceil(self.lanes * self.slices).next_multiple_of(64)
+    }
+
+    /// The dimension of the polynomial that hides the wanted pieces in the answers.
+    pub(crate) fn interference(&self) -> usize {
+        self.seats + self.axes * self.colluders - 1
+    }
+
+    /// The point at which a share evaluates every polynomial.
+    pub(crate) fn alpha(&self, share: usize) -> u8 {
+        (self.seats + share) as u8
+    }
+
+    /// The point at which a seat's part lies in a lane. A document's lanes lie at different points.
+    pub(crate) fn beta(&self, seat: usize, lane: usize) -> u8 {
+        ((seat + lane) % self.seats) as u8
+    }
+}
