@@ -1,0 +1,127 @@
+//! One commit's changes.
+
+use bytes::Bytes;
+use lanternfold_scheme::{Scheme, Slot};
+use lanternfold_trust::Digest;
+use lanternfold_trust::encoding::{Malformed, decode, encode_after};
+use serde::{Deserialize, Serialize};
+
+use crate::{CheckpointId, Name, SnapshotId, Stripe};
+
+/// 25 million documents at 24 to a stripe.
+pub const MAX_STRIPES: u32 = 1 << 20;
+
+const FORMAT: u8 = 1;
+
+/// A [`Commit`] with the bytes that its hash is of.
+#[derive(Debug)]
+pub struct Manifest {
+    commit: Commit,
+    bytes: Bytes,
+    digest: Digest,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Commit {
+    pub number: u64,
+    pub parent: Digest,
+    pub attempt: Attempt,
+    /// The version of the roster whose cells the librarian waited for. It never goes down.
+    pub roster: u64,
+    /// Where a newcomer starts.
+    pub checkpoint: CheckpointId,
+    /// The numbers of the checkpoints before that one, newest first. Manifests are kept back to the last of them.
+    pub earlier_checkpoints: [u64; 3],
+    pub stripe_count: u32,
+    /// `None` deletes.
+    pub names: Vec<(Name, Option<Entry>)>,
+    /// `None` is a stripe with no documents left.
+    pub stripes: Vec<(u32, Option<Stripe>)>,
+    /// The writes that this commit applies, and whether each one's name existed before it.
+    pub writes: Vec<(WriteId, bool)>,
+}
+
+/// One try at a commit. By making the next, a librarian gives up this one for good.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempt {
+    /// Drawn at random by a librarian each time it starts.
+    pub author: u64,
+    pub count: u64,
+}
+
+/// Where a document lies, and how to recognise it.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub slot: Slot,
+    pub length: u32,
+    /// Of the document and its zero padding, so that one check covers every decoded byte in the same time.
+    pub digest: Digest,
+}
+
+/// Drawn at random by a writer, and the same in every retry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WriteId(pub [u8; 16]);
+
+/// What became of a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub snapshot: u64,
+    /// Whether the name had a document just before.
+    pub existed: bool,
+}
+
+impl Manifest {
+    pub fn new(commit: Commit) -> Self {
+        let bytes = Bytes::from(encode_after(vec![FORMAT], &commit));
+        Self { commit, digest: Digest::of(&bytes), bytes }
+    }
+
+    pub fn parse(bytes: Bytes) -> Result<Self, Malformed> {
+        let commit: Commit = decode(bytes.strip_prefix(&[FORMAT]).ok_or(Malformed)?)?;
+        if commit.checkpoint.number >= commit.number || commit.stripe_count > MAX_STRIPES {
+            return Err(Malformed);
+        }
+        Ok(Self { commit, digest: Digest::of(&bytes), bytes })
+    }
+
+    pub fn id(&self) -> SnapshotId {
+        SnapshotId { number: self.number, manifest: self.digest }
+    }
+
+    pub fn parent_id(&self) -> SnapshotId {
+        SnapshotId { number: self.number - 1, manifest: self.parent }
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// Whoever knows this snapshot or a later one can catch up from manifests alone.
+    pub fn log_start(&self) -> u64 {
+        self.earlier_checkpoints[2]
+    }
+}
+
+impl std::ops::Deref for Manifest {
+    type Target = Commit;
+
+    fn deref(&self) -> &Commit {
+        &self.commit
+    }
+}
+
+impl Entry {
+    pub fn new(scheme: &Scheme, slot: Slot, document: &[u8]) -> Self {
+        static ZEROS: [u8; 4096] = [0; 4096];
+        let padding = scheme.padded_bytes() - document.len();
+        let zeros = (0..padding).step_by(ZEROS.len()).map(|at| &ZEROS[..ZEROS.len().min(padding - at)]);
+        Self { slot, length: document.len() as u32, digest: Digest::of_parts([document].into_iter().chain(zeros)) }
+    }
+}
+
+/// A length or a hash tells the document as well as its name does.
+impl std::fmt::Debug for Entry {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("Entry(..)")
+    }
+}

@@ -1,0 +1,66 @@
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+/// A document's name: 1 to 1,024 bytes of Unicode with no control characters. It is not a path.
+///
+/// The name that a reader asks for is its secret, so `Debug` leaves it out and there is no `Display`.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Name(Arc<str>);
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NameError {
+    #[error("a name cannot be empty")]
+    Empty,
+    #[error("the name has {0} bytes, and the limit is {limit}", limit = Name::MAX_BYTES)]
+    TooLong(usize),
+    #[error("a name cannot hold control characters, such as a tab or a line break")]
+    Control,
+}
+
+impl Name {
+    pub const MAX_BYTES: usize = 1024;
+
+    pub fn new(text: &str) -> Result<Self, NameError> {
+        match text.len() {
+            0 => Err(NameError::Empty),
+            length if length > Self::MAX_BYTES => Err(NameError::TooLong(length)),
+            _ if text.chars().any(char::is_control) => Err(NameError::Control),
+            _ => Ok(Self(text.into())),
+        }
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl TryFrom<String> for Name {
+    type Error = NameError;
+
+    fn try_from(text: String) -> Result<Self, NameError> {
+        Self::new(&text)
+    }
+}
+
+impl std::str::FromStr for Name {
+    type Err = NameError;
+
+    fn from_str(text: &str) -> Result<Self, NameError> {
+        Self::new(text)
+    }
+}
+
+impl std::borrow::Borrow<str> for Name {
+    fn borrow(&self) -> &str {
+        &self.0
+    }
+}
+
+impl fmt::Debug for Name {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("Name(..)")
+    }
+}

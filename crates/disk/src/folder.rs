@@ -1,0 +1,123 @@
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rustix::fs::{Advice, fadvise};
+
+use crate::{DRAFT_PREFIX, Disk, Draft};
+
+/// A real folder, held by this process alone.
+pub struct Folder(Arc<Held>);
+
+struct Held {
+    path: PathBuf,
+    handle: File,
+}
+
+impl Folder {
+    /// Opens or creates the folder, and clears away what a crash left half written.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        crate::create_private_folder(path)?;
+        let handle = crate::claim(path)?;
+        for name in names(path)?.iter().filter(|name| name.starts_with(DRAFT_PREFIX)) {
+            fs::remove_file(path.join(name))?;
+        }
+        // A process that was killed may have renamed files without syncing the folder, and we will vouch for them.
+        handle.sync_all()?;
+        Ok(Self(Arc::new(Held { path: path.into(), handle })))
+    }
+
+    /// Writes a file with no care for crashes. For filling a new folder, followed by [`Self::sync_everything`].
+    pub fn write_unsynced(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        fs::write(self.0.path.join(name), bytes)
+    }
+
+    pub fn sync_everything(&self) -> io::Result<()> {
+        Ok(rustix::fs::syncfs(&self.0.handle)?)
+    }
+
+    async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Held) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let held = self.0.clone();
+        tokio::task::spawn_blocking(move || work(&held)).await?
+    }
+}
+
+#[async_trait::async_trait]
+impl Disk for Folder {
+    async fn list(&self) -> io::Result<Vec<String>> {
+        self.blocking(|held| names(&held.path)).await
+    }
+
+    async fn read(&self, name: &str) -> io::Result<Vec<u8>> {
+        let path = self.0.path.join(name);
+        self.blocking(|_| read_bounded(File::open(path)?)).await
+    }
+
+    async fn read_uncached(&self, name: &str) -> io::Result<Vec<u8>> {
+        let path = self.0.path.join(name);
+        self.blocking(|_| {
+            let file = File::open(path)?;
+            fadvise(&file, 0, None, Advice::DontNeed)?;
+            read_bounded(file)
+        })
+        .await
+    }
+
+    async fn write(&self, files: Vec<(String, Bytes)>) -> io::Result<()> {
+        self.blocking(move |held| {
+            for group in files.chunks(64) {
+                let mut drafts = Vec::new();
+                for (_, bytes) in group {
+                    let draft = Draft::new(&held.path, &[bytes], 0o600)?;
+                    // Starts the writing, so that the group's syncs wait for the device together and not in turn.
+                    fadvise(&draft.file, 0, None, Advice::DontNeed)?;
+                    drafts.push(draft);
+                }
+                drafts.iter().try_for_each(|draft| draft.file.sync_data())?;
+                drafts.into_iter().zip(group).try_for_each(|(draft, (name, _))| draft.finish(&held.path.join(name)))?;
+            }
+            held.handle.sync_all()
+        })
+        .await
+    }
+
+    async fn overwrite(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        let path = self.0.path.join(name);
+        self.blocking(move |_| match File::options().write(true).open(&path) {
+            Ok(file) => file.write_all_at(&bytes, 0).and_then(|()| file.sync_data()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => crate::replace(&path, &bytes),
+            Err(error) => Err(error),
+        })
+        .await
+    }
+
+    async fn remove(&self, names: Vec<String>) -> io::Result<()> {
+        self.blocking(move |held| {
+            names.iter().try_for_each(|name| match fs::remove_file(held.path.join(name)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+                outcome => outcome,
+            })
+        })
+        .await
+    }
+}
+
+fn names(folder: &Path) -> io::Result<Vec<String>> {
+    fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+}
+
+/// No file of ours comes near the bound, so a damaged length cannot exhaust memory.
+fn read_bounded(mut file: File) -> io::Result<Vec<u8>> {
+    if file.metadata()?.len() > 16 << 20 {
+        return Err(io::ErrorKind::FileTooLarge.into());
+    }
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes)?;
+    Ok(bytes)
+}

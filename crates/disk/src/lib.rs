@@ -1,0 +1,103 @@
+//! Durable files. A server sees its disk only as a [`Disk`], so a simulation can stand in for it.
+
+mod folder;
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::Path;
+
+use bytes::Bytes;
+pub use folder::Folder;
+
+/// A flat folder of files.
+#[async_trait::async_trait]
+pub trait Disk: Send + Sync {
+    async fn list(&self) -> io::Result<Vec<String>>;
+
+    async fn read(&self, name: &str) -> io::Result<Vec<u8>>;
+
+    /// Reads what the device holds, rather than what the system remembers writing to it.
+    async fn read_uncached(&self, name: &str) -> io::Result<Vec<u8>> {
+        self.read(name).await
+    }
+
+    /// Creates or replaces files. Each appears whole or not at all, and on success all are durable.
+    async fn write(&self, files: Vec<(String, Bytes)>) -> io::Result<()>;
+
+    /// Durably writes over the start of a small file. Several times quicker than `write`, as it leaves the file
+    /// system's journal alone, but a crash may tear it.
+    async fn overwrite(&self, name: &str, bytes: Bytes) -> io::Result<()>;
+
+    /// Removes those of the files that exist. A crash may bring them back.
+    async fn remove(&self, names: Vec<String>) -> io::Result<()>;
+}
+
+/// Durably creates or replaces a file that only its owner may read. It appears whole or not at all.
+pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    replace_with(path, &[bytes], 0o600)
+}
+
+/// As [`replace`], from several parts and with the permissions `mode`, less the umask.
+pub fn replace_with(path: &Path, parts: &[&[u8]], mode: u32) -> io::Result<()> {
+    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let draft = Draft::new(folder, parts, mode)?;
+    draft.file.sync_data()?;
+    draft.finish(path)?;
+    File::open(folder)?.sync_all()
+}
+
+/// Creates a folder, and its parents, that only its owner may enter.
+pub fn create_private_folder(path: &Path) -> io::Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
+/// Holds `folder` for this process until the result is dropped, or fails at once if another holds it.
+pub fn claim(folder: &Path) -> io::Result<File> {
+    let handle = File::open(folder)?;
+    match handle.try_lock() {
+        Ok(()) => Ok(handle),
+        Err(TryLockError::WouldBlock) => {
+            Err(io::Error::new(io::ErrorKind::ResourceBusy, "another process is using it"))
+        }
+        Err(TryLockError::Error(error)) => Err(error),
+    }
+}
+
+/// Waits for a turn at `folder`, which lasts until the result is dropped.
+pub fn take_turn(folder: &Path) -> io::Result<File> {
+    let handle = File::open(folder)?;
+    handle.lock()?;
+    Ok(handle)
+}
+
+const DRAFT_PREFIX: &str = ".draft-";
+
+/// A file under a temporary name, removed unless it is finished.
+struct Draft {
+    file: File,
+    path: std::path::PathBuf,
+}
+
+impl Draft {
+    fn new(folder: &Path, parts: &[&[u8]], mode: u32) -> io::Result<Self> {
+        let path = folder.join(format!("{DRAFT_PREFIX}{:016x}", rand::random::<u64>()));
+        let mut draft = Self { file: File::options().write(true).create_new(true).mode(mode).open(&path)?, path };
+        parts.iter().try_for_each(|part| draft.file.write_all(part))?;
+        Ok(draft)
+    }
+
+    fn finish(mut self, path: &Path) -> io::Result<()> {
+        fs::rename(&self.path, path)?;
+        self.path.clear();
+        Ok(())
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        if !self.path.as_os_str().is_empty() {
+            _ = fs::remove_file(&self.path);
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! Deliberate bugs. A checker's silence means something only if it is known to catch these.
+//!
+//! In a release build [`on`] is the constant `false`, so the bugs are not even compiled in.
+
+/// Whether `bug` is switched on, by `LANTERNFOLD_PLANT` (names joined by commas) or by [`on_this_thread`].
+#[inline(always)]
+pub fn on(bug: &str) -> bool {
+    cfg!(debug_assertions) && (FROM_ENVIRONMENT.split(',').any(|name| name == bug) || ON_THREAD.get() == Some(bug))
+}
+
+/// Plants one bug, or none, for code that runs on this thread: a whole simulated library, for instance.
+pub fn on_this_thread(bug: Option<&'static str>) {
+    ON_THREAD.set(bug);
+}
+
+static FROM_ENVIRONMENT: std::sync::LazyLock<String> =
+    std::sync::LazyLock::new(|| std::env::var("LANTERNFOLD_PLANT").unwrap_or_default());
+
+thread_local! {
+    static ON_THREAD: std::cell::Cell<Option<&'static str>> = const { std::cell::Cell::new(None) };
+}
+
+/// The librarian acknowledges a write well before its head is published.
+pub const EARLY_ACKNOWLEDGMENT: &str = "early-acknowledgment";
+/// The reader keeps the first head it pinned.
+pub const STALE_PIN: &str = "stale-pin";
+/// Servers answer from their oldest snapshot, and the reader does not verify.
+pub const WRONG_SNAPSHOT: &str = "wrong-snapshot";
+/// A server damages every answer it gives.
+pub const LYING_SERVER: &str = "lying-server";

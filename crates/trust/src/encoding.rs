@@ -1,0 +1,95 @@
+//! The one binary encoding of everything that is signed, hashed, stored or sent.
+
+use serde::de::{DeserializeOwned, Error};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the bytes are damaged, or in a format that this version does not know")]
+pub struct Malformed;
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    encode_after(Vec::new(), value)
+}
+
+/// Appends the encoding to `prefix`, growing it once.
+pub fn encode_after(mut prefix: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
+    let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
+    prefix.reserve_exact(size.expect("our types always encode"));
+    postcard::to_io(value, prefix).expect("our types always encode")
+}
+
+/// Decodes a value that fills `bytes` exactly.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => Ok(value),
+        _ => Err(Malformed),
+    }
+}
+
+/// Serde for 32 bytes: hexadecimal in files that people read, and as they are elsewhere.
+pub(crate) mod hexadecimal {
+    use super::*;
+
+    pub fn serialize<S: Serializer>(bytes: &[u8; 32], serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            hex::encode(bytes).serialize(serializer)
+        } else {
+            bytes.serialize(serializer)
+        }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<[u8; 32], D::Error> {
+        if deserializer.is_human_readable() {
+            parse(&String::deserialize(deserializer)?).map_err(|_| D::Error::custom("expected 64 hexadecimal digits"))
+        } else {
+            Deserialize::deserialize(deserializer)
+        }
+    }
+
+    pub fn parse(text: &str) -> Result<[u8; 32], Malformed> {
+        hex::FromHex::from_hex(text).map_err(|_| Malformed)
+    }
+}
+
+/// Serde for a binary value as one line of base64 inside a text file.
+pub(crate) mod armored {
+    use base64::Engine;
+    use base64::engine::general_purpose::STANDARD;
+
+    use super::*;
+
+    pub fn serialize<S: Serializer>(value: &impl Serialize, serializer: S) -> Result<S::Ok, S::Error> {
+        STANDARD.encode(encode(value)).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>, T: DeserializeOwned>(deserializer: D) -> Result<T, D::Error> {
+        let bytes = STANDARD.decode(String::deserialize(deserializer)?).map_err(D::Error::custom)?;
+        decode(&bytes).map_err(D::Error::custom)
+    }
+}
+
+/// Prints and parses a wrapper of 32 public bytes as hexadecimal.
+macro_rules! shown_as_hexadecimal {
+    ($name:ident) => {
+        impl std::fmt::Display for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+                f.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+                write!(f, "{self:.12}")
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = $crate::encoding::Malformed;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                $crate::encoding::hexadecimal::parse(text).map(Self)
+            }
+        }
+    };
+}
+pub(crate) use shown_as_hexadecimal;

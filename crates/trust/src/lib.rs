@@ -1,0 +1,15 @@
+//! Who is who. Everything a party trusts traces back to the tenant's key, which signs the [`Roster`] of nodes and
+//! each person's [`Credential`].
+
+mod credential;
+mod digest;
+pub mod encoding;
+mod keys;
+mod roster;
+mod sealing;
+
+pub use credential::{Credential, Profile, ProfileError, Role, unix_seconds};
+pub use digest::Digest;
+pub use keys::{Forged, PublicKey, Signature, Signed, SigningKey, Statement};
+pub use roster::{Cell, Node, Roster, RosterError, Share};
+pub use sealing::{Mask, MaskNonce, OpeningKey, SealingKey};
