@@ -1,0 +1,47 @@
+//! Reading coded pieces back, to rebuild a share, rewrite a stripe or export the library.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use lanternfold_catalog::{Piece, Stripe};
+use lanternfold_protocol::messages::GetPiece;
+use lanternfold_protocol::{Fleet, Peer, Refusal, offload};
+use lanternfold_trust::Digest;
+
+use crate::history::call_in_time;
+use crate::quorum::first_of;
+
+const SERVER_PATIENCE: Duration = Duration::from_millis(250);
+const CELL_PATIENCE: Duration = Duration::from_secs(1);
+
+/// The piece of `share` under `root`, checked.
+pub async fn fetch_piece(peer: &Peer, root: Digest, share: usize) -> Result<Piece, Refusal> {
+    let piece = call_in_time(peer, GetPiece { root, share }).await?;
+    if piece.is(&root, share) { Ok(piece) } else { Err(Refusal::Malformed) }
+}
+
+/// Checked pieces of as many shares as determine a stripe, from the first of `cells` that has them.
+pub async fn stripe_pieces(fleet: &Fleet, cells: &[usize], root: Digest) -> Result<Vec<(usize, Piece)>, Refusal> {
+    let from_cell = async |at: usize| {
+        let servers = &fleet.cells[cells[at]];
+        // Starting where the root says spreads the reading over all the servers.
+        let mut shares: Vec<usize> = (0..servers.len()).collect();
+        shares.rotate_left(usize::from(root.0[0]) % servers.len());
+        shares.sort_by_cached_key(|&share| servers[share].health().is_doubtful());
+        let late = |at: usize, waited| waited > SERVER_PATIENCE || servers[shares[at]].health().is_doubtful();
+        let fetch = async |at: usize| Ok((shares[at], fetch_piece(&servers[shares[at]], root, shares[at]).await?));
+        first_of(shares.len(), fleet.roster.scheme.seats, late, fetch).await
+    };
+    Ok(first_of(cells.len(), 1, |_, waited| waited > CELL_PATIENCE, from_cell).await?.remove(0))
+}
+
+/// The document in each seat of a stripe, given their lengths.
+pub async fn read_stripe(fleet: &Fleet, stripe: &Stripe, lengths: Vec<usize>) -> Result<Vec<Vec<u8>>, Refusal> {
+    let of_slice = async |slice: usize| stripe_pieces(fleet, &fleet.replicas(slice), stripe.roots[slice]).await;
+    let (scheme, slices) = (fleet.roster.scheme, try_join_all((0..stripe.roots.len()).map(of_slice)).await?);
+    Ok(offload(move || {
+        let known = slices.iter().map(|pieces| pieces.iter().map(|(share, piece)| (*share, &piece.data[..])).collect());
+        scheme.extract(&known.collect::<Vec<_>>(), &lengths)
+    })
+    .await)
+}

@@ -1,0 +1,133 @@
+//! The two ways to get enough replies: ask everyone at once, or ask a few and hedge.
+
+use std::mem::discriminant;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use lanternfold_protocol::{Peer, Refusal};
+use tokio::time::{Instant, sleep};
+
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// A link that was lost long ago gets this long to show that its node is back.
+pub(crate) const SECOND_CHANCE: Duration = Duration::from_millis(400);
+const TICK: Duration = Duration::from_millis(25);
+
+/// Asks every server of a cell, and again after a passing refusal, until `needed` have replied or too many are out.
+/// Replies come with their shares.
+pub async fn of_cell<T, F>(
+    cell: &[Arc<Peer>],
+    needed: usize,
+    ask: impl Fn(usize) -> F,
+) -> Result<Vec<(usize, T)>, Refusal>
+where
+    F: Future<Output = Result<T, Refusal>>,
+{
+    of_cell_and_more(cell, needed, needed, ask).await
+}
+
+/// As [`of_cell`], but with `needed` in hand it waits one moment more for up to `wanted`.
+pub async fn of_cell_and_more<T, F>(
+    cell: &[Arc<Peer>],
+    needed: usize,
+    wanted: usize,
+    ask: impl Fn(usize) -> F,
+) -> Result<Vec<(usize, T)>, Refusal>
+where
+    F: Future<Output = Result<T, Refusal>>,
+{
+    let started = Instant::now();
+    let persist = async |share| loop {
+        match ask(share).await {
+            Err(refusal) if refusal.is_passing() => sleep(RETRY_PAUSE).await,
+            outcome => break (share, outcome),
+        }
+    };
+    let mut calls: FuturesUnordered<_> = (0..cell.len()).map(persist).collect();
+    let (mut replies, mut refusals, mut open) = (Vec::new(), Vec::new(), vec![true; cell.len()]);
+    while replies.len() < wanted {
+        match tokio::time::timeout(TICK, calls.next()).await {
+            Ok(Some((share, outcome))) => {
+                open[share] = false;
+                match outcome {
+                    Ok(reply) => {
+                        replies.push((share, reply));
+                        continue;
+                    }
+                    Err(refusal) => refusals.push(refusal),
+                }
+            }
+            _ if replies.len() >= needed => break,
+            _ => {}
+        }
+        let is_lost = |peer: &Peer| started.elapsed() > SECOND_CHANCE && peer.health().is_lost();
+        let possible = replies.len() + cell.iter().zip(&open).filter(|&(peer, &open)| open && !is_lost(peer)).count();
+        if possible < needed {
+            return Err(verdict(refusals, possible, cell.len(), needed));
+        }
+    }
+    Ok(replies)
+}
+
+/// Asks the first `needed` of `count` candidates, and one more for each that refuses or is `late` after so long.
+pub async fn first_of<T, F>(
+    count: usize,
+    needed: usize,
+    late: impl Fn(usize, Duration) -> bool,
+    ask: impl Fn(usize) -> F,
+) -> Result<Vec<T>, Refusal>
+where
+    F: Future<Output = Result<T, Refusal>>,
+{
+    let mut calls = FuturesUnordered::new();
+    let mut counted_on: Vec<(usize, Instant)> = Vec::new();
+    let (mut replies, mut unasked, mut refusal) = (Vec::new(), 0..count, None);
+    while replies.len() < needed {
+        counted_on.retain(|&(candidate, since)| !late(candidate, since.elapsed()));
+        for candidate in unasked.by_ref().take(needed.saturating_sub(replies.len() + counted_on.len())) {
+            counted_on.push((candidate, Instant::now()));
+            let call = ask(candidate);
+            calls.push(async move { (candidate, call.await) });
+        }
+        if replies.len() + calls.len() + unasked.len() < needed {
+            return Err(refusal.unwrap_or(Refusal::Missing));
+        }
+        if let Ok(Some((candidate, outcome))) = tokio::time::timeout(TICK, calls.next()).await {
+            counted_on.retain(|&(other, _)| other != candidate);
+            match outcome {
+                Ok(reply) => replies.push(reply),
+                Err(new) if refusal.is_none() || !new.is_passing() => refusal = Some(new),
+                Err(_) => {}
+            }
+        }
+    }
+    Ok(replies)
+}
+
+/// The first reply from any of `peers`, asked in turn with the doubtful ones last. Each gets `patience` to itself.
+pub async fn any_of<'a, T, F>(
+    peers: impl IntoIterator<Item = &'a Arc<Peer>>,
+    patience: Duration,
+    ask: impl Fn(&'a Peer) -> F,
+) -> Result<T, Refusal>
+where
+    F: Future<Output = Result<T, Refusal>>,
+{
+    let mut peers: Vec<_> = peers.into_iter().collect();
+    peers.sort_by_cached_key(|peer| peer.health().is_doubtful());
+    let late = |at: usize, waited| waited > patience || peers[at].health().is_doubtful();
+    Ok(first_of(peers.len(), 1, late, |at| ask(peers[at])).await?.remove(0))
+}
+
+/// The one reason to give when too few of `servers` can reply.
+pub(crate) fn verdict(refusals: Vec<Refusal>, possible: usize, servers: usize, needed: usize) -> Refusal {
+    let agreeing = |one: &Refusal| refusals.iter().filter(|other| discriminant(*other) == discriminant(one)).count();
+    // These two only ever make a caller try again, so one server's word will do. The rest are believed only from
+    // as many as would have stopped us by themselves.
+    let harmless = refusals.iter().find(|refusal| matches!(refusal, Refusal::Expired(_) | Refusal::Busy));
+    let agreed = refusals.iter().find(|refusal| agreeing(refusal) > servers - needed);
+    agreed.or(harmless).cloned().unwrap_or_else(|| {
+        Refusal::Unavailable(format!("only {possible} of {servers} servers are available, and {needed} are needed"))
+    })
+}

@@ -1,0 +1,152 @@
+//! The called end: who gets in, what they may ask, and how much.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lanternfold_trust::encoding::decode;
+use lanternfold_trust::{Credential, PublicKey, Role, Signed, unix_seconds};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
+
+use crate::messages::{Call, GetRoster, OfferRoster, Request};
+use crate::{Membership, Refusal};
+
+/// A server, relay or librarian. It sees only requests that their sender's role permits, and never who sent them.
+#[async_trait::async_trait]
+pub trait Service: Send + Sync {
+    /// The future is dropped if the caller cancels or goes away.
+    async fn handle(self: Arc<Self>, request: Request) -> Result<Bytes, Refusal>;
+}
+
+pub struct Door {
+    membership: Arc<Membership>,
+    service: Arc<dyn Service>,
+    /// One for each key that the tenant has vouched for and that has come, so strangers cannot grow it.
+    accounts: Mutex<BTreeMap<PublicKey, Arc<Account>>>,
+}
+
+/// One admitted connection.
+pub struct Guest {
+    door: Arc<Door>,
+    key: PublicKey,
+    role: Role,
+    credential: Option<Credential>,
+    account: Arc<Account>,
+    _connection: OwnedSemaphorePermit,
+}
+
+/// What one key may take, over all of its connections.
+struct Account {
+    connections: Arc<Semaphore>,
+    kibibytes: Arc<Semaphore>,
+    /// Retrievals that may be made at once, and when that was worked out.
+    allowance: Mutex<(f64, Instant)>,
+}
+
+/// Seconds of its rate that a credential may use in one burst.
+const BURST_SECONDS: f64 = 5.0;
+
+impl Door {
+    pub fn new(membership: Arc<Membership>, service: Arc<dyn Service>) -> Arc<Self> {
+        Arc::new(Self { membership, service, accounts: Mutex::default() })
+    }
+
+    /// Lets in the holder of `key`, who has proved that it is theirs. A node needs no credential.
+    pub fn admit(self: &Arc<Self>, key: PublicKey, credential: Option<Signed<Credential>>) -> Result<Guest, Refusal> {
+        let fleet = self.membership.fleet();
+        let credential = credential.and_then(|signed| signed.open(&fleet.library).ok());
+        let credential = credential.filter(|credential| credential.key == key && credential.role.is_person());
+        let role = credential.as_ref().map(|credential| credential.role).or_else(|| fleet.role_of(&key));
+        let role = role.ok_or_else(|| Refusal::Denied("this key is not known to the library".into()))?;
+        let rate = credential.as_ref().map_or(u32::MAX, |credential| credential.retrievals_per_second) as usize;
+        let account = self.accounts.lock().entry(key).or_insert_with(|| Arc::new(Account::new(rate))).clone();
+        let connection = account.connections.clone().try_acquire_owned().map_err(|_| Refusal::Throttled)?;
+        let guest = Guest { door: self.clone(), key, role, credential, account, _connection: connection };
+        guest.still_welcome().map(|()| guest)
+    }
+}
+
+impl Guest {
+    /// The longest request that this guest's role has a use for.
+    pub fn request_limit(&self) -> usize {
+        let scheme = self.door.membership.fleet().roster.scheme;
+        let query = scheme.query_bytes(lanternfold_catalog::MAX_STRIPES as usize) + 128;
+        let retrieval = (query * scheme.servers).clamp(1 << 20, 16 << 20);
+        match self.role {
+            Role::Librarian => 64 << 20,
+            Role::Server => 1 << 20,
+            Role::Reader | Role::Writer | Role::Admin | Role::Relay => retrieval + scheme.slot_bytes,
+        }
+    }
+
+    /// Sets memory aside for a request of this length and its reply, to be held until the reply has been sent.
+    pub fn reserve(&self, request_bytes: usize) -> Result<OwnedSemaphorePermit, Refusal> {
+        let kibibytes = request_bytes.div_ceil(1024) as u32 + 256;
+        self.account.kibibytes.clone().try_acquire_many_owned(kibibytes).map_err(|_| Refusal::Busy)
+    }
+
+    pub async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
+        self.still_welcome()?;
+        let request: Request = decode(&{ request })?;
+        if !request.is_open_to(self.role) {
+            return Err(Refusal::Denied(format!("a {} may not send {}", self.role, request.name())));
+        }
+        if let Some(credential) = &self.credential {
+            self.account.charge(cost(&request), credential.retrievals_per_second.into())?;
+        }
+        let membership = &self.door.membership;
+        match request {
+            Request::GetRoster(GetRoster { newer_than }) => {
+                let fleet = membership.fleet();
+                GetRoster::reply(Ok((fleet.roster.version > newer_than).then(|| fleet.signed.clone())))
+            }
+            Request::OfferRoster(OfferRoster(roster)) => OfferRoster::reply(membership.offer(roster)),
+            request => self.door.service.clone().handle(request).await,
+        }
+    }
+
+    /// Checked at every request, so that expiry and revocation reach connections that are already open.
+    fn still_welcome(&self) -> Result<(), Refusal> {
+        let fleet = self.door.membership.fleet();
+        let why = match &self.credential {
+            _ if fleet.roster.revoked.contains(&self.key) => "this credential was revoked",
+            Some(credential) if credential.expires_unix_seconds <= unix_seconds() => "this credential has expired",
+            None if fleet.role_of(&self.key) != Some(self.role) => "this node has left the roster",
+            _ => return Ok(()),
+        };
+        Err(Refusal::Denied(why.into()))
+    }
+}
+
+/// In retrievals. The rest is cheap, but not free.
+fn cost(request: &Request) -> f64 {
+    match request {
+        Request::Ask(_) | Request::OfferRoster(_) => 1.0,
+        Request::GetBlob(_) | Request::GetManifests(_) | Request::GetRoster(_) => 0.05,
+        _ => 0.01,
+    }
+}
+
+impl Account {
+    fn new(rate: usize) -> Self {
+        Self {
+            connections: Arc::new(Semaphore::new(rate.saturating_mul(4).clamp(32, 1 << 16))),
+            kibibytes: Arc::new(Semaphore::new(rate.clamp(32, 2048) * 1024)),
+            allowance: Mutex::new((f64::INFINITY, Instant::now())),
+        }
+    }
+
+    fn charge(&self, cost: f64, rate: f64) -> Result<(), Refusal> {
+        let (left, at) = &mut *self.allowance.lock();
+        let now = Instant::now();
+        *left = (*left + rate * (now - *at).as_secs_f64()).min(rate * BURST_SECONDS);
+        *at = now;
+        if *left < cost {
+            return Err(Refusal::Throttled);
+        }
+        *left -= cost;
+        Ok(())
+    }
+}

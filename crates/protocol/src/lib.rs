@@ -1,0 +1,31 @@
+//! The messages of a library, and the two ends that they pass: a [`Peer`] to call and a [`Door`] to be called at.
+//!
+//! Nothing here opens a socket. The transport crate supplies a real [`Network`], and the simulation an unreal one.
+
+mod door;
+mod fleet;
+mod link;
+pub mod messages;
+mod recent;
+mod refusal;
+
+pub use door::{Door, Guest, Service};
+pub use fleet::{Fleet, Membership};
+pub use link::{Health, Link, Network, Peer};
+pub use recent::Recent;
+pub use refusal::Refusal;
+
+/// Runs a long computation without holding up the threads that carry messages.
+/// A single-threaded runtime is a simulation's, which must stay deterministic, so there it runs in place.
+pub async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    use tokio::runtime::{Handle, RuntimeFlavor};
+    if Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread {
+        return work();
+    }
+    match tokio::task::spawn_blocking(work).await {
+        Ok(value) => value,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and this task with it.
+        Err(_) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,74 @@
+//! The calling end.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanternfold_trust::Node;
+use lanternfold_trust::encoding::{decode, encode};
+
+use crate::Refusal;
+use crate::messages::Call;
+
+pub trait Network: Send + Sync {
+    fn link(&self, node: &Node) -> Arc<dyn Link>;
+}
+
+/// An authenticated way to one node, which connects when it is used and again after it breaks.
+#[async_trait::async_trait]
+pub trait Link: Send + Sync {
+    /// Sends the request at most once. Dropping the future cancels the node's work on it.
+    /// Fails once the node has been silent for [`Health::PATIENCE`], but a live node may take any time.
+    async fn call(&self, request: Bytes) -> Result<Bytes, Refusal>;
+
+    fn health(&self) -> Health;
+}
+
+/// What the latest calls have shown. An unused link learns nothing, so this may be old news.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Health {
+    /// The last connection, or the last try at one, failed.
+    pub down: bool,
+    /// How long ago the oldest request was made that nothing at all has been heard since.
+    pub silence: Duration,
+}
+
+impl Health {
+    /// A node that owes a reply shows a sign of life this often.
+    pub const BEAT: Duration = Duration::from_millis(100);
+    /// A connection that is silent for this long is given up.
+    pub const PATIENCE: Duration = Duration::from_secs(2);
+
+    /// Whether it is time to ask someone else as well.
+    pub fn is_doubtful(&self) -> bool {
+        self.down || self.silence > 3 * Self::BEAT
+    }
+
+    /// Whether the node has been gone for so long that waiting for it is futile.
+    pub fn is_lost(&self) -> bool {
+        self.silence > Self::PATIENCE
+    }
+}
+
+/// Another node of the library.
+pub struct Peer {
+    pub node: Node,
+    network: Arc<dyn Network>,
+    link: OnceLock<Arc<dyn Link>>,
+}
+
+impl Peer {
+    pub fn new(node: Node, network: Arc<dyn Network>) -> Self {
+        Self { node, network, link: OnceLock::new() }
+    }
+
+    pub async fn call<C: Call>(&self, call: C) -> Result<C::Reply, Refusal> {
+        let request = encode(&call.into());
+        let reply = self.link.get_or_init(|| self.network.link(&self.node)).call(request.into()).await?;
+        Ok(decode(&reply)?)
+    }
+
+    pub fn health(&self) -> Health {
+        self.link.get().map(|link| link.health()).unwrap_or_default()
+    }
+}

@@ -1,0 +1,236 @@
+//! Every request, its reply, and the roles that may send it.
+
+use bytes::Bytes;
+use lanternfold_catalog::{CheckpointId, Head, Name, Piece, Receipt, SnapshotId, WriteId};
+use lanternfold_scheme::Query;
+use lanternfold_trust::encoding::encode;
+use lanternfold_trust::{Digest, Mask, MaskNonce, PublicKey, Role, Roster, Signature, Signed, Statement};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{Fleet, Refusal};
+
+/// A request, tied to the type of its reply.
+pub trait Call: Into<Request> {
+    type Reply: Serialize + DeserializeOwned;
+
+    fn reply(outcome: Result<Self::Reply, Refusal>) -> Result<Bytes, Refusal> {
+        outcome.map(|reply| encode(&reply).into())
+    }
+}
+
+macro_rules! requests {
+    ($($name:ident -> $reply:ty, from $roles:pat,)*) => {
+        #[derive(Clone, Serialize, Deserialize)]
+        pub enum Request { $($name($name),)* }
+
+        impl Request {
+            pub fn is_open_to(&self, role: Role) -> bool {
+                use Role::*;
+                match self { $(Self::$name(_) => matches!(role, $roles),)* }
+            }
+
+            pub fn name(&self) -> &'static str {
+                match self { $(Self::$name(_) => stringify!($name),)* }
+            }
+        }
+
+        $(
+            impl Call for $name { type Reply = $reply; }
+
+            impl From<$name> for Request {
+                fn from(call: $name) -> Self { Self::$name(call) }
+            }
+        )*
+    };
+}
+
+// The order is the wire format: add at the end.
+requests! {
+    GetStatus -> Status, from _,
+    GetRoster -> Option<Signed<Roster>>, from _,
+    OfferRoster -> u64, from _,
+    GetManifests -> Vec<Bytes>, from _,
+    GetBlob -> Bytes, from _,
+    Attest -> Attestation, from Reader | Writer | Admin | Relay,
+    Ask -> Answer, from Reader | Writer | Admin | Relay,
+    GetPiece -> Piece, from Server | Librarian | Admin,
+    Stage -> (), from Librarian,
+    Publish -> (), from Librarian,
+    Compact -> (), from Librarian,
+    Write -> Receipt, from Writer,
+}
+
+/// To any node.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetStatus;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    pub state: State,
+    /// The version of the node's roster.
+    pub roster: u64,
+    /// The newest head on a server's disk, or the last that a librarian published.
+    pub head: Option<Head>,
+    /// The newest snapshot whose manifests the node has applied.
+    pub applied: u64,
+    /// Pieces of that snapshot that a server has yet to rebuild.
+    pub missing_pieces: u64,
+    /// Queries or retrievals taken since the node started.
+    pub retrievals: u64,
+    /// Servers that a relay has caught answering wrongly.
+    pub liars: Vec<PublicKey>,
+    /// What an operator should know.
+    pub trouble: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum State {
+    /// Yet to learn the newest head.
+    #[default]
+    Starting,
+    CatchingUp,
+    Ready,
+    /// Needs its operator: see the trouble.
+    Blocked,
+}
+
+/// To any node: its roster, if that is newer.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetRoster {
+    pub newer_than: u64,
+}
+
+/// To any node, which replies with the version that it holds afterwards.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct OfferRoster(pub Signed<Roster>);
+
+/// To a server or relay: the manifest of `newest` and its ancestors above a number, newest first, as many as fit a page.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetManifests {
+    pub newest: SnapshotId,
+    pub above: u64,
+}
+
+impl GetManifests {
+    /// A page ends with the first manifest that takes it past this.
+    pub const PAGE_BYTES: usize = 1 << 20;
+}
+
+/// To a server or relay: a compressed part of a checkpoint.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetBlob {
+    pub checkpoint: u64,
+    pub digest: Digest,
+}
+
+/// To a server: its head, signed together with a challenge so that the reply cannot be replayed.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Attest(pub Digest);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attestation {
+    pub head: Head,
+    /// The version of the server's roster.
+    pub roster: u64,
+    /// On an [`Attested`].
+    pub signature: Signature,
+}
+
+#[derive(Serialize)]
+pub struct Attested {
+    pub library: PublicKey,
+    pub challenge: Digest,
+    pub head: SnapshotId,
+    pub roster: u64,
+}
+
+impl Statement for Attested {
+    const PURPOSE: &'static str = "lanternfold attestation 1";
+}
+
+/// To a server: one sealed query, to be answered from exactly this snapshot.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Ask {
+    pub head: Head,
+    pub sealed: Bytes,
+    /// Random, and the same for all servers of one retrieval. Overloaded servers all serve low tickets first, so they
+    /// shed the same retrievals instead of each spoiling different ones.
+    pub ticket: u32,
+}
+
+impl Ask {
+    /// What a query is bound to. Sent to another library, share or snapshot, it does not open.
+    pub fn context(library: &PublicKey, share: usize, snapshot: SnapshotId) -> Vec<u8> {
+        encode(&(library, share, snapshot))
+    }
+
+    /// Seals each share's query, and returns the masks that their answers will wear.
+    pub fn seal(fleet: &Fleet, snapshot: SnapshotId, queries: Vec<Query>) -> Result<(Vec<Bytes>, Vec<Mask>), Refusal> {
+        let seal = |(share, query): (usize, Query)| {
+            Ok(fleet.roster.shares[share].sealing_key.seal(&Self::context(&fleet.library, share, snapshot), query)?)
+        };
+        queries.into_iter().enumerate().map(seal).collect()
+    }
+
+    /// A query spans one stripe more than the snapshot has. That one is empty by definition, so a reader who wants a
+    /// name that does not exist still has a slot to fetch and verify.
+    pub fn stripes(stripes_in_snapshot: usize) -> usize {
+        stripes_in_snapshot + 1
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Answer {
+    pub nonce: MaskNonce,
+    pub masked: Bytes,
+}
+
+impl Answer {
+    /// The plain bytes of some shares' answers, given every share's mask.
+    pub fn unmask_all(masks: &[Mask], slice: usize, answers: &[(usize, Self)]) -> Vec<(usize, Vec<u8>)> {
+        let unmask = |(share, answer): &(usize, Self)| {
+            let mut bytes = answer.masked.to_vec();
+            masks[*share].apply(slice, &answer.nonce, &mut bytes);
+            (*share, bytes)
+        };
+        answers.iter().map(unmask).collect()
+    }
+}
+
+/// To a server: its piece under this root, committed or only staged. To a librarian: a piece that it could not deliver.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetPiece {
+    pub root: Digest,
+    pub share: usize,
+}
+
+/// To a server, which replies once the manifest and its pieces of the changed stripes are on its disk.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Stage {
+    pub manifest: Bytes,
+    pub pieces: Vec<Piece>,
+}
+
+/// To a server, which replies once this head or a later one is on its disk and applied.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Publish(pub Head);
+
+/// To a server, which builds the checkpoint from its own manifests and replies once it is on its disk.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Compact {
+    pub snapshot: SnapshotId,
+    pub checkpoint: CheckpointId,
+}
+
+/// To a librarian: a put, or without a document a delete.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Write {
+    pub id: WriteId,
+    /// A snapshot from before the first try. A librarian that no longer remembers every write since then cannot tell
+    /// a retry from a new write, and says that it has expired.
+    pub after: u64,
+    pub name: Name,
+    pub document: Option<Bytes>,
+}

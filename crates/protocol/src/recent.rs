@@ -1,0 +1,38 @@
+use std::collections::{BTreeMap, VecDeque};
+
+/// The latest values that fit a budget of bytes.
+pub struct Recent<K, V> {
+    values: BTreeMap<K, V>,
+    arrivals: VecDeque<(K, usize)>,
+    bytes: usize,
+    budget: usize,
+}
+
+impl<K: Ord + Clone, V: Clone> Recent<K, V> {
+    pub fn new(budget: usize) -> Self {
+        Self { values: BTreeMap::new(), arrivals: VecDeque::new(), bytes: 0, budget }
+    }
+
+    pub fn get(&self, key: &K) -> Option<V> {
+        self.values.get(key).cloned()
+    }
+
+    pub fn insert(&mut self, key: K, value: V, bytes: usize) {
+        if self.values.insert(key.clone(), value).is_none() {
+            self.arrivals.push_back((key, bytes));
+            self.bytes += bytes;
+        }
+        while self.bytes > self.budget
+            && let Some((oldest, bytes)) = self.arrivals.pop_front()
+        {
+            self.values.remove(&oldest);
+            self.bytes -= bytes;
+        }
+    }
+
+    pub fn retain(&mut self, wanted: impl Fn(&K) -> bool) {
+        self.values.retain(|key, _| wanted(key));
+        self.arrivals.retain(|(key, _)| wanted(key));
+        self.bytes = self.arrivals.iter().map(|(_, bytes)| bytes).sum();
+    }
+}

@@ -1,0 +1,64 @@
+use lanternfold_catalog::{Fork, Head};
+use lanternfold_trust::encoding::Malformed;
+use serde::{Deserialize, Serialize};
+
+/// Why a call brought no reply.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The request was certainly not sent.
+    #[error("cannot connect")]
+    Unreachable,
+    /// The request may have been carried out.
+    #[error("the connection broke or fell silent")]
+    Broken,
+    #[error("a message was damaged or did not verify")]
+    Malformed,
+    #[error("not authorised: {0}")]
+    Denied(String),
+    #[error("{0}")]
+    Invalid(String),
+    #[error("the library is overloaded; try again shortly")]
+    Busy,
+    #[error("this credential is over its rate limit; slow down")]
+    Throttled,
+    #[error("still catching up")]
+    Behind,
+    /// The request rests on a snapshot that is too old. Start afresh from this head.
+    #[error("the snapshot has expired")]
+    Expired(Box<Head>),
+    #[error("not held here")]
+    Missing,
+    /// Too few servers, or a broken disk or register. A write was certainly not applied.
+    #[error("{0}")]
+    Unavailable(String),
+    /// A write may or may not take effect.
+    #[error("the outcome is not known: {0}")]
+    Undecided(String),
+    #[error("{}", Fork(*.0))]
+    Fork(u64),
+}
+
+impl Refusal {
+    /// Whether the same node may well answer a moment later.
+    pub fn is_passing(&self) -> bool {
+        matches!(self, Self::Unreachable | Self::Broken | Self::Behind)
+    }
+}
+
+impl From<Malformed> for Refusal {
+    fn from(_: Malformed) -> Self {
+        Self::Malformed
+    }
+}
+
+impl From<lanternfold_trust::Forged> for Refusal {
+    fn from(_: lanternfold_trust::Forged) -> Self {
+        Self::Malformed
+    }
+}
+
+impl From<Fork> for Refusal {
+    fn from(Fork(number): Fork) -> Self {
+        Self::Fork(number)
+    }
+}

@@ -1,0 +1,258 @@
+//! The calling end of a connection.
+
+use std::collections::{HashMap, VecDeque};
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanternfold_protocol::{Health, Link, Network, Refusal};
+use lanternfold_trust::encoding::{decode, encode};
+use lanternfold_trust::{Credential, Node, Signed, SigningKey};
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_rustls::{TlsConnector, client::TlsStream};
+
+use crate::frame::{Frame, Kind};
+use crate::socket::{Observer, Socket, TLS_BUFFER_BYTES};
+use crate::{Traffic, tls};
+
+/// The longest reply: a page of manifests that ends with a large one, or a fold of the largest slot.
+const REPLY_LIMIT: usize = 4 << 20;
+const REDIAL_PAUSE: Duration = Duration::from_millis(50);
+/// A lost SYN is sent again after a second, and then ever more rarely. Starting over finds a healed network sooner.
+const CONNECT_LIMIT: Duration = Duration::from_millis(1500);
+
+/// Makes links to nodes, as one identity.
+#[derive(Clone)]
+pub struct Dialer {
+    key: SigningKey,
+    hello: Bytes,
+    source: Option<IpAddr>,
+    traffic: Arc<Traffic>,
+}
+
+impl Dialer {
+    pub fn new(key: SigningKey, credential: Option<Signed<Credential>>) -> Self {
+        Self { key, hello: encode(&credential).into(), source: None, traffic: Arc::default() }
+    }
+
+    /// Dials from this address, so that a firewall can tell apart the nodes of one machine.
+    pub fn with_source(self, source: Option<IpAddr>) -> Self {
+        Self { source, ..self }
+    }
+
+    pub fn traffic(&self) -> Arc<Traffic> {
+        self.traffic.clone()
+    }
+}
+
+impl Network for Dialer {
+    fn link(&self, node: &Node) -> Arc<dyn Link> {
+        let line =
+            Arc::new(Line { dialer: self.clone(), node: node.clone(), calls: Mutex::default(), work: Notify::new() });
+        Arc::new(Connection { task: tokio::spawn(line.clone().run()), line })
+    }
+}
+
+struct Connection {
+    line: Arc<Line>,
+    task: tokio::task::JoinHandle<()>,
+}
+
+struct Line {
+    dialer: Dialer,
+    node: Node,
+    calls: Mutex<Calls>,
+    work: Notify,
+}
+
+#[derive(Default)]
+struct Calls {
+    last: u64,
+    waiting: HashMap<u64, oneshot::Sender<Result<Bytes, Refusal>>>,
+    /// Calls in order, and cancellations.
+    unsent: VecDeque<Frame>,
+    last_sent: u64,
+    silent_since: Option<Instant>,
+    down: bool,
+}
+
+#[async_trait::async_trait]
+impl Link for Connection {
+    async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
+        let (sender, receiver) = oneshot::channel();
+        let _cancel = {
+            let calls = &mut *self.line.calls.lock();
+            calls.last += 1;
+            calls.waiting.insert(calls.last, sender);
+            calls.unsent.push_back(Frame::new(Kind::Call, calls.last, request));
+            calls.silent_since.get_or_insert_with(Instant::now);
+            CancelOnDrop { line: &self.line, call: calls.last }
+        };
+        self.line.work.notify_one();
+        receiver.await.unwrap_or(Err(Refusal::Broken))
+    }
+
+    fn health(&self) -> Health {
+        let calls = self.line.calls.lock();
+        Health { down: calls.down, silence: calls.silent_since.map(|since| since.elapsed()).unwrap_or_default() }
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+struct CancelOnDrop<'a> {
+    line: &'a Line,
+    call: u64,
+}
+
+impl Drop for CancelOnDrop<'_> {
+    fn drop(&mut self) {
+        let mut calls = self.line.calls.lock();
+        if calls.waiting.remove(&self.call).is_none() {
+            return;
+        }
+        if self.call > calls.last_sent {
+            calls.unsent.retain(|frame| frame.call != self.call);
+        } else {
+            calls.unsent.push_back(Frame::new(Kind::Cancel, self.call, Bytes::new()));
+            self.line.work.notify_one();
+        }
+    }
+}
+
+impl Line {
+    async fn run(self: Arc<Self>) {
+        loop {
+            while self.calls.lock().unsent.is_empty() {
+                self.work.notified().await;
+            }
+            let verdict = match self.connect().await {
+                Ok(stream) => self.converse(stream).await,
+                Err(error) => {
+                    tracing::debug!(address = self.node.address, %error, "cannot connect");
+                    None
+                }
+            };
+            self.fail_all(verdict);
+            sleep(REDIAL_PAUSE).await;
+        }
+    }
+
+    async fn connect(self: &Arc<Self>) -> io::Result<TlsStream<BufReader<Socket<Arc<Self>>>>> {
+        let socket = Socket::buffered(self.open_socket().await?, self.clone())?;
+        let connector = TlsConnector::from(tls::client_config(&self.dialer.key, self.node.key));
+        let name = "lanternfold".try_into().expect("a valid name");
+        let mut stream = timeout(Health::PATIENCE, connector.connect(name, socket)).await??;
+        stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES));
+        let mut calls = self.calls.lock();
+        (calls.down, calls.silent_since) = (false, None);
+        Ok(stream)
+    }
+
+    async fn open_socket(&self) -> io::Result<TcpStream> {
+        let mut outcome = Err(io::ErrorKind::NotFound.into());
+        for address in timeout(Health::PATIENCE, tokio::net::lookup_host(&self.node.address)).await?? {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            // Otherwise a connection that is given a stopped node's port as its own would keep that node from starting.
+            socket.set_reuseaddr(true)?;
+            if let Some(source) = self.dialer.source.filter(|source| source.is_ipv4() == address.is_ipv4()) {
+                socket.bind(SocketAddr::new(source, 0))?;
+            }
+            outcome = timeout(CONNECT_LIMIT, socket.connect(address)).await.unwrap_or_else(|late| Err(late.into()));
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome
+    }
+
+    /// Carries calls until the connection ends. Returns the node's reason, if it turned us away.
+    async fn converse(&self, stream: impl AsyncRead + AsyncWrite) -> Option<Refusal> {
+        let (mut reader, writer) = tokio::io::split(stream);
+        tokio::select! {
+            verdict = self.receive(&mut reader) => verdict,
+            _ = self.send(BufWriter::with_capacity(16 << 10, writer)) => None,
+            () = self.until_silent() => None,
+        }
+    }
+
+    async fn send(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
+        Frame::new(Kind::Hello, 0, self.dialer.hello.clone()).write(&mut writer).await?;
+        loop {
+            // Whatever gathered while the last write was under way leaves together.
+            while let Some(frame) = self.next_to_send() {
+                frame.write(&mut writer).await?;
+            }
+            writer.flush().await?;
+            self.work.notified().await;
+        }
+    }
+
+    fn next_to_send(&self) -> Option<Frame> {
+        let mut calls = self.calls.lock();
+        let frame = calls.unsent.pop_front()?;
+        calls.last_sent = calls.last_sent.max(frame.call);
+        Some(frame)
+    }
+
+    async fn receive(&self, reader: &mut (impl AsyncRead + Unpin)) -> Option<Refusal> {
+        loop {
+            let frame = Frame::read(reader, REPLY_LIMIT).await.ok()?;
+            let outcome = match frame.kind {
+                Kind::Beat => continue,
+                Kind::Reply => Ok(frame.body),
+                Kind::Refusal if frame.call == 0 => return decode(&frame.body).ok(),
+                Kind::Refusal => Err(decode(&frame.body).unwrap_or(Refusal::Malformed)),
+                Kind::Hello | Kind::Call | Kind::Cancel => return None,
+            };
+            if let Some(caller) = self.calls.lock().waiting.remove(&frame.call) {
+                _ = caller.send(outcome);
+            }
+        }
+    }
+
+    async fn until_silent(&self) {
+        loop {
+            sleep(Health::BEAT).await;
+            let mut calls = self.calls.lock();
+            if !calls.waiting.is_empty() {
+                calls.silent_since.get_or_insert_with(Instant::now);
+            }
+            if calls.silent_since.is_some_and(|since| since.elapsed() > Health::PATIENCE) {
+                return;
+            }
+        }
+    }
+
+    fn fail_all(&self, verdict: Option<Refusal>) {
+        let calls = &mut *self.calls.lock();
+        calls.down = true;
+        calls.unsent.clear();
+        for (call, caller) in calls.waiting.drain() {
+            let lost = if call > calls.last_sent { Refusal::Unreachable } else { Refusal::Broken };
+            _ = caller.send(Err(verdict.clone().unwrap_or(lost)));
+        }
+    }
+}
+
+impl Observer for Arc<Line> {
+    fn received(&self, bytes: usize) {
+        self.dialer.traffic.received.fetch_add(bytes as u64, Relaxed);
+        self.calls.lock().silent_since = None;
+    }
+
+    fn sent(&self, bytes: usize) {
+        self.dialer.traffic.sent.fetch_add(bytes as u64, Relaxed);
+    }
+}

@@ -1,0 +1,63 @@
+//! A frame is a kind (1 byte), a call's number (8), the body's length (4) and the body. Numbers are little-endian.
+
+use std::io;
+
+use bytes::{BufMut, Bytes};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// The caller's first frame: its credential, if it is a person. Calls may follow at once.
+    Hello,
+    Call,
+    Cancel,
+    Reply,
+    /// For call 0, it refuses the whole connection.
+    Refusal,
+    /// The node is alive, and has nothing else to say yet.
+    Beat,
+}
+
+#[derive(Debug)]
+pub struct Frame {
+    pub kind: Kind,
+    pub call: u64,
+    pub body: Bytes,
+}
+
+impl Frame {
+    pub fn new(kind: Kind, call: u64, body: impl Into<Bytes>) -> Self {
+        Self { kind, call, body: body.into() }
+    }
+
+    /// Reads a frame with a body of at most `limit` bytes. Memory is taken as the bytes arrive, not as they are claimed.
+    pub async fn read(from: &mut (impl AsyncRead + Unpin), limit: usize) -> io::Result<Self> {
+        let mut header = [0; 13];
+        from.read_exact(&mut header).await?;
+        let [kind, call @ .., a, b, c, d] = header;
+        let kinds = [Kind::Hello, Kind::Call, Kind::Cancel, Kind::Reply, Kind::Refusal, Kind::Beat];
+        let length = u32::from_le_bytes([a, b, c, d]) as usize;
+        let Some(&kind) = kinds.get(usize::from(kind)).filter(|_| length <= limit) else {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a frame of an unknown kind, or too long"));
+        };
+        let mut body = Vec::new();
+        while body.len() < length {
+            let left = length - body.len();
+            if body.len() == body.capacity() {
+                body.reserve_exact(left.min(body.len().max(320 << 10)));
+            }
+            if from.read_buf(&mut (&mut body).limit(left)).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        Ok(Self::new(kind, u64::from_le_bytes(call), body))
+    }
+
+    pub async fn write(&self, to: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        let mut header = [self.kind as u8; 13];
+        header[1..9].copy_from_slice(&self.call.to_le_bytes());
+        header[9..].copy_from_slice(&(self.body.len() as u32).to_le_bytes());
+        to.write_all(&header).await?;
+        to.write_all(&self.body).await
+    }
+}

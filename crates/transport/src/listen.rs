@@ -1,0 +1,222 @@
+//! The called end of a connection.
+
+use std::collections::{HashMap, VecDeque};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanternfold_protocol::{Door, Guest, Health, Refusal};
+use lanternfold_trust::SigningKey;
+use lanternfold_trust::encoding::{decode, encode};
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot, watch};
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
+
+use crate::frame::{Frame, Kind};
+use crate::socket::{Observer, Socket, TLS_BUFFER_BYTES};
+use crate::tls;
+
+/// Connections that have yet to show who they are. One more displaces the oldest, so strangers who hold connections
+/// open keep nobody out.
+const UNKNOWN_LIMIT: usize = 512;
+const GREETING_LIMIT: Duration = Duration::from_secs(5);
+const HELLO_BYTES: usize = 4096;
+/// How long one frame may take to leave.
+const WRITE_LIMIT: Duration = Duration::from_secs(30);
+/// How long a connection may go without a whole frame arriving, which also ends endlessly slow ones.
+const IDLE_LIMIT: Duration = Duration::from_secs(300);
+/// How long calls under way may take to finish when the node stops.
+const DRAIN_LIMIT: Duration = Duration::from_secs(4);
+
+pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(4096)
+}
+
+/// Serves the door's guests until `stop`. Then takes no more calls, and returns when those under way are answered.
+pub async fn serve(listener: TcpListener, key: &SigningKey, door: Arc<Door>, stop: impl Future<Output = ()>) {
+    let acceptor = TlsAcceptor::from(tls::server_config(key));
+    let stopping = watch::Sender::new(false);
+    let accept = async {
+        let mut unknown: VecDeque<oneshot::Sender<()>> = VecDeque::new();
+        loop {
+            let Ok((stream, _)) = listener.accept().await else {
+                // Out of file descriptors, most likely.
+                unknown.pop_front();
+                sleep(Duration::from_millis(10)).await;
+                continue;
+            };
+            unknown.retain(|place| !place.is_closed());
+            if unknown.len() == UNKNOWN_LIMIT {
+                unknown.pop_front();
+            }
+            let (place, displaced) = oneshot::channel();
+            unknown.push_back(place);
+            let (acceptor, door, stopping) = (acceptor.clone(), door.clone(), stopping.subscribe());
+            tokio::spawn(async move {
+                let session = Arc::new(Session::default());
+                let greeted = tokio::select! {
+                    greeted = timeout(GREETING_LIMIT, greet(stream, &acceptor, &door, session.clone())) => greeted,
+                    _ = displaced => return,
+                };
+                if let Ok(Ok((stream, guest))) = greeted {
+                    session.run(stream, guest, stopping).await;
+                }
+            });
+        }
+    };
+    tokio::select! {
+        () = accept => {}
+        () = stop => {}
+    }
+    drop(listener);
+    stopping.send_replace(true);
+    _ = timeout(DRAIN_LIMIT, stopping.closed()).await;
+}
+
+type Stream = TlsStream<BufReader<Socket<Arc<Session>>>>;
+
+async fn greet(
+    stream: TcpStream,
+    acceptor: &TlsAcceptor,
+    door: &Arc<Door>,
+    session: Arc<Session>,
+) -> io::Result<(Stream, Guest)> {
+    let mut stream = acceptor.accept(Socket::buffered(stream, session)?).await?;
+    stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES));
+    let key = stream.get_ref().1.peer_certificates().and_then(|keys| tls::key_of(keys.first()?));
+    let hello = Frame::read(&mut stream, HELLO_BYTES).await?;
+    let admitted = match (key, hello.kind, decode(&hello.body)) {
+        (Some(key), Kind::Hello, Ok(credential)) => door.admit(key, credential),
+        _ => Err(Refusal::Malformed),
+    };
+    match admitted {
+        Ok(guest) => Ok((stream, guest)),
+        Err(refusal) => {
+            Frame::new(Kind::Refusal, 0, encode(&refusal)).write(&mut stream).await?;
+            stream.flush().await?;
+            // Closing with calls unread would reset the connection, and the reason could be lost with it.
+            tokio::io::copy(&mut stream, &mut tokio::io::sink()).await?;
+            Err(io::ErrorKind::PermissionDenied.into())
+        }
+    }
+}
+
+#[derive(Default)]
+struct Session {
+    running: Mutex<HashMap<u64, AbortHandle>>,
+    /// Bytes have arrived since we last sent any.
+    owes_beat: AtomicBool,
+    stirred: Notify,
+}
+
+/// A frame on its way out, which holds its memory's reservation until it has left.
+type Outgoing = (Frame, Option<OwnedSemaphorePermit>);
+
+impl Session {
+    async fn run(self: Arc<Self>, stream: Stream, guest: Guest, stopping: watch::Receiver<bool>) {
+        let (reader, writer) = tokio::io::split(stream);
+        let (replies, outgoing) = mpsc::channel(64);
+        _ = tokio::try_join!(
+            self.receive(reader, Arc::new(guest), replies, stopping.clone()),
+            self.send(BufWriter::with_capacity(16 << 10, writer), outgoing)
+        );
+        self.running.lock().drain().for_each(|(_, task)| task.abort());
+    }
+
+    async fn receive(
+        self: &Arc<Self>,
+        mut reader: impl AsyncRead + Unpin,
+        guest: Arc<Guest>,
+        replies: mpsc::Sender<Outgoing>,
+        mut stopping: watch::Receiver<bool>,
+    ) -> io::Result<()> {
+        let limit = guest.request_limit();
+        let mut stop = std::pin::pin!(async { _ = stopping.wait_for(|&stopping| stopping).await });
+        loop {
+            let Frame { kind, call, body } = tokio::select! {
+                frame = timeout(IDLE_LIMIT, Frame::read(&mut reader, limit)) => frame??,
+                () = &mut stop => return Ok(()),
+            };
+            match kind {
+                Kind::Call => match guest.reserve(body.len()) {
+                    Ok(reservation) => self.start(call, body, reservation, guest.clone(), replies.clone()),
+                    Err(refusal) => _ = replies.send((reply(call, Err(refusal)), None)).await,
+                },
+                Kind::Cancel => self.running.lock().remove(&call).iter().for_each(AbortHandle::abort),
+                _ => return Err(io::ErrorKind::InvalidData.into()),
+            }
+        }
+    }
+
+    fn start(
+        self: &Arc<Self>,
+        call: u64,
+        body: Bytes,
+        reservation: OwnedSemaphorePermit,
+        guest: Arc<Guest>,
+        replies: mpsc::Sender<Outgoing>,
+    ) {
+        let session = self.clone();
+        // Held across the spawn, so that a quick task cannot take itself off the list before it is on it.
+        let mut running = self.running.lock();
+        let task = tokio::spawn(async move {
+            _ = replies.send((reply(call, guest.call(body).await), Some(reservation))).await;
+            session.running.lock().remove(&call);
+        });
+        running.insert(call, task.abort_handle());
+    }
+
+    async fn send(
+        &self,
+        mut writer: impl AsyncWrite + Unpin,
+        mut outgoing: mpsc::Receiver<Outgoing>,
+    ) -> io::Result<()> {
+        loop {
+            let (frame, _reservation) = tokio::select! {
+                biased;
+                next = outgoing.recv() => match next {
+                    Some(next) => next,
+                    None => return writer.shutdown().await,
+                },
+                () = self.until_beat_is_due() => (Frame::new(Kind::Beat, 0, Bytes::new()), None),
+            };
+            self.owes_beat.store(false, Relaxed);
+            timeout(WRITE_LIMIT, frame.write(&mut writer)).await??;
+            if outgoing.is_empty() {
+                timeout(WRITE_LIMIT, writer.flush()).await??;
+            }
+        }
+    }
+
+    async fn until_beat_is_due(&self) {
+        while !self.owes_beat.load(Relaxed) && self.running.lock().is_empty() {
+            self.stirred.notified().await;
+        }
+        sleep(Health::BEAT).await;
+    }
+}
+
+fn reply(call: u64, outcome: Result<Bytes, Refusal>) -> Frame {
+    outcome.map_or_else(
+        |refusal| Frame::new(Kind::Refusal, call, encode(&refusal)),
+        |body| Frame::new(Kind::Reply, call, body),
+    )
+}
+
+impl Observer for Arc<Session> {
+    fn received(&self, _: usize) {
+        if !self.owes_beat.swap(true, Relaxed) {
+            self.stirred.notify_one();
+        }
+    }
+}
