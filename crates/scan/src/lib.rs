@@ -1,0 +1,13 @@
+//! Answers queries by passing over a shard, many at a time.
+//!
+//! One query is bound by memory, and a few dozen cost little more, so all that wait share each trip through it.
+//! Queries are grouped by arrival alone, and the work is the same for any coefficients.
+
+mod memory;
+mod scanner;
+mod unit;
+mod view;
+
+pub use memory::Resident;
+pub use scanner::{Busy, Scanner, Totals};
+pub use view::{Scannable, View};

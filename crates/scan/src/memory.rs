@@ -1,0 +1,105 @@
+//! Memory for pieces: packed end to end in huge pages, and handed back to the system as it empties.
+//!
+//! With small pages a scan that is bound by memory runs a quarter slower. General allocators either use them for
+//! blocks of a piece's size, or round those up by a quarter.
+#![allow(unsafe_code)]
+
+use std::collections::BTreeMap;
+use std::ptr;
+
+use parking_lot::Mutex;
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
+
+const HUGE_PAGE: usize = 2 << 20;
+const REGION: usize = 1 << 30;
+const ALIGNMENT: usize = 64;
+
+/// Unused stretches of the regions, as address and length. No two touch.
+static FREE: Mutex<BTreeMap<usize, usize>> = Mutex::new(BTreeMap::new());
+
+/// Immutable bytes that start on a cache line.
+pub struct Resident {
+    address: usize,
+    length: usize,
+}
+
+impl Resident {
+    pub fn new(bytes: &[u8]) -> Self {
+        let address = take(footprint(bytes.len()));
+        // SAFETY: `take` gave these mapped bytes to us alone.
+        unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), ptr::with_exposed_provenance_mut(address), bytes.len()) };
+        Self { address, length: bytes.len() }
+    }
+}
+
+impl std::ops::Deref for Resident {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        // SAFETY: the bytes were written in `new`, and are ours and unchanged until `drop`.
+        unsafe { std::slice::from_raw_parts(ptr::with_exposed_provenance(self.address), self.length) }
+    }
+}
+
+impl Drop for Resident {
+    fn drop(&mut self) {
+        let (own_start, own_end) = (self.address, self.address + footprint(self.length));
+        let mut free = FREE.lock();
+        let end = own_end + free.remove(&own_end).unwrap_or(0);
+        let before = free.range(..own_start).next_back().filter(|&(address, length)| address + length == own_start);
+        let start = before.map_or(own_start, |(&address, _)| address);
+        free.insert(start, end - start);
+
+        let first = start.next_multiple_of(HUGE_PAGE).max(own_start / HUGE_PAGE * HUGE_PAGE);
+        let last = (end / HUGE_PAGE * HUGE_PAGE).min(own_end.next_multiple_of(HUGE_PAGE));
+        if first < last {
+            // SAFETY: these pages lie wholly inside a free stretch, and the lock keeps anyone from taking it.
+            _ = unsafe { madvise(ptr::with_exposed_provenance_mut(first), last - first, Advice::LinuxDontNeed) };
+        }
+    }
+}
+
+fn footprint(length: usize) -> usize {
+    length.max(1).next_multiple_of(ALIGNMENT)
+}
+
+/// The lowest stretch that fits, which keeps the pieces close together.
+fn take(bytes: usize) -> usize {
+    let mut free = FREE.lock();
+    let found = free.iter().map(|(&address, &length)| (address, length)).find(|&(_, length)| length >= bytes);
+    let (address, length) = found.unwrap_or_else(|| map_region(bytes.max(REGION)));
+    free.remove(&address);
+    if length > bytes {
+        free.insert(address + bytes, length - bytes);
+    }
+    address
+}
+
+/// Address space only: a page takes memory when it is first written.
+fn map_region(length: usize) -> (usize, usize) {
+    // The spare page keeps stretches of different regions from ever touching.
+    let (mapped, access) = (length + HUGE_PAGE, ProtFlags::READ | ProtFlags::WRITE);
+    // SAFETY: a new private mapping at an address of the system's choice affects no other memory.
+    let region = unsafe { mmap_anonymous(ptr::null_mut(), mapped, access, MapFlags::PRIVATE | MapFlags::NORESERVE) };
+    let region = region.expect("there is address space for the shard");
+    // SAFETY: this advice changes no contents. Without huge pages it fails, and the scan is only slower.
+    _ = unsafe { madvise(region, mapped, Advice::LinuxHugepage) };
+    (region.expose_provenance(), length)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn freeing_some_pieces_leaves_their_neighbours_intact() {
+        let bytes = |seed: usize| vec![seed as u8 | 1; seed * 7919 % 900_000];
+        let mut held: Vec<_> = (0..200).map(|seed| (seed, Resident::new(&bytes(seed)))).collect();
+        held.retain(|(seed, _)| seed % 10 == 0 || seed % 13 == 0);
+        held.extend((200..300).map(|seed| (seed, Resident::new(&bytes(seed)))));
+        for (seed, piece) in &held {
+            assert!(piece[..] == bytes(*seed)[..]);
+            assert_eq!(piece.as_ptr() as usize % ALIGNMENT, 0);
+        }
+    }
+}

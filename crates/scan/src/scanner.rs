@@ -1,0 +1,170 @@
+//! Which queries go through which unit, and on which thread.
+//!
+//! Passes run back to back, and each takes every query that waits. Threads take the next unit as they come free,
+//! so a slow one holds up little.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::oneshot;
+
+use crate::unit::{Job, Scratch, Shape};
+use crate::{Scannable, View};
+
+/// Larger batches are no more efficient.
+const LARGEST_BATCH: usize = 256;
+/// A query that waits this long for a place in the scan is refused.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
+
+pub struct Scanner<P> {
+    shared: Arc<Shared<P>>,
+    threads: usize,
+}
+
+/// The scan is full of queries that rank higher.
+#[derive(Debug)]
+pub struct Busy;
+
+/// Running totals, from which rates and the mean batch follow.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Totals {
+    pub bytes_read: u64,
+    pub multiply_adds: u64,
+    pub busy: Duration,
+}
+
+struct Shared<P> {
+    shape: Shape,
+    schedule: Mutex<Schedule<P>>,
+    work: Condvar,
+}
+
+struct Schedule<P> {
+    /// By ticket, then arrival.
+    waiting: BTreeMap<(u32, u64), Passenger<P>>,
+    arrivals: u64,
+    riding: Vec<Passenger<P>>,
+    next_unit: usize,
+    totals: Totals,
+    stopped: bool,
+}
+
+struct Passenger<P> {
+    job: Arc<Job<P>>,
+    since: Instant,
+    to_start: usize,
+    to_finish: usize,
+    reply: oneshot::Sender<Result<Vec<u8>, Busy>>,
+}
+
+impl<P: Scannable> Scanner<P> {
+    /// With no threads, each query is answered on its caller's, as a deterministic simulation needs.
+    pub fn new(threads: usize, lanes: usize, answer_bytes: usize) -> Self {
+        let schedule = Schedule {
+            waiting: BTreeMap::new(),
+            arrivals: 0,
+            riding: Vec::new(),
+            next_unit: 0,
+            totals: Totals::default(),
+            stopped: false,
+        };
+        let shape = Shape { lanes, answer_bytes };
+        let shared = Arc::new(Shared { shape, schedule: Mutex::new(schedule), work: Condvar::new() });
+        for _ in 0..threads {
+            let shared = shared.clone();
+            std::thread::Builder::new().name("scan".into()).spawn(move || shared.work()).expect("a thread starts");
+        }
+        Self { shared, threads }
+    }
+
+    /// The sum of `view`'s pieces, each lane times `coefficients[lane][stripe]`. Dropping the future ends the work.
+    pub async fn answer(&self, view: Arc<View<P>>, coefficients: Vec<Vec<u8>>, ticket: u32) -> Result<Vec<u8>, Busy> {
+        let shape = self.shared.shape;
+        let job = Arc::new(Job::new(shape, view, &{ coefficients }));
+        let units = job.units(shape);
+        if self.threads == 0 || units == 0 {
+            (0..units).for_each(|unit| _ = shape.scan(unit, std::slice::from_ref(&job), &mut Scratch::default()));
+            return Ok(std::mem::take(&mut *job.answer.lock()));
+        }
+        let (reply, answer) = oneshot::channel();
+        {
+            let schedule = &mut *self.shared.schedule.lock();
+            schedule.arrivals += 1;
+            let passenger = Passenger { job, since: Instant::now(), to_start: units, to_finish: units, reply };
+            schedule.waiting.insert((ticket, schedule.arrivals), passenger);
+        }
+        self.shared.work.notify_all();
+        answer.await.unwrap_or(Err(Busy))
+    }
+
+    pub fn totals(&self) -> Totals {
+        self.shared.schedule.lock().totals
+    }
+}
+
+impl<P> Drop for Scanner<P> {
+    fn drop(&mut self) {
+        self.shared.schedule.lock().stopped = true;
+        self.shared.work.notify_all();
+    }
+}
+
+impl<P: Scannable> Shared<P> {
+    fn work(&self) {
+        // Messages are short work and others wait on them, so they go first.
+        _ = rustix::process::nice(10);
+        let mut scratch = Scratch::default();
+        let mut schedule = self.schedule.lock();
+        while !schedule.stopped {
+            let Some((unit, batch)) = schedule.next(self.shape) else {
+                self.work.wait(&mut schedule);
+                continue;
+            };
+            drop(schedule);
+            let started = Instant::now();
+            let bytes = self.shape.scan(unit, &batch, &mut scratch) as u64;
+            schedule = self.schedule.lock();
+            schedule.totals.bytes_read += bytes;
+            schedule.totals.multiply_adds += bytes * batch.len() as u64;
+            schedule.totals.busy += started.elapsed();
+            schedule.finish(&batch);
+        }
+    }
+}
+
+impl<P: Scannable> Schedule<P> {
+    fn next(&mut self, shape: Shape) -> Option<(usize, Vec<Arc<Job<P>>>)> {
+        self.riding.retain(|passenger| !passenger.reply.is_closed());
+        self.waiting.retain(|_, passenger| !passenger.reply.is_closed() && passenger.since.elapsed() < LONGEST_WAIT);
+        if self.riding.iter().all(|passenger| passenger.to_start == 0) {
+            self.next_unit = 0;
+            let boarding = std::iter::from_fn(|| self.waiting.pop_first()).take(LARGEST_BATCH);
+            self.riding.extend(boarding.map(|(_, passenger)| passenger));
+        }
+        let unit = self.next_unit;
+        let mut batch = Vec::new();
+        for passenger in self.riding.iter_mut().filter(|p| p.to_start > 0 && unit < p.job.units(shape)) {
+            passenger.to_start -= 1;
+            batch.push(passenger.job.clone());
+        }
+        self.next_unit += 1;
+        (!batch.is_empty()).then_some((unit, batch))
+    }
+
+    fn finish(&mut self, batch: &[Arc<Job<P>>]) {
+        // Both lists are in the order of boarding, but jobs that were dropped since have left ours.
+        let mut rest = batch;
+        let done = self.riding.extract_if(.., |passenger| {
+            if let Some(at) = rest.iter().position(|job| Arc::ptr_eq(job, &passenger.job)) {
+                rest = &rest[at + 1..];
+                passenger.to_finish -= 1;
+            }
+            passenger.to_finish == 0
+        });
+        for passenger in done {
+            _ = passenger.reply.send(Ok(std::mem::take(&mut *passenger.job.answer.lock())));
+        }
+    }
+}

@@ -1,0 +1,57 @@
+use std::sync::Arc;
+
+/// Stripes in a block: the part of a view that a commit copies, and that the scan takes at once.
+pub(crate) const BLOCK: usize = 256;
+
+pub(crate) type Block<P> = [Option<Arc<P>>; BLOCK];
+
+/// A piece as the scan sees it.
+pub trait Scannable: Send + Sync + 'static {
+    /// The lanes end to end, all of one width. Whatever lies beyond that width counts as zeros.
+    fn lanes(&self) -> &[u8];
+}
+
+/// A shard at one snapshot: the piece of each stripe. Views share what they have in common, so a copy is cheap.
+pub struct View<P> {
+    pub(crate) blocks: Vec<Arc<Block<P>>>,
+    stripes: usize,
+}
+
+impl<P> View<P> {
+    pub fn stripes(&self) -> usize {
+        self.stripes
+    }
+
+    pub fn get(&self, stripe: usize) -> Option<&Arc<P>> {
+        self.blocks.get(stripe / BLOCK)?[stripe % BLOCK].as_ref()
+    }
+
+    pub fn pieces(&self) -> impl Iterator<Item = &Arc<P>> {
+        self.blocks.iter().flat_map(|block| block.iter().flatten())
+    }
+
+    /// Does nothing for a stripe beyond the end.
+    pub fn set(&mut self, stripe: usize, piece: Option<Arc<P>>) {
+        if stripe < self.stripes {
+            Arc::make_mut(&mut self.blocks[stripe / BLOCK])[stripe % BLOCK] = piece;
+        }
+    }
+
+    pub fn resize(&mut self, stripes: usize) {
+        (stripes..self.stripes).for_each(|stripe| self.set(stripe, None));
+        self.blocks.resize_with(stripes.div_ceil(BLOCK), || Arc::new([const { None }; BLOCK]));
+        self.stripes = stripes;
+    }
+}
+
+impl<P> Default for View<P> {
+    fn default() -> Self {
+        Self { blocks: Vec::new(), stripes: 0 }
+    }
+}
+
+impl<P> Clone for View<P> {
+    fn clone(&self) -> Self {
+        Self { blocks: self.blocks.clone(), stripes: self.stripes }
+    }
+}

@@ -1,0 +1,160 @@
+//! Learning the newest head, and applying the manifests that lead to it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use lanternfold_catalog::{Blob, Head, Manifest, Piece};
+use lanternfold_gather::history::{self, Peers, Progress, Source};
+use lanternfold_gather::newest_head;
+use lanternfold_protocol::messages::{GetBlob, GetManifests, GetStatus};
+use lanternfold_protocol::{Health, Refusal, offload};
+use lanternfold_scan::Resident;
+use lanternfold_trust::Digest;
+use tokio::time::{sleep, timeout};
+
+use crate::Server;
+use crate::store::{File, parse_piece};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const GOSSIP_PAUSE: Duration = Duration::from_millis(250);
+
+impl Server {
+    /// First has peers confirm the head, since this disk may be old or empty. Then keeps asking one peer after another,
+    /// so that a head spreads even if its librarian died while publishing it.
+    pub(crate) async fn track_peers(self: &Arc<Self>) {
+        while let Err(refusal) = self.become_informed().await {
+            tracing::debug!(%refusal, "waiting for peers");
+            sleep(RETRY_PAUSE).await;
+        }
+        for turn in self.share + 1.. {
+            let fleet = self.fleet();
+            let own = fleet.roster.cells.iter().position(|cell| cell.servers[self.share].key == self.key.public());
+            // Now and then this share's server in another cell, in case the head reached only that one.
+            let peer = match own.filter(|_| turn % 7 != 0 || fleet.cells.len() == 1) {
+                Some(cell) => &fleet.cells[cell][turn % self.scheme.servers],
+                None => &fleet.cells[turn / 7 % fleet.cells.len()][self.share],
+            };
+            if let Ok(Ok(status)) = timeout(GOSSIP_PAUSE, peer.call(GetStatus)).await
+                && let Some(head) = status.head
+            {
+                _ = self.learn(head).await;
+            }
+            // Repair passes over copies behind doubtful links, so something else must find out that they are back.
+            let siblings = fleet.cells.iter().map(|cell| &cell[self.share]);
+            let doubtful = siblings.chain(&fleet.librarians).filter(|peer| peer.health().is_doubtful());
+            let calls = join_all(doubtful.map(|peer| timeout(GOSSIP_PAUSE, peer.call(GetStatus))).collect::<Vec<_>>());
+            tokio::join!(biased; sleep(GOSSIP_PAUSE), calls);
+        }
+    }
+
+    async fn become_informed(&self) -> Result<(), Refusal> {
+        let fleet = self.fleet();
+        let newest = timeout(2 * Health::PATIENCE, newest_head(&fleet, &self.key.public()))
+            .await
+            .map_err(|_| Refusal::Behind)??;
+        let own = self.ledger.lock().head;
+        let head = own.filter(|own| own.number() > newest.number()).unwrap_or(newest);
+        // Even our own is written again: the process that wrote it may have died before its sync.
+        self.store.write_head(&mut *self.store.next_head.lock().await, &head).await?;
+        self.change(|ledger| (ledger.head, ledger.informed) = (Some(head), true));
+        tracing::info!(snapshot = head.number(), "learned the newest head");
+        Ok(())
+    }
+
+    /// Returns once `head` or a later one is on disk.
+    pub(crate) async fn learn(self: &Arc<Self>, head: Head) -> Result<(), Refusal> {
+        let own = self.soon(|ledger| ledger.head.filter(|_| ledger.informed)).await?;
+        if head.number() < own.number() || head.id == own.id {
+            return Ok(());
+        }
+        self.fleet().verify(&head)?;
+        if head.number() == own.number() {
+            tracing::error!(snapshot = head.number(), "two different heads have one number");
+            return Err(Refusal::Fork(head.number()));
+        }
+        // In a task of its own, so that a caller who leaves cannot abandon a write that is still going on.
+        let server = self.clone();
+        let storing = tokio::spawn(async move {
+            let mut which = server.store.next_head.lock().await;
+            if server.ledger.lock().head.is_none_or(|own| own.number() < head.number()) {
+                server.store.write_head(&mut which, &head).await?;
+                server.change(|ledger| ledger.head = Some(head));
+            }
+            Ok(())
+        });
+        storing.await.unwrap_or(Err(Refusal::Broken))
+    }
+
+    pub(crate) async fn load_pieces(&self) {
+        let files = self.store.list().await.unwrap_or_default();
+        let roots = files.into_iter().filter_map(|file| if let File::Piece(root) = file { Some(root) } else { None });
+        let load = async |root| match self.read_piece(root).await {
+            Some(piece) => {
+                let (label, bytes) = offload(move || (piece.label, Resident::new(&piece.data))).await;
+                self.ledger.lock().hold(label, bytes);
+            }
+            None => self.store.discard(File::Piece(root)).await,
+        };
+        futures::stream::iter(roots.collect::<Vec<_>>()).for_each_concurrent(4, load).await;
+    }
+
+    pub(crate) async fn read_piece(&self, root: Digest) -> Option<Piece> {
+        let (file, share) = (self.store.read(File::Piece(root)).await?, self.share);
+        offload(move || parse_piece(&file, &root, share)).await
+    }
+
+    /// Applies manifests up to each new head. That only notes which pieces are missing: a server that was away fetches
+    /// what the newest snapshots need, never every version in between.
+    pub(crate) async fn follow_head(&self) {
+        loop {
+            let (have, head) = self
+                .until(|ledger| {
+                    let (have, head) = (ledger.applied(), ledger.head.filter(|_| ledger.informed)?);
+                    (have.unwrap_or_default().number < head.number()).then_some((have, head))
+                })
+                .await;
+            // A query can bring a head a moment before the librarian's manifest arrives.
+            _ = timeout(Duration::from_millis(10), self.until(|ledger| ledger.manifest(head.id))).await;
+            match history::fetch(self, have, head.id, &Progress::default()).await {
+                Ok(update) => self.change(|ledger| ledger.apply(&update)),
+                Err(refusal) => {
+                    tracing::debug!(%refusal, snapshot = head.number(), "cannot fetch manifests yet");
+                    sleep(RETRY_PAUSE).await;
+                }
+            }
+        }
+    }
+
+    fn peers(&self) -> Peers {
+        let fleet = self.fleet();
+        let me = fleet.servers().position(|peer| peer.node.key == self.key.public());
+        Peers::new(fleet.servers(), me.unwrap_or(0) + 1)
+    }
+}
+
+/// Our own copy if it is intact, or else a peer's, which we keep.
+#[async_trait::async_trait]
+impl Source for Server {
+    async fn manifests(&self, wanted: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
+        if let Ok(page) = self.own_manifests(&wanted) {
+            return Ok(page);
+        }
+        let page = self.peers().manifests(wanted).await?;
+        self.ledger.lock().adopt(&page);
+        Ok(page)
+    }
+
+    async fn blob(&self, wanted: GetBlob) -> Result<Vec<u8>, Refusal> {
+        let (file, digest) = (File::Blob(wanted.checkpoint, wanted.digest), wanted.digest);
+        if let Some(compressed) = self.store.read(file).await
+            && let Ok(plain) = offload(move || Blob { digest, compressed }.open()).await
+        {
+            return Ok(plain);
+        }
+        let (blob, plain) = self.peers().fetch_blob(wanted).await?;
+        _ = self.store.write(vec![(file, blob.compressed)]).await;
+        Ok(plain)
+    }
+}

@@ -1,0 +1,271 @@
+//! What a server knows and holds, and the rules for what it may forget. No I/O.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use lanternfold_catalog::{Head, Label, Manifest, Piece, SnapshotId, Stripe};
+use lanternfold_gather::history::Update;
+use lanternfold_planted as planted;
+use lanternfold_protocol::Refusal;
+use lanternfold_scan::{Resident, Scannable, View};
+use lanternfold_trust::Digest;
+use tokio::time::Instant;
+
+use crate::store::File;
+
+/// How long a snapshot stays after the next has come: longer than any retrieval that pinned it may take.
+const RETENTION: Duration = Duration::from_secs(8);
+/// Of many commits applied at once, only the last few can have been pinned by anyone.
+const RETAINED_OF_A_BACKLOG: usize = 64;
+/// A missing piece is most often on its way from the librarian, so fetching it waits a little.
+const GRACE: Duration = Duration::from_millis(400);
+const GRACE_WHILE_A_QUERY_WAITS: Duration = Duration::from_millis(40);
+/// With more pieces than this to fetch, a query would wait in vain.
+const MOST_FETCHED_FOR_A_QUERY: usize = 512;
+
+pub struct Ledger {
+    slice: usize,
+    /// The newest head on disk.
+    pub head: Option<Head>,
+    /// Whether peers have confirmed, since the start, that `head` is not from an old disk.
+    pub informed: bool,
+    /// Committed and staged alike.
+    manifests: BTreeMap<SnapshotId, Arc<Manifest>>,
+    /// Oldest first.
+    snapshots: VecDeque<Snapshot>,
+    holdings: BTreeMap<Digest, Arc<Holding>>,
+    /// The holdings of snapshots that have no piece yet.
+    pub gaps: BTreeMap<Digest, Gap>,
+    /// Right in memory, but not on disk.
+    pub unsaved: BTreeSet<File>,
+    /// Forgotten, but still on disk.
+    unwanted: Vec<File>,
+    /// Set when a piece in memory no longer matches its hash.
+    pub memory_is_damaged: bool,
+}
+
+struct Snapshot {
+    id: SnapshotId,
+    view: Arc<View<Holding>>,
+    applied_at: Instant,
+}
+
+/// The place for this server's piece of one version of a stripe.
+pub struct Holding {
+    pub root: Digest,
+    piece: OnceLock<(Label, Resident)>,
+}
+
+pub struct Gap {
+    stripe: usize,
+    noticed: Instant,
+    /// When to fetch it.
+    pub due: Instant,
+    /// Whether a query waits for it.
+    pub urgent: bool,
+}
+
+impl Ledger {
+    pub fn new(slice: usize, head: Option<Head>, manifests: Vec<Manifest>) -> Self {
+        Self {
+            slice,
+            head,
+            informed: false,
+            manifests: manifests.into_iter().map(|manifest| (manifest.id(), Arc::new(manifest))).collect(),
+            snapshots: VecDeque::new(),
+            holdings: BTreeMap::new(),
+            gaps: BTreeMap::new(),
+            unsaved: BTreeSet::new(),
+            unwanted: Vec::new(),
+            memory_is_damaged: false,
+        }
+    }
+
+    /// The newest snapshot that has been applied since the start.
+    pub fn applied(&self) -> Option<SnapshotId> {
+        self.snapshots.back().map(|snapshot| snapshot.id)
+    }
+
+    pub fn manifest(&self, id: SnapshotId) -> Option<Arc<Manifest>> {
+        self.manifests.get(&id).cloned()
+    }
+
+    pub fn holding(&self, root: &Digest) -> Option<Arc<Holding>> {
+        self.holdings.get(root).cloned()
+    }
+
+    /// Everything that should be on disk, blobs apart.
+    pub fn files(&self) -> Vec<File> {
+        let pieces = self.holdings.keys().copied().map(File::Piece);
+        self.manifests.keys().copied().map(File::Manifest).chain(pieces).collect()
+    }
+
+    /// Takes in a manifest that a librarian hopes to commit.
+    pub fn stage(&mut self, manifest: Arc<Manifest>) -> Result<(), Refusal> {
+        if manifest.number <= self.applied().unwrap_or_default().number && !self.manifests.contains_key(&manifest.id())
+        {
+            return Err(Refusal::Unavailable(format!("another commit has the number {}", manifest.number)));
+        }
+        self.manifests.insert(manifest.id(), manifest);
+        Ok(())
+    }
+
+    /// Takes in committed manifests that a peer had and we did not.
+    pub fn adopt(&mut self, manifests: &[Arc<Manifest>]) {
+        for manifest in manifests {
+            if self.manifests.insert(manifest.id(), manifest.clone()).is_none() {
+                self.unsaved.insert(File::Manifest(manifest.id()));
+            }
+        }
+    }
+
+    /// Takes in a checked piece. It stays at least for as long as the result is kept.
+    pub fn hold(&mut self, label: Label, bytes: Resident) -> Arc<Holding> {
+        let holding = self.place_for(label.root());
+        _ = holding.piece.set((label, bytes));
+        self.gaps.remove(&holding.root);
+        holding
+    }
+
+    pub fn apply(&mut self, update: &Update) {
+        let mut view = self.snapshots.back().map(|snapshot| View::clone(&snapshot.view)).unwrap_or_default();
+        if let Some(checkpoint) = &update.checkpoint {
+            view.resize(checkpoint.stripes().len());
+            for (number, stripe) in checkpoint.stripes().iter().enumerate() {
+                self.seat(&mut view, number, stripe);
+            }
+        }
+        for (done, manifest) in update.manifests.iter().enumerate() {
+            view.resize(manifest.stripe_count as usize);
+            for (number, stripe) in &manifest.stripes {
+                self.seat(&mut view, *number as usize, stripe);
+            }
+            self.forget_manifests(manifest.number..manifest.number + 1, |rival| rival.id() != manifest.id());
+            if update.manifests.len() - done <= RETAINED_OF_A_BACKLOG {
+                let view = Arc::new(view.clone());
+                self.snapshots.push_back(Snapshot { id: manifest.id(), view, applied_at: Instant::now() });
+            }
+        }
+    }
+
+    /// The whole shard at snapshot `id`, or why there never will be one here. `None` means not yet, and hurries
+    /// whatever is lacking.
+    pub fn view(&mut self, id: SnapshotId) -> Option<Result<Arc<View<Holding>>, Refusal>> {
+        if self.applied()?.number < id.number {
+            return None;
+        }
+        let is_wanted = |snapshot: &&Snapshot| snapshot.id.number == id.number;
+        let view = match self.snapshots.iter().find(is_wanted) {
+            _ if planted::on(planted::WRONG_SNAPSHOT) => &self.snapshots[0].view,
+            None => return Some(Err(Refusal::Expired(Box::new(self.head?)))),
+            Some(snapshot) if snapshot.id != id => return Some(Err(Refusal::Fork(id.number))),
+            Some(snapshot) => &snapshot.view,
+        };
+        let lacking = self.gaps.iter_mut().filter(|(root, gap)| gap.is_in(root, view));
+        let lacking: Vec<_> = lacking.take(MOST_FETCHED_FOR_A_QUERY + 1).collect();
+        if lacking.len() > MOST_FETCHED_FOR_A_QUERY {
+            return Some(Err(Refusal::Behind));
+        }
+        let whole = lacking.is_empty();
+        for (_, gap) in lacking.into_iter().filter(|(_, gap)| !gap.urgent) {
+            gap.urgent = true;
+            gap.due = gap.due.min(gap.noticed + GRACE_WHILE_A_QUERY_WAITS);
+        }
+        whole.then(|| Ok(view.clone()))
+    }
+
+    /// The pieces that the newest snapshot lacks.
+    pub fn current_gaps(&self) -> impl Iterator<Item = (&Digest, &Gap)> {
+        self.gaps.iter().filter(|(root, gap)| self.snapshots.back().is_some_and(|newest| gap.is_in(root, &newest.view)))
+    }
+
+    /// Forgets what nobody can need any more, and returns the files to remove.
+    ///
+    /// Staged data never goes on a timer, since its commit may have happened without our hearing of it. It goes when
+    /// another manifest has won its number, or when its own author has moved on to a later attempt at that number.
+    pub fn sweep(&mut self) -> Vec<File> {
+        let Some(newest) = self.applied().and_then(|id| self.manifest(id)) else { return Vec::new() };
+        while self.snapshots.get(1).is_some_and(|next| next.applied_at.elapsed() > RETENTION) {
+            self.snapshots.pop_front();
+        }
+        self.forget_manifests(0..newest.log_start() + 1, |_| true);
+        let undecided = newest.number + 1..u64::MAX;
+        let attempts: Vec<_> = self.numbered(undecided.clone()).map(|staged| (staged.number, staged.attempt)).collect();
+        self.forget_manifests(undecided.clone(), |staged| {
+            let own = staged.attempt;
+            attempts.iter().any(|&(number, other)| {
+                (number, other.author) == (staged.number, own.author) && other.count > own.count
+            })
+        });
+
+        let stripes = self.numbered(undecided).flat_map(|staged| &staged.stripes);
+        let staged: BTreeSet<Digest> = stripes.filter_map(|(_, stripe)| self.root_of(stripe)).collect();
+        // Views and writers under way each keep a reference, so ours being the only one means that there are none.
+        let unused =
+            self.holdings.extract_if(.., |root, holding| Arc::strong_count(holding) == 1 && !staged.contains(root));
+        for (root, _) in unused {
+            self.gaps.remove(&root);
+            self.unwanted.push(File::Piece(root));
+        }
+        let mut files = std::mem::take(&mut self.unwanted);
+        files.retain(|file| !matches!(file, File::Manifest(id) if self.manifests.contains_key(id)));
+        files.iter().for_each(|file| _ = self.unsaved.remove(file));
+        files
+    }
+
+    fn seat(&mut self, view: &mut View<Holding>, number: usize, stripe: &Option<Stripe>) {
+        let holding = self.root_of(stripe).map(|root| self.place_for(root));
+        if let Some(holding) = holding.as_ref().filter(|holding| holding.piece.get().is_none()) {
+            let noticed = Instant::now();
+            self.gaps.entry(holding.root).or_insert(Gap {
+                stripe: number,
+                noticed,
+                due: noticed + GRACE,
+                urgent: false,
+            });
+        }
+        view.set(number, holding);
+    }
+
+    fn root_of(&self, stripe: &Option<Stripe>) -> Option<Digest> {
+        stripe.as_ref()?.roots.get(self.slice).copied()
+    }
+
+    fn place_for(&mut self, root: Digest) -> Arc<Holding> {
+        self.holdings.entry(root).or_insert_with(|| Arc::new(Holding { root, piece: OnceLock::new() })).clone()
+    }
+
+    fn numbered(&self, numbers: std::ops::Range<u64>) -> impl Iterator<Item = &Arc<Manifest>> {
+        let first = |number| SnapshotId { number, manifest: Digest::default() };
+        self.manifests.range(first(numbers.start)..first(numbers.end)).map(|(_, manifest)| manifest)
+    }
+
+    fn forget_manifests(&mut self, numbers: std::ops::Range<u64>, unwanted: impl Fn(&Manifest) -> bool) {
+        let ids: Vec<_> =
+            self.numbered(numbers).filter(|manifest| unwanted(manifest)).map(|manifest| manifest.id()).collect();
+        for id in ids {
+            self.manifests.remove(&id);
+            self.unwanted.push(File::Manifest(id));
+        }
+    }
+}
+
+impl Holding {
+    /// A copy of the piece, if it has come.
+    pub fn piece(&self) -> Option<Piece> {
+        self.piece.get().map(|(label, bytes)| Piece { label: label.clone(), data: bytes.to_vec().into() })
+    }
+}
+
+impl Scannable for Holding {
+    fn lanes(&self) -> &[u8] {
+        &self.piece.get().expect("a view is scanned only once it has no gaps").1
+    }
+}
+
+impl Gap {
+    fn is_in(&self, root: &Digest, view: &View<Holding>) -> bool {
+        view.get(self.stripe).is_some_and(|holding| holding.root == *root)
+    }
+}

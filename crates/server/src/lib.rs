@@ -1,0 +1,114 @@
+//! A server holds one share of one slice, and answers a query from exactly the snapshot that it names, or not at all.
+//!
+//! The [ledger](ledger) is what it knows, and the [store](store) what it has on disk. Requests and the tasks of
+//! [catching up](catch_up), [repair] and [upkeep] change those two, and otherwise do not know of each other.
+
+mod catch_up;
+mod ledger;
+mod repair;
+mod requests;
+pub mod store;
+mod upkeep;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use lanternfold_disk::Disk;
+use lanternfold_protocol::{Fleet, Membership, Refusal};
+use lanternfold_scan::Scanner;
+use lanternfold_scheme::Scheme;
+use lanternfold_trust::{OpeningKey, SigningKey};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::ledger::{Holding, Ledger};
+use crate::store::Store;
+
+pub struct Server {
+    key: SigningKey,
+    opening_key: OpeningKey,
+    membership: Arc<Membership>,
+    scheme: Scheme,
+    slice: usize,
+    share: usize,
+    store: Store,
+    ledger: Mutex<Ledger>,
+    /// Signals each change to the ledger that anyone waits for.
+    changed: Notify,
+    scanner: Scanner<Holding>,
+    queries: AtomicU64,
+}
+
+impl Server {
+    /// Reads the head and manifests from `disk`, which is enough to serve peers. [`Self::run`] does the rest.
+    pub async fn open(
+        key: SigningKey,
+        opening_key: OpeningKey,
+        membership: Arc<Membership>,
+        disk: Arc<dyn Disk>,
+        scan_threads: usize,
+    ) -> io::Result<Arc<Self>> {
+        let fleet = membership.fleet();
+        let place = fleet.roster.place_of(&key.public());
+        let (cell, share) = place.ok_or_else(|| io::Error::other("the roster has no server with this key"))?;
+        if fleet.roster.shares[share].sealing_key != opening_key.public() {
+            return Err(io::Error::other(format!("the roster has another sealing key for share {share}")));
+        }
+        let (store, head, manifests) = Store::open(disk).await?;
+        let scheme = fleet.roster.scheme;
+        Ok(Arc::new(Self {
+            key,
+            opening_key,
+            membership,
+            scheme,
+            slice: cell.slice,
+            share,
+            store,
+            ledger: Mutex::new(Ledger::new(cell.slice, head, manifests)),
+            changed: Notify::new(),
+            scanner: Scanner::new(scan_threads, scheme.lanes, scheme.answer_bytes()),
+            queries: AtomicU64::new(0),
+        }))
+    }
+
+    /// Loads the shard, and keeps it current and whole for ever.
+    pub async fn run(self: Arc<Self>) {
+        let healing = async {
+            self.load_pieces().await;
+            tokio::join!(biased; self.follow_head(), self.repair(), self.keep_disk(), self.scrub());
+        };
+        tokio::join!(biased; self.track_peers(), healing, self.membership.keep_current(self.key.public()));
+    }
+
+    pub fn scan_totals(&self) -> lanternfold_scan::Totals {
+        self.scanner.totals()
+    }
+
+    fn fleet(&self) -> Arc<Fleet> {
+        self.membership.fleet()
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut Ledger) -> T) -> T {
+        let outcome = change(&mut self.ledger.lock());
+        self.changed.notify_waiters();
+        outcome
+    }
+
+    /// Waits until `found` makes something of the ledger.
+    async fn until<T>(&self, mut found: impl FnMut(&mut Ledger) -> Option<T>) -> T {
+        loop {
+            let changed = self.changed.notified();
+            if let Some(value) = found(&mut self.ledger.lock()) {
+                return value;
+            }
+            changed.await;
+        }
+    }
+
+    /// As [`Self::until`], for no longer than a caller would care to wait.
+    async fn soon<T>(&self, found: impl FnMut(&mut Ledger) -> Option<T>) -> Result<T, Refusal> {
+        tokio::time::timeout(Duration::from_secs(3), self.until(found)).await.map_err(|_| Refusal::Behind)
+    }
+}

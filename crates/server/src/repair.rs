@@ -1,0 +1,100 @@
+//! Filling the gaps in the shard: at once for a query that waits, and otherwise at a pace that leaves room for queries.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use lanternfold_catalog::Piece;
+use lanternfold_gather::quorum::any_of;
+use lanternfold_gather::{fetch_piece, stripe_pieces};
+use lanternfold_protocol::{Refusal, offload};
+use lanternfold_scan::Resident;
+use lanternfold_trust::Digest;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Server;
+use crate::store::File;
+
+const AT_ONCE: usize = 3;
+const AT_ONCE_WHILE_A_QUERY_WAITS: usize = 12;
+const BYTES_PER_SECOND: f64 = 120e6;
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const TICK: Duration = Duration::from_millis(10);
+
+impl Server {
+    pub(crate) async fn repair(&self) {
+        let mut running = FuturesUnordered::new();
+        let mut started = BTreeSet::new();
+        let mut rested_at = Instant::now();
+        loop {
+            let leisure = running.len() < AT_ONCE && rested_at <= Instant::now();
+            if running.len() < AT_ONCE_WHILE_A_QUERY_WAITS
+                && let Some(root) = self.next_gap(&started, leisure)
+            {
+                started.insert(root);
+                running.push(async move { (root, self.fetch_own(root).await) });
+            } else if running.is_empty() {
+                self.until(|ledger| (!ledger.gaps.is_empty()).then_some(())).await;
+                sleep(TICK).await;
+            } else if let Ok(Some((root, outcome))) = timeout(TICK, running.next()).await {
+                started.remove(&root);
+                match outcome {
+                    Ok((piece, fetched_bytes)) => {
+                        rested_at = rested_at.max(Instant::now()).min(Instant::now() + RETRY_PAUSE);
+                        rested_at += Duration::from_secs_f64(fetched_bytes as f64 / BYTES_PER_SECOND);
+                        let bytes = Resident::new(&piece.data);
+                        self.change(|ledger| {
+                            ledger.hold(piece.label, bytes);
+                            ledger.unsaved.insert(File::Piece(root));
+                        });
+                    }
+                    Err(refusal) => {
+                        tracing::debug!(%refusal, "cannot rebuild a piece yet");
+                        if let Some(gap) = self.ledger.lock().gaps.get_mut(&root) {
+                            gap.due = Instant::now() + RETRY_PAUSE;
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    fn next_gap(&self, started: &BTreeSet<Digest>, leisure: bool) -> Option<Digest> {
+        let (ledger, now) = (self.ledger.lock(), Instant::now());
+        let urgent = ledger.gaps.iter().filter(|(_, gap)| gap.urgent);
+        let mut wanted = urgent.chain(leisure.then(|| ledger.current_gaps()).into_iter().flatten());
+        wanted.find(|(root, gap)| gap.due <= now && !started.contains(root)).map(|(&root, _)| root)
+    }
+
+    /// Our piece under `root`, checked, and the bytes that it took to get it.
+    async fn fetch_own(&self, root: Digest) -> Result<(Piece, usize), Refusal> {
+        let (fleet, scheme, share) = (self.fleet(), self.scheme, self.share);
+        let is_own = |cell: &usize| fleet.cells[*cell][share].node.key == self.key.public();
+        let (own, mut others): (Vec<usize>, Vec<usize>) = fleet.replicas(self.slice).into_iter().partition(is_own);
+
+        // A copy costs one piece, and rebuilding as many as a stripe has seats. This share's other replicas have copies,
+        // and a librarian keeps what it could not deliver.
+        let first = usize::from(root.0[0]) % others.len().max(1);
+        others.rotate_left(first);
+        let holders = others.iter().map(|&cell| &fleet.cells[cell][share]).chain(&fleet.librarians);
+        let holders: Vec<_> = holders.filter(|peer| !peer.health().is_doubtful()).collect();
+        let copy = any_of(holders, RETRY_PAUSE, |peer| fetch_piece(peer, root, share));
+        if let Ok(Ok(piece)) = timeout(Duration::from_millis(500), copy).await {
+            let fetched_bytes = piece.data.len();
+            return Ok((piece, fetched_bytes));
+        }
+
+        let pieces = stripe_pieces(&fleet, &[own, others].concat(), root).await?;
+        offload(move || {
+            let known: Vec<_> = pieces.iter().map(|(share, piece)| (*share, &piece.data[..])).collect();
+            let piece = match pieces.iter().find(|(other, _)| *other == share) {
+                Some((_, copy)) => copy.clone(),
+                None => Piece { label: pieces[0].1.label.clone(), data: scheme.rebuild(&known, share).into() },
+            };
+            let fetched_bytes = piece.data.len() * scheme.seats;
+            if piece.is(&root, share) { Ok((piece, fetched_bytes)) } else { Err(Refusal::Malformed) }
+        })
+        .await
+    }
+}

@@ -1,0 +1,160 @@
+//! What a server does when it is asked.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use lanternfold_catalog::{Head, Manifest, Piece};
+use lanternfold_gather::history;
+use lanternfold_planted as planted;
+use lanternfold_protocol::messages::*;
+use lanternfold_protocol::{Refusal, Service, offload};
+use lanternfold_scan::Resident;
+use lanternfold_trust::Digest;
+
+use crate::Server;
+use crate::store::{File, piece_file};
+
+/// A server that keeps up is this far behind for a moment at every commit.
+const USUAL_LAG: u64 = 2;
+
+#[async_trait::async_trait]
+impl Service for Server {
+    async fn handle(self: Arc<Self>, request: Request) -> Result<Bytes, Refusal> {
+        match request {
+            Request::GetStatus(_) => GetStatus::reply(Ok(self.status())),
+            Request::Attest(Attest(challenge)) => Attest::reply(self.attest(challenge)),
+            Request::Ask(ask) => Ask::reply(self.answer(ask).await),
+            Request::GetManifests(wanted) => GetManifests::reply(
+                self.own_manifests(&wanted).map(|page| page.iter().map(|m| m.bytes().clone()).collect()),
+            ),
+            Request::GetBlob(GetBlob { checkpoint, digest }) => {
+                GetBlob::reply(self.store.read(File::Blob(checkpoint, digest)).await.ok_or(Refusal::Missing))
+            }
+            Request::GetPiece(wanted) => GetPiece::reply(self.own_piece(wanted).await.ok_or(Refusal::Missing)),
+            // In a task of its own: having the pieces is worth it even if the librarian no longer waits.
+            Request::Stage(stage) => {
+                Stage::reply(tokio::spawn(self.stage(stage)).await.unwrap_or(Err(Refusal::Broken)))
+            }
+            Request::Publish(Publish(head)) => Publish::reply(self.publish(head).await),
+            Request::Compact(compact) => Compact::reply(self.compact(compact).await),
+            other => Err(Refusal::Invalid(format!("a server does not take {}", other.name()))),
+        }
+    }
+}
+
+impl Server {
+    pub fn status(&self) -> Status {
+        let ledger = self.ledger.lock();
+        let (head, applied) = (ledger.head, ledger.applied().unwrap_or_default().number);
+        let unsaved = ledger.unsaved.iter().filter(|file| matches!(file, File::Piece(_))).count();
+        let missing_pieces = (ledger.current_gaps().count() + unsaved) as u64;
+        let lagging = ledger.current_gaps().any(|(_, gap)| gap.due < tokio::time::Instant::now());
+        let damaged = ledger.memory_is_damaged.then(|| "a piece was damaged in memory; restart this server".to_owned());
+        let trouble = damaged.or_else(|| self.store.trouble());
+        let state = match head {
+            _ if trouble.is_some() => State::Blocked,
+            _ if !ledger.informed || applied == 0 => State::Starting,
+            Some(head) if head.number() <= applied + USUAL_LAG && missing_pieces <= USUAL_LAG && !lagging => {
+                State::Ready
+            }
+            _ => State::CatchingUp,
+        };
+        let (roster, retrievals) = (self.fleet().roster.version, self.queries.load(Relaxed));
+        Status { state, roster, head, applied, missing_pieces, retrievals, liars: Vec::new(), trouble }
+    }
+
+    fn attest(&self, challenge: Digest) -> Result<Attestation, Refusal> {
+        let fleet = self.fleet();
+        if fleet.role_of(&self.key.public()).is_none() {
+            // Commits no longer wait for this server, so its head proves nothing.
+            return Err(Refusal::Unavailable("this server has been retired".into()));
+        }
+        let head = Some(self.ledger.lock()).filter(|ledger| ledger.informed).and_then(|ledger| ledger.head);
+        let (head, roster) = (head.ok_or(Refusal::Behind)?, fleet.roster.version);
+        let signature = self.key.sign(&Attested { library: fleet.library, challenge, head: head.id, roster });
+        Ok(Attestation { head, roster, signature })
+    }
+
+    async fn answer(self: &Arc<Self>, Ask { head, sealed, ticket }: Ask) -> Result<Answer, Refusal> {
+        self.queries.fetch_add(1, Relaxed);
+        let context = Ask::context(&self.fleet().library, self.share, head.id);
+        let (query, mask) = self.opening_key.open(&context, &sealed)?;
+        // Once enough servers have answered from a snapshot, no later pin may fall below it.
+        self.learn(head).await?;
+        if self.ledger.lock().memory_is_damaged {
+            return Err(Refusal::Unavailable("this server's memory is damaged".into()));
+        }
+        let view = self.soon(|ledger| ledger.view(head.id)).await??;
+        let coefficients = self.scheme.expand(&query, Ask::stripes(view.stripes()));
+        let coefficients = coefficients.map_err(|error| Refusal::Invalid(error.to_string()))?;
+        let mut answer = self.scanner.answer(view, coefficients, ticket).await.map_err(|_| Refusal::Busy)?;
+        if planted::on(planted::LYING_SERVER) {
+            answer[0] ^= rand::random_range(1..=255);
+        }
+        let nonce = rand::random();
+        mask.apply(self.slice, &nonce, &mut answer);
+        Ok(Answer { nonce, masked: answer.into() })
+    }
+
+    pub(crate) fn own_manifests(&self, wanted: &GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
+        let ledger = self.ledger.lock();
+        history::page(wanted, |id| ledger.manifest(id))
+    }
+
+    /// Peers are served even while the shard is loading, or a library that restarts whole could wait on itself.
+    async fn own_piece(&self, GetPiece { root, share }: GetPiece) -> Option<Piece> {
+        let (holding, loading) = {
+            let ledger = self.ledger.lock();
+            (ledger.holding(&root), ledger.applied().is_none())
+        };
+        match holding {
+            _ if share != self.share => None,
+            None if loading => self.read_piece(root).await,
+            holding => holding?.piece(),
+        }
+    }
+
+    async fn stage(self: Arc<Self>, Stage { manifest, pieces }: Stage) -> Result<(), Refusal> {
+        let manifest = Arc::new(Manifest::parse(manifest)?);
+        let stripes = manifest.stripes.iter().filter_map(|(_, stripe)| stripe.as_ref());
+        let roots: Option<Vec<Digest>> = stripes.map(|stripe| stripe.roots.get(self.slice).copied()).collect();
+        let roots = roots.filter(|roots| roots.len() == pieces.len()).ok_or(Refusal::Malformed)?;
+        self.change(|ledger| ledger.stage(manifest.clone()))?;
+
+        let (server, mut files) = (self.clone(), vec![(File::Manifest(manifest.id()), manifest.bytes().clone())]);
+        let (files, _holdings) = offload(move || {
+            let mut holdings = Vec::new();
+            for (root, piece) in roots.into_iter().zip(pieces) {
+                if !piece.is(&root, server.share) {
+                    return Err(Refusal::Malformed);
+                }
+                files.push((File::Piece(root), piece_file(&piece)));
+                let bytes = Resident::new(&piece.data);
+                holdings.push(server.change(|ledger| ledger.hold(piece.label, bytes)));
+            }
+            Ok((files, holdings))
+        })
+        .await?;
+        let names: Vec<File> = files.iter().map(|&(file, _)| file).collect();
+        self.store.write(files).await.inspect_err(|_| self.ledger.lock().unsaved.extend(names))
+    }
+
+    async fn publish(self: &Arc<Self>, head: Head) -> Result<(), Refusal> {
+        self.learn(head).await?;
+        self.soon(|ledger| ledger.applied().filter(|applied| applied.number >= head.number())).await.map(drop)
+    }
+
+    async fn compact(&self, Compact { snapshot, checkpoint }: Compact) -> Result<(), Refusal> {
+        // Fetching history that we have not applied would take a staged manifest for a committed one.
+        self.soon(|ledger| ledger.applied().filter(|applied| (1..=applied.number).contains(&snapshot.number))).await?;
+        let catalog = history::fetch_catalog(self, snapshot).await?;
+        let (built, blobs) = offload(move || catalog.to_checkpoint().to_blobs()).await;
+        if built != checkpoint {
+            return Err(Refusal::Invalid("the checkpoint came out differently here".into()));
+        }
+        self.store
+            .write(blobs.into_iter().map(|blob| (File::Blob(built.number, blob.digest), blob.compressed)).collect())
+            .await
+    }
+}

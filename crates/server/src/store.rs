@@ -1,0 +1,177 @@
+//! A server's files. Each but the heads is named by a hash of its contents and never changes, so a file that is torn or
+//! damaged is simply one that is missing, and is fetched again.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::{fmt, io};
+
+use bytes::Bytes;
+use futures::StreamExt;
+use lanternfold_catalog::{Head, Manifest, Piece, SnapshotId};
+use lanternfold_disk::Disk;
+use lanternfold_protocol::Refusal;
+use lanternfold_trust::Digest;
+use lanternfold_trust::encoding::{decode, encode, encode_after};
+use parking_lot::Mutex;
+
+const FORMAT: u8 = 1;
+const HEAD_FILE_BYTES: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum File {
+    /// Two, written in turn, so that a torn write leaves the other.
+    Head(bool),
+    Manifest(SnapshotId),
+    /// A checkpoint's number, and the hash of one of its blobs.
+    Blob(u64, Digest),
+    /// By its root.
+    Piece(Digest),
+}
+
+pub(crate) struct Store {
+    disk: Arc<dyn Disk>,
+    /// The head file to write next. Held while it is written.
+    pub next_head: tokio::sync::Mutex<bool>,
+    blobs: Mutex<BTreeSet<File>>,
+    /// Why the last write failed, if it did.
+    trouble: Mutex<Option<String>>,
+}
+
+impl Store {
+    /// Returns the store, and the head and the manifests that are intact in it.
+    pub async fn open(disk: Arc<dyn Disk>) -> io::Result<(Self, Option<Head>, Vec<Manifest>)> {
+        let mut store = Self { disk, next_head: false.into(), blobs: Mutex::default(), trouble: Mutex::default() };
+        let files = store.list().await?;
+        let mut newest = None;
+        for which in [false, true] {
+            let head = store.read(File::Head(which)).await.and_then(|bytes| parse_head(&bytes));
+            if head.map(|head| head.number()) > newest.map(|head: Head| head.number()) {
+                (newest, store.next_head) = (head, (!which).into());
+            }
+        }
+        let ids: Vec<_> =
+            files.iter().filter_map(|file| if let File::Manifest(id) = *file { Some(id) } else { None }).collect();
+        let reads = futures::stream::iter(ids).map(|id| store.read_manifest(id)).buffered(16);
+        let manifests = reads.filter_map(std::future::ready).collect().await;
+        store.blobs.lock().extend(files.into_iter().filter(|file| matches!(file, File::Blob(..))));
+        Ok((store, newest, manifests))
+    }
+
+    pub async fn list(&self) -> io::Result<Vec<File>> {
+        let mut files: Vec<File> = self.disk.list().await?.iter().filter_map(|name| File::parse(name)).collect();
+        files.sort();
+        Ok(files)
+    }
+
+    pub async fn read(&self, file: File) -> Option<Bytes> {
+        self.disk.read(&file.to_string()).await.ok().map(Bytes::from)
+    }
+
+    pub async fn read_uncached(&self, file: File) -> Option<Bytes> {
+        self.disk.read_uncached(&file.to_string()).await.ok().map(Bytes::from)
+    }
+
+    async fn read_manifest(&self, id: SnapshotId) -> Option<Manifest> {
+        let manifest =
+            Manifest::parse(self.read(File::Manifest(id)).await?).ok().filter(|manifest| manifest.id() == id);
+        if manifest.is_none() {
+            self.discard(File::Manifest(id)).await;
+        }
+        manifest
+    }
+
+    /// Removes a file that was found damaged.
+    pub async fn discard(&self, file: File) {
+        tracing::warn!(%file, "found a damaged file");
+        self.remove(vec![file]).await;
+    }
+
+    pub async fn write(&self, files: Vec<(File, Bytes)>) -> Result<(), Refusal> {
+        self.blobs.lock().extend(files.iter().map(|&(file, _)| file).filter(|file| matches!(file, File::Blob(..))));
+        let outcome = self.disk.write(files.into_iter().map(|(file, bytes)| (file.to_string(), bytes)).collect()).await;
+        if outcome.is_ok() {
+            *self.trouble.lock() = None;
+        }
+        outcome.map_err(|error| self.note(error))
+    }
+
+    pub async fn write_head(&self, which: &mut bool, head: &Head) -> Result<(), Refusal> {
+        self.disk
+            .overwrite(&File::Head(*which).to_string(), head_file(head))
+            .await
+            .map_err(|error| self.note(error))?;
+        *which = !*which;
+        Ok(())
+    }
+
+    pub async fn remove(&self, files: Vec<File>) {
+        if !files.is_empty() {
+            _ = self.disk.remove(files.iter().map(File::to_string).collect()).await.map_err(|error| self.note(error));
+        }
+    }
+
+    pub async fn remove_checkpoints_before(&self, number: u64) {
+        let old = self.blobs.lock().extract_if(..File::Blob(number, Digest::default()), |_| true).collect();
+        self.remove(old).await;
+    }
+
+    pub fn trouble(&self) -> Option<String> {
+        self.trouble.lock().clone()
+    }
+
+    fn note(&self, error: io::Error) -> Refusal {
+        let trouble = format!("cannot write to the disk: {error}");
+        if self.trouble.lock().replace(trouble.clone()).is_none() {
+            tracing::error!(%error, "cannot write to the disk");
+        }
+        Refusal::Unavailable(trouble)
+    }
+}
+
+pub fn piece_file(piece: &Piece) -> Bytes {
+    encode_after(vec![FORMAT], piece).into()
+}
+
+/// The piece in a file, if it is intact and is the one that `share` should hold under `root`.
+pub fn parse_piece(file: &[u8], root: &Digest, share: usize) -> Option<Piece> {
+    decode::<Piece>(file.strip_prefix(&[FORMAT])?).ok().filter(|piece| piece.is(root, share))
+}
+
+/// The format, a checksum and the head, padded so that writing over the last never changes the file's size.
+pub fn head_file(head: &Head) -> Bytes {
+    let head = encode(head);
+    let mut file = [&[FORMAT][..], &Digest::of(&head).0, &[head.len() as u8], &head].concat();
+    file.resize(HEAD_FILE_BYTES, 0);
+    file.into()
+}
+
+pub fn parse_head(file: &[u8]) -> Option<Head> {
+    let (checksum, rest) = file.strip_prefix(&[FORMAT])?.split_first_chunk()?;
+    let (&length, rest) = rest.split_first()?;
+    decode(rest.get(..length.into()).filter(|head| Digest::of(head).0 == *checksum)?).ok()
+}
+
+impl File {
+    pub fn parse(name: &str) -> Option<Self> {
+        Some(match name.split('-').collect::<Vec<_>>()[..] {
+            ["head", which @ ("0" | "1")] => Self::Head(which == "1"),
+            ["manifest", number, digest] => {
+                Self::Manifest(SnapshotId { number: number.parse().ok()?, manifest: digest.parse().ok()? })
+            }
+            ["checkpoint", number, digest] => Self::Blob(number.parse().ok()?, digest.parse().ok()?),
+            ["piece", root] => Self::Piece(root.parse().ok()?),
+            _ => return None,
+        })
+    }
+}
+
+impl fmt::Display for File {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Head(which) => write!(f, "head-{}", u8::from(*which)),
+            Self::Manifest(id) => write!(f, "manifest-{}-{}", id.number, id.manifest),
+            Self::Blob(checkpoint, digest) => write!(f, "checkpoint-{checkpoint}-{digest}"),
+            Self::Piece(root) => write!(f, "piece-{root}"),
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Keeping the disk equal to the ledger: saving what it lacks, removing what is no longer wanted, finding what has rotted.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanternfold_catalog::CheckpointId;
+use lanternfold_gather::history::{Progress, fetch_checkpoint};
+use lanternfold_protocol::offload;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::Server;
+use crate::store::{File, head_file, parse_head, piece_file};
+
+const SWEEP_PAUSE: Duration = Duration::from_millis(500);
+const SAVED_AT_ONCE: usize = 32;
+/// A 4 GB shard is read through in a little over an hour.
+const SCRUB_BYTES_PER_SECOND: f64 = 1e6;
+const SHORTEST_SCRUB: Duration = Duration::from_secs(10);
+
+impl Server {
+    /// One task both saves and removes, so that it never does both to one file at once.
+    pub(crate) async fn keep_disk(&self) {
+        let mut held = None;
+        loop {
+            let unwanted = self.ledger.lock().sweep();
+            self.store.remove(unwanted).await;
+            let next_sweep = Instant::now() + SWEEP_PAUSE;
+            while Instant::now() < next_sweep && self.save_some().await {}
+            if let Some((checkpoint, previous)) = self.checkpoints()
+                && held != Some(checkpoint)
+                && fetch_checkpoint(self, checkpoint, &Progress::default()).await.is_ok()
+            {
+                held = Some(checkpoint);
+                // The one before stays for newcomers who are in the middle of downloading it.
+                self.store.remove_checkpoints_before(previous).await;
+            }
+            sleep_until(next_sweep).await;
+        }
+    }
+
+    /// The newest checkpoint, and the number of the one before.
+    fn checkpoints(&self) -> Option<(CheckpointId, u64)> {
+        let ledger = self.ledger.lock();
+        let newest = ledger.manifest(ledger.applied()?)?;
+        Some((newest.checkpoint, newest.earlier_checkpoints[0]))
+    }
+
+    /// Returns whether it saved anything.
+    async fn save_some(&self) -> bool {
+        let names: Vec<File> = self.ledger.lock().unsaved.iter().take(SAVED_AT_ONCE).copied().collect();
+        let files: Vec<_> = names.iter().filter_map(|&file| Some((file, self.contents(file)?))).collect();
+        let saved = !names.is_empty() && self.store.write(files).await.is_ok();
+        if saved {
+            let mut ledger = self.ledger.lock();
+            names.iter().for_each(|file| _ = ledger.unsaved.remove(file));
+        }
+        saved
+    }
+
+    /// What a file should hold, according to memory.
+    fn contents(&self, file: File) -> Option<Bytes> {
+        match file {
+            File::Manifest(id) => Some(self.ledger.lock().manifest(id)?.bytes().clone()),
+            File::Piece(root) => {
+                let holding = self.ledger.lock().holding(&root)?;
+                Some(piece_file(&holding.piece()?))
+            }
+            File::Head(_) | File::Blob(..) => None,
+        }
+    }
+
+    /// Reads every file back, for ever, and mends those that differ from what they should be.
+    pub(crate) async fn scrub(&self) {
+        loop {
+            let files = self.ledger.lock().files();
+            // Also lets writes that were under way when the list was made come to an end.
+            sleep(SHORTEST_SCRUB).await;
+            for file in files {
+                let bytes = self.scrub_file(file).await;
+                sleep(Duration::from_secs_f64(bytes.max(4096) as f64 / SCRUB_BYTES_PER_SECOND)).await;
+            }
+            self.scrub_head().await;
+            if let Some((checkpoint, _)) = self.checkpoints() {
+                _ = fetch_checkpoint(self, checkpoint, &Progress::default()).await;
+            }
+        }
+    }
+
+    /// Returns the bytes read.
+    async fn scrub_file(&self, file: File) -> usize {
+        let Some(expected) = self.contents(file) else { return 0 };
+        let length = expected.len();
+        if self.store.read_uncached(file).await.as_ref() == Some(&expected) {
+            return length;
+        }
+        // Answers come from memory, so which of the two is wrong matters.
+        if let (File::Piece(root), share) = (file, self.share)
+            && offload(move || crate::store::parse_piece(&expected, &root, share)).await.is_none()
+        {
+            tracing::error!(%file, "a piece was damaged in memory; answering no more queries until a restart");
+            self.ledger.lock().memory_is_damaged = true;
+        } else if self.contents(file).is_some() {
+            tracing::warn!(%file, "mending a damaged file");
+            self.ledger.lock().unsaved.insert(file);
+        }
+        length
+    }
+
+    async fn scrub_head(&self) {
+        let mut which = self.store.next_head.lock().await;
+        let Some(head) = Some(self.ledger.lock()).filter(|ledger| ledger.informed).and_then(|ledger| ledger.head)
+        else {
+            return;
+        };
+        let stored = self.store.read(File::Head(!*which)).await;
+        if stored.and_then(|file| parse_head(&file)) != Some(head) || self.store.trouble().is_some() {
+            _ = self.store.write_head(&mut which, &head).await;
+            // A whole new file shows whether a disk that was in trouble has recovered.
+            _ = self.store.write(vec![(File::Head(*which), head_file(&head))]).await;
+        }
+    }
+}
