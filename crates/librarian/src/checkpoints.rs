@@ -1,0 +1,70 @@
+//! Keeping the log of manifests short, away from the path of commits.
+//!
+//! A checkpoint is a function of its snapshot, so it is never sent: each server builds it, and a manifest names it
+//! once a quorum of them have.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use lanternfold_catalog::{CheckpointId, Manifest};
+use lanternfold_protocol::messages::Compact;
+use lanternfold_protocol::{Fleet, offload};
+use tokio::task::JoinHandle;
+
+use crate::delivery::{call, to_every_cell};
+use crate::seating::Seating;
+
+/// A checkpoint is due when this share of the names has changed, so a newcomer's log stays small beside it.
+const DUE_AT_ONE_IN: usize = 32;
+const FEWEST_CHANGES: usize = 128;
+const BUILD_LIMIT: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct Checkpoints {
+    /// Since the latest checkpoint that a manifest named.
+    changes: usize,
+    named: CheckpointId,
+    building: Option<JoinHandle<CheckpointId>>,
+    built: Option<CheckpointId>,
+}
+
+impl Checkpoints {
+    pub fn note(&mut self, manifest: &Manifest) {
+        if manifest.checkpoint != self.named {
+            (self.named, self.changes, self.built) = (manifest.checkpoint, 0, None);
+            self.building.take().iter().for_each(JoinHandle::abort);
+        }
+        self.changes += manifest.names.len().max(1);
+    }
+
+    /// Begins a checkpoint of the present snapshot, if one is due.
+    pub fn begin_if_due(&mut self, fleet: Arc<Fleet>, seating: &Seating) {
+        if self.building.is_some()
+            || self.built.is_some()
+            || self.changes < FEWEST_CHANGES.max(seating.documents() / DUE_AT_ONE_IN)
+        {
+            return;
+        }
+        let catalog = seating.catalog.clone();
+        self.building = Some(tokio::spawn(async move {
+            let (snapshot, (checkpoint, _)) = (catalog.id(), offload(move || catalog.to_checkpoint().to_blobs()).await);
+            let compact = |peer, _, _| call(peer, Compact { snapshot, checkpoint }, BUILD_LIMIT);
+            if let Err(refusal) = to_every_cell(&fleet, BUILD_LIMIT, compact).await {
+                tracing::warn!(%refusal, "the servers could not build a checkpoint");
+                tokio::time::sleep(Duration::from_secs(5)).await;
+                return CheckpointId::default();
+            }
+            checkpoint
+        }));
+    }
+
+    /// A new checkpoint that enough servers hold, for the next manifest to name.
+    pub fn ready(&mut self) -> Option<CheckpointId> {
+        if let Some(outcome) = self.building.as_mut().and_then(FutureExt::now_or_never) {
+            self.building = None;
+            self.built = outcome.ok().filter(|built| built.number > self.named.number);
+        }
+        self.built
+    }
+}

@@ -1,0 +1,101 @@
+//! The librarian turns writes into commits: stage on the servers, swap the register, publish the head, acknowledge.
+//!
+//! It keeps nothing on disk, and needs no election: any number may run, and the register decides between them.
+//! Writers try them in the roster's order, so that one does the work while the others follow along.
+
+mod checkpoints;
+mod commit;
+mod delivery;
+mod seating;
+mod stripes;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lanternfold_catalog::{Entry, Piece, Receipt};
+use lanternfold_protocol::messages::{Call, GetPiece, GetStatus, Request, Status, Write};
+use lanternfold_protocol::{Membership, Recent, Refusal, Service, offload};
+use lanternfold_register::Register;
+use lanternfold_scheme::Slot;
+use lanternfold_trust::{Digest, SigningKey};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::commit::Committer;
+
+/// Writes that may wait for a commit, which is also the most in one.
+const QUEUE: usize = 512;
+const UNDELIVERED_BYTES: usize = 1 << 30;
+
+pub struct Librarian {
+    key: SigningKey,
+    membership: Arc<Membership>,
+    queue: mpsc::Sender<Pending>,
+    status: Mutex<Status>,
+    /// Pieces that did not reach their servers, by root and share. A server that returns can fetch one of these
+    /// instead of a whole stripe's worth from its peers.
+    undelivered: Mutex<Recent<(Digest, usize), Piece>>,
+}
+
+/// A write and its waiting writer.
+struct Pending {
+    write: Write,
+    /// For a put, its entry but for the slot.
+    entry: Option<Entry>,
+    /// Whether it was in a manifest that we tried to put in the register.
+    in_doubt: bool,
+    reply: oneshot::Sender<Result<Receipt, Refusal>>,
+}
+
+impl Librarian {
+    /// The librarian, and its work, which goes on for ever. `author` must be drawn at random for each start.
+    pub fn new(
+        key: SigningKey,
+        membership: Arc<Membership>,
+        register: Arc<dyn Register>,
+        author: u64,
+    ) -> (Arc<Self>, impl Future<Output = ()>) {
+        let (queue, writes) = mpsc::channel(QUEUE);
+        let undelivered = Mutex::new(Recent::new(UNDELIVERED_BYTES));
+        let librarian = Arc::new(Self { key, membership, queue, status: Mutex::default(), undelivered });
+        let (committer, this) = (Committer::new(librarian.clone(), register, author), librarian.clone());
+        (librarian, async move {
+            _ = tokio::join!(biased; committer.run(writes), this.membership.keep_current(this.key.public()))
+        })
+    }
+
+    pub fn status(&self) -> Status {
+        Status { roster: self.membership.fleet().roster.version, ..self.status.lock().clone() }
+    }
+
+    async fn write(&self, write: Write) -> Result<Receipt, Refusal> {
+        let scheme = self.membership.fleet().roster.scheme;
+        if let Some(length) = write.document.as_ref().map(Bytes::len).filter(|&length| length > scheme.slot_bytes) {
+            return Err(Refusal::Invalid(format!(
+                "the document has {length} bytes, and the limit is {}",
+                scheme.slot_bytes
+            )));
+        }
+        let place = self.queue.try_reserve().map_err(|_| Refusal::Busy)?;
+        let document = write.document.clone();
+        let entry = offload(move || document.map(|document| Entry::new(&scheme, Slot(0), &document))).await;
+        let (reply, outcome) = oneshot::channel();
+        place.send(Pending { write, entry, in_doubt: false, reply });
+        outcome.await.unwrap_or(Err(Refusal::Broken))
+    }
+}
+
+#[async_trait::async_trait]
+impl Service for Librarian {
+    async fn handle(self: Arc<Self>, request: Request) -> Result<Bytes, Refusal> {
+        match request {
+            Request::GetStatus(_) => GetStatus::reply(Ok(self.status())),
+            Request::Write(write) => Write::reply(self.write(write).await),
+            Request::GetPiece(GetPiece { root, share }) => {
+                let piece = self.undelivered.lock().get(&(root, share));
+                GetPiece::reply(piece.ok_or(Refusal::Missing))
+            }
+            other => Err(Refusal::Invalid(format!("a librarian does not take {}", other.name()))),
+        }
+    }
+}

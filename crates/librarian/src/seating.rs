@@ -1,0 +1,173 @@
+//! Who sits where, and the plan of one commit's changes. No I/O.
+//!
+//! A stripe seats only documents of its own width, so that servers neither store nor scan padding.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use lanternfold_catalog::{Catalog, Entry, Fork, Manifest, Name};
+use lanternfold_scheme::Scheme;
+
+/// A catalog that can also be asked who is in a slot.
+pub struct Seating {
+    pub scheme: Scheme,
+    pub catalog: Catalog,
+    /// For each stripe, the taken seats.
+    names: Vec<BTreeMap<usize, Name>>,
+}
+
+/// A commit in the making.
+pub struct Plan<'a> {
+    seating: &'a Seating,
+    /// The stripes to write anew.
+    pub rows: BTreeMap<usize, Row>,
+    pub names: BTreeMap<Name, Option<Entry>>,
+}
+
+#[derive(Default)]
+pub struct Row {
+    pub width: usize,
+    pub seats: BTreeMap<usize, Occupant>,
+}
+
+#[derive(Clone)]
+pub struct Occupant {
+    name: Name,
+    /// Its entry before this commit, if it is not new.
+    pub entry: Entry,
+    /// Its bytes, if it is new.
+    pub document: Option<Bytes>,
+}
+
+impl Seating {
+    pub fn new(scheme: Scheme, catalog: Catalog) -> Self {
+        let mut names = vec![BTreeMap::new(); catalog.stripes().len()];
+        for (name, entry) in catalog.iter() {
+            let (stripe, seat) = scheme.stripe_and_seat(entry.slot);
+            names[stripe].insert(seat, Name::new(name).expect("a committed name is valid"));
+        }
+        Self { scheme, catalog, names }
+    }
+
+    pub fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
+        let left: Vec<Entry> = manifest.names.iter().filter_map(|(name, _)| self.catalog.get(name)).collect();
+        self.catalog.apply(manifest)?;
+        for (stripe, seat) in left.iter().map(|entry| self.scheme.stripe_and_seat(entry.slot)) {
+            self.names[stripe].remove(&seat);
+        }
+        self.names.resize(manifest.stripe_count as usize, BTreeMap::new());
+        for (name, entry) in manifest.names.iter().filter_map(|(name, entry)| Some((name, (*entry)?))) {
+            let (stripe, seat) = self.scheme.stripe_and_seat(entry.slot);
+            self.names[stripe].insert(seat, name.clone());
+        }
+        Ok(())
+    }
+
+    pub fn documents(&self) -> usize {
+        self.names.iter().map(BTreeMap::len).sum()
+    }
+
+    /// The length of the document in each seat of a stripe.
+    pub fn lengths(&self, stripe: usize) -> Vec<usize> {
+        let row = self.row(stripe);
+        (0..self.scheme.seats)
+            .map(|seat| row.seats.get(&seat).map_or(0, |occupant| occupant.entry.length as usize))
+            .collect()
+    }
+
+    pub fn plan(&self) -> Plan<'_> {
+        Plan { seating: self, rows: BTreeMap::new(), names: BTreeMap::new() }
+    }
+
+    fn row(&self, stripe: usize) -> Row {
+        let occupant = |(&seat, name): (&usize, &Name)| {
+            let entry = self.catalog.get(name).expect("a seated name is in the catalog");
+            (seat, Occupant { name: name.clone(), entry, document: None })
+        };
+        Row { width: self.width(stripe), seats: self.names.get(stripe).into_iter().flatten().map(occupant).collect() }
+    }
+
+    fn width(&self, stripe: usize) -> usize {
+        self.catalog.stripes().get(stripe).and_then(Option::as_ref).map_or(0, |stripe| stripe.width as usize)
+    }
+}
+
+/// A stripe as the plan so far leaves it.
+#[derive(Clone, Copy)]
+struct Bench {
+    stripe: usize,
+    width: usize,
+    taken: usize,
+}
+
+impl Plan<'_> {
+    /// Puts a document, or with `None` deletes one. Returns whether the name existed.
+    pub fn write(&mut self, name: &Name, new: Option<(Entry, Bytes)>) -> bool {
+        let old = self.names.get(name).copied().unwrap_or_else(|| self.seating.catalog.get(name));
+        if let Some((stripe, seat)) = old.map(|old| self.seating.scheme.stripe_and_seat(old.slot)) {
+            self.row(stripe).seats.remove(&seat);
+            self.names.insert(name.clone(), None);
+        }
+        if let Some((entry, document)) = new {
+            self.seat(Occupant { name: name.clone(), entry, document: Some(document) }, None);
+        }
+        old.is_some()
+    }
+
+    /// Empties one stripe into others, if deletions have left many seats of some width free. Returns whether it did.
+    pub fn tidy(&mut self) -> bool {
+        let seats = self.seating.scheme.seats;
+        let mut by_width: BTreeMap<usize, Vec<Bench>> = BTreeMap::new();
+        self.benches()
+            .filter(|bench| bench.taken > 0)
+            .for_each(|bench| by_width.entry(bench.width).or_default().push(bench));
+        let is_sparse = |benches: &&Vec<Bench>| {
+            let free: usize = benches.iter().map(|bench| seats - bench.taken).sum();
+            free >= seats + seats / 2 && free * 6 > benches.len() * seats
+        };
+        // Of equally empty ones the last, so that the library can shorten.
+        let emptiest =
+            by_width.values().find(is_sparse).and_then(|benches| benches.iter().rev().min_by_key(|bench| bench.taken));
+        let Some(&Bench { stripe, .. }) = emptiest else { return false };
+        for occupant in std::mem::take(&mut self.row(stripe).seats).into_values() {
+            self.seat(occupant, Some(stripe));
+        }
+        true
+    }
+
+    pub fn stripe_count(&self) -> usize {
+        self.benches().filter(|bench| bench.taken > 0).last().map_or(0, |bench| bench.stripe + 1)
+    }
+
+    /// Every stripe touched costs a rewrite, so those already in the plan come first, and then the one with most room.
+    fn seat(&mut self, occupant: Occupant, not_in: Option<usize>) {
+        let scheme = self.seating.scheme;
+        let width = scheme.stripe_width(occupant.entry.length as usize);
+        let fits = |bench: &Bench| bench.width == width && bench.taken < scheme.seats && Some(bench.stripe) != not_in;
+        let mut planned =
+            self.rows.iter().map(|(&stripe, row)| Bench { stripe, width: row.width, taken: row.seats.len() });
+        let stripe = planned
+            .find(fits)
+            .or_else(|| self.benches().filter(|bench| bench.taken > 0 && fits(bench)).min_by_key(|bench| bench.taken))
+            .or_else(|| self.benches().find(|bench| bench.taken == 0))
+            .map_or_else(|| self.benches().count(), |bench| bench.stripe);
+        let row = self.row(stripe);
+        let seat = (0..).find(|seat| !row.seats.contains_key(seat)).expect("the stripe has a free seat");
+        let (name, entry) = (occupant.name.clone(), Entry { slot: scheme.slot(stripe, seat), ..occupant.entry });
+        row.width = width;
+        row.seats.insert(seat, occupant);
+        self.names.insert(name, Some(entry));
+    }
+
+    fn row(&mut self, stripe: usize) -> &mut Row {
+        self.rows.entry(stripe).or_insert_with(|| self.seating.row(stripe))
+    }
+
+    fn benches(&self) -> impl Iterator<Item = Bench> {
+        let count = self.seating.names.len().max(self.rows.last_key_value().map_or(0, |(last, _)| last + 1));
+        (0..count).map(|stripe| match self.rows.get(&stripe) {
+            Some(row) => Bench { stripe, width: row.width, taken: row.seats.len() },
+            None => Bench { stripe, width: self.seating.width(stripe), taken: self.seating.names[stripe].len() },
+        })
+    }
+}
