@@ -1,0 +1,131 @@
+//! The course of a retrieval: look up, pin, catch up, query, verify.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanternfold_catalog::{Fork, Head, Name};
+use lanternfold_planted as planted;
+use lanternfold_protocol::{Refusal, offload};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::retrieval::Target;
+use crate::route::Route;
+use crate::state::State;
+use crate::{Error, Shared};
+
+/// After catching up for longer than this, the pin is old enough to be worth making again.
+const LONG_CATCH_UP: Duration = Duration::from_secs(2);
+
+/// One reader: it never accepts an older snapshot than one it has seen.
+#[derive(Clone)]
+pub struct Device {
+    pub(crate) shared: Arc<Shared>,
+    newest: Arc<Mutex<Option<Head>>>,
+    state: Option<Arc<State>>,
+}
+
+/// The verified outcome of a retrieval.
+pub struct Retrieved {
+    pub snapshot: u64,
+    /// `None` if the snapshot has no such document.
+    pub bytes: Option<Vec<u8>>,
+    /// The addresses of servers whose wrong answers were corrected.
+    pub liars: Vec<String>,
+}
+
+/// Why an attempt ended without an outcome. The first two are known before any answer is decoded.
+pub(crate) enum Setback {
+    /// Start again, with a new pin and new randomness.
+    Afresh,
+    Refused(Refusal),
+    /// Nothing more may be sent.
+    Final(Error),
+}
+
+impl Device {
+    pub(crate) fn new(shared: Arc<Shared>, state: Option<Arc<State>>) -> Self {
+        Self { shared, newest: Arc::default(), state }
+    }
+
+    /// Retrieves a document so that no coalition of servers within the library's limit learns which.
+    /// A name that does not exist costs a retrieval like any other, and nothing is ever answered from a cache.
+    pub async fn get(&self, name: &Name) -> Result<Retrieved, Error> {
+        let (snapshot, retrieved) = self.persist(Some(name)).await?;
+        Ok(retrieved.map(|retrieved| Retrieved { snapshot, ..retrieved }).expect("a name was given"))
+    }
+
+    pub(crate) async fn refresh(&self) -> Result<u64, Error> {
+        Ok(self.persist(None).await?.0)
+    }
+
+    async fn persist(&self, name: Option<&Name>) -> Result<(u64, Option<Retrieved>), Error> {
+        let mut deadline = Instant::now() + self.shared.options.deadline;
+        let route = Route::new(&self.shared);
+        for tries in 0u32.. {
+            match self.attempt(&route, name, &mut deadline).await {
+                Ok(outcome) => return Ok(outcome),
+                Err(Setback::Final(error)) => return Err(error),
+                Err(Setback::Afresh | Setback::Refused(Refusal::Expired(_))) => {}
+                Err(Setback::Refused(Refusal::Throttled)) if tries < 4 => sleep(Duration::from_millis(150)).await,
+                Err(Setback::Refused(refusal)) => return Err(refusal.into()),
+            }
+            sleep(Duration::from_millis(10) * tries).await;
+            if Instant::now() >= deadline {
+                break;
+            }
+        }
+        Err(Refusal::Behind.into())
+    }
+
+    async fn attempt(
+        &self,
+        route: &Route<'_>,
+        name: Option<&Name>,
+        deadline: &mut Instant,
+    ) -> Result<(u64, Option<Retrieved>), Setback> {
+        let mirror = &self.shared.mirror;
+        let lookup = name.map(|name| mirror.look_up(name));
+        let pinned = timeout_at(*deadline, route.pin()).await.map_err(|_| Refusal::Behind)??;
+        let head = self.raise(pinned).await.map_err(Setback::Final)?;
+
+        let started = Instant::now();
+        mirror.advance(&route.history(), head.id).await?;
+        *deadline += started.elapsed();
+        let Some(lookup) = lookup else { return Ok((head.number(), None)) };
+        let lookup = lookup.filter(|_| started.elapsed() < LONG_CATCH_UP).ok_or(Setback::Afresh)?;
+        let resolved = mirror.resolve(&lookup, head.id).map_err(Refusal::from)?.ok_or(Setback::Afresh)?;
+
+        let target = Target::new(&self.shared, head, resolved);
+        Ok((head.number(), Some(route.retrieve(target, *deadline).await?)))
+    }
+
+    /// The later of `pinned` and the newest head seen before, which it stores before anything is done with it.
+    async fn raise(&self, pinned: Head) -> Result<Head, Error> {
+        let stored = match self.state.clone() {
+            Some(state) => offload(move || state.raise_head(pinned)).await?,
+            None => pinned,
+        };
+        let mut newest = self.newest.lock();
+        let stale = newest.filter(|_| planted::on(planted::STALE_PIN));
+        let head = newest.filter(|newest| newest.number() >= stored.number()).or(stale).unwrap_or(stored);
+        if head.number() == pinned.number() && head.id != pinned.id {
+            return Err(Error::Verification(Fork(head.number()).to_string()));
+        }
+        Ok(*newest.insert(head))
+    }
+}
+
+impl From<Refusal> for Setback {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
+}
+
+/// Even a length would tell the document.
+impl fmt::Debug for Retrieved {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_struct("Retrieved").field("snapshot", &self.snapshot).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,179 @@
+//! The reader's copy of the catalog, and looking a name up in it without showing which.
+//!
+//! A search takes longer for some names than for others, so it happens before anything is sent. Between the pin and
+//! the query there is only a walk through every change since, which is the same work for any name.
+
+use std::collections::VecDeque;
+use std::hint::select_unpredictable;
+use std::sync::Arc;
+
+use lanternfold_catalog::{Catalog, Entry, Fork, Name, SnapshotId};
+use lanternfold_gather::history::{self, Progress, Source, Update};
+use lanternfold_protocol::{Refusal, offload};
+use lanternfold_trust::Digest;
+use parking_lot::RwLock;
+
+use crate::state::State;
+
+/// Snapshots kept behind the newest, for retrievals that looked their name up before it came.
+const STEPS_KEPT: usize = 1024;
+/// Changes in the stored log, which each start of a process must read, before they are merged into the stored catalog.
+const LONGEST_LOG: usize = 4096;
+
+pub struct Mirror {
+    local: Arc<RwLock<Option<Local>>>,
+    state: Option<Arc<State>>,
+    /// Held while the copy is brought forward. Counts the changes since its checkpoint.
+    updating: Arc<tokio::sync::Mutex<usize>>,
+    pub progress: Progress,
+}
+
+struct Local {
+    catalog: Catalog,
+    /// Consecutive snapshots, ending with the catalog's. The first one's changes are never used.
+    steps: VecDeque<Step>,
+}
+
+struct Step {
+    id: SnapshotId,
+    stripes: usize,
+    changes: Vec<Change>,
+}
+
+struct Change {
+    key: u128,
+    before: Option<Entry>,
+    after: Option<Entry>,
+}
+
+/// What a name had at one snapshot.
+pub struct Lookup {
+    key: u128,
+    snapshot: u64,
+    entry: Option<Entry>,
+}
+
+/// What a name has at the pinned snapshot, and how many stripes that has.
+pub struct Resolved {
+    pub entry: Option<Entry>,
+    pub stripes: usize,
+}
+
+impl Mirror {
+    pub fn new(state: Option<Arc<State>>) -> Self {
+        let (catalog, changes) = state.as_ref().and_then(|state| state.catalog()).unzip();
+        let updating = Arc::new(changes.unwrap_or(0).into());
+        Self { local: Arc::new(RwLock::new(catalog.map(Local::new))), state, updating, progress: Progress::default() }
+    }
+
+    pub fn id(&self) -> Option<SnapshotId> {
+        self.local.read().as_ref().map(|local| local.catalog.id())
+    }
+
+    pub fn catalog(&self) -> Option<Catalog> {
+        self.local.read().as_ref().map(|local| local.catalog.clone())
+    }
+
+    pub fn look_up(&self, name: &Name) -> Option<Lookup> {
+        let local = self.local.read();
+        local.as_ref().map(|Local { catalog, .. }| Lookup {
+            key: key(name),
+            snapshot: catalog.snapshot(),
+            entry: catalog.get(name),
+        })
+    }
+
+    /// Carries a lookup over to `pinned`. `None` if the changes between the two are not at hand.
+    pub fn resolve(&self, lookup: &Lookup, pinned: SnapshotId) -> Result<Option<Resolved>, Fork> {
+        let local = self.local.read();
+        let Some(Local { steps, .. }) = local.as_ref() else { return Ok(None) };
+        let position =
+            |number: u64| number.checked_sub(steps[0].id.number).map(|at| at as usize).filter(|&at| at < steps.len());
+        let Some((from, to)) = position(lookup.snapshot).zip(position(pinned.number)) else { return Ok(None) };
+        if steps[to].id != pinned {
+            return Err(Fork(pinned.number));
+        }
+        let mut entry = &lookup.entry;
+        // Backwards, when another device that shares this copy has pinned a later snapshot than this one did.
+        for change in steps.range(from.min(to) + 1..from + 1).flat_map(|step| &step.changes).rev() {
+            entry = select_unpredictable(change.key == lookup.key, &change.before, entry);
+        }
+        for change in steps.range(from.min(to) + 1..to + 1).flat_map(|step| &step.changes) {
+            entry = select_unpredictable(change.key == lookup.key, &change.after, entry);
+        }
+        Ok(Some(Resolved { entry: *entry, stripes: steps[to].stripes }))
+    }
+
+    /// Brings the copy up to `target`, unless it is already there or beyond.
+    pub async fn advance(&self, source: &dyn Source, target: SnapshotId) -> Result<(), Refusal> {
+        let is_current = || self.id().is_some_and(|have| have.number >= target.number);
+        if is_current() {
+            return Ok(());
+        }
+        let mut changes = self.updating.clone().lock_owned().await;
+        if is_current() {
+            return Ok(());
+        }
+        let update = history::fetch(source, self.id(), target, &self.progress).await?;
+        let (local, state) = (self.local.clone(), self.state.clone());
+        offload(move || {
+            Local::apply(&mut local.write(), &update)?;
+            let new: usize = update.manifests.iter().map(|manifest| manifest.names.len().max(1)).sum();
+            *changes = if update.checkpoint.is_some() { new } else { *changes + new };
+            // A catalog that cannot be stored costs the next start a download, and this retrieval nothing.
+            if let Some(state) = state {
+                _ = update.checkpoint.as_ref().map(|checkpoint| state.keep_checkpoint(checkpoint));
+                _ = state.keep_manifests(&update.manifests);
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Merges a long log into the checkpoint.
+    pub async fn tidy(&self) {
+        let mut changes = self.updating.clone().lock_owned().await;
+        let Some(catalog) = (*changes > LONGEST_LOG).then(|| self.catalog()).flatten() else { return };
+        let (local, state) = (self.local.clone(), self.state.clone());
+        offload(move || {
+            let checkpoint = catalog.to_checkpoint();
+            _ = state.map(|state| state.keep_checkpoint(&checkpoint));
+            local.write().as_mut().expect("a copy never goes away").catalog = Catalog::new(checkpoint);
+            *changes = 0;
+        })
+        .await;
+    }
+}
+
+impl Local {
+    fn new(catalog: Catalog) -> Self {
+        Self {
+            steps: [Step { id: catalog.id(), stripes: catalog.stripes().len(), changes: Vec::new() }].into(),
+            catalog,
+        }
+    }
+
+    fn apply(local: &mut Option<Self>, update: &Update) -> Result<(), Fork> {
+        if let Some(checkpoint) = &update.checkpoint {
+            *local = Some(Self::new(Catalog::new(checkpoint.clone())));
+        }
+        let Self { catalog, steps } = local.as_mut().expect("who has nothing gets a checkpoint");
+        steps.drain(..steps.len().saturating_sub(STEPS_KEPT));
+        for manifest in &update.manifests {
+            let changes = manifest.names.iter().map(|(name, after)| Change {
+                key: key(name),
+                before: catalog.get(name),
+                after: *after,
+            });
+            let step = Step { id: manifest.id(), stripes: manifest.stripe_count as usize, changes: changes.collect() };
+            catalog.apply(manifest)?;
+            steps.push_back(step);
+        }
+        Ok(())
+    }
+}
+
+/// Stands for a name in comparisons that take the same time whether or not they match.
+fn key(name: &Name) -> u128 {
+    u128::from_le_bytes(*Digest::of(name.as_str().as_bytes()).0.first_chunk().expect("a digest has 32 bytes"))
+}

@@ -1,0 +1,82 @@
+//! The only code that holds the wanted slot: it makes the sealed queries, and turns what comes back into a document.
+
+use bytes::Bytes;
+use lanternfold_catalog::{Entry, Head};
+use lanternfold_planted as planted;
+use lanternfold_protocol::messages::{Answer, Ask};
+use lanternfold_protocol::{Fleet, Refusal};
+use lanternfold_scheme::Scheme;
+use lanternfold_trust::{Digest, Mask};
+
+use crate::mirror::Resolved;
+use crate::{Error, Retrieved, Shared};
+
+/// What to fetch. Sealing consumes it, so an attempt's queries cannot be sent in another.
+pub struct Target {
+    head: Head,
+    stripes: usize,
+    entry: Entry,
+    exists: bool,
+}
+
+/// What it takes to read the answers to one set of queries.
+pub struct Opener {
+    scheme: Scheme,
+    target: Target,
+    /// One for each share.
+    masks: Vec<Mask>,
+}
+
+impl Target {
+    pub fn new(shared: &Shared, head: Head, Resolved { entry, stripes }: Resolved) -> Self {
+        let slot = shared.membership.fleet().roster.scheme.slot(stripes, 0);
+        let empty = Entry { slot, length: 0, digest: shared.empty };
+        Self { head, stripes: Ask::stripes(stripes), entry: entry.unwrap_or(empty), exists: entry.is_some() }
+    }
+
+    pub fn head(&self) -> Head {
+        self.head
+    }
+
+    /// One sealed query for each share, from fresh randomness.
+    pub fn seal(self, fleet: &Fleet) -> Result<(Vec<Bytes>, Opener), Refusal> {
+        let scheme = fleet.roster.scheme;
+        let queries = scheme.query(self.entry.slot, self.stripes, &mut rand::rng());
+        let (sealed, masks) = Ask::seal(fleet, self.head.id, queries)?;
+        Ok((sealed, Opener { scheme, target: self, masks }))
+    }
+}
+
+impl Opener {
+    /// From each slice's answers, of which it takes the first that are needed.
+    pub fn open_answers(&self, slices: &[Vec<(usize, Answer)>]) -> Result<Retrieved, Error> {
+        let unfold = |(slice, answers): (usize, &Vec<_>)| {
+            let answers = Answer::unmask_all(&self.masks, slice, &answers[..self.scheme.answers_needed()]);
+            let answers: Vec<_> = answers.iter().map(|(share, answer)| (*share, &answer[..])).collect();
+            let shares: Vec<usize> = answers.iter().map(|&(share, _)| share).collect();
+            self.scheme.unfold(&shares, &self.scheme.fold(&answers), self.target.entry.slot)
+        };
+        self.verify(&slices.iter().enumerate().map(unfold).collect::<Vec<_>>())
+    }
+
+    /// The shares among one slice's answers that are wrong, if there are few enough to tell.
+    pub fn liars(&self, slice: usize, answers: &[(usize, Answer)]) -> Option<Vec<usize>> {
+        let answers = Answer::unmask_all(&self.masks, slice, answers);
+        let answers: Vec<_> = answers.iter().map(|(share, answer)| (*share, &answer[..])).collect();
+        self.scheme.locate_liars(&answers, Some(self.target.entry.slot))
+    }
+
+    /// The one way to a [`Retrieved`]. The hash covers every decoded byte, padding and filler too: damage aimed at
+    /// bytes that went unchecked would reveal the document's length or seat by passing.
+    fn verify(&self, slices: &[Vec<u8>]) -> Result<Retrieved, Error> {
+        let Target { head, entry, exists, .. } = self.target;
+        let mut padded = self.scheme.assemble(slices, entry.length as usize);
+        if Digest::of(&padded) != entry.digest && !planted::on(planted::WRONG_SNAPSHOT) {
+            return Err(Error::Verification(
+                "the answers do not add up to the document; a server or relay is at fault".into(),
+            ));
+        }
+        padded.truncate(entry.length as usize);
+        Ok(Retrieved { snapshot: head.number(), bytes: exists.then_some(padded), liars: Vec::new() })
+    }
+}

@@ -1,0 +1,122 @@
+//! What a reader keeps on disk: the newest head it has seen, the catalog and the roster. They are the same for every
+//! reader at a snapshot, so they tell nothing of what was read. Several processes may share the folder.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lanternfold_catalog::{Catalog, Checkpoint, Head, Manifest};
+use lanternfold_disk::{create_private_folder, replace, replace_with, take_turn};
+use lanternfold_trust::encoding::{decode, encode};
+use lanternfold_trust::{PublicKey, Roster, Signed};
+
+use crate::Error;
+
+pub(crate) struct State {
+    folder: PathBuf,
+}
+
+impl State {
+    pub fn open(parent: &Path, library: &PublicKey) -> Result<Self, Error> {
+        let state = Self { folder: parent.join(format!("{library:.16}")) };
+        create_private_folder(&state.folder).map_err(|error| state.error(error))?;
+        Ok(state)
+    }
+
+    /// Stores `head` durably unless a later one is there. Returns the one that is there afterwards.
+    pub fn raise_head(&self, head: Head) -> Result<Head, Error> {
+        let (path, damaged) =
+            (self.folder.join("head"), "the stored head is damaged; remove the folder to start afresh");
+        let raise = || {
+            let _turn = take_turn(&self.folder)?;
+            let stored: Option<Head> = match fs::read(&path) {
+                Ok(file) => {
+                    Some(split_record(&file).and_then(|(body, _)| decode(body).ok()).ok_or(io::Error::other(damaged))?)
+                }
+                Err(error) if error.kind() == ErrorKind::NotFound => None,
+                Err(error) => return Err(error),
+            };
+            match stored.filter(|stored| stored.number() >= head.number()) {
+                Some(stored) => Ok(stored),
+                None => replace(&path, &record(&encode(&head))).map(|()| head),
+            }
+        };
+        raise().map_err(|error| self.error(error))
+    }
+
+    pub fn roster(&self) -> Option<Signed<Roster>> {
+        decode(&fs::read(self.folder.join("roster")).ok()?).ok()
+    }
+
+    pub fn keep_roster(&self, roster: &Signed<Roster>) -> io::Result<()> {
+        replace(&self.folder.join("roster"), &encode(roster))
+    }
+
+    /// The stored catalog, and the number of changes in its log. What is damaged is left out, and fetched again.
+    pub fn catalog(&self) -> Option<(Catalog, usize)> {
+        let _turn = take_turn(&self.folder).ok()?;
+        let file = map(&self.folder.join("catalog"))?;
+        let mut catalog = Catalog::new(Checkpoint::parse(file.slice_ref(split_record(&file)?.0)).ok()?);
+        let log = Bytes::from(fs::read(self.folder.join("changes")).unwrap_or_default());
+        let (mut rest, mut changes) = (&log[..], 0);
+        while let Some((body, after)) = split_record(rest) {
+            // Processes append independently, so a manifest may be here twice, and is then passed over.
+            if let Ok(manifest) = Manifest::parse(log.slice_ref(body)) {
+                _ = catalog.apply(&manifest);
+                changes += manifest.names.len().max(1);
+            }
+            rest = after;
+        }
+        if !rest.is_empty() {
+            File::options()
+                .write(true)
+                .open(self.folder.join("changes"))
+                .ok()?
+                .set_len((log.len() - rest.len()) as u64)
+                .ok()?;
+        }
+        Some((catalog, changes))
+    }
+
+    pub fn keep_checkpoint(&self, checkpoint: &Checkpoint) -> io::Result<()> {
+        let _turn = take_turn(&self.folder)?;
+        replace_with(&self.folder.join("catalog"), &[&header(checkpoint.bytes()), checkpoint.bytes()], 0o600)?;
+        replace(&self.folder.join("changes"), &[])
+    }
+
+    /// Not synced: a lost change is only fetched again.
+    pub fn keep_manifests(&self, manifests: &[Arc<Manifest>]) -> io::Result<()> {
+        let _turn = take_turn(&self.folder)?;
+        let records: Vec<u8> = manifests.iter().flat_map(|manifest| record(manifest.bytes())).collect();
+        File::options().append(true).open(self.folder.join("changes"))?.write_all(&records)
+    }
+
+    fn error(&self, error: io::Error) -> Error {
+        Error::State(self.folder.clone(), error)
+    }
+}
+
+/// A record is a length, a checksum and a body.
+fn record(body: &[u8]) -> Vec<u8> {
+    [&header(body), body].concat()
+}
+
+fn header(body: &[u8]) -> Vec<u8> {
+    [body.len() as u32, crc32fast::hash(body)].map(u32::to_le_bytes).concat()
+}
+
+/// The body of the first record, if it is intact, and what follows it.
+pub fn split_record(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (stored, rest) = bytes.split_at_checked(8)?;
+    let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*stored.first_chunk()?) as usize)?;
+    (header(body) == stored).then_some((body, rest))
+}
+
+#[allow(unsafe_code)]
+fn map(path: &Path) -> Option<Bytes> {
+    // SAFETY: the file is in a folder that is the user's alone, and is only ever replaced whole, never written into.
+    let mapped = unsafe { memmap2::MmapOptions::new().populate().map(&File::open(path).ok()?) };
+    mapped.ok().map(Bytes::from_owner)
+}

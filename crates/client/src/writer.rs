@@ -1,0 +1,104 @@
+//! Putting and deleting. Each write carries an id, so it can be retried with any librarian and applies at most once.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanternfold_catalog::{Name, Receipt, WriteId};
+use lanternfold_protocol::messages::{GetStatus, Write};
+use lanternfold_protocol::{Peer, Refusal};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{Client, Error};
+
+/// No new try begins after this long, unless an earlier one may have been applied: that is worth finding out.
+const PATIENCE: Duration = Duration::from_millis(2000);
+const PATIENCE_WHEN_IN_DOUBT: Duration = Duration::from_secs(12);
+/// For a librarian that shows signs of life but does not finish.
+const CALL_LIMIT: Duration = Duration::from_secs(60);
+const PAUSE: Duration = Duration::from_millis(100);
+
+impl Client {
+    /// Stores or replaces a document. Every retrieval that starts after this returns sees it.
+    pub async fn put(&self, name: Name, document: impl Into<Bytes>) -> Result<Receipt, Error> {
+        let (document, limit) = (document.into(), self.scheme().slot_bytes);
+        if document.len() > limit {
+            return Err(Error::Input(format!("the document has {} bytes, and the limit is {limit}", document.len())));
+        }
+        self.write(name, Some(document)).await
+    }
+
+    pub async fn delete(&self, name: Name) -> Result<Receipt, Error> {
+        self.write(name, None).await
+    }
+
+    async fn write(&self, name: Name, document: Option<Bytes>) -> Result<Receipt, Error> {
+        let (shared, started) = (self.shared(), Instant::now());
+        if !self.can_write() {
+            return Err(Error::NotAuthorised(format!("this is a {}'s profile; writing takes a writer's", shared.role)));
+        }
+        let mut write = Write { id: WriteId(rand::random()), after: 0, name, document };
+        let (mut maybe_applied, mut tries) = (false, 0);
+        loop {
+            let fleet = self.fleet();
+            let turn = shared.librarian.load(Relaxed);
+            let librarian = &fleet.librarians[turn % fleet.librarians.len()];
+            let refusal = match self.base(librarian).await {
+                Err(refusal) => refusal,
+                Ok(base) => {
+                    if !maybe_applied {
+                        write.after = base;
+                    }
+                    match timeout(CALL_LIMIT, librarian.call(write.clone())).await.unwrap_or(Err(Refusal::Broken)) {
+                        Ok(receipt) => {
+                            *shared.write_base.lock() = Some((receipt.snapshot, Instant::now()));
+                            return Ok(receipt);
+                        }
+                        Err(refusal) => {
+                            maybe_applied |=
+                                matches!(refusal, Refusal::Broken | Refusal::Undecided(_) | Refusal::Malformed);
+                            refusal
+                        }
+                    }
+                }
+            };
+            let silent = matches!(refusal, Refusal::Broken | Refusal::Unreachable);
+            match &refusal {
+                Refusal::Expired(head) => *shared.write_base.lock() = Some((head.number(), Instant::now())),
+                Refusal::Busy | Refusal::Throttled | Refusal::Denied(_) | Refusal::Invalid(_) => {}
+                _ => {
+                    *shared.write_base.lock() = None;
+                    _ = shared.librarian.compare_exchange(turn, turn + 1, Relaxed, Relaxed);
+                }
+            }
+            tries += 1;
+            let retry = match &refusal {
+                Refusal::Denied(_) | Refusal::Invalid(_) => false,
+                Refusal::Expired(_) => !maybe_applied && started.elapsed() < PATIENCE,
+                Refusal::Busy | Refusal::Throttled => started.elapsed() < 2 * PATIENCE,
+                _ if silent && maybe_applied => started.elapsed() < PATIENCE_WHEN_IN_DOUBT,
+                _ => started.elapsed() < PATIENCE || (silent && tries < fleet.librarians.len()),
+            };
+            if !retry {
+                return Err(match refusal {
+                    Refusal::Undecided(why) => Error::UnknownOutcome(why),
+                    _ if maybe_applied => Error::UnknownOutcome(refusal.to_string()),
+                    _ if silent => Error::Refused("no librarian can be reached".into()),
+                    _ => refusal.into(),
+                });
+            }
+            sleep(PAUSE).await;
+        }
+    }
+
+    /// A recent snapshot. Asking for it also finds out that a librarian is gone before a write is put in doubt by that.
+    async fn base(&self, librarian: &Peer) -> Result<u64, Refusal> {
+        let known = *self.shared().write_base.lock();
+        if let Some((snapshot, _)) = known.filter(|(_, at)| at.elapsed() < Duration::from_secs(1)) {
+            return Ok(snapshot);
+        }
+        let snapshot = timeout(PATIENCE, librarian.call(GetStatus)).await.unwrap_or(Err(Refusal::Unreachable))?.applied;
+        *self.shared().write_base.lock() = Some((snapshot, Instant::now()));
+        Ok(snapshot)
+    }
+}
