@@ -1,0 +1,195 @@
+//! The folder of a local library: profiles at the top, then `nodes/` for keys and settings, `data/` and `logs/`.
+
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use indicatif::ProgressBar;
+use lanternfold_disk::{claim, create_private_folder};
+use lanternfold_trust::{Cell, Credential, Node, OpeningKey, Profile, Role, Roster, Share, Signed, SigningKey};
+
+use super::{BadPlan, DEFAULT_PORT, Plan, Process};
+use crate::genesis::{Founders, Genesis};
+use crate::node::cores;
+use crate::settings::{NodeKeys, NodeSettings, read_secret_toml, read_toml, write, write_binary, write_toml};
+
+/// Written last, so a folder with it holds a whole library.
+const PLAN: &str = "library.toml";
+/// Written first, so a folder with it alone holds what a start that was interrupted left behind.
+const TENANT_KEYS: &str = "tenant.toml";
+
+/// Creates the library's folder or takes up an old one. Returns the plan in force, the claim on the folder, and the nodes.
+pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> Result<(Plan, File, Vec<Process>)> {
+    let dir = std::path::absolute(&plan.dir)?;
+    let take = || {
+        claim(&dir).map_err(|error| {
+            BadPlan(format!("cannot use {}: {error}; stop that, or choose another --dir", dir.display()))
+        })
+    };
+    let early_claim = dir.exists().then(take).transpose()?;
+    let old: Option<Plan> = dir.join(PLAN).exists().then(|| read_toml(&dir.join(PLAN))).transpose()?;
+    let port = plan.port.or(old.as_ref().and_then(|old| old.port)).or(Some(DEFAULT_PORT));
+    plan = Plan { dir: dir.clone(), port, ..old.clone().unwrap_or(plan) };
+    check_ports(&plan)?;
+
+    create_private_folder(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    let claim = early_claim.map_or_else(take, Ok)?;
+    let nodes = nodes(&plan, program);
+    match &old {
+        None => create(&plan, &nodes, progress).await?,
+        Some(old) if old.port != plan.port => move_ports(&plan, &nodes)?,
+        Some(_) => {}
+    }
+    create_private_folder(&dir.join("logs"))?;
+    write_toml(&dir.join(PLAN), &plan)?;
+    Ok((plan, claim, nodes))
+}
+
+pub fn check_ports(plan: &Plan) -> Result<(), BadPlan> {
+    let (nodes, first) = (nodes(plan, Path::new("")), plan.port.unwrap_or(DEFAULT_PORT));
+    if first == 0 || usize::from(first) + nodes.len() > 1 << 16 {
+        return Err(BadPlan(format!("{} ports from {first} upward do not exist; choose another --port", nodes.len())));
+    }
+    nodes.iter().try_for_each(|Process { address, .. }| match std::net::TcpListener::bind(address) {
+        Ok(_) => Ok(()),
+        Err(error) => Err(BadPlan(format!(
+            "cannot use port {} ({error}); choose {} free ones with --port",
+            address.port(),
+            nodes.len()
+        ))),
+    })
+}
+
+fn nodes(plan: &Plan, program: &Path) -> Vec<Process> {
+    let servers = plan.scheme.servers * plan.scheme.slices * plan.replicas;
+    let roles = [(Role::Server, servers), (Role::Relay, plan.relays), (Role::Librarian, plan.librarians)];
+    let node = |(position, (role, index)): (usize, (Role, usize))| {
+        let (name, own_ip) =
+            (format!("{role}-{index:02}"), Ipv4Addr::new(127, 1, (position / 250) as u8, (position % 250) as u8 + 1));
+        let ip = if plan.distinct_addresses { own_ip } else { Ipv4Addr::LOCALHOST };
+        let settings = plan.dir.join("nodes").join(&name).join("node.toml");
+        Process {
+            role,
+            index,
+            pid: 0,
+            address: SocketAddr::from((ip, plan.port.unwrap_or(DEFAULT_PORT).wrapping_add(position as u16))),
+            // A librarian's only data is the register, which they share.
+            data: plan.dir.join("data").join(if role == Role::Librarian { "register" } else { &name }),
+            command: vec![program.into(), "serve".into(), settings.clone()],
+            settings,
+            log: plan.dir.join("logs").join(format!("{name}.log")),
+            environment: Vec::new(),
+            child: None,
+        }
+    };
+    roles
+        .into_iter()
+        .flat_map(|(role, count)| (0..count).map(move |index| (role, index)))
+        .enumerate()
+        .map(node)
+        .collect()
+}
+
+async fn create(plan: &Plan, nodes: &[Process], progress: &ProgressBar) -> Result<()> {
+    for own in ["nodes", "data"].map(|name| plan.dir.join(name)).iter().filter(|own| own.exists()) {
+        if !plan.dir.join(TENANT_KEYS).exists() || plan.dir.join("nodes.json").exists() {
+            return Err(BadPlan(format!("{} is in the way; choose another --dir", own.display())).into());
+        }
+        fs::remove_dir_all(own)?;
+    }
+    let tenant = SigningKey::generate();
+    write_toml(&plan.dir.join(TENANT_KEYS), &NodeKeys { signing: tenant.clone(), opening: None })?;
+
+    let (scheme, servers) = (plan.scheme, nodes.iter().filter(|node| node.role == Role::Server).count());
+    let opening: Vec<OpeningKey> = (0..scheme.servers).map(|_| OpeningKey::generate()).collect();
+    let (mut listed, mut all_settings) = (Vec::new(), Vec::new());
+    for node in nodes {
+        let is_server = node.role == Role::Server;
+        let keys = NodeKeys {
+            signing: SigningKey::generate(),
+            opening: is_server.then(|| opening[node.index % scheme.servers].clone()),
+        };
+        let settings = NodeSettings {
+            library: tenant.public(),
+            listen: node.address,
+            keys: "keys.toml".into(),
+            roster: "roster".into(),
+            data: Path::new("../..").join(node.data.strip_prefix(&plan.dir)?),
+            scan_threads: is_server.then(|| cores().div_ceil(servers)),
+            message_threads: Some(if is_server { 1 } else { cores().min(6) }),
+        };
+        create_private_folder(&node.data)?;
+        create_private_folder(&node.settings.with_file_name(""))?;
+        write_toml(&node.settings.with_file_name("keys.toml"), &keys)?;
+        write_toml(&node.settings, &settings)?;
+        all_settings.push(NodeSettings::load(&node.settings)?);
+        listed.push(Node { address: node.address.to_string(), key: keys.signing.public() });
+    }
+    let cell = |(id, servers): (usize, &[Node])| Cell {
+        id: id as u32,
+        slice: id % scheme.slices,
+        since: 1,
+        servers: servers.to_vec(),
+    };
+    let roster = Roster {
+        name: "Local library".into(),
+        version: 1,
+        test: true,
+        scheme,
+        shares: opening
+            .iter()
+            .map(|key| Share { operator: "this machine".into(), sealing_key: key.public() })
+            .collect(),
+        cells: listed[..servers].chunks(scheme.servers).enumerate().map(cell).collect(),
+        relays: listed[servers..][..plan.relays].to_vec(),
+        librarians: listed[servers + plan.relays..].to_vec(),
+        revoked: Default::default(),
+    };
+    hand_out(plan, nodes, &tenant, &roster)?;
+
+    let founders = Founders::open(&all_settings).await?;
+    progress.set_length(plan.generated.documents as u64);
+    let (generated, progress) = (plan.generated, progress.clone());
+    let (genesis, founders) = tokio::task::spawn_blocking(move || {
+        (
+            Genesis::create(&tenant, &scheme, generated, &|slice, pieces| founders.keep(slice, pieces), &progress),
+            founders,
+        )
+    })
+    .await?;
+    founders.install(&genesis?).await
+}
+
+fn move_ports(plan: &Plan, nodes: &[Process]) -> Result<()> {
+    let tenant: NodeKeys = read_secret_toml(&plan.dir.join(TENANT_KEYS))?;
+    let (_, mut roster) = NodeSettings::load(&nodes[0].settings)?.load_roster()?;
+    let servers = roster.cells.iter_mut().flat_map(|cell| &mut cell.servers);
+    for (listed, node) in servers.chain(&mut roster.relays).chain(&mut roster.librarians).zip(nodes) {
+        listed.address = node.address.to_string();
+        write_toml(&node.settings, &NodeSettings { listen: node.address, ..read_toml(&node.settings)? })?;
+    }
+    roster.version += 1;
+    hand_out(plan, nodes, &tenant.signing, &roster)
+}
+
+/// Signs the roster, and writes it for each node and into a profile for each role.
+fn hand_out(plan: &Plan, nodes: &[Process], tenant: &SigningKey, roster: &Roster) -> Result<()> {
+    roster.validate()?;
+    let signed = Signed::new(roster, tenant);
+    nodes.iter().try_for_each(|node| write_binary(&node.settings.with_file_name("roster"), &signed))?;
+    [Role::Reader, Role::Writer, Role::Admin].into_iter().try_for_each(|role| {
+        let secret_key = SigningKey::generate();
+        // One profile stands in for a whole tenant's people here, so it is hardly limited.
+        let credential = Credential {
+            holder: format!("local {role}"),
+            key: secret_key.public(),
+            role,
+            expires_unix_seconds: u64::MAX,
+            retrievals_per_second: 100_000,
+        };
+        let (credential, generated) = (Signed::new(&credential, tenant), Some(plan.generated.to_string()));
+        let profile = Profile { library: tenant.public(), secret_key, generated, credential, roster: signed.clone() };
+        write(&plan.dir.join(format!("{role}.toml")), profile.to_toml().as_bytes())
+    })
+}

@@ -1,0 +1,112 @@
+//! Running one node as this process.
+
+use std::num::NonZero;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use lanternfold_disk::Folder;
+use lanternfold_librarian::Librarian;
+use lanternfold_protocol::{Door, Membership, Service};
+use lanternfold_server::Server;
+use lanternfold_transport::Dialer;
+use lanternfold_trust::Role;
+use lanternfold_trust::encoding::encode;
+use rustix::process::{Resource, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::settings::{NodeKeys, NodeSettings};
+
+/// If this is set, the node ends when its standard input does: when whoever started it is gone, however that went.
+pub(crate) const TIED_TO_INPUT: &str = "LANTERNFOLD_TIED_TO_INPUT";
+
+/// Runs until SIGTERM or Ctrl-C, and then lets the requests under way finish.
+pub fn run(settings: &NodeSettings) -> Result<()> {
+    let (keys, (signed, roster)) = (settings.load_keys()?, settings.load_roster()?);
+    let role = roster.nodes().find(|(_, node)| node.key == keys.signing.public()).map(|(role, _)| role);
+    let role = role.context("the roster does not list this node's key; ask the tenant for the newest roster")?;
+    allow_many_connections();
+    if std::env::var_os(TIED_TO_INPUT).is_some() {
+        std::thread::spawn(|| {
+            _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+            std::process::exit(0);
+        });
+    }
+
+    let threads = settings.message_threads.unwrap_or(if role == Role::Server { cores().min(4) } else { cores() });
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(threads.max(1))
+        .max_blocking_threads(32)
+        .enable_all()
+        .build()?;
+    let outcome = runtime.block_on(async {
+        let stop = stop_signal()?;
+        let listener = lanternfold_transport::bind(settings.listen)
+            .with_context(|| format!("cannot listen on {}", settings.listen))?;
+        let source = Some(settings.listen.ip())
+            .filter(|ip| ip.is_loopback() && ip.is_ipv4() && !ip.to_string().ends_with(".0.0.1"));
+        let dialer = Dialer::new(keys.signing.clone(), None).with_source(source);
+        let path = settings.roster.clone();
+        let keep = move |roster: &_| lanternfold_disk::replace(&path, &encode(roster));
+        let membership = Membership::new(settings.library, signed, Arc::new(dialer), keep)?;
+        let (service, work) = start(role, settings, &keys, &membership).await?;
+        tracing::info!(%role, address = %settings.listen, "started");
+        tokio::select! {
+            () = lanternfold_transport::serve(listener, &keys.signing, Door::new(membership, service), stop) => Ok(()),
+            ended = work => bail!("the node's own work ended: {ended:?}"),
+        }
+    });
+    runtime.shutdown_background();
+    outcome.inspect(|()| tracing::info!("stopped"))
+}
+
+async fn start(
+    role: Role,
+    settings: &NodeSettings,
+    keys: &NodeKeys,
+    membership: &Arc<Membership>,
+) -> Result<(Arc<dyn Service>, tokio::task::JoinHandle<()>)> {
+    let (key, membership) = (keys.signing.clone(), membership.clone());
+    Ok(match role {
+        Role::Server => {
+            let opening = keys.opening.clone().context("a server's keys must include its share's opening key")?;
+            let disk =
+                Folder::open(&settings.data).with_context(|| format!("cannot use {}", settings.data.display()))?;
+            let server = Server::open(
+                key,
+                opening,
+                membership,
+                Arc::new(disk),
+                settings.scan_threads.unwrap_or_else(cores).max(1),
+            )
+            .await?;
+            (server.clone(), tokio::spawn(server.run()))
+        }
+        Role::Librarian => {
+            let (librarian, work) = Librarian::new(key, membership, settings.register(), rand::random());
+            (librarian, tokio::spawn(work))
+        }
+        other => bail!("a {other} is not a node"),
+    })
+}
+
+/// Resolves at SIGTERM or Ctrl-C. Listening begins now, not when it is first awaited.
+pub fn stop_signal() -> Result<impl Future<Output = ()>> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+/// The usual soft limit of 1,024 open files is less than one large library's nodes.
+pub fn allow_many_connections() {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    _ = setrlimit(Resource::Nofile, limit);
+}
+
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get)
+}

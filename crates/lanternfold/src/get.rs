@@ -1,0 +1,133 @@
+use std::io::Write;
+use std::path::{Component, Path, PathBuf};
+
+use anyhow::{Context, Result};
+use lanternfold_client::{Client, Error, Name, Retrieved};
+
+use crate::exit::{self, Failure};
+use crate::session::{Session, online};
+use crate::terminal::with_catalog_bar;
+
+#[derive(clap::Args)]
+pub struct Get {
+    #[arg(required = true, value_name = "NAME")]
+    names: Vec<String>,
+    /// Write to this file, or with several names into this folder [default: standard output]
+    #[arg(short, long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// Ask the servers themselves instead of a relay
+    #[arg(long)]
+    direct: bool,
+    /// Print a line of JSON about each retrieval
+    #[arg(long, requires = "output")]
+    json: bool,
+}
+
+struct Fetched {
+    outcome: Result<Retrieved, Error>,
+    sent_bytes: u64,
+    received_bytes: u64,
+}
+
+impl Get {
+    pub fn run(self, session: &Session) -> Result<()> {
+        let names = self.names.iter().map(|name| Name::new(name)).collect::<Result<Vec<_>, _>>()?;
+        let paths = self.names.iter().map(|name| self.path_for(name)).collect::<Result<Vec<_>>>()?;
+        let client = session.reader(self.direct)?;
+        // Every name is fetched whatever became of the others, and nothing is written until the connections are
+        // closed: how long writing takes would tell a document's size.
+        let fetched = online(with_catalog_bar(&client, fetch_all(&client, &names)))?;
+
+        let mut outcomes: Vec<_> = names
+            .iter()
+            .zip(paths)
+            .zip(fetched)
+            .map(|((name, path), fetched)| self.deliver(name, path, fetched))
+            .collect();
+        online(client.tidy())?;
+        if outcomes.len() == 1 {
+            return outcomes.remove(0);
+        }
+        let failures = self.names.iter().zip(outcomes).filter_map(|(name, outcome)| Some((name, outcome.err()?)));
+        let codes: Vec<u8> = failures
+            .inspect(|(name, error)| eprintln!("lanternfold: {name}: {error:#}"))
+            .map(|(_, error)| exit::code(&error))
+            .collect();
+        exit::summary(&codes, names.len())
+    }
+
+    fn path_for(&self, name: &str) -> Result<Option<PathBuf>> {
+        match &self.output {
+            output if self.names.len() == 1 => Ok(output.clone()),
+            Some(folder) => below(folder, name).map(Some),
+            None => Err(Failure::bad_input("several documents need a folder to go into; name one with -o")),
+        }
+    }
+
+    fn deliver(
+        &self,
+        name: &Name,
+        path: Option<PathBuf>,
+        Fetched { outcome, sent_bytes, received_bytes }: Fetched,
+    ) -> Result<()> {
+        let Retrieved { snapshot, bytes, liars } = outcome?;
+        if !liars.is_empty() {
+            eprintln!(
+                "lanternfold: corrected wrong answers from the servers at {}; tell the library's tenant",
+                liars.join(", ")
+            );
+        }
+        let bytes = bytes.ok_or_else(Failure::not_found)?;
+        match path {
+            None => std::io::stdout().write_all(&bytes).and_then(|()| std::io::stdout().flush())?,
+            Some(path) => save(&path, &bytes, self.names.len() > 1)?,
+        }
+        if self.json {
+            let line = serde_json::json!({
+                "name": name.as_str(), "bytes": bytes.len(), "snapshot": snapshot,
+                "sent_bytes": sent_bytes, "received_bytes": received_bytes,
+            });
+            writeln!(std::io::stdout(), "{line}")?;
+        }
+        Ok(())
+    }
+}
+
+async fn fetch_all(client: &Client, names: &[Name]) -> Vec<Fetched> {
+    let (mut fetched, traffic) = (Vec::new(), client.traffic());
+    for name in names {
+        let (sent, received) = (traffic.sent_bytes(), traffic.received_bytes());
+        let outcome = client.get(name).await;
+        client.settle().await;
+        fetched.push(Fetched {
+            outcome,
+            sent_bytes: traffic.sent_bytes() - sent,
+            received_bytes: traffic.received_bytes() - received,
+        });
+    }
+    fetched
+}
+
+/// The path that a name stands for inside `folder`. A name that could lead anywhere else is refused.
+pub fn below(folder: &Path, name: &str) -> Result<PathBuf> {
+    let is_plain = |part: &str| matches!(Path::new(part).components().next(), Some(Component::Normal(_)));
+    if !name.split('/').all(is_plain) {
+        return Err(Failure::bad_input(format!("{name:?} is not a path inside a folder; get it alone, with -o FILE")));
+    }
+    Ok(folder.join(name))
+}
+
+/// Writes a file that appears whole or not at all.
+pub fn save(path: &Path, bytes: &[u8], with_folders: bool) -> Result<()> {
+    let write = || {
+        if let Some(folder) = path.parent().filter(|_| with_folders) {
+            std::fs::create_dir_all(folder)?;
+        }
+        match std::fs::metadata(path) {
+            // Such as /dev/null or a pipe, which must not be replaced.
+            Ok(existing) if !existing.is_file() => std::fs::write(path, bytes),
+            _ => lanternfold_disk::replace_with(path, &[bytes], 0o666),
+        }
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

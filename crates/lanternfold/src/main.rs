@@ -1,0 +1,60 @@
+//! The `lanternfold` command.
+
+mod browse;
+mod exit;
+mod get;
+mod put;
+mod serve;
+mod session;
+mod status;
+mod terminal;
+mod up;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+/// A document library whose servers cannot tell what is read.
+#[derive(Parser)]
+#[command(name = "lanternfold", version, after_help = exit::HELP)]
+struct Cli {
+    #[command(flatten)]
+    session: session::Session,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a whole library on this machine, to try it or test with it
+    Up(up::Up),
+    /// Retrieve documents privately
+    Get(get::Get),
+    /// Upload files or folders, replacing documents of the same names
+    Put(put::Put),
+    /// Delete a document
+    Rm(put::Rm),
+    /// List names, from the catalog on this device
+    Ls(browse::Ls),
+    /// Find names, in the catalog on this device
+    Search(browse::Search),
+    /// Show every node's state, and how many more failures the library can take
+    Status(status::Status),
+    /// Run one server, relay or librarian
+    Serve(serve::Serve),
+}
+
+fn main() -> ExitCode {
+    let Cli { session, command } = Cli::parse();
+    lanternfold_deploy::node::allow_many_connections();
+    exit::report(match command {
+        Command::Up(up) => up.run(),
+        Command::Get(get) => get.run(&session),
+        Command::Put(put) => put.run(&session),
+        Command::Rm(rm) => rm.run(&session),
+        Command::Ls(ls) => ls.run(&session),
+        Command::Search(search) => search.run(&session),
+        Command::Status(status) => status.run(&session),
+        Command::Serve(serve) => serve.run(),
+    })
+}

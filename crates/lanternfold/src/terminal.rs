@@ -1,0 +1,32 @@
+//! Progress bars, which show only on a terminal.
+
+use std::time::Duration;
+
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use lanternfold_client::Client;
+
+/// A bar that clears itself when dropped. `counts` is a template for what follows it.
+pub fn bar(doing: &str, counts: &str, length: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template(&format!("{doing} {{wide_bar}} {counts}, {{eta}} left"))
+        .expect("a valid template");
+    ProgressBar::new(length).with_style(style).with_finish(ProgressFinish::AndClear)
+}
+
+/// Shows the catalog's download, if `work` comes to need one.
+pub async fn with_catalog_bar<T>(client: &Client, work: impl Future<Output = T>) -> T {
+    let show = async {
+        let mut shown = None;
+        loop {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            shown = client.progress().map(|(done, total)| {
+                let bar = shown.take().unwrap_or_else(|| bar("Fetching the catalog", "{percent}%", total));
+                bar.set_position(done);
+                bar
+            });
+        }
+    };
+    tokio::select! {
+        outcome = work => outcome,
+        never = show => never,
+    }
+}
