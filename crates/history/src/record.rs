@@ -32,10 +32,12 @@ pub struct Header {
     pub generated_snapshot: u64,
     /// The library's snapshot before the load began.
     pub first_snapshot: u64,
-    /// The generator started the library itself, so nobody else can have written to it.
-    pub sole_writer: bool,
+    /// The generator started the library itself, so nobody else wrote to it or failed its nodes meanwhile.
+    pub own_library: bool,
     /// How many generators shared the load.
     pub parts: u32,
+    /// The library's size and settings, in words.
+    pub setup: String,
     /// What the simulated clients had in common, in words.
     pub shared: String,
 }
@@ -138,7 +140,7 @@ impl Operation {
         }
     }
 
-    pub(crate) fn is_get(&self) -> bool {
+    pub fn is_get(&self) -> bool {
         self.action == Action::Get
     }
 

@@ -44,6 +44,7 @@ pub struct Summary {
     pub cpu_ms_per_get_by_role: BTreeMap<String, Option<f64>>,
     pub unexplained_reads: usize,
     pub seed: Option<u64>,
+    pub setup: Option<String>,
     pub shared: Option<String>,
     pub notes: Vec<String>,
 }
@@ -97,6 +98,7 @@ impl Summary {
             cpu_ms_per_get_by_role: cpu_ms.into_iter().map(|(role, total)| (role, per_get(total))).collect(),
             unexplained_reads: verdict.unexplained_reads,
             seed: histories.first().map(|history| history.header.seed),
+            setup: histories.first().map(|history| history.header.setup.clone()),
             shared: histories.first().map(|history| history.header.shared.clone()),
             notes: verdict.notes.clone(),
         }

@@ -12,6 +12,10 @@ const REFUSAL_LIMIT: Micros = 5 * SECOND;
 pub(super) fn check(case: &Case, verdict: &mut Verdict) {
     let layout = &case.histories[0].header.layout;
     let outages = Outages::new(case.histories.iter().flat_map(|history| &history.faults).collect(), case.clock_error);
+    let faults_known = case.histories.iter().any(|history| history.header.own_library || !history.faults.is_empty());
+    if !faults_known {
+        verdict.notes.push("refusals were counted but not judged: nothing says which nodes were down when".into());
+    }
     let excused = outages.maybe.when(|down| layout.may_refuse_reads(down));
     let faulty = outages.maybe.when(|down| !down.is_empty());
     let unreadable = outages.surely.when(|down| layout.cannot_read(down));
@@ -41,7 +45,7 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
                 continue;
             }
             Outcome::Refused { message, .. } | Outcome::Failed { message } | Outcome::Unknown { message }
-                if op.is_get() && during(&excused).is_none() =>
+                if faults_known && op.is_get() && during(&excused).is_none() =>
             {
                 (Promise::Completion, format!("failed though enough servers were up: {message}"))
             }

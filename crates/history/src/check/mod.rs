@@ -127,9 +127,6 @@ impl Strangers {
     /// Strangers show as missing parts, or as more snapshots than the recorded writes can have made.
     fn in_library_of(histories: &[History]) -> Self {
         let headers = || histories.iter().map(|history| &history.header);
-        if headers().all(|header| header.sole_writer) {
-            return Self::Never;
-        }
         let operations = || histories.iter().flat_map(|history| &history.operations);
         let first = headers().map(|header| header.first_snapshot).min().unwrap_or(0);
         let last = operations().filter_map(Operation::snapshot).fold(first, u64::max);
@@ -138,7 +135,8 @@ impl Strangers {
         let explained = committed.range(first + 1..).count() + operations().filter(|op| op.is_in_doubt()).count();
         let part_missing = headers()
             .any(|header| headers().filter(|other| other.start == header.start).count() < header.parts as usize);
-        if part_missing || last - first > explained as u64 {
+        let alone = matches!(histories, [only] if only.header.own_library);
+        if !alone && (part_missing || last - first > explained as u64) {
             Self::Meanwhile
         } else if headers().any(|header| header.generated_snapshot < first) {
             Self::Earlier

@@ -76,3 +76,11 @@ fn a_lost_relay_stops_reads_only_if_it_was_the_last() {
     history.header.layout.relays = 2;
     assert_eq!(broken(&[history]), [Promise::Completion]);
 }
+
+#[test]
+fn refusals_by_someone_elses_library_are_judged_only_if_its_faults_are_declared() {
+    let mut history = history([failed_get(5..9, Refusal::Unavailable)]);
+    history.header.own_library = false;
+    assert_eq!(broken(&[history.clone()]), FINE);
+    assert_eq!(broken(&[History { faults: vec![fault(0, Kill, 0..6)], ..history }]), [Promise::Completion]);
+}

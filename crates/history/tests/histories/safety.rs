@@ -9,7 +9,7 @@ fn broken_by(operations: impl IntoIterator<Item = Operation>) -> Vec<Promise> {
 /// Of a library that the generator did not start.
 fn visit(first_snapshot: u64, operations: impl IntoIterator<Item = Operation>) -> History {
     let mut history = history(operations);
-    (history.header.sole_writer, history.header.first_snapshot) = (false, first_snapshot);
+    (history.header.own_library, history.header.first_snapshot) = (false, first_snapshot);
     history
 }
 

@@ -1,0 +1,130 @@
+//! The open loop: every operation begins when it is due, however many are still out.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use futures::future::try_join_all;
+use lanternfold_client::{Client, Device, Error, Options, Profile};
+use lanternfold_history::{Action, Digest, Operation, Outcome, Refusal};
+use lanternfold_protocol::Refusal as Cause;
+use rand::Rng;
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::clock::Clock;
+use crate::trace::{Request, Verb};
+
+/// An operation that takes this long is recorded as stalled. It also bounds how many are out at once.
+const GIVE_UP: Duration = Duration::from_secs(30);
+
+/// The simulated clients' way into the library.
+pub struct Clients {
+    readers: Vec<Client>,
+    /// Apart, so that uploads are not counted as the readers' traffic and do not queue before their queries.
+    pub writer: Client,
+}
+
+impl Clients {
+    /// Connects, and fetches every catalog. Returns the library's snapshot too.
+    pub async fn open(profile: &Profile, direct: bool, readers: Option<u16>) -> anyhow::Result<(Self, u64)> {
+        let writer = Client::open(profile, Options::default())?;
+        let count = readers.map_or(4usize.next_multiple_of(writer.fleet().relays.len().max(1)), usize::from);
+        let first_home = Options::default().home;
+        let open = |index| Client::open(profile, Options { direct, home: first_home + index, ..Options::default() });
+        let readers: Vec<_> = (0..count).map(open).collect::<Result<_, _>>()?;
+        let snapshots = try_join_all(readers.iter().map(Client::refresh)).await.context("cannot fetch the catalog")?;
+        Ok((Self { readers, writer }, snapshots.into_iter().max().unwrap_or_default()))
+    }
+
+    /// Bytes sent and received so far.
+    pub fn reader_traffic(&self) -> (u64, u64) {
+        let traffic = || self.readers.iter().map(Client::traffic);
+        (traffic().map(|bytes| bytes.sent_bytes()).sum(), traffic().map(|bytes| bytes.received_bytes()).sum())
+    }
+
+    pub fn describe_sharing(&self) -> String {
+        let count = self.readers.len();
+        format!(
+            "each client has its own pinned head; a generator's clients share {count} catalogs and their connections"
+        )
+    }
+
+    /// Returns once every operation has.
+    pub async fn offer(&self, requests: Vec<Request>, clock: Clock) -> Vec<Operation> {
+        let (readers, writer, runtime) = (self.readers.clone(), self.writer.clone(), Handle::current());
+        // Never holds more than the trace does.
+        let (record, mut recorded) = mpsc::unbounded_channel();
+        let (dispatched, all_dispatched) = oneshot::channel();
+        // A thread of its own, because the runtime's timers are late by up to a millisecond, or more when it is busy.
+        std::thread::spawn(move || {
+            let mut devices = HashMap::new();
+            for request in requests {
+                let reader = &readers[devices.len() % readers.len()];
+                let device = devices.entry(request.client).or_insert_with(|| reader.device()).clone();
+                let (writer, record) = (writer.clone(), record.clone());
+                std::thread::sleep(clock.instant(request.at).saturating_duration_since(Instant::now()));
+                runtime.spawn(async move { _ = record.send(perform(request, &device, &writer, clock).await) });
+            }
+            _ = dispatched.send(());
+        });
+        // Waiting here first spares this thread a wake-up for every operation.
+        _ = all_dispatched.await;
+        let mut operations = Vec::new();
+        while let Some(operation) = recorded.recv().await {
+            operations.push(operation);
+        }
+        operations
+    }
+}
+
+async fn perform(
+    Request { at, client, name, verb }: Request,
+    device: &Device,
+    writer: &Client,
+    clock: Clock,
+) -> Operation {
+    let mut document = Vec::new();
+    let action = match verb {
+        Verb::Get => Action::Get,
+        Verb::Delete => Action::Delete,
+        Verb::Put { size } => {
+            // One byte too many is refused like any more.
+            document.resize(size.min(writer.scheme().slot_bytes + 1), 0);
+            rand::rng().fill_bytes(&mut document);
+            Action::Put(Digest::of(&document))
+        }
+    };
+    let called = clock.now();
+    let attempt = async {
+        let receipt = match verb {
+            Verb::Get => {
+                let retrieved = device.get(&name).await?;
+                return Ok(Outcome::Read {
+                    snapshot: retrieved.snapshot,
+                    value: retrieved.bytes.as_deref().map(Digest::of),
+                });
+            }
+            Verb::Put { .. } => writer.put(name.clone(), document).await?,
+            Verb::Delete => writer.delete(name.clone()).await?,
+        };
+        Ok(Outcome::Acknowledged { snapshot: receipt.snapshot, existed: receipt.existed })
+    };
+    let outcome =
+        tokio::time::timeout(GIVE_UP, attempt).await.map_or(Outcome::Stalled, |ended| ended.unwrap_or_else(failure));
+    Operation { client, name: name.as_str().into(), action, at: clock.unix(at), called, returned: clock.now(), outcome }
+}
+
+fn failure(error: Error) -> Outcome {
+    let message = error.to_string();
+    let reads_as = |cause: Cause| Error::from(cause).to_string() == message;
+    match error {
+        Error::Refused(_) if reads_as(Cause::Busy) || reads_as(Cause::Throttled) => {
+            Outcome::Refused { why: Refusal::Overload, message }
+        }
+        Error::Refused(_) if reads_as(Cause::Behind) => Outcome::Refused { why: Refusal::Deadline, message },
+        Error::Refused(_) => Outcome::Refused { why: Refusal::Unavailable, message },
+        Error::UnknownOutcome(_) => Outcome::Unknown { message },
+        _ => Outcome::Failed { message },
+    }
+}

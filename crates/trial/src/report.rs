@@ -1,0 +1,66 @@
+//! Judging histories and printing the result: words to standard error, JSON to standard output.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{BufReader, Write};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use lanternfold_history::{History, Micros, Outcome, Summary, check, timeline};
+
+use crate::arguments::Check;
+use crate::faults::declared;
+
+/// Of each kind: the history has the rest.
+const SHOWN: usize = 5;
+
+pub fn check_files(arguments: Check) -> Result<bool> {
+    let read = |path: &PathBuf| -> Result<History> { Ok(History::read(BufReader::new(File::open(path)?))?) };
+    let mut histories = Vec::<History>::new();
+    for path in &arguments.files {
+        let history = read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let same_library = histories.iter().all(|other| other.header.library == history.header.library);
+        ensure!(same_library, "{} is of another library; check it apart", path.display());
+        ensure!(!histories.contains(&history), "{} was given twice", path.display());
+        histories.push(history);
+    }
+    let zero = histories.iter().map(|history| history.header.start).min().unwrap_or_default();
+    histories[0].faults.extend(declared(&arguments.faults.list, zero, arguments.faults.slack));
+    judge(&histories, Micros::from(arguments.clock_error_ms) * 1000, arguments.timeline)
+}
+
+/// Returns whether every promise was kept.
+pub fn judge(histories: &[History], clock_error: Micros, with_timeline: bool) -> Result<bool> {
+    let verdict = check(histories, clock_error);
+    print_errors(histories);
+    let mut counts = BTreeMap::<_, usize>::new();
+    for violation in &verdict.violations {
+        if *counts.entry(violation.promise).and_modify(|count| *count += 1).or_default() < SHOWN {
+            eprintln!("BROKEN {violation}");
+        }
+    }
+    verdict.notes.iter().for_each(|note| eprintln!("note: {note}"));
+    let mut out = std::io::stdout().lock();
+    if with_timeline {
+        for second in timeline(histories) {
+            writeln!(out, "{}", serde_json::to_string(&second)?)?;
+        }
+    }
+    writeln!(out, "{}", serde_json::to_string(&Summary::new(histories, &verdict))?)?;
+    Ok(verdict.violations.is_empty())
+}
+
+/// The commonest errors, broken promises or not.
+fn print_errors(histories: &[History]) {
+    let mut counts = BTreeMap::<&str, usize>::new();
+    for operation in histories.iter().flat_map(|history| &history.operations) {
+        if let Outcome::Refused { message, .. } | Outcome::Failed { message } | Outcome::Unknown { message } =
+            &operation.outcome
+        {
+            *counts.entry(message).or_default() += 1;
+        }
+    }
+    let mut counts = Vec::from_iter(counts);
+    counts.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
+    counts.iter().take(SHOWN).for_each(|(message, count)| eprintln!("{count:>7} × {message}"));
+}
