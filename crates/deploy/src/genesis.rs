@@ -126,7 +126,7 @@ impl Founders {
         }
         for librarian in &self.librarians {
             // Another librarian may have been first.
-            librarian.register().swap(None, genesis.head.id).await?;
+            librarian.register()?.swap(None, genesis.head.id).await?;
         }
         Ok(())
     }

@@ -82,7 +82,7 @@ async fn start(
             (server.clone(), tokio::spawn(server.run()))
         }
         Role::Librarian => {
-            let (librarian, work) = Librarian::new(key, membership, settings.register(), rand::random());
+            let (librarian, work) = Librarian::new(key, membership, settings.register()?, rand::random());
             (librarian, tokio::spawn(work))
         }
         other => bail!("a {other} is not a node"),

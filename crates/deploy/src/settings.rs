@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use lanternfold_register::{FileRegister, Register};
+use lanternfold_register::{EtcdRegister, EtcdSettings, FileRegister, Register};
 use lanternfold_trust::encoding::{decode, encode};
 use lanternfold_trust::{OpeningKey, PublicKey, Roster, Signed, SigningKey};
 use serde::de::DeserializeOwned;
@@ -29,6 +29,8 @@ pub struct NodeSettings {
     pub scan_threads: Option<usize>,
     /// Threads that carry messages. By default one for each core, and on a server at most four.
     pub message_threads: Option<usize>,
+    /// For a librarian whose register is in etcd, as it must be for librarians on several machines.
+    pub etcd: Option<EtcdSettings>,
 }
 
 /// A node's secrets.
@@ -43,7 +45,8 @@ pub struct NodeKeys {
 impl NodeSettings {
     pub fn load(path: &Path) -> Result<Self> {
         let mut settings: Self = read_toml(path)?;
-        for relative in [&mut settings.keys, &mut settings.roster, &mut settings.data] {
+        let certificates = settings.etcd.iter_mut().flat_map(|etcd| etcd.ca.iter_mut().chain(&mut etcd.identity));
+        for relative in [&mut settings.keys, &mut settings.roster, &mut settings.data].into_iter().chain(certificates) {
             *relative = path.parent().unwrap_or(Path::new(".")).join(&*relative);
         }
         Ok(settings)
@@ -62,8 +65,11 @@ impl NodeSettings {
         Ok((signed, roster))
     }
 
-    pub fn register(&self) -> Arc<dyn Register> {
-        Arc::new(FileRegister::new(&self.data))
+    pub fn register(&self) -> Result<Arc<dyn Register>> {
+        Ok(match &self.etcd {
+            Some(etcd) => Arc::new(EtcdRegister::new(etcd, &self.library)?),
+            None => Arc::new(FileRegister::new(&self.data)),
+        })
     }
 }
 

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use lanternfold_deploy::generated::Sizes;
-use lanternfold_deploy::local::{Library, Plan};
+use lanternfold_deploy::local::{EtcdSettings, Library, Plan};
 use lanternfold_deploy::node::stop_signal;
 use lanternfold_scheme::Settings;
 
@@ -27,6 +27,9 @@ pub struct Up {
     /// Run this many cells for each slice
     #[arg(long, default_value_t = 1, value_name = "C", value_parser = clap::value_parser!(u16).range(1..=64))]
     replicas: u16,
+    /// Keep the register in etcd, at these members' client URLs [default: in a file]
+    #[arg(long, value_delimiter = ',', value_name = "URL,...")]
+    etcd: Option<Vec<String>>,
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=16), help_heading = "For tests")]
     librarians: u16,
     /// The generated documents' sizes: mixed, or full for the most work
@@ -48,6 +51,7 @@ impl Up {
             scheme: Settings { slices, slot_bytes, lanes, axes, ..Settings::default() }.try_into()?,
             replicas: self.replicas.into(),
             librarians: self.librarians.into(),
+            etcd: self.etcd.map(|endpoints| EtcdSettings { endpoints, ..EtcdSettings::default() }),
             ..Plan::new(self.dir.map_or_else(default_library, Ok)?, self.documents)
         };
         plan.generated.sizes = self.sizes;

@@ -1,7 +1,9 @@
 //! The register says which manifest each commit was. Swapping it is the commit point. Retrievals never touch it.
 
+mod etcd;
 mod file;
 
+pub use etcd::{EtcdRegister, EtcdSettings, EtcdSettingsError};
 pub use file::FileRegister;
 use lanternfold_catalog::SnapshotId;
 use lanternfold_trust::Digest;
@@ -13,6 +15,7 @@ pub trait Register: Send + Sync {
     async fn read(&self) -> Result<Option<SnapshotId>, RegisterError>;
 
     /// Stores `to` if the register holds `from`, and says whether it did. After an error it may have, or may yet.
+    /// Over a network even `false` says only that the register has moved on, perhaps by way of `to`.
     async fn swap(&self, from: Option<SnapshotId>, to: SnapshotId) -> Result<bool, RegisterError>;
 }
 

@@ -32,6 +32,9 @@ pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> 
     let port = plan.port.or(old.as_ref().and_then(|old| old.port)).or(Some(DEFAULT_PORT));
     plan = Plan { dir: dir.clone(), port, ..old.clone().unwrap_or(plan) };
     check_ports(&plan)?;
+    if let Some(etcd) = &plan.etcd {
+        etcd.members().map_err(|error| BadPlan(error.to_string()))?;
+    }
 
     create_private_folder(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
     let claim = early_claim.map_or_else(take, Ok)?;
@@ -118,6 +121,7 @@ async fn create(plan: &Plan, nodes: &[Process], progress: &ProgressBar) -> Resul
             data: Path::new("../..").join(node.data.strip_prefix(&plan.dir)?),
             scan_threads: is_server.then(|| cores().div_ceil(servers)),
             message_threads: Some(if is_server { 1 } else { cores().min(6) }),
+            etcd: plan.etcd.clone().filter(|_| node.role == Role::Librarian),
         };
         create_private_folder(&node.data)?;
         create_private_folder(&node.settings.with_file_name(""))?;

@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use indicatif::ProgressBar;
 use lanternfold_client::{Client, Options};
+pub use lanternfold_register::EtcdSettings;
 use lanternfold_scheme::Scheme;
 use lanternfold_trust::{Profile, Role};
 pub use processes::{Process, Signal};
@@ -38,6 +39,8 @@ pub struct Plan {
     pub librarians: usize,
     /// Gives each node a loopback address of its own, to listen on and dial from, so that a firewall can cut it off.
     pub distinct_addresses: bool,
+    /// Where the register is, if not in a file.
+    pub etcd: Option<EtcdSettings>,
 }
 
 /// A running library. Dropping it kills the nodes.
@@ -63,6 +66,7 @@ impl Plan {
             relays: 0,
             librarians: 1,
             distinct_addresses: false,
+            etcd: None,
         }
     }
 
