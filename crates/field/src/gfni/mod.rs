@@ -2,6 +2,9 @@
 //!
 //! A block of inputs is walked tile by tile, and a tile stays in the L1 cache while every output visits it.
 
+#[allow(clippy::all, clippy::undocumented_unsafe_blocks)]
+mod strassen;
+
 use std::arch::x86_64::*;
 
 use crate::{Kernel, KernelError};
@@ -22,6 +25,10 @@ pub fn is_supported() -> bool {
 
 pub fn multiply_add(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
     assert!(is_supported(), "{}", KernelError::Unsupported(Kernel::Gfni));
+    if std::env::var_os("LEVELS").is_some() && !outputs[0].is_empty() {
+        // SAFETY: every processor with GFNI and AVX-512 has the 256-bit forms too.
+        return unsafe { strassen::product(coefficients, inputs, outputs) };
+    }
     // SAFETY: the processor has every feature that `product` enables.
     unsafe { product(coefficients, inputs, outputs) }
 }
