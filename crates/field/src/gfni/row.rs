@@ -1,0 +1,63 @@
+//! Registers to and from rows of any length and alignment. The products touch memory only through these.
+
+use std::arch::x86_64::*;
+
+/// The `N` registers of `row` that start at `at`, padded with zeros.
+#[inline]
+#[target_feature(enable = "avx512f,avx512bw")]
+pub fn load<const N: usize>(row: &[u8], at: usize) -> [__m512i; N] {
+    if let Some(whole) = row.get(at..at + N * 64) {
+        // SAFETY: the slice is as long as the registers.
+        return unsafe { whole.as_ptr().cast::<[__m512i; N]>().read_unaligned() };
+    }
+    let mut vectors = [_mm512_setzero_si512(); N];
+    for (v, vector) in vectors.iter_mut().enumerate() {
+        let start = row.as_ptr().wrapping_add(at + v * 64);
+        // SAFETY: the mask leaves out every byte beyond the row.
+        *vector = unsafe { _mm512_maskz_loadu_epi8(inside(row.len(), at + v * 64), start.cast()) };
+    }
+    vectors
+}
+
+/// Adds as much of `vectors` as fits into `row`, from `at`.
+#[inline]
+#[target_feature(enable = "avx512f,avx512bw")]
+pub fn add<const N: usize>(row: &mut [u8], at: usize, vectors: [__m512i; N]) {
+    let mut sums = load::<N>(row, at);
+    for v in 0..N {
+        sums[v] = _mm512_xor_si512(sums[v], vectors[v]);
+    }
+    if let Some(whole) = row.get_mut(at..at + N * 64) {
+        // SAFETY: the slice is as long as the registers.
+        return unsafe { whole.as_mut_ptr().cast::<[__m512i; N]>().write_unaligned(sums) };
+    }
+    for (v, sum) in sums.into_iter().enumerate() {
+        let start = row.as_mut_ptr().wrapping_add(at + v * 64);
+        // SAFETY: the mask leaves out every byte beyond the row.
+        unsafe { _mm512_mask_storeu_epi8(start.cast(), inside(row.len(), at + v * 64), sum) }
+    }
+}
+
+/// Starts `N` cache lines of `row` on their way from memory to the L2 cache.
+#[inline]
+#[target_feature(enable = "avx512f")]
+pub fn prefetch<const N: usize>(row: &[u8], at: usize) {
+    if at < row.len() {
+        for v in 0..N {
+            _mm_prefetch::<_MM_HINT_T1>(row.as_ptr().wrapping_add(at + v * 64).cast());
+        }
+    }
+}
+
+/// `a + b + c` in one instruction.
+#[inline]
+#[target_feature(enable = "avx512f")]
+pub fn xor3(a: __m512i, b: __m512i, c: __m512i) -> __m512i {
+    _mm512_ternarylogic_epi32::<0x96>(a, b, c)
+}
+
+/// Which of the 64 bytes from `at` lie inside a row of `len` bytes.
+#[inline]
+fn inside(len: usize, at: usize) -> __mmask64 {
+    ((1u128 << len.saturating_sub(at).min(64)) - 1) as u64
+}
