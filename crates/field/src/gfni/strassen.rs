@@ -38,17 +38,13 @@ pub fn product(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]])
     }
     let mut words = vec![Words([0; ROWS]); PRODUCTS * count];
     let mut own = vec![_mm_setzero_si128(); PRODUCTS * count];
-    let mut buffers = [[[zero; 2]; BLOCK]; 2];
-    let [mut tile, mut next] = buffers.each_mut();
-    let distance = knob("AHEAD", 3);
+    let mut tile = [[zero; ROWS]; 4];
+    let distance = knob("AHEAD", 2);
     let band = tiles * TILE;
     let places = (0..width).step_by(band).flat_map(|start| {
         inputs.chunks(BLOCK).flat_map(move |rows| (start..width.min(start + band)).step_by(TILE).map(move |at| (rows, at)))
     });
-    let (mut near, mut far) = (places.clone().skip(1), places.skip(distance));
-    for (to, row) in tile.iter_mut().zip(inputs) {
-        *to = load(row, 0);
-    }
+    let (mut near, mut far) = (places.clone(), places.skip(distance));
     for start in (0..width).step_by(band) {
         let columns = (start..width.min(start + band)).step_by(TILE);
         own.fill(_mm_setzero_si128());
@@ -56,8 +52,8 @@ pub fn product(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]])
             spread(coefficients, inputs.len(), first, &mut words, &mut own);
             for sums in sums.chunks_exact_mut(per_tile).take(columns.len()) {
                 let (near, far) = (near.next().unwrap_or_default(), far.next().unwrap_or_default());
-                multiply_tile(tile, &words, sums, next, near, far);
-                std::mem::swap(&mut tile, &mut next);
+                pack(&mut tile, near.0, near.1);
+                multiply_tile(&tile, &words, sums, far);
             }
         }
         finish(&mut sums[..columns.len() * per_tile], &own, outputs, start);
@@ -116,62 +112,39 @@ fn finish(sums: &mut [__m512i], own: &[__m128i], outputs: &mut [&mut [u8]], star
 
 #[inline(never)]
 #[target_feature(enable = "avx512f,avx512bw,gfni")]
-fn multiply_tile(tile: &Tile, words: &[Words], sums: &mut [__m512i], next: &mut Tile, near: (&[&[u8]], usize), far: (&[&[u8]], usize)) {
-    const B11: usize = 0;
-    const B12: usize = 1;
-    const B21: usize = 2 * ROWS;
-    const B22: usize = 2 * ROWS + 1;
-    const OPERANDS: [(usize, Option<usize>); PRODUCTS] = [(B11, Some(B22)), (B11, None), (B12, Some(B22)), (B21, Some(B11)), (B22, None), (B11, Some(B12)), (B21, Some(B22))];
+fn pack(tile: &mut [[__m512i; ROWS]; 4], rows: &[&[u8]], at: usize) {
+    let (upper, lower) = tile.split_at_mut(2);
+    for (half, rows) in [upper, lower].into_iter().zip(rows.chunks(ROWS)) {
+        for (i, row) in rows.iter().enumerate().take(ROWS) {
+            [half[0][i], half[1][i]] = load(row, at);
+        }
+    }
+}
+
+#[inline(never)]
+#[target_feature(enable = "avx512f,avx512bw,gfni")]
+fn multiply_tile(tile: &[[__m512i; ROWS]; 4], words: &[Words], sums: &mut [__m512i], far: (&[&[u8]], usize)) {
+    const OPERANDS: [(usize, Option<usize>); PRODUCTS] = [(0, Some(3)), (0, None), (1, Some(3)), (2, Some(0)), (3, None), (0, Some(1)), (2, Some(3))];
     let count = words.len() / PRODUCTS;
-    let tile = tile.as_flattened();
-    let mut moved = 0;
-    let mut credit = 0;
-    macro_rules! fetch { () => {{
-        next[moved] = load(near.0.get(moved).copied().unwrap_or_default(), near.1);
-        moved += 1;
-    }}}
     let mut asked = 0;
-    let mut owed = 0;
-    macro_rules! ask { ($n:expr) => {{
-        if let Some(row) = far.0.get(asked / 2) {
-            for v in 0..$n { _mm_prefetch::<{HINT as i32}>(row.as_ptr().wrapping_add(far.1 + (asked % 2 + v) * 64).cast()); }
-        }
-        asked += $n;
+    macro_rules! ask { () => {{
+        _mm_prefetch::<_MM_HINT_T1>(far.0[asked / 2].as_ptr().wrapping_add(far.1 + asked % 2 * 64).cast());
+        asked += 1;
     }}}
-    if MODE == 3 { while moved < BLOCK { fetch!() } }
-    for (p, (first, second)) in OPERANDS.into_iter().enumerate() {
-        if MODE == 1 {
-            while moved < BLOCK.min(7 * (p + 1)) { fetch!() }
-        }
-        let mut rows = [_mm512_setzero_si512(); ROWS];
-        let first = &tile[first..][..2 * ROWS - 1];
-        for i in 0..ROWS {
-            rows[i] = first[2 * i];
-        }
+    for (p, &(first, second)) in OPERANDS.iter().enumerate() {
+        let mut rows = tile[first % 4];
         if let Some(second) = second {
-            let second = &tile[second..][..2 * ROWS - 1];
             for i in 0..ROWS {
-                rows[i] = _mm512_xor_si512(rows[i], second[2 * i]);
+                rows[i] = _mm512_xor_si512(rows[i], tile[second % 4][i]);
             }
         }
         let (common, sums) = sums[p * (count + 1)..][..count + 1].split_last_mut().unwrap();
         for i in (0..2 * PAIRS).step_by(4) {
             *common = xor3(*common, _mm512_gf2p8mul_epi8(rows[i], rows[i + 1]), _mm512_gf2p8mul_epi8(rows[i + 2], rows[i + 3]));
         }
-        let limit = BLOCK.min(7 * (p + 1));
+        let limit = (2 * far.0.len()).min(14 * (p + 1));
         for (sum, Words(words)) in sums.iter_mut().zip(&words[p * count..]) {
-            if MODE == 0 {
-                credit += 7;
-                if credit >= count && moved < BLOCK {
-                    credit -= count;
-                    fetch!();
-                }
-            }
-            if MODE == 2 && moved < limit { fetch!() }
-            if ASK == 1 && asked < 2 * limit { ask!(1) }
-            if ASK == 2 { owed += 7; if owed >= count { owed -= count; ask!(2) } }
-            if ASK == 3 && asked < 96 { ask!(1) }
-            if ASK == 4 { owed += 14; while owed >= count { owed -= count; ask!(1) } }
+            if asked < limit { ask!() }
             if WP > 0 {
                 _mm_prefetch::<_MM_HINT_T0>(words.as_ptr().wrapping_byte_add(WP).cast());
                 _mm_prefetch::<_MM_HINT_T0>(words.as_ptr().wrapping_byte_add(WP + 64).cast());
@@ -182,16 +155,35 @@ fn multiply_tile(tile: &Tile, words: &[Words], sums: &mut [__m512i], next: &mut 
             let word = |i: usize| _mm512_set1_epi32(words[i]);
             let pair = |i: usize| _mm512_gf2p8mul_epi8(_mm512_xor_si512(rows[i], word(i + 1)), _mm512_xor_si512(rows[i + 1], word(i)));
             let plain = |i: usize| _mm512_gf2p8mul_epi8(rows[i], word(i));
-            let mut total = *sum;
-            for j in 0..PAIRS / 2 {
-                total = xor3(total, pair(4 * j), pair(4 * j + 2));
-            }
-            for j in PAIRS..ROWS / 2 {
-                total = xor3(total, plain(2 * j), plain(2 * j + 1));
+            let mut total;
+            if MODE == 0 {
+                total = *sum;
+                for j in 0..PAIRS / 2 {
+                    total = xor3(total, pair(4 * j), pair(4 * j + 2));
+                }
+                for j in PAIRS..ROWS / 2 {
+                    total = xor3(total, plain(2 * j), plain(2 * j + 1));
+                }
+            } else if MODE == 1 {
+                total = *sum;
+                for j in 0..6 {
+                    if j % 2 == 0 { total = xor3(total, pair(2 * j), pair(2 * j + 2)); }
+                    total = xor3(total, plain(12 + 2 * j), plain(13 + 2 * j));
+                }
+            } else if MODE == 2 {
+                let three = |j: usize| xor3(pair(2 * j), plain(12 + 2 * j), plain(13 + 2 * j));
+                total = xor3(three(0), three(1), three(2));
+                total = xor3(total, three(3), three(4));
+                total = xor3(total, three(5), *sum);
+            } else {
+                total = pair(0);
+                for j in 0..2 { total = xor3(total, pair(4 * j + 2), pair(4 * j + 4)); }
+                total = xor3(total, pair(10), plain(12));
+                for j in 0..5 { total = xor3(total, plain(13 + 2 * j), plain(14 + 2 * j)); }
+                total = xor3(total, plain(23), *sum);
             }
             *sum = total;
         }
-        while moved < limit { fetch!() }
-        if ASK > 0 { while asked < 2 * limit { ask!(1) } }
+        while asked < limit { ask!() }
     }
 }
