@@ -65,7 +65,6 @@ struct Round {
 
 fn measure(shard: &[u8], band: usize, batch: usize, together: &Barrier) -> Vec<Round> {
     let pieces: Vec<&[u8]> = shard.chunks(PIECE_BYTES).collect();
-    let pieces: Vec<&[u8]> = if std::env::var_os("ALIAS").is_some() { (0..pieces.len()).map(|i| pieces[i % 48]).collect() } else { pieces };
     let coefficients = random_bytes(pieces.len() * batch);
     let calls = || pieces.chunks(PIECES_A_CALL).zip(coefficients.chunks(PIECES_A_CALL * batch));
     let mut answers = vec![vec![0; PIECE_BYTES]; batch];

@@ -1,11 +1,14 @@
 //! The matrix product on the processor's own field multiplier, 64 bytes an instruction.
 
+mod ahead;
 mod row;
 mod strassen;
 mod tiled;
 
 use crate::{Kernel, KernelError};
 
+static TA: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("TA", 2));
+static FROM: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("FROM", 1));
 pub fn knob(name: &str, default: usize) -> usize {
     std::env::var(name).map_or(default, |value| value.parse().unwrap())
 }
@@ -16,7 +19,7 @@ pub fn is_supported() -> bool {
 
 pub fn multiply_add(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
     assert!(is_supported(), "{}", KernelError::Unsupported(Kernel::Gfni));
-    let product = if outputs.len() >= knob("FROM", 1) && !outputs[0].is_empty() { strassen::product } else { tiled::product };
+    let product = if outputs.len() >= *FROM && !outputs[0].is_empty() { strassen::product } else { tiled::product };
     // SAFETY: the processor has every feature that either product enables.
     unsafe { product(coefficients, inputs, outputs) }
 }

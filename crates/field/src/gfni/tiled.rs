@@ -3,7 +3,7 @@
 
 use std::arch::x86_64::*;
 
-use super::row::{add, load, prefetch, xor3};
+use super::{ahead::Ahead, row::{add, load, xor3}};
 
 /// Registers side by side in a tile.
 const VECTORS: usize = 4;
@@ -21,24 +21,24 @@ pub fn product(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]])
     let mut tiles = [[_mm512_setzero_si512(); VECTORS]; BLOCK];
     // A 32-bit word is broadcast as it is loaded; a byte would need a shuffle too.
     let mut words = vec![[0; BLOCK]; outputs.len()];
-    for (block, inputs) in inputs.chunks(BLOCK).enumerate() {
+    let columns = 0..outputs[0].len();
+let distance = *super::TA * TILE;
+for (first, block) in (0..).step_by(BLOCK).zip(inputs.chunks(BLOCK)) {
         for (words, coefficients) in words.iter_mut().zip(coefficients.chunks(stride)) {
             words.fill(0);
-            for (word, &coefficient) in words.iter_mut().zip(&coefficients[block * BLOCK..]) {
+            for (word, &coefficient) in words.iter_mut().zip(&coefficients[first..]) {
                 *word = i32::from_ne_bytes([coefficient; 4]);
             }
         }
-        let share = BLOCK.div_ceil(outputs.len().div_ceil(GROUP));
-        for at in (0..outputs[0].len()).step_by(TILE) {
-            for (tile, input) in tiles.iter_mut().zip(inputs) {
+        let share = (BLOCK * VECTORS).div_ceil(outputs.len().div_ceil(GROUP));
+        for at in columns.clone().step_by(TILE) {
+            for (tile, input) in tiles.iter_mut().zip(block) {
                 *tile = load(input, at);
             }
-            let pairs = tiles[..inputs.len().next_multiple_of(2)].as_chunks().0;
-            let mut ahead = inputs.iter();
+            let pairs = tiles[..block.len().next_multiple_of(2)].as_chunks().0;
+            let mut ahead = Ahead::<VECTORS>::of(inputs, first..first + BLOCK, &columns, at + distance);
             for (outputs, words) in outputs.chunks_mut(GROUP).zip(words.chunks(GROUP)) {
-                for input in ahead.by_ref().take(share) {
-prefetch::<VECTORS>(input, at + 2 * TILE);
-                }
+                ahead.take(share).fetch_all();
                 match outputs.len() {
                     1 => add_tiles::<1>(words, pairs, outputs, at),
                     2 => add_tiles::<2>(words, pairs, outputs, at),
