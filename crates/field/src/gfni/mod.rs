@@ -1,6 +1,5 @@
 //! The matrix product on the processor's own field multiplier, 64 bytes an instruction.
 
-mod ahead;
 mod row;
 mod strassen;
 mod tiled;

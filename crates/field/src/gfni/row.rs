@@ -1,6 +1,6 @@
 //! Registers to and from rows of any length and alignment. The products touch memory only through these.
 
-use std::arch::x86_64::*;
+use std::{arch::x86_64::*, ops::Range};
 
 /// The `N` registers of `row` that start at `at`, padded with zeros.
 #[inline]
@@ -36,6 +36,24 @@ pub fn add<const N: usize>(row: &mut [u8], at: usize, vectors: [__m512i; N]) {
         // SAFETY: the mask leaves out every byte beyond the row.
         unsafe { _mm512_mask_storeu_epi8(start.cast(), inside(row.len(), at + v * 64), sum) }
     }
+}
+
+/// The rows and column to prefetch in order to be ready for column `at` of `block`. Past the end of `columns` that is
+/// the next block, and after the last block the first one's next columns. A scan reads dozens of short rows at once,
+/// which the processor's own prefetcher cannot follow.
+#[inline]
+pub fn upcoming<'a>(
+    inputs: &'a [&'a [u8]],
+    block: Range<usize>,
+    columns: Range<usize>,
+    at: usize,
+) -> (&'a [&'a [u8]], usize) {
+    let (first, at) = match at.checked_sub(columns.end) {
+        None => (block.start, at),
+        Some(beyond) if block.end < inputs.len() => (block.end, columns.start + beyond),
+        Some(_) => (0, at),
+    };
+    (&inputs[first..inputs.len().min(first + block.len())], at)
 }
 
 /// Starts `N` cache lines of `row` on their way from memory to the L2 cache.

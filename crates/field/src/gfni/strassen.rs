@@ -10,7 +10,7 @@
 
 use std::{arch::x86_64::*, cell::Cell, mem, ops::Range};
 
-use super::{ahead::Ahead, row::{add, load, prefetch, xor3}};
+use super::row::{add, load, prefetch, upcoming, xor3};
 
 const ROWS: usize = 24;
 /// Rows `2i` and `2i + 1` of an operand share a multiplication when `i` is below this.
@@ -68,15 +68,14 @@ pub fn product(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]])
     let distance = super::knob("AHEAD", 2) * TILE;
 
     for start in (0..width).step_by(band) {
-        let columns = start..width.min(start + band);
-        let sums = &mut sums[..columns.len().div_ceil(TILE) * sums_a_tile];
+        let columns = start..width.next_multiple_of(TILE).min(start + band);
+        let sums = &mut sums[..columns.len() / TILE * sums_a_tile];
         let mut sums_of_xy = vec![[_mm_setzero_si128(); PRODUCTS]; twos];
         for first in (0..inputs.len()).step_by(BLOCK) {
-            let block = first..inputs.len().min(first + BLOCK);
             prepare_factors(coefficients, inputs.len(), first, &mut factors, &mut sums_of_xy);
             for (at, sums) in columns.clone().step_by(TILE).zip(sums.chunks_exact_mut(sums_a_tile)) {
-                cut_tile(&inputs[block.clone()], at, &mut quarters);
-                let ahead = Ahead::<2>::of(inputs, first..first + BLOCK, &columns, at + distance);
+                cut_tile(&inputs[first..], at, &mut quarters);
+                let ahead = upcoming(inputs, first..first + BLOCK, columns.clone(), at + distance);
                 multiply_tile(&quarters, &factors, sums, ahead);
             }
         }
@@ -121,8 +120,8 @@ fn prepare_factors(
 /// held, which is harmless: their coefficients are zero.
 #[inline(never)]
 #[target_feature(enable = "avx512f,avx512bw")]
-fn cut_tile(block: &[&[u8]], at: usize, quarters: &mut [Operand; 4]) {
-    for ([left, right], rows) in quarters.as_chunks_mut().0.iter_mut().zip(block.chunks(ROWS)) {
+fn cut_tile(inputs: &[&[u8]], at: usize, quarters: &mut [Operand; 4]) {
+    for ([left, right], rows) in quarters.as_chunks_mut().0.iter_mut().zip(inputs.chunks(ROWS)) {
         for ((left, right), row) in left.iter_mut().zip(right).zip(rows) {
             [*left, *right] = load(row, at);
         }
@@ -131,9 +130,10 @@ fn cut_tile(block: &[&[u8]], at: usize, quarters: &mut [Operand; 4]) {
 
 #[inline(never)]
 #[target_feature(enable = "avx512f,gfni")]
-fn multiply_tile(quarters: &[Operand; 4], factors: &[Factors], sums: &mut [__m512i], mut ahead: Ahead<2>) {
+fn multiply_tile(quarters: &[Operand; 4], factors: &[Factors], sums: &mut [__m512i], (ahead, at): (&[&[u8]], usize)) {
     let (xor, mul) = (_mm512_xor_si512, _mm512_gf2p8mul_epi8);
     let twos = factors.len() / PRODUCTS;
+    let fetch = |line: usize| prefetch::<1>(ahead[line / 2], at + line % 2 * 64);
     for (product, &(first, second)) in OPERANDS.iter().enumerate() {
         let mut rows = quarters[first];
         if let Some(second) = second {
@@ -145,9 +145,11 @@ fn multiply_tile(quarters: &[Operand; 4], factors: &[Factors], sums: &mut [__m51
         for i in (0..2 * PAIRS).step_by(4) {
             sums[twos] = xor3(sums[twos], mul(rows[i], rows[i + 1]), mul(rows[i + 2], rows[i + 3]));
         }
-        let mut lines = ahead.take((2 * BLOCK).div_ceil(PRODUCTS));
+        // A core has room for few misses, so they are asked for one at a time.
+        let share = (2 * BLOCK).div_ceil(PRODUCTS);
+        let mut lines = product * share..(2 * ahead.len()).min((product + 1) * share);
         for (sum, Factors(factors)) in sums.iter_mut().zip(&factors[product * twos..][..twos]) {
-            lines.fetch_one();
+            if let Some(line) = lines.next() { fetch(line); }
             let factor = |i: usize| _mm512_set1_epi32(factors[i]);
             let paired = |i: usize| mul(xor(rows[i], factor(i + 1)), xor(rows[i + 1], factor(i)));
             let plain = |i: usize| mul(rows[i], factor(i));
@@ -156,7 +158,7 @@ fn multiply_tile(quarters: &[Operand; 4], factors: &[Factors], sums: &mut [__m51
             let total = xor3(four_rows(0), four_rows(1), four_rows(2));
             *sum = xor3(xor3(total, four_rows(3), four_rows(4)), four_rows(5), *sum);
         }
-        lines.fetch_all();
+        for line in lines { fetch(line); }
     }
 }
 
