@@ -20,7 +20,7 @@ const PASSES: usize = 7;
 fn main() {
     let numbers: Vec<usize> = std::env::args().skip(1).map(|word| word.parse().expect("a whole number")).collect();
     let argument = |i: usize, default| numbers.get(i).copied().unwrap_or(default);
-    let (threads, pieces, band) = (argument(0, 1), argument(1, 834) * LANES, argument(2, 4096));
+    let (threads, pieces, band) = (argument(0, 1), argument(1, 834) * LANES, argument(2, 11_264));
     let batches = if numbers.len() > 3 { &numbers[3..] } else { &[1, 4, 8, 16, 32, 64, 128] };
     let shard_bytes = pieces * PIECE_BYTES;
     println!("{} kernel, {threads} x {:.2} GB, bands of {band} bytes", Kernel::chosen(), shard_bytes as f64 / 1e9);
@@ -74,11 +74,11 @@ fn measure(shard: &[u8], band: usize, batch: usize, together: &Barrier) -> Vec<R
         let peak = register_only_rate();
         together.wait();
         let start = Instant::now();
-        for at in (0..PIECE_BYTES).step_by(band) {
-            let end = PIECE_BYTES.min(at + band);
-            let mut outputs: Vec<&mut [u8]> = answers.iter_mut().map(|answer| &mut answer[at..end]).collect();
-            for (pieces, coefficients) in calls() {
+        for (pieces, coefficients) in calls() {
+            for at in (0..PIECE_BYTES).step_by(band) {
+                let end = PIECE_BYTES.min(at + band);
                 let inputs: Vec<&[u8]> = pieces.iter().map(|piece| &piece[at..end]).collect();
+                let mut outputs: Vec<&mut [u8]> = answers.iter_mut().map(|answer| &mut answer[at..end]).collect();
                 multiply_add(coefficients, &inputs, &mut outputs);
             }
         }

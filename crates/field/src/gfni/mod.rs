@@ -6,7 +6,6 @@ mod tiled;
 
 use crate::{Kernel, KernelError};
 
-static TA: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("TA", 2));
 static FROM: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("FROM", 1));
 pub fn knob(name: &str, default: usize) -> usize {
     std::env::var(name).map_or(default, |value| value.parse().unwrap())

@@ -12,9 +12,9 @@ pub fn load<const N: usize>(row: &[u8], at: usize) -> [__m512i; N] {
     }
     let mut vectors = [_mm512_setzero_si512(); N];
     for (v, vector) in vectors.iter_mut().enumerate() {
-        let start = row.as_ptr().wrapping_add(at + v * 64);
+        let Some(rest @ [_, ..]) = row.get(at + v * 64..) else { break };
         // SAFETY: the mask leaves out every byte beyond the row.
-        *vector = unsafe { _mm512_maskz_loadu_epi8(inside(row.len(), at + v * 64), start.cast()) };
+        *vector = unsafe { _mm512_maskz_loadu_epi8(inside(rest), rest.as_ptr().cast()) };
     }
     vectors
 }
@@ -23,18 +23,19 @@ pub fn load<const N: usize>(row: &[u8], at: usize) -> [__m512i; N] {
 #[inline]
 #[target_feature(enable = "avx512f,avx512bw")]
 pub fn add<const N: usize>(row: &mut [u8], at: usize, vectors: [__m512i; N]) {
-    let mut sums = load::<N>(row, at);
-    for v in 0..N {
-        sums[v] = _mm512_xor_si512(sums[v], vectors[v]);
-    }
     if let Some(whole) = row.get_mut(at..at + N * 64) {
+        let mut sums = load::<N>(whole, 0);
+        for v in 0..N {
+            sums[v] = _mm512_xor_si512(sums[v], vectors[v]);
+        }
         // SAFETY: the slice is as long as the registers.
         return unsafe { whole.as_mut_ptr().cast::<[__m512i; N]>().write_unaligned(sums) };
     }
-    for (v, sum) in sums.into_iter().enumerate() {
-        let start = row.as_mut_ptr().wrapping_add(at + v * 64);
+    for (v, vector) in vectors.into_iter().enumerate() {
+        let Some(rest @ [_, ..]) = row.get_mut(at + v * 64..) else { break };
+        let (mask, start) = (inside(rest), rest.as_mut_ptr().cast());
         // SAFETY: the mask leaves out every byte beyond the row.
-        unsafe { _mm512_mask_storeu_epi8(start.cast(), inside(row.len(), at + v * 64), sum) }
+        unsafe { _mm512_mask_storeu_epi8(start, mask, _mm512_xor_si512(vector, _mm512_maskz_loadu_epi8(mask, start))) }
     }
 }
 
@@ -74,8 +75,8 @@ pub fn xor3(a: __m512i, b: __m512i, c: __m512i) -> __m512i {
     _mm512_ternarylogic_epi32::<0x96>(a, b, c)
 }
 
-/// Which of the 64 bytes from `at` lie inside a row of `len` bytes.
+/// Which bytes of a register lie inside `rest`, which is not empty.
 #[inline]
-fn inside(len: usize, at: usize) -> __mmask64 {
-    ((1u128 << len.saturating_sub(at).min(64)) - 1) as u64
+fn inside(rest: &[u8]) -> __mmask64 {
+    u64::MAX >> (64 - rest.len().min(64))
 }
