@@ -61,6 +61,7 @@ fn kernels_agree_on_every_batch_size() {
 fn kernels_agree_on_every_length() {
     for width in 0..=1100 {
         check(&[width; 5], 7, width);
+        check(&[width; 99], 17, width);
     }
 }
 
@@ -89,6 +90,14 @@ fn kernels_agree_on_a_scan_a_fold_and_an_encoding() {
     check(&[11_008; 768], 131, 11_008);
     check(&[87_382; 34], 3, 87_382);
     check(&[87_382; 24], 40, 87_382);
+}
+
+#[test]
+fn kernels_agree_when_a_batch_outgrows_the_cache() {
+    for width in [1151, 1152, 1153, 2305, 3457] {
+        check(&[width; 97], 256, width);
+    }
+    check(&[600; 97], 2500, 600);
 }
 
 #[test]

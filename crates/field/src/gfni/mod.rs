@@ -6,18 +6,14 @@ mod tiled;
 
 use crate::{Kernel, KernelError};
 
-static FROM: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("FROM", 1));
-pub fn knob(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |value| value.parse().unwrap())
-}
-
 pub fn is_supported() -> bool {
     is_x86_feature_detected!("gfni") && is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512bw")
 }
 
 pub fn multiply_add(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
     assert!(is_supported(), "{}", KernelError::Unsupported(Kernel::Gfni));
-    let product = if outputs.len() >= *FROM && !outputs[0].is_empty() { strassen::product } else { tiled::product };
+    let large = strassen::pays(inputs.len(), outputs.len(), outputs[0].len());
+    let product = if large { strassen::product } else { tiled::product };
     // SAFETY: the processor has every feature that either product enables.
     unsafe { product(coefficients, inputs, outputs) }
 }

@@ -1,4 +1,4 @@
-//! Registers to and from rows of any length and alignment. The products touch memory only through these.
+//! Registers to and from rows of any length and alignment. Both products reach their rows only through these.
 
 use std::{arch::x86_64::*, ops::Range};
 

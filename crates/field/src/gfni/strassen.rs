@@ -1,4 +1,4 @@
-//! The product for a large batch, with two thirds of the multiplications. The multiplier is the scan's limit, and
+//! The product for a large batch, with about two thirds of the multiplications. The multiplier is the scan's limit, and
 //! additions can run beside it, so two identities trade the one for the other. Both are exact in this field.
 //!
 //! - **Strassen.** Coefficients `A`, inputs `B` and outputs `C` are each cut in four, and seven products of sums of
@@ -22,6 +22,7 @@ const TILE: usize = 2 * 64;
 const PRODUCTS: usize = 7;
 /// Half the L2 cache of a Zen 5 core, or of one of two threads on a Xeon core.
 const SUMS_BYTES: usize = 512 << 10;
+const PREFETCH_BYTES: usize = 2 * TILE;
 
 type Operand = [__m512i; ROWS];
 
@@ -51,6 +52,11 @@ fn combine_products([m1, m2, m3, m4, m5, m6, m7]: [__m512i; PRODUCTS]) -> [[__m5
     [[xor3(xor(m1, m4), m5, m7), xor(m3, m5)], [xor(m2, m4), xor3(xor(m1, m2), m3, m6)]]
 }
 
+/// Whether a product is large enough to repay the additions before and after the multiplications.
+pub fn pays(inputs: usize, outputs: usize, width: usize) -> bool {
+    inputs >= 2 * BLOCK && outputs >= 16 && width >= 4 * TILE
+}
+
 #[target_feature(enable = "avx512f,avx512bw,gfni")]
 pub fn product(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
     // Kept so that a call costs no page faults. All zero between calls.
@@ -59,13 +65,12 @@ pub fn product(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]])
     let (width, twos) = (outputs[0].len(), outputs.len().div_ceil(2));
     // By tile, then by product: one sum for every two outputs, and last the sum of `a·b`.
     let sums_a_tile = PRODUCTS * (twos + 1);
-    let bands = width.div_ceil(TILE).div_ceil((super::knob("SUMS_KB", SUMS_BYTES >> 10) * 1024 / 64 / sums_a_tile).max(1));
+    let bands = width.div_ceil(TILE).div_ceil((SUMS_BYTES / 64 / sums_a_tile).max(1));
     let band = width.div_ceil(bands).next_multiple_of(TILE);
     let mut sums = SUMS.take();
     sums.resize(sums.len().max(band / TILE * sums_a_tile), _mm512_setzero_si512());
     let mut factors = vec![Factors([0; ROWS]); PRODUCTS * twos];
     let mut quarters = [[_mm512_setzero_si512(); ROWS]; 4];
-    let distance = super::knob("AHEAD", 2) * TILE;
 
     for start in (0..width).step_by(band) {
         let columns = start..width.next_multiple_of(TILE).min(start + band);
@@ -75,7 +80,7 @@ pub fn product(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]])
             prepare_factors(coefficients, inputs.len(), first, &mut factors, &mut sums_of_xy);
             for (at, sums) in columns.clone().step_by(TILE).zip(sums.chunks_exact_mut(sums_a_tile)) {
                 cut_tile(&inputs[first..], at, &mut quarters);
-                let ahead = upcoming(inputs, first..first + BLOCK, columns.clone(), at + distance);
+                let ahead = upcoming(inputs, first..first + BLOCK, columns.clone(), at + PREFETCH_BYTES);
                 multiply_tile(&quarters, &factors, sums, ahead);
             }
         }
@@ -128,6 +133,7 @@ fn cut_tile(inputs: &[&[u8]], at: usize, quarters: &mut [Operand; 4]) {
     }
 }
 
+/// Adds a tile's seven products to its sums, and meanwhile prefetches a later tile.
 #[inline(never)]
 #[target_feature(enable = "avx512f,gfni")]
 fn multiply_tile(quarters: &[Operand; 4], factors: &[Factors], sums: &mut [__m512i], (ahead, at): (&[&[u8]], usize)) {
@@ -149,7 +155,9 @@ fn multiply_tile(quarters: &[Operand; 4], factors: &[Factors], sums: &mut [__m51
         let share = (2 * BLOCK).div_ceil(PRODUCTS);
         let mut lines = product * share..(2 * ahead.len()).min((product + 1) * share);
         for (sum, Factors(factors)) in sums.iter_mut().zip(&factors[product * twos..][..twos]) {
-            if let Some(line) = lines.next() { fetch(line); }
+            if let Some(line) = lines.next() {
+                fetch(line);
+            }
             let factor = |i: usize| _mm512_set1_epi32(factors[i]);
             let paired = |i: usize| mul(xor(rows[i], factor(i + 1)), xor(rows[i + 1], factor(i)));
             let plain = |i: usize| mul(rows[i], factor(i));
@@ -158,7 +166,9 @@ fn multiply_tile(quarters: &[Operand; 4], factors: &[Factors], sums: &mut [__m51
             let total = xor3(four_rows(0), four_rows(1), four_rows(2));
             *sum = xor3(xor3(total, four_rows(3), four_rows(4)), four_rows(5), *sum);
         }
-        for line in lines { fetch(line); }
+        for line in lines {
+            fetch(line);
+        }
     }
 }
 
