@@ -1,16 +1,17 @@
 //! The matrix product for processors with no field multiplier: `c·x = c·(x & 0x0f) + c·(x & 0xf0)`, and each half is
 //! a 16-entry table that one shuffle looks up. The tables are computed, never fetched by a coefficient's value.
 
-use std::{arch::x86_64::*, array};
+use std::arch::x86_64::*;
 
 use crate::{Kernel, KernelError, mul};
 
-/// Columns handled at once: two registers.
-const TILE: usize = 64;
-/// Inputs that share one trip through the outputs.
+/// Registers side by side in a tile: one output's sums fill half of the sixteen.
+const VECTORS: usize = 8;
+const TILE: usize = VECTORS * 32;
+/// Inputs in a tile.
 const BLOCK: usize = 16;
-/// Outputs whose sums stay in registers.
-const GROUP: usize = 4;
+
+type Row = [__m256i; VECTORS];
 
 pub fn is_supported() -> bool {
     is_x86_feature_detected!("avx2")
@@ -24,45 +25,57 @@ pub fn multiply_add(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [
 
 #[target_feature(enable = "avx2")]
 fn product(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
-    let stride = inputs.len();
-    for (block, inputs) in inputs.chunks(BLOCK).enumerate() {
-        for (group, outputs) in outputs.chunks_mut(GROUP).enumerate() {
-            let coefficients = &coefficients[group * GROUP * stride + block * BLOCK..];
-            match outputs.len() {
-                1 => add_block::<1>(coefficients, stride, inputs, outputs),
-                2 => add_block::<2>(coefficients, stride, inputs, outputs),
-                3 => add_block::<3>(coefficients, stride, inputs, outputs),
-                _ => add_block::<GROUP>(coefficients, stride, inputs, outputs),
+    let mut tables = vec![[_mm_setzero_si128(); 2]; outputs.len() * inputs.len().min(BLOCK)];
+    let mut nibbles = [[[_mm256_setzero_si256(); VECTORS]; 2]; BLOCK];
+    let share = BLOCK.div_ceil(outputs.len());
+    for (first, block) in (0..).step_by(BLOCK).zip(inputs.chunks(BLOCK)) {
+        for (tables, coefficients) in tables.chunks_exact_mut(block.len()).zip(coefficients.chunks(inputs.len())) {
+            for (tables, &coefficient) in tables.iter_mut().zip(&coefficients[first..]) {
+                *tables = nibble_tables(coefficient);
+            }
+        }
+        for at in (0..outputs[0].len()).step_by(TILE) {
+            for (nibbles, input) in nibbles.iter_mut().zip(block) {
+                *nibbles = split(load(input, at));
+            }
+            let mut shares = block.chunks(share);
+            for (output, tables) in outputs.iter_mut().zip(tables.chunks_exact(block.len())) {
+                let ahead = shares.next().unwrap_or_default();
+                add(&mut output[at..], look_up(tables, &nibbles, ahead, at + 2 * TILE));
             }
         }
     }
 }
 
+/// The low nibbles and the high nibbles, which every output then shares.
+#[inline]
 #[target_feature(enable = "avx2")]
-fn add_block<const N: usize>(coefficients: &[u8], stride: usize, inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
-    let mut tables = [[[_mm_setzero_si128(); 2]; N]; BLOCK];
-    for (i, tables) in tables[..inputs.len()].iter_mut().enumerate() {
-        *tables = array::from_fn(|o| nibble_tables(coefficients[o * stride + i]));
+fn split(row: Row) -> [Row; 2] {
+    let (mut low, mut high, nibble) = (row, row, _mm256_set1_epi8(0x0f));
+    for v in 0..VECTORS {
+        low[v] = _mm256_and_si256(row[v], nibble);
+        high[v] = _mm256_and_si256(_mm256_srli_epi16::<4>(row[v]), nibble);
     }
-    let nibble = _mm256_set1_epi8(0x0f);
-    for at in (0..outputs[0].len()).step_by(TILE) {
-        let mut sums = [[_mm256_setzero_si256(); 2]; N];
-        for (input, tables) in inputs.iter().zip(&tables) {
-            _mm_prefetch::<_MM_HINT_T0>(input.as_ptr().wrapping_add(at + 4 * TILE).cast());
-            for (v, bytes) in load(input, at).into_iter().enumerate() {
-                let low = _mm256_and_si256(bytes, nibble);
-                let high = _mm256_and_si256(_mm256_srli_epi16::<4>(bytes), nibble);
-                for (sums, tables) in sums.iter_mut().zip(tables) {
-                    let low = _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(tables[0]), low);
-                    let high = _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(tables[1]), high);
-                    sums[v] = _mm256_xor_si256(sums[v], _mm256_xor_si256(low, high));
-                }
-            }
+    [low, high]
+}
+
+/// One output's sums over a tile. Meanwhile prefetches the rows `ahead` from column `later`.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn look_up(tables: &[[__m128i; 2]], nibbles: &[[Row; 2]], ahead: &[&[u8]], later: usize) -> Row {
+    let mut sums = [_mm256_setzero_si256(); VECTORS];
+    for (i, (&table, nibbles)) in tables.as_flattened().iter().zip(nibbles.as_flattened()).enumerate() {
+        if let Some(row) = ahead.get(i / 2) {
+            let half = row.as_ptr().wrapping_add(later + i % 2 * TILE / 2);
+            _mm_prefetch::<_MM_HINT_T1>(half.cast());
+            _mm_prefetch::<_MM_HINT_T1>(half.wrapping_add(64).cast());
         }
-        for (output, sums) in outputs.iter_mut().zip(sums) {
-            add(&mut output[at..], sums);
+        let table = _mm256_broadcastsi128_si256(table);
+        for (sum, &nibbles) in sums.iter_mut().zip(nibbles) {
+            *sum = _mm256_xor_si256(*sum, _mm256_shuffle_epi8(table, nibbles));
         }
     }
+    sums
 }
 
 /// `coefficient` times every low nibble, and times every high nibble.
@@ -92,24 +105,28 @@ fn nibble_tables(coefficient: u8) -> [__m128i; 2] {
 
 /// The tile of `row` that starts at `at`, padded with zeros.
 #[inline]
-fn load(row: &[u8], at: usize) -> [__m256i; 2] {
+#[target_feature(enable = "avx2")]
+fn load(row: &[u8], at: usize) -> Row {
     let rest = row.get(at..).unwrap_or_default();
     let bytes: [u8; TILE] = rest.first_chunk().copied().unwrap_or_else(|| {
         let mut padded = [0; TILE];
         padded[..rest.len()].copy_from_slice(rest);
         padded
     });
-    // SAFETY: both types are 64 bytes of plain data.
+    // SAFETY: both types are one tile of plain bytes.
     unsafe { std::mem::transmute(bytes) }
 }
 
 /// Adds as much of a tile as fits to the start of `row`.
 #[inline]
-fn add(row: &mut [u8], tile: [__m256i; 2]) {
-    // SAFETY: both types are 64 bytes of plain data.
+#[target_feature(enable = "avx2")]
+fn add(row: &mut [u8], tile: Row) {
+    // SAFETY: both types are one tile of plain bytes.
     let bytes: [u8; TILE] = unsafe { std::mem::transmute(tile) };
+    let xor = |row: &mut [u8], bytes: &[u8]| row.iter_mut().zip(bytes).for_each(|(sum, byte)| *sum ^= byte);
+    // The same work twice, so that a whole tile is unrolled.
     match row.first_chunk_mut::<TILE>() {
-        Some(whole) => *whole = array::from_fn(|i| whole[i] ^ bytes[i]),
-        None => row.iter_mut().zip(bytes).for_each(|(sum, byte)| *sum ^= byte),
+        Some(whole) => xor(whole, &bytes),
+        None => xor(row, &bytes),
     }
 }
