@@ -5,16 +5,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use bytes::Bytes;
+use futures::future::join_all;
 use indicatif::ProgressBar;
 use lanternfold_catalog::{Attempt, Catalog, Commit, Entry, Head, Manifest, Piece, Stripe};
 use lanternfold_disk::{Disk, Folder};
+use lanternfold_protocol::messages::GetStatus;
+use lanternfold_protocol::{Fleet, Health};
 use lanternfold_scheme::Scheme;
 use lanternfold_server::store::{File, head_file, piece_file};
-use lanternfold_trust::{Digest, Role, SigningKey};
+use lanternfold_trust::{Digest, PublicKey, Role, SigningKey};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::generated::Generated;
 use crate::settings::NodeSettings;
@@ -79,7 +83,7 @@ pub struct Founders {
 }
 
 impl Founders {
-    /// Fails if any of the servers already holds something.
+    /// Leaves out the servers that already hold something, so that a founding that was cut short can be repeated.
     pub async fn open(nodes: &[NodeSettings]) -> Result<Self> {
         let (_, roster) = nodes.first().context("no nodes were named")?.load_roster()?;
         let mut founders = Self { scheme: roster.scheme, servers: Vec::new(), librarians: Vec::new() };
@@ -88,8 +92,9 @@ impl Founders {
             if let Some((cell, share)) = roster.place_of(&key) {
                 let folder = Folder::open(&node.data).with_context(|| format!("cannot use {}", node.data.display()))?;
                 let is_used = folder.list().await?.iter().any(|name| matches!(File::parse(name), Some(File::Head(_))));
-                ensure!(!is_used, "{} already holds a library", node.data.display());
-                founders.servers.push((cell.slice, share, folder));
+                if !is_used {
+                    founders.servers.push((cell.slice, share, folder));
+                }
             } else if roster.nodes().any(|(role, other)| role == Role::Librarian && other.key == key) {
                 founders.librarians.push(node.clone());
             }
@@ -130,6 +135,15 @@ impl Founders {
         }
         Ok(())
     }
+}
+
+/// Whether a server of the cell of the node `me`, or of the first cell, holds more than the genesis.
+/// To found a node then would have it vouch for a snapshot that is long gone.
+pub async fn has_moved_on(fleet: &Fleet, me: &PublicKey) -> bool {
+    let cell = fleet.cells.iter().find(|cell| cell.iter().any(|peer| peer.node.key == *me)).unwrap_or(&fleet.cells[0]);
+    let statuses = join_all(cell.iter().map(|peer| timeout(2 * Health::PATIENCE, peer.call(GetStatus)))).await;
+    let mut heads = statuses.into_iter().filter_map(|status| status.ok()?.ok()?.head);
+    heads.any(|head| head.id.number > 1 && fleet.verify(&head).is_ok())
 }
 
 /// The documents of each stripe, which all have one width.

@@ -1,8 +1,10 @@
 //! Where the parts meet real files, sockets and processes: a node's [settings], a library's [genesis], running one
-//! [node], and a whole library on one machine ([local]).
+//! [node], and a whole test library on one machine ([local]) or on many ([cluster]).
 
+pub mod cluster;
 pub mod generated;
 pub mod genesis;
 pub mod local;
 pub mod node;
 pub mod settings;
+mod testing;

@@ -43,6 +43,20 @@ pub struct NodeKeys {
 }
 
 impl NodeSettings {
+    /// With everything in the folder of the settings.
+    pub fn new(library: PublicKey, listen: SocketAddr) -> Self {
+        Self {
+            library,
+            listen,
+            keys: "keys.toml".into(),
+            roster: "roster".into(),
+            data: "data".into(),
+            scan_threads: None,
+            message_threads: None,
+            etcd: None,
+        }
+    }
+
     pub fn load(path: &Path) -> Result<Self> {
         let mut settings: Self = read_toml(path)?;
         let certificates = settings.etcd.iter_mut().flat_map(|etcd| etcd.ca.iter_mut().chain(&mut etcd.identity));

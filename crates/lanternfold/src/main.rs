@@ -1,6 +1,7 @@
 //! The `lanternfold` command.
 
 mod browse;
+mod cluster;
 mod exit;
 mod get;
 mod put;
@@ -42,6 +43,9 @@ enum Command {
     Status(status::Status),
     /// Run one server, relay or librarian
     Serve(serve::Serve),
+    /// Run a test library over many machines
+    #[command(subcommand)]
+    Cluster(cluster::Cluster),
 }
 
 fn main() -> ExitCode {
@@ -56,5 +60,6 @@ fn main() -> ExitCode {
         Command::Search(search) => search.run(&session),
         Command::Status(status) => status.run(&session),
         Command::Serve(serve) => serve.run(),
+        Command::Cluster(cluster) => cluster.run(),
     })
 }

@@ -1,13 +1,13 @@
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::Result;
+use indicatif::ProgressBar;
 use lanternfold_deploy::generated::Sizes;
-use lanternfold_deploy::local::{EtcdSettings, Library, Plan};
+use lanternfold_deploy::local::{EtcdSettings, Library, Plan, supervise};
 use lanternfold_deploy::node::stop_signal;
-use lanternfold_scheme::Settings;
+use lanternfold_scheme::{Scheme, Settings};
 
-use crate::session::{default_library, runtime};
+use crate::session::{default_library, online};
 use crate::terminal::bar;
 
 #[derive(clap::Args)]
@@ -15,26 +15,33 @@ pub struct Up {
     /// The library's folder. An old one resumes as it was made [default: in your data folder]
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// Fill a new library with this many generated documents, named doc-000000 and so on
-    #[arg(long, default_value_t = 0, value_name = "N")]
-    documents: usize,
     /// The first of the nodes' ports [default: as last time, or 7400]
     #[arg(long)]
     port: Option<u16>,
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=16), help_heading = "For tests")]
+    librarians: u16,
+    #[command(flatten)]
+    shape: Shape,
+}
+
+/// What a test library is like, on one machine or many.
+#[derive(clap::Args)]
+pub struct Shape {
+    /// Fill a new library with this many generated documents, named doc-000000 and so on
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    pub documents: usize,
     /// Split every piece over this many cells of 40 servers
     #[arg(long, default_value_t = 1, value_name = "S")]
     slices: usize,
     /// Run this many cells for each slice
     #[arg(long, default_value_t = 1, value_name = "C", value_parser = clap::value_parser!(u16).range(1..=64))]
-    replicas: u16,
+    pub replicas: u16,
     /// Keep the register in etcd, at these members' client URLs [default: in a file]
     #[arg(long, value_delimiter = ',', value_name = "URL,...")]
     etcd: Option<Vec<String>>,
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=16), help_heading = "For tests")]
-    librarians: u16,
     /// The generated documents' sizes: mixed, or full for the most work
     #[arg(long, default_value_t, help_heading = "For tests")]
-    sizes: Sizes,
+    pub sizes: Sizes,
     #[arg(long, default_value_t = Settings::default().slot_bytes, help_heading = "For tests")]
     slot_bytes: usize,
     #[arg(long, default_value_t = Settings::default().lanes, help_heading = "For tests")]
@@ -43,28 +50,39 @@ pub struct Up {
     axes: usize,
 }
 
-impl Up {
-    pub fn run(self) -> Result<()> {
-        let Self { slices, slot_bytes, lanes, axes, port, .. } = self;
-        let mut plan = Plan {
-            port,
-            scheme: Settings { slices, slot_bytes, lanes, axes, ..Settings::default() }.try_into()?,
-            replicas: self.replicas.into(),
-            librarians: self.librarians.into(),
-            etcd: self.etcd.map(|endpoints| EtcdSettings { endpoints, ..EtcdSettings::default() }),
-            ..Plan::new(self.dir.map_or_else(default_library, Ok)?, self.documents)
-        };
-        plan.generated.sizes = self.sizes;
-        let runtime = runtime()?;
-        let outcome = runtime.block_on(supervise(plan));
-        runtime.shutdown_background();
-        outcome
+impl Shape {
+    pub fn etcd(&self) -> Option<EtcdSettings> {
+        self.etcd.clone().map(|endpoints| EtcdSettings { endpoints, ..EtcdSettings::default() })
+    }
+
+    pub fn scheme(&self) -> Result<Scheme> {
+        let &Self { slices, slot_bytes, lanes, axes, .. } = self;
+        Ok(Settings { slices, slot_bytes, lanes, axes, ..Settings::default() }.try_into()?)
     }
 }
 
-async fn supervise(plan: Plan) -> Result<()> {
+pub fn generating() -> ProgressBar {
+    bar("Generating", "{human_pos} of {human_len} documents", 0)
+}
+
+impl Up {
+    pub fn run(self) -> Result<()> {
+        let mut plan = Plan {
+            port: self.port,
+            scheme: self.shape.scheme()?,
+            replicas: self.shape.replicas.into(),
+            librarians: self.librarians.into(),
+            etcd: self.shape.etcd(),
+            ..Plan::new(self.dir.map_or_else(default_library, Ok)?, self.shape.documents)
+        };
+        plan.generated.sizes = self.shape.sizes;
+        online(run(plan))?
+    }
+}
+
+async fn run(plan: Plan) -> Result<()> {
     let (mut stop, program) = (std::pin::pin!(stop_signal()?), std::env::current_exe()?);
-    let progress = bar("Generating", "{human_pos} of {human_len} documents", 0);
+    let progress = generating();
     let mut library = tokio::select! {
         started = Library::start_with(plan, &program, &progress, |_| {}) => started?,
         () = &mut stop => return Ok(()),
@@ -76,15 +94,6 @@ async fn supervise(plan: Plan) -> Result<()> {
         nodes.len(),
         nodes[0].address
     );
-
-    let mut running = vec![true; nodes.len()];
-    while tokio::time::timeout(Duration::from_millis(100), &mut stop).await.is_err() {
-        for (node, was_running) in library.nodes.iter_mut().zip(&mut running) {
-            if std::mem::replace(was_running, node.is_running()) && !*was_running {
-                eprintln!("{} {} has ended; its log is {}", node.role, node.index, node.log.display());
-            }
-        }
-    }
-    library.stop().await;
+    supervise(&mut library.nodes, stop).await;
     Ok(())
 }

@@ -7,12 +7,13 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use lanternfold_disk::{claim, create_private_folder};
-use lanternfold_trust::{Cell, Credential, Node, OpeningKey, Profile, Role, Roster, Share, Signed, SigningKey};
+use lanternfold_trust::{Role, Roster, SigningKey};
 
 use super::{BadPlan, DEFAULT_PORT, Plan, Process};
 use crate::genesis::{Founders, Genesis};
 use crate::node::cores;
-use crate::settings::{NodeKeys, NodeSettings, read_secret_toml, read_toml, write, write_binary, write_toml};
+use crate::settings::{NodeKeys, NodeSettings, read_secret_toml, read_toml, write_binary, write_toml};
+use crate::testing;
 
 /// Written last, so a folder with it holds a whole library.
 const PLAN: &str = "library.toml";
@@ -32,9 +33,6 @@ pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> 
     let port = plan.port.or(old.as_ref().and_then(|old| old.port)).or(Some(DEFAULT_PORT));
     plan = Plan { dir: dir.clone(), port, ..old.clone().unwrap_or(plan) };
     check_ports(&plan)?;
-    if let Some(etcd) = &plan.etcd {
-        etcd.members().map_err(|error| BadPlan(error.to_string()))?;
-    }
 
     create_private_folder(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
     let claim = early_claim.map_or_else(take, Ok)?;
@@ -68,23 +66,10 @@ fn nodes(plan: &Plan, program: &Path) -> Vec<Process> {
     let servers = plan.scheme.servers * plan.scheme.slices * plan.replicas;
     let roles = [(Role::Server, servers), (Role::Relay, plan.relays), (Role::Librarian, plan.librarians)];
     let node = |(position, (role, index)): (usize, (Role, usize))| {
-        let (name, own_ip) =
-            (format!("{role}-{index:02}"), Ipv4Addr::new(127, 1, (position / 250) as u8, (position % 250) as u8 + 1));
+        let own_ip = Ipv4Addr::new(127, 1, (position / 250) as u8, (position % 250) as u8 + 1);
         let ip = if plan.distinct_addresses { own_ip } else { Ipv4Addr::LOCALHOST };
-        let settings = plan.dir.join("nodes").join(&name).join("node.toml");
-        Process {
-            role,
-            index,
-            pid: 0,
-            address: SocketAddr::from((ip, plan.port.unwrap_or(DEFAULT_PORT).wrapping_add(position as u16))),
-            // A librarian's only data is the register, which they share.
-            data: plan.dir.join("data").join(if role == Role::Librarian { "register" } else { &name }),
-            command: vec![program.into(), "serve".into(), settings.clone()],
-            settings,
-            log: plan.dir.join("logs").join(format!("{name}.log")),
-            environment: Vec::new(),
-            child: None,
-        }
+        let address = SocketAddr::from((ip, plan.port.unwrap_or(DEFAULT_PORT).wrapping_add(position as u16)));
+        Process::new(role, index, address, &plan.dir, &plan.dir.join("logs"), program)
     };
     roles
         .into_iter()
@@ -105,51 +90,19 @@ async fn create(plan: &Plan, nodes: &[Process], progress: &ProgressBar) -> Resul
     write_toml(&plan.dir.join(TENANT_KEYS), &NodeKeys { signing: tenant.clone(), opening: None })?;
 
     let (scheme, servers) = (plan.scheme, nodes.iter().filter(|node| node.role == Role::Server).count());
-    let opening: Vec<OpeningKey> = (0..scheme.servers).map(|_| OpeningKey::generate()).collect();
-    let (mut listed, mut all_settings) = (Vec::new(), Vec::new());
-    for node in nodes {
+    let addresses: Vec<_> = nodes.iter().map(|node| (node.role, node.address.to_string())).collect();
+    let (roster, keys) = testing::enlist("Local library", scheme, &addresses);
+    let furnish = |(node, keys): (&Process, &NodeKeys)| {
         let is_server = node.role == Role::Server;
-        let keys = NodeKeys {
-            signing: SigningKey::generate(),
-            opening: is_server.then(|| opening[node.index % scheme.servers].clone()),
-        };
         let settings = NodeSettings {
-            library: tenant.public(),
-            listen: node.address,
-            keys: "keys.toml".into(),
-            roster: "roster".into(),
-            data: Path::new("../..").join(node.data.strip_prefix(&plan.dir)?),
             scan_threads: is_server.then(|| cores().div_ceil(servers)),
             message_threads: Some(if is_server { 1 } else { cores().min(6) }),
             etcd: plan.etcd.clone().filter(|_| node.role == Role::Librarian),
+            ..NodeSettings::in_test_library(tenant.public(), node.role, node.index, node.address)
         };
-        create_private_folder(&node.data)?;
-        create_private_folder(&node.settings.with_file_name(""))?;
-        write_toml(&node.settings.with_file_name("keys.toml"), &keys)?;
-        write_toml(&node.settings, &settings)?;
-        all_settings.push(NodeSettings::load(&node.settings)?);
-        listed.push(Node { address: node.address.to_string(), key: keys.signing.public() });
-    }
-    let cell = |(id, servers): (usize, &[Node])| Cell {
-        id: id as u32,
-        slice: id % scheme.slices,
-        since: 1,
-        servers: servers.to_vec(),
+        node.furnish(&settings, keys)
     };
-    let roster = Roster {
-        name: "Local library".into(),
-        version: 1,
-        test: true,
-        scheme,
-        shares: opening
-            .iter()
-            .map(|key| Share { operator: "this machine".into(), sealing_key: key.public() })
-            .collect(),
-        cells: listed[..servers].chunks(scheme.servers).enumerate().map(cell).collect(),
-        relays: listed[servers..][..plan.relays].to_vec(),
-        librarians: listed[servers + plan.relays..].to_vec(),
-        revoked: Default::default(),
-    };
+    let all_settings = nodes.iter().zip(&keys).map(furnish).collect::<Result<Vec<_>>>()?;
     hand_out(plan, nodes, &tenant, &roster)?;
 
     let founders = Founders::open(&all_settings).await?;
@@ -179,21 +132,6 @@ fn move_ports(plan: &Plan, nodes: &[Process]) -> Result<()> {
 
 /// Signs the roster, and writes it for each node and into a profile for each role.
 fn hand_out(plan: &Plan, nodes: &[Process], tenant: &SigningKey, roster: &Roster) -> Result<()> {
-    roster.validate()?;
-    let signed = Signed::new(roster, tenant);
-    nodes.iter().try_for_each(|node| write_binary(&node.settings.with_file_name("roster"), &signed))?;
-    [Role::Reader, Role::Writer, Role::Admin].into_iter().try_for_each(|role| {
-        let secret_key = SigningKey::generate();
-        // One profile stands in for a whole tenant's people here, so it is hardly limited.
-        let credential = Credential {
-            holder: format!("local {role}"),
-            key: secret_key.public(),
-            role,
-            expires_unix_seconds: u64::MAX,
-            retrievals_per_second: 100_000,
-        };
-        let (credential, generated) = (Signed::new(&credential, tenant), Some(plan.generated.to_string()));
-        let profile = Profile { library: tenant.public(), secret_key, generated, credential, roster: signed.clone() };
-        write(&plan.dir.join(format!("{role}.toml")), profile.to_toml().as_bytes())
-    })
+    let signed = testing::hand_out(&plan.dir, tenant, roster, plan.generated)?;
+    nodes.iter().try_for_each(|node| write_binary(&node.settings.with_file_name("roster"), &signed))
 }

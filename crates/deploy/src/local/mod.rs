@@ -14,7 +14,8 @@ use lanternfold_client::{Client, Options};
 pub use lanternfold_register::EtcdSettings;
 use lanternfold_scheme::Scheme;
 use lanternfold_trust::{Profile, Role};
-pub use processes::{Process, Signal};
+pub(crate) use processes::list;
+pub use processes::{Process, Signal, supervise};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -123,18 +124,12 @@ impl Library {
 
     /// Writes `nodes.json`.
     pub fn list_nodes(&self) -> Result<()> {
-        crate::settings::write(&self.plan.dir.join("nodes.json"), &serde_json::to_vec_pretty(&self.nodes)?)
+        list(&self.nodes, &self.plan.dir)
     }
 
     /// Stops the nodes cleanly, and kills those that take too long.
     pub async fn stop(mut self) {
-        for node in &mut self.nodes {
-            _ = node.signal(Signal::TERM).and_then(|()| node.signal(Signal::CONT));
-        }
-        let deadline = Instant::now() + Duration::from_secs(6);
-        while Instant::now() < deadline && self.nodes.iter_mut().any(Process::is_running) {
-            sleep(Duration::from_millis(20)).await;
-        }
+        processes::stop_cleanly(&mut self.nodes).await;
     }
 
     async fn until_ready(&mut self) -> Result<()> {

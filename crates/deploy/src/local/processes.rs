@@ -1,16 +1,21 @@
 use std::fs::File;
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use lanternfold_disk::create_private_folder;
 use lanternfold_trust::Role;
 pub use rustix::process::Signal;
 use rustix::process::{Pid, kill_process};
 use serde::Serialize;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::node::TIED_TO_INPUT;
+use crate::settings::{NodeKeys, NodeSettings, write, write_toml};
+use crate::testing::data_folder;
 
 /// One node of a local library, as `nodes.json` lists it. Dropping it kills the process.
 #[derive(Debug, Serialize)]
@@ -29,10 +34,37 @@ pub struct Process {
     #[serde(skip)]
     pub environment: Vec<(String, String)>,
     #[serde(skip)]
-    pub(super) child: Option<Child>,
+    child: Option<Child>,
 }
 
 impl Process {
+    /// A node of the test library in `dir`, not yet running.
+    pub(crate) fn new(role: Role, index: usize, address: SocketAddr, dir: &Path, logs: &Path, program: &Path) -> Self {
+        let name = format!("{role}-{index:02}");
+        let settings = dir.join("nodes").join(&name).join("node.toml");
+        Self {
+            role,
+            index,
+            pid: 0,
+            address,
+            data: dir.join(data_folder(role, index)),
+            command: vec![program.into(), "serve".into(), settings.clone()],
+            settings,
+            log: logs.join(format!("{name}.log")),
+            environment: Vec::new(),
+            child: None,
+        }
+    }
+
+    /// Writes its settings and keys, and returns the settings as the node will read them.
+    pub(crate) fn furnish(&self, settings: &NodeSettings, keys: &NodeKeys) -> Result<NodeSettings> {
+        create_private_folder(&self.data)?;
+        create_private_folder(&self.settings.with_file_name(""))?;
+        write_toml(&self.settings.with_file_name(&settings.keys), keys)?;
+        write_toml(&self.settings, settings)?;
+        NodeSettings::load(&self.settings)
+    }
+
     pub fn start(&mut self) -> Result<()> {
         ensure!(!self.is_running(), "{} {} is already running", self.role, self.index);
         let log = File::options().create(true).append(true).open(&self.log)?;
@@ -75,5 +107,34 @@ impl Process {
 impl Drop for Process {
     fn drop(&mut self) {
         self.kill();
+    }
+}
+
+/// Writes `nodes.json` into `dir`.
+pub(crate) fn list(nodes: &[Process], dir: &Path) -> Result<()> {
+    write(&dir.join("nodes.json"), &serde_json::to_vec_pretty(nodes)?)
+}
+
+/// Reports nodes that end, and leaves them so, since a test may have meant it. At `stop`, stops the others.
+pub async fn supervise(nodes: &mut [Process], mut stop: impl Future<Output = ()> + Unpin) {
+    let mut running = vec![true; nodes.len()];
+    while timeout(Duration::from_millis(100), &mut stop).await.is_err() {
+        for (node, was_running) in nodes.iter_mut().zip(&mut running) {
+            if std::mem::replace(was_running, node.is_running()) && !*was_running {
+                eprintln!("{} {} has ended; its log is {}", node.role, node.index, node.log.display());
+            }
+        }
+    }
+    stop_cleanly(nodes).await;
+}
+
+/// Gives the nodes some seconds to finish what they are doing.
+pub(super) async fn stop_cleanly(nodes: &mut [Process]) {
+    for node in &mut *nodes {
+        _ = node.signal(Signal::TERM).and_then(|()| node.signal(Signal::CONT));
+    }
+    let deadline = Instant::now() + Duration::from_secs(6);
+    while Instant::now() < deadline && nodes.iter_mut().any(Process::is_running) {
+        sleep(Duration::from_millis(20)).await;
     }
 }

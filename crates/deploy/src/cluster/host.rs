@@ -1,0 +1,90 @@
+use std::fs::File;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use indicatif::ProgressBar;
+use lanternfold_disk::{claim, create_private_folder};
+use lanternfold_protocol::Membership;
+use lanternfold_trust::{Role, Roster, Signed};
+
+use super::{Part, Planned, part_file};
+use crate::genesis::{Founders, Genesis, has_moved_on};
+use crate::local::{BadPlan, Process};
+use crate::node::cores;
+use crate::settings::{NodeSettings, read_binary, read_toml, write, write_binary};
+
+/// Names the library, and is written before any node starts. Once it is there, nothing is ever founded again.
+const SETTLED: &str = "settled";
+
+/// One machine's running nodes. Dropping it kills them.
+pub struct Host {
+    pub nodes: Vec<Process>,
+    _claim: File,
+}
+
+impl Host {
+    /// Starts the nodes that the folder `plan` gives to `host`, and returns once they listen. Only reads `plan`.
+    pub async fn start(
+        plan: &Path,
+        host: &str,
+        (dir, logs): (&Path, &Path),
+        program: &Path,
+        progress: &ProgressBar,
+    ) -> Result<Self> {
+        let part: Part = read_toml(&part_file(plan, host))
+            .map_err(|error| BadPlan(format!("the plan has nothing for {host}: {error:#}")))?;
+        create_private_folder(dir).and_then(|()| std::fs::create_dir_all(logs))?;
+        let claim = claim(dir).with_context(|| format!("cannot use {}", dir.display()))?;
+        let process = |node: &Planned| Process::new(node.role, node.index, node.settings.listen, dir, logs, program);
+        let mut nodes: Vec<Process> = part.nodes.iter().map(process).collect();
+
+        let library = part.nodes.first().context("the plan gives this host no node")?.settings.library.to_string();
+        if !dir.join(SETTLED).exists() {
+            settle(plan, part, &nodes, progress).await?;
+            write(&dir.join(SETTLED), library.as_bytes())?;
+        } else if std::fs::read_to_string(dir.join(SETTLED))? != library {
+            return Err(BadPlan(format!("{} belongs to another plan; choose another --data", dir.display())).into());
+        }
+        nodes.iter_mut().try_for_each(Process::start)?;
+        crate::local::list(&nodes, dir)?;
+        for node in &mut nodes {
+            while tokio::net::TcpStream::connect(node.address).await.is_err() {
+                if !node.is_running() {
+                    bail!("{} {} did not start: {}", node.role, node.index, node.last_words());
+                }
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        }
+        Ok(Self { nodes, _claim: claim })
+    }
+}
+
+/// Gives each node files of its own, and in a library that is still new, its part of the genesis.
+async fn settle(plan: &Path, part: Part, nodes: &[Process], progress: &ProgressBar) -> Result<()> {
+    let roster: Signed<Roster> = read_binary(&plan.join("roster"))?;
+    let dialer = Arc::new(lanternfold_transport::Dialer::new(part.nodes[0].keys.signing.clone(), None));
+    let fleet = Membership::new(part.nodes[0].settings.library, roster.clone(), dialer, |_| Ok(()))?.fleet();
+    let own_key = part.nodes[0].keys.signing.public();
+
+    let mut all_settings = Vec::new();
+    for (Planned { settings, keys, .. }, node) in part.nodes.into_iter().zip(nodes) {
+        let cores = cores().div_ceil(nodes.iter().filter(|other| other.role == node.role).count());
+        let settings = match node.role {
+            Role::Server => NodeSettings { scan_threads: Some(cores), message_threads: Some(cores.min(4)), ..settings },
+            _ => NodeSettings { message_threads: Some(cores), ..settings },
+        };
+        all_settings.push(node.furnish(&settings, &keys)?);
+        write_binary(&node.settings.with_file_name("roster"), &roster)?;
+    }
+    // A machine that lost its whole disk lost the mark too, so the others are asked. Its servers then start empty.
+    if has_moved_on(&fleet, &own_key).await {
+        return Ok(());
+    }
+    let genesis: Genesis = read_binary(&plan.join("genesis"))?;
+    let (founders, generated, progress) = (Founders::open(&all_settings).await?, genesis.generated, progress.clone());
+    progress.set_length(generated.documents as u64);
+    let generate = move || founders.generate(&generated, &progress).map(|()| founders);
+    tokio::task::spawn_blocking(generate).await??.install(&genesis).await
+}
