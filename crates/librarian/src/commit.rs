@@ -7,7 +7,7 @@ use std::time::Duration;
 use lanternfold_catalog::{Attempt, Catalog, Commit, Head, MAX_STRIPES, Manifest, SnapshotId};
 use lanternfold_gather::history::{self, Peers, Progress};
 use lanternfold_gather::newest_head;
-use lanternfold_planted as planted;
+use lanternfold_planted::{self as planted, stops};
 use lanternfold_protocol::messages::State;
 use lanternfold_protocol::{Fleet, Refusal, offload};
 use lanternfold_register::{Register, RegisterError};
@@ -100,7 +100,9 @@ impl Committer {
         let proposed: BTreeSet<_> = manifest.writes.iter().map(|&(id, _)| id).collect();
         self.pending.iter_mut().for_each(|pending| pending.in_doubt |= proposed.contains(&pending.write.id));
         self.undecided = Some((manifest.parent_id(), manifest.id()));
+        self.stop_at(stops::STAGED);
         if self.settle().await? {
+            self.stop_at(stops::SWAPPED);
             self.apply(Arc::new(manifest))?;
             self.publish(&fleet).await?;
             let current = self.current.as_ref().expect("a commit was just applied");
@@ -182,12 +184,17 @@ impl Committer {
             sleep(Duration::from_millis(300)).await;
         }
         if self.published.is_none() {
-            delivery::publish(fleet, head).await?;
+            // From here on the head may be anywhere, which whoever recovers a register must be able to find out.
+            self.librarian.status.lock().head = Some(head);
+            let applied = self.pending.iter().filter(|one| seating.catalog.receipt(one.write.id).is_some());
+            let names = || applied.clone().map(|one| one.write.name.as_str());
+            delivery::publish(fleet, head, stops::is_due(stops::HALF_PUBLISHED, names())).await?;
             self.published = Some(head);
+            stops::is_due(stops::BEFORE_THE_REPLY, names()).then(stops::freeze);
         }
         acknowledge(&mut self.pending, &seating.catalog, head);
         let mut status = self.librarian.status.lock();
-        (status.state, status.head, status.applied, status.trouble) = (State::Ready, Some(head), head.number(), None);
+        (status.state, status.applied, status.trouble) = (State::Ready, head.number(), None);
         Ok(())
     }
 
@@ -228,12 +235,21 @@ impl Committer {
             stripes: encoded.iter().map(|stripe| (stripe.number, stripe.stripe.clone())).collect(),
             writes,
         });
-        match delivery::stage(&self.librarian, fleet, &manifest, &encoded).await {
+        self.stop_at(stops::BEFORE_STAGING);
+        match delivery::stage(&self.librarian, fleet, &manifest, &encoded, self.is_due(stops::HALF_STAGED)).await {
             Ok(()) => Ok(Some((manifest, tidied))),
             // Servers turn down a number that is taken. That is no outage: the writes go into the next commit.
             Err(_) if in_time(self.register.read()).await.is_ok_and(|held| held != Some(parent.id())) => Ok(None),
             Err(refusal) => Err(refusal),
         }
+    }
+
+    fn is_due(&self, stop: &'static str) -> bool {
+        stops::is_due(stop, self.pending.iter().map(|one| one.write.name.as_str()))
+    }
+
+    fn stop_at(&self, stop: &'static str) {
+        self.is_due(stop).then(stops::freeze);
     }
 
     fn refuse_all(&mut self, refusal: &Refusal) {

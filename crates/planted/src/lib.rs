@@ -2,6 +2,8 @@
 //!
 //! In a release build [`on`] is the constant `false`, so the bugs are not even compiled in.
 
+pub mod stops;
+
 /// Whether `bug` is switched on, by `LANTERNFOLD_PLANT` (names joined by commas) or by [`on_this_thread`].
 #[inline(always)]
 pub fn on(bug: &str) -> bool {

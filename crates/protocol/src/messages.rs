@@ -70,7 +70,7 @@ pub struct Status {
     pub state: State,
     /// The version of the node's roster.
     pub roster: u64,
-    /// The newest head on a server's disk, or the last that a librarian published.
+    /// The newest head on a server's disk, or the last that a librarian signed.
     pub head: Option<Head>,
     /// The newest snapshot whose manifests the node has applied.
     pub applied: u64,
