@@ -21,8 +21,9 @@ pub(crate) const TIED_TO_INPUT: &str = "LANTERNFOLD_TIED_TO_INPUT";
 
 /// Runs until SIGTERM or Ctrl-C, and then lets the requests under way finish.
 pub fn run(settings: &NodeSettings) -> Result<()> {
-    let (keys, (signed, roster)) = (settings.load_keys()?, settings.load_roster()?);
-    let role = roster.nodes().find(|(_, node)| node.key == keys.signing.public()).map(|(role, _)| role);
+    let keys = settings.load_keys()?;
+    let membership = membership(settings, &keys)?;
+    let role = membership.fleet().role_of(&keys.signing.public());
     let role = role.context("the roster does not list this node's key; ask the tenant for the newest roster")?;
     allow_many_connections();
     if std::env::var_os(TIED_TO_INPUT).is_some() {
@@ -42,12 +43,6 @@ pub fn run(settings: &NodeSettings) -> Result<()> {
         let stop = stop_signal()?;
         let listener = lanternfold_transport::bind(settings.listen)
             .with_context(|| format!("cannot listen on {}", settings.listen))?;
-        let source = Some(settings.listen.ip())
-            .filter(|ip| ip.is_loopback() && ip.is_ipv4() && !ip.to_string().ends_with(".0.0.1"));
-        let dialer = Dialer::new(keys.signing.clone(), None).with_source(source);
-        let path = settings.roster.clone();
-        let keep = move |roster: &_| lanternfold_disk::replace(&path, &encode(roster));
-        let membership = Membership::new(settings.library, signed, Arc::new(dialer), keep)?;
         let (service, work) = start(role, settings, &keys, &membership).await?;
         tracing::info!(%role, address = %settings.listen, "started");
         tokio::select! {
@@ -57,6 +52,17 @@ pub fn run(settings: &NodeSettings) -> Result<()> {
     });
     runtime.shutdown_background();
     outcome.inspect(|()| tracing::info!("stopped"))
+}
+
+/// The node's roster, with links to the others in its name.
+pub fn membership(settings: &NodeSettings, keys: &NodeKeys) -> Result<Arc<Membership>> {
+    let (signed, _) = settings.load_roster()?;
+    let source =
+        Some(settings.listen.ip()).filter(|ip| ip.is_loopback() && ip.is_ipv4() && !ip.to_string().ends_with(".0.0.1"));
+    let dialer = Dialer::new(keys.signing.clone(), None).with_source(source);
+    let path = settings.roster.clone();
+    let keep = move |roster: &_| lanternfold_disk::replace(&path, &encode(roster));
+    Ok(Membership::new(settings.library, signed, Arc::new(dialer), keep)?)
 }
 
 async fn start(

@@ -5,6 +5,7 @@ mod cluster;
 mod exit;
 mod get;
 mod put;
+mod recover;
 mod serve;
 mod session;
 mod status;
@@ -46,6 +47,8 @@ enum Command {
     /// Run a test library over many machines
     #[command(subcommand)]
     Cluster(cluster::Cluster),
+    /// Set a lost, damaged or stale register from the newest head on the servers, so that writes resume
+    RecoverRegister(recover::RecoverRegister),
 }
 
 fn main() -> ExitCode {
@@ -61,5 +64,6 @@ fn main() -> ExitCode {
         Command::Status(status) => status.run(&session),
         Command::Serve(serve) => serve.run(),
         Command::Cluster(cluster) => cluster.run(),
+        Command::RecoverRegister(recover) => recover.run(),
     })
 }

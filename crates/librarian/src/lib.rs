@@ -6,6 +6,7 @@
 mod checkpoints;
 mod commit;
 mod delivery;
+mod recovery;
 mod seating;
 mod stripes;
 
@@ -22,6 +23,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::commit::Committer;
+pub use crate::recovery::{Recovered, RecoveryError, recover_register};
 
 /// Writes that may wait for a commit, which is also the most in one.
 const QUEUE: usize = 512;

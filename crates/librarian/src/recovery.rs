@@ -1,0 +1,85 @@
+//! Setting a register that was lost, damaged or restored from an old copy, from what the library itself remembers.
+//!
+//! An acknowledged head is on a write quorum of every cell, and any two such quorums share most of their servers. So
+//! the newest head that a write quorum reports is never older than an acknowledged write.
+
+use futures::future::join_all;
+use lanternfold_catalog::{Fork, SnapshotId};
+use lanternfold_protocol::messages::{GetStatus, State, Status};
+use lanternfold_protocol::{Fleet, Health, Membership, Peer};
+use lanternfold_register::{Register, RegisterError};
+use lanternfold_trust::Role;
+use tokio::time::timeout;
+
+#[derive(Debug)]
+pub struct Recovered {
+    /// What the register held before, if that could be read.
+    pub was: Option<SnapshotId>,
+    pub is: SnapshotId,
+    /// The servers and librarians that gave no valid head.
+    pub unheard: Vec<String>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum RecoveryError {
+    #[error(
+        "nothing was changed: only {heard} servers of cell {cell} gave a head, and {needed} must; \
+         bring some of these back and try again: {}", unheard.join(", ")
+    )]
+    TooFewServers { cell: u32, heard: usize, needed: usize, unheard: Vec<String> },
+    #[error("nothing was changed: {0}")]
+    Fork(#[from] Fork),
+    #[error("the register changed meanwhile; see `lanternfold status`, and try again if writes are still stopped")]
+    Contended,
+    #[error(transparent)]
+    Register(#[from] RegisterError),
+}
+
+/// Raises the register to the newest valid head. It is safe while librarians run, and on a register that is in order.
+pub async fn recover_register(membership: &Membership, register: &dyn Register) -> Result<Recovered, RecoveryError> {
+    // Under an old roster we might ask cells that commits no longer wait for.
+    let old = membership.fleet();
+    join_all(old.servers().map(|peer| membership.learn_from(peer))).await;
+    let (newest, unheard) = survey(&membership.fleet()).await?;
+
+    // The servers first: whatever head they have was in a sound register before they had it.
+    let was = register.read().await?;
+    let is = was.filter(|was| was.number > newest.number).unwrap_or(newest);
+    if was != Some(is) && !register.swap(was, is).await? {
+        return Err(RecoveryError::Contended);
+    }
+    Ok(Recovered { was, is, unheard })
+}
+
+/// The newest snapshot that anyone has a head for, and who did not say.
+async fn survey(fleet: &Fleet) -> Result<(SnapshotId, Vec<String>), RecoveryError> {
+    let heads = join_all(fleet.servers().chain(&fleet.librarians).map(|peer| head_of(fleet, peer))).await;
+    let (of_servers, of_librarians) = heads.split_at(fleet.servers().count());
+    let silent = |role: Role, peers: Vec<&Peer>, heads: &[Option<SnapshotId>]| {
+        let silent = peers.iter().zip(heads).enumerate().filter(|(_, (_, head))| head.is_none());
+        silent.map(|(index, (peer, _))| format!("{role} {index} ({})", peer.node.address)).collect::<Vec<_>>()
+    };
+    let mut unheard = silent(Role::Server, fleet.servers().map(AsRef::as_ref).collect(), of_servers);
+
+    let scheme = fleet.roster.scheme;
+    for (cell, heads) in fleet.roster.cells.iter().zip(of_servers.chunks(scheme.servers)) {
+        let (heard, needed) = (heads.iter().flatten().count(), scheme.write_quorum());
+        if heard < needed {
+            return Err(RecoveryError::TooFewServers { cell: cell.id, heard, needed, unheard });
+        }
+    }
+    let on_servers = *of_servers.iter().flatten().max().expect("a quorum answered");
+    if of_servers.iter().flatten().any(|id| id.number == on_servers.number && *id != on_servers) {
+        return Err(Fork(on_servers.number).into());
+    }
+    // A librarian may have signed one more, which is staged and may yet arrive somewhere. Its number must not be reused.
+    let signed = of_librarians.iter().flatten().copied().filter(|id| id.number > on_servers.number).max();
+    unheard.extend(silent(Role::Librarian, fleet.librarians.iter().map(AsRef::as_ref).collect(), of_librarians));
+    Ok((signed.unwrap_or(on_servers), unheard))
+}
+
+async fn head_of(fleet: &Fleet, peer: &Peer) -> Option<SnapshotId> {
+    let Status { state, head, .. } = timeout(2 * Health::PATIENCE, peer.call(GetStatus)).await.ok()?.ok()?;
+    // Until a server has heard from its peers, its head may be that of an old disk.
+    head.filter(|head| state != State::Starting && fleet.verify(head).is_ok()).map(|head| head.id)
+}
