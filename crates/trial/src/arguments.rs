@@ -6,7 +6,7 @@ use std::str::FromStr;
 use anyhow::{Context, ensure};
 use clap::{ArgGroup, Args, Parser};
 use lanternfold_deploy::generated::Sizes;
-use lanternfold_deploy::local::Plan;
+use lanternfold_deploy::local::{EtcdSettings, Plan};
 use lanternfold_scheme::Settings;
 
 use crate::trace::PlannedFault;
@@ -99,6 +99,9 @@ pub struct Setup {
     relays: Option<usize>,
     #[arg(long, value_name = "N")]
     librarians: Option<usize>,
+    /// Keeps the register in etcd, at these members' client URLs [default: in a file]
+    #[arg(long, value_delimiter = ',', value_name = "URL,...")]
+    etcd: Option<Vec<String>>,
     /// What runs the nodes [default: the `lanternfold` beside this program]
     #[arg(long, value_name = "FILE")]
     pub program: Option<PathBuf>,
@@ -145,6 +148,7 @@ impl Setup {
             replicas: self.replicas.unwrap_or(plan.replicas),
             relays: self.relays.unwrap_or(plan.relays),
             librarians: self.librarians.unwrap_or(plan.librarians),
+            etcd: self.etcd.clone().map(|endpoints| EtcdSettings { endpoints, ..EtcdSettings::default() }),
             ..plan
         })
     }

@@ -51,7 +51,11 @@ impl Clients {
     }
 
     /// Returns once every operation has.
-    pub async fn offer(&self, requests: Vec<Request>, clock: Clock) -> Vec<Operation> {
+    pub async fn offer(
+        &self,
+        requests: impl IntoIterator<Item = Request> + Send + 'static,
+        clock: Clock,
+    ) -> Vec<Operation> {
         let (readers, writer, runtime) = (self.readers.clone(), self.writer.clone(), Handle::current());
         // Never holds more than the trace does.
         let (record, mut recorded) = mpsc::unbounded_channel();

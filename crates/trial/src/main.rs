@@ -1,23 +1,12 @@
 //! Offers load to a library of real processes, fails its nodes, and checks every outcome. See `docs/trial.md`.
 
-mod arguments;
-mod clock;
-mod cpu;
-mod faults;
-mod load;
-mod network;
-mod report;
-mod run;
-mod trace;
-mod workload;
-
 use std::process::ExitCode;
 
 use clap::Parser;
 use lanternfold_deploy::node;
 use lanternfold_deploy::settings::NodeSettings;
-
-use crate::arguments::Command;
+use lanternfold_trial::arguments::Command;
+use lanternfold_trial::{report, run};
 
 fn main() -> ExitCode {
     let kept_promises = match Command::parse() {

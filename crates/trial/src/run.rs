@@ -26,7 +26,7 @@ use crate::trace::{Trace, Verb};
 use crate::workload::Workload;
 
 /// The snapshot that every library begins with.
-const GENESIS: u64 = 1;
+pub const GENESIS: u64 = 1;
 
 /// Returns whether every promise was kept.
 pub fn run(run: Run) -> Result<bool> {
@@ -154,7 +154,7 @@ fn workload(run: &Run, client: &Client, generated: Option<Generated>, seed: u64)
     }))
 }
 
-fn describe(client: &Client, generated: Option<Generated>, direct: bool) -> (Layout, String) {
+pub fn describe(client: &Client, generated: Option<Generated>, direct: bool) -> (Layout, String) {
     let (roster, scheme) = (&client.fleet().roster, client.scheme());
     let layout = Layout {
         shares: scheme.servers,
@@ -180,7 +180,7 @@ fn describe(client: &Client, generated: Option<Generated>, direct: bool) -> (Lay
 
 /// Makes again, from the recipe alone, the generated documents that were used. This waits until the clock has stopped,
 /// so that during the run a retrieval costs the checker one hash.
-fn first_contents(recipe: Generated, scheme: &Scheme, operations: &[Operation]) -> BTreeMap<String, Digest> {
+pub fn first_contents(recipe: Generated, scheme: &Scheme, operations: &[Operation]) -> BTreeMap<String, Digest> {
     let used: BTreeSet<&str> = operations.iter().map(|operation| operation.name.as_str()).collect();
     let content = |index| {
         let name = recipe.name(index).as_str().to_owned();

@@ -1,0 +1,12 @@
+//! The parts of a trial, from which tests also compose runs whose faults no trace can express.
+
+pub mod arguments;
+pub mod clock;
+pub mod cpu;
+pub mod faults;
+pub mod load;
+pub mod network;
+pub mod report;
+pub mod run;
+pub mod trace;
+pub mod workload;
