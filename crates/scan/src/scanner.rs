@@ -1,7 +1,7 @@
 //! Which queries go through which unit, and on which thread.
 //!
-//! Passes run back to back, and each takes every query that waits. Threads take the next unit as they come free,
-//! so a slow one holds up little.
+//! The scan goes round and round the shard. A query boards at whichever unit is next and leaves one turn later, so it
+//! never waits for a pass to begin. Threads take the next unit as they come free, so a slow one holds up little.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,8 +15,11 @@ use crate::{Scannable, View};
 
 /// Larger batches are no more efficient.
 const LARGEST_BATCH: usize = 256;
+const SMALLEST_LIMIT: usize = 16;
+/// The batch is kept small enough for a turn to take no longer than this.
+const LONGEST_TURN: Duration = Duration::from_millis(1200);
 /// A query that waits this long for a place in the scan is refused.
-const LONGEST_WAIT: Duration = Duration::from_secs(2);
+const LONGEST_WAIT: Duration = Duration::from_millis(600);
 
 pub struct Scanner<P> {
     shared: Arc<Shared<P>>,
@@ -46,6 +49,8 @@ struct Schedule<P> {
     waiting: BTreeMap<(u32, u64), Passenger<P>>,
     arrivals: u64,
     riding: Vec<Passenger<P>>,
+    /// How many may ride at once.
+    limit: usize,
     next_unit: usize,
     totals: Totals,
     stopped: bool,
@@ -53,6 +58,7 @@ struct Schedule<P> {
 
 struct Passenger<P> {
     job: Arc<Job<P>>,
+    /// When it arrived, and then when it boarded.
     since: Instant,
     to_start: usize,
     to_finish: usize,
@@ -66,6 +72,7 @@ impl<P: Scannable> Scanner<P> {
             waiting: BTreeMap::new(),
             arrivals: 0,
             riding: Vec::new(),
+            limit: LARGEST_BATCH,
             next_unit: 0,
             totals: Totals::default(),
             stopped: false,
@@ -138,19 +145,20 @@ impl<P: Scannable> Schedule<P> {
     fn next(&mut self, shape: Shape) -> Option<(usize, Vec<Arc<Job<P>>>)> {
         self.riding.retain(|passenger| !passenger.reply.is_closed());
         self.waiting.retain(|_, passenger| !passenger.reply.is_closed() && passenger.since.elapsed() < LONGEST_WAIT);
-        if self.riding.iter().all(|passenger| passenger.to_start == 0) {
-            self.next_unit = 0;
-            let boarding = std::iter::from_fn(|| self.waiting.pop_first()).take(LARGEST_BATCH);
-            self.riding.extend(boarding.map(|(_, passenger)| passenger));
-        }
-        let unit = self.next_unit;
+        let boarding =
+            std::iter::from_fn(|| self.waiting.pop_first()).take(self.limit.saturating_sub(self.riding.len()));
+        self.riding.extend(boarding.map(|(_, passenger)| Passenger { since: Instant::now(), ..passenger }));
+
+        // Snapshots differ in length. A turn is as long as the longest, so each passenger meets each of its units once.
+        let turn = self.riding.iter().filter(|p| p.to_start > 0).map(|passenger| passenger.job.units(shape)).max()?;
+        let unit = if self.next_unit < turn { self.next_unit } else { 0 };
         let mut batch = Vec::new();
         for passenger in self.riding.iter_mut().filter(|p| p.to_start > 0 && unit < p.job.units(shape)) {
             passenger.to_start -= 1;
             batch.push(passenger.job.clone());
         }
-        self.next_unit += 1;
-        (!batch.is_empty()).then_some((unit, batch))
+        self.next_unit = unit + 1;
+        Some((unit, batch))
     }
 
     fn finish(&mut self, batch: &[Arc<Job<P>>]) {
@@ -164,6 +172,8 @@ impl<P: Scannable> Schedule<P> {
             passenger.to_finish == 0
         });
         for passenger in done {
+            let limit = if passenger.since.elapsed() > LONGEST_TURN { self.limit - 1 } else { self.limit + 1 };
+            self.limit = limit.clamp(SMALLEST_LIMIT, LARGEST_BATCH);
             _ = passenger.reply.send(Ok(std::mem::take(&mut *passenger.job.answer.lock())));
         }
     }
