@@ -17,6 +17,7 @@ use crate::{Error, Shared};
 
 /// After catching up for longer than this, the pin is old enough to be worth making again.
 const LONG_CATCH_UP: Duration = Duration::from_secs(2);
+const LONGEST_CATCH_UP: Duration = Duration::from_secs(600);
 
 /// One reader: it never accepts an older snapshot than one it has seen.
 #[derive(Clone)]
@@ -61,18 +62,24 @@ impl Device {
     }
 
     async fn persist(&self, name: Option<&Name>) -> Result<(u64, Option<Retrieved>), Error> {
-        let mut deadline = Instant::now() + self.shared.options.deadline;
-        let route = Route::new(&self.shared);
+        let deadline = Deadline::after(self.shared.options.deadline);
+        let mut route = Route::first(&self.shared);
         for tries in 0u32.. {
-            match self.attempt(&route, name, &mut deadline).await {
+            let outcome = tokio::select! {
+                biased;
+                outcome = self.attempt(&route, name, &deadline) => outcome,
+                () = route.until_silent() => Err(Refusal::Broken.into()),
+            };
+            match outcome {
                 Ok(outcome) => return Ok(outcome),
                 Err(Setback::Final(error)) => return Err(error),
-                Err(Setback::Afresh | Setback::Refused(Refusal::Expired(_))) => {}
+                Err(Setback::Afresh | Setback::Refused(Refusal::Expired(_))) => {
+                    sleep(Duration::from_millis(10) * tries).await
+                }
                 Err(Setback::Refused(Refusal::Throttled)) if tries < 4 => sleep(Duration::from_millis(150)).await,
-                Err(Setback::Refused(refusal)) => return Err(refusal.into()),
+                Err(Setback::Refused(refusal)) => route = route.next_after(&refusal).ok_or(refusal)?,
             }
-            sleep(Duration::from_millis(10) * tries).await;
-            if Instant::now() >= deadline {
+            if Instant::now() >= deadline.at() {
                 break;
             }
         }
@@ -83,22 +90,21 @@ impl Device {
         &self,
         route: &Route<'_>,
         name: Option<&Name>,
-        deadline: &mut Instant,
+        deadline: &Deadline,
     ) -> Result<(u64, Option<Retrieved>), Setback> {
         let mirror = &self.shared.mirror;
         let lookup = name.map(|name| mirror.look_up(name));
-        let pinned = timeout_at(*deadline, route.pin()).await.map_err(|_| Refusal::Behind)??;
+        let pinned = route.pin(deadline.at()).await?;
         let head = self.raise(pinned).await.map_err(Setback::Final)?;
 
         let started = Instant::now();
-        mirror.advance(&route.history(), head.id).await?;
-        *deadline += started.elapsed();
+        deadline.not_counting(mirror.advance(&route.history(), head.id)).await?;
         let Some(lookup) = lookup else { return Ok((head.number(), None)) };
         let lookup = lookup.filter(|_| started.elapsed() < LONG_CATCH_UP).ok_or(Setback::Afresh)?;
         let resolved = mirror.resolve(&lookup, head.id).map_err(Refusal::from)?.ok_or(Setback::Afresh)?;
 
         let target = Target::new(&self.shared, head, resolved);
-        Ok((head.number(), Some(route.retrieve(target, *deadline).await?)))
+        Ok((head.number(), Some(route.retrieve(target, deadline.at()).await?)))
     }
 
     /// The later of `pinned` and the newest head seen before, which it stores before anything is done with it.
@@ -114,6 +120,29 @@ impl Device {
             return Err(Error::Verification(Fork(head.number()).to_string()));
         }
         Ok(*newest.insert(head))
+    }
+}
+
+/// When to refuse. Downloading the catalog takes as long as the link makes it, so that has a limit of its own.
+struct Deadline {
+    at: Mutex<Instant>,
+    at_the_latest: Instant,
+}
+
+impl Deadline {
+    fn after(limit: Duration) -> Self {
+        Self { at: Mutex::new(Instant::now() + limit), at_the_latest: Instant::now() + limit + LONGEST_CATCH_UP }
+    }
+
+    fn at(&self) -> Instant {
+        self.at_the_latest.min(*self.at.lock())
+    }
+
+    async fn not_counting(&self, work: impl Future<Output = Result<(), Refusal>>) -> Result<(), Refusal> {
+        let started = Instant::now();
+        timeout_at(self.at_the_latest, work).await.unwrap_or(Err(Refusal::Behind))?;
+        *self.at.lock() += started.elapsed();
+        Ok(())
     }
 }
 

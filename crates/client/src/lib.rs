@@ -30,6 +30,7 @@ use std::time::Duration;
 pub use device::{Device, Retrieved};
 pub use error::Error;
 pub use lanternfold_catalog::{Catalog, Entry, Name, NameError, Receipt};
+use lanternfold_gather::Standings;
 use lanternfold_protocol::{Fleet, Membership, Network};
 use lanternfold_scheme::Scheme;
 use lanternfold_transport::Dialer;
@@ -76,6 +77,9 @@ struct Shared {
     traffic: Arc<Traffic>,
     /// Readers hold it while queries of theirs are still out.
     unsettled: Arc<tokio::sync::RwLock<()>>,
+    standings: Standings,
+    /// The relay to try first.
+    relay: AtomicUsize,
     /// The librarian to try first.
     librarian: AtomicUsize,
     /// A snapshot that a librarian told us of, and when.
@@ -117,6 +121,8 @@ impl Client {
             role: profile.credential.open(&profile.library).map_err(|_| damaged())?.role,
             mirror: Mirror::new(state.clone()),
             empty: Entry::new(&membership.fleet().roster.scheme, lanternfold_scheme::Slot(0), &[]).digest,
+            standings: Standings::default(),
+            relay: AtomicUsize::new(options.home),
             membership,
             options,
             traffic,

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use lanternfold_catalog::{Entry, Head};
 use lanternfold_planted as planted;
-use lanternfold_protocol::messages::{Answer, Ask};
+use lanternfold_protocol::messages::{Answer, Ask, Fold};
 use lanternfold_protocol::{Fleet, Refusal};
 use lanternfold_scheme::Scheme;
 use lanternfold_trust::{Digest, Mask};
@@ -57,6 +57,27 @@ impl Opener {
             self.scheme.unfold(&shares, &self.scheme.fold(&answers), self.target.entry.slot)
         };
         self.verify(&slices.iter().enumerate().map(unfold).collect::<Vec<_>>())
+    }
+
+    /// From a relay's fold of each slice's masked answers.
+    pub fn open_folds(&self, folds: Vec<Fold>) -> Result<Retrieved, Error> {
+        let Self { scheme, masks, target } = self;
+        let unfold = |(slice, Fold { answered, masked }): (usize, Fold)| {
+            let shares: Vec<usize> = answered.iter().map(|&(share, _)| share).collect();
+            let is_sound = shares.len() == scheme.answers_needed()
+                && shares.is_sorted_by(|one, next| one < next)
+                && shares.iter().all(|&share| share < scheme.servers)
+                && masked.len() == scheme.lanes * scheme.answer_bytes();
+            is_sound.then(|| {
+                let mut fold = Vec::from(masked);
+                scheme.add_fold(&mut fold, &shares, |at, keystream| {
+                    masks[shares[at]].apply(slice, &answered[at].1, keystream)
+                });
+                scheme.unfold(&shares, &fold, target.entry.slot)
+            })
+        };
+        let slices: Option<Vec<_>> = folds.into_iter().enumerate().take(scheme.slices).map(unfold).collect();
+        self.verify(&slices.filter(|slices| slices.len() == scheme.slices).ok_or(Refusal::Malformed)?)
     }
 
     /// The shares among one slice's answers that are wrong, if there are few enough to tell.

@@ -1,57 +1,149 @@
-//! The way from a reader to the servers.
+//! The way from a reader to the servers: through a relay, or without one by running the relay's code itself.
 
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use lanternfold_catalog::Head;
 use lanternfold_gather::history::Peers;
-use lanternfold_gather::{Gathering, attestations};
-use lanternfold_protocol::Refusal;
+use lanternfold_gather::{Breadth, Gathering, attestations, verify_pin};
+use lanternfold_protocol::messages::{GetStatus, Pin, PinRound, Pinned, Retrieve};
+use lanternfold_protocol::{Fleet, Health, Peer, Refusal};
 use lanternfold_trust::Digest;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::device::Setback;
 use crate::retrieval::Target;
 use crate::{Retrieved, Shared};
 
+/// A relay that owes a reply and sends nothing at all for this long is left for another.
+const SILENCE: Duration = Duration::from_millis(800);
+/// One retrieval tries no more relays than this.
+const MOST_RELAYS: usize = 3;
+
 pub struct Route<'a> {
     shared: &'a Shared,
+    /// With the value of the client's relay counter that chose it.
+    relay: Option<(usize, Arc<Peer>)>,
+    /// Relays that this retrieval has left, and whether any of them could be heard.
+    left: usize,
+    any_heard: bool,
 }
 
 impl<'a> Route<'a> {
-    pub fn new(shared: &'a Shared) -> Self {
-        Self { shared }
+    pub fn first(shared: &'a Shared) -> Self {
+        let direct = Self { shared, relay: None, left: 0, any_heard: false };
+        if shared.options.direct { direct } else { direct.onwards().expect("the servers can always be asked") }
+    }
+
+    /// Where to try after `refusal`, if anywhere. Overload and denial would be the same everywhere.
+    pub fn next_after(mut self, refusal: &Refusal) -> Option<Self> {
+        let (turn, _) = self.relay.take()?;
+        if matches!(refusal, Refusal::Busy | Refusal::Throttled | Refusal::Denied(_)) {
+            return None;
+        }
+        self.any_heard |= !matches!(refusal, Refusal::Unreachable | Refusal::Broken);
+        self.leave(turn);
+        self.onwards()
+    }
+
+    /// The client's present relay, or if none can be reached the servers themselves.
+    fn onwards(mut self) -> Option<Self> {
+        let fleet = self.shared.membership.fleet();
+        while self.left < fleet.relays.len().min(MOST_RELAYS) {
+            let turn = self.shared.relay.load(Relaxed);
+            let relay = fleet.relays[turn % fleet.relays.len()].clone();
+            if relay.health().silence < SILENCE {
+                return Some(Self { relay: Some((turn, relay)), ..self });
+            }
+            // Finds out, for a later retrieval, whether it is back.
+            tokio::spawn(async move { _ = timeout(Health::PATIENCE, relay.call(GetStatus)).await });
+            self.leave(turn);
+        }
+        (!self.any_heard).then_some(self)
+    }
+
+    fn leave(&mut self, turn: usize) {
+        _ = self.shared.relay.compare_exchange(turn, turn.wrapping_add(1), Relaxed, Relaxed);
+        self.left += 1;
+    }
+
+    /// Resolves if the relay stops showing signs of life.
+    pub async fn until_silent(&self) {
+        let Some((_, relay)) = &self.relay else { return std::future::pending().await };
+        while let Some(rest) = SILENCE.checked_sub(relay.health().silence).filter(|rest| !rest.is_zero()) {
+            sleep(rest).await;
+        }
     }
 
     /// The newest head that a quorum of servers attest to now.
-    pub async fn pin(&self) -> Result<Head, Setback> {
-        let (fleet, challenge) = (self.shared.membership.fleet(), Digest(rand::random()));
-        let pinned = attestations(&fleet, &self.home_first((0..fleet.cells.len()).collect()), challenge).await?;
-        let cell = fleet.roster.cells.iter().position(|cell| cell.id == pinned.cell).expect("we asked this cell");
+    pub async fn pin(&self, deadline: Instant) -> Result<Head, Setback> {
+        let fleet = self.shared.membership.fleet();
+        let (pinned, challenge) = self.in_time(deadline, 0.3, self.attestations(&fleet)).await?;
         if let Some((share, _)) =
             pinned.attestations.iter().find(|(_, attestation)| attestation.roster > fleet.roster.version)
         {
-            _ = timeout(Duration::from_millis(500), self.shared.membership.learn_from(&fleet.cells[cell][*share]))
-                .await;
+            let cell = fleet.roster.cells.iter().position(|cell| cell.id == pinned.cell);
+            let knows = self.relay.as_ref().map(|(_, relay)| relay).or_else(|| fleet.cells[cell?].get(*share));
+            if let Some(peer) = knows {
+                _ = timeout(SILENCE, self.shared.membership.learn_from(peer)).await;
+            }
             if self.shared.membership.fleet().roster.version > fleet.roster.version {
                 return Err(Setback::Afresh);
             }
         }
-        Ok(pinned.verify(&fleet, challenge)?)
+        Ok(verify_pin(&fleet, &pinned, challenge)?)
+    }
+
+    /// Attestations, unchecked, and a challenge that cannot have been known before now.
+    async fn attestations(&self, fleet: &Fleet) -> Result<(Pinned, Digest), Refusal> {
+        let nonce = rand::random();
+        let PinRound { nonces, pinned } = match &self.relay {
+            Some((_, relay)) => relay.call(Pin(nonce)).await?,
+            None => {
+                let cells = self.home_first((0..fleet.cells.len()).collect());
+                PinRound {
+                    nonces: vec![nonce],
+                    pinned: attestations(fleet, &cells, PinRound::challenge(&[nonce])).await?,
+                }
+            }
+        };
+        if nonces.contains(&nonce) { Ok((pinned, PinRound::challenge(&nonces))) } else { Err(Refusal::Malformed) }
     }
 
     pub fn history(&self) -> Peers {
-        Peers::new(self.shared.membership.fleet().servers(), self.shared.options.home)
+        match &self.relay {
+            Some((_, relay)) => Peers::new([relay], 0),
+            None => Peers::new(self.shared.membership.fleet().servers(), self.shared.options.home),
+        }
     }
 
     pub async fn retrieve(&self, target: Target, deadline: Instant) -> Result<Retrieved, Setback> {
-        let (fleet, head, ticket) = (self.shared.membership.fleet(), target.head(), rand::random());
+        let (fleet, head) = (self.shared.membership.fleet(), target.head());
+        let Some((_, relay)) = &self.relay else { return self.retrieve_directly(&fleet, target, deadline).await };
         let (sealed, opener) = target.seal(&fleet)?;
-        let gather = |slice| Gathering::new(&fleet, &self.home_first(fleet.replicas(slice)), head, &sealed, ticket);
+        let folds = self.in_time(deadline, 0.55, relay.call(Retrieve { head, sealed })).await?;
+        opener.open_folds(folds).map_err(Setback::Final)
+    }
+
+    async fn retrieve_directly(&self, fleet: &Fleet, target: Target, deadline: Instant) -> Result<Retrieved, Setback> {
+        let (head, ticket, standings) = (target.head(), rand::random(), &self.shared.standings);
+        let (sealed, opener) = target.seal(fleet)?;
+        let gather = |slice| {
+            Gathering::new(
+                fleet,
+                &self.home_first(fleet.replicas(slice)),
+                standings,
+                Breadth::Everyone,
+                head,
+                &sealed,
+                ticket,
+            )
+        };
         let mut slices: Vec<_> = (0..fleet.roster.scheme.slices).map(gather).collect();
-        let first = timeout_at(deadline, try_join_all(slices.iter_mut().map(Gathering::enough))).await;
-        let first = first.map_err(|_| Refusal::Behind)??;
+        let first = self.in_time(deadline, 1.0, try_join_all(slices.iter_mut().map(Gathering::enough))).await?;
 
         // The spares are collected whether or not they turn out to be needed, so the servers cannot tell if they were.
         let (sender, spares) = oneshot::channel();
@@ -69,17 +161,29 @@ impl<'a> Route<'a> {
         for (slice, (answers, servers)) in all.iter_mut().enumerate() {
             // With too many wrong answers to tell which, the check below fails as the first one did.
             let wrong = opener.liars(slice, answers).unwrap_or_default();
-            liars.extend(
-                answers
-                    .iter()
-                    .zip(servers)
-                    .filter(|((share, _), _)| wrong.contains(share))
-                    .map(|(_, peer)| peer.node.address.clone()),
-            );
+            let guilty = answers.iter().zip(servers).filter(|((share, _), _)| wrong.contains(share));
+            liars.extend(guilty.map(|(_, peer)| peer.node.address.clone()));
             answers.retain(|(share, _)| !wrong.contains(share));
         }
         let corrected = opener.open_answers(&all.into_iter().map(|(answers, _)| answers).collect::<Vec<_>>());
         corrected.map(|retrieved| Retrieved { liars, ..retrieved }).map_err(Setback::Final)
+    }
+
+    /// While there is another relay to try, one that is alive but stalls gets only a `part` of the time allowed.
+    async fn in_time<T>(
+        &self,
+        deadline: Instant,
+        part: f32,
+        work: impl Future<Output = Result<T, Refusal>>,
+    ) -> Result<T, Refusal> {
+        let has_another =
+            self.relay.is_some() && self.left + 1 < self.shared.membership.fleet().relays.len().min(MOST_RELAYS);
+        let limit = if has_another {
+            deadline.min(Instant::now() + self.shared.options.deadline.mul_f32(part))
+        } else {
+            deadline
+        };
+        timeout_at(limit, work).await.unwrap_or(Err(Refusal::Behind))
     }
 
     fn home_first(&self, mut cells: Vec<usize>) -> Vec<usize> {

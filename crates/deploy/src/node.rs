@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail};
 use lanternfold_disk::Folder;
 use lanternfold_librarian::Librarian;
 use lanternfold_protocol::{Door, Membership, Service};
+use lanternfold_relay::Relay;
 use lanternfold_server::Server;
 use lanternfold_transport::Dialer;
 use lanternfold_trust::Role;
@@ -90,6 +91,10 @@ async fn start(
         Role::Librarian => {
             let (librarian, work) = Librarian::new(key, membership, settings.register()?, rand::random());
             (librarian, tokio::spawn(work))
+        }
+        Role::Relay => {
+            let relay = Relay::new(key.public(), membership);
+            (relay.clone(), tokio::spawn(relay.run()))
         }
         other => bail!("a {other} is not a node"),
     })

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use lanternfold_catalog::Head;
-use lanternfold_protocol::messages::{Attest, Attestation, Attested, GetStatus};
+use lanternfold_protocol::messages::{Attest, Attestation, Attested, GetStatus, Pinned};
 use lanternfold_protocol::{Fleet, Refusal};
 use lanternfold_trust::{Cell, Digest, PublicKey};
 
@@ -14,13 +14,6 @@ use crate::quorum::{first_of, of_cell, of_cell_and_more};
 
 /// How long one cell has to itself before the next is asked too.
 const CELL_PATIENCE: Duration = Duration::from_millis(200);
-
-/// What one cell's servers attested to one challenge.
-#[derive(Clone, Debug)]
-pub struct Pinned {
-    pub cell: u32,
-    pub attestations: Vec<(usize, Attestation)>,
-}
 
 /// Collects attestations from the first of `cells` that has enough. It takes a few more than a reader needs, so that
 /// servers who sign nonsense spoil nothing although nobody on the way checks signatures.
@@ -37,31 +30,22 @@ pub async fn attestations(fleet: &Fleet, cells: &[usize], challenge: Digest) -> 
     .await
 }
 
-impl Pinned {
-    /// The newest version of the roster that any of the servers claims to have.
-    pub fn roster(&self) -> u64 {
-        self.attestations.iter().map(|(_, attestation)| attestation.roster).max().unwrap_or(0)
-    }
-
-    /// The newest head, if a quorum of the cell's servers validly attested to a valid one after `challenge` was drawn.
-    pub fn verify(&self, fleet: &Fleet, challenge: Digest) -> Result<Head, Refusal> {
-        let cell = fleet.roster.cells.iter().find(|cell| cell.id == self.cell).ok_or(Refusal::Malformed)?;
-        let mut unheard: Vec<_> = cell.servers.iter().map(Some).collect();
-        let mut heads: Vec<Head> = Vec::new();
-        for &(share, Attestation { head, roster, signature }) in &self.attestations {
-            let server = unheard.get_mut(share).and_then(Option::take).ok_or(Refusal::Malformed)?;
-            let attested = Attested { library: fleet.library, challenge, head: head.id, roster };
-            if server.key.verify(&attested, &signature).is_ok()
-                && (heads.contains(&head) || fleet.verify(&head).is_ok())
-            {
-                heads.push(head);
-            }
-            if heads.len() == fleet.roster.scheme.pin_quorum() {
-                return newest_without_fork(cell, &heads);
-            }
+/// The newest head, if a quorum of the cell's servers validly attested to a valid one after `challenge` was drawn.
+pub fn verify_pin(fleet: &Fleet, pinned: &Pinned, challenge: Digest) -> Result<Head, Refusal> {
+    let cell = fleet.roster.cells.iter().find(|cell| cell.id == pinned.cell).ok_or(Refusal::Malformed)?;
+    let mut unheard: Vec<_> = cell.servers.iter().map(Some).collect();
+    let mut heads: Vec<Head> = Vec::new();
+    for &(share, Attestation { head, roster, signature }) in &pinned.attestations {
+        let server = unheard.get_mut(share).and_then(Option::take).ok_or(Refusal::Malformed)?;
+        let attested = Attested { library: fleet.library, challenge, head: head.id, roster };
+        if server.key.verify(&attested, &signature).is_ok() && (heads.contains(&head) || fleet.verify(&head).is_ok()) {
+            heads.push(head);
         }
-        Err(Refusal::Malformed)
+        if heads.len() == fleet.roster.scheme.pin_quorum() {
+            return newest_without_fork(cell, &heads);
+        }
     }
+    Err(Refusal::Malformed)
 }
 
 /// The newest head among a quorum of one cell's servers whose disks are not empty, `me` apart. For nodes: it works

@@ -8,7 +8,9 @@ mod heads;
 pub mod history;
 mod pieces;
 pub mod quorum;
+mod standing;
 
-pub use answers::Gathering;
-pub use heads::{Pinned, attestations, newest_head};
+pub use answers::{Breadth, Gathering};
+pub use heads::{attestations, newest_head, verify_pin};
 pub use pieces::{fetch_piece, read_stripe, stripe_pieces};
+pub use standing::Standings;

@@ -20,6 +20,8 @@ pub struct Up {
     port: Option<u16>,
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=16), help_heading = "For tests")]
     librarians: u16,
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(0..=256), help_heading = "For tests")]
+    relays: u16,
     #[command(flatten)]
     shape: Shape,
 }
@@ -71,6 +73,7 @@ impl Up {
             port: self.port,
             scheme: self.shape.scheme()?,
             replicas: self.shape.replicas.into(),
+            relays: self.relays.into(),
             librarians: self.librarians.into(),
             etcd: self.shape.etcd(),
             ..Plan::new(self.dir.map_or_else(default_library, Ok)?, self.shape.documents)

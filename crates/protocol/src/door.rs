@@ -123,7 +123,7 @@ impl Guest {
 /// In retrievals. The rest is cheap, but not free.
 fn cost(request: &Request) -> f64 {
     match request {
-        Request::Ask(_) | Request::OfferRoster(_) => 1.0,
+        Request::Ask(_) | Request::Retrieve(_) | Request::OfferRoster(_) => 1.0,
         Request::GetBlob(_) | Request::GetManifests(_) | Request::GetRoster(_) => 0.05,
         _ => 0.01,
     }

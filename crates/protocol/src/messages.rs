@@ -59,6 +59,8 @@ requests! {
     Publish -> (), from Librarian,
     Compact -> (), from Librarian,
     Write -> Receipt, from Writer,
+    Pin -> PinRound, from Reader | Writer | Admin,
+    Retrieve -> Vec<Fold>, from Reader | Writer | Admin,
 }
 
 /// To any node.
@@ -233,4 +235,42 @@ pub struct Write {
     pub after: u64,
     pub name: Name,
     pub document: Option<Bytes>,
+}
+
+/// To a relay: have servers attest to a challenge that depends on this nonce.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Pin(pub [u8; 16]);
+
+/// One round of attestations serves every reader whose nonce came in time for it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PinRound {
+    pub nonces: Vec<[u8; 16]>,
+    pub pinned: Pinned,
+}
+
+impl PinRound {
+    pub fn challenge(nonces: &[[u8; 16]]) -> Digest {
+        Digest::of(nonces.as_flattened())
+    }
+}
+
+/// What one cell's servers attested to one challenge, by share.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pinned {
+    pub cell: u32,
+    pub attestations: Vec<(usize, Attestation)>,
+}
+
+/// To a relay: one sealed query for each share. The reply has a fold for each slice.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Retrieve {
+    pub head: Head,
+    pub sealed: Vec<Bytes>,
+}
+
+/// The fold of masked answers, and whose they were, so that the reader can fold the same masks and take them off.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Fold {
+    pub answered: Vec<(usize, MaskNonce)>,
+    pub masked: Bytes,
 }

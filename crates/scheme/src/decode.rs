@@ -3,7 +3,7 @@
 //! The answers are the values of a polynomial (the interference) plus one pole for each lane, whose residue is the
 //! wanted part. Answers come as `(share, bytes)`, of distinct shares.
 
-use lanternfold_field::{inv, mul, pow};
+use lanternfold_field::{inv, mul, multiply_add, pow};
 
 use crate::linear::{eliminate, parity_checks, product, vanishing};
 use crate::{Scheme, Slot};
@@ -15,6 +15,25 @@ impl Scheme {
         assert_eq!(answers.len(), self.answers_needed(), "a fold takes exactly the answers needed");
         let (points, answers) = self.points_and_answers(answers);
         product(&parity_checks(&points, self.lanes), &answers, self.answer_bytes())
+    }
+
+    /// Adds to `fold` the fold of what `fill` writes over zeros for each position in `shares`, such as its mask.
+    /// A few are made at a time, so that they are folded while they are still in the cache.
+    pub fn add_fold(&self, fold: &mut [u8], shares: &[usize], fill: impl Fn(usize, &mut [u8])) {
+        const AT_ONCE: usize = 4;
+        let points: Vec<u8> = shares.iter().map(|&share| self.alpha(share)).collect();
+        let (checks, length) = (parity_checks(&points, self.lanes), self.answer_bytes());
+        let mut lanes: Vec<&mut [u8]> = fold.chunks_exact_mut(length).collect();
+        let mut filled = Vec::new();
+        for first in (0..shares.len()).step_by(AT_ONCE) {
+            let group = first..shares.len().min(first + AT_ONCE);
+            filled.clear();
+            filled.resize(group.len() * length, 0);
+            filled.chunks_exact_mut(length).zip(group.clone()).for_each(|(bytes, at)| fill(at, bytes));
+            let weights: Vec<u8> =
+                checks.chunks_exact(shares.len()).flat_map(|check| &check[group.clone()]).copied().collect();
+            multiply_add(&weights, &filled.chunks_exact(length).collect::<Vec<_>>(), &mut lanes);
+        }
     }
 
     /// The lanes of the document in `slot`, from the fold of these shares' answers.

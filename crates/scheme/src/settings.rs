@@ -26,7 +26,7 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { servers: 40, seats: 24, colluders: 4, silent: 6, lanes: 7, axes: 1, slices: 1, slot_bytes: 256 << 10 }
+        Self { servers: 40, seats: 24, colluders: 4, silent: 6, lanes: 3, axes: 2, slices: 1, slot_bytes: 256 << 10 }
     }
 }
 

@@ -64,7 +64,7 @@ impl Plan {
             generated: Generated { documents, sizes: Sizes::Mixed, seed: rand::random::<u32>().into() },
             scheme: Scheme::default(),
             replicas: 1,
-            relays: 0,
+            relays: 1,
             librarians: 1,
             distinct_addresses: false,
             etcd: None,

@@ -1,0 +1,134 @@
+//! A relay spares the reader's link: it takes one message of sealed queries, and returns one document's worth of bytes.
+//!
+//! It is trusted with nothing. It cannot open a query or unmask an answer, and the reader checks all that it passes on.
+//! It keeps nothing on disk, and relays do not know of each other, so there can be any number.
+
+mod admission;
+mod cache;
+mod pins;
+mod watch;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use lanternfold_gather::{Breadth, Gathering, Standings};
+use lanternfold_protocol::messages::*;
+use lanternfold_protocol::{Fleet, Membership, Refusal, Service};
+use lanternfold_trust::PublicKey;
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use crate::admission::Admission;
+use crate::cache::Cache;
+use crate::pins::Pins;
+
+/// Readers give up, and so cancel, at about this time themselves.
+const RETRIEVAL_LIMIT: Duration = Duration::from_secs(5);
+
+pub struct Relay {
+    key: PublicKey,
+    membership: Arc<Membership>,
+    admission: Admission,
+    pins: Pins,
+    cache: Cache,
+    standings: Standings,
+    /// What the last look at the servers showed.
+    status: Mutex<Status>,
+    retrievals: AtomicU64,
+}
+
+impl Relay {
+    pub fn new(key: PublicKey, membership: Arc<Membership>) -> Arc<Self> {
+        let admission = Admission::new(membership.fleet().relays.len());
+        let (pins, cache, standings, status, retrievals) = Default::default();
+        Arc::new(Self { key, membership, admission, pins, cache, standings, status, retrievals })
+    }
+
+    /// Serves pins and keeps an eye on the servers, for ever.
+    pub async fn run(self: Arc<Self>) {
+        tokio::join!(biased; self.serve_pins(), self.watch_servers(), self.probe_servers(), self.membership.keep_current(self.key));
+    }
+
+    pub fn status(&self) -> Status {
+        let (roster, retrievals) = (self.membership.fleet().roster.version, self.retrievals.load(Relaxed));
+        Status { roster, retrievals, liars: self.standings.liars(), ..self.status.lock().clone() }
+    }
+
+    async fn retrieve(&self, Retrieve { head, sealed }: Retrieve) -> Result<Vec<Fold>, Refusal> {
+        let fleet = self.membership.fleet();
+        let scheme = fleet.roster.scheme;
+        if sealed.len() != scheme.servers {
+            return Err(Refusal::Invalid(format!("a retrieval has {} queries, one for each share", scheme.servers)));
+        }
+        self.retrievals.fetch_add(1, Relaxed);
+        let pass = self.admission.admit().ok_or(Refusal::Busy)?;
+        let (breadth, ticket) = (Breadth::Spare(pass.spare_queries()), rand::random());
+        let fold = async |slice| {
+            let cells = self.cells(&fleet, slice);
+            let mut answers =
+                Gathering::new(&fleet, &cells, &self.standings, breadth, head, &sealed, ticket).enough().await?;
+            answers.sort_by_key(|&(share, _)| share);
+            let masked: Vec<_> = answers.iter().map(|(share, answer)| (*share, &answer.masked[..])).collect();
+            let answered = answers.iter().map(|(share, answer)| (*share, answer.nonce)).collect();
+            Ok(Fold { answered, masked: scheme.fold(&masked).into() })
+        };
+        let folds =
+            timeout(RETRIEVAL_LIMIT, try_join_all((0..scheme.slices).map(fold))).await.unwrap_or(Err(Refusal::Behind));
+        pass.finish(folds.as_ref().err());
+        folds
+    }
+
+    /// The replicas of a slice that this relay uses: its own few, and others only in place of those that are out.
+    /// So neither its connections nor a server's grow with the size of the library.
+    fn cells(&self, fleet: &Fleet, slice: usize) -> Vec<usize> {
+        let (mut cells, own) = self.replicas(fleet, slice);
+        if cells.len() > own {
+            let is_out = |cell: usize| {
+                let sound = fleet.cells[cell].iter().filter(|peer| !peer.health().is_doubtful());
+                sound.count() < fleet.roster.scheme.answers_needed()
+            };
+            let mut stand_ins = cells.split_off(own).into_iter().filter(|&cell| !is_out(cell));
+            for place in 0..own {
+                cells.extend(is_out(cells[place]).then(|| stand_ins.next()).flatten());
+            }
+        }
+        cells
+    }
+
+    /// Every replica of a slice, this relay's own first, and how many those are. Between them the relays cover each
+    /// replica about twice.
+    fn replicas(&self, fleet: &Fleet, slice: usize) -> (Vec<usize>, usize) {
+        let (mut cells, relays) = (fleet.replicas(slice), fleet.relays.len().max(1));
+        let count = cells.len();
+        cells.rotate_left(self.position(fleet) * count / relays);
+        (cells, (2 * count).div_ceil(relays).max(2).min(count))
+    }
+
+    fn position(&self, fleet: &Fleet) -> usize {
+        fleet.relays.iter().position(|relay| relay.node.key == self.key).unwrap_or(0)
+    }
+
+    /// The cells in use, of every slice.
+    fn all_cells(&self, fleet: &Fleet) -> Vec<usize> {
+        (0..fleet.roster.scheme.slices).flat_map(|slice| self.cells(fleet, slice)).collect()
+    }
+}
+
+#[async_trait::async_trait]
+impl Service for Relay {
+    async fn handle(self: Arc<Self>, request: Request) -> Result<Bytes, Refusal> {
+        match request {
+            Request::GetStatus(_) => GetStatus::reply(Ok(self.status())),
+            Request::Pin(Pin(nonce)) => Pin::reply(self.pins.join(nonce).await),
+            Request::Retrieve(retrieve) => Retrieve::reply(self.retrieve(retrieve).await),
+            Request::GetManifests(wanted) => GetManifests::reply(
+                self.manifests(wanted).await.map(|page| page.iter().map(|m| m.bytes().clone()).collect()),
+            ),
+            Request::GetBlob(wanted) => GetBlob::reply(self.blob(wanted).await),
+            other => Err(Refusal::Invalid(format!("a relay does not take {}", other.name()))),
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! Many readers' pins as one round of attestations, so that the servers' signing does not grow with the load.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use lanternfold_gather::attestations;
+use lanternfold_protocol::messages::PinRound;
+use lanternfold_protocol::{Health, Refusal};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{sleep, timeout};
+
+use crate::Relay;
+
+/// The least time from the start of one round to the next, and so the most that sharing adds to a pin.
+const SPACING: Duration = Duration::from_millis(5);
+/// Every reader is sent its whole round's nonces.
+const LARGEST_ROUND: usize = 128;
+const MOST_WAITING: usize = 4096;
+
+type Waiter = ([u8; 16], oneshot::Sender<Result<PinRound, Refusal>>);
+
+#[derive(Default)]
+pub struct Pins {
+    waiting: Mutex<Vec<Waiter>>,
+    arrived: Notify,
+}
+
+impl Pins {
+    /// The outcome of the next round to begin. One that has begun could miss a write acknowledged since.
+    pub async fn join(&self, nonce: [u8; 16]) -> Result<PinRound, Refusal> {
+        let (sender, outcome) = oneshot::channel();
+        Some(self.waiting.lock())
+            .filter(|waiting| waiting.len() < MOST_WAITING)
+            .ok_or(Refusal::Busy)?
+            .push((nonce, sender));
+        self.arrived.notify_one();
+        outcome.await.unwrap_or(Err(Refusal::Broken))
+    }
+
+    async fn next_round(&self) -> Vec<Waiter> {
+        while self.waiting.lock().is_empty() {
+            self.arrived.notified().await;
+        }
+        let mut waiting = self.waiting.lock();
+        let count = waiting.len().min(LARGEST_ROUND);
+        waiting.drain(..count).collect()
+    }
+}
+
+impl Relay {
+    pub(crate) async fn serve_pins(&self) {
+        let rounds = futures::stream::unfold(0, async |turn: usize| {
+            sleep(SPACING).await;
+            Some(((turn, self.pins.next_round().await), turn.wrapping_add(1)))
+        });
+        rounds.for_each_concurrent(None, |(turn, waiters)| self.pin_round(turn, waiters)).await;
+    }
+
+    async fn pin_round(&self, turn: usize, waiters: Vec<Waiter>) {
+        let (nonces, senders): (Vec<_>, Vec<_>) = waiters.into_iter().unzip();
+        let fleet = self.membership.fleet();
+        let mut cells = self.all_cells(&fleet);
+        let first = turn % cells.len();
+        cells.rotate_left(first);
+        let pinned = timeout(2 * Health::PATIENCE, attestations(&fleet, &cells, PinRound::challenge(&nonces))).await;
+        let round = pinned.unwrap_or(Err(Refusal::Behind)).map(|pinned| PinRound { nonces, pinned });
+        senders.into_iter().for_each(|sender| _ = sender.send(round.clone()));
+    }
+}
