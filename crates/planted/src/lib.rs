@@ -30,3 +30,5 @@ pub const STALE_PIN: &str = "stale-pin";
 pub const WRONG_SNAPSHOT: &str = "wrong-snapshot";
 /// A server damages every answer it gives.
 pub const LYING_SERVER: &str = "lying-server";
+/// A query's noise has one degree too few, so 4 servers can interpolate the target.
+pub const LOW_DEGREE: &str = "low-degree";
