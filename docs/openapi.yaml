@@ -248,10 +248,10 @@ components:
                 required: [snapshot, documents]
                 properties: { snapshot: { type: integer }, documents: { type: integer } }
               download:
-                type: object
-                description: How far the latest download of the catalog has come
-                required: [done_bytes, total_bytes]
-                properties: { done_bytes: { type: integer }, total_bytes: { type: integer } }
+                type: [object, "null"]
+                description: Null unless the whole catalog is being downloaded
+                required: [parts_done, parts]
+                properties: { parts_done: { type: integer }, parts: { type: integer } }
               refresh_problem:
                 oneOf: [{ $ref: "#/components/schemas/Problem" }, { type: "null" }]
               can_write: { type: boolean }
@@ -270,9 +270,12 @@ components:
         message: { type: string }
     Status:
       type: object
-      required: [snapshot, shares, shares_needed, shares_up, nodes]
+      description: What `lanternfold status --json` prints, and three counts of shares
+      required: [name, snapshot, spare_failures, shares, shares_needed, shares_up, nodes]
       properties:
-        snapshot: { type: [integer, "null"], description: The newest that any node reported }
+        name: { type: string }
+        snapshot: { type: integer, description: The newest that any server has }
+        spare_failures: { type: integer, description: "How many more servers the worst cell can lose. Below 0, writes are refused" }
         shares: { type: integer }
         shares_needed: { type: integer }
         shares_up: { type: integer, description: Retrievals are refused while this is below shares_needed }
@@ -280,11 +283,17 @@ components:
           type: array
           items:
             type: object
-            required: [role, index, share, address, state, snapshot]
+            required: [role, index, address, state]
             properties:
               role: { enum: [server, relay, librarian] }
-              index: { type: integer }
-              share: { type: [integer, "null"] }
+              index: { type: integer, description: Among the nodes of its role }
               address: { type: string }
-              state: { enum: [up, catching_up, down] }
+              state: { enum: [ready, starting, catching-up, blocked, lying, down] }
+              cell: { type: [integer, "null"] }
+              share: { type: [integer, "null"] }
+              operator: { type: [string, "null"] }
               snapshot: { type: [integer, "null"] }
+              behind: { type: integer, description: Snapshots behind the newest }
+              missing_pieces: { type: integer }
+              retrievals: { type: integer, description: Taken since the node started }
+              trouble: { type: [string, "null"], description: What its operator should know }

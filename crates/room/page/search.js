@@ -101,17 +101,15 @@ export function update({ catalog, download, refresh_problem }) {
     return;
   }
   const progress = byId("arrival-progress");
-  progress.hidden = Boolean(refresh_problem);
-  if (refresh_problem) {
+  progress.hidden = Boolean(refresh_problem && !download);
+  if (progress.hidden) {
     setText("count", "The catalog has not arrived.");
-    setText("arrival-title", "Waiting for the library");
+    setText("arrival-title", refresh_problem.error === "not_authorised" ? "This profile is not accepted" : "Waiting for the library");
     setText("arrival-detail", `The reading room keeps trying. Last time: ${refresh_problem.message}`);
     return;
   }
-  const { done_bytes: done, total_bytes: total } = download;
-  if (total) Object.assign(progress, { max: total, value: done });
+  if (download) Object.assign(progress, { max: download.parts, value: download.parts_done });
   setText("count", "Search starts when the catalog is here.");
   setText("arrival-title", "Fetching the catalog");
-  const why = "Every reader fetches the whole list of names, once, so that no search ever leaves this computer.";
-  setText("arrival-detail", total ? `${size(done)} of ${size(total)}. ${why}` : why);
+  setText("arrival-detail", "Every reader fetches the whole list of names, once, so that no search ever leaves this computer.");
 }

@@ -3,20 +3,31 @@
 import * as api from "./api.js";
 import { announce, byId, counted, make, number, setText } from "./dom.js";
 
-const STATES = { up: ["good", "Up"], catching_up: ["warn", "Catching up"], down: ["bad", "Down"] };
+const STATES = {
+  ready: ["good", "Up"],
+  starting: ["warn", "Starting"],
+  "catching-up": ["warn", "Catching up"],
+  blocked: ["bad", "Needs help"],
+  lying: ["bad", "Answers wrongly"],
+  down: ["bad", "Down"],
+};
+const look = (state) => STATES[state] ?? ["warn", state];
 let drawn;
 let checking = false;
 
-function verdict({ shares, shares_up: up, shares_needed: needed }) {
+function verdict({ shares, shares_up: up, shares_needed: needed, spare_failures: spareForWrites, nodes }) {
   const spare = up - needed;
   const down = `${shares - up} of ${shares} shares ${shares - up === 1 ? "is" : "are"} down`;
   if (spare < 0) {
     const detail = `${down}, and ${needed} must answer. Search still works; opening and adding are refused until ${-spare} more ${spare === -1 ? "returns" : "return"}.`;
     return { tone: "bad", title: "The library cannot answer", detail };
   }
-  if (up < shares) {
+  const writable = spareForWrites >= 0 && nodes.some(({ role, state }) => role === "librarian" && state !== "down");
+  if (up < shares || !writable) {
     const margin = spare ? `It can lose ${spare} more.` : "If one more fails, opening will be refused.";
-    return { tone: "warn", title: "The library is degraded", detail: `${down}. Documents still open, as privately as ever. ${margin}` };
+    const sentences = [up < shares && `${down}.`, "Documents still open, as privately as ever.", up < shares && margin];
+    const detail = [...sentences, !writable && "Changes are refused for now."].filter(Boolean).join(" ");
+    return { tone: "warn", title: "The library is degraded", detail };
   }
   return { tone: "good", title: "The library is healthy", detail: `Any ${needed} of its ${shares} shares are enough to open a document.` };
 }
@@ -28,13 +39,20 @@ function showHealth(tone, line, banner) {
   setText("banner", banner || "");
 }
 
-export function showClosed() {
+function showUnknown(line, banner) {
   drawn = null;
-  showHealth("bad", "Not running", "The reading room has stopped. Start Lanternfold again to go on.");
+  showHealth("bad", line, banner);
+  setText("status-title", line);
+  for (const id of ["status-lead", "checked", "figures", "shares", "services"]) setText(id, "");
 }
 
+export const showClosed = () => showUnknown("Not running", "The reading room has stopped. Start Lanternfold again to go on.");
+
 export function update({ status, status_age_seconds: age, catalog, refresh_problem }) {
-  if (!status) return;
+  if (!status) {
+    if (refresh_problem) showUnknown("Not connected", `The library did not say how it is: ${refresh_problem.message}`);
+    return;
+  }
   const { tone, title, detail } = verdict(status);
   const stale = catalog && refresh_problem && `The list of names may be out of date: ${refresh_problem.message}`;
   showHealth(tone, `${status.shares_up} of ${status.shares} shares up`, tone === "good" ? stale : `${title}. ${detail}`);
@@ -50,7 +68,7 @@ export function update({ status, status_age_seconds: age, catalog, refresh_probl
     figure("Shares up", `${status.shares_up} of ${status.shares}`),
     figure("More failures it can take", `${Math.max(0, status.shares_up - status.shares_needed)}`, tone),
     figure("Documents", catalog ? number(catalog.documents) : "Unknown"),
-    figure("Newest snapshot", status.snapshot === null ? "Unknown" : number(status.snapshot)),
+    figure("Newest snapshot", status.snapshot ? number(status.snapshot) : "Unknown"),
   );
   const tiles = Array.from({ length: status.shares }, (_, share) => tile(share, status.nodes.filter((node) => node.share === share)));
   byId("shares").replaceChildren(...tiles);
@@ -59,15 +77,15 @@ export function update({ status, status_age_seconds: age, catalog, refresh_probl
 
 /** A share has one server in each cell. */
 function tile(share, servers) {
-  const up = servers.filter(({ state }) => state === "up").length;
+  const up = servers.filter(({ state }) => state === "ready").length;
   const mixed = servers.some(({ state }) => state !== servers[0].state);
-  const [tone, label] = mixed ? ["warn", `${up} of ${servers.length} up`] : STATES[servers[0].state];
-  const title = servers.map(({ address, snapshot }) => (snapshot === null ? address : `${address}, snapshot ${snapshot}`)).join("\n");
+  const [tone, label] = mixed ? ["warn", `${up} of ${servers.length} up`] : look(servers[0].state);
+  const title = servers.map(({ operator, address, trouble }) => [operator, address, trouble].filter(Boolean).join(", ")).join("\n");
   return make("li", { "data-tone": tone, title }, make("b", {}, make("span", { class: "unseen" }, "Share "), `${share} `), label);
 }
 
 function service({ role, index, state, address }) {
-  const [tone, label] = STATES[state];
+  const [tone, label] = look(state);
   return make("li", { title: address }, `${role === "relay" ? "Relay" : "Librarian"} ${index} `, make("span", { "data-tone": tone }, label));
 }
 

@@ -12,11 +12,11 @@ use axum::routing::{MethodRouter, on};
 use axum::{Json, Router};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
+use lanternfold_client::{Error, Name, Retrieved};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::desk::Desk;
-use crate::library::Retrieved;
 use crate::pdf::{Drawer, Job};
 use crate::problem::{Kind, Problem};
 
@@ -52,7 +52,7 @@ pub fn routes() -> [Route; 11] {
         route(Method::PUT, "/v1/document", put),
         route(Method::DELETE, "/v1/document", delete),
         route(Method::POST, "/v1/retrievals", get_several.layer(DefaultBodyLimit::max(NAMES_LIMIT_BYTES))),
-        route(Method::GET, "/v1/status", async |State(desk): State<Arc<Desk>>| Json(desk.status().await)),
+        route(Method::GET, "/v1/status", status),
         route(Method::GET, "/v1/overview", async |State(desk): State<Arc<Desk>>| Json(desk.overview())),
         route(Method::POST, "/v1/refresh", refresh),
         route(Method::POST, "/v1/pdf/text", pdf_text),
@@ -85,18 +85,19 @@ async fn search(State(desk): State<Arc<Desk>>, search: Parameters<Search>) -> Re
 
 #[derive(Deserialize)]
 struct Document {
-    name: String,
+    name: Name,
     replace: Option<bool>,
 }
 
 /// Always whole and always as plain bytes, so that no browser shows it, runs it or comes back for ranges of it.
 async fn get(State(desk): State<Arc<Desk>>, document: Parameters<Document>) -> Reply {
-    let (snapshot, bytes) = found(desk.get(document?.0.name).await??)?;
+    let (snapshot, bytes) = found(desk.get(document?.0.name).await?)?;
     let headers = [(CONTENT_TYPE, "application/octet-stream"), (CONTENT_DISPOSITION, "attachment")];
     Ok((headers, [("lanternfold-snapshot", snapshot)], bytes).into_response())
 }
 
-fn found(Retrieved { snapshot, bytes }: Retrieved) -> Result<(u64, Vec<u8>), Problem> {
+fn found(retrieved: Result<Retrieved, Error>) -> Result<(u64, Vec<u8>), Problem> {
+let Retrieved { snapshot, bytes, .. } = retrieved?;
     bytes.map(|bytes| (snapshot, bytes)).ok_or_else(|| missing(snapshot))
 }
 
@@ -106,19 +107,19 @@ fn missing(snapshot: u64) -> Problem {
 
 #[derive(Deserialize)]
 struct Names {
-    names: Vec<String>,
+    names: Vec<Name>,
 }
 
 #[derive(Serialize)]
 #[serde(untagged)]
 enum Outcome {
     Verified {
-        name: String,
+        name: Name,
         snapshot: u64,
         base64: String,
     },
     Failed {
-        name: String,
+        name: Name,
         #[serde(flatten)]
         problem: Problem,
     },
@@ -133,7 +134,7 @@ async fn get_several(State(desk): State<Arc<Desk>>, names: Result<Json<Names>, J
     let retrievals: Vec<_> = names.iter().map(|name| desk.get(name.clone())).collect();
     let mut outcomes = Vec::new();
     for (name, retrieval) in names.into_iter().zip(retrievals) {
-        outcomes.push(match retrieval.await?.and_then(found) {
+        outcomes.push(match found(retrieval.await?) {
             Ok((snapshot, bytes)) => Outcome::Verified { name, snapshot, base64: BASE64_STANDARD.encode(bytes) },
             Err(problem) => Outcome::Failed { name, problem },
         });
@@ -143,12 +144,16 @@ async fn get_several(State(desk): State<Arc<Desk>>, names: Result<Json<Names>, J
 
 async fn put(State(desk): State<Arc<Desk>>, document: Parameters<Document>, body: Body) -> Reply {
     let Document { name, replace } = document?.0;
-    Ok(Json(desk.put(&name, body?, replace.unwrap_or(true)).await?).into_response())
+    Ok(Json(desk.put(name, body?, replace.unwrap_or(true)).await?).into_response())
 }
 
 async fn delete(State(desk): State<Arc<Desk>>, document: Parameters<Document>) -> Reply {
-    let receipt = desk.delete(&document?.name).await?;
+    let receipt = desk.delete(document?.0.name).await?;
     if receipt.existed { Ok(Json(receipt).into_response()) } else { Err(missing(receipt.snapshot)) }
+}
+
+async fn status(State(desk): State<Arc<Desk>>) -> Reply {
+Ok(Json(desk.status().await?).into_response())
 }
 
 async fn refresh(State(desk): State<Arc<Desk>>) -> Reply {

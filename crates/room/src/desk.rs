@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use lanternfold_client::{Error, Name, Receipt, Retrieved};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::task::{JoinHandle, spawn_blocking};
 
-use crate::library::{Download, Library, Receipt, Retrieved, Status};
+use crate::library::{Library, Status};
 use crate::problem::{Kind, Problem};
 use crate::shelf::{Results, Shelf, Stock};
 
@@ -29,12 +30,18 @@ pub struct Desk {
 #[derive(Serialize)]
 pub struct Overview {
     catalog: Option<Stock>,
-    download: Download,
+    download: Option<Download>,
     refresh_problem: Option<Problem>,
     can_write: bool,
     slot_bytes: usize,
     status: Option<Status>,
     status_age_seconds: Option<u64>,
+}
+
+#[derive(Serialize)]
+struct Download {
+ parts_done: u64,
+ parts: u64,
 }
 
 impl Desk {
@@ -48,7 +55,8 @@ impl Desk {
         // A catalog kept from last time can be searched while the library is out of reach.
         self.restock().await;
         loop {
-            let (_kept_for_the_overview, _) = tokio::join!(self.refresh(), self.status());
+            let _kept_for_the_overview = tokio::join!(self.refresh(), self.status());
+self.library.settle().await;
             let wait = if self.shelf.stock().is_some() { period } else { period.min(FIRST_CATALOG_RETRY) };
             tokio::time::sleep(wait).await;
         }
@@ -58,7 +66,7 @@ impl Desk {
         let (asked, status) = self.last_status.lock().clone().unzip();
         Overview {
             catalog: self.shelf.stock(),
-            download: self.library.download(),
+            download: self.library.progress().map(|(parts_done, parts)| Download { parts_done, parts }),
             refresh_problem: self.refresh_problem.lock().clone(),
             can_write: self.library.can_write(),
             slot_bytes: self.library.slot_bytes(),
@@ -73,20 +81,20 @@ impl Desk {
     }
 
     pub async fn refresh(self: &Arc<Self>) -> Result<(), Problem> {
-        let outcome = self.library.refresh().await;
+        let outcome = self.library.refresh().await.map(drop).map_err(Problem::from);
         *self.refresh_problem.lock() = outcome.clone().err();
         self.restock().await;
         outcome
     }
 
-    pub async fn status(&self) -> Status {
+    pub async fn status(&self) -> Result<Status, Error> {
         let status = self.library.status().await;
-        *self.last_status.lock() = Some((Instant::now(), status.clone()));
+        *self.last_status.lock() = status.as_ref().ok().map(|status| (Instant::now(), status.clone()));
         status
     }
 
     /// Starts one retrieval, which runs to its end even if the caller leaves: only the network may cut one short.
-    pub fn get(self: &Arc<Self>, name: String) -> JoinHandle<Result<Retrieved, Problem>> {
+    pub fn get(self: &Arc<Self>, name: Name) -> JoinHandle<Result<Retrieved, Error>> {
         let desk = self.clone();
         tokio::spawn(async move {
             let retrieved = desk.library.get(&name).await;
@@ -96,17 +104,17 @@ impl Desk {
         })
     }
 
-    pub async fn put(self: &Arc<Self>, name: &str, bytes: Bytes, may_replace: bool) -> Result<Receipt, Problem> {
+    pub async fn put(self: &Arc<Self>, name: Name, bytes: Bytes, may_replace: bool) -> Result<Receipt, Problem> {
         if !may_replace {
             self.library.refresh().await?;
-            if self.library.holds(name) {
+            if self.library.catalog().is_some_and(|catalog| catalog.get(&name).is_some()) {
                 return Err(Problem::new(Kind::Exists, "The library already holds a document of this name."));
             }
         }
         Ok(self.show(self.library.put(name, bytes).await?).await)
     }
 
-    pub async fn delete(self: &Arc<Self>, name: &str) -> Result<Receipt, Problem> {
+    pub async fn delete(self: &Arc<Self>, name: Name) -> Result<Receipt, Problem> {
         Ok(self.show(self.library.delete(name).await?).await)
     }
 

@@ -22,9 +22,8 @@ use axum::Router;
 use tokio::net::TcpListener;
 
 pub use door::{Token, WeakToken};
-pub use library::*;
+pub use library::{Library, Status};
 pub use pdf::draw_pdf;
-pub use problem::{Kind, Problem};
 
 pub struct Settings {
     /// 0 takes any free one.

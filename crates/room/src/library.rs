@@ -1,81 +1,91 @@
-//! All that the reading room asks of a library.
+//! All that the reading room asks of a library: a [`Client`], or in tests something that records each call.
+
+use std::collections::BTreeSet;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use lanternfold_client::{Catalog, Client, Error, LibraryStatus, Name, Receipt, Retrieved};
 use serde::Serialize;
 
-use crate::problem::Problem;
-
-/// A library as one reader sees it. The asynchronous methods use the network, and the others never do.
+/// The asynchronous methods use the network, and the others never do. [`Client`] describes each.
 #[async_trait]
 pub trait Library: Send + Sync + 'static {
-    /// The snapshot of the local catalog, if there is one yet.
     fn snapshot(&self) -> Option<u64>;
-    /// Calls `each` with every name of the local catalog in order, and with its document's length.
-    fn list(&self, each: &mut dyn FnMut(&str, u64));
-    fn holds(&self, name: &str) -> bool;
-    fn download(&self) -> Download;
+    fn catalog(&self) -> Option<Catalog>;
+    fn progress(&self) -> Option<(u64, u64)>;
     fn can_write(&self) -> bool;
     fn slot_bytes(&self) -> usize;
 
-    async fn refresh(&self) -> Result<(), Problem>;
-    async fn status(&self) -> Status;
-    /// Exactly one private retrieval, whether or not the name exists.
-    async fn get(&self, name: &str) -> Result<Retrieved, Problem>;
-    async fn put(&self, name: &str, bytes: Bytes) -> Result<Receipt, Problem>;
-    async fn delete(&self, name: &str) -> Result<Receipt, Problem>;
+    async fn refresh(&self) -> Result<u64, Error>;
+    async fn settle(&self);
+    async fn status(&self) -> Result<Status, Error>;
+    async fn get(&self, name: &Name) -> Result<Retrieved, Error>;
+    async fn put(&self, name: Name, bytes: Bytes) -> Result<Receipt, Error>;
+    async fn delete(&self, name: Name) -> Result<Receipt, Error>;
 }
 
-/// How far the latest download of the catalog has come.
-#[derive(Clone, Copy, Default, Serialize)]
-pub struct Download {
-    pub done_bytes: u64,
-    pub total_bytes: u64,
-}
-
-pub struct Retrieved {
-    pub snapshot: u64,
-    pub bytes: Option<Vec<u8>>,
-}
-
-#[derive(Serialize)]
-pub struct Receipt {
-    pub snapshot: u64,
-    pub existed: bool,
-}
-
+/// What `lanternfold status` reports, and what that means for a reader.
 #[derive(Clone, Serialize)]
 pub struct Status {
-    /// The newest that any node reported.
-    pub snapshot: Option<u64>,
     pub shares: usize,
     pub shares_needed: usize,
+    /// In the slice with the fewest. A share is up if any replica of it is ready.
     pub shares_up: usize,
-    pub nodes: Vec<Node>,
+    #[serde(flatten)]
+    pub library: LibraryStatus,
 }
 
-#[derive(Clone, Serialize)]
-pub struct Node {
-    pub role: Role,
-    pub index: usize,
-    pub share: Option<usize>,
-    pub address: String,
-    pub state: NodeState,
-    pub snapshot: Option<u64>,
-}
+#[async_trait]
+impl Library for Client {
+    fn snapshot(&self) -> Option<u64> {
+        self.snapshot()
+    }
 
-#[derive(Clone, Copy, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Role {
-    Server,
-    Relay,
-    Librarian,
-}
+    fn catalog(&self) -> Option<Catalog> {
+        self.catalog()
+    }
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum NodeState {
-    Up,
-    CatchingUp,
-    Down,
+    fn progress(&self) -> Option<(u64, u64)> {
+        self.progress()
+    }
+
+    fn can_write(&self) -> bool {
+        self.can_write()
+    }
+
+    fn slot_bytes(&self) -> usize {
+        self.scheme().slot_bytes
+    }
+
+    async fn refresh(&self) -> Result<u64, Error> {
+        self.refresh().await
+    }
+
+    async fn settle(&self) {
+        self.settle().await;
+    }
+
+    async fn status(&self) -> Result<Status, Error> {
+        let library = self.status().await?;
+        let (fleet, scheme) = (self.fleet(), self.scheme());
+        let up_in = |slice| {
+            let cells: Vec<_> = fleet.replicas(slice).into_iter().map(|at| Some(fleet.roster.cells[at].id)).collect();
+            let ready = library.nodes.iter().filter(|node| node.state == "ready" && cells.contains(&node.cell));
+            ready.map(|node| node.share).collect::<BTreeSet<_>>().len()
+        };
+        let shares_up = (0..scheme.slices).map(up_in).min().unwrap_or(0);
+        Ok(Status { shares: scheme.servers, shares_needed: scheme.answers_needed(), shares_up, library })
+    }
+
+    async fn get(&self, name: &Name) -> Result<Retrieved, Error> {
+        self.get(name).await
+    }
+
+    async fn put(&self, name: Name, bytes: Bytes) -> Result<Receipt, Error> {
+        self.put(name, bytes).await
+    }
+
+    async fn delete(&self, name: Name) -> Result<Receipt, Error> {
+        self.delete(name).await
+    }
 }

@@ -4,6 +4,7 @@ use axum::Json;
 use axum::extract::rejection::{BytesRejection, JsonRejection, QueryRejection};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use lanternfold_client::Error;
 use serde::Serialize;
 
 /// A code for programs and a sentence for people.
@@ -52,6 +53,19 @@ impl IntoResponse for Problem {
             Kind::UnknownOutcome => StatusCode::GATEWAY_TIMEOUT,
         };
         (status, Json(self)).into_response()
+    }
+}
+
+impl From<Error> for Problem {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Input(why) => Self::new(Kind::BadInput, why),
+            Error::Refused(why) => Self::new(Kind::Refused, why),
+            Error::Verification(why) => Self::new(Kind::Verification, why),
+            Error::NotAuthorised(why) => Self::new(Kind::NotAuthorised, why),
+            Error::UnknownOutcome(_) => Self::new(Kind::UnknownOutcome, error),
+            Error::State(..) => Self::new(Kind::Internal, error),
+        }
     }
 }
 

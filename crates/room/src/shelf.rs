@@ -17,7 +17,7 @@ pub struct Shelf {
 struct Contents {
     index: Index,
     /// In the order of the index's names.
-    lengths: Vec<u64>,
+    lengths: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -37,7 +37,7 @@ pub struct Results {
 #[derive(Serialize)]
 struct Listed {
     name: String,
-    bytes: u64,
+    bytes: u32,
 }
 
 impl Shelf {
@@ -48,18 +48,13 @@ impl Shelf {
     /// Follows the library's local catalog, if that has moved on. Blocks.
     pub fn restock(&self, library: &dyn Library) {
         let Contents { index, lengths } = &mut *self.contents.write();
-        let newer = |snapshot: &u64| self.stock().is_none_or(|stock| stock.snapshot < *snapshot);
-        let Some(snapshot) = library.snapshot().filter(newer) else { return };
-        // Copied first, so that a retrieval that needs to change the catalog does not wait for the indexing.
-        let (mut text, mut places) = (String::new(), Vec::new());
+        if library.snapshot() <= self.stock().map(|stock| stock.snapshot) {
+            return;
+        }
+        let Some(catalog) = library.catalog() else { return };
         lengths.clear();
-        library.list(&mut |name, length| {
-            places.push(text.len()..text.len() + name.len());
-            text.push_str(name);
-            lengths.push(length);
-        });
-        index.update(places.into_iter().map(|place| &text[place]));
-        *self.stock.lock() = Some(Stock { snapshot, documents: lengths.len() });
+        index.update(catalog.iter().inspect(|(_, entry)| lengths.push(entry.length)).map(|(name, _)| name));
+        *self.stock.lock() = Some(Stock { snapshot: catalog.snapshot(), documents: lengths.len() });
     }
 
     /// `None` until there is a catalog. Blocks.

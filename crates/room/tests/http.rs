@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use lanternfold_room::*;
+use lanternfold_client::{Catalog, Entry, Error, Name, Receipt, Retrieved};
+use lanternfold_room::{Library, Room, Settings, Status};
+use lanternfold_scheme::{Scheme, Slot};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -31,16 +33,14 @@ impl Recorder {
 #[async_trait]
 impl Library for Recorder {
     fn snapshot(&self) -> Option<u64> {
-        self.has_catalog.then_some(7)
+        self.has_catalog.then_some(0)
     }
-    fn list(&self, each: &mut dyn FnMut(&str, u64)) {
-        CATALOG.iter().for_each(|(name, bytes)| each(name, bytes.len() as u64));
+    fn catalog(&self) -> Option<Catalog> {
+        let entry = |(name, bytes)| (Name::new(name).unwrap(), Entry::new(&Scheme::default(), Slot(0), bytes));
+        self.has_catalog.then(|| Catalog::new(Catalog::founding(CATALOG.map(entry).into(), Vec::new())))
     }
-    fn holds(&self, name: &str) -> bool {
-        CATALOG.iter().any(|(held, _)| *held == name)
-    }
-    fn download(&self) -> Download {
-        Download { done_bytes: 1, total_bytes: 4 }
+    fn progress(&self) -> Option<(u64, u64)> {
+        (!self.has_catalog).then_some((1, 4))
     }
     fn can_write(&self) -> bool {
         true
@@ -48,30 +48,31 @@ impl Library for Recorder {
     fn slot_bytes(&self) -> usize {
         16
     }
-    async fn refresh(&self) -> Result<(), Problem> {
+    async fn refresh(&self) -> Result<u64, Error> {
         self.record("refresh");
-        if self.has_catalog { Ok(()) } else { std::future::pending().await }
+        if self.has_catalog { Ok(0) } else { std::future::pending().await }
     }
-    async fn status(&self) -> Status {
+    async fn settle(&self) {}
+    async fn status(&self) -> Result<Status, Error> {
         self.record("status");
-        Status { snapshot: Some(7), shares: 40, shares_needed: 34, shares_up: 40, nodes: Vec::new() }
+        Err(Error::Refused("not asked about here".into()))
     }
-    async fn get(&self, name: &str) -> Result<Retrieved, Problem> {
+    async fn get(&self, name: &Name) -> Result<Retrieved, Error> {
         self.record("query");
         self.answers.acquire().await.unwrap().forget();
         self.record("answer");
-        if name == "spoiled.txt" {
-            return Err(Problem::new(Kind::Verification, "wrong bytes"));
+        if name.as_str() == "spoiled.txt" {
+            return Err(Error::Verification("wrong bytes".into()));
         }
-        let bytes = CATALOG.iter().find(|(held, _)| *held == name).map(|(_, bytes)| bytes.to_vec());
-        Ok(Retrieved { snapshot: 7, bytes })
+        let bytes = CATALOG.iter().find(|(held, _)| *held == name.as_str()).map(|(_, bytes)| bytes.to_vec());
+        Ok(Retrieved { snapshot: 7, bytes, liars: Vec::new() })
     }
-    async fn put(&self, name: &str, _: Bytes) -> Result<Receipt, Problem> {
+    async fn put(&self, _: Name, _: Bytes) -> Result<Receipt, Error> {
         self.record("put");
-        Ok(Receipt { snapshot: 8, existed: self.holds(name) })
+        Ok(Receipt { snapshot: 8, existed: true })
     }
-    async fn delete(&self, _: &str) -> Result<Receipt, Problem> {
-        Err(Problem::new(Kind::UnknownOutcome, "the librarian went silent"))
+    async fn delete(&self, _: Name) -> Result<Receipt, Error> {
+        Err(Error::UnknownOutcome("the librarian went silent".into()))
     }
 }
 
@@ -222,7 +223,7 @@ async fn searching_the_overview_and_a_crash_while_drawing_ask_the_library_nothin
     let found = visit.ask("GET", "search?q=adler+reyes", "").await.json();
     assert_eq!(found["documents"], json!([{ "name": "Reyes-v-Alder.txt", "bytes": 8 }]));
     assert_eq!(visit.ask("POST", "pdf/text", "%PDF-").await.json()["error"], "unreadable");
-    assert_eq!(visit.ask("GET", "overview", "").await.json()["catalog"], json!({ "snapshot": 7, "documents": 2 }));
+    assert_eq!(visit.ask("GET", "overview", "").await.json()["catalog"], json!({ "snapshot": 0, "documents": 2 }));
     visit.expect_no_more().await;
 }
 
@@ -232,7 +233,7 @@ async fn before_the_first_catalog_a_search_says_so_rather_than_finding_nothing()
     assert_eq!(visit.ask("GET", "search?q=reyes", "").await.json()["error"], "no_catalog");
     let overview = visit.ask("GET", "overview", "").await.json();
     assert_eq!(overview["catalog"], Value::Null);
-    assert_eq!(overview["download"], json!({ "done_bytes": 1, "total_bytes": 4 }));
+    assert_eq!(overview["download"], json!({ "parts_done": 1, "parts": 4 }));
 }
 
 #[tokio::test]

@@ -1,0 +1,111 @@
+// Invented rulings and hostile files for the tests. No party, court or case here is real.
+
+import { deflateSync } from "node:zlib";
+
+/** A PDF of the given objects, numbered from 1. The first is its root. */
+function pdf(objects) {
+  let file = "%PDF-1.7\n";
+  let table = `xref\n0 ${objects.length + 1}\n0000000000 65535 f \n`;
+  objects.forEach((object, index) => {
+    table += `${String(file.length).padStart(10, "0")} 00000 n \n`;
+    file += `${index + 1} 0 obj\n${object}\nendobj\n`;
+  });
+  const trailer = `trailer\n<< /Size ${objects.length + 1} /Root 1 0 R >>\nstartxref\n${file.length}\n%%EOF\n`;
+  return Buffer.from(file + table + trailer, "latin1");
+}
+
+const stream = (data, entries = "") => `<< /Length ${data.length} ${entries} >>\nstream\n${data}\nendstream`;
+const font = (name) => `<< /Type /Font /Subtype /Type1 /BaseFont /${name} /Encoding /WinAnsiEncoding >>`;
+const FONTS = `/Font << /R ${font("Times-Roman")} /B ${font("Times-Bold")} /I ${font("Times-Italic")} >>`;
+const line = (x, y, text, style = "/R 12") => `BT ${style} Tf ${x} ${y} Td (${text}) Tj ET\n`;
+
+/** One page for each stream. `more` are further objects, numbered from 3. */
+function pages(streams, { root = "", page = "", resources = "", more = [] } = {}) {
+  const first = 3 + more.length;
+  const kids = streams.map((_, index) => `${first + 2 * index} 0 R`).join(" ");
+  const common = `/Type /Page /Parent 2 0 R /MediaBox [0 0 612 792] /Resources << ${FONTS} ${resources} >> ${page}`;
+  return pdf([
+    `<< /Type /Catalog /Pages 2 0 R ${root} >>`,
+    `<< /Type /Pages /Count ${streams.length} /Kids [${kids}] >>`,
+    ...more,
+    ...streams.flatMap((content, index) => [`<< ${common} /Contents ${first + 2 * index + 1} 0 R >>`, content]),
+  ]);
+}
+
+const OPINION = [
+  "    The tenant withheld two months of rent after the heating in her building failed for most",
+  "of a winter. The landlord served a notice to quit and sued for possession. The trial court",
+  "entered judgment for the landlord without hearing her defence. We reverse.",
+  "    Every residential lease carries a warranty that the premises are fit to live in. The duty to",
+  "pay rent depends on that warranty, and a tenant may raise its breach in an action for",
+  "possession. The landlord does not dispute that he had written notice of the defect, or that",
+  "the inspector twice ordered him to repair it.",
+  "    On remand the court shall determine the fair rental value of the apartment during the",
+  "months in question, and credit the tenant with the difference. If she pays what remains",
+  "within thirty days, she is entitled to keep her home.",
+];
+
+export function rulingPdf(parties, docket, pageCount = 3) {
+  const caption =
+    line(198, 716, "QUILLMARSH COURT OF APPEALS", "/B 13") +
+    line(268, 698, "Second Division", "/I 12") +
+    "0.6 w 90 682 m 522 682 l S 90 622 m 522 622 l S\n" +
+    line(90, 656, parties, "/B 15") +
+    line(90, 636, `No. ${docket}`) +
+    line(90, 594, "Opinion of the Court", "/I 12");
+  const body = (top) => [...OPINION, ...OPINION].map((text, index) => line(90, top - 19 * index, text)).join("");
+  const content = (_, index) => (index ? body(700) : caption + body(570)) + line(290, 60, `Page ${index + 1}`);
+  return pages(Array.from({ length: pageCount }, content).map((text) => stream(text)));
+}
+
+export const rulingText = (parties, docket) =>
+  Buffer.from(`QUILLMARSH COURT OF APPEALS\n\n${parties}\nNo. ${docket}\n\n${OPINION.join("\n")}\n\fSo ordered — § 12(b).\n`);
+
+export const PDF = "Reyes-v-Alder-Court-Housing-LLC_2021_No-20-418.pdf";
+export const LONG_PDF = "Okafor-v-Department-of-Human-Services_2019_No-18-1172.pdf";
+export const TEXT = "Lindqvist-v-Harbor-Freight-Lines_2016_No-15-903.txt";
+
+export const RULINGS = Object.fromEntries(
+  [
+    PDF,
+    LONG_PDF,
+    TEXT,
+    "Abara-v-Millbrook-Housing-Authority_2018_No-17-266.pdf",
+    "Castellano-v-Northgate-Housing-Trust_2023_No-22-1409.txt",
+    "Dunmore-Housing-Partners-v-Whitlock_2014_No-13-771.pdf",
+    "Fenwick-v-Board-of-Unemployment-Review_2020_No-19-58.txt",
+    "Haddad-v-Quillmarsh-Housing-Commission_2022_No-21-640.pdf",
+    "Nakamura-v-Eastfield-Housing-Cooperative_2017_No-16-1033.txt",
+    "State-v-Pruitt_2015_No-14-2290.pdf",
+    "Thibodeaux-v-Riverside-Housing-Corp_2024_No-23-87.pdf",
+    "Vance-v-Old-Mill-Housing-Association_2012_No-11-502.txt",
+  ].map((name) => {
+    const [, parties, docket, kind] = name.match(/(.*)_\d+_No-(.*)\.(.*)/);
+    const title = parties.replaceAll("-", " ").replace(" v ", " v. ");
+    return [name, kind === "txt" ? rulingText(title, docket) : rulingPdf(title, docket, name === LONG_PDF ? 90 : 3)];
+  }),
+);
+
+/** Files that try to run a script or to fetch something from `trap`. */
+export function hostile(trap) {
+  const script = `app.alert\\('ran'\\); this.submitForm\\('${trap}/submit'\\); app.launchURL\\('${trap}/launch'\\);`;
+  const markup = `<script>alert(1); fetch("${trap}/script")</script><img src="${trap}/img" onerror="alert(2)">`;
+  return {
+    "script.pdf": pages([stream(`${line(90, 700, "<img src=x onerror=alert\\(3\\)> looks harmless")} /Far Do`)], {
+      root: `/OpenAction << /S /JavaScript /JS (${script}) /Next << /S /URI /URI (${trap}/next) >> >>`,
+      page: `/Annots [<< /Type /Annot /Subtype /Link /Rect [0 0 612 792] /A << /S /URI /URI (${trap}/link) >> >>]`,
+      resources: "/XObject << /Far 3 0 R >>",
+      more: [stream("", `/Subtype /Image /Width 1 /Height 1 /BitsPerComponent 8 /ColorSpace /DeviceGray /F << /FS /URL /F (${trap}/image) >>`)],
+    }),
+    "page.html": Buffer.from(`<!doctype html><meta http-equiv="refresh" content="0;url=${trap}/refresh">${markup}`),
+    "drawing.svg": Buffer.from(`<svg xmlns="http://www.w3.org/2000/svg" onload="alert(4)"><image href="${trap}/svg"/></svg>`),
+    "disguised.pdf": Buffer.from(`<html>${markup}`),
+    "<img src=x onerror=alert(5)>.txt": Buffer.from(markup),
+  };
+}
+
+/** 66 KB that unpack to 4 GiB. */
+export function bombPdf() {
+  const runs = deflateSync(Buffer.alloc(64 << 20, Buffer.from([129, 32])));
+  return pages([stream(runs.toString("latin1"), "/Filter [/FlateDecode /RunLengthDecode]")]);
+}

@@ -1,0 +1,96 @@
+// A library of real processes, and reading rooms in front of it.
+
+import { execFile, spawn } from "node:child_process";
+import { randomInt } from "node:crypto";
+import { once } from "node:events";
+import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { promisify } from "node:util";
+
+export const run = promisify(execFile);
+const PROGRAM = process.env.LANTERNFOLD;
+
+/** Resolves to the process and the first of its lines that matches, or to null if it ends first. */
+async function start(args, pattern, env = {}) {
+  const child = spawn(PROGRAM, args, { stdio: ["ignore", "pipe", "inherit"], env: { ...process.env, ...env } });
+  process.on("exit", () => child.kill());
+  for await (const line of createInterface(child.stdout)) {
+    if (!pattern.test(line)) continue;
+    child.stdout.resume();
+    return { child, line };
+  }
+  return null;
+}
+
+async function stop(child) {
+  if (child.kill()) await once(child, "exit");
+}
+
+export class Library {
+  dir = mkdtempSync(join(tmpdir(), "lanternfold-room-"));
+  #children = [];
+
+  /** Starts one that holds `documents`, a map from name to bytes. */
+  static async holding(documents) {
+    const library = new Library();
+    await library.#up();
+    const folder = join(library.dir, "documents");
+    mkdirSync(folder);
+    for (const [name, bytes] of Object.entries(documents)) writeFileSync(join(folder, name), bytes);
+    await library.command("put", folder);
+    return library;
+  }
+
+  /** Tries other ports if some are taken. */
+  async #up() {
+    for (let attempt = 0; attempt < 3; attempt += 1) {
+      this.home = join(this.dir, `library-${attempt}`);
+      const port = 10_000 + 100 * randomInt(200);
+      const up = await start(["up", "--dir", this.home, "--documents", "0", "--port", port], /^ready/);
+      if (up) return this.#children.push(up.child);
+    }
+    throw new Error("the library did not start");
+  }
+
+  #as(role, state) {
+    return ["--profile", join(this.home, `${role}.toml`), "--state", join(this.dir, state)];
+  }
+
+  /** Runs the command line as a writer, and resolves to the bytes it printed. */
+  async command(...args) {
+    return (await run(PROGRAM, [...args, ...this.#as("writer", "command-line")], { encoding: "buffer" })).stdout;
+  }
+
+  /** How many retrievals the relay has been asked for. */
+  async retrievals() {
+    const { nodes } = JSON.parse(await this.command("status", "--json"));
+    return nodes.find(({ role }) => role === "relay").retrievals;
+  }
+
+  /** Sends a signal to the nodes that `chosen` picks from nodes.json. */
+  signal(signal, chosen) {
+    for (const { pid } of JSON.parse(readFileSync(join(this.home, "nodes.json"))).filter(chosen)) process.kill(pid, signal);
+  }
+
+  /** A room with no catalog yet. Its timer is too slow to fire, so any traffic is the test's doing. */
+  async room(role, { args = ["--no-browser"], refreshSeconds = 3600, env } = {}) {
+    const options = [...args, "--refresh-seconds", refreshSeconds, ...this.#as(role, `room-${this.#children.length}`)];
+    const { child, line: address } = await start(["open", ...options], /^/, env);
+    this.#children.unshift(child);
+    return { address, stop: () => stop(child), traffic: () => traffic(child.pid, new URL(address).port) };
+  }
+
+  async stop() {
+    for (const child of this.#children) await stop(child);
+    rmSync(this.dir, { recursive: true, force: true });
+  }
+}
+
+/** The bytes that a process has sent on each of its connections, as the kernel counts them, leaving out one port's. */
+async function traffic(pid, port) {
+  const { stdout } = await run("ss", ["-HtinpO", `not sport = :${port}`], { maxBuffer: 1 << 30 });
+  const own = stdout.split("\n").filter((line) => line.includes(`pid=${pid},`));
+  return Object.fromEntries(own.map((line) => [line.split(/\s+/).slice(3, 5).join(" "), line.match(/bytes_sent:(\d+)/)?.[1]]));
+}
