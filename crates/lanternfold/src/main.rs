@@ -4,6 +4,7 @@ mod browse;
 mod cluster;
 mod exit;
 mod get;
+mod open;
 mod put;
 mod recover;
 mod serve;
@@ -40,6 +41,11 @@ enum Command {
     Ls(browse::Ls),
     /// Find names, in the catalog on this device
     Search(browse::Search),
+    /// Search, read and add documents in your browser
+    Open(open::Open),
+    /// Draw a PDF for the reading room, which starts this itself
+    #[command(hide = true)]
+    DrawPdf,
     /// Show every node's state, and how many more failures the library can take
     Status(status::Status),
     /// Run one server, relay or librarian
@@ -61,6 +67,8 @@ fn main() -> ExitCode {
         Command::Rm(rm) => rm.run(&session),
         Command::Ls(ls) => ls.run(&session),
         Command::Search(search) => search.run(&session),
+        Command::Open(open) => open.run(&session),
+        Command::DrawPdf => lanternfold_room::draw_pdf().map_err(Into::into),
         Command::Status(status) => status.run(&session),
         Command::Serve(serve) => serve.run(),
         Command::Cluster(cluster) => cluster.run(),

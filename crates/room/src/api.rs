@@ -97,7 +97,7 @@ async fn get(State(desk): State<Arc<Desk>>, document: Parameters<Document>) -> R
 }
 
 fn found(retrieved: Result<Retrieved, Error>) -> Result<(u64, Vec<u8>), Problem> {
-let Retrieved { snapshot, bytes, .. } = retrieved?;
+    let Retrieved { snapshot, bytes, .. } = retrieved?;
     bytes.map(|bytes| (snapshot, bytes)).ok_or_else(|| missing(snapshot))
 }
 
@@ -153,7 +153,7 @@ async fn delete(State(desk): State<Arc<Desk>>, document: Parameters<Document>) -
 }
 
 async fn status(State(desk): State<Arc<Desk>>) -> Reply {
-Ok(Json(desk.status().await?).into_response())
+    Ok(Json(desk.status().await?).into_response())
 }
 
 async fn refresh(State(desk): State<Arc<Desk>>) -> Reply {

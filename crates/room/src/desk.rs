@@ -40,8 +40,8 @@ pub struct Overview {
 
 #[derive(Serialize)]
 struct Download {
- parts_done: u64,
- parts: u64,
+    parts_done: u64,
+    parts: u64,
 }
 
 impl Desk {
@@ -56,7 +56,7 @@ impl Desk {
         self.restock().await;
         loop {
             let _kept_for_the_overview = tokio::join!(self.refresh(), self.status());
-self.library.settle().await;
+            self.library.tidy().await;
             let wait = if self.shelf.stock().is_some() { period } else { period.min(FIRST_CATALOG_RETRY) };
             tokio::time::sleep(wait).await;
         }

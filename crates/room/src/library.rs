@@ -7,7 +7,7 @@ use bytes::Bytes;
 use lanternfold_client::{Catalog, Client, Error, LibraryStatus, Name, Receipt, Retrieved};
 use serde::Serialize;
 
-/// The asynchronous methods use the network, and the others never do. [`Client`] describes each.
+/// Only `refresh`, `status`, `get`, `put` and `delete` use the network. [`Client`] describes each.
 #[async_trait]
 pub trait Library: Send + Sync + 'static {
     fn snapshot(&self) -> Option<u64>;
@@ -17,7 +17,7 @@ pub trait Library: Send + Sync + 'static {
     fn slot_bytes(&self) -> usize;
 
     async fn refresh(&self) -> Result<u64, Error>;
-    async fn settle(&self);
+    async fn tidy(&self);
     async fn status(&self) -> Result<Status, Error>;
     async fn get(&self, name: &Name) -> Result<Retrieved, Error>;
     async fn put(&self, name: Name, bytes: Bytes) -> Result<Receipt, Error>;
@@ -61,8 +61,8 @@ impl Library for Client {
         self.refresh().await
     }
 
-    async fn settle(&self) {
-        self.settle().await;
+    async fn tidy(&self) {
+        self.tidy().await;
     }
 
     async fn status(&self) -> Result<Status, Error> {

@@ -52,7 +52,7 @@ impl Library for Recorder {
         self.record("refresh");
         if self.has_catalog { Ok(0) } else { std::future::pending().await }
     }
-    async fn settle(&self) {}
+    async fn tidy(&self) {}
     async fn status(&self) -> Result<Status, Error> {
         self.record("status");
         Err(Error::Refused("not asked about here".into()))
