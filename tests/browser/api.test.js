@@ -75,6 +75,6 @@ test("every operation answers as the description that the room serves says", asy
   assert.deepEqual([...untried], []);
 });
 
-test("the command line searches as forgivingly, and gets several names", async () => {
+test("the command line searches as forgivingly", async () => {
   assert.equal((await library.command("search", "adler", "reyse")).toString(), `${PDF}\n`);
 });

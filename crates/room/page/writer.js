@@ -133,13 +133,14 @@ byId("files").addEventListener("change", ({ target }) => {
 });
 
 // Always caught, since a browser would open a dropped file and put its name in the history.
-addEventListener("dragover", (event) => {
+function welcomeDrag(event) {
   if (!event.dataTransfer.types.includes("Files")) return;
   event.preventDefault();
   event.dataTransfer.dropEffect = library.can_write ? "copy" : "none";
   if (library.can_write && byId("write").hidden) showView("write");
   document.body.classList.add("dragging");
-});
+}
+for (const type of ["dragenter", "dragover"]) addEventListener(type, welcomeDrag);
 addEventListener("dragleave", () => document.body.classList.remove("dragging"));
 addEventListener("drop", async (event) => {
   if (!event.dataTransfer.types.includes("Files")) return;

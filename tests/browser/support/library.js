@@ -66,7 +66,7 @@ export class Library {
   /** How many retrievals the relay has been asked for. */
   async retrievals() {
     const { nodes } = JSON.parse(await this.command("status", "--json"));
-    return nodes.find(({ role }) => role === "relay")?.retrievals ?? Math.max(...nodes.map(({ retrievals }) => retrievals));
+    return nodes.find(({ role }) => role === "relay").retrievals;
   }
 
   /** Sends a signal to the nodes that `chosen` picks from nodes.json. */
