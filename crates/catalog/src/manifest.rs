@@ -71,13 +71,23 @@ pub struct Receipt {
 }
 
 impl Manifest {
+    /// Three times the largest commit. A longer one would not fit a page.
+    pub const MAX_BYTES: usize = 2 << 20;
+
     pub fn new(commit: Commit) -> Self {
         let bytes = Bytes::from(encode_after(vec![FORMAT], &commit));
         Self { commit, digest: Digest::of(&bytes), bytes }
     }
 
+    /// For bytes from someone who is not trusted: they are decoded only once they are known to be the manifest `id`.
+    pub fn parse_as(id: SnapshotId, bytes: Bytes) -> Result<Self, Malformed> {
+        let bytes = Some(bytes).filter(|bytes| Digest::of(bytes) == id.manifest).ok_or(Malformed)?;
+        Self::parse(bytes).ok().filter(|manifest| manifest.number == id.number).ok_or(Malformed)
+    }
+
     pub fn parse(bytes: Bytes) -> Result<Self, Malformed> {
-        let commit: Commit = decode(bytes.strip_prefix(&[FORMAT]).ok_or(Malformed)?)?;
+        let body = bytes.strip_prefix(&[FORMAT]).filter(|_| bytes.len() <= Self::MAX_BYTES);
+        let commit: Commit = decode(body.ok_or(Malformed)?)?;
         if commit.checkpoint.number >= commit.number || commit.stripe_count > MAX_STRIPES {
             return Err(Malformed);
         }

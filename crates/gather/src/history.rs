@@ -162,11 +162,11 @@ impl Source for Peers {
         any_of(&self.peers, Duration::from_millis(if few { 30 } else { 1000 }), async |peer| {
             let mut next = wanted.newest;
             let link = |bytes| {
-                let manifest = Manifest::parse(bytes).ok().filter(|m| m.id() == next && m.number > wanted.above)?;
+                let manifest = Manifest::parse_as(next, bytes).ok().filter(|m| m.number > wanted.above)?;
                 next = manifest.parent_id();
                 Some(Arc::new(manifest))
             };
-            let chain: Option<Vec<_>> = call_in_time(peer, wanted.clone()).await?.into_iter().map(link).collect();
+            let chain: Option<Vec<_>> = call_in_time(peer, wanted.clone()).await?.0.into_iter().map(link).collect();
             chain.filter(|chain| !chain.is_empty()).ok_or(Refusal::Malformed)
         })
         .await

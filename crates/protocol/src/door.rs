@@ -4,13 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternfold_trust::encoding::decode;
 use lanternfold_trust::{Credential, PublicKey, Role, Signed, unix_seconds};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
-use crate::messages::{Call, GetRoster, OfferRoster, Request};
+use crate::messages::{Call, GetManifests, GetRoster, OfferRoster, Request};
 use crate::{Membership, Refusal};
 
 /// A server, relay or librarian. It sees only requests that their sender's role permits, and never who sent them.
@@ -25,6 +24,7 @@ pub struct Door {
     service: Arc<dyn Service>,
     /// One for each key that the tenant has vouched for and that has come, so strangers cannot grow it.
     accounts: Mutex<BTreeMap<PublicKey, Arc<Account>>>,
+    people_kibibytes: Arc<Semaphore>,
 }
 
 /// One admitted connection.
@@ -37,6 +37,17 @@ pub struct Guest {
     _connection: OwnedSemaphorePermit,
 }
 
+/// Memory that is set aside until this is dropped.
+pub struct Reservation {
+    _own: OwnedSemaphorePermit,
+    _common: Option<OwnedSemaphorePermit>,
+}
+
+struct Reserved {
+    reply: Bytes,
+    _reservation: Reservation,
+}
+
 /// What one key may take, over all of its connections.
 struct Account {
     connections: Arc<Semaphore>,
@@ -47,10 +58,13 @@ struct Account {
 
 /// Seconds of its rate that a credential may use in one burst.
 const BURST_SECONDS: f64 = 5.0;
+/// The most that one key may have set aside. All people together, of whom there are thousands, may have twice that.
+const LARGEST_ACCOUNT_MIB: usize = 2048;
 
 impl Door {
     pub fn new(membership: Arc<Membership>, service: Arc<dyn Service>) -> Arc<Self> {
-        Arc::new(Self { membership, service, accounts: Mutex::default() })
+        let people_kibibytes = Arc::new(Semaphore::new(2 * LARGEST_ACCOUNT_MIB * 1024));
+        Arc::new(Self { membership, service, accounts: Mutex::default(), people_kibibytes })
     }
 
     /// Lets in the holder of `key`, who has proved that it is theirs. A node needs no credential.
@@ -60,8 +74,8 @@ impl Door {
         let credential = credential.filter(|credential| credential.key == key && credential.role.is_person());
         let role = credential.as_ref().map(|credential| credential.role).or_else(|| fleet.role_of(&key));
         let role = role.ok_or_else(|| Refusal::Denied("this key is not known to the library".into()))?;
-        let rate = credential.as_ref().map_or(u32::MAX, |credential| credential.retrievals_per_second) as usize;
-        let account = self.accounts.lock().entry(key).or_insert_with(|| Arc::new(Account::new(rate))).clone();
+        let open = || Arc::new(Account::new(role, credential.as_ref()));
+        let account = self.accounts.lock().entry(key).or_insert_with(open).clone();
         let connection = account.connections.clone().try_acquire_owned().map_err(|_| Refusal::Throttled)?;
         let guest = Guest { door: self.clone(), key, role, credential, account, _connection: connection };
         guest.still_welcome().map(|()| guest)
@@ -82,17 +96,18 @@ impl Guest {
     }
 
     /// Sets memory aside for a request of this length and its reply, to be held until the reply has been sent.
-    pub fn reserve(&self, request_bytes: usize) -> Result<OwnedSemaphorePermit, Refusal> {
+    pub fn reserve(&self, request_bytes: usize) -> Result<Reservation, Refusal> {
         let kibibytes = request_bytes.div_ceil(1024) as u32 + 256;
-        self.account.kibibytes.clone().try_acquire_many_owned(kibibytes).map_err(|_| Refusal::Busy)
+        let take = |from: &Arc<Semaphore>| from.clone().try_acquire_many_owned(kibibytes).map_err(|_| Refusal::Busy);
+        Ok(Reservation {
+            _own: take(&self.account.kibibytes)?,
+            _common: self.role.is_person().then(|| take(&self.door.people_kibibytes)).transpose()?,
+        })
     }
 
     pub async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
         self.still_welcome()?;
-        let request: Request = decode(&{ request })?;
-        if !request.is_open_to(self.role) {
-            return Err(Refusal::Denied(format!("a {} may not send {}", self.role, request.name())));
-        }
+        let request = Request::decode_from(self.role, &{ request })?;
         if let Some(credential) = &self.credential {
             self.account.charge(cost(&request), credential.retrievals_per_second.into())?;
         }
@@ -103,6 +118,12 @@ impl Guest {
                 GetRoster::reply(Ok((fleet.roster.version > newer_than).then(|| fleet.signed.clone())))
             }
             Request::OfferRoster(OfferRoster(roster)) => OfferRoster::reply(membership.offer(roster)),
+            // These few bytes bring up to a megabyte, which stays here for as long as the caller does not read it.
+            request @ (Request::GetBlob(_) | Request::GetManifests(_)) => {
+                let reservation = self.reserve(GetManifests::PAGE_BYTES)?;
+                let reply = self.door.service.clone().handle(request).await?;
+                Ok(Bytes::from_owner(Reserved { reply, _reservation: reservation }))
+            }
             request => self.door.service.clone().handle(request).await,
         }
     }
@@ -129,11 +150,23 @@ fn cost(request: &Request) -> f64 {
     }
 }
 
+impl AsRef<[u8]> for Reserved {
+    fn as_ref(&self) -> &[u8] {
+        &self.reply
+    }
+}
+
 impl Account {
-    fn new(rate: usize) -> Self {
+    fn new(role: Role, credential: Option<&Credential>) -> Self {
+        let (connections, mebibytes) = match credential.map(|credential| credential.retrievals_per_second as usize) {
+            Some(rate) => (rate.saturating_mul(4).clamp(32, 1 << 16), rate.clamp(32, LARGEST_ACCOUNT_MIB)),
+            // Some servers may be hostile, and an honest one asks its peers for little at a time.
+            None if role == Role::Server => (64, 64),
+            None => (256, LARGEST_ACCOUNT_MIB),
+        };
         Self {
-            connections: Arc::new(Semaphore::new(rate.saturating_mul(4).clamp(32, 1 << 16))),
-            kibibytes: Arc::new(Semaphore::new(rate.clamp(32, 2048) * 1024)),
+            connections: Arc::new(Semaphore::new(connections)),
+            kibibytes: Arc::new(Semaphore::new(mebibytes * 1024)),
             allowance: Mutex::new((f64::INFINITY, Instant::now())),
         }
     }

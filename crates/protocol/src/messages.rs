@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use lanternfold_catalog::{CheckpointId, Head, Name, Piece, Receipt, SnapshotId, WriteId};
 use lanternfold_scheme::Query;
-use lanternfold_trust::encoding::encode;
+use lanternfold_trust::encoding::{at_most, decode, decode_start, encode};
 use lanternfold_trust::{Digest, Mask, MaskNonce, PublicKey, Role, Roster, Signature, Signed, Statement};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -25,9 +25,16 @@ macro_rules! requests {
         pub enum Request { $($name($name),)* }
 
         impl Request {
-            pub fn is_open_to(&self, role: Role) -> bool {
+            /// Decodes a request that `role` may send. Of any other, only the kind is read.
+            pub fn decode_from(role: Role, bytes: &[u8]) -> Result<Self, Refusal> {
                 use Role::*;
-                match self { $(Self::$name(_) => matches!(role, $roles),)* }
+                #[derive(Debug, Deserialize)]
+                enum Kind { $($name,)* }
+                let kind = decode_start(bytes)?;
+                if !match kind { $(Kind::$name => matches!(role, $roles),)* } {
+                    return Err(Refusal::Denied(format!("a {role} may not send {kind:?}")));
+                }
+                Ok(decode(bytes)?)
             }
 
             pub fn name(&self) -> &'static str {
@@ -50,7 +57,7 @@ requests! {
     GetStatus -> Status, from _,
     GetRoster -> Option<Signed<Roster>>, from _,
     OfferRoster -> u64, from _,
-    GetManifests -> Vec<Bytes>, from _,
+    GetManifests -> Page, from _,
     GetBlob -> Bytes, from _,
     Attest -> Attestation, from Reader | Writer | Admin | Relay,
     Ask -> Answer, from Reader | Writer | Admin | Relay,
@@ -118,6 +125,16 @@ pub struct GetManifests {
 impl GetManifests {
     /// A page ends with the first manifest that takes it past this.
     pub const PAGE_BYTES: usize = 1 << 20;
+}
+
+/// The bytes of some manifests. None is shorter than 64 bytes, which bounds their number.
+#[derive(Serialize, Deserialize)]
+pub struct Page(#[serde(deserialize_with = "at_most::<{ GetManifests::PAGE_BYTES / 64 }, _, _>")] pub Vec<Bytes>);
+
+impl FromIterator<Bytes> for Page {
+    fn from_iter<I: IntoIterator<Item = Bytes>>(manifests: I) -> Self {
+        Self(manifests.into_iter().collect())
+    }
 }
 
 /// To a server or relay: a compressed part of a checkpoint.
@@ -212,6 +229,7 @@ pub struct GetPiece {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Stage {
     pub manifest: Bytes,
+    #[serde(deserialize_with = "at_most::<4096, _, _>")]
     pub pieces: Vec<Piece>,
 }
 

@@ -1,6 +1,6 @@
 use lanternfold_catalog::{Fork, Head};
 use lanternfold_trust::encoding::Malformed;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// Why a call brought no reply.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -14,9 +14,9 @@ pub enum Refusal {
     #[error("a message was damaged or did not verify")]
     Malformed,
     #[error("not authorised: {0}")]
-    Denied(String),
+    Denied(#[serde(deserialize_with = "printable")] String),
     #[error("{0}")]
-    Invalid(String),
+    Invalid(#[serde(deserialize_with = "printable")] String),
     #[error("the library is overloaded; try again shortly")]
     Busy,
     #[error("this credential is over its rate limit; slow down")]
@@ -30,10 +30,10 @@ pub enum Refusal {
     Missing,
     /// Too few servers, or a broken disk or register. A write was certainly not applied.
     #[error("{0}")]
-    Unavailable(String),
+    Unavailable(#[serde(deserialize_with = "printable")] String),
     /// A write may or may not take effect.
     #[error("the outcome is not known: {0}")]
-    Undecided(String),
+    Undecided(#[serde(deserialize_with = "printable")] String),
     #[error("{}", Fork(*.0))]
     Fork(u64),
 }
@@ -43,6 +43,11 @@ impl Refusal {
     pub fn is_passing(&self) -> bool {
         matches!(self, Self::Unreachable | Self::Broken | Self::Behind)
     }
+}
+
+/// Another node's words end up in logs and on terminals, which obey control characters.
+fn printable<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
+    Ok(<&str>::deserialize(from)?.chars().take(500).map(|c| if c.is_control() { ' ' } else { c }).collect())
 }
 
 impl From<Malformed> for Refusal {

@@ -102,7 +102,9 @@ impl Shape {
                 if width <= columns.start {
                     continue;
                 }
-                rows.extend(lanes.chunks_exact(width).map(|lane| &lane[columns.start..columns.end.min(width)]));
+                rows.extend(
+                    lanes.chunks_exact(width).take(self.lanes).map(|lane| &lane[columns.start..columns.end.min(width)]),
+                );
                 for (version, picks) in versions.iter().zip(&mut picks) {
                     let sees = version[stripe].as_deref().is_some_and(|own| std::ptr::eq(own, piece));
                     picks

@@ -72,8 +72,7 @@ impl Store {
     }
 
     async fn read_manifest(&self, id: SnapshotId) -> Option<Manifest> {
-        let manifest =
-            Manifest::parse(self.read(File::Manifest(id)).await?).ok().filter(|manifest| manifest.id() == id);
+        let manifest = Manifest::parse_as(id, self.read(File::Manifest(id)).await?).ok();
         if manifest.is_none() {
             self.discard(File::Manifest(id)).await;
         }

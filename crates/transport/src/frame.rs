@@ -25,32 +25,23 @@ pub struct Frame {
     pub body: Bytes,
 }
 
+/// The start of a frame, from which its receiver decides whether to take the rest.
+#[derive(Clone, Copy, Debug)]
+pub struct Header {
+    pub kind: Kind,
+    pub call: u64,
+    pub length: usize,
+}
+
 impl Frame {
     pub fn new(kind: Kind, call: u64, body: impl Into<Bytes>) -> Self {
         Self { kind, call, body: body.into() }
     }
 
-    /// Reads a frame with a body of at most `limit` bytes. Memory is taken as the bytes arrive, not as they are claimed.
+    /// Reads a frame with a body of at most `limit` bytes.
     pub async fn read(from: &mut (impl AsyncRead + Unpin), limit: usize) -> io::Result<Self> {
-        let mut header = [0; 13];
-        from.read_exact(&mut header).await?;
-        let [kind, call @ .., a, b, c, d] = header;
-        let kinds = [Kind::Hello, Kind::Call, Kind::Cancel, Kind::Reply, Kind::Refusal, Kind::Beat];
-        let length = u32::from_le_bytes([a, b, c, d]) as usize;
-        let Some(&kind) = kinds.get(usize::from(kind)).filter(|_| length <= limit) else {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "a frame of an unknown kind, or too long"));
-        };
-        let mut body = Vec::new();
-        while body.len() < length {
-            let left = length - body.len();
-            if body.len() == body.capacity() {
-                body.reserve_exact(left.min(body.len().max(320 << 10)));
-            }
-            if from.read_buf(&mut (&mut body).limit(left)).await? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
-        }
-        Ok(Self::new(kind, u64::from_le_bytes(call), body))
+        let header = Header::read(from, limit).await?;
+        Ok(Self::new(header.kind, header.call, header.read_body(from).await?))
     }
 
     pub async fn write(&self, to: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
@@ -59,5 +50,39 @@ impl Frame {
         header[9..].copy_from_slice(&(self.body.len() as u32).to_le_bytes());
         to.write_all(&header).await?;
         to.write_all(&self.body).await
+    }
+}
+
+impl Header {
+    /// Fails with [`io::ErrorKind::InvalidData`] for an unknown kind, or a body of more than `limit` bytes.
+    pub async fn read(from: &mut (impl AsyncRead + Unpin), limit: usize) -> io::Result<Self> {
+        let mut header = [0; 13];
+        from.read_exact(&mut header).await?;
+        let [kind, call @ .., a, b, c, d] = header;
+        let kinds = [Kind::Hello, Kind::Call, Kind::Cancel, Kind::Reply, Kind::Refusal, Kind::Beat];
+        let length = u32::from_le_bytes([a, b, c, d]) as usize;
+        match kinds.get(usize::from(kind)).filter(|_| length <= limit) {
+            Some(&kind) => Ok(Self { kind, call: u64::from_le_bytes(call), length }),
+            None => Err(io::Error::new(io::ErrorKind::InvalidData, "a frame of an unknown kind, or too long")),
+        }
+    }
+
+    /// Memory is taken as the bytes arrive, not as they are claimed.
+    pub async fn read_body(&self, from: &mut (impl AsyncRead + Unpin)) -> io::Result<Bytes> {
+        let mut body = Vec::new();
+        while body.len() < self.length {
+            let left = self.length - body.len();
+            if body.len() == body.capacity() {
+                body.reserve_exact(left.min(body.len().max(320 << 10)));
+            }
+            if from.read_buf(&mut (&mut body).limit(left)).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        Ok(body.into())
+    }
+
+    pub async fn skip_body(&self, from: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
+        tokio::io::copy(&mut from.take(self.length as u64), &mut tokio::io::sink()).await.map(drop)
     }
 }

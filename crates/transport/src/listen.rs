@@ -1,6 +1,7 @@
 //! The called end of a connection.
 
 use std::collections::{HashMap, VecDeque};
+use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -8,18 +9,18 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternfold_protocol::{Door, Guest, Health, Refusal};
+use lanternfold_protocol::{Door, Guest, Health, Refusal, Reservation};
 use lanternfold_trust::SigningKey;
 use lanternfold_trust::encoding::{decode, encode};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
-use crate::frame::{Frame, Kind};
+use crate::frame::{Frame, Header, Kind};
 use crate::socket::{Observer, Socket, TLS_BUFFER_BYTES};
 use crate::tls;
 
@@ -30,8 +31,12 @@ const GREETING_LIMIT: Duration = Duration::from_secs(5);
 const HELLO_BYTES: usize = 4096;
 /// How long one frame may take to leave.
 const WRITE_LIMIT: Duration = Duration::from_secs(30);
-/// How long a connection may go without a whole frame arriving, which also ends endlessly slow ones.
+/// How long a connection may go without a frame beginning.
 const IDLE_LIMIT: Duration = Duration::from_secs(300);
+/// How long a request may take to arrive: a whole document's worth at 5 KB a second.
+const BODY_LIMIT: Duration = Duration::from_secs(60);
+/// How long a caller who broke the rules has to read why it is cut off.
+const LINGER: Duration = Duration::from_secs(1);
 /// How long calls under way may take to finish when the node stops.
 const DRAIN_LIMIT: Duration = Duration::from_secs(4);
 
@@ -120,7 +125,7 @@ struct Session {
 }
 
 /// A frame on its way out, which holds its memory's reservation until it has left.
-type Outgoing = (Frame, Option<OwnedSemaphorePermit>);
+type Outgoing = (Frame, Option<Reservation>);
 
 impl Session {
     async fn run(self: Arc<Self>, stream: Stream, guest: Guest, stopping: watch::Receiver<bool>) {
@@ -140,19 +145,42 @@ impl Session {
         replies: mpsc::Sender<Outgoing>,
         mut stopping: watch::Receiver<bool>,
     ) -> io::Result<()> {
+        let error = tokio::select! {
+            Err(error) = self.take_calls(&mut reader, &guest, &replies) => error,
+            _ = stopping.wait_for(|&stopping| stopping) => return Ok(()),
+        };
+        if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::TimedOut) {
+            let why = if error.kind() == io::ErrorKind::TimedOut { Refusal::Broken } else { Refusal::Malformed };
+            _ = replies.try_send((reply(0, Err(why)), None));
+            _ = timeout(LINGER, tokio::io::copy(&mut reader, &mut tokio::io::sink())).await;
+        }
+        Err(error)
+    }
+
+    async fn take_calls(
+        self: &Arc<Self>,
+        reader: &mut (impl AsyncRead + Unpin),
+        guest: &Arc<Guest>,
+        replies: &mpsc::Sender<Outgoing>,
+    ) -> io::Result<Infallible> {
         let limit = guest.request_limit();
-        let mut stop = std::pin::pin!(async { _ = stopping.wait_for(|&stopping| stopping).await });
         loop {
-            let Frame { kind, call, body } = tokio::select! {
-                frame = timeout(IDLE_LIMIT, Frame::read(&mut reader, limit)) => frame??,
-                () = &mut stop => return Ok(()),
-            };
+            // A caller that is merely idle is told nothing: it will dial again when it has something to ask.
+            let header = timeout(IDLE_LIMIT, Header::read(reader, limit)).await.map_err(io::Error::other)??;
+            let Header { kind, call, length } = header;
             match kind {
-                Kind::Call => match guest.reserve(body.len()) {
-                    Ok(reservation) => self.start(call, body, reservation, guest.clone(), replies.clone()),
-                    Err(refusal) => _ = replies.send((reply(call, Err(refusal)), None)).await,
+                // Memory is set aside before the body is read, so bodies that never end count against their sender.
+                Kind::Call if !self.running.lock().contains_key(&call) => match guest.reserve(length) {
+                    Ok(reservation) => {
+                        let body = timeout(BODY_LIMIT, header.read_body(reader)).await??;
+                        self.start(call, body, reservation, guest.clone(), replies.clone());
+                    }
+                    Err(refusal) => {
+                        _ = replies.send((reply(call, Err(refusal)), None)).await;
+                        timeout(BODY_LIMIT, header.skip_body(reader)).await??;
+                    }
                 },
-                Kind::Cancel => self.running.lock().remove(&call).iter().for_each(AbortHandle::abort),
+                Kind::Cancel if length == 0 => self.running.lock().remove(&call).iter().for_each(AbortHandle::abort),
                 _ => return Err(io::ErrorKind::InvalidData.into()),
             }
         }
@@ -162,7 +190,7 @@ impl Session {
         self: &Arc<Self>,
         call: u64,
         body: Bytes,
-        reservation: OwnedSemaphorePermit,
+        reservation: Reservation,
         guest: Arc<Guest>,
         replies: mpsc::Sender<Outgoing>,
     ) {
@@ -174,6 +202,8 @@ impl Session {
             session.running.lock().remove(&call);
         });
         running.insert(call, task.abort_handle());
+        // The call's bytes may have arrived before our last frame left, and then nothing else would start the beats.
+        self.stirred.notify_one();
     }
 
     async fn send(

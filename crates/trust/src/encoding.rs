@@ -1,6 +1,8 @@
 //! The one binary encoding of everything that is signed, hashed, stored or sent.
 
-use serde::de::{DeserializeOwned, Error};
+use std::marker::PhantomData;
+
+use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,6 +26,38 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
         Ok((value, [])) => Ok(value),
         _ => Err(Malformed),
     }
+}
+
+/// Decodes the value that `bytes` begin with.
+pub fn decode_start<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+    postcard::from_bytes(bytes).map_err(|_| Malformed)
+}
+
+/// Serde for a list of up to `N` items. An empty item takes one byte to send and dozens to hold, so a limit on a
+/// message's length alone would let its sender take far more memory than that.
+pub fn at_most<'de, const N: usize, T: Deserialize<'de>, D: Deserializer<'de>>(from: D) -> Result<Vec<T>, D::Error> {
+    struct List<T, const N: usize>(PhantomData<T>);
+
+    impl<'de, T: Deserialize<'de>, const N: usize> Visitor<'de> for List<T, N> {
+        type Value = Vec<T>;
+
+        fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+            write!(f, "a list of at most {N} items")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Vec<T>, A::Error> {
+            let mut list = Vec::new();
+            while let Some(item) = items.next_element()? {
+                if list.len() == N {
+                    return Err(A::Error::invalid_length(N + 1, &self));
+                }
+                list.push(item);
+            }
+            Ok(list)
+        }
+    }
+
+    from.deserialize_seq(List::<T, N>(PhantomData))
 }
 
 /// Serde for 32 bytes: hexadecimal in files that people read, and as they are elsewhere.
