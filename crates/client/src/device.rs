@@ -1,4 +1,4 @@
-//! The course of a retrieval: look up, pin, catch up, query, verify.
+//! The course of a retrieval: look up, pin, catch up, query. Decoding comes after, and apart.
 
 use std::fmt;
 use std::sync::Arc;
@@ -8,15 +8,18 @@ use lanternfold_catalog::{Fork, Head, Name};
 use lanternfold_planted as planted;
 use lanternfold_protocol::{Refusal, offload};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use crate::mirror::Lookup;
 use crate::retrieval::Target;
 use crate::route::Route;
 use crate::state::State;
-use crate::{Error, Shared};
+use crate::{Delivery, Error, Shared};
 
 /// After catching up for longer than this, the pin is old enough to be worth making again.
 const LONG_CATCH_UP: Duration = Duration::from_secs(2);
+/// A lookup between two attempts hides in a pause at least this long, whose end was set before it began.
+const LOOKUP_COVER: Duration = Duration::from_millis(2);
 const LONGEST_CATCH_UP: Duration = Duration::from_secs(600);
 
 /// One reader: it never accepts an older snapshot than one it has seen.
@@ -36,7 +39,7 @@ pub struct Retrieved {
     pub liars: Vec<String>,
 }
 
-/// Why an attempt ended without an outcome. The first two are known before any answer is decoded.
+/// Why an attempt ended without an outcome. All are known before any answer is decoded.
 pub(crate) enum Setback {
     /// Start again, with a new pin and new randomness.
     Afresh,
@@ -53,32 +56,43 @@ impl Device {
     /// Retrieves a document so that no coalition of servers within the library's limit learns which.
     /// A name that does not exist costs a retrieval like any other, and nothing is ever answered from a cache.
     pub async fn get(&self, name: &Name) -> Result<Retrieved, Error> {
-        let (snapshot, retrieved) = self.persist(Some(name)).await?;
-        Ok(retrieved.map(|retrieved| Retrieved { snapshot, ..retrieved }).expect("a name was given"))
+        self.fetch(name).await?.open().await
+    }
+
+    /// All of [`Self::get`] that the network sees. How long opening takes depends on the document and on what liars
+    /// did to it, so a program that is about to fetch another or to disconnect does that first, and opens afterwards.
+    pub async fn fetch(&self, name: &Name) -> Result<Delivery, Error> {
+        self.persist(Some(name)).await?.1.ok_or_else(|| Error::Input("no query was sent".into()))
     }
 
     pub(crate) async fn refresh(&self) -> Result<u64, Error> {
         Ok(self.persist(None).await?.0)
     }
 
-    async fn persist(&self, name: Option<&Name>) -> Result<(u64, Option<Retrieved>), Error> {
+    async fn persist(&self, name: Option<&Name>) -> Result<(u64, Option<Delivery>), Error> {
         let deadline = Deadline::after(self.shared.options.deadline);
         let mut route = Route::first(&self.shared);
+        let look_up = || name.map(|name| self.shared.mirror.look_up(name));
+        let mut lookup = look_up();
         for tries in 0u32.. {
             let outcome = tokio::select! {
                 biased;
-                outcome = self.attempt(&route, name, &deadline) => outcome,
+                outcome = self.attempt(&route, lookup, &deadline) => outcome,
                 () = route.until_silent() => Err(Refusal::Broken.into()),
             };
-            match outcome {
+            let pause = match outcome {
                 Ok(outcome) => return Ok(outcome),
                 Err(Setback::Final(error)) => return Err(error),
-                Err(Setback::Afresh | Setback::Refused(Refusal::Expired(_))) => {
-                    sleep(Duration::from_millis(10) * tries).await
+                Err(Setback::Afresh | Setback::Refused(Refusal::Expired(_))) => Duration::from_millis(10) * tries,
+                Err(Setback::Refused(Refusal::Throttled)) if tries < 4 => Duration::from_millis(150),
+                Err(Setback::Refused(refusal)) => {
+                    route = route.next_after(&refusal).ok_or(refusal)?;
+                    Duration::ZERO
                 }
-                Err(Setback::Refused(Refusal::Throttled)) if tries < 4 => sleep(Duration::from_millis(150)).await,
-                Err(Setback::Refused(refusal)) => route = route.next_after(&refusal).ok_or(refusal)?,
-            }
+            };
+            let resume = Instant::now() + pause.max(LOOKUP_COVER);
+            lookup = look_up();
+            sleep_until(resume).await;
             if Instant::now() >= deadline.at() {
                 break;
             }
@@ -89,11 +103,10 @@ impl Device {
     async fn attempt(
         &self,
         route: &Route<'_>,
-        name: Option<&Name>,
+        lookup: Option<Option<Lookup>>,
         deadline: &Deadline,
-    ) -> Result<(u64, Option<Retrieved>), Setback> {
+    ) -> Result<(u64, Option<Delivery>), Setback> {
         let mirror = &self.shared.mirror;
-        let lookup = name.map(|name| mirror.look_up(name));
         let pinned = route.pin(deadline.at()).await?;
         let head = self.raise(pinned).await.map_err(Setback::Final)?;
 
@@ -103,8 +116,17 @@ impl Device {
         let lookup = lookup.filter(|_| started.elapsed() < LONG_CATCH_UP).ok_or(Setback::Afresh)?;
         let resolved = mirror.resolve(&lookup, head.id).map_err(Refusal::from)?.ok_or(Setback::Afresh)?;
 
-        let target = Target::new(&self.shared, head, resolved);
-        Ok((head.number(), Some(route.retrieve(target, deadline.at()).await?)))
+        if planted::on(planted::DELAY_BY_NAME) && resolved.entry.is_some() {
+            sleep(Duration::from_millis(200)).await;
+        }
+        if planted::on(planted::NO_QUERY_IF_MISSING) && resolved.entry.is_none() {
+            return Ok((head.number(), None));
+        }
+        let delivery = route.retrieve(Target::new(&self.shared, head, resolved), deadline.at()).await?;
+        if planted::on(planted::RETRY_AFTER_FAILED_HASH) && delivery.open_uncorrected().is_err() {
+            return Err(Setback::Afresh);
+        }
+        Ok((head.number(), Some(delivery)))
     }
 
     /// The later of `pinned` and the newest head seen before, which it stores before anything is done with it.

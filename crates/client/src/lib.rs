@@ -13,6 +13,7 @@
 //! The rule for all of this crate: whatever leaves the machine (bytes, sizes, counts, order, timing) may depend on the
 //! snapshot, on fresh randomness and on what the network did, and never on the name asked for or on how decoding went.
 
+mod delivery;
 mod device;
 mod error;
 mod mirror;
@@ -27,6 +28,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
+pub use delivery::Delivery;
 pub use device::{Device, Retrieved};
 pub use error::Error;
 pub use lanternfold_catalog::{Catalog, Entry, Name, NameError, Receipt};
@@ -136,6 +138,11 @@ impl Client {
     /// See [`Device::get`].
     pub async fn get(&self, name: &Name) -> Result<Retrieved, Error> {
         self.device.get(name).await
+    }
+
+    /// See [`Device::fetch`].
+    pub async fn fetch(&self, name: &Name) -> Result<Delivery, Error> {
+        self.device.fetch(name).await
     }
 
     /// Brings the local catalog up to the newest snapshot, and returns that one's number.

@@ -7,6 +7,8 @@ use lanternfold_protocol::messages::{Answer, Ask, Fold};
 use lanternfold_protocol::{Fleet, Refusal};
 use lanternfold_scheme::Scheme;
 use lanternfold_trust::{Digest, Mask};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 use crate::mirror::Resolved;
 use crate::{Error, Retrieved, Shared};
@@ -41,7 +43,10 @@ impl Target {
     /// One sealed query for each share, from fresh randomness.
     pub fn seal(self, fleet: &Fleet) -> Result<(Vec<Bytes>, Opener), Refusal> {
         let scheme = fleet.roster.scheme;
-        let queries = scheme.query(self.entry.slot, self.stripes, &mut rand::rng());
+        let queries = match planted::on(planted::REUSED_RANDOMNESS) {
+            false => scheme.query(self.entry.slot, self.stripes, &mut rand::rng()),
+            true => scheme.query(self.entry.slot, self.stripes, &mut StdRng::from_seed(fleet.library.0)),
+        };
         let (sealed, masks) = Ask::seal(fleet, self.head.id, queries)?;
         Ok((sealed, Opener { scheme, target: self, masks }))
     }
@@ -60,23 +65,23 @@ impl Opener {
     }
 
     /// From a relay's fold of each slice's masked answers.
-    pub fn open_folds(&self, folds: Vec<Fold>) -> Result<Retrieved, Error> {
+    pub fn open_folds(&self, folds: &[Fold]) -> Result<Retrieved, Error> {
         let Self { scheme, masks, target } = self;
-        let unfold = |(slice, Fold { answered, masked }): (usize, Fold)| {
+        let unfold = |(slice, Fold { answered, masked }): (usize, &Fold)| {
             let shares: Vec<usize> = answered.iter().map(|&(share, _)| share).collect();
             let is_sound = shares.len() == scheme.answers_needed()
                 && shares.is_sorted_by(|one, next| one < next)
                 && shares.iter().all(|&share| share < scheme.servers)
                 && masked.len() == scheme.lanes * scheme.answer_bytes();
             is_sound.then(|| {
-                let mut fold = Vec::from(masked);
+                let mut fold = masked.to_vec();
                 scheme.add_fold(&mut fold, &shares, |at, keystream| {
                     masks[shares[at]].apply(slice, &answered[at].1, keystream)
                 });
                 scheme.unfold(&shares, &fold, target.entry.slot)
             })
         };
-        let slices: Option<Vec<_>> = folds.into_iter().enumerate().take(scheme.slices).map(unfold).collect();
+        let slices: Option<Vec<_>> = folds.iter().enumerate().take(scheme.slices).map(unfold).collect();
         self.verify(&slices.filter(|slices| slices.len() == scheme.slices).ok_or(Refusal::Malformed)?)
     }
 
@@ -92,6 +97,9 @@ impl Opener {
     fn verify(&self, slices: &[Vec<u8>]) -> Result<Retrieved, Error> {
         let Target { head, entry, exists, .. } = self.target;
         let mut padded = self.scheme.assemble(slices, entry.length as usize);
+        if planted::on(planted::UNCHECKED_FILLER) {
+            padded[self.scheme.slot_bytes..].fill(0);
+        }
         if Digest::of(&padded) != entry.digest && !planted::on(planted::WRONG_SNAPSHOT) {
             return Err(Error::Verification(
                 "the answers do not add up to the document; a server or relay is at fault".into(),

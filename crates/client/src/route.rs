@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::device::Setback;
 use crate::retrieval::Target;
-use crate::{Retrieved, Shared};
+use crate::{Delivery, Shared};
 
 /// A relay that owes a reply and sends nothing at all for this long is left for another.
 const SILENCE: Duration = Duration::from_millis(800);
@@ -120,15 +120,15 @@ impl<'a> Route<'a> {
         }
     }
 
-    pub async fn retrieve(&self, target: Target, deadline: Instant) -> Result<Retrieved, Setback> {
+    pub async fn retrieve(&self, target: Target, deadline: Instant) -> Result<Delivery, Setback> {
         let (fleet, head) = (self.shared.membership.fleet(), target.head());
         let Some((_, relay)) = &self.relay else { return self.retrieve_directly(&fleet, target, deadline).await };
         let (sealed, opener) = target.seal(&fleet)?;
         let folds = self.in_time(deadline, 0.55, relay.call(Retrieve { head, sealed })).await?;
-        opener.open_folds(folds).map_err(Setback::Final)
+        Ok(Delivery::of_folds(opener, folds))
     }
 
-    async fn retrieve_directly(&self, fleet: &Fleet, target: Target, deadline: Instant) -> Result<Retrieved, Setback> {
+    async fn retrieve_directly(&self, fleet: &Fleet, target: Target, deadline: Instant) -> Result<Delivery, Setback> {
         let (head, ticket, standings) = (target.head(), rand::random(), &self.shared.standings);
         let (sealed, opener) = target.seal(fleet)?;
         let gather = |slice| {
@@ -149,24 +149,12 @@ impl<'a> Route<'a> {
         let (sender, spares) = oneshot::channel();
         let unsettled = self.shared.unsettled.clone().read_owned().await;
         tokio::spawn(async move {
-            _ = sender.send(join_all(slices.into_iter().map(Gathering::with_spares)).await);
+            let all = join_all(slices.into_iter().map(Gathering::with_spares)).await;
+            let addresses = |servers: Vec<Arc<Peer>>| servers.iter().map(|peer| peer.node.address.clone()).collect();
+            _ = sender.send(all.into_iter().map(|(answers, servers)| (answers, addresses(servers))).collect());
             drop(unsettled);
         });
-        let error = match opener.open_answers(&first) {
-            Ok(retrieved) => return Ok(retrieved),
-            Err(error) => error,
-        };
-        let Ok(mut all) = spares.await else { return Err(Setback::Final(error)) };
-        let mut liars = Vec::new();
-        for (slice, (answers, servers)) in all.iter_mut().enumerate() {
-            // With too many wrong answers to tell which, the check below fails as the first one did.
-            let wrong = opener.liars(slice, answers).unwrap_or_default();
-            let guilty = answers.iter().zip(servers).filter(|((share, _), _)| wrong.contains(share));
-            liars.extend(guilty.map(|(_, peer)| peer.node.address.clone()));
-            answers.retain(|(share, _)| !wrong.contains(share));
-        }
-        let corrected = opener.open_answers(&all.into_iter().map(|(answers, _)| answers).collect::<Vec<_>>());
-        corrected.map(|retrieved| Retrieved { liars, ..retrieved }).map_err(Setback::Final)
+        Ok(Delivery::of_answers(opener, first, spares))
     }
 
     /// While there is another relay to try, one that is alive but stalls gets only a `part` of the time allowed.

@@ -2,7 +2,7 @@ use std::io::Write;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result};
-use lanternfold_client::{Client, Error, Name, Retrieved};
+use lanternfold_client::{Client, Delivery, Error, Name, Retrieved};
 
 use crate::exit::{self, Failure};
 use crate::session::{Session, online};
@@ -24,7 +24,7 @@ pub struct Get {
 }
 
 struct Fetched {
-    outcome: Result<Retrieved, Error>,
+    outcome: Result<Delivery, Error>,
     sent_bytes: u64,
     received_bytes: u64,
 }
@@ -34,8 +34,8 @@ impl Get {
         let names = self.names.iter().map(|name| Name::new(name)).collect::<Result<Vec<_>, _>>()?;
         let paths = self.names.iter().map(|name| self.path_for(name)).collect::<Result<Vec<_>>>()?;
         let client = session.reader(self.direct)?;
-        // Every name is fetched whatever became of the others, and nothing is written until the connections are
-        // closed: how long writing takes would tell a document's size.
+        // Every name is fetched whatever became of the others, and nothing is decoded or written until the
+        // connections are closed: how long that takes would tell a document's size, or whether liars had spoiled it.
         let fetched = online(with_catalog_bar(&client, fetch_all(&client, &names)))?;
 
         let mut outcomes: Vec<_> = names
@@ -70,7 +70,7 @@ impl Get {
         path: Option<PathBuf>,
         Fetched { outcome, sent_bytes, received_bytes }: Fetched,
     ) -> Result<()> {
-        let Retrieved { snapshot, bytes, liars } = outcome?;
+        let Retrieved { snapshot, bytes, liars } = futures::executor::block_on(outcome?.open())?;
         if !liars.is_empty() {
             eprintln!(
                 "lanternfold: corrected wrong answers from the servers at {}; tell the library's tenant",
@@ -97,7 +97,7 @@ async fn fetch_all(client: &Client, names: &[Name]) -> Vec<Fetched> {
     let (mut fetched, traffic) = (Vec::new(), client.traffic());
     for name in names {
         let (sent, received) = (traffic.sent_bytes(), traffic.received_bytes());
-        let outcome = client.get(name).await;
+        let outcome = client.fetch(name).await;
         client.settle().await;
         fetched.push(Fetched {
             outcome,

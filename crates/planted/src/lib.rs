@@ -32,3 +32,13 @@ pub const WRONG_SNAPSHOT: &str = "wrong-snapshot";
 pub const LYING_SERVER: &str = "lying-server";
 /// A query's noise has one degree too few, so 4 servers can interpolate the target.
 pub const LOW_DEGREE: &str = "low-degree";
+/// A reader's retry draws the same noise as its first attempt.
+pub const REUSED_RANDOMNESS: &str = "reused-randomness";
+/// A reader sends no query for a name that the catalog lacks.
+pub const NO_QUERY_IF_MISSING: &str = "no-query-if-missing";
+/// Between its pin and its query, a reader takes longer over a name that exists.
+pub const DELAY_BY_NAME: &str = "delay-by-name";
+/// A reader asks again when a document does not verify.
+pub const RETRY_AFTER_FAILED_HASH: &str = "retry-after-failed-hash";
+/// A reader does not verify the bytes that round a slot up to whole lanes.
+pub const UNCHECKED_FILLER: &str = "unchecked-filler";

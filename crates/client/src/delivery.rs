@@ -1,0 +1,59 @@
+//! What came back for a retrieval, still unread. It holds no link to anyone, so nothing can be sent because of what it
+//! turns out to contain.
+
+use lanternfold_protocol::messages::{Answer, Fold};
+use tokio::sync::oneshot;
+
+use crate::retrieval::Opener;
+use crate::{Error, Retrieved};
+
+/// The replies to one retrieval, yet to be decoded and verified.
+pub struct Delivery {
+    opener: Opener,
+    replies: Replies,
+}
+
+enum Replies {
+    Folds(Vec<Fold>),
+    /// Each slice's first answers, and later all of them.
+    Answers(Vec<Answers>, oneshot::Receiver<Vec<Witnessed>>),
+}
+
+type Answers = Vec<(usize, Answer)>;
+/// One slice's answers, and the address of each one's server.
+type Witnessed = (Answers, Vec<String>);
+
+impl Delivery {
+    pub(crate) fn of_folds(opener: Opener, folds: Vec<Fold>) -> Self {
+        Self { opener, replies: Replies::Folds(folds) }
+    }
+
+    pub(crate) fn of_answers(opener: Opener, first: Vec<Answers>, all: oneshot::Receiver<Vec<Witnessed>>) -> Self {
+        Self { opener, replies: Replies::Answers(first, all) }
+    }
+
+    /// Decodes and verifies, correcting wrong answers if there are spares. After
+    /// [`Client::settle`](crate::Client::settle) it never waits.
+    pub async fn open(self) -> Result<Retrieved, Error> {
+        let (outcome, Self { opener, replies }) = (self.open_uncorrected(), self);
+        let (Err(_), Replies::Answers(_, all)) = (&outcome, replies) else { return outcome };
+        let Ok(all) = all.await else { return outcome };
+        let (mut honest, mut liars) = (Vec::new(), Vec::new());
+        for (slice, (mut answers, servers)) in all.into_iter().enumerate() {
+            // With too many wrong answers to tell which, the check below fails as the first one did.
+            let wrong = opener.liars(slice, &answers).unwrap_or_default();
+            let guilty = answers.iter().zip(servers).filter(|((share, _), _)| wrong.contains(share));
+            liars.extend(guilty.map(|(_, address)| address));
+            answers.retain(|(share, _)| !wrong.contains(share));
+            honest.push(answers);
+        }
+        opener.open_answers(&honest).map(|retrieved| Retrieved { liars, ..retrieved })
+    }
+
+    pub(crate) fn open_uncorrected(&self) -> Result<Retrieved, Error> {
+        match &self.replies {
+            Replies::Folds(folds) => self.opener.open_folds(folds),
+            Replies::Answers(first, _) => self.opener.open_answers(first),
+        }
+    }
+}
