@@ -120,3 +120,6 @@ fn map(path: &Path) -> Option<Bytes> {
     let mapped = unsafe { memmap2::MmapOptions::new().populate().map(&File::open(path).ok()?) };
     mapped.ok().map(Bytes::from_owner)
 }
+
+#[cfg(test)]
+mod tests;

@@ -171,3 +171,6 @@ impl Plan<'_> {
         })
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,199 @@
+//! The catalog against a plain map, and the formats that it is stored in.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use lanternfold_catalog::*;
+use lanternfold_scheme::{Scheme, Slot};
+use lanternfold_trust::Digest;
+use proptest::collection::{btree_map, vec};
+use proptest::option;
+use proptest::prelude::*;
+
+fn name(text: &str) -> Name {
+    Name::new(text).unwrap()
+}
+
+fn entry(number: u32) -> Entry {
+    Entry { slot: Slot(number), length: number / 2, digest: Digest([number as u8; 32]) }
+}
+
+fn stripe(number: u32) -> Stripe {
+    Stripe { width: number, roots: [Digest([number as u8; 32])].into() }
+}
+
+fn after(catalog: &Catalog, commit: Commit) -> Manifest {
+    Manifest::new(Commit { number: catalog.snapshot() + 1, parent: catalog.id().manifest, ..commit })
+}
+
+fn empty() -> Catalog {
+    Catalog::new(Catalog::founding(BTreeMap::new(), Vec::new()))
+}
+
+/// Few enough names that commits meet, and many that begin with one another.
+fn names() -> impl Strategy<Value = Name> {
+    "[ab/é𝄞]{1,3}".prop_map(|text| name(&text))
+}
+
+fn commits() -> impl Strategy<Value = Commit> {
+    let names = btree_map(names(), option::of(any::<u32>().prop_map(entry)), 0..12);
+    let stripes = btree_map(0..8u32, option::of(any::<u32>().prop_map(stripe)), 0..4);
+    (names, stripes, 0..8u32, vec((any::<[u8; 16]>().prop_map(WriteId), any::<bool>()), 0..3)).prop_map(
+        |(names, stripes, stripe_count, writes)| Commit {
+            names: names.into_iter().collect(),
+            stripes: stripes.into_iter().collect(),
+            stripe_count,
+            writes,
+            ..Commit::default()
+        },
+    )
+}
+
+proptest! {
+    #[test]
+    fn a_catalog_is_a_map_however_often_it_is_checkpointed(
+        founding in btree_map(names(), any::<u32>().prop_map(entry), 0..30),
+        history in vec((commits(), any::<bool>(), names()), 0..20),
+    ) {
+        let mut replayed = Catalog::new(Catalog::founding(founding.clone(), Vec::new()));
+        let (mut compacted, mut model, mut stripes) = (replayed.clone(), founding, BTreeMap::new());
+        for (commit, compact, probe) in history {
+            for (name, entry) in commit.names.clone() {
+                model.remove(&name);
+                model.extend(entry.map(|entry| (name, entry)));
+            }
+            stripes.extend(commit.stripes.clone());
+            stripes.retain(|&number, _| number < commit.stripe_count);
+            let manifest = Manifest::parse(after(&replayed, commit).bytes().clone()).unwrap();
+            replayed.apply(&manifest).unwrap();
+            compacted.apply(&manifest).unwrap();
+            if compact {
+                compacted = Catalog::new(Checkpoint::parse(compacted.to_checkpoint().bytes().clone()).unwrap());
+            }
+
+            let listed = || model.iter().map(|(name, entry)| (name.as_str(), *entry));
+            for catalog in [&replayed, &compacted] {
+                prop_assert!(catalog.iter().eq(listed()));
+                let prefix = probe.as_str();
+                prop_assert!(catalog.starting_with(prefix).eq(listed().filter(|(name, _)| name.starts_with(prefix))));
+                prop_assert!(model.keys().chain([&probe]).all(|name| catalog.get(name) == model.get(name).copied()));
+                let expected = (0..manifest.stripe_count).map(|at| stripes.get(&at).cloned().flatten());
+                prop_assert!(catalog.stripes().iter().cloned().eq(expected));
+            }
+            // Servers build checkpoints for themselves, from whichever earlier one they happen to hold.
+            prop_assert!(replayed.to_checkpoint().bytes() == compacted.to_checkpoint().bytes());
+        }
+    }
+}
+
+#[test]
+fn a_manifest_of_another_history_is_a_fork_and_changes_nothing() {
+    let (mut catalog, mut other) = (empty(), empty());
+    catalog.apply(&after(&catalog, Commit::default())).unwrap();
+    other.apply(&after(&other, Commit { roster: 9, ..Commit::default() })).unwrap();
+    let before = catalog.to_checkpoint();
+    let foreign = after(&other, Commit { names: vec![(name("a"), Some(entry(1)))], ..Commit::default() });
+    assert_eq!(catalog.apply(&foreign), Err(Fork(1)));
+    assert_eq!(catalog.to_checkpoint().bytes(), before.bytes());
+}
+
+#[test]
+fn a_catalog_never_claims_to_remember_a_write_that_it_has_forgotten() {
+    let id = |snapshot: u64, at: u64| WriteId((u128::from(snapshot) << 64 | u128::from(at)).to_le_bytes());
+    let mut catalog = empty();
+    for snapshot in 1..=20 {
+        let writes = (0..300).map(|at| (id(snapshot, at), at == 0)).collect();
+        catalog.apply(&after(&catalog, Commit { writes, ..Commit::default() })).unwrap();
+    }
+    let catalog = Catalog::new(catalog.to_checkpoint());
+    for snapshot in 1..=20 {
+        let whole = catalog.receipt(id(snapshot, 0)) == Some(Receipt { snapshot, existed: true });
+        assert_eq!(catalog.remembers_writes_after(snapshot - 1), whole);
+    }
+    assert!(!catalog.remembers_writes_after(0) && catalog.remembers_writes_after(10));
+}
+
+#[test]
+fn a_large_checkpoint_comes_back_from_its_blobs_and_a_damaged_blob_does_not_open() {
+    let entries = (0..50_000).map(|at| (name(&format!("doc-{at}")), entry(at))).collect();
+    let checkpoint = Catalog::founding(entries, vec![stripe(1)]);
+    let (id, blobs) = checkpoint.to_blobs();
+    let open = |digest| blobs.iter().find(|blob| blob.digest == digest).unwrap().open().unwrap();
+    let parts = Checkpoint::parts(&open(id.index));
+    assert!(parts.len() > 1 && parts.into_iter().flat_map(open).eq(checkpoint.bytes().iter().copied()));
+    assert!(Blob { digest: blobs[0].digest, compressed: blobs[1].compressed.clone() }.open().is_err());
+}
+
+#[test]
+fn a_blob_that_swells_past_the_limit_does_not_open() {
+    let plain = vec![0; Blob::MAX_BYTES + 1];
+    let blob = Blob { digest: Digest::of(&plain), compressed: zstd::bulk::compress(&plain, 3).unwrap().into() };
+    assert!(blob.open().is_err());
+}
+
+#[test]
+fn a_piece_proves_its_share_and_its_stripe() {
+    let (scheme, documents) = (Scheme::default(), [[&b"a ruling"[..], b"a brief"]; 12].concat());
+    let encode = |number| Piece::encode(&scheme, Attempt::default(), number, 0, 64, &documents);
+    let (pieces, root) = (encode(0), encode(0)[0].label.root());
+    assert!(pieces.iter().enumerate().all(|(share, piece)| piece.is(&root, share)));
+    assert!(!pieces[0].is(&root, 7) && !pieces[0].is(&root, usize::MAX) && !encode(1)[0].is(&root, 0));
+    assert!(!Piece { data: pieces[0].data.slice(1..), ..pieces[0].clone() }.is(&root, 0));
+}
+
+#[test]
+fn an_entry_hashes_the_document_with_all_of_its_padding() {
+    let scheme = Scheme::default();
+    for length in [0, 1, 4096, 100_001, scheme.slot_bytes] {
+        let mut padded = vec![7; length];
+        let entry = Entry::new(&scheme, Slot(0), &padded);
+        padded.resize(scheme.padded_bytes(), 0);
+        assert_eq!(entry.digest, Digest::of(&padded));
+    }
+}
+
+#[test]
+fn names_are_any_unicode_of_1_to_1024_bytes_without_control_characters() {
+    assert!(["a", "../x", "Müller v. 東京 ⚖", &"é".repeat(512)].iter().all(|text| Name::new(text).is_ok()));
+    assert_eq!(Name::new(""), Err(NameError::Empty));
+    assert_eq!(Name::new(&"é".repeat(513)), Err(NameError::TooLong(1026)));
+    assert!(["a\n", "\0", "\u{7f}", "\u{9b}"].iter().all(|text| Name::new(text) == Err(NameError::Control)));
+}
+
+#[test]
+#[rustfmt::skip]
+fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
+    let mut catalog = empty();
+    let manifest = after(&catalog, Commit {
+        attempt: Attempt { author: 5, count: 6 },
+        roster: 7,
+        stripe_count: 1,
+        names: vec![(name("a"), Some(entry(0xee))), (name("b"), None)],
+        stripes: vec![(0, Some(stripe(0x55)))],
+        writes: vec![(WriteId([0xdd; 16]), true)],
+        ..Commit::default()
+    });
+    let [zeros, digest, root] = ["00", "ee", "55"].map(|byte| byte.repeat(32));
+    let write = "dd".repeat(16);
+    let bytes = |fields: &[&str]| Bytes::from(hex::decode(fields.concat().replace(' ', "")).unwrap());
+    assert_eq!(manifest.bytes(), &bytes(&[
+        "01",                                  // format
+        "01", &zeros,                          // number and parent
+        "05 06 07",                            // attempt and roster
+        "00", &zeros, "00 00 00",              // checkpoint, and those before it
+        "01",                                  // stripe count
+        "02 01 61 01 ee01 77", &digest,        // two names: "a" with its slot, length and hash,
+        "01 62 00",                            // and "b" deleted
+        "01 00 01 55 01", &root,               // one stripe: its number, width and one root
+        "01", &write, "01",                    // one write, whose name existed
+    ]));
+    catalog.apply(&manifest).unwrap();
+    assert_eq!(catalog.to_checkpoint().bytes(), &bytes(&[
+        "01 5a000000",                                // format, and the summary's length
+        "01", &manifest.id().manifest.to_string(),    // snapshot
+        "01 01 55 01", &root,                         // stripes
+        "01", &write, "01 01 00",                     // receipts, and none forgotten
+        "01",                                         // one name
+        "ee000000 77000000 01000000", &digest, "61",  // slots, lengths, ends, hashes, names
+    ]));
+}

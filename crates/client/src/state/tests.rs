@@ -1,0 +1,154 @@
+//! The folder is locked through a handle of each `State`'s own, so threads here contend as processes would.
+
+use std::collections::BTreeMap;
+
+use lanternfold_catalog::{Commit, Entry, Name};
+use lanternfold_scheme::Slot;
+use lanternfold_trust::{Digest, SigningKey};
+use tempfile::{TempDir, tempdir};
+
+use super::*;
+
+/// A library whose snapshot n has n documents, and a folder for its readers.
+struct Fixture {
+    folder: TempDir,
+    key: SigningKey,
+    manifests: Vec<Arc<Manifest>>,
+}
+
+impl Fixture {
+    fn new(snapshots: u64) -> Self {
+        let mut manifests: Vec<Arc<Manifest>> = Vec::new();
+        for number in 1..=snapshots {
+            let entry = Entry { slot: Slot(number as u32), length: 0, digest: Digest::default() };
+            let names = vec![(Name::new(&number.to_string()).unwrap(), Some(entry))];
+            let parent = manifests.last().map(|parent| parent.id().manifest).unwrap_or_default();
+            manifests.push(Arc::new(Manifest::new(Commit { number, parent, names, ..Commit::default() })));
+        }
+        Self { folder: tempdir().unwrap(), key: SigningKey::generate(), manifests }
+    }
+
+    fn open(&self) -> State {
+        State::open(self.folder.path(), &self.key.public()).unwrap()
+    }
+
+    fn head(&self, number: usize) -> Head {
+        Head::sign(&self.key.public(), &self.manifests[number - 1], &self.key)
+    }
+
+    fn checkpoint(&self, number: usize) -> Checkpoint {
+        let mut catalog = Catalog::new(Catalog::founding(BTreeMap::new(), Vec::new()));
+        self.manifests[..number].iter().for_each(|manifest| catalog.apply(manifest).unwrap());
+        catalog.to_checkpoint()
+    }
+
+    /// The snapshot that a new process finds, having checked that it is exactly the library's.
+    fn found(&self) -> Option<usize> {
+        let (catalog, _) = self.open().catalog()?;
+        let number = catalog.snapshot() as usize;
+        assert_eq!(catalog.to_checkpoint().bytes(), self.checkpoint(number).bytes());
+        Some(number)
+    }
+
+    /// Stores the checkpoint of snapshot 2 and the rest as changes. Returns one file's path and bytes.
+    fn stored(&self, file: &str) -> (PathBuf, Vec<u8>) {
+        let state = self.open();
+        state.keep_checkpoint(&self.checkpoint(2)).unwrap();
+        state.keep_manifests(&self.manifests[2..]).unwrap();
+        state.raise_head(self.head(self.manifests.len())).unwrap();
+        (state.folder.join(file), fs::read(state.folder.join(file)).unwrap())
+    }
+}
+
+/// The file cut short at each length, and with each byte changed.
+fn damaged(file: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    (0..file.len()).flat_map(|at| [file[..at].to_vec(), [&file[..at], &[file[at] ^ 0x40], &file[at + 1..]].concat()])
+}
+
+#[test]
+fn the_stored_head_never_goes_down_however_many_raise_it_at_once() {
+    let fixture = &Fixture::new(40);
+    std::thread::scope(|scope| {
+        for stride in [1, 3, 7, 39] {
+            scope.spawn(move || {
+                let mut newest = 0;
+                for number in (0..40).map(|at| at * stride % 40 + 1) {
+                    let stored = fixture.open().raise_head(fixture.head(number)).unwrap().number();
+                    assert!(stored >= newest.max(number as u64));
+                    newest = stored;
+                }
+            });
+        }
+    });
+    assert_eq!(fixture.open().raise_head(fixture.head(1)).unwrap(), fixture.head(40));
+}
+
+#[test]
+fn a_damaged_head_is_an_error_rather_than_leave_to_go_back() {
+    let fixture = Fixture::new(3);
+    let (path, intact) = fixture.stored("head");
+    for file in damaged(&intact) {
+        fs::write(&path, file).unwrap();
+        let error = fixture.open().raise_head(fixture.head(1)).unwrap_err();
+        assert!(error.to_string().contains("remove the folder"));
+    }
+}
+
+#[test]
+fn a_damaged_catalog_counts_as_none() {
+    let fixture = Fixture::new(3);
+    let (path, intact) = fixture.stored("catalog");
+    assert_eq!(fixture.found(), Some(3));
+    for file in damaged(&intact) {
+        fs::write(&path, file).unwrap();
+        assert_eq!(fixture.found(), None);
+    }
+}
+
+#[test]
+fn a_torn_or_damaged_log_gives_an_earlier_snapshot_and_can_be_continued() {
+    let fixture = Fixture::new(5);
+    let (path, intact) = fixture.stored("changes");
+    for file in damaged(&intact) {
+        fs::write(&path, file).unwrap();
+        let found = fixture.found().unwrap();
+        assert!((2..5).contains(&found));
+        fixture.open().keep_manifests(&fixture.manifests[found..]).unwrap();
+        assert_eq!(fixture.found(), Some(5));
+    }
+}
+
+#[test]
+fn readers_that_share_a_folder_always_find_a_true_snapshot_in_it() {
+    let fixture = &Fixture::new(60);
+    fixture.open().keep_checkpoint(&fixture.checkpoint(0)).unwrap();
+    std::thread::scope(|scope| {
+        for step in 1..=4 {
+            scope.spawn(move || {
+                for turn in 0..30 {
+                    let (state, found) = (fixture.open(), fixture.found().unwrap());
+                    state.keep_manifests(&fixture.manifests[found..(found + step).min(60)]).unwrap();
+                    if turn % 7 == step {
+                        state.keep_checkpoint(&fixture.checkpoint(found)).unwrap();
+                    }
+                }
+            });
+        }
+    });
+    fixture.open().keep_manifests(&fixture.manifests[fixture.found().unwrap()..]).unwrap();
+    assert_eq!(fixture.found(), Some(60));
+}
+
+#[test]
+fn libraries_keep_their_states_apart() {
+    let fixture = Fixture::new(3);
+    fixture.stored("head");
+    let other = State::open(fixture.folder.path(), &SigningKey::generate().public()).unwrap();
+    assert!(other.catalog().is_none());
+    assert_eq!(other.raise_head(fixture.head(1)).unwrap().number(), 1);
+}
+
+#[test]
+fn the_format_of_a_record_stays_as_it_is() {
+    assert_eq!(record(b"123456789"), b"\x09\0\0\0\x26\x39\xf4\xcb123456789");
+}

@@ -1,0 +1,133 @@
+//! Seating against a plain map of names, and a model of the servers that keeps whatever the plans say to write.
+
+use lanternfold_catalog::{Commit, Stripe};
+use lanternfold_scheme::{Settings, Slot};
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use super::*;
+
+struct Model {
+    seating: Seating,
+    documents: BTreeMap<Name, Bytes>,
+    /// By stripe and seat.
+    stored: BTreeMap<(usize, usize), Bytes>,
+    versions: u32,
+}
+
+impl Model {
+    fn new() -> Self {
+        let scheme = Settings { seats: 6, lanes: 3, slot_bytes: 2304, ..Settings::default() }.try_into().unwrap();
+        let seating = Seating::new(scheme, Catalog::new(Catalog::founding(BTreeMap::new(), Vec::new())));
+        Self { seating, documents: BTreeMap::new(), stored: BTreeMap::new(), versions: 0 }
+    }
+
+    /// Each write is a name's number, and a length or a delete. Returns whether it tidied.
+    fn commit(&mut self, writes: &[(usize, Option<usize>)], tidy: bool) -> bool {
+        let (scheme, mut plan) = (self.seating.scheme, self.seating.plan());
+        for &(number, length) in writes {
+            self.versions += 1;
+            let name = Name::new(&number.to_string()).unwrap();
+            let bytes = length.map(|length| self.versions.to_le_bytes().into_iter().cycle().take(length).collect());
+            let new = bytes.clone().map(|bytes: Bytes| (Entry::new(&scheme, Slot(0), &bytes), bytes));
+            assert_eq!(plan.write(&name, new), self.documents.remove(&name).is_some());
+            self.documents.extend(bytes.map(|bytes| (name, bytes)));
+        }
+        let tidied = tidy && plan.tidy();
+
+        let before = self.stored.clone();
+        self.stored.retain(|(stripe, _), _| !plan.rows.contains_key(stripe));
+        let mut stripes = Vec::new();
+        for (&number, row) in &plan.rows {
+            for (&seat, Occupant { entry, document, .. }) in &row.seats {
+                let old = || before[&scheme.stripe_and_seat(entry.slot)].clone();
+                self.stored.insert((number, seat), document.clone().unwrap_or_else(old));
+            }
+            let stripe = Stripe { width: row.width as u32, roots: [].into() };
+            stripes.push((number as u32, Some(stripe).filter(|_| !row.seats.is_empty())));
+        }
+        let (parent, stripe_count) = (self.seating.catalog.id(), plan.stripe_count() as u32);
+        let commit = Commit { stripe_count, stripes, names: plan.names.into_iter().collect(), ..Commit::default() };
+        self.seating
+            .apply(&Manifest::new(Commit { number: parent.number + 1, parent: parent.manifest, ..commit }))
+            .unwrap();
+        self.check();
+        tidied
+    }
+
+    fn check(&self) {
+        let Seating { scheme, catalog, names } = &self.seating;
+        assert!(catalog.iter().map(|(name, _)| name).eq(self.documents.keys().map(Name::as_str)));
+        assert_eq!(self.stored.len(), self.documents.len(), "a deleted document's bytes are gone");
+        for (name, bytes) in &self.documents {
+            let entry = catalog.get(name).unwrap();
+            let (stripe, seat) = scheme.stripe_and_seat(entry.slot);
+            assert_eq!((entry, &self.stored[&(stripe, seat)]), (Entry::new(scheme, entry.slot, bytes), bytes));
+            assert_eq!(self.seating.width(stripe), scheme.stripe_width(bytes.len()));
+            assert_eq!(self.seating.lengths(stripe)[seat], bytes.len());
+        }
+        assert!(names.last().is_none_or(|last| !last.is_empty()), "queries span no stripes beyond the last used");
+        assert_eq!(*names, Seating::new(*scheme, catalog.clone()).names, "a librarian that takes over sees the same");
+    }
+
+    /// Stripes in use and their free seats, by width.
+    fn room(&self) -> BTreeMap<usize, (usize, usize)> {
+        let mut room: BTreeMap<_, (usize, usize)> = BTreeMap::new();
+        for bench in self.seating.plan().benches().filter(|bench| bench.taken > 0) {
+            let (stripes, free) = room.entry(bench.width).or_default();
+            (*stripes, *free) = (*stripes + 1, *free + self.seating.scheme.seats - bench.taken);
+        }
+        room
+    }
+
+    fn stripes_in_use(&self) -> usize {
+        self.room().values().map(|(stripes, _)| stripes).sum()
+    }
+}
+
+fn writes(puts: f64) -> impl Strategy<Value = Vec<(usize, Option<usize>)>> {
+    vec((0..150usize, proptest::option::weighted(puts, 0..=2304usize)), 0..50)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(100))]
+
+    #[test]
+    fn every_document_keeps_a_seat_of_its_own_and_tidying_ends_with_dense_stripes(
+        growing in vec((writes(0.9), any::<bool>()), 0..12),
+        shrinking in vec((writes(0.2), prop::bool::weighted(0.2)), 0..8),
+    ) {
+        let mut model = Model::new();
+        growing.iter().chain(&shrinking).for_each(|(writes, tidy)| _ = model.commit(writes, *tidy));
+        loop {
+            let before = model.stripes_in_use();
+            if !model.commit(&[], true) {
+                break;
+            }
+            prop_assert_eq!(model.stripes_in_use(), before - 1);
+        }
+        let seats = model.seating.scheme.seats;
+        for (stripes, free) in model.room().into_values() {
+            prop_assert!(free < 2 * seats || free * 6 <= stripes * seats, "{} free in {}", free, stripes);
+        }
+    }
+
+    #[test]
+    fn new_documents_leave_less_than_one_stripe_of_each_width_free(commits in vec(vec(0..=2304usize, 1..20), 1..20)) {
+        let (mut model, mut numbers) = (Model::new(), 0..);
+        for lengths in commits {
+            let writes: Vec<_> = lengths.into_iter().map(|length| (numbers.next().unwrap(), Some(length))).collect();
+            model.commit(&writes, false);
+        }
+        prop_assert!(model.room().values().all(|&(_, free)| free < model.seating.scheme.seats));
+    }
+}
+
+#[test]
+fn replacing_a_document_with_one_of_its_size_rewrites_one_stripe() {
+    let mut model = Model::new();
+    model.commit(&(0..20).map(|number| (number, Some(100))).collect::<Vec<_>>(), false);
+    let (scheme, mut plan) = (model.seating.scheme, model.seating.plan());
+    plan.write(&Name::new("7").unwrap(), Some((Entry::new(&scheme, Slot(0), &[1; 99]), vec![1; 99].into())));
+    assert_eq!(plan.rows.len(), 1);
+}

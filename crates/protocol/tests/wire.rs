@@ -1,0 +1,76 @@
+//! The bytes on the wire. A change that fails these needs a new protocol name in the TLS handshake.
+
+use bytes::Bytes;
+use lanternfold_catalog::{Head, Name, SnapshotId, WriteId};
+use lanternfold_protocol::Refusal;
+use lanternfold_protocol::messages::*;
+use lanternfold_trust::encoding::{decode, encode};
+use lanternfold_trust::{Digest, Role};
+
+/// Bytes in hexadecimal, where `aa*32` is one repeated.
+fn bytes(text: &str) -> Vec<u8> {
+    let field = |field: &str| {
+        let (digits, times) = field.split_once('*').unwrap_or((field, "1"));
+        hex::decode(digits).unwrap().repeat(times.parse().unwrap())
+    };
+    text.split_whitespace().flat_map(field).collect()
+}
+
+/// Snapshot 300 and its manifest's hash, the roster's version, the signer and the signature.
+const HEAD: &str = "ac02 aa*32 01 bb*32 cc*64";
+
+#[test]
+fn requests_keep_their_bytes() {
+    let (head, digest) = (decode::<Head>(&bytes(HEAD)).unwrap(), Digest([0xaa; 32]));
+    let newest = SnapshotId { number: 300, manifest: digest };
+    assert_eq!((head.id, head.roster), (newest, 1));
+    let write = |document| Write { id: WriteId([0xdd; 16]), after: 9, name: Name::new("é").unwrap(), document };
+    let known: [(Request, &str); 11] = [
+        (GetStatus.into(), "00"),
+        (GetRoster { newer_than: 2 }.into(), "01 02"),
+        (GetManifests { newest, above: 5 }.into(), "03 ac02 aa*32 05"),
+        (GetBlob { checkpoint: 5, digest }.into(), "04 05 aa*32"),
+        (Attest(digest).into(), "05 aa*32"),
+        (Ask { head, sealed: "abc".into(), ticket: 128 }.into(), &format!("06 {HEAD} 03 616263 8001")),
+        (GetPiece { root: digest, share: 39 }.into(), "07 aa*32 27"),
+        (Stage { manifest: "m".into(), pieces: Vec::new() }.into(), "08 01 6d 00"),
+        (Publish(head).into(), &format!("09 {HEAD}")),
+        (write(Some("abc".into())).into(), "0b dd*16 09 02 c3a9 01 03 616263"),
+        (write(None).into(), "0b dd*16 09 02 c3a9 00"),
+    ];
+    for (request, expected) in known {
+        assert_eq!(encode(&request), bytes(expected), "{}", request.name());
+    }
+}
+
+#[test]
+fn replies_and_refusals_keep_their_bytes() {
+    assert_eq!(encode(&Answer { nonce: [0xee; 12], masked: "abc".into() }), bytes("ee*12 03 616263"));
+    assert_eq!(encode(&Page(vec!["a".into(), "bc".into()])), bytes("02 01 61 02 6263"));
+    assert_eq!(encode(&Refusal::Denied("no".into())), bytes("03 02 6e6f"));
+    assert_eq!(encode(&Refusal::Busy), bytes("05"));
+    let expired = Refusal::Expired(decode(&bytes(HEAD)).unwrap());
+    assert_eq!(encode(&expired), bytes(&format!("08 {HEAD}")));
+}
+
+#[test]
+fn a_request_that_the_role_may_not_send_is_refused_unread() {
+    assert!(matches!(Request::decode_from(Role::Reader, &bytes("08 ff*9")), Err(Refusal::Denied(_))));
+    // The same kind, spelled with a needless second byte.
+    assert!(matches!(Request::decode_from(Role::Reader, &bytes("8800 00 00")), Err(Refusal::Denied(_))));
+    assert!(matches!(Request::decode_from(Role::Librarian, &bytes("08 ff*9")), Err(Refusal::Malformed)));
+}
+
+#[test]
+fn a_list_of_a_million_empty_items_is_refused() {
+    assert!(decode::<Page>(&encode(&vec![Bytes::new(); 1_000_000])).is_err());
+    assert!(Request::decode_from(Role::Librarian, &bytes("08 00 01 00*6")).is_ok());
+    assert!(Request::decode_from(Role::Librarian, &bytes("08 00 c0843d 00*6000000")).is_err());
+}
+
+#[test]
+fn a_refusal_cannot_command_a_terminal_or_flood_a_log() {
+    let hostile = Refusal::Unavailable(format!("\x1b[2J\n{}", "x".repeat(1 << 20)));
+    let shown = decode::<Refusal>(&encode(&hostile)).unwrap().to_string();
+    assert!(shown.len() <= 500 && !shown.contains(char::is_control));
+}

@@ -1,0 +1,165 @@
+use lanternfold_scheme::{Query, Scheme, Settings, Slot};
+use proptest::prelude::{ProptestConfig, any, prop_assert, prop_assert_eq, proptest};
+use rand::rngs::StdRng;
+use rand::seq::index::sample;
+use rand::{RngExt, SeedableRng};
+
+use crate::{answer, borrowed, of_shares};
+
+/// A small library of random settings, whose stripes have random widths and whose last stripe is empty.
+struct Library {
+    scheme: Scheme,
+    /// By stripe and seat.
+    documents: Vec<Vec<Vec<u8>>>,
+    /// By slice, stripe and share.
+    pieces: Vec<Vec<Vec<Vec<u8>>>>,
+    rng: StdRng,
+}
+
+impl Library {
+    fn new(seed: u64) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let usual = |lanes, axes| Settings { lanes, axes, ..Settings::default() };
+        let small = Settings { servers: 9, seats: 3, colluders: 2, silent: 1, ..usual(2, 2) };
+        let shape = [usual(7, 1), usual(3, 2), usual(3, 2), usual(1, 1), usual(2, 2), small][rng.random_range(0..6)];
+        let settings = Settings { slices: rng.random_range(1..=3), slot_bytes: rng.random_range(1..6000), ..shape };
+        let scheme = Scheme::try_from(settings).unwrap();
+        let mut documents: Vec<Vec<Vec<u8>>> = Vec::new();
+        for _ in 0..rng.random_range(1..=10) {
+            let longest = [scheme.slot_bytes, rng.random_range(0..=scheme.slot_bytes)][rng.random_range(0..2)];
+            let document = |_| {
+                let length = [0, longest, rng.random_range(0..=longest)][rng.random_range(0..3)];
+                (0..length).map(|_| rng.random()).collect()
+            };
+            documents.push((0..scheme.seats).map(document).collect());
+        }
+        documents.push(vec![Vec::new(); scheme.seats]);
+        let encode = |slice, stripe: &Vec<Vec<u8>>| {
+            scheme.encode(&borrowed(stripe), slice, scheme.stripe_width(stripe.iter().map(Vec::len).max().unwrap()))
+        };
+        let pieces = (0..scheme.slices).map(|slice| documents.iter().map(|s| encode(slice, s)).collect()).collect();
+        Self { scheme, documents, pieces, rng }
+    }
+
+    fn any_slot(&mut self) -> Slot {
+        Slot(self.rng.random_range(0..self.documents.len() * self.scheme.seats) as u32)
+    }
+
+    fn any_shares(&mut self, count: usize) -> Vec<usize> {
+        sample(&mut self.rng, self.scheme.servers, count).into_vec()
+    }
+
+    /// By slice and share.
+    fn answers(&mut self, slot: Slot) -> Vec<Vec<Vec<u8>>> {
+        let queries = self.scheme.query(slot, self.documents.len(), &mut self.rng);
+        let of_slice = |stripes: &Vec<Vec<Vec<u8>>>| {
+            let of_share = |(share, query)| answer(&self.scheme, query, stripes.iter().map(|pieces| &pieces[share]));
+            queries.iter().enumerate().map(of_share).collect::<Vec<Vec<u8>>>()
+        };
+        self.pieces.iter().map(of_slice).collect()
+    }
+
+    fn decode(&self, shares: &[usize], answers: &[Vec<u8>], slot: Slot) -> Vec<u8> {
+        self.scheme.unfold(shares, &self.scheme.fold(&of_shares(shares, answers)), slot)
+    }
+
+    /// Damages these shares' answers: in one byte that they agree on, in a byte of each one's own, or all over.
+    fn damage(&mut self, answers: &mut [Vec<u8>], liars: &[usize]) {
+        let length = self.scheme.answer_bytes();
+        let (manner, agreed) = (self.rng.random_range(0..3), self.rng.random_range(0..length));
+        for &liar in liars {
+            let own = self.rng.random_range(0..length);
+            let columns = [agreed..agreed + 1, own..own + 1, 0..length][manner].clone();
+            answers[liar][columns].iter_mut().for_each(|byte| *byte ^= self.rng.random_range(1..=255));
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(200))]
+
+    #[test]
+    fn any_large_enough_set_of_answers_decodes_to_the_document_and_zeros(seed in any::<u64>()) {
+        let mut library = Library::new(seed);
+        let (scheme, slot) = (library.scheme, library.any_slot());
+        let mut slices = Vec::new();
+        for answers in library.answers(slot) {
+            let shares = library.any_shares(scheme.answers_needed());
+            slices.push(library.decode(&shares, &answers, slot));
+        }
+        let (stripe, seat) = scheme.stripe_and_seat(slot);
+        let mut expected = library.documents[stripe][seat].clone();
+        let decoded = scheme.assemble(&slices, expected.len());
+        expected.resize(scheme.padded_bytes(), 0);
+        prop_assert!(decoded == expected);
+    }
+
+    #[test]
+    fn masks_can_be_removed_after_folding(seed in any::<u64>()) {
+        let mut library = Library::new(seed);
+        let (scheme, slot) = (library.scheme, library.any_slot());
+        let (answers, shares) = (library.answers(slot).remove(0), library.any_shares(scheme.answers_needed()));
+        let masks: Vec<Vec<u8>> = answers.iter().map(|a| a.iter().map(|_| library.rng.random()).collect()).collect();
+        let sum = |a: &Vec<u8>, b: &Vec<u8>| a.iter().zip(b).map(|(a, b)| a ^ b).collect::<Vec<u8>>();
+        let masked: Vec<_> = answers.iter().zip(&masks).map(|(answer, mask)| sum(answer, mask)).collect();
+        let fold = |all| scheme.fold(&of_shares(&shares, all));
+        prop_assert!(sum(&fold(&masked), &fold(&masks)) == fold(&answers));
+    }
+
+    #[test]
+    fn damage_to_any_byte_of_one_answer_reaches_the_bytes_that_are_verified(seed in any::<u64>()) {
+        let mut library = Library::new(seed);
+        let (scheme, slot) = (library.scheme, library.any_slot());
+        let (mut answers, shares) = (library.answers(slot).remove(0), library.any_shares(scheme.answers_needed()));
+        let length = library.rng.random_range(0..=scheme.slot_bytes);
+        let honest = scheme.assemble(&[library.decode(&shares, &answers, slot)], length);
+        library.damage(&mut answers, &shares[..1]);
+        prop_assert!(scheme.assemble(&[library.decode(&shares, &answers, slot)], length) != honest);
+    }
+
+    #[test]
+    fn as_many_pieces_as_seats_give_back_the_documents_and_any_piece(seed in any::<u64>()) {
+        let mut library = Library::new(seed);
+        let (scheme, shares) = (library.scheme, library.any_shares(library.scheme.seats + 1));
+        let (lost, known) = shares.split_first().unwrap();
+        for (stripe, documents) in library.documents.iter().enumerate() {
+            let slices: Vec<_> = library.pieces.iter().map(|stripes| of_shares(known, &stripes[stripe])).collect();
+            prop_assert!(scheme.extract(&slices, &documents.iter().map(Vec::len).collect::<Vec<_>>()) == *documents);
+            prop_assert!(scheme.rebuild(&slices[0], *lost) == library.pieces[0][stripe][*lost]);
+        }
+    }
+
+    #[test]
+    fn liars_up_to_half_of_the_spare_answers_are_named_exactly(seed in any::<u64>(), empty in any::<bool>()) {
+        let mut library = Library::new(seed);
+        let scheme = library.scheme;
+        let slot = if empty { scheme.slot(library.documents.len() - 1, 0) } else { library.any_slot() };
+        let heard = library.rng.random_range(scheme.answers_needed()..=scheme.servers);
+        let (mut answers, shares) = (library.answers(slot).remove(0), library.any_shares(heard));
+        let spare = shares.len() - scheme.answers_needed() + if empty { scheme.lanes } else { 0 };
+        let liars = &shares[..library.rng.random_range(0..=spare / 2)];
+        library.damage(&mut answers, liars);
+        let named = scheme.locate_liars(&of_shares(&shares, &answers), Some(slot).filter(|_| !empty));
+        prop_assert_eq!(named, Some(liars.to_vec()).filter(|_| spare > 0));
+    }
+
+    #[test]
+    fn more_liars_than_that_never_cost_more_answers_than_are_spare(seed in any::<u64>()) {
+        let mut library = Library::new(seed);
+        let (scheme, slot) = (library.scheme, library.any_slot());
+        let (mut answers, shares) = (library.answers(slot).remove(0), library.any_shares(scheme.servers));
+        let liars = library.rng.random_range(1..=scheme.servers);
+        library.damage(&mut answers, &shares[..liars]);
+        let named = scheme.locate_liars(&of_shares(&shares, &answers), Some(slot)).unwrap_or_default();
+        prop_assert!(named.len() <= (scheme.servers - scheme.answers_needed()) / 2);
+    }
+
+    #[test]
+    fn a_query_of_the_wrong_length_is_refused(stripes in 1..5000usize, length in 0..2000usize, axes in 1..=2usize) {
+        let scheme = Scheme::try_from(Settings { lanes: 3, axes, ..Settings::default() }).unwrap();
+        let right = scheme.query_bytes(stripes);
+        for length in [length, right - 1, right, right + 1] {
+            prop_assert_eq!(scheme.expand(&Query::from(vec![1; length]), stripes).is_ok(), length == right);
+        }
+    }
+}
