@@ -51,8 +51,6 @@ pub struct Layout {
     pub tolerated: usize,
     /// The slice that each cell serves. Cells of one slice are replicas.
     pub cell_slices: Vec<usize>,
-    /// Relays that the readers use: none if they go direct.
-    pub relays: usize,
 }
 
 impl Layout {

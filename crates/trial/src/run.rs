@@ -160,7 +160,6 @@ pub fn describe(client: &Client, generated: Option<Generated>, direct: bool) -> 
         shares: scheme.servers,
         tolerated: scheme.silent,
         cell_slices: roster.cells.iter().map(|cell| cell.slice).collect(),
-        relays: if direct { 0 } else { roster.relays.len() },
     };
     let contents =
         generated.map(|recipe| format!("{} generated documents of {} sizes, ", recipe.documents, recipe.sizes));
@@ -172,7 +171,7 @@ pub fn describe(client: &Client, generated: Option<Generated>, direct: bool) -> 
         scheme.axes,
         scheme.slices,
         roster.cells.len(),
-        layout.relays,
+        if direct { 0 } else { roster.relays.len() },
         roster.librarians.len()
     );
     (layout, setup)

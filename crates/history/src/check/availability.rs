@@ -21,6 +21,7 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
     let unreadable = outages.surely.when(|down| layout.cannot_read(down));
     let unwritable =
         outages.surely.when(|down| (0..layout.cell_slices.len()).any(|cell| layout.is_lost(&[cell], down)));
+    let librarian_down = outages.maybe.when(|down| down.iter().any(|node| matches!(node, Node::Librarian(_))));
     let shed = |op: &&Operation| matches!(op.outcome, Outcome::Refused { why: Refusal::Overload, .. });
     let shedding = Spans::new(case.operations().filter(shed).map(|op| op.called..op.returned).collect());
 
@@ -36,6 +37,8 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
             Outcome::Read { .. } if throughout => {
                 (Promise::PromptRefusal, "completed while too many servers were down to answer it".into())
             }
+            // A writer whose librarian has gone silent waits longer, to learn what became of the write.
+            _ if !op.is_get() && during(&librarian_down).is_some() => continue,
             _ if impossible > Some(REFUSAL_LIMIT) => (Promise::PromptRefusal, "waited over 5 s in an outage".into()),
             Outcome::Refused { why: Refusal::Overload, .. } => continue,
             // With every node up, or while load is being shed, running out of time is overload too.
@@ -62,10 +65,9 @@ impl Layout {
         (0..self.shares).filter(is_out).count() > self.tolerated
     }
 
-    /// Reads must complete while every slice has one cell in order and, if they use relays, one is up.
+    /// Reads must complete while every slice has one cell in order. Without a relay, readers ask the servers themselves.
     fn may_refuse_reads(&self, down: &BTreeSet<Node>) -> bool {
-        let no_relay = self.relays > 0 && (0..self.relays).all(|relay| down.contains(&Node::Relay(relay)));
-        no_relay || self.slices().iter().any(|cells| cells.iter().all(|cell| self.is_lost(&[*cell], down)))
+        self.slices().iter().any(|cells| cells.iter().all(|cell| self.is_lost(&[*cell], down)))
     }
 
     fn cannot_read(&self, down: &BTreeSet<Node>) -> bool {

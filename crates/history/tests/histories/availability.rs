@@ -69,12 +69,9 @@ fn a_lost_cell_stops_reads_only_if_it_has_no_replica() {
 }
 
 #[test]
-fn a_lost_relay_stops_reads_only_if_it_was_the_last() {
-    let faults = vec![Fault { nodes: vec![Node::Relay(0)], ..fault(0, Kill, 0..0) }];
-    let mut history = History { faults, ..history([failed_get(5..9, Refusal::Unavailable)]) };
-    assert_eq!(broken(&[history.clone()]), FINE);
-    history.header.layout.relays = 2;
-    assert_eq!(broken(&[history]), [Promise::Completion]);
+fn a_lost_relay_or_librarian_excuses_no_retrieval() {
+    let faults = [Fault { nodes: vec![Node::Relay(0), Node::Librarian(0)], ..fault(0, Kill, 0..0) }];
+    assert_eq!(under(&faults, failed_get(5..9, Refusal::Unavailable)), [Promise::Completion]);
 }
 
 #[test]

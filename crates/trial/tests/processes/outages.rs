@@ -50,3 +50,15 @@ fn an_outage_that_moves_fails_no_retrieval() {
 fn wiped_servers_rebuild_and_then_stand_in_for_six_others() {
     Trial::run("--seconds 12", "1:wipe:0-5 3:start:0-5 9:kill:6-11").assert_nothing_failed();
 }
+
+#[test]
+fn nothing_acknowledged_is_lost_when_everything_is_killed_at_once() {
+    let faults = "3:kill:0-39,relay0,librarian0 4:start:0-39,relay0,librarian0";
+    Trial::run("--seconds 17 --relays 1", faults).assert_service_resumed();
+}
+
+#[test]
+fn losing_a_relay_fails_nothing() {
+    let faults = "1:kill:relay0 3:start:relay0  5:pause:relay1 8:resume:relay1  10:cut:relay0";
+    Trial::run("--seconds 14 --relays 2", faults).assert_nothing_failed();
+}
