@@ -87,7 +87,7 @@ impl EtcdRegister {
 
     /// The key as etcd describes it, or null. etcd's reads are linearizable unless asked not to be.
     async fn stored(&self) -> Result<Value, RegisterError> {
-        Ok(self.call("range", json!({ "key": self.key })).await?["kvs"][0].take())
+        Ok(self.call("range", json!({ "key": self.key })).await?["kvs"][0].clone())
     }
 
     /// Asks member after member until one answers, so `request` must be safe to carry out more than once.
