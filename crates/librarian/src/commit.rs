@@ -128,7 +128,8 @@ impl Committer {
         }
         // The servers first: whatever head they have was in the register before they had it.
         let on_servers = timeout(REGISTER_LIMIT, newest_head(fleet, &self.librarian.key.public())).await;
-        let known = on_servers.unwrap_or(Err(Refusal::Behind))?.id.max(have.unwrap_or_default());
+        let on_servers = on_servers.unwrap_or(Err(Refusal::Behind))?.id;
+        let known = have.filter(|have| have.number > on_servers.number).unwrap_or(on_servers);
         let held = in_time(self.register.read()).await?;
         let Some(target) = held.filter(|held| held.number > known.number || *held == known) else {
             let state = held.map_or("is empty or damaged".into(), |held| {
@@ -142,7 +143,12 @@ impl Committer {
         };
         if have != Some(target) {
             let peers = Peers::new(fleet.servers(), target.number as usize);
-            let update = history::fetch(&peers, have, target, &Progress::default()).await?;
+            let (have, progress) = (have.filter(|have| have.number < target.number), Progress::default());
+            let update = match history::fetch(&peers, have, target, &progress).await {
+                // What we have was won in a register that had been set back, and no server took it.
+                Err(Refusal::Fork(_)) => history::fetch(&peers, None, target, &progress).await?,
+                update => update?,
+            };
             if let Some(checkpoint) = update.checkpoint {
                 let scheme = fleet.roster.scheme;
                 let seating = offload(move || Seating::new(scheme, Catalog::new(checkpoint))).await;

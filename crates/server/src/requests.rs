@@ -142,7 +142,10 @@ impl Server {
 
     async fn publish(self: &Arc<Self>, head: Head) -> Result<(), Refusal> {
         self.learn(head).await?;
-        self.soon(|ledger| ledger.applied().filter(|applied| applied.number >= head.number())).await.map(drop)
+        self.soon(|ledger| ledger.applied().filter(|applied| applied.number >= head.number())).await?;
+        // Being further on is not enough: a register restored from a copy lets a librarian win a number that is taken.
+        let stray = || Refusal::Unavailable(format!("this snapshot {} is not in the servers' history", head.number()));
+        self.ledger.lock().manifest(head.id).map(drop).ok_or_else(stray)
     }
 
     async fn compact(&self, Compact { snapshot, checkpoint }: Compact) -> Result<(), Refusal> {
