@@ -30,11 +30,13 @@ pub struct Route<'a> {
     /// Relays that this retrieval has left, and whether any of them could be heard.
     left: usize,
     any_heard: bool,
+    /// Those among them that were not even tried, as they had fallen silent before. That may be old news.
+    passed_over: Vec<(usize, Arc<Peer>)>,
 }
 
 impl<'a> Route<'a> {
     pub fn first(shared: &'a Shared) -> Self {
-        let direct = Self { shared, relay: None, left: 0, any_heard: false };
+        let direct = Self { shared, relay: None, left: 0, any_heard: false, passed_over: Vec::new() };
         if shared.options.direct { direct } else { direct.onwards().expect("the servers can always be asked") }
     }
 
@@ -55,14 +57,18 @@ impl<'a> Route<'a> {
         while self.left < fleet.relays.len().min(MOST_RELAYS) {
             let turn = self.shared.relay.load(Relaxed);
             let relay = fleet.relays[turn % fleet.relays.len()].clone();
-            if relay.health().silence < SILENCE {
+            if is_heard(&relay) {
                 return Some(Self { relay: Some((turn, relay)), ..self });
             }
-            // Finds out, for a later retrieval, whether it is back.
+            self.passed_over.push((turn, relay.clone()));
+            // Finds out whether it is back.
             tokio::spawn(async move { _ = timeout(Health::PATIENCE, relay.call(GetStatus)).await });
             self.leave(turn);
         }
-        (!self.any_heard).then_some(self)
+        // Silent ones get a second chance, unless the servers themselves are the better bet.
+        self.passed_over.sort_by_cached_key(|(_, relay)| is_heard(relay));
+        self.relay = self.passed_over.pop_if(|(_, relay)| self.any_heard || is_heard(relay));
+        (self.relay.is_some() || !self.any_heard).then_some(self)
     }
 
     fn leave(&mut self, turn: usize) {
@@ -73,6 +79,7 @@ impl<'a> Route<'a> {
     /// Resolves if the relay stops showing signs of life.
     pub async fn until_silent(&self) {
         let Some((_, relay)) = &self.relay else { return std::future::pending().await };
+        sleep(SILENCE / 2).await;
         while let Some(rest) = SILENCE.checked_sub(relay.health().silence).filter(|rest| !rest.is_zero()) {
             sleep(rest).await;
         }
@@ -164,14 +171,18 @@ impl<'a> Route<'a> {
         part: f32,
         work: impl Future<Output = Result<T, Refusal>>,
     ) -> Result<T, Refusal> {
-        let has_another =
-            self.relay.is_some() && self.left + 1 < self.shared.membership.fleet().relays.len().min(MOST_RELAYS);
-        let limit = if has_another {
-            deadline.min(Instant::now() + self.shared.options.deadline.mul_f32(part))
-        } else {
-            deadline
-        };
-        timeout_at(limit, work).await.unwrap_or(Err(Refusal::Behind))
+        let its_part = Instant::now() + self.shared.options.deadline.mul_f32(part);
+        let mut work = std::pin::pin!(work);
+        match timeout_at(deadline.min(its_part), &mut work).await {
+            Ok(outcome) => outcome,
+            Err(_) if self.has_another() => Err(Refusal::Behind),
+            Err(_) => timeout_at(deadline, work).await.unwrap_or(Err(Refusal::Behind)),
+        }
+    }
+
+    fn has_another(&self) -> bool {
+        let untried = self.left + 1 < self.shared.membership.fleet().relays.len().min(MOST_RELAYS);
+        self.relay.is_some() && (untried || self.passed_over.iter().any(|(_, relay)| is_heard(relay)))
     }
 
     fn home_first(&self, mut cells: Vec<usize>) -> Vec<usize> {
@@ -179,4 +190,8 @@ impl<'a> Route<'a> {
         cells.rotate_left(first);
         cells
     }
+}
+
+fn is_heard(relay: &Peer) -> bool {
+    relay.health().silence < SILENCE
 }
