@@ -111,6 +111,11 @@ impl Ledger {
         Ok(())
     }
 
+    /// A manifest may lose its number, and be swept, while it is still being written. Its file then needs another look.
+    pub fn note_written(&mut self, id: SnapshotId) {
+        self.unwanted.push(File::Manifest(id));
+    }
+
     /// Takes in committed manifests that a peer had and we did not.
     pub fn adopt(&mut self, manifests: &[Arc<Manifest>]) {
         for manifest in manifests {
@@ -135,6 +140,10 @@ impl Ledger {
             for (number, stripe) in checkpoint.stripes().iter().enumerate() {
                 self.seat(&mut view, number, stripe);
             }
+            // The commits that we jump over may have won against manifests that are staged here.
+            let ancestors = std::iter::successors(self.manifest(checkpoint.id()), |one| self.manifest(one.parent_id()));
+            let ancestors: BTreeSet<_> = ancestors.map(|manifest| manifest.id()).collect();
+            self.forget_manifests(0..checkpoint.id().number + 1, |manifest| !ancestors.contains(&manifest.id()));
         }
         for (done, manifest) in update.manifests.iter().enumerate() {
             view.resize(manifest.stripe_count as usize);

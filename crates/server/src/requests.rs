@@ -137,7 +137,9 @@ impl Server {
         })
         .await?;
         let names: Vec<File> = files.iter().map(|&(file, _)| file).collect();
-        self.store.write(files).await.inspect_err(|_| self.ledger.lock().unsaved.extend(names))
+        let outcome = self.store.write(files).await.inspect_err(|_| self.ledger.lock().unsaved.extend(names));
+        self.ledger.lock().note_written(manifest.id());
+        outcome
     }
 
     async fn publish(self: &Arc<Self>, head: Head) -> Result<(), Refusal> {
