@@ -68,6 +68,10 @@ impl Summary {
         let per_get = |total: f64| ratio(total, answered as f64);
         let costs = || histories.iter().map(|history| &history.costs);
         let cpu_ms = totals(costs().flat_map(|costs| costs.cpu_ms.clone()));
+        let mut notes = verdict.notes.clone();
+        if !cpu_ms.contains_key("server") {
+            notes.push("cpu_ms_per_get leaves out the library's nodes, which the generators could not see".into());
+        }
         Self {
             offered: all.len(),
             completed: all.len() - not_found - refused.len(),
@@ -100,7 +104,7 @@ impl Summary {
             seed: histories.first().map(|history| history.header.seed),
             setup: histories.first().map(|history| history.header.setup.clone()),
             shared: histories.first().map(|history| history.header.shared.clone()),
-            notes: verdict.notes.clone(),
+            notes,
         }
     }
 }

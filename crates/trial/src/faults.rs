@@ -71,6 +71,7 @@ impl<'a> Saboteur<'a> {
                 (FaultKind::Kill | FaultKind::Wipe, _) => process.signal(Signal::KILL)?,
                 (FaultKind::Pause, _) => process.signal(Signal::STOP)?,
                 (FaultKind::Resume, _) => process.signal(Signal::CONT)?,
+                (FaultKind::Start, _) if process.is_running() => {}
                 (FaultKind::Start, _) => process.start()?,
                 (FaultKind::Cut, IpAddr::V4(address)) if address != Ipv4Addr::LOCALHOST => {
                     _ = self.cut_off.insert(address)

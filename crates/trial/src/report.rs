@@ -39,14 +39,15 @@ pub fn judge(histories: &[History], clock_error: Micros, with_timeline: bool) ->
             eprintln!("BROKEN {violation}");
         }
     }
-    verdict.notes.iter().for_each(|note| eprintln!("note: {note}"));
+    let summary = Summary::new(histories, &verdict);
+    summary.notes.iter().for_each(|note| eprintln!("note: {note}"));
     let mut out = std::io::stdout().lock();
     if with_timeline {
         for second in timeline(histories) {
             writeln!(out, "{}", serde_json::to_string(&second)?)?;
         }
     }
-    writeln!(out, "{}", serde_json::to_string(&Summary::new(histories, &verdict))?)?;
+    writeln!(out, "{}", serde_json::to_string(&summary)?)?;
     Ok(verdict.violations.is_empty())
 }
 

@@ -1,0 +1,81 @@
+# The trial and its checkers
+
+The problem: show that promises 2, 3 and 4 hold under load and faults, with a tool that is also the benchmark. It must
+not cry wolf, must be seen to catch real bugs, and must take little processor, because on one machine whatever it takes
+is taken from the library. How to use it is in [docs/trial.md](../docs/trial.md). Figures are from a 32-thread Xeon
+(16 cores) that was busy with builds throughout.
+
+## Record now, judge later
+
+During a run a retrieval costs the checker one BLAKE3 hash. Generated documents are made again from their recipe after
+the clock stops, and their hashes go into the history. Comparing on the spot would have needed the library in the
+generator's memory, and cannot judge a read that overtakes its write's acknowledgment or a write from another machine.
+Taking the expected hash from the catalog would have been taking the library's word. `crates/history` depends on no
+other crate of ours, for the same reason.
+
+A history is about 200 bytes an operation. Judging a made-up one of 1.8 million operations in 8 parts (6,000/s for
+5 minutes, 353 MB) took 4.2 s on one core.
+
+## Two independent views of order
+
+Reads and receipts carry snapshot numbers, so most checks are direct: replay each name's writes by snapshot, and compare
+snapshots with times. They name the operation at fault. But they believe the numbers, so Porcupine (`porcupine-rs`) also
+searches for a legal order from times and values alone.
+
+That search is exponential in overlapping reads, and Zipf traffic sends 9% of all reads to one name. Given every read, it
+had not decided 1,000 overlapping ones when its 10 s ran out. Of the reads that saw one write, only the first to return
+and the last to begin constrain the order; given just those, the same case takes under 10 ms. Dropping reads can never
+make a good history look bad. The cost of the crate: it pulls in `criterion` as an ordinary dependency.
+
+With replicas linearizability is skipped, and the output says so. A head that is still being published can be seen in
+one cell and then not in another, which no promise forbids.
+
+## When a refusal is a violation
+
+A fault takes time to bite, and a node to come back. So there are two sets of down times: *maybe* down excuses a refusal,
+and *surely* down demands one. The tests go further, and require no failed retrieval at all where the checker would
+excuse some, as while an outage moves.
+
+A missed deadline is ambiguous: it is what overload looks like, and also what a stall behind a paused server looks like.
+Always excusing it would let the commonest bug pass; never excusing it would fail every overload run. It is excused
+only while all nodes are up or load is being shed.
+
+The first version excused reads while every relay was down. Readers turned out to fall back on the servers, so it no
+longer does. It also held writes to the 5 s limit while their librarian was down; but a writer then waits up to 12 s on
+purpose, to learn the outcome, and the limit was narrowed to outages of servers (b0353cd).
+
+## Libraries that others write to
+
+A second run on one library, or one part of a shared load, reads bytes that its own history does not explain. Calling
+that a violation would be false, and ignoring all mismatches would check nothing. Strangers show as snapshots that the
+recorded writes cannot have made. Only then are *unknown* bytes excused, and counted; bytes that the history knows to be
+replaced or refused are still violations. With all the histories the check is exact again.
+
+## Cutting a node off
+
+| Option | Why not |
+| --- | --- |
+| A proxy in front of each node | Its kernel goes on acknowledging packets, and it adds copies to every byte |
+| A blackhole route, or a drop on the way out | The sender gets an error at once, which is a reset in all but name |
+| Running `nft` on the machine's own firewall | Needs the program and root, and a killed trial leaves its rules behind |
+| **nf_tables over netlink, in a namespace of our own** | Chosen: about 180 lines, drops on arrival, and dies with the last process |
+
+The first three were ruled out by reasoning, not built. The chosen one was seen to work as root and as `nobody`: a
+connection times out while cut, and succeeds once healed.
+
+## Can the checkers fail?
+
+Each has a hand-made bad history beside its innocent twin. On real processes, with a bug planted in a debug build:
+
+| Planted | Must be caught as |
+| --- | --- |
+| The librarian acknowledges 300 ms before it publishes | `visibility` |
+| A reader keeps its first pin | `visibility`, `linearizable` |
+| Servers answer from their oldest snapshot, and the reader does not verify | `exact_bytes` |
+| Every server damages its answers | `completion` |
+
+## What the trials found
+
+The 19 tests on real processes passed at their first run, which was not expected; also confined to two threads of the
+busy machine (352 s in all).
+
