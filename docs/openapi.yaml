@@ -240,7 +240,7 @@ components:
         application/json:
           schema:
             type: object
-            required: [catalog, download, refresh_problem, can_write, slot_bytes, status, status_age_seconds]
+            required: [catalog, download, refresh_problem, can_write, slot_bytes, test, status, status_age_seconds]
             properties:
               catalog:
                 type: [object, "null"]
@@ -256,6 +256,7 @@ components:
                 oneOf: [{ $ref: "#/components/schemas/Problem" }, { type: "null" }]
               can_write: { type: boolean }
               slot_bytes: { type: integer, description: The size of the largest document }
+              test: { type: boolean, description: "A test library, whose shares may all belong to one operator" }
               status:
                 oneOf: [{ $ref: "#/components/schemas/Status" }, { type: "null" }]
               status_age_seconds: { type: [integer, "null"] }

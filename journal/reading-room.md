@@ -48,6 +48,7 @@ only the room's own memory.
 
 - **The timer is slow.** 60,000 rooms asking 40 servers every 10 s would be 240,000 requests a second. At five minutes it
   is 8,000. So the banner can be five minutes late; the status view always asks afresh, and a refusal is shown at once.
+  While the library cannot answer, the timer runs at 30 s, so that the banner does not outlast the outage by much.
 - **A failure triggers nothing.** Checking the status after a failed opening would be friendlier, but one path that does
   so after a failed verification would tell a relay that its tampering hit. So no outcome of an opening causes a request,
   and the failed verification has no "Try again".
@@ -59,6 +60,9 @@ only the room's own memory.
 Replace and Delete were first buttons on the open document, which is where anyone would look for them. But operators see
 every write. A retrieval followed by "delete X" from the same address tells them what was retrieved, and the page
 offered no other way to delete. They now have their own view with its own search, and a test counts no retrieval there.
+
+The first test that dragged real files found another: the page accepted `dragover` but not `dragenter`, so a file let go
+just as it crossed into another element was not taken.
 
 ## Not hidden
 

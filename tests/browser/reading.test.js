@@ -41,6 +41,7 @@ test("a PDF is drawn, can be read aloud and copied, and says where it was verifi
   await sees(page, "#seal", `Verified at snapshot ${snapshot}. No server can tell which document this was.`);
   await page.getByText("Why?").click();
   await sees(page, "#seal p", "Any four servers that compare notes see only noise");
+  await sees(page, "#seal .for-tests", "this is a test library");
   await assertAccessible(page);
 });
 

@@ -30,7 +30,7 @@ try {
   await page.getByRole("button", { name: "Status" }).click();
   await sees(page, "#status-lead", "3 of 40");
   await sees(page, "#checked", "Checked");
-  await page.setViewportSize({ width: 1280, height: 700 });
+  await page.setViewportSize({ width: 1280, height: 760 });
   await shoot("room-status");
 } finally {
   await browser.close();

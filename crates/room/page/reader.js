@@ -8,6 +8,7 @@ import { pdfSheets } from "./pdf.js";
 
 const ZOOMS = [0.6, 0.8, 1, 1.25, 1.5, 2];
 const MAX_TEXT_PAGES = 2000;
+const WIDEST_LAYOUT = 132;
 const sheets = byId("sheets");
 /** `{ name, ended, bytes }`, where `ended` aborts when another document takes its place. */
 let current = null;
@@ -53,7 +54,9 @@ function showFrame() {
 
 function notify({ tone, symbol = "alert", title, detail, cause, extra }) {
   // Focus on a button that is about to go would be lost to the top of the page.
-  if (document.activeElement === document.body || sheets.contains(document.activeElement)) sheets.focus();
+  if (document.activeElement === document.body || sheets.contains(document.activeElement)) {
+    sheets.focus({ focusVisible: false });
+  }
   const parts = [icon(symbol), make("h3", {}, title), make("p", {}, detail), cause && make("small", {}, cause), extra];
   sheets.replaceChildren(make("div", { class: "notice", "data-tone": tone }, ...parts));
   announce(`${title}. ${detail}`);
@@ -61,7 +64,7 @@ function notify({ tone, symbol = "alert", title, detail, cause, extra }) {
 
 function failure({ kind, message }, name) {
   const status = button("See the library’s status", () => showView("status"));
-  const retry = () => make("div", { class: "actions" }, button("Try again", () => (sheets.focus(), open(name)), "primary"), status);
+  const retry = () => make("div", { class: "actions" }, button("Try again", () => open(name), "primary"), status);
   switch (kind) {
     case "not_found": {
       const detail = "It has been deleted since the list was made. To the servers this looked like any other retrieval.";
@@ -96,7 +99,14 @@ function textSheets(bytes) {
   }
   if (/[\0-\x06]/.test(text)) return null;
   const pages = text.split("\f").filter((page) => page.trim());
-  return pages.length ? (pages.length > MAX_TEXT_PAGES ? [text] : pages).map((page) => make("pre", { class: "sheet text" }, page)) : null;
+  if (pages.length === 0) return null;
+  // Text that was laid out in lines keeps them, at a size that fits. Text with a paragraph to a line flows.
+  const widths = text.split("\n").map((line) => line.trimEnd().length).filter(Boolean).sort((a, b) => a - b);
+  const columns = widths[Math.floor(widths.length * 0.98)];
+  sheets.style.setProperty("--columns", Math.max(columns + 2, 80));
+  const style = columns > WIDEST_LAYOUT ? "flowing" : "laid-out";
+  const sheet = (page) => make("div", { class: "sheet text" }, make("pre", { class: style }, page));
+  return (pages.length > MAX_TEXT_PAGES ? [text] : pages).map(sheet);
 }
 
 function cannotShow(bytes) {

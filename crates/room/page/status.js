@@ -48,7 +48,8 @@ function showUnknown(line, banner) {
 
 export const showClosed = () => showUnknown("Not running", "The reading room has stopped. Start Lanternfold again to go on.");
 
-export function update({ status, status_age_seconds: age, catalog, refresh_problem }) {
+export function update({ status, status_age_seconds: age, catalog, refresh_problem, test }) {
+  for (const caveat of document.querySelectorAll(".for-tests")) caveat.hidden = !test;
   if (!status) {
     if (refresh_problem) showUnknown("Not connected", `The library did not say how it is: ${refresh_problem.message}`);
     return;

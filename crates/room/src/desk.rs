@@ -18,6 +18,8 @@ use crate::shelf::{Results, Shelf, Stock};
 
 /// Until there is a catalog nothing can be searched, so the first one is tried for more often.
 const FIRST_CATALOG_RETRY: Duration = Duration::from_secs(5);
+/// So that the page does not go on reporting an outage long after its end.
+const OUTAGE_RETRY: Duration = Duration::from_secs(30);
 
 pub struct Desk {
     library: Arc<dyn Library>,
@@ -34,6 +36,7 @@ pub struct Overview {
     refresh_problem: Option<Problem>,
     can_write: bool,
     slot_bytes: usize,
+    test: bool,
     status: Option<Status>,
     status_age_seconds: Option<u64>,
 }
@@ -55,10 +58,15 @@ impl Desk {
         // A catalog kept from last time can be searched while the library is out of reach.
         self.restock().await;
         loop {
-            let _kept_for_the_overview = tokio::join!(self.refresh(), self.status());
+            let (refreshed, status) = tokio::join!(self.refresh(), self.status());
             self.library.tidy().await;
-            let wait = if self.shelf.stock().is_some() { period } else { period.min(FIRST_CATALOG_RETRY) };
-            tokio::time::sleep(wait).await;
+            let answering = refreshed.is_ok() && status.is_ok_and(|status| status.shares_up >= status.shares_needed);
+            let wait = match self.shelf.stock() {
+                None => FIRST_CATALOG_RETRY,
+                Some(_) if !answering => OUTAGE_RETRY,
+                Some(_) => period,
+            };
+            tokio::time::sleep(wait.min(period)).await;
         }
     }
 
@@ -70,6 +78,7 @@ impl Desk {
             refresh_problem: self.refresh_problem.lock().clone(),
             can_write: self.library.can_write(),
             slot_bytes: self.library.slot_bytes(),
+            test: self.library.is_test(),
             status,
             status_age_seconds: asked.map(|asked| asked.elapsed().as_secs()),
         }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use lanternfold_client::{Catalog, Client, Error, LibraryStatus, Name, Receipt, Retrieved};
 use serde::Serialize;
 
-/// Only `refresh`, `status`, `get`, `put` and `delete` use the network. [`Client`] describes each.
+/// Only `refresh`, `status`, `get`, `put` and `delete` use the network. [`Client`] describes them.
 #[async_trait]
 pub trait Library: Send + Sync + 'static {
     fn snapshot(&self) -> Option<u64>;
@@ -15,6 +15,8 @@ pub trait Library: Send + Sync + 'static {
     fn progress(&self) -> Option<(u64, u64)>;
     fn can_write(&self) -> bool;
     fn slot_bytes(&self) -> usize;
+    /// Whether the roster waives the rule that no operator runs too many shares.
+    fn is_test(&self) -> bool;
 
     async fn refresh(&self) -> Result<u64, Error>;
     async fn tidy(&self);
@@ -55,6 +57,10 @@ impl Library for Client {
 
     fn slot_bytes(&self) -> usize {
         self.scheme().slot_bytes
+    }
+
+    fn is_test(&self) -> bool {
+        self.fleet().roster.test
     }
 
     async fn refresh(&self) -> Result<u64, Error> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use lanternfold_client::{Catalog, Entry, Error, Name, Receipt, Retrieved};
+use lanternfold_client::{Catalog, Entry, Error, LibraryStatus, Name, Receipt, Retrieved};
 use lanternfold_room::{Library, Room, Settings, Status};
 use lanternfold_scheme::{Scheme, Slot};
 use serde_json::{Value, json};
@@ -48,6 +48,9 @@ impl Library for Recorder {
     fn slot_bytes(&self) -> usize {
         16
     }
+    fn is_test(&self) -> bool {
+        true
+    }
     async fn refresh(&self) -> Result<u64, Error> {
         self.record("refresh");
         if self.has_catalog { Ok(0) } else { std::future::pending().await }
@@ -55,7 +58,8 @@ impl Library for Recorder {
     async fn tidy(&self) {}
     async fn status(&self) -> Result<Status, Error> {
         self.record("status");
-        Err(Error::Refused("not asked about here".into()))
+        let library = LibraryStatus { name: "recorder".into(), snapshot: 7, spare_failures: 6, nodes: Vec::new() };
+        Ok(Status { shares: 40, shares_needed: 34, shares_up: 40, library })
     }
     async fn get(&self, name: &Name) -> Result<Retrieved, Error> {
         self.record("query");
