@@ -33,6 +33,10 @@ of 13,619 keystrokes. The 400,000 names are generated, with skewed party names. 
 The first index takes 0.55 to 0.68 s. An update after an upload takes 73 to 76 ms, and a search that arrives meanwhile
 waits for it, so that one can miss the 50 ms.
 
+Through the reading room's HTTP API, on a running library of 400,000 generated names (`doc-123456`, so 400,000 distinct
+words), the test profile and a load average of 40, 37 keystrokes took 6 to 32 ms each. A new room could search 1.1 s after
+it started, the catalog's download over loopback included, and held 140 MB.
+
 | Typed | Wanted case first | In the first ten |
 | --- | --- | --- |
 | Parties | 82% | 98% |
@@ -52,5 +56,6 @@ words after it, and "v", which begins "ve", is in every name. The benchmark now 
 
 ## Limits
 
-Other scripts are searched through their transliteration. Abbreviations are not expanded: "Ass'n" does not find
+A word of three letters or fewer must be typed right, since Doe is not Roe. Other scripts are searched through their
+transliteration. Abbreviations are not expanded: "Ass'n" does not find
 "Association", though a search of three or more words still lists names that lack just one of them, and says so.

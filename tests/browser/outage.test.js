@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { assertAccessible, open, sees } from "./support/browser.js";
+import { assertAccessible, linger, open, sees, until } from "./support/browser.js";
 import { RULINGS } from "./support/documents.js";
 import { suite } from "./support/suite.js";
 
@@ -66,9 +66,20 @@ test("with 7 down an opening is refused and search still works; when one returns
   await sees(page, ".sheet", "So ordered");
 });
 
+test("a refusal takes the place of an older, better status", async () => {
+  const readers = await library.room("reader");
+  const page = await enter(readers);
+  await until(async () => (await (await fetch(`${readers.address}v1/status`)).json()).shares_up === 34);
+  await sees(page, "#health", "34 of 40");
+  await sees(page, "#count", "in the library");
+  await linger();
+  library.signal("SIGKILL", servers(25));
+  await open(page, "reyes");
+  await sees(page, "#health", "The last opening was refused");
+});
+
 test("with 7 down an upload is never shown as acknowledged", async () => {
   const page = await enter(room);
-  library.signal("SIGKILL", servers(25));
   await page.getByRole("button", { name: "Add or delete" }).click();
   await page.locator("#files").setInputFiles({ name: "late.txt", mimeType: "text/plain", buffer: Buffer.from("late") });
   await sees(page, "#writes li", /Not stored|Not acknowledged/);

@@ -73,7 +73,7 @@ test("replacing and deleting ask first, and retrieve nothing", async () => {
   await page.getByRole("button", { name: `Delete ${PDF}` }).click();
   await answer("Delete");
   await sees(page, "#writes li", "Deleted. Acknowledged");
-  await sees(page, "#change-count", "0 documents found");
+  await sees(page, "#change-count", "No name matches");
   await assert.rejects(stored(PDF), { code: 3 });
 });
 

@@ -5,6 +5,7 @@ import * as api from "./api.js";
 import { announce, button, byId, icon, make, number, setText, showView, size } from "./dom.js";
 import { describe } from "./names.js";
 import { pdfSheets } from "./pdf.js";
+import { noteOpening } from "./status.js";
 
 const ZOOMS = [0.6, 0.8, 1, 1.25, 1.5, 2];
 const MAX_TEXT_PAGES = 2000;
@@ -21,6 +22,7 @@ export async function open(name) {
   const waiting = "Every server is working through its share. None of them knows what for.";
   notify({ symbol: "split", title: "Retrieving privately", detail: waiting, extra: make("progress", { "aria-label": "Retrieving" }) });
   const { bytes, snapshot, problem } = await api.retrieve(name).catch((problem) => ({ problem }));
+  noteOpening(problem?.kind === "refused");
   if (opening !== current) return;
   if (problem) return notify(failure(problem, name));
 

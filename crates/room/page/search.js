@@ -38,7 +38,7 @@ function show(typed, results) {
   choose(Math.max(kept, 0));
 }
 
-function summary(typed, { total, partial, documents }) {
+export function summary(typed, { total, partial, documents }) {
   if (total === 0) return typed ? "No name matches. Try fewer words, or the docket number." : "The library is empty.";
   const cut = documents.length < total ? `, ${typed ? "best" : "first"} ${documents.length} shown` : "";
   if (partial) return `No name has every word. ${number(total)} with all but one${cut}`;

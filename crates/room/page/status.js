@@ -14,6 +14,12 @@ const STATES = {
 const look = (state) => STATES[state] ?? ["warn", state];
 let drawn;
 let checking = false;
+let refusedAt = 0;
+
+/** A refusal casts doubt on an older status. It only changes what is shown: no opening may cause a check. */
+export function noteOpening(refused) {
+  refusedAt = refused ? Date.now() : 0;
+}
 
 function verdict({ shares, shares_up: up, shares_needed: needed, spare_failures: spareForWrites, nodes }) {
   const spare = up - needed;
@@ -56,7 +62,9 @@ export function update({ status, status_age_seconds: age, catalog, refresh_probl
   }
   const { tone, title, detail } = verdict(status);
   const stale = catalog && refresh_problem && `The list of names may be out of date: ${refresh_problem.message}`;
-  showHealth(tone, `${status.shares_up} of ${status.shares} shares up`, tone === "good" ? stale : `${title}. ${detail}`);
+  const doubtful = tone !== "bad" && refusedAt > Date.now() - 1000 * age;
+  if (doubtful) showHealth("warn", "The last opening was refused");
+  else showHealth(tone, `${status.shares_up} of ${status.shares} shares up`, tone === "good" ? stale : `${title}. ${detail}`);
   if (!checking) setText("checked", age < 60 ? "Checked less than a minute ago" : `Checked ${counted(Math.floor(age / 60), "minute")} ago`);
 
   const state = JSON.stringify([status, catalog]);

@@ -3,6 +3,7 @@
 
 import * as api from "./api.js";
 import { button, byId, confirm, counted, make, number, setText, showView, size } from "./dom.js";
+import { summary } from "./search.js";
 
 /** Leaves some of the browser's six connections for reading. */
 const AT_ONCE = 4;
@@ -27,6 +28,7 @@ function submit(changes) {
   for (const { row } of entries.toReversed()) byId("writes").prepend(row);
   tally.changes += entries.length;
   entries.forEach(enqueue);
+  entries[0]?.row.scrollIntoView({ block: "nearest" });
 }
 
 function enqueue(entry) {
@@ -84,7 +86,7 @@ async function findChangeable() {
   const typed = byId("change-query").value;
   const results = typed.trim() ? await api.search(typed, CHANGEABLE_SHOWN).catch(() => null) : null;
   if (typed !== byId("change-query").value) return;
-  setText("change-count", results ? `${counted(results.total, "document")} found` : "Nothing is opened, and no search leaves this computer.");
+  setText("change-count", results ? summary(typed, results) : "Nothing is opened, and no search leaves this computer.");
   byId("changeable").replaceChildren(...(results?.documents ?? []).map(changeable));
 }
 
