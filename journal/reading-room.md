@@ -64,6 +64,16 @@ offered no other way to delete. They now have their own view with its own search
 The first test that dragged real files found another: the page accepted `dragover` but not `dragenter`, so a file let go
 just as it crossed into another element was not taken.
 
+## Can the tests fail?
+
+One build was broken on purpose in four ways: documents cacheable, a refresh at each search, a status check after a
+failed verification, and no check of `Origin`. The five tests in `tests/browser/privacy.test.js` that guard those failed
+(the cache also left names in the browser's profile), and the other four passed.
+
+Retrievals are counted by the relay, and traffic while typing by the kernel. The failed verification is the one outcome
+that the browser tests fake; `crates/room/tests/http.rs` checks that the room sends nothing after one. Accessibility is
+checked with axe and by keyboard. Nobody has tried a real screen reader, or any browser but Chromium.
+
 ## Not hidden
 
 Saving puts the name in the browser's list of downloads. How long a person reads before opening the next document says

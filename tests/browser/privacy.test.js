@@ -54,7 +54,7 @@ test("a document deleted since it was listed is one retrieval too, and is said t
 
 test("typing and choosing send not one byte to the library", async () => {
   const page = await enter(room);
-  await sees(page, "#health", "40 of 40");
+  await sees(page, "#health", "shares up");
   await linger();
   const before = await room.traffic();
   await page.keyboard.type("housing authority 17-266", { delay: 30 });

@@ -14,11 +14,12 @@ const STATES = {
 const look = (state) => STATES[state] ?? ["warn", state];
 let drawn;
 let checking = false;
-let refusedAt = 0;
+let doubtful = false;
+let lastAge = 0;
 
 /** A refusal casts doubt on an older status. It only changes what is shown: no opening may cause a check. */
 export function noteOpening(refused) {
-  refusedAt = refused ? Date.now() : 0;
+  doubtful = refused;
 }
 
 function verdict({ shares, shares_up: up, shares_needed: needed, spare_failures: spareForWrites, nodes }) {
@@ -62,8 +63,9 @@ export function update({ status, status_age_seconds: age, catalog, refresh_probl
   }
   const { tone, title, detail } = verdict(status);
   const stale = catalog && refresh_problem && `The list of names may be out of date: ${refresh_problem.message}`;
-  const doubtful = tone !== "bad" && refusedAt > Date.now() - 1000 * age;
-  if (doubtful) showHealth("warn", "The last opening was refused");
+  if (age < lastAge) doubtful = false;
+  lastAge = age;
+  if (doubtful && tone !== "bad") showHealth("warn", "The last opening was refused");
   else showHealth(tone, `${status.shares_up} of ${status.shares} shares up`, tone === "good" ? stale : `${title}. ${detail}`);
   if (!checking) setText("checked", age < 60 ? "Checked less than a minute ago" : `Checked ${counted(Math.floor(age / 60), "minute")} ago`);
 
@@ -104,7 +106,7 @@ async function check() {
   checking = true;
   setText("checked", "Checking…");
   const [status] = await Promise.allSettled([api.status(), api.refresh()]);
-  checking = false;
+  checking = doubtful = false;
   if (status.value) announce(verdict(status.value).title);
 }
 
