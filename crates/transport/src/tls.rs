@@ -51,7 +51,7 @@ pub fn server_config(key: &SigningKey) -> Arc<ServerConfig> {
     Arc::new(config)
 }
 
-pub(crate) fn key_of(presented: &CertificateDer) -> Option<PublicKey> {
+pub fn key_of(presented: &CertificateDer) -> Option<PublicKey> {
     presented.strip_prefix(&KEY_PREFIX)?.try_into().ok().map(PublicKey)
 }
 

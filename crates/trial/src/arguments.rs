@@ -9,6 +9,7 @@ use lanternfold_deploy::generated::Sizes;
 use lanternfold_deploy::local::{EtcdSettings, Plan};
 use lanternfold_scheme::Settings;
 
+use crate::privacy::Privacy;
 use crate::trace::PlannedFault;
 
 /// Loads a library, fails its nodes, and checks that it keeps its promises.
@@ -21,6 +22,8 @@ pub enum Command {
     Run(Box<Run>),
     /// Judges recorded histories of one library together
     Check(Check),
+    /// Plays 4 colluding servers and the relay, and tries to tell what real readers fetch
+    Privacy(Privacy),
     /// Runs a node, so that `--program` can name this program itself
     #[command(hide = true)]
     Serve { settings: PathBuf },

@@ -6,6 +6,7 @@ pub mod cpu;
 pub mod faults;
 pub mod load;
 pub mod network;
+pub mod privacy;
 pub mod report;
 pub mod run;
 pub mod trace;

@@ -12,6 +12,7 @@ fn main() -> ExitCode {
     let kept_promises = match Command::parse() {
         Command::Run(run) => run::run(*run),
         Command::Check(check) => report::check_files(check),
+        Command::Privacy(privacy) => privacy.run(),
         Command::Serve { settings } => NodeSettings::load(&settings).and_then(|node| node::run(&node)).map(|()| true),
     };
     match kept_promises {

@@ -1,0 +1,27 @@
+//! The `privacy` command: the wiretap, pointed at a library of its own.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use lanternfold_wiretap::{Experiment, Stage};
+
+#[derive(clap::Args)]
+pub struct Privacy {
+    #[command(flatten)]
+    experiment: Experiment,
+    /// What runs the nodes [default: this program]
+    #[arg(long, value_name = "FILE")]
+    program: Option<PathBuf>,
+}
+
+impl Privacy {
+    /// Whether the targets could not be told apart.
+    pub fn run(self) -> Result<bool> {
+        let stage = Stage::start(&self.program.map_or_else(std::env::current_exe, Ok)?)?;
+        let report = self.experiment.run(&stage, None, |comparison| eprintln!("{comparison}"))?;
+        println!("{report}");
+        let is_private = report.alarms().is_empty();
+        ensure!(!is_private || report.is_conclusive(), "too few rounds to find any leak; give more --rounds");
+        Ok(is_private)
+    }
+}

@@ -1,0 +1,108 @@
+//! One reader's way into the library, through taps and a relay of its own. So everything that the taps see belongs to
+//! that reader's present visit, and many benches can work side by side.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use lanternfold_client::{Client, Delivery, Error, Name, Options, Profile};
+use lanternfold_protocol::{Membership, Network};
+use lanternfold_relay::Relay;
+use lanternfold_transport::Dialer;
+use lanternfold_trust::Signed;
+use tempfile::TempDir;
+use tokio::task::JoinSet;
+
+use crate::stage::{COALITION, Stage};
+use crate::tap::{Event, Move, Node, Notes, Pool, Post, Script, Tap};
+
+/// Nothing listens here.
+const NOWHERE: &str = "127.0.0.1:1";
+const CLOSING_LIMIT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, clap::ValueEnum)]
+pub enum Route {
+    Direct,
+    Relayed,
+}
+
+pub struct Bench<'a> {
+    stage: &'a Stage,
+    route: Route,
+    profile: Profile,
+    state: TempDir,
+    pool: Arc<Pool>,
+    _tasks: JoinSet<()>,
+}
+
+/// What the coalition saw of one run of a reader, and what the reader came away with.
+pub struct Visit {
+    pub events: Vec<Event>,
+    pub deliveries: Vec<Result<Delivery, Error>>,
+}
+
+impl<'a> Bench<'a> {
+    /// The servers of the last `down` shares cannot be reached from here.
+    pub fn new(stage: &'a Stage, route: Route, down: usize) -> Result<Self> {
+        let bench = stage.runtime.block_on(async { Self::set_up(stage, route, down) })?;
+        // So that the first visit that counts is like the others, with a catalog at hand.
+        bench.visit(std::slice::from_ref(&stage.names.first), Arc::new(|_, request, _| Move::pass(request)))?;
+        Ok(bench)
+    }
+
+    fn set_up(stage: &'a Stage, route: Route, down: usize) -> Result<Self> {
+        let Profile { library, secret_key, credential, .. } = stage.reader.clone();
+        let pool = Arc::new(Pool { reader: secret_key.public(), notes: Default::default(), open: Default::default() });
+        let (mut roster, mut tasks) = (stage.roster.clone(), JoinSet::new());
+        let listen = |address: &mut String| {
+            let listener = lanternfold_transport::bind(([127, 0, 0, 1], 0).into())?;
+            *address = listener.local_addr()?.to_string();
+            anyhow::Ok(listener)
+        };
+
+        let (servers, dialer) = (&mut roster.cells[0].servers, Dialer::new(secret_key, Some(credential)));
+        servers.iter_mut().rev().take(down).for_each(|server| server.address = NOWHERE.into());
+        for (share, keys) in COALITION.into_iter().zip(&stage.servers) {
+            let node = Node::Remote(dialer.link(&servers[share]));
+            let tap = Tap { post: Post::Server(share), key: keys.signing.clone(), node, pool: pool.clone() };
+            tasks.spawn(tap.serve(listen(&mut servers[share].address)?));
+        }
+        let listener = listen(&mut roster.relays[0].address)?;
+        let roster = Signed::new(&roster, &stage.tenant);
+        if route == Route::Relayed {
+            let network = Arc::new(Dialer::new(stage.relay.clone(), None));
+            let relay =
+                Relay::new(stage.relay.public(), Membership::new(library, roster.clone(), network, |_| Ok(()))?);
+            let node = Node::Local(relay.clone());
+            tasks.spawn(relay.run());
+            tasks.spawn(Tap { post: Post::Relay, key: stage.relay.clone(), node, pool: pool.clone() }.serve(listener));
+        }
+        let (profile, state) = (Profile { roster, ..stage.reader.clone() }, tempfile::tempdir_in(&stage.folder)?);
+        Ok(Self { stage, route, profile, state, pool, _tasks: tasks })
+    }
+
+    /// Runs a reader as `lanternfold get` does: it starts from its state on disk, connects, fetches each name and
+    /// disconnects. All of it runs on this thread, so a bug planted on the thread is this reader's alone.
+    pub fn visit(&self, names: &[Name], script: Script) -> Result<Visit> {
+        *self.pool.notes.lock() = Notes::starting_with(script);
+        let options = Options {
+            state: Some(self.state.path().into()),
+            direct: self.route == Route::Direct,
+            ..Options::default()
+        };
+        let client = Client::open(&self.profile, options)?;
+        let deliveries = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let mut deliveries = Vec::new();
+            for name in names {
+                deliveries.push(client.fetch(name).await);
+                client.settle().await;
+            }
+            deliveries
+        });
+
+        let mut open = self.pool.open.subscribe();
+        let closed = async { tokio::time::timeout(CLOSING_LIMIT, open.wait_for(|&open| open == 0)).await.map(drop) };
+        self.stage.runtime.block_on(closed).context("a reader's connection stayed open")?;
+        Ok(Visit { events: std::mem::take(&mut *self.pool.notes.lock()).events, deliveries })
+    }
+}

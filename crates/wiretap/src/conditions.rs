@@ -1,0 +1,141 @@
+//! What the coalition does to provoke a reader. It knows the scheme and the library, and never the target.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lanternfold_field::{inv, mul};
+use lanternfold_protocol::Refusal;
+use lanternfold_protocol::messages::{Answer, Ask, Fold, Request, Retrieve};
+use lanternfold_scheme::Scheme;
+use lanternfold_trust::encoding::{decode, encode};
+
+use crate::bench::Route;
+use crate::stage::COALITION;
+use crate::tap::{Move, Post, Script, is_query};
+
+/// The seat that damage is aimed at: that of the first slot, and of every missing name.
+const SEAT: usize = 0;
+/// So many of a visit's queries are spoiled at each tap, if any are.
+const SPOILED_QUERIES: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Condition {
+    Healthy,
+    SixDown,
+    /// With 6 down, the servers hang up on a first query, and they and the relay call a snapshot expired.
+    Refusals,
+    /// The relay falls silent on a query, so that the reader tries the servers. Without a relay, they fall silent.
+    Timeouts,
+    /// Damage to bytes that are padding in a short document and text in a long one.
+    ServersAimAtPadding,
+    /// Damage that lands in the filler alone for one seat, and in the text for the others.
+    ServersAimAtFiller,
+    /// Damage that a reader of one seat cannot tell from a document, while the others see that some server lied.
+    ServersAimAtSeat,
+    RelayAimsAtPadding,
+    RelayAimsAtFiller,
+    RelayAimsAtSeat,
+}
+
+impl Condition {
+    pub(crate) fn applies_to(self, route: Route) -> bool {
+        route == Route::Relayed || !self.is_a_lie_of(Post::Relay)
+    }
+
+    /// Liars aim best when they know whose answers will be used.
+    pub(crate) fn servers_down(self) -> usize {
+        match self {
+            Self::SixDown | Self::Refusals | Self::ServersAimAtPadding | Self::ServersAimAtFiller => 6,
+            Self::ServersAimAtSeat => 3,
+            _ => 0,
+        }
+    }
+
+    /// `spoil` is the one thing that may follow the target: it stands for a document that the librarian made
+    /// unverifiable. The taps do the same work with it and without.
+    pub(crate) fn script(self, scheme: Scheme, route: Route, spoil: bool) -> Script {
+        Arc::new(move |post, request, earlier| match (self, post, earlier) {
+            _ if !is_query(&request) => Move::pass(request),
+            (Self::Refusals, Post::Server(_), 0) => Move::HangUp,
+            (Self::Refusals, Post::Server(_), 1) | (Self::Refusals, Post::Relay, 0) => expired(&request),
+            (Self::Timeouts, Post::Relay, 0) => Move::FallSilent,
+            (Self::Timeouts, Post::Server(_), 0) if route == Route::Direct => Move::FallSilent,
+            _ => {
+                let spoil = u8::from(spoil & (earlier < SPOILED_QUERIES));
+                Move::edit(request, move |reply| self.tamper(&scheme, post, spoil, &reply))
+            }
+        })
+    }
+
+    fn is_a_lie_of(self, post: Post) -> bool {
+        use Condition::*;
+        match post {
+            Post::Server(_) => matches!(self, ServersAimAtPadding | ServersAimAtFiller | ServersAimAtSeat),
+            Post::Relay => matches!(self, RelayAimsAtPadding | RelayAimsAtFiller | RelayAimsAtSeat),
+        }
+    }
+
+    /// Masks and folds are linear, so what is added here reaches the decoder unchanged.
+    fn tamper(self, scheme: &Scheme, post: Post, spoil: u8, reply: &[u8]) -> Bytes {
+        let add = |masked: &mut Bytes, mut damage: Vec<u8>| {
+            damage.iter_mut().for_each(|byte| *byte *= u8::from(self.is_a_lie_of(post)));
+            damage[0] ^= spoil;
+            *masked = masked.iter().zip(damage).map(|(byte, damage)| byte ^ damage).collect();
+        };
+        match post {
+            Post::Server(share) => {
+                let mut answer: Answer = decode(reply).expect("the real server is honest");
+                let honest = (0..scheme.servers - self.servers_down()).filter(|share| !COALITION.contains(share));
+                let honest: Vec<u8> = honest.map(|share| alpha(scheme, share)).collect();
+                add(&mut answer.masked, self.damage(scheme, share, &honest));
+                encode(&answer).into()
+            }
+            Post::Relay => {
+                let mut folds: Vec<Fold> = decode(reply).expect("the real relay is honest");
+                let Fold { answered, masked } = &mut folds[0];
+                let damage: Vec<_> =
+                    answered.iter().map(|&(share, _)| (share, self.damage(scheme, share, &[]))).collect();
+                add(masked, scheme.fold(&damage.iter().map(|(share, bytes)| (*share, &bytes[..])).collect::<Vec<_>>()));
+                encode(&folds).into()
+            }
+        }
+    }
+
+    /// A share's value of a function that is zero at the `honest` points and has poles where [`SEAT`]'s lanes lie.
+    /// To a reader of that seat it looks like part of the document.
+    fn damage(self, scheme: &Scheme, share: usize, honest: &[u8]) -> Vec<u8> {
+        let (width, last_lane) = (scheme.answer_bytes(), scheme.lanes - 1);
+        let (lanes, columns) = match self {
+            Self::ServersAimAtFiller | Self::RelayAimsAtFiller => (last_lane..scheme.lanes, width - 1..width),
+            Self::ServersAimAtPadding | Self::RelayAimsAtPadding => (0..1, width / 2..width / 2 + 16),
+            _ => (0..scheme.lanes, 0..width),
+        };
+        let (x, poles) = (alpha(scheme, share), lanes.map(|lane| beta(scheme, SEAT, lane)));
+        let mut damage = vec![0; width];
+        damage[columns].fill(mul(vanishing(x, honest.iter().copied()), inv(vanishing(x, poles))));
+        damage
+    }
+}
+
+fn expired(query: &Request) -> Move {
+    match query {
+        Request::Ask(Ask { head, .. }) | Request::Retrieve(Retrieve { head, .. }) => {
+            Move::Refuse(Refusal::Expired(Box::new(*head)))
+        }
+        _ => unreachable!("only queries are refused"),
+    }
+}
+
+/// The points are public, so the coalition works them out for itself.
+pub(crate) fn alpha(scheme: &Scheme, share: usize) -> u8 {
+    (scheme.seats + share) as u8
+}
+
+pub(crate) fn beta(scheme: &Scheme, seat: usize, lane: usize) -> u8 {
+    ((seat + lane) % scheme.seats) as u8
+}
+
+/// Π (x − p).
+pub(crate) fn vanishing(x: u8, points: impl Iterator<Item = u8>) -> u8 {
+    points.fold(1, |product, point| mul(product, x ^ point))
+}

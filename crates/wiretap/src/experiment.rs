@@ -1,0 +1,148 @@
+//! Which targets are compared, under what, and how often.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+use itertools::Itertools;
+use lanternfold_client::Name;
+use lanternfold_deploy::node::cores;
+
+use crate::bench::{Bench, Route, Visit};
+use crate::conditions::Condition;
+use crate::report::{Comparison, Report};
+use crate::stage::{Names, Stage};
+use crate::view::View;
+
+const REPLACEMENT_PAUSE: Duration = Duration::from_millis(50);
+
+#[derive(Clone, clap::Args)]
+pub struct Experiment {
+    /// Visits to each target of a pair, under each condition and by each route
+    #[arg(long, value_name = "N", default_value_t = 48)]
+    pub rounds: usize,
+    /// Compare only these [default: all]
+    #[arg(long = "pair", value_name = "PAIR")]
+    pub pairs: Vec<Pair>,
+    /// Only under these [default: all]
+    #[arg(long = "condition", value_name = "CONDITION")]
+    pub conditions: Vec<Condition>,
+    /// Only by this route [default: both]
+    #[arg(long = "route", value_name = "ROUTE")]
+    pub routes: Vec<Route>,
+    /// Readers at work at once. Fewer make the timings sharper [default: half the cores]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    pub readers: Option<u16>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, ValueEnum)]
+pub enum Pair {
+    FirstAndLastSlot,
+    EmptyAndFull,
+    PresentAndMissing,
+    /// Both fetch two documents, and end with the same one.
+    FirstReadAndReread,
+    ReplacedAndQuiet,
+    /// The coalition is not told of failures here: that the wire does not tell is the point.
+    SpoiledAndSound,
+}
+
+impl Pair {
+    fn targets(self, Names { first, last, empty, busy, missing }: &Names) -> [Vec<Name>; 2] {
+        let names: [&[&Name]; 2] = match self {
+            Self::FirstAndLastSlot => [&[first], &[last]],
+            Self::EmptyAndFull => [&[empty], &[last]],
+            Self::PresentAndMissing => [&[last], &[missing]],
+            Self::FirstReadAndReread => [&[last, first], &[first, first]],
+            Self::ReplacedAndQuiet => [&[busy], &[first]],
+            Self::SpoiledAndSound => [&[first], &[last]],
+        };
+        names.map(|names| names.iter().copied().cloned().collect())
+    }
+}
+
+impl Experiment {
+    /// `bug` is planted in the readers. `progress` hears of each comparison as it ends.
+    pub fn run(&self, stage: &Stage, bug: Option<&'static str>, progress: impl Fn(&Comparison)) -> Result<Report> {
+        let mut comparisons = Vec::new();
+        let scenes = or_all(&self.routes).iter().cartesian_product(or_all(&self.conditions));
+        for (&route, &condition) in scenes.filter(|(route, condition)| condition.applies_to(**route)) {
+            // Readers that mostly wait leave room for more.
+            let crowd = if matches!(condition, Condition::Timeouts | Condition::Refusals) { 4 } else { 1 };
+            let readers = self.readers.map_or(cores().div_ceil(2).clamp(2, 12) * crowd, usize::from).min(self.rounds);
+            let benches = side_by_side(0..readers, |_| Bench::new(stage, route, condition.servers_down()))?;
+            for &pair in or_all(&self.pairs) {
+                let (mut comparison, begun) = (Comparison::new(route, condition, pair), AtomicUsize::new(0));
+                let play = |bench| {
+                    lanternfold_planted::on_this_thread(bug);
+                    let rounds = (0..).take_while(|_| begun.fetch_add(1, Relaxed) < self.rounds);
+                    rounds.map(|_| round(stage, bench, &comparison)).collect::<Result<Vec<_>>>()
+                };
+                let rounds = while_replacing(stage, pair == Pair::ReplacedAndQuiet, || side_by_side(&benches, play))?;
+                rounds.iter().flatten().for_each(|views| comparison.add(views));
+                progress(&comparison);
+                comparisons.push(comparison);
+            }
+        }
+        ensure!(!comparisons.is_empty(), "a relay can lie only on the relayed route");
+        Ok(Report::new(comparisons))
+    }
+}
+
+/// One visit to each target, in an order drawn by lot.
+fn round(stage: &Stage, bench: &Bench, &Comparison { route, condition, pair, .. }: &Comparison) -> Result<[View; 2]> {
+    let (targets, leader) = (pair.targets(&stage.names), usize::from(rand::random::<bool>()));
+    let is_spoiling = pair == Pair::SpoiledAndSound;
+    let visit = |at: usize| bench.visit(&targets[at], condition.script(stage.scheme, route, is_spoiling & (at == 0)));
+    let mut visits = [visit(leader)?, visit(1 - leader)?];
+    visits.rotate_left(leader);
+
+    // Only now: the taps share this machine, and would feel the work of decoding as no real server could.
+    let view = |Visit { events, deliveries }, names: &[Name]| {
+        let mut failures = 0;
+        for (delivery, name) in deliveries.into_iter().zip(names) {
+            match delivery.and_then(|delivery| futures::executor::block_on(delivery.open())) {
+                Ok(found) => {
+                    ensure!(found.bytes.as_deref() == stage.document(name), "a retrieval returned wrong bytes")
+                }
+                Err(_) => failures += 1,
+            }
+        }
+        Ok(View::new(stage, events, failures))
+    };
+    let [first, second] = visits;
+    Ok([view(first, &targets[0])?, view(second, &targets[1])?])
+}
+
+fn while_replacing<T>(stage: &Stage, is_wanted: bool, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    let going = AtomicBool::new(is_wanted);
+    thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            while going.load(Relaxed) {
+                stage.upload(&stage.names.busy)?;
+                thread::sleep(REPLACEMENT_PAUSE);
+            }
+            anyhow::Ok(())
+        });
+        let outcome = work();
+        going.store(false, Relaxed);
+        writer.join().expect("the writer does not panic").and(outcome)
+    })
+}
+
+fn side_by_side<I: Send, T: Send>(
+    items: impl IntoIterator<Item = I>,
+    work: impl Fn(I) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    thread::scope(|scope| {
+        let threads = items.into_iter().map(|item| scope.spawn(|| work(item))).collect_vec();
+        let outcomes = threads.into_iter().map(|thread| thread.join()).collect_vec();
+        outcomes.into_iter().map(|outcome| outcome.unwrap_or_else(|_| anyhow::bail!("a reader panicked"))).collect()
+    })
+}
+
+fn or_all<T: ValueEnum>(chosen: &[T]) -> &[T] {
+    if chosen.is_empty() { T::value_variants() } else { chosen }
+}

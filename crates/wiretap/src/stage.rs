@@ -1,0 +1,116 @@
+//! A tiny library of real processes, and the keys of the nodes that have turned against its readers.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use lanternfold_client::{Client, Error, Name, Options, Profile};
+use lanternfold_deploy::generated::Sizes;
+use lanternfold_deploy::local::{Library, Plan};
+use lanternfold_deploy::settings::{NodeKeys, NodeSettings, read_secret_toml};
+use lanternfold_scheme::{Scheme, Settings};
+use lanternfold_trust::{Role, Roster, SigningKey};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+/// The shares whose servers pool their views.
+pub const COALITION: [usize; 4] = [3, 11, 20, 31];
+
+/// Three lanes of 1,344 bytes, so the last ends in 32 bytes of filler.
+const SLOT_BYTES: usize = 4000;
+const DOCUMENTS: usize = 8 * 24;
+
+pub struct Stage {
+    pub scheme: Scheme,
+    pub reader: Profile,
+    pub names: Names,
+    pub(crate) roster: Roster,
+    /// Signs rosters whose addresses lead through the taps.
+    pub(crate) tenant: SigningKey,
+    /// In the order of [`COALITION`].
+    pub(crate) servers: Vec<NodeKeys>,
+    pub(crate) relay: SigningKey,
+    writer: Client,
+    documents: BTreeMap<Name, Vec<u8>>,
+    pub(crate) runtime: Runtime,
+    _library: Library,
+    pub(crate) folder: TempDir,
+}
+
+/// The documents worth telling apart. All but `empty` and `missing` fill their slots.
+pub struct Names {
+    pub first: Name,
+    pub last: Name,
+    pub empty: Name,
+    pub busy: Name,
+    pub missing: Name,
+}
+
+impl Stage {
+    /// `program` runs the nodes.
+    pub fn start(program: &Path) -> Result<Self> {
+        lanternfold_deploy::node::allow_many_connections();
+        let (runtime, folder) = (Runtime::new()?, tempfile::tempdir()?);
+        let mut plan = Plan::new(folder.path().join("library"), DOCUMENTS);
+        plan.scheme = Settings { slot_bytes: SLOT_BYTES, ..Settings::default() }.try_into()?;
+        plan.generated.sizes = Sizes::Full;
+        let (scheme, generated) = (plan.scheme, plan.generated);
+        let mut library = runtime.block_on(Library::start(plan.on_free_ports()?, program))?;
+
+        let writer = Client::open(&library.writer()?, Options::default())?;
+        runtime.block_on(patiently(|| writer.refresh()))?;
+        let catalog = writer.catalog().context("no catalog came")?;
+        let by_slot: BTreeMap<u32, &str> = catalog.iter().map(|(name, entry)| (entry.slot.0, name)).collect();
+        let by_slot: Vec<&str> = by_slot.into_values().collect();
+        let names = Names {
+            first: by_slot[0].parse()?,
+            last: by_slot[DOCUMENTS - 1].parse()?,
+            busy: by_slot[DOCUMENTS / 2 + 7].parse()?,
+            empty: "empty".parse()?,
+            missing: "no/such/document/was/ever/uploaded".parse()?,
+        };
+        let mut documents: BTreeMap<_, _> =
+            (0..DOCUMENTS).map(|index| (generated.name(index), generated.document(&scheme, index))).collect();
+        documents.insert(names.empty.clone(), Vec::new());
+
+        let mut keys = |role, index| NodeSettings::load(&library.node(role, index)?.settings)?.load_keys();
+        let stage = Self {
+            servers: COALITION.into_iter().map(|share| keys(Role::Server, share)).collect::<Result<_>>()?,
+            relay: keys(Role::Relay, 0)?.signing,
+            tenant: read_secret_toml::<NodeKeys>(&library.plan.dir.join("tenant.toml"))?.signing,
+            reader: library.reader()?,
+            roster: writer.fleet().roster.clone(),
+            _library: library,
+            scheme,
+            names,
+            writer,
+            documents,
+            runtime,
+            folder,
+        };
+        stage.upload(&stage.names.empty).map(|_| stage)
+    }
+
+    /// What a correct retrieval returns.
+    pub fn document(&self, name: &Name) -> Option<&[u8]> {
+        self.documents.get(name).map(Vec::as_slice)
+    }
+
+    /// Uploads a document's bytes anew, and returns the snapshot that this makes.
+    pub fn upload(&self, name: &Name) -> Result<u64> {
+        let put = || self.writer.put(name.clone(), self.documents[name].clone());
+        Ok(self.runtime.block_on(patiently(put))?.snapshot)
+    }
+}
+
+/// Setting the stage is not under test, and a busy machine may refuse for a while.
+async fn patiently<T, F: Future<Output = Result<T, Error>>>(work: impl Fn() -> F) -> Result<T, Error> {
+    for _ in 0..20 {
+        match work().await {
+            Err(Error::Refused(_) | Error::UnknownOutcome(_)) => tokio::time::sleep(Duration::from_millis(250)).await,
+            outcome => return outcome,
+        }
+    }
+    work().await
+}

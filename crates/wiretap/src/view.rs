@@ -1,0 +1,171 @@
+//! A visit as the coalition sees it, boiled down to numbers. If any of them tends to be larger for one target than
+//! for another, the two can be told apart.
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Instant;
+
+use itertools::Itertools;
+use lanternfold_field::{inv, mul};
+use lanternfold_protocol::messages::{Ask, Request};
+use lanternfold_scheme::Scheme;
+
+use crate::conditions::{alpha, beta, vanishing};
+use crate::stage::{COALITION, Stage};
+use crate::tap::{Event, What};
+
+/// Two fresh queries of 64 bytes or fewer agree in this many places less than once in 10^23 times.
+const SUSPICIOUS_AGREEMENT: usize = 16;
+
+pub type Feature = (&'static str, fn(&View) -> f64);
+
+pub const FEATURES: [Feature; 18] = [
+    ("connections opened", |view| view.times(|what| matches!(what, What::Opened)).count() as f64),
+    ("calls", |view| view.times(|what| matches!(what, What::Call(..))).count() as f64),
+    ("queries", |view| view.queries().count() as f64),
+    ("cancellations", |view| view.times(|what| matches!(what, What::Cancelled)).count() as f64),
+    ("bytes", |view| view.events.iter().map(|event| outline(event).1).sum::<usize>() as f64),
+    ("order at each node", |view| fingerprint(view.events.iter().sorted_by_key(|event| event.post).map(outline))),
+    ("order across nodes", |view| fingerprint(view.queries().map(|event| event.post))),
+    ("time from connecting to the query", |view| gap(view.start(), view.first_query())),
+    ("time from the last reply to the query", |view| gap(view.reply_before(view.first_query()), view.first_query())),
+    ("time from the first query to the last", |view| gap(view.first_query(), view.queries().last().map(|e| e.at))),
+    ("time from the last reply to closing", |view| gap(view.reply_before(view.close()), view.close())),
+    ("time in all", |view| gap(view.start(), view.close())),
+    ("sum of the query bytes", |view| view.query_bytes().map(f64::from).sum()),
+    ("zeros among the query bytes", |view| view.query_bytes().filter(|&byte| byte == 0).count() as f64),
+    ("agreement between servers", |view| view.agreement_between_servers() as f64),
+    ("agreement between attempts", |view| view.agreements_between_attempts().sum::<usize>() as f64),
+    ("target by interpolation", View::interpolate),
+    // Never on the wire. But a person who meets an error tries again, so the coalition is given it.
+    ("failures", |view| view.failures as f64),
+];
+
+pub struct View {
+    scheme: Scheme,
+    /// In order of time.
+    events: Vec<Event>,
+    /// For each share of the coalition, its distinct sealed queries, opened.
+    opened: BTreeMap<usize, Vec<Vec<u8>>>,
+    pub failures: usize,
+}
+
+impl View {
+    pub fn new(stage: &Stage, mut events: Vec<Event>, failures: usize) -> Self {
+        events.retain(|event| event.concerns_reader);
+        let open = |(share, keys): (usize, &lanternfold_deploy::settings::NodeKeys)| {
+            let sealed = events.iter().filter_map(|event| match &event.what {
+                What::Call(request, _) => match &**request {
+                    Request::Ask(ask) if event.post == crate::Post::Server(share) => Some((ask.head.id, &ask.sealed)),
+                    Request::Retrieve(retrieve) => Some((retrieve.head.id, &retrieve.sealed[share])),
+                    _ => None,
+                },
+                _ => None,
+            });
+            let key = keys.opening.as_ref().expect("a server has an opening key");
+            let opened = sealed.unique_by(|&(_, sealed)| sealed).map(|(snapshot, sealed)| {
+                let opened = key.open(&Ask::context(&stage.reader.library, share, snapshot), sealed);
+                opened.expect("a reader's query opens").0.as_bytes().to_vec()
+            });
+            (share, opened.collect())
+        };
+        let opened = COALITION.into_iter().zip(&stage.servers).map(open).collect();
+        Self { scheme: stage.scheme, events, opened, failures }
+    }
+
+    /// The most queries, each sealed apart, that any one share received.
+    pub fn attempts(&self) -> usize {
+        self.opened.values().map(Vec::len).max().unwrap_or(0)
+    }
+
+    /// Reuse is the same for both targets, so comparing them cannot find it. It leaks as soon as the slot moves.
+    pub fn reuses_randomness(&self) -> bool {
+        self.agreements_between_attempts().any(|places| places >= SUSPICIOUS_AGREEMENT)
+    }
+
+    fn times(&self, is_wanted: fn(&What) -> bool) -> impl Iterator<Item = Instant> {
+        self.events.iter().filter(move |event| is_wanted(&event.what)).map(|event| event.at)
+    }
+
+    fn queries(&self) -> impl Iterator<Item = &Event> {
+        self.events.iter().filter(|event| event.is_query())
+    }
+
+    fn start(&self) -> Option<Instant> {
+        self.events.first().map(|event| event.at)
+    }
+
+    fn first_query(&self) -> Option<Instant> {
+        self.queries().next().map(|event| event.at)
+    }
+
+    fn close(&self) -> Option<Instant> {
+        self.times(|what| matches!(what, What::Closed)).last()
+    }
+
+    fn reply_before(&self, moment: Option<Instant>) -> Option<Instant> {
+        self.times(|what| matches!(what, What::Replied)).take_while(|&at| Some(at) < moment).last()
+    }
+
+    fn query_bytes(&self) -> impl Iterator<Item = u8> {
+        self.opened.values().flatten().flatten().copied()
+    }
+
+    fn agreement_between_servers(&self) -> usize {
+        let last = self.opened.values().filter_map(|queries| queries.last());
+        last.array_combinations().map(|[one, other]| agreement(one, other)).sum()
+    }
+
+    fn agreements_between_attempts(&self) -> impl Iterator<Item = usize> {
+        let pairs = self.opened.values().flat_map(|queries| queries.iter().array_combinations());
+        pairs.map(|[one, other]| agreement(one, other))
+    }
+
+    /// The attack that works for 5 servers: the seat at whose points the last queries look most like unit vectors,
+    /// and what they are there.
+    fn interpolate(&self) -> f64 {
+        let scheme = &self.scheme;
+        let known: Vec<(u8, &Vec<u8>)> =
+            self.opened.iter().filter_map(|(&share, queries)| Some((alpha(scheme, share), queries.last()?))).collect();
+        let length = known.iter().map(|(_, query)| query.len()).min().unwrap_or(0);
+        let secret = |seat, at: usize| {
+            let factor = at * scheme.lanes * scheme.axes / length;
+            let point = beta(scheme, seat, factor / scheme.axes);
+            known.iter().fold(0, |sum, &(x, query)| {
+                let others = || known.iter().map(|&(other, _)| other).filter(|&other| other != x);
+                let weight = mul(vanishing(point, others()), inv(vanishing(x, others())));
+                let scale = if factor.is_multiple_of(scheme.axes) { x ^ point } else { 1 };
+                sum ^ mul(mul(weight, scale), query[at])
+            })
+        };
+        let guesses = (0..scheme.seats).map(|seat| (seat, (0..length).map(|at| secret(seat, at)).collect_vec()));
+        fingerprint(guesses.max_by_key(|(_, secrets)| secrets.iter().filter(|&&byte| byte <= 1).count()).into_iter())
+    }
+}
+
+/// An event's kind and size.
+fn outline(event: &Event) -> (&'static str, usize) {
+    match &event.what {
+        What::Opened => ("opened", 0),
+        What::Hello(bytes) => ("hello", bytes.len()),
+        What::Call(request, bytes) => (request.name(), bytes.len()),
+        What::Cancelled => ("cancelled", 0),
+        What::Replied => ("replied", 0),
+        What::Closed => ("closed", 0),
+    }
+}
+
+/// Puts things that have no order of their own in an arbitrary but fixed one.
+fn fingerprint(items: impl Iterator<Item = impl Hash>) -> f64 {
+    let mut hasher = DefaultHasher::new();
+    items.for_each(|item| item.hash(&mut hasher));
+    hasher.finish() as f64
+}
+
+fn gap(from: Option<Instant>, to: Option<Instant>) -> f64 {
+    from.zip(to).map_or(0.0, |(from, to)| to.saturating_duration_since(from).as_secs_f64())
+}
+
+fn agreement(one: &[u8], other: &[u8]) -> usize {
+    one.iter().zip(other).filter(|(one, other)| one == other).count()
+}
