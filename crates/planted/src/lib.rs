@@ -32,7 +32,7 @@ pub const WRONG_SNAPSHOT: &str = "wrong-snapshot";
 pub const LYING_SERVER: &str = "lying-server";
 /// A query's noise has one degree too few, so 4 servers can interpolate the target.
 pub const LOW_DEGREE: &str = "low-degree";
-/// A reader's retry draws the same noise as its first attempt.
+/// A reader draws the same noise at every attempt, so a retry repeats it.
 pub const REUSED_RANDOMNESS: &str = "reused-randomness";
 /// A reader sends no query for a name that the catalog lacks.
 pub const NO_QUERY_IF_MISSING: &str = "no-query-if-missing";

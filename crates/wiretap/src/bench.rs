@@ -77,7 +77,7 @@ impl<'a> Bench<'a> {
             tasks.spawn(relay.run());
             tasks.spawn(Tap { post: Post::Relay, key: stage.relay.clone(), node, pool: pool.clone() }.serve(listener));
         }
-        let (profile, state) = (Profile { roster, ..stage.reader.clone() }, tempfile::tempdir_in(&stage.folder)?);
+        let (profile, state) = (Profile { roster, ..stage.reader.clone() }, tempfile::tempdir_in(stage.folder())?);
         Ok(Self { stage, route, profile, state, pool, _tasks: tasks })
     }
 

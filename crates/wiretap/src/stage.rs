@@ -5,14 +5,19 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use indicatif::ProgressBar;
+use itertools::Itertools;
 use lanternfold_client::{Client, Error, Name, Options, Profile};
 use lanternfold_deploy::generated::Sizes;
-use lanternfold_deploy::local::{Library, Plan};
+use lanternfold_deploy::local::{Library, Plan, Process};
 use lanternfold_deploy::settings::{NodeKeys, NodeSettings, read_secret_toml};
+use lanternfold_protocol::messages::{Ask, Request};
 use lanternfold_scheme::{Scheme, Settings};
 use lanternfold_trust::{Role, Roster, SigningKey};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
+
+use crate::tap::{Event, Post};
 
 /// The shares whose servers pool their views.
 pub const COALITION: [usize; 4] = [3, 11, 20, 31];
@@ -35,7 +40,7 @@ pub struct Stage {
     documents: BTreeMap<Name, Vec<u8>>,
     pub(crate) runtime: Runtime,
     _library: Library,
-    pub(crate) folder: TempDir,
+    folder: TempDir,
 }
 
 /// The documents worth telling apart. All but `empty` and `missing` fill their slots.
@@ -56,7 +61,9 @@ impl Stage {
         plan.scheme = Settings { slot_bytes: SLOT_BYTES, ..Settings::default() }.try_into()?;
         plan.generated.sizes = Sizes::Full;
         let (scheme, generated) = (plan.scheme, plan.generated);
-        let mut library = runtime.block_on(Library::start(plan.on_free_ports()?, program))?;
+        let verbose = |node: &mut Process| node.environment.push(("LANTERNFOLD_LOG".into(), "trace".into()));
+        let (plan, progress) = (plan.on_free_ports()?, ProgressBar::hidden());
+        let mut library = runtime.block_on(Library::start_with(plan, program, &progress, verbose))?;
 
         let writer = Client::open(&library.writer()?, Options::default())?;
         runtime.block_on(patiently(|| writer.refresh()))?;
@@ -95,6 +102,29 @@ impl Stage {
     /// What a correct retrieval returns.
     pub fn document(&self, name: &Name) -> Option<&[u8]> {
         self.documents.get(name).map(Vec::as_slice)
+    }
+
+    /// For each share of the coalition, its distinct sealed queries among `events`, opened.
+    pub fn opened_queries(&self, events: &[Event]) -> BTreeMap<usize, Vec<Vec<u8>>> {
+        let open = |(share, keys): (usize, &NodeKeys)| {
+            let sealed = events.iter().filter_map(|event| match event.request()? {
+                Request::Ask(ask) if event.post == Post::Server(share) => Some((ask.head.id, &ask.sealed)),
+                Request::Retrieve(retrieve) => Some((retrieve.head.id, &retrieve.sealed[share])),
+                _ => None,
+            });
+            let key = keys.opening.as_ref().expect("a server has an opening key");
+            let opened = sealed.unique_by(|&(_, sealed)| sealed).map(|(snapshot, sealed)| {
+                let opened = key.open(&Ask::context(&self.reader.library, share, snapshot), sealed);
+                opened.expect("a reader's query opens").0.as_bytes().to_vec()
+            });
+            (share, opened.collect())
+        };
+        COALITION.into_iter().zip(&self.servers).map(open).collect()
+    }
+
+    /// Holds all that the nodes and the readers write, with the nodes' logs at their most verbose.
+    pub fn folder(&self) -> &Path {
+        self.folder.path()
     }
 
     /// Uploads a document's bytes anew, and returns the snapshot that this makes.

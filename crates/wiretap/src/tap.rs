@@ -102,7 +102,11 @@ impl Move {
 
 impl Event {
     pub fn is_query(&self) -> bool {
-        self.concerns_reader && matches!(&self.what, What::Call(request, _) if is_query(request))
+        self.concerns_reader && self.request().is_some_and(is_query)
+    }
+
+    pub fn request(&self) -> Option<&Request> {
+        if let What::Call(request, _) = &self.what { Some(request) } else { None }
     }
 }
 

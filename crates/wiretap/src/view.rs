@@ -7,11 +7,10 @@ use std::time::Instant;
 
 use itertools::Itertools;
 use lanternfold_field::{inv, mul};
-use lanternfold_protocol::messages::{Ask, Request};
 use lanternfold_scheme::Scheme;
 
 use crate::conditions::{alpha, beta, vanishing};
-use crate::stage::{COALITION, Stage};
+use crate::stage::Stage;
 use crate::tap::{Event, What};
 
 /// Two fresh queries of 64 bytes or fewer agree in this many places less than once in 10^23 times.
@@ -53,23 +52,7 @@ pub struct View {
 impl View {
     pub fn new(stage: &Stage, mut events: Vec<Event>, failures: usize) -> Self {
         events.retain(|event| event.concerns_reader);
-        let open = |(share, keys): (usize, &lanternfold_deploy::settings::NodeKeys)| {
-            let sealed = events.iter().filter_map(|event| match &event.what {
-                What::Call(request, _) => match &**request {
-                    Request::Ask(ask) if event.post == crate::Post::Server(share) => Some((ask.head.id, &ask.sealed)),
-                    Request::Retrieve(retrieve) => Some((retrieve.head.id, &retrieve.sealed[share])),
-                    _ => None,
-                },
-                _ => None,
-            });
-            let key = keys.opening.as_ref().expect("a server has an opening key");
-            let opened = sealed.unique_by(|&(_, sealed)| sealed).map(|(snapshot, sealed)| {
-                let opened = key.open(&Ask::context(&stage.reader.library, share, snapshot), sealed);
-                opened.expect("a reader's query opens").0.as_bytes().to_vec()
-            });
-            (share, opened.collect())
-        };
-        let opened = COALITION.into_iter().zip(&stage.servers).map(open).collect();
+        let opened = stage.opened_queries(&events);
         Self { scheme: stage.scheme, events, opened, failures }
     }
 

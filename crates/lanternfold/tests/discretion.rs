@@ -1,0 +1,112 @@
+//! Nothing about a retrieval is left where a person could come across it: in a log, a status, a `Debug` string, an
+//! error or the reader's state.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+
+use futures::executor::block_on;
+use lanternfold_client::{Client, Name, Options};
+use lanternfold_scheme::Query;
+use lanternfold_wiretap::{Bench, Move, Route, Stage, Visit};
+use walkdir::WalkDir;
+
+const LANTERNFOLD: &str = env!("CARGO_BIN_EXE_lanternfold");
+
+#[test]
+fn a_retrieval_leaves_no_trace_of_its_target() {
+    let stage = Stage::start(Path::new(LANTERNFOLD)).unwrap();
+    the_state_and_chatter_of_get_are_the_same_for_every_target(&stage);
+    no_log_status_or_debug_string_holds_a_name_slot_or_query(&stage);
+}
+
+fn the_state_and_chatter_of_get_are_the_same_for_every_target(stage: &Stage) {
+    let names = &stage.names;
+    let traces = |name: &Name, route: &[&str]| {
+        let (home, elsewhere) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let mut get = lanternfold(stage, home.path());
+        get.args(["get", name.as_str(), "-o"]).arg(elsewhere.path().join("document")).args(route);
+        let output = (0..10).map(|_| get.output().unwrap()).find(|output| output.status.code() != Some(4)).unwrap();
+        assert_eq!(output.status.code(), Some(if *name == names.missing { 3 } else { 0 }));
+        assert!(!String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).contains(name.as_str()));
+        files(home.path())
+    };
+    let expected = traces(&names.first, &[]);
+    assert!(!expected.is_empty());
+    for name in [&names.last, &names.empty, &names.missing] {
+        assert!(traces(name, &[]) == expected && traces(name, &["--direct"]) == expected);
+    }
+}
+
+fn no_log_status_or_debug_string_holds_a_name_slot_or_query(stage: &Stage) {
+    let (wanted, missing) = (&stage.names.last, &stage.names.missing);
+    let client = Client::open(&stage.reader, Options::default()).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    (0..10).find(|_| runtime.block_on(client.refresh()).is_ok()).unwrap();
+    let entry = client.catalog().unwrap().get(wanted).unwrap();
+
+    let reader_log = stage.folder().join("reader.log");
+    let logs = tracing_subscriber::fmt().with_max_level(tracing::Level::TRACE).with_ansi(false).without_time();
+    logs.with_writer(File::create(&reader_log).unwrap()).init();
+    let mut queries = Vec::new();
+    for route in [Route::Direct, Route::Relayed] {
+        // With servers down, and then with answers that are nonsense, so that there is trouble to report.
+        let bench = Bench::new(stage, route, 6).unwrap();
+        for nonsense in [false, true] {
+            let script = move |_, request, _| {
+                Move::edit(request, move |reply| match reply.split_last() {
+                    Some((last, rest)) if nonsense && reply.len() > 1300 => [rest, &[!last]].concat().into(),
+                    _ => reply,
+                })
+            };
+            let Visit { events, deliveries } =
+                bench.visit(&[wanted.clone(), missing.clone()], Arc::new(script)).unwrap();
+            queries.extend(stage.opened_queries(&events).into_values().flatten());
+            for outcome in deliveries.into_iter().map(|delivery| block_on(delivery?.open())) {
+                tracing::trace!(?outcome, error = outcome.as_ref().err().map(ToString::to_string));
+            }
+        }
+    }
+    let query = Query::from(queries[0].clone());
+    tracing::trace!(?wanted, ?missing, ?entry, slot = ?entry.slot, ?query, "what a careless caller might log");
+
+    let status = lanternfold(stage, &stage.folder().join("home")).args(["status", "--json"]).output().unwrap().stdout;
+    let mut written = files(stage.folder());
+    written.insert("status.log".into(), status);
+    let mut secrets: Vec<Vec<u8>> = queries.iter().flat_map(|query| spellings(&query[..8])).collect();
+    secrets.push(missing.as_str().into());
+    // The catalog holds these for every document, so only what is meant for people must be free of them.
+    let mut public_elsewhere = vec![wanted.as_str().into()];
+    public_elsewhere.extend(spellings(&entry.digest.0[..6]));
+    public_elsewhere.extend(spellings(&stage.document(wanted).unwrap()[..8]));
+    for (path, bytes) in &written {
+        let is_log = path.extension().is_some_and(|extension| extension == "log");
+        let mut marks = secrets.iter().chain(public_elsewhere.iter().filter(|_| is_log));
+        assert!(!marks.any(|mark| bytes.windows(mark.len()).any(|window| window == mark)), "{}", path.display());
+    }
+
+    let reader_log = fs::read_to_string(reader_log).unwrap();
+    assert!(reader_log.contains("cannot connect") && reader_log.contains("Verification"), "{reader_log}");
+    let mut numbers = reader_log.split(|c: char| !c.is_alphanumeric()).filter_map(|word| word.parse().ok());
+    assert!(!numbers.any(|number: u32| [entry.slot.0, entry.length].contains(&number)), "{reader_log}");
+}
+
+fn lanternfold(stage: &Stage, home: &Path) -> Command {
+    let mut command = Command::new(LANTERNFOLD);
+    command.env_clear().env("HOME", home).env("TMPDIR", home).env("LANTERNFOLD_LOG", "trace");
+    command.env("LANTERNFOLD_PROFILE", stage.folder().join("library/reader.toml"));
+    command
+}
+
+/// Raw, in hexadecimal, and as `Debug` and JSON print a list.
+fn spellings(bytes: &[u8]) -> [Vec<u8>; 4] {
+    let list = |separator| bytes.iter().map(u8::to_string).collect::<Vec<_>>().join(separator).into_bytes();
+    [bytes.to_vec(), bytes.iter().flat_map(|byte| format!("{byte:02x}").into_bytes()).collect(), list(", "), list(",")]
+}
+
+fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = WalkDir::new(folder).into_iter().flatten().map(|entry| entry.into_path());
+    paths.filter_map(|path| Some((path.strip_prefix(folder).ok()?.to_owned(), fs::read(&path).ok()?))).collect()
+}

@@ -1,0 +1,63 @@
+//! Promise 1 on the wire, with real readers, nodes and sockets.
+
+#[cfg(debug_assertions)]
+mod planted;
+mod relay;
+
+use std::path::Path;
+use std::process::Command;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use lanternfold_wiretap::{Comparison, Condition, Experiment, Pair, Route, Stage};
+
+const TRIAL: &str = env!("CARGO_BIN_EXE_lanternfold-trial");
+
+/// One library at a time: each is over 40 processes.
+fn turn() -> MutexGuard<'static, ()> {
+    static TURN: Mutex<()> = Mutex::new(());
+    TURN.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn with_stage(test: impl FnOnce(&Stage)) {
+    let _turn = turn();
+    test(&Stage::start(Path::new(TRIAL)).unwrap());
+}
+
+#[test]
+fn four_servers_and_the_relay_cannot_tell_any_two_targets_apart() {
+    with_stage(|stage| {
+        let everything = Experiment { rounds: 48, pairs: vec![], conditions: vec![], routes: vec![], readers: None };
+        let report = everything.run(stage, None, |comparison| println!("{comparison}")).unwrap();
+        println!("{report}");
+        assert!(report.is_conclusive() && report.alarms().is_empty());
+        report.comparisons.iter().for_each(assert_condition_had_its_effect);
+    });
+}
+
+/// By wide margins, as a busy machine adds retries and refusals of its own.
+fn assert_condition_had_its_effect(comparison: &Comparison) {
+    use Condition::*;
+    let &Comparison { route, condition, pair, rounds, attempts, failures, .. } = comparison;
+    let visits = 2 * rounds;
+    let had_effect = match (condition, route) {
+        _ if pair == Pair::FirstReadAndReread => attempts > visits,
+        (Healthy | SixDown, _) if pair == Pair::SpoiledAndSound => failures > rounds / 2,
+        (Refusals, _) | (Timeouts, Route::Relayed) => attempts > visits,
+        (Healthy | SixDown | Timeouts, _) => failures < visits,
+        _ => failures > rounds,
+    };
+    assert!(had_effect, "{comparison}");
+}
+
+#[test]
+fn the_command_exits_with_1_for_a_leak_and_with_2_if_it_could_not_have_found_one() {
+    let _turn = turn();
+    let exit_code = |rounds: &str, bug: &str| {
+        let mut command = Command::new(TRIAL);
+        command.args("privacy --route relayed --condition healthy --pair first-and-last-slot --rounds".split(' '));
+        command.arg(rounds).env("LANTERNFOLD_PLANT", bug).status().unwrap().code()
+    };
+    assert_eq!(exit_code("10", ""), Some(2));
+    // A release build ignores the bug, and so finds no leak.
+    assert_eq!(exit_code("64", lanternfold_planted::LOW_DEGREE), Some(i32::from(cfg!(debug_assertions))));
+}

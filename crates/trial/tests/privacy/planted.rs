@@ -1,0 +1,34 @@
+//! The wiretap's silence means something only if it catches these, each by the sign that gives it away.
+
+use lanternfold_planted::*;
+use lanternfold_wiretap::Condition::{self, *};
+use lanternfold_wiretap::Pair::{self, *};
+use lanternfold_wiretap::Route::{self, *};
+use lanternfold_wiretap::{Experiment, Stage};
+
+use crate::with_stage;
+
+#[test]
+fn every_planted_leak_is_caught() {
+    with_stage(|stage| {
+        for route in [Direct, Relayed] {
+            let caught = |bug, pair, condition, feature| assert_caught(stage, bug, route, pair, condition, feature);
+            caught(REUSED_RANDOMNESS, FirstAndLastSlot, Refusals, "reused randomness");
+            caught(LOW_DEGREE, FirstAndLastSlot, Healthy, "target by interpolation");
+            caught(NO_QUERY_IF_MISSING, PresentAndMissing, Healthy, "queries");
+            caught(DELAY_BY_NAME, PresentAndMissing, Healthy, "time from connecting to the query");
+            caught(RETRY_AFTER_FAILED_HASH, SpoiledAndSound, SixDown, "queries");
+            caught(UNCHECKED_FILLER, FirstAndLastSlot, ServersAimAtFiller, "failures");
+        }
+        assert_caught(stage, REUSED_RANDOMNESS, Relayed, FirstAndLastSlot, Timeouts, "reused randomness");
+        assert_caught(stage, UNCHECKED_FILLER, Relayed, FirstAndLastSlot, RelayAimsAtFiller, "failures");
+    });
+}
+
+fn assert_caught(stage: &Stage, bug: &'static str, route: Route, pair: Pair, condition: Condition, feature: &str) {
+    let (pairs, conditions, routes) = (vec![pair], vec![condition], vec![route]);
+    let report = Experiment { rounds: 64, pairs, conditions, routes, readers: None }.run(stage, Some(bug), |_| {});
+    let report = report.unwrap();
+    println!("{bug}: {report}");
+    assert!(report.alarms().iter().any(|alarm| alarm.feature == feature), "{bug} went unnoticed");
+}
