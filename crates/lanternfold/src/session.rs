@@ -1,12 +1,16 @@
 //! Which library to use, as whom, and where to keep what is learned.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lanternfold_client::{Client, Options, Profile};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::exit::Failure;
+
+/// Closing takes a moment, but an address lookup that hangs is not worth waiting out.
+const CLOSING_LIMIT: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Session {
@@ -51,7 +55,8 @@ fn data_folder() -> Result<PathBuf> {
 pub fn online<T>(work: impl Future<Output = T>) -> Result<T> {
     let runtime = runtime()?;
     let outcome = runtime.block_on(work);
-    runtime.shutdown_background();
+    // Waiting matters: what follows takes a time that depends on the document, and must not race with the closing.
+    runtime.shutdown_timeout(CLOSING_LIMIT);
     Ok(outcome)
 }
 

@@ -17,7 +17,7 @@ const LANTERNFOLD: &str = env!("CARGO_BIN_EXE_lanternfold");
 
 #[test]
 fn a_retrieval_leaves_no_trace_of_its_target() {
-    let stage = Stage::start(Path::new(LANTERNFOLD)).unwrap();
+    let stage = Stage::start(Path::new(LANTERNFOLD), Stage::SMALL_SLOT_BYTES).unwrap();
     the_state_and_chatter_of_get_are_the_same_for_every_target(&stage);
     no_log_status_or_debug_string_holds_a_name_slot_or_query(&stage);
 }

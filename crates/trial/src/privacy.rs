@@ -9,6 +9,9 @@ use lanternfold_wiretap::{Experiment, Stage};
 pub struct Privacy {
     #[command(flatten)]
     experiment: Experiment,
+    /// The library's slot size. Larger slots magnify whatever time a reader spends on a document
+    #[arg(long, value_name = "BYTES", default_value_t = Stage::SMALL_SLOT_BYTES)]
+    slot_bytes: usize,
     /// What runs the nodes [default: this program]
     #[arg(long, value_name = "FILE")]
     program: Option<PathBuf>,
@@ -17,7 +20,7 @@ pub struct Privacy {
 impl Privacy {
     /// Whether the targets could not be told apart.
     pub fn run(self) -> Result<bool> {
-        let stage = Stage::start(&self.program.map_or_else(std::env::current_exe, Ok)?)?;
+        let stage = Stage::start(&self.program.map_or_else(std::env::current_exe, Ok)?, self.slot_bytes)?;
         let report = self.experiment.run(&stage, None, |comparison| eprintln!("{comparison}"))?;
         println!("{report}");
         let is_private = report.alarms().is_empty();

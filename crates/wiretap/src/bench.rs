@@ -1,10 +1,12 @@
 //! One reader's way into the library, through taps and a relay of its own. So everything that the taps see belongs to
 //! that reader's present visit, and many benches can work side by side.
 
+use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use lanternfold_client::{Client, Delivery, Error, Name, Options, Profile};
 use lanternfold_protocol::{Membership, Network};
 use lanternfold_relay::Relay;
@@ -100,9 +102,38 @@ impl<'a> Bench<'a> {
             deliveries
         });
 
+        Ok(Visit { events: self.events()?, deliveries })
+    }
+
+    /// Runs `lanternfold get` itself. Returns what the coalition saw, and whether a retrieval failed.
+    pub fn run_get(&self, program: &Path, names: &[Name], script: Script) -> Result<(Vec<Event>, bool)> {
+        let folder = tempfile::tempdir_in(self.stage.folder())?;
+        let profile = folder.path().join("reader.toml");
+        lanternfold_deploy::settings::write(&profile, self.profile.to_toml().as_bytes())?;
+        let mut get = Command::new(program);
+        get.arg("get").args(names.iter().map(Name::as_str)).args((self.route == Route::Direct).then_some("--direct"));
+        get.arg("--profile")
+            .arg(profile)
+            .arg("--state")
+            .arg(self.state.path())
+            .arg("-o")
+            .arg(folder.path().join("out"));
+
+        *self.pool.notes.lock() = Notes::starting_with(script);
+        let output = get.output().with_context(|| format!("cannot run {}", program.display()))?;
+        let failed = match output.status.code() {
+            Some(0 | 3) => false,
+            Some(4 | 5) => true,
+            _ => bail!("the reader broke down: {}", String::from_utf8_lossy(&output.stderr)),
+        };
+        Ok((self.events()?, failed))
+    }
+
+    /// Ends a visit, once the taps have seen the reader leave.
+    fn events(&self) -> Result<Vec<Event>> {
         let mut open = self.pool.open.subscribe();
         let closed = async { tokio::time::timeout(CLOSING_LIMIT, open.wait_for(|&open| open == 0)).await.map(drop) };
         self.stage.runtime.block_on(closed).context("a reader's connection stayed open")?;
-        Ok(Visit { events: std::mem::take(&mut *self.pool.notes.lock()).events, deliveries })
+        Ok(std::mem::take(&mut *self.pool.notes.lock()).events)
     }
 }

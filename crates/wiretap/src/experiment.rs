@@ -1,5 +1,6 @@
 //! Which targets are compared, under what, and how often.
 
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
@@ -18,7 +19,7 @@ use crate::view::View;
 
 const REPLACEMENT_PAUSE: Duration = Duration::from_millis(50);
 
-#[derive(Clone, clap::Args)]
+#[derive(Clone, Default, clap::Args)]
 pub struct Experiment {
     /// Visits to each target of a pair, under each condition and by each route
     #[arg(long, value_name = "N", default_value_t = 48)]
@@ -35,6 +36,10 @@ pub struct Experiment {
     /// Readers at work at once. Fewer make the timings sharper [default: half the cores]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub readers: Option<u16>,
+    /// Make each visit with this `lanternfold` program's `get`. The taps then feel its decoding and writing through
+    /// the machine that they share, so an alarm about time calls for a closer look [default: the same steps, in threads]
+    #[arg(long, value_name = "FILE")]
+    pub get_with: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, ValueEnum)]
@@ -78,7 +83,7 @@ impl Experiment {
                 let play = |bench| {
                     lanternfold_planted::on_this_thread(bug);
                     let rounds = (0..).take_while(|_| begun.fetch_add(1, Relaxed) < self.rounds);
-                    rounds.map(|_| round(stage, bench, &comparison)).collect::<Result<Vec<_>>>()
+                    rounds.map(|_| self.round(stage, bench, &comparison)).collect::<Result<Vec<_>>>()
                 };
                 let rounds = while_replacing(stage, pair == Pair::ReplacedAndQuiet, || side_by_side(&benches, play))?;
                 rounds.iter().flatten().for_each(|views| comparison.add(views));
@@ -89,31 +94,38 @@ impl Experiment {
         ensure!(!comparisons.is_empty(), "a relay can lie only on the relayed route");
         Ok(Report::new(comparisons))
     }
+
+    /// One visit to each target.
+    fn round(&self, stage: &Stage, bench: &Bench, comparison: &Comparison) -> Result<[View; 2]> {
+        let &Comparison { route, condition, pair, .. } = comparison;
+        let targets = pair.targets(&stage.names);
+        let script = |at| condition.script(stage.scheme, route, (pair == Pair::SpoiledAndSound) & (at == 0));
+        if let Some(program) = &self.get_with {
+            let visits = in_random_order(|at| bench.run_get(program, &targets[at], script(at)))?;
+            return Ok(visits.map(|(events, failed)| View::new(stage, events, failed.into())));
+        }
+        let [first, second] = in_random_order(|at| bench.visit(&targets[at], script(at)))?;
+        // Only now: the taps share this machine, and would feel the work of decoding as no real server could.
+        Ok([open(stage, first, &targets[0])?, open(stage, second, &targets[1])?])
+    }
 }
 
-/// One visit to each target, in an order drawn by lot.
-fn round(stage: &Stage, bench: &Bench, &Comparison { route, condition, pair, .. }: &Comparison) -> Result<[View; 2]> {
-    let (targets, leader) = (pair.targets(&stage.names), usize::from(rand::random::<bool>()));
-    let is_spoiling = pair == Pair::SpoiledAndSound;
-    let visit = |at: usize| bench.visit(&targets[at], condition.script(stage.scheme, route, is_spoiling & (at == 0)));
+fn in_random_order<T>(visit: impl Fn(usize) -> Result<T>) -> Result<[T; 2]> {
+    let leader = usize::from(rand::random::<bool>());
     let mut visits = [visit(leader)?, visit(1 - leader)?];
     visits.rotate_left(leader);
+    Ok(visits)
+}
 
-    // Only now: the taps share this machine, and would feel the work of decoding as no real server could.
-    let view = |Visit { events, deliveries }, names: &[Name]| {
-        let mut failures = 0;
-        for (delivery, name) in deliveries.into_iter().zip(names) {
-            match delivery.and_then(|delivery| futures::executor::block_on(delivery.open())) {
-                Ok(found) => {
-                    ensure!(found.bytes.as_deref() == stage.document(name), "a retrieval returned wrong bytes")
-                }
-                Err(_) => failures += 1,
-            }
+fn open(stage: &Stage, Visit { events, deliveries }: Visit, names: &[Name]) -> Result<View> {
+    let mut failures = 0;
+    for (delivery, name) in deliveries.into_iter().zip(names) {
+        match delivery.and_then(|delivery| futures::executor::block_on(delivery.open())) {
+            Ok(found) => ensure!(found.bytes.as_deref() == stage.document(name), "a retrieval returned wrong bytes"),
+            Err(_) => failures += 1,
         }
-        Ok(View::new(stage, events, failures))
-    };
-    let [first, second] = visits;
-    Ok([view(first, &targets[0])?, view(second, &targets[1])?])
+    }
+    Ok(View::new(stage, events, failures))
 }
 
 fn while_replacing<T>(stage: &Stage, is_wanted: bool, work: impl FnOnce() -> Result<T>) -> Result<T> {

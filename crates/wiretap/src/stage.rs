@@ -22,8 +22,6 @@ use crate::tap::{Event, Post};
 /// The shares whose servers pool their views.
 pub const COALITION: [usize; 4] = [3, 11, 20, 31];
 
-/// Three lanes of 1,344 bytes, so the last ends in 32 bytes of filler.
-const SLOT_BYTES: usize = 4000;
 const DOCUMENTS: usize = 8 * 24;
 
 pub struct Stage {
@@ -53,12 +51,15 @@ pub struct Names {
 }
 
 impl Stage {
+    /// Three lanes of 1,344 bytes, so the last ends in 32 bytes of filler.
+    pub const SMALL_SLOT_BYTES: usize = 4000;
+
     /// `program` runs the nodes.
-    pub fn start(program: &Path) -> Result<Self> {
+    pub fn start(program: &Path, slot_bytes: usize) -> Result<Self> {
         lanternfold_deploy::node::allow_many_connections();
         let (runtime, folder) = (Runtime::new()?, tempfile::tempdir()?);
         let mut plan = Plan::new(folder.path().join("library"), DOCUMENTS);
-        plan.scheme = Settings { slot_bytes: SLOT_BYTES, ..Settings::default() }.try_into()?;
+        plan.scheme = Settings { slot_bytes, ..Settings::default() }.try_into()?;
         plan.generated.sizes = Sizes::Full;
         let (scheme, generated) = (plan.scheme, plan.generated);
         let verbose = |node: &mut Process| node.environment.push(("LANTERNFOLD_LOG".into(), "trace".into()));

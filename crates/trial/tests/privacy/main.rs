@@ -20,13 +20,13 @@ fn turn() -> MutexGuard<'static, ()> {
 
 fn with_stage(test: impl FnOnce(&Stage)) {
     let _turn = turn();
-    test(&Stage::start(Path::new(TRIAL)).unwrap());
+    test(&Stage::start(Path::new(TRIAL), Stage::SMALL_SLOT_BYTES).unwrap());
 }
 
 #[test]
 fn four_servers_and_the_relay_cannot_tell_any_two_targets_apart() {
     with_stage(|stage| {
-        let everything = Experiment { rounds: 48, pairs: vec![], conditions: vec![], routes: vec![], readers: None };
+        let everything = Experiment { rounds: 48, ..Experiment::default() };
         let report = everything.run(stage, None, |comparison| println!("{comparison}")).unwrap();
         println!("{report}");
         assert!(report.is_conclusive() && report.alarms().is_empty());

@@ -27,7 +27,8 @@ fn every_planted_leak_is_caught() {
 
 fn assert_caught(stage: &Stage, bug: &'static str, route: Route, pair: Pair, condition: Condition, feature: &str) {
     let (pairs, conditions, routes) = (vec![pair], vec![condition], vec![route]);
-    let report = Experiment { rounds: 64, pairs, conditions, routes, readers: None }.run(stage, Some(bug), |_| {});
+    let report =
+        Experiment { rounds: 64, pairs, conditions, routes, ..Experiment::default() }.run(stage, Some(bug), |_| {});
     let report = report.unwrap();
     println!("{bug}: {report}");
     assert!(report.alarms().iter().any(|alarm| alarm.feature == feature), "{bug} went unnoticed");
