@@ -10,8 +10,9 @@ use lanternfold_protocol::{Peer, Refusal};
 use tokio::time::{Instant, sleep};
 
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// A link that was lost long ago gets this long to show that its node is back.
-pub(crate) const SECOND_CHANCE: Duration = Duration::from_millis(400);
+/// A link that was lost long ago gets this long to show that its node is back. If it is in the middle of connecting,
+/// its next SYN may be a whole second away.
+pub(crate) const SECOND_CHANCE: Duration = Duration::from_millis(1400);
 const TICK: Duration = Duration::from_millis(25);
 
 /// Asks every server of a cell, and again after a passing refusal, until `needed` have replied or too many are out.
