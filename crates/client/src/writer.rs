@@ -76,6 +76,8 @@ impl Client {
                 Refusal::Denied(_) | Refusal::Invalid(_) => false,
                 Refusal::Expired(_) => !maybe_applied && started.elapsed() < PATIENCE,
                 Refusal::Busy | Refusal::Throttled => started.elapsed() < 2 * PATIENCE,
+                // Another librarian is the one that commits.
+                Refusal::Behind => started.elapsed() < PATIENCE_WHEN_IN_DOUBT,
                 _ if silent && maybe_applied => started.elapsed() < PATIENCE_WHEN_IN_DOUBT,
                 _ => started.elapsed() < PATIENCE || (silent && tries < fleet.librarians.len()),
             };

@@ -25,6 +25,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const REGISTER_LIMIT: Duration = Duration::from_secs(3);
 /// Bounds a commit's memory, and the wait of the writes behind it.
 const STRIPES_IN_A_COMMIT: usize = 24;
+const MOST_FRUITLESS_TURNS: usize = 3;
 
 pub struct Committer {
     librarian: Arc<Librarian>,
@@ -38,6 +39,8 @@ pub struct Committer {
     /// that as leave to drop this one.
     undecided: Option<(SnapshotId, SnapshotId)>,
     pending: Vec<Pending>,
+    /// Turns in a row that had writes to commit, and lost to another librarian.
+    fruitless_turns: usize,
     shelf: Shelf,
     checkpoints: Checkpoints,
 }
@@ -57,6 +60,7 @@ impl Committer {
             published: None,
             undecided: None,
             pending: Vec::new(),
+            fruitless_turns: 0,
             shelf: Shelf::new(SHELF_BYTES),
             checkpoints: Checkpoints::default(),
         }
@@ -95,6 +99,7 @@ impl Committer {
         let fleet = self.librarian.membership.fleet();
         self.follow_register(&fleet).await?;
         self.publish(&fleet).await?;
+        self.give_way_if_outrun();
         let Some((manifest, tidied)) = self.stage(&fleet, housekeeping).await? else { return Ok(false) };
 
         let proposed: BTreeSet<_> = manifest.writes.iter().map(|&(id, _)| id).collect();
@@ -103,12 +108,22 @@ impl Committer {
         self.stop_at(stops::STAGED);
         if self.settle().await? {
             self.stop_at(stops::SWAPPED);
+            self.fruitless_turns = 0;
             self.apply(Arc::new(manifest))?;
             self.publish(&fleet).await?;
             let current = self.current.as_ref().expect("a commit was just applied");
             self.checkpoints.begin_if_due(fleet, &current.seating);
         }
         Ok(tidied)
+    }
+
+    /// A librarian that commits back to back may never lose to one that must first catch up with it. So our writers are
+    /// sent on to find it. The register has just been followed, so none of their writes is applied, or ever will be.
+    fn give_way_if_outrun(&mut self) {
+        if self.fruitless_turns >= MOST_FRUITLESS_TURNS {
+            self.pending.drain(..).for_each(|pending| _ = pending.reply.send(Err(Refusal::Behind)));
+        }
+        self.fruitless_turns = if self.pending.is_empty() { 0 } else { self.fruitless_turns + 1 };
     }
 
     /// Carries out the undecided swap, if there is one. Returns whether this call won it.
@@ -273,7 +288,7 @@ impl Committer {
             }));
         }
         // Publishing again is how the next turn finds out whether the servers are back.
-        self.published = None;
+        (self.published, self.fruitless_turns) = (None, 0);
         let mut status = self.librarian.status.lock();
         if status.trouble.as_ref() != Some(&why) {
             tracing::warn!(why, "refusing writes");
