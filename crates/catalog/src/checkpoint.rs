@@ -142,6 +142,10 @@ impl Blob {
 
     /// The plain bytes, if they are what the digest names.
     pub fn open(&self) -> Result<Vec<u8>, Malformed> {
+        // The format allows padding, which a server could add for relays and peers to store and pass on.
+        if self.compressed.len() > zstd::zstd_safe::compress_bound(Self::MAX_BYTES) {
+            return Err(Malformed);
+        }
         let plain = zstd::bulk::decompress(&self.compressed, Self::MAX_BYTES).map_err(|_| Malformed)?;
         if Digest::of(&plain) == self.digest { Ok(plain) } else { Err(Malformed) }
     }

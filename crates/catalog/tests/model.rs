@@ -132,6 +132,15 @@ fn a_blob_that_swells_past_the_limit_does_not_open() {
 }
 
 #[test]
+fn a_blob_that_is_padded_past_the_limit_does_not_open() {
+    let padded = |length: u32| {
+        let skipped = [&0x184d_2a50u32.to_le_bytes()[..], &length.to_le_bytes(), &vec![0; length as usize]].concat();
+        Blob { digest: Digest::of(b"x"), compressed: [zstd::bulk::compress(b"x", 3).unwrap(), skipped].concat().into() }
+    };
+    assert!(padded(10).open().is_ok() && padded(2 << 20).open().is_err());
+}
+
+#[test]
 fn a_piece_proves_its_share_and_its_stripe() {
     let (scheme, documents) = (Scheme::default(), [[&b"a ruling"[..], b"a brief"]; 12].concat());
     let encode = |number| Piece::encode(&scheme, Attempt::default(), number, 0, 64, &documents);

@@ -33,7 +33,10 @@ impl Target {
     pub fn new(shared: &Shared, head: Head, Resolved { entry, stripes }: Resolved) -> Self {
         let slot = shared.membership.fleet().roster.scheme.slot(stripes, 0);
         let empty = Entry { slot, length: 0, digest: shared.empty };
-        Self { head, stripes: Ask::stripes(stripes), entry: entry.unwrap_or(empty), exists: entry.is_some() }
+        let (exists, mut entry) = (entry.is_some(), entry.unwrap_or(empty));
+        // Only a rogue librarian seats a document outside the library. That must fail after the query, not instead.
+        entry.slot.0 = entry.slot.0.min(slot.0);
+        Self { head, stripes: Ask::stripes(stripes), entry, exists }
     }
 
     pub fn head(&self) -> Head {

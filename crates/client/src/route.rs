@@ -132,7 +132,7 @@ impl<'a> Route<'a> {
         let Some((_, relay)) = &self.relay else { return self.retrieve_directly(&fleet, target, deadline).await };
         let (sealed, opener) = target.seal(&fleet)?;
         let folds = self.in_time(deadline, 0.55, relay.call(Retrieve { head, sealed })).await?;
-        Ok(Delivery::of_folds(opener, folds))
+        Ok(Delivery::of_folds(opener, folds.0))
     }
 
     async fn retrieve_directly(&self, fleet: &Fleet, target: Target, deadline: Instant) -> Result<Delivery, Setback> {

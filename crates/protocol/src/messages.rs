@@ -67,7 +67,7 @@ requests! {
     Compact -> (), from Librarian,
     Write -> Receipt, from Writer,
     Pin -> PinRound, from Reader | Writer | Admin,
-    Retrieve -> Vec<Fold>, from Reader | Writer | Admin,
+    Retrieve -> Folds, from Reader | Writer | Admin,
 }
 
 /// To any node.
@@ -283,12 +283,17 @@ pub struct Pinned {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Retrieve {
     pub head: Head,
+    #[serde(deserialize_with = "at_most::<256, _, _>")]
     pub sealed: Vec<Bytes>,
 }
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Folds(#[serde(deserialize_with = "at_most::<64, _, _>")] pub Vec<Fold>);
 
 /// The fold of masked answers, and whose they were, so that the reader can fold the same masks and take them off.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Fold {
+    #[serde(deserialize_with = "at_most::<256, _, _>")]
     pub answered: Vec<(usize, MaskNonce)>,
     pub masked: Bytes,
 }

@@ -123,7 +123,7 @@ impl Service for Relay {
         match request {
             Request::GetStatus(_) => GetStatus::reply(Ok(self.status())),
             Request::Pin(Pin(nonce)) => Pin::reply(self.pins.join(nonce).await),
-            Request::Retrieve(retrieve) => Retrieve::reply(self.retrieve(retrieve).await),
+            Request::Retrieve(retrieve) => Retrieve::reply(self.retrieve(retrieve).await.map(Folds)),
             Request::GetManifests(wanted) => GetManifests::reply(
                 self.manifests(wanted).await.map(|page| page.iter().map(|m| m.bytes().clone()).collect()),
             ),

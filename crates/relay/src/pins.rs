@@ -30,10 +30,14 @@ impl Pins {
     /// The outcome of the next round to begin. One that has begun could miss a write acknowledged since.
     pub async fn join(&self, nonce: [u8; 16]) -> Result<PinRound, Refusal> {
         let (sender, outcome) = oneshot::channel();
-        Some(self.waiting.lock())
-            .filter(|waiting| waiting.len() < MOST_WAITING)
-            .ok_or(Refusal::Busy)?
-            .push((nonce, sender));
+        {
+            let mut waiting = self.waiting.lock();
+            if waiting.len() == MOST_WAITING {
+                // Otherwise one reader could fill the queue with pins that it cancels at once.
+                waiting.retain(|(_, sender)| !sender.is_closed());
+            }
+            Some(waiting).filter(|waiting| waiting.len() < MOST_WAITING).ok_or(Refusal::Busy)?.push((nonce, sender));
+        }
         self.arrived.notify_one();
         outcome.await.unwrap_or(Err(Refusal::Broken))
     }
