@@ -35,7 +35,14 @@ pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
         }
         Err(error) => {
             eprintln!("lanternfold: {error:#}");
-            code(&error).into()
+            let code = code(&error);
+            match code {
+                4 => eprintln!("Try again shortly. `lanternfold status` shows which nodes are down or behind."),
+                5 => eprintln!("No unverified byte was kept. Tell the library's tenant; `get --direct` may succeed."),
+                6 => eprintln!("Ask the library's tenant for a profile that allows this."),
+                _ => {}
+            }
+            code.into()
         }
     }
 }

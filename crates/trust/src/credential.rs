@@ -1,5 +1,7 @@
 //! What lets a person in, and the file that carries it.
 
+use std::fs::File;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 use std::{fmt, io};
@@ -76,7 +78,11 @@ impl fmt::Display for Role {
 impl Profile {
     pub fn load(path: impl AsRef<Path>) -> Result<Self, ProfileError> {
         let path = path.as_ref();
-        let bytes = std::fs::read(path).map_err(|error| ProfileError::Unreadable(path.into(), error))?;
+        let mut bytes = Vec::new();
+        // A roster of ten thousand nodes fits many times over.
+        File::open(path)
+            .and_then(|file| file.take(16 << 20).read_to_end(&mut bytes))
+            .map_err(|error| ProfileError::Unreadable(path.into(), error))?;
         Self::parse(&bytes).map_err(|why| ProfileError::Damaged(path.into(), why))
     }
 

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use indicatif::ProgressBar;
 use lanternfold_disk::{claim, create_private_folder};
 use lanternfold_trust::{Role, Roster, SigningKey};
@@ -34,7 +34,8 @@ pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> 
     plan = Plan { dir: dir.clone(), port, ..old.clone().unwrap_or(plan) };
     check_ports(&plan)?;
 
-    create_private_folder(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    create_private_folder(&dir)
+        .map_err(|error| BadPlan(format!("cannot create {}: {error}; choose another --dir", dir.display())))?;
     let claim = early_claim.map_or_else(take, Ok)?;
     let nodes = nodes(&plan, program);
     match &old {
@@ -45,6 +46,10 @@ pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> 
     create_private_folder(&dir.join("logs"))?;
     write_toml(&dir.join(PLAN), &plan)?;
     Ok((plan, claim, nodes))
+}
+
+pub fn node_count(plan: &Plan) -> usize {
+    nodes(plan, Path::new("")).len()
 }
 
 pub fn check_ports(plan: &Plan) -> Result<(), BadPlan> {

@@ -5,6 +5,8 @@ mod layout;
 mod processes;
 
 use std::fs::File;
+use std::io;
+use std::net::{Ipv4Addr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -72,10 +74,18 @@ impl Plan {
     }
 
     /// Picks a run of ports that are free now, below those that the system hands to connections.
+    ///
+    /// Until this process ends, no other library that is placed this way takes them, even while nodes are stopped:
+    /// each block of them is marked by holding the UDP port of its first number.
     pub fn on_free_ports(mut self) -> Result<Self> {
+        const BLOCK: u16 = 16;
         for _ in 0..200 {
-            self.port = Some(rand::random_range(10_000..30_000));
-            if layout::check_ports(&self).is_ok() {
+            let first = rand::random_range(10_000 / BLOCK..30_000 / BLOCK) * BLOCK;
+            self.port = Some(first);
+            let blocks = (first..=u16::MAX).take(layout::node_count(&self)).step_by(BLOCK.into());
+            let marks: io::Result<Vec<_>> = blocks.map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port))).collect();
+            if marks.is_ok() && layout::check_ports(&self).is_ok() {
+                std::mem::forget(marks);
                 return Ok(self);
             }
         }
