@@ -1,0 +1,143 @@
+//! `put`, `get`, `rm`, `ls` and `search` when all is well.
+
+use std::fs;
+use std::io::Write;
+use std::process::Stdio;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use crate::{Ran, SLOT_BYTES, User, random_bytes};
+
+#[test]
+fn an_empty_library_takes_empty_and_full_documents_under_any_names() {
+    let user = User::with_library(0);
+    assert!(user.run(&["ls"]).lines().is_empty() && user.run(&["search", "anything"]).lines().is_empty());
+    user.run(&["get", "anything"]).fails(3, &["no such document", "search"]);
+
+    let longest = "é".repeat(512);
+    let documents = [("empty", 0), ("full", SLOT_BYTES), ("Müller v. 東京 ⚖", 1), (&longest, 1000), ("../up", 5)];
+    let documents = documents.map(|(name, length)| (name, random_bytes(length)));
+    for (name, bytes) in &documents {
+        user.write("file", bytes);
+        user.run(&["put", "file", "--name", name]).succeeds();
+    }
+    for (name, bytes) in &documents {
+        assert!(user.run(&["get", name]).bytes() == *bytes, "{name}");
+        assert!(user.run(&["get", name, "--direct"]).bytes() == *bytes, "{name}");
+    }
+    assert_eq!(user.run(&["ls"]).lines().len(), documents.len());
+
+    documents.iter().for_each(|(name, _)| user.run(&["rm", name]).succeeds());
+    assert!(user.run(&["ls"]).lines().is_empty());
+    user.run(&["get", "full"]).fails(3, &["no such document"]);
+    user.run(&["rm", "full"]).fails(3, &["no such document"]);
+}
+
+#[test]
+fn files_are_named_by_their_paths_and_can_be_listed_found_and_replaced() {
+    let user = User::with_library(2);
+    for name in ["cases/2009/Ashcroft-v-Iqbal.txt", "cases/2009/Arizona-v-Gant.txt", "cases/index", "loose/note"] {
+        user.write(name, name);
+    }
+    user.run(&["put", "cases", "loose/note"]).succeeds();
+    let rulings = ["2009/Arizona-v-Gant.txt", "2009/Ashcroft-v-Iqbal.txt"];
+    assert_eq!(user.run(&["ls"]).lines(), [&rulings[..], &["doc-000000", "doc-000001", "index", "note"]].concat());
+    assert_eq!(user.run(&["ls", "2009/"]).lines(), rulings);
+    assert_eq!(user.run(&["search", "iqbal", "ASHCROFT"]).lines(), rulings[1..]);
+
+    let mut piped = user.command(&["put", "/dev/stdin", "--name", "note"]);
+    let mut piped = piped.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    piped.stdin.take().unwrap().write_all(b"second thoughts").unwrap();
+    Ran(piped.wait_with_output().unwrap()).succeeds();
+    assert_eq!(user.run(&["get", "note"]).bytes(), b"second thoughts");
+
+    user.run(&["get", rulings[0], "index", "-o", "out"]).succeeds();
+    assert_eq!(user.read("out/2009/Arizona-v-Gant.txt"), b"cases/2009/Arizona-v-Gant.txt");
+    user.run(&["get", "absent", "note", "-o", "out"]).fails(3, &["absent", "1 of 2 failed"]);
+    assert_eq!(user.read("out/note"), b"second thoughts");
+}
+
+#[test]
+fn json_tells_what_a_retrieval_cost_and_the_relay_makes_it_about_one_slot() {
+    let user = User::with_library(30);
+    let snapshot = user.status()["snapshot"].clone();
+    let [_, relayed, direct] = [&[][..], &[], &["--direct"]].map(|route| {
+        let told = user.run(&[&["get", "doc-000007", "-o", "out", "--json"], route].concat()).json();
+        assert_eq!((&told["name"], &told["snapshot"]), (&"doc-000007".into(), &snapshot));
+        assert_eq!(told["bytes"], user.read("out").len());
+        ["sent_bytes", "received_bytes"].map(|key| told[key].as_u64().unwrap() as usize)
+    });
+    assert!(
+        (2000..20_000).contains(&relayed[0]) && (SLOT_BYTES..SLOT_BYTES * 5 / 4).contains(&relayed[1]),
+        "{relayed:?}"
+    );
+    assert!(direct[1] > 11 * SLOT_BYTES, "{direct:?}");
+    user.run(&["get", "doc-000007", "--json"]).fails(2, &["--output"]);
+}
+
+#[test]
+fn a_profile_and_a_state_can_be_named_instead_of_found() {
+    let (owner, visitor) = (User::with_library(1), User::new());
+    let (profile, expected) = (owner.library("reader.toml"), owner.run(&["get", "doc-000000"]).bytes());
+    visitor.run(&["ls"]).fails(2, &["lanternfold up", "--profile"]);
+    assert!(visitor.run(&["get", "doc-000000", "--profile", &profile, "--state", "mine"]).bytes() == expected);
+    assert!(visitor.path("mine").exists() && !visitor.path(".local").exists());
+    assert_eq!(
+        Ran(visitor.command(&["ls"]).env("LANTERNFOLD_PROFILE", &profile).output().unwrap()).lines(),
+        ["doc-000000"]
+    );
+    assert!(visitor.path(".local/share/lanternfold/state").exists());
+}
+
+#[test]
+fn readers_that_share_a_state_see_whole_versions_in_order_while_a_writer_works() {
+    let user = User::with_library(30);
+    let version = |number: usize| vec![number as u8; 1 + number * 20_000];
+    let put = |number| {
+        user.write("moving", version(number));
+        user.run(&["put", "moving"]).succeeds();
+    };
+    put(0);
+    let done = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        for route in [&[][..], &[], &["--direct"]] {
+            let (user, done) = (&user, &done);
+            scope.spawn(move || {
+                let mut newest = 0;
+                for _ in (0..1000).take_while(|_| !done.load(Relaxed)) {
+                    let bytes = user.run(&[&["get", "moving"], route].concat()).bytes();
+                    assert!(bytes == version(bytes[0].into()) && bytes[0] >= newest);
+                    newest = bytes[0];
+                }
+            });
+        }
+        for number in 1..=12 {
+            put(number);
+            assert!(user.run(&["get", "moving"]).bytes() == version(number));
+            user.run(&["rm", &format!("doc-{number:06}")]).succeeds();
+        }
+        done.store(true, Relaxed);
+    });
+}
+
+#[test]
+fn a_reader_whose_catalog_is_damaged_fetches_it_again() {
+    let user = User::with_library(5);
+    let names = user.run(&["ls", "--state", "state"]).lines();
+    let folder = fs::read_dir(user.path("state")).unwrap().next().unwrap().unwrap().path();
+    for file in ["catalog", "changes", "roster"] {
+        fs::write(folder.join(file), random_bytes(100)).unwrap();
+        assert_eq!(user.run(&["ls", "--state", "state"]).lines(), names);
+    }
+    fs::write(folder.join("head"), "torn").unwrap();
+    user.run(&["get", "doc-000000", "--state", "state"]).fails(1, &["damaged", "remove the folder"]);
+}
+
+#[test]
+fn the_reader_builds_without_server_code() {
+    let mut tree = std::process::Command::new(env!("CARGO"));
+    tree.args(["tree", "--offline", "--package", "lanternfold-client", "--edges", "normal", "--prefix", "none"]);
+    let crates = Ran(tree.current_dir(env!("CARGO_MANIFEST_DIR")).output().unwrap()).lines();
+    let uses = |part: &str| crates.iter().any(|line| line.starts_with(&format!("lanternfold-{part} ")));
+    assert!(uses("scheme"));
+    assert!(!["server", "scan", "relay", "librarian", "register", "deploy"].into_iter().any(uses));
+}

@@ -1,0 +1,62 @@
+//! The exit codes above 3, each of which tells a script something different about what to do next.
+
+use std::process::Stdio;
+
+use lanternfold_deploy::settings::{NodeKeys, read_toml};
+use lanternfold_planted::{LYING_SERVER, stops};
+use lanternfold_trust::{Credential, Profile, Signed};
+
+use crate::{Ran, Running, User, eventually, free_ports};
+
+#[test]
+fn wrong_answers_exit_5_and_leave_the_output_file_as_it_was() {
+    let user = User::new();
+    // Without a relay, whose probes would find the liars and refuse instead.
+    let mut up = user.command(&["up", "--documents", "1", "--relays", "0", "--port", &free_ports()]);
+    let _up = Running::until_ready(up.env("LANTERNFOLD_PLANT", LYING_SERVER));
+    user.write("out", "as it was");
+    user.run(&["get", "doc-000000", "-o", "out"]).fails(5, &["verification failed"]);
+    user.run(&["get", "absent"]).fails(5, &["verification failed"]);
+    assert_eq!(user.read("out"), b"as it was");
+}
+
+#[test]
+fn a_reader_who_writes_or_an_expired_credential_exits_6() {
+    let user = User::with_library(1);
+    user.write("file", "text");
+    user.run(&["put", "file", "--profile", &user.library("reader.toml")]).fails(6, &["a writer's"]);
+    user.run(&["rm", "doc-000000", "--profile", &user.library("reader.toml")]).fails(6, &["a writer's"]);
+
+    let tenant = read_toml::<NodeKeys>(user.library("tenant.toml").as_ref()).unwrap().signing;
+    let profile = Profile::load(user.library("writer.toml")).unwrap();
+    let expired = Credential { expires_unix_seconds: 1, ..profile.credential.open(&profile.library).unwrap() };
+    user.write("expired.toml", Profile { credential: Signed::new(&expired, &tenant), ..profile }.to_toml());
+    for command in [&["get", "x"][..], &["get", "x", "--direct"], &["put", "file"], &["rm", "x"], &["ls"], &["status"]]
+    {
+        user.run(&[command, &["--profile", "expired.toml"]].concat()).fails(6, &["has expired", "tenant"]);
+    }
+    assert_eq!(user.run(&["ls"]).lines(), ["doc-000000"]);
+}
+
+#[test]
+fn a_write_exits_7_if_its_librarian_dies_with_it_and_4_if_it_was_never_sent() {
+    let user = User::new();
+    let mut up = user.command(&["up", "--documents", "1", "--port", &free_ports()]);
+    let _up = Running::until_ready(up.env("LANTERNFOLD_PLANT", stops::PLANT));
+    user.write("file", "text");
+    let put = user.command(&["put", "file", "--name", stops::SWAPPED]).stderr(Stdio::piped()).spawn().unwrap();
+    let librarian = user.nodes().into_iter().find(|node| node.role == "librarian").unwrap();
+    let state = || std::fs::read_to_string(format!("/proc/{}/status", librarian.pid)).unwrap();
+    eventually("the librarian freezes in its commit", || state().contains("(stopped)"));
+    librarian.kill();
+    Ran(put.wait_with_output().unwrap()).fails(7, &["may or may not", "repeat it"]);
+
+    user.run(&["put", "file"]).fails(4, &["no librarian", "lanternfold status"]);
+    user.run(&["get", "doc-000000"]).succeeds();
+}
+
+#[test]
+fn an_output_that_cannot_be_written_exits_1() {
+    let user = User::with_library(1);
+    user.run(&["get", "doc-000000", "-o", "no/such/folder"]).fails(1, &["cannot write no/such/folder"]);
+}

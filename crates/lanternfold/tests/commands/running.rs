@@ -1,0 +1,135 @@
+//! `up` and `status`, and the library through the loss of servers and a restart.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::time::{Duration, Instant};
+
+use rand::seq::SliceRandom;
+use rustix::process::Signal;
+use walkdir::WalkDir;
+
+use crate::{SLOT_BYTES, User, eventually, free_ports, random_bytes};
+
+#[test]
+fn documents_come_back_exactly_with_six_servers_killed_and_after_a_restart_but_seven_is_refused() {
+    let mut user = User::with_library(0);
+    let names: Vec<String> = (0..180).map(|number| format!("Case-No-{number}.txt")).collect();
+    for name in &names {
+        user.write(&format!("opinions/{name}"), random_bytes(rand::random_range(0..=SLOT_BYTES)));
+    }
+    user.run(&["put", "opinions"]).succeeds();
+    let come_back = |user: &User, folder: &str, every: usize, route: &[&str]| {
+        let names: Vec<&str> = names.iter().map(String::as_str).step_by(every).collect();
+        user.run(&[&["get", "-o", folder], route, &names].concat()).succeeds();
+        let is_same = |name| user.read(&format!("{folder}/{name}")) == user.read(&format!("opinions/{name}"));
+        assert!(names.iter().all(is_same));
+    };
+    come_back(&user, "healthy", 1, &[]);
+
+    let mut servers: Vec<_> = user.nodes().into_iter().filter(|node| node.role == "server").collect();
+    servers.shuffle(&mut rand::rng());
+    println!("killing servers {:?}", servers[..7].iter().map(|node| node.index).collect::<Vec<_>>());
+    servers[..6].iter().for_each(|server| server.kill());
+    come_back(&user, "six down", 1, &[]);
+    come_back(&user, "six down, direct", 9, &["--direct"]);
+
+    servers[6].kill();
+    for route in [&[][..], &["--direct"]] {
+        let started = Instant::now();
+        user.run(&[&["get", &names[0], "-o", "refused"], route].concat()).fails(4, &["33 of 40", "lanternfold status"]);
+        assert!(started.elapsed() < Duration::from_secs(5) && !user.path("refused").exists());
+    }
+    user.write("late", "text");
+    user.run(&["put", "late"]).fails(4, &["refused"]);
+
+    user.stop(Signal::TERM);
+    user.up(&[]);
+    come_back(&user, "restarted", 1, &[]);
+    assert_eq!(user.run(&["ls"]).lines().len(), 180);
+}
+
+#[test]
+fn nodes_json_lists_every_process_and_its_command_brings_back_a_wiped_server() {
+    let (mut user, port) = (User::new(), free_ports());
+    user.up(&["--documents", "30", "--port", &port]);
+    let nodes = user.nodes();
+    let roles = (0..40).map(|index| ("server", index)).chain([("relay", 0), ("librarian", 0)]);
+    assert!(nodes.iter().map(|node| (node.role.as_str(), node.index)).eq(roles));
+    let addresses = (port.parse::<u16>().unwrap()..).take(42).map(|port| format!("127.0.0.1:{port}"));
+    assert!(addresses.eq(nodes.iter().map(|node| node.address.clone())));
+    assert_eq!(nodes.iter().filter(|node| node.is_running()).map(|node| node.pid).collect::<BTreeSet<_>>().len(), 42);
+    let expected = user.run(&["get", "doc-000029"]).bytes();
+    assert_eq!(user.status()["spare_failures"], 6);
+
+    nodes[0].kill();
+    fs::remove_dir_all(&nodes[0].data).unwrap();
+    let status = user.status();
+    assert_eq!((&status["nodes"][0]["state"], &status["spare_failures"]), (&"down".into(), &5.into()));
+    assert_eq!((&status["nodes"][1]["state"], &status["nodes"][1]["snapshot"]), (&"ready".into(), &status["snapshot"]));
+    let table = user.run(&["status"]).lines();
+    assert!(table[1].contains("down") && table.last().unwrap().contains("5 more server failures"), "{table:?}");
+
+    let _again = nodes[0].start_again();
+    eventually("the server is whole again", || {
+        let server = &user.status()["nodes"][0];
+        server["state"] == "ready" && server["missing_pieces"] == 0
+    });
+    nodes[1..7].iter().for_each(|node| node.kill());
+    assert!(user.run(&["get", "doc-000029"]).bytes() == expected, "the server that came back is needed, and right");
+    assert_eq!(user.status()["spare_failures"], 0, "up restarts no node");
+    assert!(user.up.as_mut().unwrap().0.try_wait().unwrap().is_none());
+}
+
+#[test]
+fn ctrl_c_and_sigterm_stop_every_node_and_the_library_resumes_as_it_was() {
+    let mut user = User::with_library(2);
+    let profile = user.read(&user.library("reader.toml"));
+    for (name, signal) in [("first", Signal::INT), ("second", Signal::TERM)] {
+        user.write(name, name);
+        user.run(&["put", name]).succeeds();
+        let nodes = user.nodes();
+        nodes[3].signal(Signal::STOP);
+        user.stop(signal);
+        assert!(!nodes.iter().any(|node| node.is_running()));
+        user.up(&["--documents", "50"]);
+        assert_eq!(user.run(&["get", name]).bytes(), name.as_bytes());
+    }
+    assert_eq!(user.run(&["ls"]).lines(), ["doc-000000", "doc-000001", "first", "second"]);
+    assert_eq!(user.read(&user.library("reader.toml")), profile);
+}
+
+#[test]
+fn nodes_end_with_an_up_that_is_killed_and_resume_on_other_ports() {
+    let mut user = User::with_library(2);
+    let (nodes, expected) = (user.nodes(), user.run(&["get", "doc-000001"]).bytes());
+    user.up = None;
+    eventually("the nodes end", || !nodes.iter().any(|node| node.is_running()));
+
+    user.run(&["get", "doc-000001"]).fails(4, &["refused"]);
+    assert_eq!(user.run(&["ls"]).lines(), ["doc-000000", "doc-000001"], "the catalog is on the device");
+    assert_eq!(user.run(&["search", "000001"]).lines()[0], "doc-000001");
+
+    user.up(&["--port", &free_ports()]);
+    assert!(user.run(&["get", "doc-000001"]).bytes() == expected);
+}
+
+#[test]
+fn keys_are_their_owners_alone_and_a_node_refuses_any_that_are_not() {
+    let mut user = User::new();
+    user.up(&["--dir", "chosen", "--port", &free_ports()]);
+    let files = WalkDir::new(user.path("chosen")).into_iter().flatten();
+    let settings: Vec<_> = files.filter(|file| file.path().extension().is_some_and(|end| end == "toml")).collect();
+    assert!(settings.len() > 84);
+    assert!(settings.iter().all(|file| file.metadata().unwrap().permissions().mode() & 0o077 == 0));
+
+    fs::set_permissions(user.path("chosen/nodes/server-00/keys.toml"), fs::Permissions::from_mode(0o644)).unwrap();
+    user.run(&["serve", "chosen/nodes/server-00/node.toml"]).fails(1, &["chmod 600"]);
+}
+
+#[test]
+fn the_demo_shows_a_private_retrieval() {
+    let mut demo = std::process::Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/demo"));
+    demo.env("LANTERNFOLD", env!("CARGO_BIN_EXE_lanternfold")).env("PORT", free_ports());
+    assert!(crate::Ran(demo.output().unwrap()).lines().iter().any(|line| line.contains("bytes were verified")));
+}

@@ -1,0 +1,186 @@
+//! Garbage, huge and endless requests on every kind of port. Others are served while the attack is still going on.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use lanternfold_catalog::{Checkpoint, Manifest};
+use lanternfold_protocol::Refusal;
+use lanternfold_protocol::messages::*;
+use lanternfold_transport::frame::{Frame, Kind};
+use lanternfold_transport::tls;
+use lanternfold_trust::encoding::{decode, encode};
+use lanternfold_trust::{Node, Role};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::{TlsConnector, client::TlsStream};
+
+use crate::{Caller, KINDS_OF_NODE, Tenancy};
+
+impl Caller {
+    async fn greet(&self, node: &Node) -> TlsStream<TcpStream> {
+        let connector = TlsConnector::from(tls::client_config(&self.key, node.key));
+        let socket = TcpStream::connect(&node.address).await.unwrap();
+        let mut stream = connector.connect("lanternfold".try_into().unwrap(), socket).await.unwrap();
+        Frame::new(Kind::Hello, 0, encode(&self.credential)).write(&mut stream).await.unwrap();
+        stream
+    }
+}
+
+impl Tenancy {
+    /// The most memory that the first node of a role has ever had, in MB.
+    fn peak_memory(&self, role: Role) -> u64 {
+        let pid = self.library.nodes.iter().find(|node| node.role == role).unwrap().pid;
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        let line = status.lines().find(|line| line.starts_with("VmHWM")).unwrap();
+        line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() / 1024
+    }
+
+    /// Runs `attack` on each kind of node, and keeps what it holds open while checking on the library.
+    async fn withstands<T>(&mut self, nodes: &[Role], most_megabytes: u64, attack: impl AsyncFn(&Self, &Node) -> T) {
+        let mut held = Vec::new();
+        for &role in nodes {
+            let before = self.peak_memory(role);
+            held.push(attack(self, self.node(role)).await);
+            let grown = self.peak_memory(role) - before;
+            println!("the {role} grew by {grown} MB");
+            assert!(grown <= most_megabytes, "the {role} grew by {grown} MB");
+        }
+        self.assert_serves().await;
+    }
+}
+
+fn random_bytes(length: usize) -> Vec<u8> {
+    rand::random_iter().take(length).collect()
+}
+
+fn call_header(length: u32) -> Vec<u8> {
+    [&[Kind::Call as u8][..], &1u64.to_le_bytes(), &length.to_le_bytes()].concat()
+}
+
+async fn refusal(stream: &mut TlsStream<TcpStream>) -> Refusal {
+    loop {
+        let frame = Frame::read(stream, 4096).await.unwrap();
+        if frame.kind != Kind::Beat {
+            assert_eq!(frame.kind, Kind::Refusal);
+            return decode(&frame.body).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn garbage_from_a_stranger_is_hung_up_on() {
+    let attack = async |_: &Tenancy, node: &Node| {
+        let endless_hello = [&[0x16, 3, 1, 0x40, 0, 1, 0xff, 0xff, 0xff][..], &[0; 0x4000]].concat();
+        for garbage in [b"GET / HTTP/1.1\r\n\r\n".to_vec(), endless_hello, vec![0; 1 << 20], random_bytes(20 << 20)] {
+            let mut stream = TcpStream::connect(&node.address).await.unwrap();
+            _ = stream.write_all(&garbage).await;
+            let mut reply = Vec::new();
+            _ = timeout(Duration::from_secs(60), stream.read_to_end(&mut reply)).await.expect("it hangs up");
+            assert!(reply.len() < 32, "at most a TLS alert");
+        }
+    };
+    Tenancy::start(3).await.withstands(&KINDS_OF_NODE, 10, attack).await;
+}
+
+#[tokio::test]
+async fn strangers_who_hold_connections_open_keep_nobody_out() {
+    lanternfold_deploy::node::allow_many_connections();
+    let attack = async |_: &Tenancy, node: &Node| {
+        let mut streams = Vec::new();
+        for _ in 0..1200 {
+            let mut stream = TcpStream::connect(&node.address).await.unwrap();
+            // The start of a handshake that is never finished.
+            _ = stream.write_all(&[&[0x16, 3, 1, 0x40, 0, 1, 0, 0xff, 0][..], &[0; 0x3000]].concat()).await;
+            streams.push(stream);
+        }
+        _ = streams[600].read(&mut [0]).await;
+        streams
+    };
+    Tenancy::start(3).await.withstands(&KINDS_OF_NODE, 80, attack).await;
+}
+
+#[tokio::test]
+async fn garbage_and_huge_requests_from_those_who_belong_get_an_error() {
+    let attack = async |tenancy: &Tenancy, node: &Node| {
+        for caller in [Role::Writer, Role::Server, Role::Relay].map(|role| tenancy.caller(role)) {
+            let link = caller.link(node);
+            for kind in 0..20 {
+                // The last two claim a list of a million empty items, and one of more items than there are bytes.
+                let lists = [&[0xc0, 0x84, 0x3d][..], &[0xff; 9]].map(|count| [count, &[0; 1_000_050]].concat());
+                for rest in [random_bytes(300), random_bytes(1_000_000)].into_iter().chain(lists) {
+                    let refusal = link.call([&[kind][..], &rest].concat().into()).await.unwrap_err();
+                    assert!(matches!(refusal, Refusal::Malformed | Refusal::Denied(_)), "{kind}: {refusal}");
+                }
+            }
+            for length in [3 << 20, u32::MAX] {
+                let mut stream = caller.greet(node).await;
+                stream.write_all(&call_header(length)).await.unwrap();
+                assert_eq!(refusal(&mut stream).await, Refusal::Malformed);
+            }
+        }
+    };
+    Tenancy::start(3).await.withstands(&KINDS_OF_NODE, 25, attack).await;
+}
+
+#[tokio::test]
+async fn a_query_of_the_wrong_length_is_refused_with_the_right_one() {
+    let mut tenancy = Tenancy::start(3).await;
+    let (head, server) = (tenancy.head().await, tenancy.caller(Role::Reader).peer(tenancy.node(Role::Server)));
+    let context = Ask::context(&tenancy.tenant.public(), 0, head.id);
+    for length in [0, 7, 1_000_000] {
+        let sealed = tenancy.roster.shares[0].sealing_key.seal(&context, vec![1; length].into()).unwrap().0;
+        let refusal = server.call(Ask { head, sealed, ticket: 0 }).await.err().unwrap();
+        assert_eq!(
+            refusal,
+            Refusal::Invalid(format!("the query has {length} bytes, but this snapshot takes queries of 8"))
+        );
+    }
+    tenancy.assert_serves().await;
+}
+
+#[tokio::test]
+async fn requests_that_never_end_use_up_their_senders_allowance_and_nobody_elses() {
+    let attack = async |tenancy: &Tenancy, node: &Node| {
+        // Its allowance is 32 MiB over 120 connections.
+        let reader = tenancy.person(Role::Reader, |credential| credential.retrievals_per_second = 30);
+        let mut streams = Vec::new();
+        for _ in 0..120 {
+            let mut stream = reader.greet(node).await;
+            stream.write_all(&[call_header(1_000_000), vec![1; 999_999]].concat()).await.unwrap();
+            stream.flush().await.unwrap();
+            streams.push(stream);
+        }
+        assert_eq!(refusal(streams.last_mut().unwrap()).await, Refusal::Busy);
+        join_all(streams.iter_mut().take(25).map(|stream| Frame::read(stream, 16))).await;
+        assert_eq!(refusal(&mut reader.greet(node).await).await, Refusal::Throttled);
+        streams
+    };
+    Tenancy::start(3).await.withstands(&KINDS_OF_NODE, 70, attack).await;
+}
+
+#[tokio::test]
+async fn large_replies_that_are_never_read_do_not_pile_up() {
+    let attack = async |tenancy: &Tenancy, node: &Node| {
+        let hostile = tenancy.caller(Role::Server);
+        let (peer, newest) = (hostile.peer(node), tenancy.head().await.id);
+        let page = peer.call(GetManifests { newest, above: 0 }).await.unwrap();
+        let blob = |digest| GetBlob { checkpoint: 0, digest };
+        let digest = Manifest::parse(page.0[0].clone()).unwrap().checkpoint.index;
+        let index = lanternfold_catalog::Blob { digest, compressed: peer.call(blob(digest)).await.unwrap() };
+        let largest = blob(Checkpoint::parts(&index.open().unwrap())[0]);
+        assert!(peer.call(largest.clone()).await.unwrap().len() > 600_000);
+
+        let mut streams = Vec::new();
+        for _ in 0..4 {
+            let mut stream = hostile.greet(node).await;
+            for call in 1..=500 {
+                Frame::new(Kind::Call, call, encode(&Request::from(largest.clone()))).write(&mut stream).await.unwrap();
+            }
+            streams.push(stream);
+        }
+        sleep(Duration::from_secs(2)).await;
+        streams
+    };
+    Tenancy::start(15_000).await.withstands(&[Role::Server, Role::Relay], 100, attack).await;
+}

@@ -1,0 +1,116 @@
+//! Who gets in and how much they may take, tried on the sockets of real processes.
+
+mod abuse;
+mod roles;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use lanternfold_catalog::Head;
+use lanternfold_client::{Client, Options};
+use lanternfold_deploy::local::{Library, Plan};
+use lanternfold_deploy::settings::{NodeKeys, NodeSettings, read_toml};
+use lanternfold_protocol::messages::{GetStatus, Request};
+use lanternfold_protocol::{Link, Network, Peer, Refusal};
+use lanternfold_scheme::Settings;
+use lanternfold_transport::Dialer;
+use lanternfold_trust::encoding::encode;
+use lanternfold_trust::{Credential, Node, Profile, Role, Roster, Signed, SigningKey};
+use tempfile::TempDir;
+
+const KINDS_OF_NODE: [Role; 3] = [Role::Server, Role::Relay, Role::Librarian];
+
+/// A running library, and its tenant's key. Doors are the same at any size, so it has few servers.
+struct Tenancy {
+    library: Library,
+    tenant: SigningKey,
+    roster: Roster,
+    _folder: TempDir,
+}
+
+/// A key, and what it shows at a door.
+#[derive(Clone)]
+struct Caller {
+    key: SigningKey,
+    credential: Option<Signed<Credential>>,
+}
+
+impl Tenancy {
+    async fn start(documents: usize) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let few = Settings { servers: 9, seats: 3, colluders: 2, silent: 1, lanes: 2, axes: 2, ..Settings::default() };
+        // Where there are many documents, it is their names that matter.
+        let scheme = Settings { slot_bytes: if documents > 100 { 64 } else { few.slot_bytes }, ..few };
+        let plan = Plan { scheme: scheme.try_into().unwrap(), ..Plan::new(folder.path(), documents) };
+        let program = Path::new(env!("CARGO_BIN_EXE_lanternfold"));
+        let library = Library::start(plan.on_free_ports().unwrap(), program).await.unwrap();
+        let tenant = read_toml::<NodeKeys>(&folder.path().join("tenant.toml")).unwrap().signing;
+        let roster = library.reader().unwrap().roster.open(&tenant.public()).unwrap();
+        Self { library, tenant, roster, _folder: folder }
+    }
+
+    /// The first node of a role.
+    fn node(&self, role: Role) -> &Node {
+        self.roster.nodes().find(|&(other, _)| other == role).unwrap().1
+    }
+
+    /// A new person, or the last node of a role.
+    fn caller(&self, role: Role) -> Caller {
+        if role.is_person() {
+            return self.person(role, |_| {});
+        }
+        let node = self.library.nodes.iter().rfind(|node| node.role == role).unwrap();
+        Caller { key: NodeSettings::load(&node.settings).unwrap().load_keys().unwrap().signing, credential: None }
+    }
+
+    fn person(&self, role: Role, amend: impl FnOnce(&mut Credential)) -> Caller {
+        let key = SigningKey::generate();
+        let (holder, expires_unix_seconds) = ("Ada".into(), u64::MAX);
+        let mut credential =
+            Credential { holder, key: key.public(), role, expires_unix_seconds, retrievals_per_second: 20 };
+        amend(&mut credential);
+        Caller { key, credential: Some(Signed::new(&credential, &self.tenant)) }
+    }
+
+    fn client(&self, Caller { key, credential }: Caller, direct: bool) -> Client {
+        let profile = Profile { secret_key: key, credential: credential.unwrap(), ..self.library.reader().unwrap() };
+        Client::open(&profile, Options { direct, ..Options::default() }).unwrap()
+    }
+
+    async fn head(&self) -> Head {
+        self.caller(Role::Reader).peer(self.node(Role::Server)).call(GetStatus).await.unwrap().head.unwrap()
+    }
+
+    /// Checks that no node has ended, and that somebody else can write, and read by either route.
+    async fn assert_serves(&mut self) {
+        let (generated, scheme) = (self.library.plan.generated, self.roster.scheme);
+        for direct in [false, true] {
+            let client = self.client(self.caller(Role::Writer), direct);
+            client.put("new".parse().unwrap(), vec![direct.into()]).await.unwrap();
+            assert_eq!(client.get(&"new".parse().unwrap()).await.unwrap().bytes, Some(vec![direct.into()]));
+            assert!(client.get(&generated.name(0)).await.unwrap().bytes == Some(generated.document(&scheme, 0)));
+        }
+        assert!(self.library.nodes.iter_mut().all(|node| node.is_running()));
+    }
+}
+
+impl Caller {
+    fn dialer(&self) -> Dialer {
+        Dialer::new(self.key.clone(), self.credential.clone())
+    }
+
+    fn peer(&self, node: &Node) -> Peer {
+        Peer::new(node.clone(), Arc::new(self.dialer()))
+    }
+
+    fn link(&self, node: &Node) -> Arc<dyn Link> {
+        self.dialer().link(node)
+    }
+}
+
+async fn is_denied(link: &Arc<dyn Link>, request: impl Into<Request>) -> bool {
+    match link.call(encode(&request.into()).into()).await {
+        Err(refusal @ (Refusal::Unreachable | Refusal::Broken)) => panic!("no reply: {refusal}"),
+        outcome => matches!(outcome, Err(Refusal::Denied(_))),
+    }
+}
