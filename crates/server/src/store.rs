@@ -86,8 +86,11 @@ impl Store {
     }
 
     pub async fn write(&self, files: Vec<(File, Bytes)>) -> Result<(), Refusal> {
-        self.blobs.lock().extend(files.iter().map(|&(file, _)| file).filter(|file| matches!(file, File::Blob(..))));
+        let blobs: Vec<_> = files.iter().map(|&(file, _)| file).filter(|file| matches!(file, File::Blob(..))).collect();
+        // Before, in case our caller leaves, and after, in case they were removed meanwhile.
+        self.blobs.lock().extend(&blobs);
         let outcome = self.disk.write(files.into_iter().map(|(file, bytes)| (file.to_string(), bytes)).collect()).await;
+        self.blobs.lock().extend(blobs);
         if outcome.is_ok() {
             *self.trouble.lock() = None;
         }

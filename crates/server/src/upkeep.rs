@@ -27,11 +27,11 @@ impl Server {
             let next_sweep = Instant::now() + SWEEP_PAUSE;
             while Instant::now() < next_sweep && self.save_some().await {}
             if let Some((checkpoint, previous)) = self.checkpoints()
-                && held != Some(checkpoint)
-                && fetch_checkpoint(self, checkpoint, &Progress::default()).await.is_ok()
+                && (held == Some(checkpoint) || fetch_checkpoint(self, checkpoint, &Progress::default()).await.is_ok())
             {
                 held = Some(checkpoint);
-                // The one before stays for newcomers who are in the middle of downloading it.
+                // The one before stays for newcomers who are in the middle of downloading it. Older ones can come back,
+                // by a slow write or for a librarian that is behind.
                 self.store.remove_checkpoints_before(previous).await;
             }
             sleep_until(next_sweep).await;
