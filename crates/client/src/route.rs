@@ -113,7 +113,7 @@ impl<'a> Route<'a> {
                 let cells = self.home_first((0..fleet.cells.len()).collect());
                 PinRound {
                     nonces: vec![nonce],
-                    pinned: attestations(fleet, &cells, PinRound::challenge(&[nonce])).await?,
+                    pinned: attestations(fleet, &cells, &self.shared.standings, PinRound::challenge(&[nonce])).await?,
                 }
             }
         };

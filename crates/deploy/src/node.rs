@@ -34,7 +34,11 @@ pub fn run(settings: &NodeSettings) -> Result<()> {
         });
     }
 
-    let threads = settings.message_threads.unwrap_or(if role == Role::Server { cores().min(4) } else { cores() });
+    let threads = settings.message_threads.unwrap_or(if role == Role::Server {
+        message_threads_of_server(cores())
+    } else {
+        cores()
+    });
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads.max(1))
         .max_blocking_threads(32)
@@ -120,4 +124,9 @@ pub fn allow_many_connections() {
 
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+/// Waking a second thread for each message costs more than a small machine gains from it.
+pub(crate) fn message_threads_of_server(cores: usize) -> usize {
+    cores.div_ceil(4).min(4)
 }

@@ -27,7 +27,7 @@ pub struct NodeSettings {
     pub data: PathBuf,
     /// By default one for each core.
     pub scan_threads: Option<usize>,
-    /// Threads that carry messages. By default one for each core, and on a server at most four.
+    /// Threads that carry messages. By default one for each core, and on a server one for every four.
     pub message_threads: Option<usize>,
     /// For a librarian whose register is in etcd, as it must be for librarians on several machines.
     pub etcd: Option<EtcdSettings>,

@@ -19,7 +19,8 @@ use crate::quorum::{RETRY_PAUSE, SECOND_CHANCE, verdict};
 use crate::standing::{Outstanding, Standing};
 
 const TICK: Duration = Duration::from_millis(10);
-/// Once half the answers are in, the rest are late after half as long again, and this.
+/// An answer is late after half as long again as it took half of the others, or as it usually takes, and this more.
+/// A server that is merely slow as ever is not late: hedging for it would only load those that are slower still.
 const LATENESS: Duration = Duration::from_millis(8);
 
 /// How many shares to ask.
@@ -68,7 +69,8 @@ struct Replica {
 enum Stage {
     /// May be asked from this time on.
     Free(Instant),
-    Asked(Instant),
+    /// When, and how long its answers usually took then.
+    Asked(Instant, Duration),
     Refused(Refusal),
 }
 
@@ -164,7 +166,7 @@ impl Gathering {
                     share.replicas.iter().position(|r| matches!(r.stage, Stage::Free(from) if from <= now))
             {
                 let replica = &mut share.replicas[at];
-                replica.stage = Stage::Asked(now);
+                replica.stage = Stage::Asked(now, replica.standing.lock().usual_wait());
                 let (peer, ask, outstanding) =
                     (replica.peer.clone(), share.ask.clone(), Outstanding::new(replica.standing.clone()));
                 self.calls.push(Box::pin(async move {
@@ -200,8 +202,9 @@ impl Gathering {
 impl Share {
     fn is_promising(&self, patience: Option<Duration>) -> bool {
         let is_expected = |replica: &Replica| match replica.stage {
-            Stage::Asked(at) => {
-                patience.is_none_or(|patience| at.elapsed() <= patience) && !replica.peer.health().is_doubtful()
+            Stage::Asked(at, usual) => {
+                patience.is_none_or(|patience| at.elapsed() <= patience.max(usual.mul_f32(1.5) + LATENESS))
+                    && !replica.peer.health().is_doubtful()
             }
             _ => false,
         };

@@ -8,22 +8,39 @@ use std::time::Duration;
 use lanternfold_catalog::Head;
 use lanternfold_protocol::messages::{Attest, Attestation, Attested, GetStatus, Pinned};
 use lanternfold_protocol::{Fleet, Refusal};
-use lanternfold_trust::{Cell, Digest, PublicKey};
+use lanternfold_trust::{Cell, Digest, Node, PublicKey};
+use parking_lot::Mutex;
+use tokio::time::sleep;
 
-use crate::quorum::{first_of, of_cell, of_cell_and_more};
+use crate::Standings;
+use crate::quorum::{first_of, of_cell};
 
 /// How long one cell has to itself before the next is asked too.
 const CELL_PATIENCE: Duration = Duration::from_millis(200);
+/// How long the quickest servers of a cell have to themselves before the rest are asked too.
+const SERVER_PATIENCE: Duration = Duration::from_millis(25);
 
-/// Collects attestations from the first of `cells` that has enough. It takes a few more than a reader needs, so that
-/// servers who sign nonsense spoil nothing although nobody on the way checks signatures.
-pub async fn attestations(fleet: &Fleet, cells: &[usize], challenge: Digest) -> Result<Pinned, Refusal> {
+/// Collects a quorum of valid attestations from the first of `cells` that has them. It asks the quickest servers first:
+/// a message costs a slow one time that its scan needs.
+pub async fn attestations(
+    fleet: &Fleet,
+    cells: &[usize],
+    standings: &Standings,
+    challenge: Digest,
+) -> Result<Pinned, Refusal> {
     let scheme = fleet.roster.scheme;
+    let checker = Checker::new(fleet, challenge);
     from_one_cell(fleet, cells, async |at| {
         let (cell, servers) = (&fleet.roster.cells[at], &fleet.cells[at]);
-        let (needed, wanted) = (scheme.pin_quorum(), scheme.pin_quorum() + scheme.colluders);
-        let attestations =
-            of_cell_and_more(servers, needed, wanted, |share| servers[share].call(Attest(challenge))).await?;
+        let quickest = standings.quickest(servers, scheme.pin_quorum() + scheme.colluders);
+        let attest = async |share: usize| {
+            if !quickest.contains(&share) {
+                sleep(SERVER_PATIENCE).await;
+            }
+            let attestation = servers[share].call(Attest(challenge)).await?;
+            checker.accepts(&cell.servers[share], &attestation).then_some(attestation).ok_or(Refusal::Malformed)
+        };
+        let attestations = of_cell(servers, scheme.pin_quorum(), attest).await?;
         newest_in(cell, attestations.iter().map(|(_, attestation)| attestation.head))?;
         Ok(Pinned { cell: cell.id, attestations })
     })
@@ -34,12 +51,11 @@ pub async fn attestations(fleet: &Fleet, cells: &[usize], challenge: Digest) -> 
 pub fn verify_pin(fleet: &Fleet, pinned: &Pinned, challenge: Digest) -> Result<Head, Refusal> {
     let cell = fleet.roster.cells.iter().find(|cell| cell.id == pinned.cell).ok_or(Refusal::Malformed)?;
     let mut unheard: Vec<_> = cell.servers.iter().map(Some).collect();
-    let mut heads: Vec<Head> = Vec::new();
-    for &(share, Attestation { head, roster, signature }) in &pinned.attestations {
-        let server = unheard.get_mut(share).and_then(Option::take).ok_or(Refusal::Malformed)?;
-        let attested = Attested { library: fleet.library, challenge, head: head.id, roster };
-        if server.key.verify(&attested, &signature).is_ok() && (heads.contains(&head) || fleet.verify(&head).is_ok()) {
-            heads.push(head);
+    let (checker, mut heads) = (Checker::new(fleet, challenge), Vec::new());
+    for (share, attestation) in &pinned.attestations {
+        let server = unheard.get_mut(*share).and_then(Option::take).ok_or(Refusal::Malformed)?;
+        if checker.accepts(server, attestation) {
+            heads.push(attestation.head);
         }
         if heads.len() == fleet.roster.scheme.pin_quorum() {
             return newest_without_fork(cell, &heads);
@@ -67,6 +83,28 @@ pub async fn newest_head(fleet: &Fleet, me: &PublicKey) -> Result<Head, Refusal>
         newest_without_fork(&fleet.roster.cells[at], &heads.into_iter().map(|(_, head)| head).collect::<Vec<_>>())
     })
     .await
+}
+
+/// Checks attestations to one challenge, and each distinct head among them once.
+struct Checker<'a> {
+    fleet: &'a Fleet,
+    challenge: Digest,
+    valid_heads: Mutex<Vec<Head>>,
+}
+
+impl<'a> Checker<'a> {
+    fn new(fleet: &'a Fleet, challenge: Digest) -> Self {
+        Self { fleet, challenge, valid_heads: Mutex::default() }
+    }
+
+    fn accepts(&self, server: &Node, &Attestation { head, roster, signature }: &Attestation) -> bool {
+        let mut valid_heads = self.valid_heads.lock();
+        if !valid_heads.contains(&head) && self.fleet.verify(&head).is_ok() {
+            valid_heads.push(head);
+        }
+        let attested = Attested { library: self.fleet.library, challenge: self.challenge, head: head.id, roster };
+        valid_heads.contains(&head) && server.key.verify(&attested, &signature).is_ok()
+    }
 }
 
 async fn from_one_cell<T, F>(fleet: &Fleet, cells: &[usize], ask: impl Fn(usize) -> F) -> Result<T, Refusal>

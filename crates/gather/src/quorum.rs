@@ -25,19 +25,6 @@ pub async fn of_cell<T, F>(
 where
     F: Future<Output = Result<T, Refusal>>,
 {
-    of_cell_and_more(cell, needed, needed, ask).await
-}
-
-/// As [`of_cell`], but with `needed` in hand it waits one moment more for up to `wanted`.
-pub async fn of_cell_and_more<T, F>(
-    cell: &[Arc<Peer>],
-    needed: usize,
-    wanted: usize,
-    ask: impl Fn(usize) -> F,
-) -> Result<Vec<(usize, T)>, Refusal>
-where
-    F: Future<Output = Result<T, Refusal>>,
-{
     let started = Instant::now();
     let persist = async |share| loop {
         match ask(share).await {
@@ -47,20 +34,16 @@ where
     };
     let mut calls: FuturesUnordered<_> = (0..cell.len()).map(persist).collect();
     let (mut replies, mut refusals, mut open) = (Vec::new(), Vec::new(), vec![true; cell.len()]);
-    while replies.len() < wanted {
-        match tokio::time::timeout(TICK, calls.next()).await {
-            Ok(Some((share, outcome))) => {
-                open[share] = false;
-                match outcome {
-                    Ok(reply) => {
-                        replies.push((share, reply));
-                        continue;
-                    }
-                    Err(refusal) => refusals.push(refusal),
+    while replies.len() < needed {
+        if let Ok(Some((share, outcome))) = tokio::time::timeout(TICK, calls.next()).await {
+            open[share] = false;
+            match outcome {
+                Ok(reply) => {
+                    replies.push((share, reply));
+                    continue;
                 }
+                Err(refusal) => refusals.push(refusal),
             }
-            _ if replies.len() >= needed => break,
-            _ => {}
         }
         let is_lost = |peer: &Peer| started.elapsed() > SECOND_CHANCE && peer.health().is_lost();
         let possible = replies.len() + cell.iter().zip(&open).filter(|&(peer, &open)| open && !is_lost(peer)).count();

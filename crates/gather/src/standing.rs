@@ -11,9 +11,13 @@ use tokio::time::Instant;
 
 /// A server that answered wrongly stays out for this long, and after that until it answers a probe rightly.
 const SENTENCE: Duration = Duration::from_secs(30);
+/// After this long without an answer, a server's wait counts for half.
+const FADING: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub struct Standings(Mutex<BTreeMap<PublicKey, Arc<Mutex<Standing>>>>);
+pub struct Standings {
+    servers: Mutex<BTreeMap<PublicKey, Arc<Mutex<Standing>>>>,
+}
 
 #[derive(Default)]
 pub(crate) struct Standing {
@@ -55,11 +59,19 @@ impl Standings {
     }
 
     pub fn liars(&self) -> Vec<PublicKey> {
-        self.0.lock().iter().filter(|(_, standing)| standing.lock().is_convicted()).map(|(&key, _)| key).collect()
+        self.servers.lock().iter().filter(|(_, standing)| standing.lock().is_convicted()).map(|(&key, _)| key).collect()
+    }
+
+    /// The positions of the `count` best among `servers`.
+    pub(crate) fn quickest(&self, servers: &[Arc<Peer>], count: usize) -> Vec<usize> {
+        let mut order: Vec<usize> = (0..servers.len()).collect();
+        order.sort_by_cached_key(|&at| self.of(&servers[at]).lock().rank(&servers[at]));
+        order.truncate(count);
+        order
     }
 
     pub(crate) fn of(&self, peer: &Peer) -> Arc<Mutex<Standing>> {
-        self.0.lock().entry(peer.node.key).or_default().clone()
+        self.servers.lock().entry(peer.node.key).or_default().clone()
     }
 }
 
@@ -68,8 +80,14 @@ impl Standing {
         self.convicted.is_some()
     }
 
+    pub fn usual_wait(&self) -> Duration {
+        self.wait.map_or(Duration::ZERO, |(wait, _)| wait)
+    }
+
     pub fn rank(&self, peer: &Peer) -> Rank {
-        let wait = self.wait.map_or(Duration::ZERO, |(wait, _)| wait);
+        // Old news fades, so that a server that was left out for being slow gets to show whether it still is.
+        let wait =
+            self.wait.map_or(Duration::ZERO, |(wait, at)| wait.div_f32(1.0 + at.elapsed().div_duration_f32(FADING)));
         let health = peer.health();
         // A server that has just stopped looks as quick as ever, but for its silence.
         Rank {
@@ -99,7 +117,7 @@ impl Drop for Outstanding {
         let sample = if self.answered { waited } else { waited.mul_f32(1.25) };
         let wait = match standing.wait {
             Some((wait, _)) if !self.answered && sample < wait => return,
-            Some((wait, at)) if at.elapsed() < Duration::from_secs(1) => (wait * 7 + sample) / 8,
+            Some((wait, at)) if at.elapsed() < Duration::from_secs(1) => (wait * 3 + sample) / 4,
             Some((wait, _)) => (wait + sample) / 2,
             None => sample,
         };

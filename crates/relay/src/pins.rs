@@ -67,7 +67,9 @@ impl Relay {
         let mut cells = self.all_cells(&fleet);
         let first = turn % cells.len();
         cells.rotate_left(first);
-        let pinned = timeout(2 * Health::PATIENCE, attestations(&fleet, &cells, PinRound::challenge(&nonces))).await;
+        let pinned =
+            timeout(2 * Health::PATIENCE, attestations(&fleet, &cells, &self.standings, PinRound::challenge(&nonces)))
+                .await;
         let round = pinned.unwrap_or(Err(Refusal::Behind)).map(|pinned| PinRound { nonces, pinned });
         senders.into_iter().for_each(|sender| _ = sender.send(round.clone()));
     }

@@ -11,7 +11,7 @@ use crate::{Scannable, View};
 
 /// Columns in a band. Units must be many, for threads to share them out evenly, and each must be long enough to
 /// repay the gathering of its coefficients.
-const BAND: usize = 11_264;
+const BAND: usize = 5632;
 
 /// One query on its way through the scan.
 pub(crate) struct Job<P> {
@@ -26,6 +26,13 @@ pub(crate) struct Job<P> {
 pub(crate) struct Shape {
     pub lanes: usize,
     pub answer_bytes: usize,
+}
+
+/// Consecutive rows that take consecutive coefficients of a query, or with `None` zeros.
+#[derive(Clone)]
+struct Run {
+    first: Option<usize>,
+    rows: usize,
 }
 
 /// A thread's buffers, kept from one unit to the next.
@@ -68,7 +75,12 @@ impl Shape {
         scratch.coefficients.clear();
         for (job, &version) in batch.iter().zip(&version_of) {
             let own = &job.coefficients[block * BLOCK * self.lanes..][..BLOCK * self.lanes];
-            scratch.coefficients.extend(picks[version].iter().map(|&pick| own.get(pick).copied().unwrap_or(0)));
+            for run in &picks[version] {
+                match run.first {
+                    Some(first) => scratch.coefficients.extend_from_slice(&own[first..][..run.rows]),
+                    None => scratch.coefficients.resize(scratch.coefficients.len() + run.rows, 0),
+                }
+            }
         }
         scratch.sums.clear();
         scratch.sums.resize(batch.len() * width + 63, 0);
@@ -83,14 +95,14 @@ impl Shape {
     }
 
     /// The rows in these columns of every distinct piece, and for each version of the block which of a query's
-    /// coefficients goes with each row. A piece that the version does not have gets none, which counts as zero.
+    /// coefficients go with them. A piece that the version does not have gets zeros.
     fn rows<'a, P: Scannable>(
         self,
         versions: &[&'a Block<P>],
         columns: Range<usize>,
-    ) -> (Vec<&'a [u8]>, Vec<Vec<usize>>) {
+    ) -> (Vec<&'a [u8]>, Vec<Vec<Run>>) {
         let mut rows = Vec::with_capacity(BLOCK * self.lanes);
-        let mut picks = vec![Vec::new(); versions.len()];
+        let mut picks: Vec<Vec<Run>> = vec![Vec::new(); versions.len()];
         let mut distinct: Vec<&P> = Vec::new();
         for stripe in 0..BLOCK {
             distinct.clear();
@@ -107,8 +119,11 @@ impl Shape {
                 );
                 for (version, picks) in versions.iter().zip(&mut picks) {
                     let sees = version[stripe].as_deref().is_some_and(|own| std::ptr::eq(own, piece));
-                    picks
-                        .extend((0..self.lanes).map(|lane| if sees { stripe * self.lanes + lane } else { usize::MAX }));
+                    let first = sees.then_some(stripe * self.lanes);
+                    match picks.last_mut() {
+                        Some(run) if run.first.map(|first| first + run.rows) == first => run.rows += self.lanes,
+                        _ => picks.push(Run { first, rows: self.lanes }),
+                    }
                 }
             }
         }

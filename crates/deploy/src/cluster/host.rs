@@ -72,7 +72,11 @@ async fn settle(plan: &Path, part: Part, nodes: &[Process], progress: &ProgressB
     for (Planned { settings, keys, .. }, node) in part.nodes.into_iter().zip(nodes) {
         let cores = cores().div_ceil(nodes.iter().filter(|other| other.role == node.role).count());
         let settings = match node.role {
-            Role::Server => NodeSettings { scan_threads: Some(cores), message_threads: Some(cores.min(4)), ..settings },
+            Role::Server => NodeSettings {
+                scan_threads: Some(cores),
+                message_threads: Some(crate::node::message_threads_of_server(cores)),
+                ..settings
+            },
             _ => NodeSettings { message_threads: Some(cores), ..settings },
         };
         all_settings.push(node.furnish(&settings, &keys)?);
