@@ -11,6 +11,7 @@ use lanternfold_gather::{Breadth, Gathering, attestations, verify_pin};
 use lanternfold_protocol::messages::{GetStatus, Pin, PinRound, Pinned, Retrieve};
 use lanternfold_protocol::{Fleet, Health, Peer, Refusal};
 use lanternfold_trust::Digest;
+use rand::seq::IndexedRandom;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -89,15 +90,18 @@ impl<'a> Route<'a> {
     pub async fn pin(&self, deadline: Instant) -> Result<Head, Setback> {
         let fleet = self.shared.membership.fleet();
         let (pinned, challenge) = self.in_time(deadline, 0.3, self.attestations(&fleet)).await?;
-        if let Some((share, _)) =
-            pinned.attestations.iter().find(|(_, attestation)| attestation.roster > fleet.roster.version)
-        {
+        let ahead = pinned.shares_ahead_of(fleet.roster.version);
+        let informant = ahead.choose(&mut rand::rng());
+        if let Some(share) = informant {
             let cell = fleet.roster.cells.iter().position(|cell| cell.id == pinned.cell);
             let knows = self.relay.as_ref().map(|(_, relay)| relay).or_else(|| fleet.cells[cell?].get(*share));
             if let Some(peer) = knows {
                 _ = timeout(SILENCE, self.shared.membership.learn_from(peer)).await;
             }
-            if self.shared.membership.fleet().roster.version > fleet.roster.version {
+            // More than can lie say that there is a newer roster. It may replace stolen keys, so a relay that withholds
+            // it must get no query sealed to the old ones.
+            let is_certain = ahead.len() > fleet.roster.scheme.colluders;
+            if is_certain || self.shared.membership.fleet().roster.version > fleet.roster.version {
                 return Err(Setback::Afresh);
             }
         }

@@ -279,6 +279,17 @@ pub struct Pinned {
     pub attestations: Vec<(usize, Attestation)>,
 }
 
+impl Pinned {
+    /// The shares whose servers claim a later roster than this version.
+    pub fn shares_ahead_of(&self, roster: u64) -> Vec<usize> {
+        self.attestations
+            .iter()
+            .filter(|(_, attestation)| attestation.roster > roster)
+            .map(|&(share, _)| share)
+            .collect()
+    }
+}
+
 /// To a relay: one sealed query for each share. The reply has a fold for each slice.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Retrieve {

@@ -72,5 +72,13 @@ impl Relay {
                 .await;
         let round = pinned.unwrap_or(Err(Refusal::Behind)).map(|pinned| PinRound { nonces, pinned });
         senders.into_iter().for_each(|sender| _ = sender.send(round.clone()));
+
+        // These readers are about to ask for the newer roster, and will not go on without it.
+        let Ok(PinRound { pinned, .. }) = round else { return };
+        let ahead = pinned.shares_ahead_of(fleet.roster.version);
+        let cell = fleet.roster.cells.iter().position(|cell| cell.id == pinned.cell);
+        if let Some(cell) = cell.filter(|_| ahead.len() > fleet.roster.scheme.colluders) {
+            _ = self.membership.learn_from(&fleet.cells[cell][ahead[turn % ahead.len()]]).await;
+        }
     }
 }

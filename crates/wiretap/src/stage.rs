@@ -11,9 +11,9 @@ use lanternfold_client::{Client, Error, Name, Options, Profile};
 use lanternfold_deploy::generated::Sizes;
 use lanternfold_deploy::local::{Library, Plan, Process};
 use lanternfold_deploy::settings::{NodeKeys, NodeSettings, read_secret_toml};
-use lanternfold_protocol::messages::{Ask, Request};
+use lanternfold_protocol::messages::{Ask, OfferRoster, Request};
 use lanternfold_scheme::{Scheme, Settings};
-use lanternfold_trust::{Role, Roster, SigningKey};
+use lanternfold_trust::{Role, Roster, Signed, SigningKey};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
@@ -126,6 +126,15 @@ impl Stage {
     /// Holds all that the nodes and the readers write, with the nodes' logs at their most verbose.
     pub fn folder(&self) -> &Path {
         self.folder.path()
+    }
+
+    /// Has every server adopt a second version of the roster. Its addresses do not lead through the taps.
+    pub fn renew_roster(&self) -> Result<()> {
+        let roster = Signed::new(&Roster { version: self.roster.version + 1, ..self.roster.clone() }, &self.tenant);
+        self.writer.fleet().servers().try_for_each(|server| {
+            let offer = async || Ok(server.call(OfferRoster(roster.clone())).await?);
+            Ok(self.runtime.block_on(patiently(offer)).map(drop)?)
+        })
     }
 
     /// Uploads a document's bytes anew, and returns the snapshot that this makes.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::executor::block_on;
 use lanternfold_client::{Error, Retrieved};
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::messages::{Fold, Pin, PinRound, Request, Retrieve};
+use lanternfold_protocol::messages::{Fold, GetRoster, Pin, PinRound, Request, Retrieve};
 use lanternfold_trust::encoding::{decode, encode};
 use lanternfold_wiretap::{Bench, Event, Move, Post, Route, Stage, Visit, What};
 
@@ -70,6 +70,21 @@ fn a_relay_that_lies_replays_or_serves_an_old_head_causes_an_error_and_nothing_w
             let later = (0..10).find_map(|_| visit(stage, &bench, Move::pass).1.ok());
             assert!(later.is_some_and(|retrieved| is_right(stage, &retrieved, newest)), "{name} did lasting harm");
         }
+    });
+}
+
+/// Otherwise replacing keys that were stolen, or that a dismissed operator kept, would protect nobody behind this relay.
+#[test]
+fn a_relay_that_withholds_a_newer_roster_gets_no_query_sealed_to_the_old_keys() {
+    with_stage(|stage| {
+        let bench = Bench::new(stage, Route::Relayed, 0).unwrap();
+        stage.renew_roster().unwrap();
+        let (events, _) = visit(stage, &bench, |request| match request {
+            Request::GetRoster(_) => Move::pass(GetRoster { newer_than: u64::MAX }.into()),
+            other => Move::pass(other),
+        });
+        assert!(!events.iter().any(Event::is_query));
+        assert!((0..10).any(|_| visit(stage, &bench, Move::pass).1.is_ok()));
     });
 }
 
