@@ -1,25 +1,46 @@
 //! Nothing about a retrieval is left where a person could come across it: in a log, a status, a `Debug` string, an
-//! error or the reader's state.
+//! error or the reader's state. Nor does the command give it away by when it leaves.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use futures::executor::block_on;
 use lanternfold_client::{Client, Name, Options};
-use lanternfold_scheme::Query;
-use lanternfold_wiretap::{Bench, Move, Route, Stage, Visit};
+use lanternfold_scheme::{Query, Scheme};
+use lanternfold_wiretap::{Bench, Condition, Experiment, Move, Pair, Route, Stage, Visit};
 use walkdir::WalkDir;
 
 const LANTERNFOLD: &str = env!("CARGO_BIN_EXE_lanternfold");
 
+/// One library at a time: each is over 40 processes.
+static TURN: Mutex<()> = Mutex::new(());
+
 #[test]
 fn a_retrieval_leaves_no_trace_of_its_target() {
+    let _turn = TURN.lock();
     let stage = Stage::start(Path::new(LANTERNFOLD), Stage::SMALL_SLOT_BYTES).unwrap();
     the_state_and_chatter_of_get_are_the_same_for_every_target(&stage);
     no_log_status_or_debug_string_holds_a_name_slot_or_query(&stage);
+}
+
+/// Liars can make one seat quicker to give up on than the others, by milliseconds for a slot of the usual size.
+#[test]
+fn the_moment_at_which_get_disconnects_does_not_tell_the_seat() {
+    let _turn = TURN.lock();
+    let stage = Stage::start(Path::new(LANTERNFOLD), Scheme::default().slot_bytes).unwrap();
+    let experiment = Experiment {
+        rounds: 100,
+        pairs: vec![Pair::FirstAndLastSlot],
+        conditions: vec![Condition::ServersAimAtSeat],
+        routes: vec![Route::Direct],
+        readers: Some(2),
+        get_with: Some(LANTERNFOLD.into()),
+    };
+    let report = experiment.run(&stage, None, |_| {}).unwrap();
+    assert!(report.is_conclusive() && report.alarms().is_empty() && report.comparisons[0].failures > 100, "{report}");
 }
 
 fn the_state_and_chatter_of_get_are_the_same_for_every_target(stage: &Stage) {

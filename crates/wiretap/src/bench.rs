@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use lanternfold_client::{Client, Delivery, Error, Name, Options, Profile};
-use lanternfold_protocol::{Membership, Network};
+use lanternfold_protocol::{Door, Membership, Network};
 use lanternfold_relay::Relay;
 use lanternfold_transport::Dialer;
 use lanternfold_trust::Signed;
@@ -73,9 +73,10 @@ impl<'a> Bench<'a> {
         let roster = Signed::new(&roster, &stage.tenant);
         if route == Route::Relayed {
             let network = Arc::new(Dialer::new(stage.relay.clone(), None));
-            let relay =
-                Relay::new(stage.relay.public(), Membership::new(library, roster.clone(), network, |_| Ok(()))?);
-            let node = Node::Local(relay.clone());
+            let membership = Membership::new(library, roster.clone(), network, |_| Ok(()))?;
+            let relay = Relay::new(stage.relay.public(), membership.clone());
+            let door = Door::new(membership, relay.clone());
+            let node = Node::Local(door.admit(pool.reader, Some(stage.reader.credential.clone()))?);
             tasks.spawn(relay.run());
             tasks.spawn(Tap { post: Post::Relay, key: stage.relay.clone(), node, pool: pool.clone() }.serve(listener));
         }

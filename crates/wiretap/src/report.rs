@@ -10,7 +10,8 @@ use crate::view::{FEATURES, View};
 use crate::{Condition, Pair, Route};
 
 /// The chance that a run against a reader without leaks raises any alarm. Each test gets an equal part of it.
-const FALSE_ALARM_RATE: f64 = 1e-6;
+/// The test suite has three such runs, which together stay below one in a million.
+const FALSE_ALARM_RATE: f64 = 3e-7;
 
 /// One pair of targets under one condition.
 pub struct Comparison {

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use lanternfold_protocol::messages::{Ask, Request};
-use lanternfold_protocol::{Health, Link, Refusal, Service};
+use lanternfold_protocol::{Guest, Health, Link, Refusal};
 use lanternfold_transport::frame::{Frame, Kind};
 use lanternfold_transport::tls;
 use lanternfold_trust::encoding::{decode, encode};
@@ -80,7 +80,7 @@ pub(crate) struct Notes {
 
 pub(crate) enum Node {
     Remote(Arc<dyn Link>),
-    Local(Arc<dyn Service>),
+    Local(Guest),
 }
 
 pub(crate) struct Tap {
@@ -210,7 +210,7 @@ impl Node {
     async fn call(&self, request: Request) -> Result<Bytes, Refusal> {
         match self {
             Self::Remote(link) => link.call(encode(&request).into()).await,
-            Self::Local(service) => service.clone().handle(request).await,
+            Self::Local(guest) => guest.call(encode(&request).into()).await,
         }
     }
 }
