@@ -11,7 +11,7 @@ use lanternfold_catalog::{Catalog, Entry, Fork, Name, SnapshotId};
 use lanternfold_gather::history::{self, Progress, Source, Update};
 use lanternfold_protocol::{Refusal, offload};
 use lanternfold_trust::Digest;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::state::State;
 
@@ -25,6 +25,9 @@ pub struct Mirror {
     state: Option<Arc<State>>,
     /// Held while the copy is brought forward. Counts the changes since its checkpoint.
     updating: Arc<tokio::sync::Mutex<usize>>,
+    /// The newest snapshot that those who wait for `updating` need. Were each to fetch only its own, they would queue
+    /// without end whenever commits come faster than round trips.
+    awaited: Mutex<SnapshotId>,
     pub progress: Progress,
 }
 
@@ -63,7 +66,13 @@ impl Mirror {
     pub fn new(state: Option<Arc<State>>) -> Self {
         let (catalog, changes) = state.as_ref().and_then(|state| state.catalog()).unzip();
         let updating = Arc::new(changes.unwrap_or(0).into());
-        Self { local: Arc::new(RwLock::new(catalog.map(Local::new))), state, updating, progress: Progress::default() }
+        Self {
+            local: Arc::new(RwLock::new(catalog.map(Local::new))),
+            state,
+            updating,
+            awaited: Mutex::default(),
+            progress: Progress::default(),
+        }
     }
 
     pub fn id(&self) -> Option<SnapshotId> {
@@ -110,10 +119,15 @@ impl Mirror {
         if is_current() {
             return Ok(());
         }
+        {
+            let mut awaited = self.awaited.lock();
+            *awaited = target.max(*awaited);
+        }
         let mut changes = self.updating.clone().lock_owned().await;
         if is_current() {
             return Ok(());
         }
+        let target = target.max(std::mem::take(&mut self.awaited.lock()));
         let update = history::fetch(source, self.id(), target, &self.progress).await?;
         let (local, state) = (self.local.clone(), self.state.clone());
         offload(move || {
@@ -176,4 +190,48 @@ impl Local {
 /// Stands for a name in comparisons that take the same time whether or not they match.
 fn key(name: &Name) -> u128 {
     u128::from_le_bytes(*Digest::of(name.as_str().as_bytes()).0.first_chunk().expect("a digest has 32 bytes"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use lanternfold_catalog::{Commit, Manifest};
+    use lanternfold_protocol::messages::{GetBlob, GetManifests};
+
+    use super::*;
+
+    struct Counting {
+        chain: Vec<Arc<Manifest>>,
+        round_trips: AtomicUsize,
+    }
+
+    #[async_trait::async_trait]
+    impl Source for Counting {
+        async fn manifests(&self, wanted: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
+            self.round_trips.fetch_add(1, Relaxed);
+            tokio::task::yield_now().await;
+            history::page(&wanted, |id| self.chain.iter().find(|manifest| manifest.id() == id).cloned())
+        }
+
+        async fn blob(&self, _: GetBlob) -> Result<Vec<u8>, Refusal> {
+            Err(Refusal::Missing)
+        }
+    }
+
+    #[tokio::test]
+    async fn retrievals_that_queue_behind_an_update_share_the_next() {
+        let mirror = Mirror::new(None);
+        *mirror.local.write() = Some(Local::new(Catalog::new(Catalog::founding(Default::default(), Vec::new()))));
+        let mut parent = Digest::default();
+        let commit = |number| {
+            let manifest = Manifest::new(Commit { number, parent, ..Commit::default() });
+            parent = manifest.id().manifest;
+            Arc::new(manifest)
+        };
+        let source = Counting { chain: (1..=20).map(commit).collect(), round_trips: AtomicUsize::new(0) };
+        let advances = source.chain.iter().map(|manifest| mirror.advance(&source, manifest.id()));
+        futures::future::try_join_all(advances).await.unwrap();
+        assert_eq!(source.round_trips.load(Relaxed), 2);
+    }
 }
