@@ -7,6 +7,11 @@ pub const EDIT_BYTES: usize = 4;
 
 const EDGES: [u64; 12] = [0, 1, 2, 39, 40, 255, 256, 1 << 20, u32::MAX as u64, 1 << 32, u64::MAX - 1, u64::MAX];
 
+/// Two scripts for one place in a message: one makes a number there large, and one makes a list there longer.
+pub fn edits_at(position: u8) -> [[u8; EDIT_BYTES]; 2] {
+    [[0x80, position, 0, 0x7f], [0x84, position, 0, 0]]
+}
+
 /// `bytes` after each of the edits in `script`.
 pub fn edited(bytes: &[u8], script: &[u8]) -> Vec<u8> {
     let mut bytes = bytes.to_vec();
@@ -24,7 +29,9 @@ pub fn edited(bytes: &[u8], script: &[u8]) -> Vec<u8> {
             0 => (up_to(1), vec![value]),
             1 => (up_to(1), vec![first ^ 1 << (value % 8)]),
             2 => (up_to(1), vec![first.wrapping_add(value % 5).wrapping_sub(2)]),
-            3 | 4 => (varint, encode(&EDGES[usize::from(value) % EDGES.len()])),
+            3 => (varint, encode(&EDGES[usize::from(value) % EDGES.len()])),
+            // Adds an empty item, if a list begins here.
+            4 => (up_to(1), [vec![first.wrapping_add(1)], vec![0; 1 + usize::from(value % 6)]].concat()),
             5 => (up_to(value.into()), Vec::new()),
             6 => (up_to(0), bytes[up_to(value.into())].to_vec()),
             // Empties a list, if one begins here and is that long.

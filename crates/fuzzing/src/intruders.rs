@@ -1,6 +1,6 @@
 //! Parties who belong to the library and turn on it. Whatever they send, no node panics and no reader gets wrong bytes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -58,7 +58,9 @@ pub fn caller(input: &[u8]) {
 /// Who lies, in reply to which kind of request, and the edits that make a lie of the truth.
 pub fn lies() -> Vec<Vec<u8>> {
     let replies = RECORDING.iter().filter(|exchange| exchange.to != LIBRARIAN);
-    replies.map(|exchange| vec![exchange.to, exchange.request[0], 0x41, 1, 0, 0]).collect()
+    let kinds: BTreeSet<_> = replies.map(|exchange| (exchange.to.max(SERVERS - 1), exchange.request[0])).collect();
+    // The first server is the one that readers and peers turn to first.
+    kinds.into_iter().map(|(to, kind)| vec![if to == RELAY { RELAY } else { 0 }, kind, 0x41, 1, 0, 0]).collect()
 }
 
 /// A server or the relay changes its replies, to readers and to other nodes alike.
@@ -71,24 +73,24 @@ pub fn liar(input: &[u8]) {
         }
     };
     Library::with(tap, async |library| {
-        _ = read(library).await;
         _ = write(library).await;
         _ = read(library).await;
     });
 }
 
+/// The length of a manifest, that, and its pieces.
 pub fn commits() -> Vec<Vec<u8>> {
     let stages = RECORDING.iter().filter_map(|exchange| match decode(&exchange.request) {
-        Ok(Request::Stage(Stage { manifest, pieces })) => Some([encode(&pieces), manifest.into()]),
+        Ok(Request::Stage(Stage { manifest, pieces })) => Some([manifest.into(), encode(&pieces)]),
         _ => None,
     });
-    stages.map(|[pieces, manifest]| [&(pieces.len() as u16).to_le_bytes()[..], &pieces, &manifest].concat()).collect()
+    stages.map(|[manifest, pieces]| [&(manifest.len() as u16).to_le_bytes()[..], &manifest, &pieces].concat()).collect()
 }
 
 /// A librarian stages, signs and publishes any manifest. It may ruin the contents, but crashes no server or reader.
 pub fn rogue(input: &[u8]) {
     let Some((length, rest)) = input.split_first_chunk() else { return };
-    let Some((pieces, manifest)) = rest.split_at_checked(u16::from_le_bytes(*length).into()) else { return };
+    let Some((manifest, pieces)) = rest.split_at_checked(u16::from_le_bytes(*length).into()) else { return };
     let Ok(manifest) = Manifest::parse(Bytes::copy_from_slice(manifest)) else { return };
     let head = Head::sign(&FOUNDING.profile.library, &manifest, &FOUNDING.keys[usize::from(LIBRARIAN)]);
     let stage = Stage { manifest: manifest.bytes().clone(), pieces: decode(pieces).unwrap_or_default() };

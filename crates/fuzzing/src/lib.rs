@@ -8,7 +8,7 @@ mod edit;
 mod intruders;
 mod library;
 
-pub use edit::{EDIT_BYTES, edited};
+pub use edit::{EDIT_BYTES, edited, edits_at};
 
 pub struct Target {
     pub name: &'static str,
