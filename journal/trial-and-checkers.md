@@ -79,3 +79,29 @@ Each has a hand-made bad history beside its innocent twin. On real processes, wi
 The 19 tests on real processes passed at their first run, which was not expected; also confined to two threads of the
 busy machine (352 s in all).
 
+Ten runs of 45 s under faults drawn at random (500 documents, 60 reads and 20 writes a second, 2 relays, 2 librarians;
+some direct, sliced or replicated) broke no promise. Five kept to 6 servers at a time and refused nothing; five failed
+up to all 40, and librarians too. Nor did anything fail when an outage moved three times, each after 24 s of uploads
+(4,000 full documents, 50 reads and 15 writes a second); the longest read took 1.15 s.
+
+**Overload on a starved machine is not solved.** Other work held the load average at 100 to 190 in these runs, so
+they show what can go wrong and not how fast the library is.
+
+- 900/s on 8 threads, 2,000 full documents: 104 of 8,888 reads were answered, and 1,242 refusals broke `completion`.
+  Starved nodes fell silent, and readers left the relay for the servers, where nothing admits them. The generator
+  itself ran 4 s late. The checker was left as it is.
+- 700/s for 10 s, 4,000 full documents:
+
+| Reader | Writes/s | Connections | Answered/s | Slowest refusal | Violations |
+| --- | --- | --- | --- | --- | --- |
+| Before 353d312, twice | 10 | 4 | 225, 63 | 13.4 s, 17.7 s | 0, 178 |
+| With it, twice | 10 | 4 | 173, 244 | 13.4 s, 13.4 s | 0, 0 |
+| At 353d312 | 10 | 4 | 276 | 10.6 s | 0 |
+| At 353d312 | 10 | 32 | 261 | 3.3 s | 0 |
+| At 353d312 | 0 | 4 | 400 | 1.9 s | 0 |
+
+The first guess was a convoy: retrievals that share a catalog each fetched only their own head's manifests, one after
+another. That was real (20 round trips where 2 do) and 353d312 mends it, but the slow refusals stayed. The last two rows
+point elsewhere: manifests wait behind other clients' folds on a shared connection, and the time spent fetching them
+does not count against the deadline. That is inferred, not traced. A reader with a connection to itself has no such
+queue, so measure overload with `--readers 32` as well.
