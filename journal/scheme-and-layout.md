@@ -1,0 +1,67 @@
+# The scheme, and how documents lie in it
+
+## The problem
+
+A retrieval must stay private against any 4 servers and decode from any 34 of 40, over a [40, 24] code. The scan is
+nearly all of its cost, and the query is nearly all of what a caseworker's link must carry.
+
+## The scheme
+
+These were worked out, and the kernel figures measured, before the first line of this code.
+
+| Per retrieval, 400,000 documents (calculated) | Passes | Reader sends | Reader receives |
+| --- | --- | --- | --- |
+| As in the papers: one document to a codeword | 4 | 64 MB | 1.75 MB |
+| 24 documents to a stripe; 7 lanes, 1 axis | 1 | 4.7 MB | 1.5 MB |
+| 3 lanes, 2 axes | 1 | 0.031 MB | 3.5 MB |
+| 3 lanes, 2 axes, through a relay | 1 | 0.035 MB | 0.26 MB |
+
+Other systems were timed on one core over 4,096 records and extrapolated to 400,000: 180 core-seconds a retrieval for
+Percy++, 12 for SimplePIR, 8.9 for RAID-PIR's kernel and 5.1 for a two-server DPF, against 0.5-0.9 projected for this
+scheme. Of those only Percy++ takes both 4 colluders and 6 silent servers.
+
+One implementation serves the last three rows; lanes and axes are settings. The [baseline](baseline.md) ran the second,
+and the last is the default ([query-shape.md](query-shape.md)).
+
+## Padding is neither stored nor scanned
+
+The brief pads every document to 256 KiB, but the 180 sample opinions average 77 KB. Scanning zeros changes no answer.
+What stood in the way of skipping them is that a stripe mixes 24 documents, so it is as wide as its longest.
+
+| Option | Verdict |
+| --- | --- |
+| Pad everything | Simple, and for the sample opinions about 70% of all work is on zeros. |
+| Cut a document into lanes of a fixed third of the slot | A 77 KB document fills most of its first lane, so the stripe keeps nearly its whole width. |
+| Cut it into three *equal* parts, and seat documents of one size together | Chosen. |
+
+Stripes come in 16 widths, and a piece holds only that many bytes of each lane. An answer is always the full width, and
+is byte for byte what the padded library would give, so the privacy argument is untouched: the work depends on the
+library, which operators know, and never on the query. The price is in the librarian. A replacement of another size
+moves to another stripe and rewrites two, and each width keeps a partly empty stripe.
+
+Measured on 40 two-core machines at 600/s with 20,000 documents ([one-cell-run.md](one-cell-run.md)): with sizes spread
+evenly up to the slot a turn of the scan took 8-20 ms (median, by machine), and with every document full 50-140 ms,
+since those machines were then near their limit.
+
+This makes "5 GB" ambiguous, and a benchmark on short documents would flatter us. So every figure says `full` (each
+document fills its slot: the brief's worst case) or `mixed` (about half the work, and what `up` generates).
+
+## A name that does not exist
+
+It must cost a retrieval like any other, verified like any other. The first idea was to fetch a random existing
+document. That needs a second lookup, which may have been deleted by the pinned snapshot, and fails in an empty library.
+Instead a query spans one stripe more than the snapshot has. That stripe is empty by definition, so it decodes to zeros
+with a known hash.
+
+It paid off twice. A relay's probe asks for the same stripe: with the outcome known the answers have no poles, which
+leaves 9 spare answers rather than 6, and so names 4 liars rather than 3.
+
+## One hash over every decoded byte
+
+Hashing the document and then checking that the rest is zeros would take a time that depends on the length. The catalog
+holds the hash of the document *with* its padding and filler, so verifying is the same work for every document.
+
+## Correcting liars
+
+Columns of an answer share their liars, and decoding them together can find up to 5 among 40. But past 3, whether that
+succeeds depends on the seat, which 4 liars could test for. The reader stops at half of its spare answers.
