@@ -20,6 +20,8 @@ use crate::{Delivery, Error, Shared};
 const LONG_CATCH_UP: Duration = Duration::from_secs(2);
 /// A lookup between two attempts hides in a pause at least this long, whose end was set before it began.
 const LOOKUP_COVER: Duration = Duration::from_millis(2);
+/// Fetching up to this many commits is part of any retrieval. More is a download, which the deadline waits for.
+const SHORT_CATCH_UP: u64 = 32;
 const LONGEST_CATCH_UP: Duration = Duration::from_secs(600);
 
 /// One reader: it never accepts an older snapshot than one it has seen.
@@ -111,7 +113,8 @@ impl Device {
         let head = self.raise(pinned).await.map_err(Setback::Final)?;
 
         let started = Instant::now();
-        deadline.not_counting(mirror.advance(&route.history(), head.id)).await?;
+        let is_near = mirror.id().is_some_and(|have| head.number() <= have.number + SHORT_CATCH_UP);
+        deadline.allow(is_near, mirror.advance(&route.history(), head.id)).await?;
         let Some(lookup) = lookup else { return Ok((head.number(), None)) };
         let lookup = lookup.filter(|_| started.elapsed() < LONG_CATCH_UP).ok_or(Setback::Afresh)?;
         let resolved = mirror.resolve(&lookup, head.id).map_err(Refusal::from)?.ok_or(Setback::Afresh)?;
@@ -160,7 +163,10 @@ impl Deadline {
         self.at_the_latest.min(*self.at.lock())
     }
 
-    async fn not_counting(&self, work: impl Future<Output = Result<(), Refusal>>) -> Result<(), Refusal> {
+    async fn allow(&self, counts: bool, work: impl Future<Output = Result<(), Refusal>>) -> Result<(), Refusal> {
+        if counts {
+            return timeout_at(self.at(), work).await.unwrap_or(Err(Refusal::Behind));
+        }
         let started = Instant::now();
         timeout_at(self.at_the_latest, work).await.unwrap_or(Err(Refusal::Behind))?;
         *self.at.lock() += started.elapsed();

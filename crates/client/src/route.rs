@@ -66,9 +66,10 @@ impl<'a> Route<'a> {
             tokio::spawn(async move { _ = timeout(Health::PATIENCE, relay.call(GetStatus)).await });
             self.leave(turn);
         }
-        // Silent ones get a second chance, unless the servers themselves are the better bet.
-        self.passed_over.sort_by_cached_key(|(_, relay)| is_heard(relay));
-        self.relay = self.passed_over.pop_if(|(_, relay)| self.any_heard || is_heard(relay));
+        // Silent ones get a second chance until their connections have failed. A relay that is merely overloaded must
+        // not send its readers to the servers, past its admission.
+        self.passed_over.sort_by_cached_key(|(_, relay)| (!relay.health().down, is_heard(relay)));
+        self.relay = self.passed_over.pop_if(|(_, relay)| self.any_heard || !relay.health().down || is_heard(relay));
         (self.relay.is_some() || !self.any_heard).then_some(self)
     }
 
@@ -77,9 +78,11 @@ impl<'a> Route<'a> {
         self.left += 1;
     }
 
-    /// Resolves if the relay stops showing signs of life.
+    /// Resolves if the relay stops showing signs of life while there is another to try.
     pub async fn until_silent(&self) {
-        let Some((_, relay)) = &self.relay else { return std::future::pending().await };
+        let Some((_, relay)) = self.relay.as_ref().filter(|_| self.has_another()) else {
+            return std::future::pending().await;
+        };
         sleep(SILENCE / 2).await;
         while let Some(rest) = SILENCE.checked_sub(relay.health().silence).filter(|rest| !rest.is_zero()) {
             sleep(rest).await;
