@@ -32,7 +32,7 @@ fn the_moment_at_which_get_disconnects_does_not_tell_the_seat() {
     let _turn = TURN.lock();
     let stage = Stage::start(Path::new(LANTERNFOLD), Scheme::default().slot_bytes).unwrap();
     let experiment = Experiment {
-        rounds: 100,
+        rounds: 200,
         pairs: vec![Pair::FirstAndLastSlot],
         conditions: vec![Condition::ServersAimAtSeat],
         routes: vec![Route::Direct],
@@ -40,7 +40,7 @@ fn the_moment_at_which_get_disconnects_does_not_tell_the_seat() {
         get_with: Some(LANTERNFOLD.into()),
     };
     let report = experiment.run(&stage, None, |_| {}).unwrap();
-    assert!(report.is_conclusive() && report.alarms().is_empty() && report.comparisons[0].failures > 100, "{report}");
+    assert!(report.is_conclusive() && report.alarms().is_empty() && report.comparisons[0].failures > 200, "{report}");
 }
 
 fn the_state_and_chatter_of_get_are_the_same_for_every_target(stage: &Stage) {
