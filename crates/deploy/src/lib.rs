@@ -1,10 +1,13 @@
 //! Where the parts meet real files, sockets and processes: a node's [settings], a library's [genesis], running one
-//! [node], and a whole test library on one machine ([local]) or on many ([cluster]).
+//! [node], and a whole test library on one machine ([local]) or on many ([cluster]). A real library is set up
+//! by its [tenant] and by each [operator].
 
 pub mod cluster;
 pub mod generated;
 pub mod genesis;
 pub mod local;
 pub mod node;
+pub mod operator;
 pub mod settings;
+pub mod tenant;
 mod testing;

@@ -43,6 +43,9 @@ pub struct NodeKeys {
 }
 
 impl NodeSettings {
+    /// Their name in a node's folder.
+    pub const FILE: &str = "node.toml";
+
     /// With everything in the folder of the settings.
     pub fn new(library: PublicKey, listen: SocketAddr) -> Self {
         Self {
@@ -57,7 +60,9 @@ impl NodeSettings {
         }
     }
 
+    /// From their file, or from the folder that has it.
     pub fn load(path: &Path) -> Result<Self> {
+        let path = &if path.is_dir() { path.join(Self::FILE) } else { path.into() };
         let mut settings: Self = read_toml(path)?;
         let certificates = settings.etcd.iter_mut().flat_map(|etcd| etcd.ca.iter_mut().chain(&mut etcd.identity));
         for relative in [&mut settings.keys, &mut settings.roster, &mut settings.data].into_iter().chain(certificates) {
@@ -71,6 +76,7 @@ impl NodeSettings {
     }
 
     pub fn load_roster(&self) -> Result<(Signed<Roster>, Roster)> {
+        ensure!(self.roster.exists(), "{} is missing; run `lanternfold node join`", self.roster.display());
         let signed: Signed<Roster> = read_binary(&self.roster)?;
         let roster = signed
             .open(&self.library)
@@ -85,6 +91,11 @@ impl NodeSettings {
             None => Arc::new(FileRegister::new(&self.data)),
         })
     }
+}
+
+/// The port of `host:port`.
+pub fn port_of(address: &str) -> Option<u16> {
+    address.rsplit_once(':').filter(|(host, _)| !host.is_empty())?.1.parse().ok().filter(|&port| port != 0)
 }
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {

@@ -3,19 +3,24 @@
 mod browse;
 mod cluster;
 mod exit;
+mod export;
 mod get;
+mod node;
 mod open;
+mod profile;
 mod put;
 mod recover;
 mod serve;
 mod session;
 mod status;
+mod tenant;
 mod terminal;
 mod up;
 
+use std::io::Write;
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 /// A document library whose servers cannot tell what is read.
 #[derive(Parser)]
@@ -48,11 +53,23 @@ enum Command {
     DrawPdf,
     /// Show every node's state, and how many more failures the library can take
     Status(status::Status),
+    /// Copy the whole library into a folder, with an admin's profile
+    Export(export::Export),
+    /// Make a profile whose secret key only you have seen
+    #[command(subcommand)]
+    Profile(profile::Profile),
+    /// For the tenant: sign and publish the roster, issue and revoke credentials
+    Tenant(tenant::TenantArgs),
+    /// For an operator: set up a server, relay or librarian
+    #[command(subcommand)]
+    Node(node::Node),
     /// Run one server, relay or librarian
     Serve(serve::Serve),
     /// Run a test library over many machines
     #[command(subcommand)]
     Cluster(cluster::Cluster),
+    /// Print a script that completes these commands in a shell
+    Completions { shell: clap_complete::Shell },
     /// Set a lost, damaged or stale register from the newest head on the servers, so that writes resume
     RecoverRegister(recover::RecoverRegister),
 }
@@ -72,6 +89,17 @@ fn main() -> ExitCode {
         Command::Status(status) => status.run(&session),
         Command::Serve(serve) => serve.run(),
         Command::Cluster(cluster) => cluster.run(),
+        Command::Export(export) => export.run(&session),
+        Command::Profile(profile) => profile.run(),
+        Command::Tenant(tenant) => tenant.run(),
+        Command::Node(node) => node.run(),
+        Command::Completions { shell } => completions(shell),
         Command::RecoverRegister(recover) => recover.run(),
     })
+}
+
+fn completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Cli::command(), "lanternfold", &mut script);
+    Ok(std::io::stdout().write_all(&script)?)
 }

@@ -7,7 +7,7 @@ use tracing_subscriber::EnvFilter;
 
 #[derive(clap::Args)]
 pub struct Serve {
-    /// The node's settings
+    /// The node's folder, or its settings file
     settings: PathBuf,
 }
 

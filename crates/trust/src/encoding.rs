@@ -86,7 +86,7 @@ pub(crate) mod hexadecimal {
 }
 
 /// Serde for a binary value as one line of base64 inside a text file.
-pub(crate) mod armored {
+pub mod armored {
     use base64::Engine;
     use base64::engine::general_purpose::STANDARD;
 

@@ -41,7 +41,7 @@ impl Process {
     /// A node of the test library in `dir`, not yet running.
     pub(crate) fn new(role: Role, index: usize, address: SocketAddr, dir: &Path, logs: &Path, program: &Path) -> Self {
         let name = format!("{role}-{index:02}");
-        let settings = dir.join("nodes").join(&name).join("node.toml");
+        let settings = dir.join("nodes").join(&name).join(NodeSettings::FILE);
         Self {
             role,
             index,

@@ -1,0 +1,153 @@
+//! The tenant's way out. It reads coded pieces instead of making retrievals, so as few servers will do as a stripe has
+//! seats. They see that everything is read, which tells them nothing.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::StreamExt;
+use indicatif::ProgressBar;
+use lanternfold_client::{Catalog, Client, Entry, Error};
+use lanternfold_disk::create_private_folder;
+use lanternfold_gather::read_stripe;
+use lanternfold_trust::{Digest, Role};
+
+use crate::exit::Failure;
+use crate::get::below;
+use crate::session::{Session, online};
+use crate::terminal::{bar, with_catalog_bar};
+
+const STRIPES_AT_ONCE: usize = 8;
+/// Rounds in a row that may bring no document before the export gives up.
+const FRUITLESS_ROUNDS: u32 = 3;
+
+#[derive(clap::Args)]
+pub struct Export {
+    /// A new folder. It gets documents/, other/ for names that are no paths, and last of all index.jsonl
+    dir: PathBuf,
+}
+
+/// The export so far.
+struct Copy<'a> {
+    dir: &'a Path,
+    /// Each name's entry, and its file within `dir`.
+    saved: BTreeMap<String, (Entry, PathBuf)>,
+}
+
+impl Export {
+    pub fn run(self, session: &Session) -> Result<()> {
+        let (profile, shown) = (session.profile()?, self.dir.display());
+        let role = profile.credential.open(&profile.library)?.role;
+        ensure!(role == Role::Admin, Failure(6, format!("this is a {role}'s profile; exporting takes an admin's")));
+        // Nothing that was there before, such as a link, can then lead a name elsewhere.
+        let is_used = self.dir.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+        ensure!(!is_used, Failure(2, format!("{shown} is not empty; name a new folder")));
+        create_private_folder(&self.dir).with_context(|| format!("cannot create {shown}"))?;
+
+        let mut copy = Copy { dir: &self.dir, saved: BTreeMap::new() };
+        let snapshot = online(copy.fill(&session.reader(true)?))??;
+        copy.write_index(snapshot).with_context(|| format!("cannot write the index in {shown}"))?;
+        println!("Exported and verified snapshot {snapshot}: {} documents, in {shown}.", copy.saved.len());
+        match copy.saved.values().filter(|(_, file)| file.starts_with("other")).count() {
+            0 => {}
+            odd => println!("{odd} have names that cannot be paths. They are in other/, and index.jsonl names them."),
+        }
+        Ok(())
+    }
+}
+
+impl Copy<'_> {
+    /// Makes the copy equal to one snapshot, and returns its number. Servers soon drop the stripes that writes replace,
+    /// so if any could not be read, it moves on to the newest snapshot and fetches what that changed.
+    async fn fill(&mut self, client: &Client) -> Result<u64> {
+        let mut fruitless = 0;
+        loop {
+            with_catalog_bar(client, client.refresh()).await?;
+            let catalog = client.catalog().expect("the catalog was just refreshed");
+            self.drop_outdated(&catalog)?;
+            let before = self.saved.len();
+            let Some(failure) = self.fetch_missing(client, &catalog).await? else { return Ok(catalog.snapshot()) };
+            fruitless = if self.saved.len() > before { 0 } else { fruitless + 1 };
+            if fruitless == FRUITLESS_ROUNDS {
+                let seats = client.scheme().seats;
+                return Err(failure)
+                    .context(format!("the export is incomplete; it takes {seats} whole servers of a cell"));
+            }
+            tokio::time::sleep(Duration::from_millis(500) * fruitless).await;
+        }
+    }
+
+    fn drop_outdated(&mut self, catalog: &Catalog) -> Result<()> {
+        let current: BTreeMap<&str, Entry> = catalog.iter().collect();
+        let is_outdated = |name: &String, (old, _): &mut (Entry, PathBuf)| {
+            current.get(name.as_str()).is_none_or(|new| (new.digest, new.length) != (old.digest, old.length))
+        };
+        Ok(self
+            .saved
+            .extract_if(.., is_outdated)
+            .try_for_each(|(_, (_, file))| fs::remove_file(self.dir.join(file)))?)
+    }
+
+    /// Returns why a stripe could not be read, if any could not.
+    async fn fetch_missing(&mut self, client: &Client, catalog: &Catalog) -> Result<Option<Error>> {
+        let (fleet, scheme) = (client.fleet(), client.scheme());
+        let mut by_stripe: BTreeMap<usize, Vec<(&str, Entry)>> = BTreeMap::new();
+        for (name, entry) in catalog.iter() {
+            by_stripe.entry(scheme.stripe_and_seat(entry.slot).0).or_default().push((name, entry));
+        }
+        by_stripe.retain(|_, seated| seated.iter().any(|(name, _)| !self.saved.contains_key(*name)));
+        let progress: ProgressBar = bar("Exporting", "{percent}%", by_stripe.len() as u64);
+        let read = async |(number, seated): (usize, Vec<(_, Entry)>)| {
+            let mut lengths = vec![0; scheme.seats];
+            seated.iter().for_each(|(_, entry)| lengths[scheme.stripe_and_seat(entry.slot).1] = entry.length as usize);
+            let stripe = catalog.stripes()[number].as_ref().expect("a stripe with a document has a version");
+            read_stripe(&fleet, stripe, lengths).await.map(|documents| (seated, documents))
+        };
+        let (mut stripes, mut failure) =
+            (futures::stream::iter(by_stripe).map(read).buffer_unordered(STRIPES_AT_ONCE), None);
+        while let Some(outcome) = stripes.next().await {
+            progress.inc(1);
+            let Ok((seated, documents)) = outcome.map_err(|refusal| failure = Some(refusal.into())) else { continue };
+            for (name, entry) in seated {
+                let document = &documents[scheme.stripe_and_seat(entry.slot).1];
+                let differs = || Error::Verification(format!("{name:?} differs from its hash in the catalog"));
+                ensure!(Entry::new(&scheme, entry.slot, document) == entry, differs());
+                if !self.saved.contains_key(name) {
+                    self.saved.insert(name.into(), (entry, save(self.dir, name, document)?));
+                }
+            }
+        }
+        Ok(failure)
+    }
+
+    /// Written once everything else is durable, so a folder with an index is a whole export.
+    fn write_index(&self, snapshot: u64) -> std::io::Result<()> {
+        rustix::fs::syncfs(File::open(self.dir)?)?;
+        let line = |(name, (entry, file)): (&String, &(Entry, PathBuf))| {
+            format!(
+                "{}\n",
+                serde_json::json!({"name": name, "file": file, "bytes": entry.length, "snapshot": snapshot})
+            )
+        };
+        lanternfold_disk::replace(
+            &self.dir.join("index.jsonl"),
+            self.saved.iter().map(line).collect::<String>().as_bytes(),
+        )
+    }
+}
+
+/// Returns the file, within `dir`. A name goes under its hash if it would lead out of the folder, or if the file system
+/// will not have it: too long, the same as another but for case, or both a file and a folder.
+fn save(dir: &Path, name: &str, document: &[u8]) -> Result<PathBuf> {
+    let create = |file: PathBuf| {
+        fs::create_dir_all(dir.join(file.with_file_name("")))?;
+        Ok::<_, anyhow::Error>((File::create_new(dir.join(&file))?, file))
+    };
+    let by_hash = |_| create(Path::new("other").join(Digest::of(name.as_bytes()).to_string()));
+    let written = below(Path::new("documents"), name).and_then(create).or_else(by_hash);
+    let written = written.and_then(|(mut handle, file)| Ok(handle.write_all(document).map(|()| file)?));
+    written.with_context(|| format!("cannot write into {}", dir.display()))
+}

@@ -1,0 +1,44 @@
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use lanternfold_deploy::settings::{read_secret_toml, read_toml, write, write_toml};
+use lanternfold_deploy::tenant::Grant;
+use lanternfold_trust::SigningKey;
+use serde::{Deserialize, Serialize};
+
+use crate::exit::Failure;
+
+#[derive(clap::Subcommand)]
+pub enum Profile {
+    /// Begin a profile with a new secret key, and print the public key to send to the tenant
+    New { file: PathBuf },
+    /// Complete or renew a profile with the grant that the tenant sent back
+    Accept { file: PathBuf, grant: PathBuf },
+}
+
+/// The part of a profile that is its holder's own.
+#[derive(Serialize, Deserialize)]
+struct Secret {
+    secret_key: SigningKey,
+}
+
+impl Profile {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::New { file } => {
+                ensure!(!file.exists(), Failure(2, format!("{} exists; name a new file", file.display())));
+                let secret = Secret { secret_key: SigningKey::generate() };
+                write_toml(&file, &secret)?;
+                println!("{}", secret.secret_key.public());
+            }
+            Self::Accept { file, grant } => {
+                let (Secret { secret_key }, grant): (_, Grant) = (read_secret_toml(&file)?, read_toml(&grant)?);
+                let profile = grant.into_profile(secret_key)?;
+                write(&file, profile.to_toml().as_bytes())?;
+                // A grant brings its own idea of who the tenant is, and a forged library would see every query.
+                println!("Check with the tenant that this is its library's key: {}", profile.library);
+            }
+        }
+        Ok(())
+    }
+}
