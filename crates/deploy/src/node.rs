@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use lanternfold_disk::Folder;
 use lanternfold_librarian::Librarian;
+use lanternfold_monitor::{Monitor, Scan};
 use lanternfold_protocol::{Door, Membership, Service};
 use lanternfold_relay::Relay;
 use lanternfold_server::Server;
@@ -46,12 +47,23 @@ pub fn run(settings: &NodeSettings) -> Result<()> {
         .build()?;
     let outcome = runtime.block_on(async {
         let stop = stop_signal()?;
-        let listener = lanternfold_transport::bind(settings.listen)
-            .with_context(|| format!("cannot listen on {}", settings.listen))?;
-        let (service, work) = start(role, settings, &keys, &membership).await?;
+        let bind =
+            |address| lanternfold_transport::bind(address).with_context(|| format!("cannot listen on {address}"));
+        let (listener, pages) = (bind(settings.listen)?, settings.monitor.map(bind).transpose()?);
+        let (service, work, scan) = start(role, settings, &keys, &membership).await?;
+        let door = Door::new(membership.clone(), service.clone());
+        let monitor = pages.map(|pages| {
+            let monitor = Monitor::new(keys.signing.public(), membership, service, scan, &door);
+            tokio::spawn(monitor.clone().run(pages));
+            monitor
+        });
+        let stop = async {
+            stop.await;
+            monitor.inspect(|monitor| monitor.note_stopping());
+        };
         tracing::info!(%role, address = %settings.listen, "started");
         tokio::select! {
-            () = lanternfold_transport::serve(listener, &keys.signing, Door::new(membership, service), stop) => Ok(()),
+            () = lanternfold_transport::serve(listener, &keys.signing, door, stop) => Ok(()),
             ended = work => bail!("the node's own work ended: {ended:?}"),
         }
     });
@@ -75,7 +87,7 @@ async fn start(
     settings: &NodeSettings,
     keys: &NodeKeys,
     membership: &Arc<Membership>,
-) -> Result<(Arc<dyn Service>, tokio::task::JoinHandle<()>)> {
+) -> Result<(Arc<dyn Service>, tokio::task::JoinHandle<()>, Option<Scan>)> {
     let (key, membership) = (keys.signing.clone(), membership.clone());
     Ok(match role {
         Role::Server => {
@@ -90,15 +102,15 @@ async fn start(
                 settings.scan_threads.unwrap_or_else(cores).max(1),
             )
             .await?;
-            (server.clone(), tokio::spawn(server.run()))
+            (server.clone(), tokio::spawn(server.clone().run()), Some(Box::new(move || server.scan_totals())))
         }
         Role::Librarian => {
             let (librarian, work) = Librarian::new(key, membership, settings.register()?, rand::random());
-            (librarian, tokio::spawn(work))
+            (librarian, tokio::spawn(work), None)
         }
         Role::Relay => {
             let relay = Relay::new(key.public(), membership);
-            (relay.clone(), tokio::spawn(relay.run()))
+            (relay.clone(), tokio::spawn(relay.run()), None)
         }
         other => bail!("a {other} is not a node"),
     })

@@ -20,6 +20,8 @@ pub struct NodeSettings {
     /// The tenant's public key.
     pub library: PublicKey,
     pub listen: SocketAddr,
+    /// Where to serve metrics, health and readiness. They take no credential, so keep it off the open network.
+    pub monitor: Option<SocketAddr>,
     pub keys: PathBuf,
     /// The node replaces this file when it learns of a newer roster.
     pub roster: PathBuf,
@@ -51,6 +53,7 @@ impl NodeSettings {
         Self {
             library,
             listen,
+            monitor: None,
             keys: "keys.toml".into(),
             roster: "roster".into(),
             data: "data".into(),

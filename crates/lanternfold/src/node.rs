@@ -60,6 +60,9 @@ pub struct Init {
     /// [default: the address's port, on every IPv4 interface]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
+    /// Serve /metrics, /health and /ready here, to anyone who can reach it
+    #[arg(long, value_name = "IP:PORT")]
+    monitor: Option<SocketAddr>,
     /// For a share's second or later server: the keys.toml of another of its servers
     #[arg(long, conflicts_with_all = ["relay", "librarian"], value_name = "FILE")]
     sibling: Option<PathBuf>,
@@ -98,6 +101,7 @@ impl Init {
             None => Duty::Librarian,
         };
         let settings = NodeSettings {
+            monitor: self.monitor,
             etcd: self.etcd.map(|endpoints| EtcdSettings { endpoints, ..EtcdSettings::default() }),
             ..NodeSettings::new(self.library, self.listen.unwrap_or((Ipv4Addr::UNSPECIFIED, port).into()))
         };

@@ -1,7 +1,8 @@
 //! The called end: who gets in, what they may ask, and how much.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use lanternfold_trust::{Credential, PublicKey, Role, Signed, unix_seconds};
@@ -19,7 +20,15 @@ pub trait Service: Send + Sync {
     async fn handle(self: Arc<Self>, request: Request) -> Result<Bytes, Refusal>;
 }
 
+/// Told how each request went, by its kind, and never who sent it.
+pub trait Observer: Send + Sync {
+    fn served(&self, request: &'static str, took: Duration);
+
+    fn refused(&self, request: &'static str, refusal: &Refusal);
+}
+
 pub struct Door {
+    observer: OnceLock<Arc<dyn Observer>>,
     membership: Arc<Membership>,
     service: Arc<dyn Service>,
     /// One for each key that the tenant has vouched for and that has come, so strangers cannot grow it.
@@ -61,14 +70,30 @@ const BURST_SECONDS: f64 = 5.0;
 /// The most that one key may have set aside. All people together, of whom there are thousands, may have twice that.
 const LARGEST_ACCOUNT_MIB: usize = 2048;
 
+/// Stands for the kind of a request that is refused before that is known.
+const UNREAD: &str = "Unread";
+
 impl Door {
     pub fn new(membership: Arc<Membership>, service: Arc<dyn Service>) -> Arc<Self> {
         let people_kibibytes = Arc::new(Semaphore::new(2 * LARGEST_ACCOUNT_MIB * 1024));
-        Arc::new(Self { membership, service, accounts: Mutex::default(), people_kibibytes })
+        Arc::new(Self { observer: OnceLock::new(), membership, service, accounts: Mutex::default(), people_kibibytes })
+    }
+
+    /// A door keeps the first observer that it is given.
+    pub fn observe(&self, observer: Arc<dyn Observer>) {
+        _ = self.observer.set(observer);
+    }
+
+    fn note(&self, request: &'static str, refusal: &Refusal) {
+        self.observer.get().inspect(|observer| observer.refused(request, refusal));
     }
 
     /// Lets in the holder of `key`, who has proved that it is theirs. A node needs no credential.
     pub fn admit(self: &Arc<Self>, key: PublicKey, credential: Option<Signed<Credential>>) -> Result<Guest, Refusal> {
+        self.identify(key, credential).inspect_err(|refusal| self.note("Connect", refusal))
+    }
+
+    fn identify(self: &Arc<Self>, key: PublicKey, credential: Option<Signed<Credential>>) -> Result<Guest, Refusal> {
         let fleet = self.membership.fleet();
         let credential = credential.and_then(|signed| signed.open(&fleet.library).ok());
         let credential = credential.filter(|credential| credential.key == key && credential.role.is_person());
@@ -98,7 +123,10 @@ impl Guest {
     /// Sets memory aside for a request of this length and its reply, to be held until the reply has been sent.
     pub fn reserve(&self, request_bytes: usize) -> Result<Reservation, Refusal> {
         let kibibytes = request_bytes.div_ceil(1024) as u32 + 256;
-        let take = |from: &Arc<Semaphore>| from.clone().try_acquire_many_owned(kibibytes).map_err(|_| Refusal::Busy);
+        let take = |from: &Arc<Semaphore>| {
+            let permit = from.clone().try_acquire_many_owned(kibibytes).map_err(|_| Refusal::Busy);
+            permit.inspect_err(|refusal| self.door.note(UNREAD, refusal))
+        };
         Ok(Reservation {
             _own: take(&self.account.kibibytes)?,
             _common: self.role.is_person().then(|| take(&self.door.people_kibibytes)).transpose()?,
@@ -106,8 +134,15 @@ impl Guest {
     }
 
     pub async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
-        self.still_welcome()?;
-        let request = Request::decode_from(self.role, &{ request })?;
+        let read = self.still_welcome().and_then(|()| Request::decode_from(self.role, &{ request }));
+        let request = read.inspect_err(|refusal| self.door.note(UNREAD, refusal))?;
+        let (name, started) = (request.name(), Instant::now());
+        let reply = self.serve(request).await.inspect_err(|refusal| self.door.note(name, refusal))?;
+        self.door.observer.get().inspect(|observer| observer.served(name, started.elapsed()));
+        Ok(reply)
+    }
+
+    async fn serve(&self, request: Request) -> Result<Bytes, Refusal> {
         if let Some(credential) = &self.credential {
             self.account.charge(cost(&request), credential.retrievals_per_second.into())?;
         }

@@ -9,7 +9,7 @@ pub mod messages;
 mod recent;
 mod refusal;
 
-pub use door::{Door, Guest, Reservation, Service};
+pub use door::{Door, Guest, Observer, Reservation, Service};
 pub use fleet::{Fleet, Membership};
 pub use link::{Health, Link, Network, Peer};
 pub use recent::Recent;

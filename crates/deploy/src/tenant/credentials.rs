@@ -65,8 +65,7 @@ impl Tenant {
         ensure!(!keys.is_empty(), BadPlan(format!("nothing was issued to {who:?}; see {}", record.display())));
         let mut roster = Roster { version: self.next_version()?, ..self.in_force()?.1 };
         roster.revoked.extend(keys);
-        // In force at once: even if no node can be reached now, no later roster will lack it.
-        self.record(&self.seal(&roster)?, roster.version)
+        self.seal(&roster).map(drop)
     }
 
     fn issued(&self) -> Result<Issued> {

@@ -77,8 +77,9 @@ impl Tenant {
         let earlier: Vec<_> = published.iter().map(|(_, roster)| roster).collect();
         let follow = |version| succession::follow(&earlier, described.clone(), version);
         let signed = self.signed()?.1;
+        let is_current = signed.version > in_force.version || encode(&signed) == encode(in_force);
         let roster = match follow(signed.version)? {
-            same if encode(&same) == encode(&signed) && signed.version >= in_force.version => same,
+            same if encode(&same) == encode(&signed) && is_current => same,
             _ => follow(self.next_version()?)?,
         };
         self.seal(&roster)?;

@@ -88,7 +88,7 @@ impl Tenant {
         if let Some(address) = replies.values().find_map(|(_, rival)| rival.as_ref()) {
             return Err(BadPlan(format!(
                 "the node at {address} holds a roster that this folder does not know of; \
-                 copy that node's `roster` file into {}, and sign again",
+                 copy that node's `roster` file into {}, and sign or revoke again",
                 self.dir.join(PUBLISHED).display()
             ))
             .into());

@@ -1,0 +1,118 @@
+//! Changing the machines of a library that is in use.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+use futures::future::try_join_all;
+use lanternfold_client::{Client, Name, Options};
+use tokio::runtime::Runtime;
+use tokio::time::sleep;
+
+use crate::guide::Shell;
+
+const DOCUMENTS: usize = 480;
+const PAUSE: Duration = Duration::from_millis(100);
+
+/// The first document is replaced again and again, and the others stay.
+#[derive(Default)]
+struct Load {
+    acknowledged: AtomicU64,
+    over: AtomicBool,
+}
+
+fn name(index: usize) -> Name {
+    Name::new(&format!("load-{index}")).unwrap()
+}
+
+fn document(index: usize, version: u64) -> Vec<u8> {
+    [version, index as u64].map(u64::to_le_bytes).as_flattened().repeat(2000)
+}
+
+impl Load {
+    async fn write(self: Arc<Self>, client: Client) -> Vec<String> {
+        let mut failures = Vec::new();
+        for version in (1..).take_while(|_| !self.over.load(SeqCst)) {
+            match client.put(name(0), document(0, version)).await {
+                Ok(_) => self.acknowledged.store(version, SeqCst),
+                Err(error) => failures.push(format!("write {version}: {error}")),
+            }
+            sleep(PAUSE).await;
+        }
+        failures
+    }
+
+    async fn read(self: Arc<Self>, label: String, client: Client) -> Vec<String> {
+        let (mut failures, mut count, mut slowest) = (Vec::new(), 0, Duration::ZERO);
+        while !self.over.load(SeqCst) {
+            let index = if count % 2 == 0 { 0 } else { rand::random_range(1..DOCUMENTS) };
+            let (least, started) = (if index == 0 { self.acknowledged.load(SeqCst) } else { 0 }, Instant::now());
+            match client.get(&name(index)).await {
+                Ok(retrieved) => {
+                    let bytes = retrieved.bytes.unwrap();
+                    let version = u64::from_le_bytes(bytes[..8].try_into().unwrap());
+                    assert!(version >= least && bytes == document(index, version), "{label} read a wrong document");
+                }
+                Err(error) => failures.push(format!("{label}, at roster {}: {error}", client.fleet().roster.version)),
+            }
+            (count, slowest) = (count + 1, slowest.max(started.elapsed()));
+            sleep(PAUSE).await;
+        }
+        println!("{label}: {count} retrievals, the slowest in {slowest:?}");
+        assert!(count > 10);
+        failures
+    }
+}
+
+#[test]
+fn machines_are_replaced_and_a_replica_added_and_retired_with_no_failed_retrieval_or_write() {
+    let (mut shell, runtime, load) = (Shell::with_library(), Runtime::new().unwrap(), Arc::new(Load::default()));
+    let _context = runtime.enter();
+    let writer = shell.client("clerk.toml", Options::default());
+    for batch in (0..DOCUMENTS).collect::<Vec<_>>().chunks(48) {
+        runtime.block_on(try_join_all(batch.iter().map(|&index| writer.put(name(index), document(index, 0))))).unwrap();
+    }
+    let mut tasks = vec![runtime.spawn(load.clone().write(writer))];
+    for (direct, home) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+        let client = shell.client("clerk.toml", Options { direct, home, ..Options::default() });
+        tasks.push(runtime.spawn(load.clone().read(format!("reader {home}, direct: {direct}"), client)));
+    }
+    for title in ["Replace a machine", "Add a replica", "Retire a replica"] {
+        let started = Instant::now();
+        shell.follow(title);
+        println!("{title}: {:?}", started.elapsed());
+        std::thread::sleep(Duration::from_secs(2));
+    }
+    load.over.store(true, SeqCst);
+    assert_eq!(runtime.block_on(try_join_all(tasks)).unwrap().concat(), [""; 0]);
+    println!("{} writes", load.acknowledged.load(SeqCst));
+    // Ada's device has slept since the first roster, none of whose servers is left.
+    shell.prints("rm -rf ~/.local; lanternfold --profile ada.toml get iqbal.txt", "Dismissed.");
+}
+
+#[test]
+fn a_roster_that_would_stop_writes_or_leave_stale_servers_attesting_reaches_no_node() {
+    let (mut shell, adding) = (Shell::with_library(), Shell::commands("Add a replica"));
+    let (signing, starting) = adding.split_at(adding.find("for node in replica-*").unwrap());
+    shell.run(signing);
+    shell.refuses("tenant publish", 4, "only 0 servers of cell 1 are running");
+    shell.run("cmp relay/roster tenant/published/roster-1");
+    // A revocation neither waits for the new cell nor brings it in.
+    shell.prints("lanternfold tenant revoke ada", "Roster 3 is in force on 42 of 42 nodes");
+    shell.prints("lanternfold tenant sign", "+ cell 1");
+    shell.run(starting);
+
+    shell.run("sed -i '/cards.cell-0/d' tenant/library.toml; lanternfold tenant sign");
+    shell.run("for node in replica-{0..6}; do stop $node; done");
+    shell.refuses("tenant publish", 4, "cell 0 cannot retire until");
+    shell.run("for node in replica-{0..6}; do start $node; lanternfold node wait $node; done");
+    shell.run("for node in server-{0..16}; do stop $node; done");
+    shell.refuses("tenant publish", 4, "17 servers of cell 0 cannot be told");
+    shell.run("cmp server-39/roster tenant/published/roster-4");
+    shell.prints("lanternfold tenant publish --gone", "Roster 5 is in force");
+    shell.run("cmp server-39/roster tenant/roster; lanternfold node wait librarian");
+    shell.run("lanternfold --profile clerk.toml put cases");
+
+    // With the relay gone too, the retired servers are all that a device from the first roster knows.
+    shell.prints("stop relay; lanternfold --profile registrar.toml --state new get iqbal.txt", "Dismissed.");
+}

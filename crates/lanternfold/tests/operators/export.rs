@@ -1,0 +1,96 @@
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use lanternfold_client::{Client, Name, Options};
+use lanternfold_deploy::local::Plan;
+use lanternfold_scheme::Settings;
+use lanternfold_trust::Role;
+use serde_json::Value;
+use tokio::process::Command;
+
+use crate::{PROGRAM, block_on, start, turn};
+
+async fn export(library: &Path, role: &str, dir: &Path) -> Option<i32> {
+    let mut command = Command::new(PROGRAM);
+    command.arg("--profile").arg(library.join(format!("{role}.toml"))).arg("--state").arg(library.join("state"));
+    command.arg("export").arg(dir).status().await.unwrap().code()
+}
+
+/// An export's snapshot and documents, if they are all the files that it has.
+fn read(dir: &Path) -> (u64, BTreeMap<String, Vec<u8>>) {
+    let index = std::fs::read_to_string(dir.join("index.jsonl")).unwrap();
+    let lines: Vec<Value> = index.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let files = walkdir::WalkDir::new(dir).into_iter().filter(|entry| entry.as_ref().unwrap().file_type().is_file());
+    assert_eq!(files.count(), lines.len() + 1);
+    let document = |line: &Value| {
+        (line["name"].as_str().unwrap().into(), std::fs::read(dir.join(line["file"].as_str().unwrap())).unwrap())
+    };
+    (lines[0]["snapshot"].as_u64().unwrap(), lines.iter().map(document).collect())
+}
+
+#[test]
+fn any_24_servers_give_back_every_document_and_no_name_escapes_the_folder() {
+    let (_turn, folder) = (turn(), tempfile::tempdir().unwrap());
+    let (dir, outside) = (folder.path().join("library"), folder.path().join("outside"));
+    block_on(async {
+        let scheme = Settings { slices: 2, slot_bytes: 8192, ..Settings::default() }.try_into().unwrap();
+        let mut library = start(Plan { scheme, ..Plan::new(&dir, 200) }).await;
+        let generated = library.plan.generated;
+        let mut expected: BTreeMap<String, _> =
+            (0..200).map(|index| (generated.name(index).as_str().into(), generated.document(&scheme, index))).collect();
+        let writer = Client::open(&library.writer().unwrap(), Options::default()).unwrap();
+        let (long, absolute) = ("n".repeat(1000), outside.join("absolute").display().to_string());
+        for name in ["../x", "../../x", "../index.jsonl", &absolute, &long, ".", "a", "a/b", "a//b", "a/", "é/ü"] {
+            writer.put(Name::new(name).unwrap(), name.to_owned()).await.unwrap();
+            expected.insert(name.into(), name.into());
+        }
+        let snapshot = writer.delete(generated.name(7)).await.unwrap().snapshot;
+        expected.remove(generated.name(7).as_str());
+
+        library.node(Role::Librarian, 0).unwrap().kill();
+        let reader = Client::open(&library.reader().unwrap(), Options::default()).unwrap();
+        // A write waits for only 34 servers, and here every one that is left must have it.
+        while !reader.status().await.unwrap().nodes[..80].iter().all(|n| n.behind == 0 && n.missing_pieces == 0) {}
+        // Other shares in each slice.
+        (0..32).step_by(2).chain(64..80).for_each(|index| library.node(Role::Server, index).unwrap().kill());
+        assert_eq!(export(&dir, "writer", &outside.join("copy")).await, Some(6));
+        assert_eq!(export(&dir, "admin", &outside.join("copy")).await, Some(0));
+        let (exported, documents) = read(&outside.join("copy"));
+        assert!(exported >= snapshot && documents == expected);
+        assert_eq!(outside.read_dir().unwrap().count(), 1);
+        assert_eq!(export(&dir, "admin", &outside.join("copy")).await, Some(2));
+
+        library.node(Role::Server, 1).unwrap().kill();
+        assert_eq!(export(&dir, "admin", &outside.join("short")).await, Some(4));
+        assert!(!outside.join("short/index.jsonl").exists());
+    });
+}
+
+#[test]
+fn an_export_during_writes_is_exactly_one_snapshot() {
+    let (_turn, folder) = (turn(), tempfile::tempdir().unwrap());
+    let (dir, copy) = (folder.path().join("library"), folder.path().join("copy"));
+    block_on(async {
+        let scheme = Settings { slot_bytes: 8192, ..Settings::default() }.try_into().unwrap();
+        let library = start(Plan { scheme, ..Plan::new(&dir, 5000) }).await;
+        let (generated, mut writes) = (library.plan.generated, Vec::new());
+        let writer = Client::open(&library.writer().unwrap(), Options::default()).unwrap();
+        let write = async {
+            loop {
+                let (name, bytes) = (generated.name(rand::random_range(0..5000)), rand::random::<[u8; 32]>().to_vec());
+                writes.push((name.clone(), bytes.clone(), u64::MAX));
+                writes.last_mut().unwrap().2 = writer.put(name, bytes).await.unwrap().snapshot;
+                if copy.join("index.jsonl").exists() {
+                    break;
+                }
+            }
+        };
+        tokio::join!(write, async { assert_eq!(export(&dir, "admin", &copy).await, Some(0)) });
+        let (snapshot, documents) = read(&copy);
+        let first = (0..5000).map(|index| (generated.name(index), generated.document(&scheme, index), 1));
+        let applied = first.chain(writes).filter(|&(.., at)| at <= snapshot);
+        let mut expected = BTreeMap::new();
+        applied.for_each(|(name, bytes, _)| _ = expected.insert(name.as_str().to_owned(), bytes));
+        assert!(documents == expected);
+    });
+}

@@ -1,0 +1,156 @@
+//! A shell that follows docs/operators.md.
+
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, ChildStdout, Command, Stdio};
+use std::sync::MutexGuard;
+
+use lanternfold_client::{Client, Options, Profile};
+use lanternfold_deploy::local::Plan;
+use rustix::process::{Pid, Signal, kill_process_group};
+use tempfile::TempDir;
+
+use crate::{PROGRAM, turn};
+
+const GUIDE: &str = include_str!("../../../../docs/operators.md");
+const ALERTS: &str = include_str!("../../../../docs/samples/operators/alerts.yml");
+const DONE: &str = "-- done --";
+
+pub struct Shell {
+    bash: Child,
+    printed: BufReader<ChildStdout>,
+    home: TempDir,
+    _turn: MutexGuard<'static, ()>,
+}
+
+/// Each section's title and commands.
+fn sections() -> impl Iterator<Item = (&'static str, String)> {
+    GUIDE.split("\n## ").skip(1).map(|section| {
+        let blocks = section.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
+        (section.lines().next().unwrap(), blocks.collect())
+    })
+}
+
+impl Shell {
+    /// In an empty folder, with nothing done but the guide's preparations.
+    pub fn new() -> Self {
+        let (_turn, home) = (turn(), tempfile::tempdir().unwrap());
+        std::fs::create_dir(home.path().join("work")).unwrap();
+        let port = Plan { replicas: 3, ..Plan::new("", 0) }.on_free_ports().unwrap().port.unwrap();
+        let path = format!("{}:{}", Path::new(PROGRAM).parent().unwrap().display(), std::env::var("PATH").unwrap());
+        let mut bash = Command::new("bash");
+        bash.env_clear().env("PATH", path).env("HOME", home.path()).env("PORT", port.to_string());
+        bash.current_dir(home.path().join("work")).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut bash = bash.process_group(0).spawn().unwrap();
+        let mut shell = Self { printed: BufReader::new(bash.stdout.take().unwrap()), bash, home, _turn };
+        // The trap ends the nodes even if the test is killed. A failure in the middle of `a && b` does not stop bash,
+        // so the guide follows each such list with a command that needs it to have worked.
+        shell.run("exec 2>&1; set -euo pipefail; trap 'kill -KILL 0' EXIT");
+        shell.follow("Rehearse on one machine");
+        shell
+    }
+
+    /// With a library that runs, and holds the guide's two documents.
+    pub fn with_library() -> Self {
+        let mut shell = Self::new();
+        for title in ["Set up across operators", "Issue credentials", "Import a library"] {
+            shell.follow(title);
+        }
+        shell
+    }
+
+    pub fn commands(title: &str) -> String {
+        sections().find(|section| section.0 == title).expect("the guide has this section").1
+    }
+
+    pub fn follow(&mut self, title: &str) -> String {
+        self.run(&Self::commands(title))
+    }
+
+    /// What the commands print. They must all succeed.
+    pub fn run(&mut self, commands: &str) -> String {
+        writeln!(self.bash.stdin.as_ref().unwrap(), "{{\n{commands}\necho '{DONE}'\n}} </dev/null").unwrap();
+        let mut printed = String::new();
+        while !printed.trim_end().ends_with(DONE) {
+            assert_ne!(self.printed.read_line(&mut printed).unwrap(), 0, "{commands}\nfailed with\n{printed}");
+        }
+        printed.trim_end().trim_end_matches(DONE).into()
+    }
+
+    pub fn prints(&mut self, commands: &str, words: &str) {
+        let printed = self.run(commands);
+        assert!(printed.contains(words), "{commands}\nprinted\n{printed}");
+    }
+
+    pub fn refuses(&mut self, arguments: &str, code: u8, words: &str) {
+        let printed = self.run(&format!("lanternfold {arguments} || echo \"exit $?\""));
+        assert!(printed.contains(words) && printed.contains(&format!("exit {code}")), "{arguments}\n{printed}");
+    }
+
+    pub fn path(&self, file: &str) -> PathBuf {
+        self.home.path().join("work").join(file)
+    }
+
+    pub fn client(&self, profile: &str, options: Options) -> Client {
+        Client::open(&Profile::load(self.path(profile)).unwrap(), options).unwrap()
+    }
+}
+
+impl Drop for Shell {
+    fn drop(&mut self) {
+        _ = kill_process_group(Pid::from_child(&self.bash), Signal::KILL);
+        _ = self.bash.wait();
+    }
+}
+
+#[test]
+fn the_guide_works_from_an_empty_folder() {
+    let mut shell = Shell::new();
+    let printed: String = sections().map(|(_, commands)| shell.run(&commands)).collect();
+    for words in [
+        "Judgment for the tenant.",
+        "refused, with exit code 6",
+        "It can take 6 more server failures.",
+        "+ cell 1, holding slice 0",
+        "Roster 5 is in force on 42 of 42 nodes.",
+        "The register was empty or damaged",
+        "2 documents, in backup",
+    ] {
+        assert!(printed.contains(words), "nothing said {words:?} in\n{printed}");
+    }
+    assert_eq!(shell.run("jobs -r"), "");
+    assert_eq!(shell.run("grep -rlE '^(signing|secret_key) =' . | xargs stat -c %a | sort -u"), "600\n");
+    shell.run("lanternfold completions bash >completions && source completions && complete -p lanternfold");
+}
+
+#[test]
+fn the_metrics_that_the_guide_and_the_alerts_name_exist_and_follow_what_happens() {
+    let mut shell = Shell::with_library();
+    shell.follow("Monitor");
+    shell.run(
+        r#"page() { curl -sS -w '%{http_code}' localhost:$((PORT + 99))/$1; }
+        await() { for _ in $(seq 300); do page $1 >page; grep -q "$2" page && return; sleep 0.2; done; cat page; false; }
+        lanternfold --profile ada.toml get --direct iqbal.txt
+        await metrics '^lanternfold_request_seconds_count{request="Ask"} [1-9]'
+        await metrics '^lanternfold_scan_read_bytes_total [1-9]'
+        await metrics '^lanternfold_spare_failures 6$'
+        stop server-8; stop server-9
+        await metrics '^lanternfold_spare_failures 4$'
+        lanternfold tenant revoke ada
+        lanternfold --profile ada.toml get --direct iqbal.txt || true
+        await metrics '^lanternfold_refusals_total{request="Connect",reason="denied"} [1-9]'
+        await metrics '^lanternfold_roster_version 2$'"#,
+    );
+    let metrics = shell.run("page metrics");
+    let words = [GUIDE, ALERTS].into_iter().flat_map(|text| text.split(|c: char| !c.is_alphanumeric() && c != '_'));
+    for name in words.filter(|word| word.starts_with("lanternfold_")) {
+        assert!(metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "there is no {name}");
+    }
+    assert!(!metrics.contains("iqbal") && !metrics.contains("ada"));
+
+    // Alone, a server cannot learn the newest head.
+    shell.run("for pid in server-*/pid; do stop ${pid%/pid}; done; start server-0; lanternfold node wait server-0 --for 1s || true");
+    shell.run("until curl -s localhost:$((PORT + 99))/health; do sleep 0.1; done");
+    assert_eq!(shell.run("page ready"), "starting\n503");
+}

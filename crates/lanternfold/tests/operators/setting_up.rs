@@ -1,0 +1,70 @@
+//! Who gets into the roster, and who gets in at the door.
+
+use std::time::Duration;
+
+use lanternfold_client::{Error, Name, Options};
+
+use crate::block_on;
+use crate::guide::Shell;
+
+#[test]
+fn an_operator_of_several_shares_draws_a_warning_and_of_five_is_refused_unless_it_is_a_test() {
+    let (mut shell, commands) = (Shell::new(), Shell::commands("Set up across operators"));
+    shell.run(commands.split_once("lanternfold tenant sign").unwrap().0);
+    assert_eq!(
+        shell.run("grep -hE '^(signing|opening)' */keys.toml | cut -d'\"' -f2 | grep -rlFf - tenant || true"),
+        ""
+    );
+
+    let rename = |shares, to| format!("sed -i 's/^operator.*/operator = \"{to}\"/' tenant/cards/cell-0/{shares}.toml");
+    shell.run(&rename("[0-3]", "Acme"));
+    shell.run(&rename("4", " ACME"));
+    shell.refuses("tenant sign", 2, "acme would run 5 shares");
+    shell.run("sed -i 's/^test = false/test = true/' tenant/library.toml");
+    shell.prints("lanternfold tenant sign", "warning: acme runs 5 shares");
+    shell.run("sed -i 's/^test = true/test = false/' tenant/library.toml");
+    shell.run(&rename("4", "Other"));
+    shell.prints("lanternfold tenant sign", "warning: acme runs 4 shares");
+
+    shell.run("mv tenant/cards/cell-0/17.toml .");
+    shell.refuses("tenant sign", 2, "lacks the cards of shares [17]");
+    shell.refuses("node init server-0 --library $LIBRARY --relay --operator A --address a:1", 2, "already holds");
+    shell.run("lanternfold node init stray --library $LIBRARY --relay --operator A --address a:1");
+    shell.refuses("node join stray tenant/roster", 2, "does not list this node");
+    shell.run("chmod g+r server-0/keys.toml");
+    shell.refuses("node join server-0 tenant/roster", 1, "chmod 600");
+}
+
+#[test]
+fn expiry_and_revocation_reach_open_connections_and_outlast_a_restart() {
+    let mut shell = Shell::with_library();
+    shell.run("cp -a tenant backup; cp tenant/roster first; stop server-5");
+    block_on(async {
+        let name = Name::new("iqbal.txt").unwrap();
+        let adas = [false, true].map(|direct| shell.client("ada.toml", Options { direct, ..Options::default() }));
+        shell.run("lanternfold tenant issue temp --for 15s -o temp.toml");
+        let (temp, expired) =
+            (shell.client("temp.toml", Options::default()), tokio::time::sleep(Duration::from_secs(16)));
+        for client in [&temp, &adas[0], &adas[1]] {
+            assert_eq!(client.get(&name).await.unwrap().bytes.unwrap(), b"Dismissed.\n");
+        }
+        shell.prints("lanternfold tenant revoke ada", "in force on 41 of 42 nodes");
+        expired.await;
+        for (client, reason) in [(&temp, "expired"), (&adas[0], "revoked"), (&adas[1], "revoked")] {
+            let outcome = client.get(&name).await;
+            assert!(matches!(&outcome, Err(Error::NotAuthorised(why)) if why.contains(reason)), "{outcome:?}");
+        }
+    });
+    shell.run("start server-5; timeout 60 bash -c 'until cmp -s server-5/roster tenant/roster; do sleep 0.1; done'");
+    shell.run("stop relay; start relay; lanternfold node wait relay; lanternfold --profile clerk.toml get iqbal.txt");
+    shell.refuses("--profile ada.toml get iqbal.txt", 6, "revoked");
+    shell.refuses("node join relay first", 2, "is older");
+    shell.refuses("tenant issue ada --key $KEY -o again", 2, "was revoked");
+    shell.refuses("node join server-6 tenant/roster --genesis tenant/genesis", 2, "has begun already");
+
+    // A folder from before the revocation signs another roster of the same version, which no node would take.
+    shell.refuses("tenant --dir backup revoke clerk", 2, "a roster that this folder does not know of");
+    shell.prints("cp relay/roster backup/published/; lanternfold tenant --dir backup revoke clerk", "Roster 3 is in");
+    shell.refuses("--profile clerk.toml get iqbal.txt", 6, "revoked");
+    shell.refuses("--profile ada.toml get iqbal.txt", 6, "revoked");
+}

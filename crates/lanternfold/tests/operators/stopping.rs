@@ -1,0 +1,52 @@
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use lanternfold_client::{Client, Options};
+use lanternfold_deploy::generated::Sizes;
+use lanternfold_deploy::local::{Plan, Signal};
+use lanternfold_protocol::messages::{Ask, GetStatus};
+use lanternfold_trust::Role;
+
+use crate::{block_on, start, turn};
+
+const QUERIES: u64 = 120;
+
+#[test]
+fn at_sigterm_a_server_answers_every_query_that_it_has_taken() {
+    let (_turn, folder) = (turn(), tempfile::tempdir().unwrap());
+    block_on(async {
+        let mut plan = Plan { relays: 0, ..Plan::new(folder.path().join("library"), 24 * 40) };
+        plan.generated.sizes = Sizes::Full;
+        let mut library = start(plan).await;
+        let fleet = Client::open(&library.reader().unwrap(), Options::default()).unwrap().fleet();
+        let (server, scheme) = (&fleet.cells[0][0], fleet.roster.scheme);
+        let head = server.call(GetStatus).await.unwrap().head.unwrap();
+        let queries = scheme.query(scheme.slot(0, 0), Ask::stripes(40), &mut rand::rng());
+        let sealed = Ask::seal(&fleet, head.id, queries).unwrap().0.remove(0);
+
+        // The signal has to find queries under way. A round in which they were all answered first shows nothing.
+        for _ in 0..50 {
+            let before = server.call(GetStatus).await.unwrap().retrievals;
+            let ask = |_| {
+                let (server, ask) = (server.clone(), Ask { head, sealed: sealed.clone(), ticket: 0 });
+                tokio::spawn(async move { server.call(ask).await })
+            };
+            let mut answers: FuturesUnordered<_> = (0..QUERIES).map(ask).collect();
+            while server.call(GetStatus).await.unwrap().retrievals < before + QUERIES {}
+            let is_busy = answers.iter().all(|answer| !answer.is_finished());
+            let node = library.node(Role::Server, 0).unwrap();
+            if is_busy {
+                node.signal(Signal::TERM).unwrap();
+            }
+            while let Some(answer) = answers.next().await {
+                assert_eq!(answer.unwrap().unwrap().masked.len(), scheme.answer_bytes());
+            }
+            if is_busy {
+                while node.is_running() {
+                    tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+                }
+                return assert!(node.last_words().contains("stopped"));
+            }
+        }
+        panic!("the server was never found busy");
+    });
+}

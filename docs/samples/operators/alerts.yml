@@ -1,0 +1,49 @@
+# Prometheus rules for nodes scraped under the job name `lanternfold`. The sections named are in docs/operators.md.
+groups:
+  - name: lanternfold
+    rules:
+      - alert: NodeDown
+        expr: up{job="lanternfold"} == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} is down. If for good, see 'Replace a machine'." }
+      - alert: FewSpareFailures
+        expr: min(lanternfold_spare_failures) <= 2
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "A cell can lose only {{ $value }} more servers. Restart nothing." }
+      - alert: NodeBlocked
+        expr: lanternfold_blocked == 1
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} needs its operator. Its /ready page says why." }
+      - alert: NodeNotCatchingUp
+        expr: lanternfold_ready == 0 or lanternfold_lag_snapshots > 100
+        for: 30m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} is not keeping up. Check its disk and its network." }
+      - alert: ServerLies
+        expr: lanternfold_lying_servers > 0
+        labels: { severity: page }
+        annotations: { summary: "A relay has left out a server that answers wrongly. `lanternfold status` names it." }
+      - alert: HistoryForked
+        expr: lanternfold_refusals_total{reason="fork"} > 0
+        labels: { severity: page }
+        annotations: { summary: "Two snapshots have one number. Stop the librarians, and check that they share one register." }
+      - alert: RetrievalsSlow
+        expr: >
+          histogram_quantile(0.99,
+            sum by (instance, le) (rate(lanternfold_request_seconds_bucket{request=~"Ask|Retrieve"}[5m]))) > 0.5
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "One in a hundred waits over half a second at {{ $labels.instance }}." }
+      - alert: Overloaded
+        expr: sum by (instance) (rate(lanternfold_refusals_total{reason="busy"}[5m])) > 0.1
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} turns work away. See 'Add a replica'." }
+      - alert: RosterNotSpreading
+        expr: lanternfold_roster_version < scalar(max(lanternfold_roster_version))
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} has an old roster, and may let in people who were revoked." }
