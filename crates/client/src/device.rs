@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanternfold_catalog::{Fork, Head, Name};
+use lanternfold_gather::quorum::any_of;
 use lanternfold_planted as planted;
-use lanternfold_protocol::{Refusal, offload};
+use lanternfold_protocol::{Health, Refusal, offload};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -87,6 +88,7 @@ impl Device {
                 Err(Setback::Final(error)) => return Err(error),
                 Err(Setback::Afresh | Setback::Refused(Refusal::Expired(_))) => Duration::from_millis(10) * tries,
                 Err(Setback::Refused(Refusal::Throttled)) if tries < 4 => Duration::from_millis(150),
+                Err(Setback::Refused(Refusal::Retired)) if self.learn_successors().await => Duration::ZERO,
                 Err(Setback::Refused(refusal)) => {
                     route = route.next_after(&refusal).ok_or(refusal)?;
                     Duration::ZERO
@@ -130,6 +132,17 @@ impl Device {
             return Err(Setback::Afresh);
         }
         Ok((head.number(), Some(delivery)))
+    }
+
+    /// Asks servers that have retired for the roster that replaced them. Returns whether one came.
+    async fn learn_successors(&self) -> bool {
+        let (membership, old) = (&self.shared.membership, self.shared.membership.fleet());
+        let learn = async |peer| {
+            membership.learn_from(peer).await?;
+            if membership.fleet().roster.version > old.roster.version { Ok(()) } else { Err(Refusal::Missing) }
+        };
+        let learning = any_of(old.servers(), Health::BEAT, learn);
+        tokio::time::timeout(Duration::from_millis(500), learning).await.is_ok_and(|learned| learned.is_ok())
     }
 
     /// The later of `pinned` and the newest head seen before, which it stores before anything is done with it.

@@ -1,9 +1,9 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use lanternfold_deploy::settings::{read_secret_toml, read_toml, write, write_toml};
+use lanternfold_deploy::settings::{read_binary, read_secret_toml, read_toml, write, write_toml};
 use lanternfold_deploy::tenant::Grant;
-use lanternfold_trust::SigningKey;
+use lanternfold_trust::{Roster, Signed, SigningKey};
 use serde::{Deserialize, Serialize};
 
 use crate::exit::Failure;
@@ -14,6 +14,8 @@ pub enum Profile {
     New { file: PathBuf },
     /// Complete or renew a profile with the grant that the tenant sent back
     Accept { file: PathBuf, grant: PathBuf },
+    /// Give a profile a newer roster, from the tenant or any node, if the nodes that it knows are all gone
+    Update { file: PathBuf, roster: PathBuf },
 }
 
 /// The part of a profile that is its holder's own.
@@ -37,6 +39,13 @@ impl Profile {
                 write(&file, profile.to_toml().as_bytes())?;
                 // A grant brings its own idea of who the tenant is, and a forged library would see every query.
                 println!("Check with the tenant that this is its library's key: {}", profile.library);
+            }
+            Self::Update { file, roster } => {
+                let (old, new): (_, Signed<Roster>) = (lanternfold_trust::Profile::load(&file)?, read_binary(&roster)?);
+                let had = old.roster.open(&old.library)?.version;
+                let is_newer = new.open(&old.library).is_ok_and(|new| new.version >= had);
+                ensure!(is_newer, Failure(2, format!("{} is older, or another library's", roster.display())));
+                write(&file, lanternfold_trust::Profile { roster: new, ..old }.to_toml().as_bytes())?;
             }
         }
         Ok(())

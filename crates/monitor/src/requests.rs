@@ -43,6 +43,7 @@ impl Observer for Requests {
             Refusal::Behind => "behind",
             Refusal::Expired(_) => "expired",
             Refusal::Missing => "missing",
+            Refusal::Retired => "retired",
             Refusal::Fork(_) => "fork",
             Refusal::Malformed | Refusal::Invalid(_) => "invalid",
             Refusal::Unreachable | Refusal::Broken | Refusal::Unavailable(_) | Refusal::Undecided(_) => "unavailable",

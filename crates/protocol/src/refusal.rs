@@ -36,6 +36,9 @@ pub enum Refusal {
     Undecided(#[serde(deserialize_with = "printable")] String),
     #[error("{}", Fork(*.0))]
     Fork(u64),
+    /// The server holds a roster that has dropped it.
+    #[error("the servers that this device knows of have been retired; ask for the newest roster")]
+    Retired,
 }
 
 impl Refusal {

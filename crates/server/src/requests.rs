@@ -68,7 +68,7 @@ impl Server {
         let fleet = self.fleet();
         if fleet.role_of(&self.key.public()).is_none() {
             // Commits no longer wait for this server, so its head proves nothing.
-            return Err(Refusal::Unavailable("this server has been retired".into()));
+            return Err(Refusal::Retired);
         }
         let head = Some(self.ledger.lock()).filter(|ledger| ledger.informed).and_then(|ledger| ledger.head);
         let (head, roster) = (head.ok_or(Refusal::Behind)?, fleet.roster.version);
