@@ -75,7 +75,12 @@ pub async fn newest_head(fleet: &Fleet, me: &PublicKey) -> Result<Head, Refusal>
             if servers[share].node.key == *me {
                 return Err(Refusal::Missing);
             }
-            let head = servers[share].call(GetStatus).await?.head.ok_or(Refusal::Behind)?;
+            let head = match servers[share].call(GetStatus).await {
+                // A roster that lists us may be on its way there, and writes will wait for us once it arrives.
+                Err(Refusal::Denied(_)) => None,
+                status => status?.head,
+            };
+            let head = head.ok_or(Refusal::Behind)?;
             fleet.verify(&head)?;
             Ok(head)
         };

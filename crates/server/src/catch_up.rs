@@ -50,6 +50,9 @@ impl Server {
     }
 
     async fn become_informed(&self) -> Result<(), Refusal> {
+        if self.ledger.lock().head.is_none() {
+            self.until_admitted().await;
+        }
         let fleet = self.fleet();
         let newest = timeout(2 * Health::PATIENCE, newest_head(&fleet, &self.key.public()))
             .await
@@ -61,6 +64,22 @@ impl Server {
         self.change(|ledger| (ledger.head, ledger.informed) = (Some(head), true));
         tracing::info!(snapshot = head.number(), "learned the newest head");
         Ok(())
+    }
+
+    /// A new server starts before the roster that lists it is published, perhaps days before. Meanwhile it knocks at
+    /// one door at a time, since every refusal costs a handshake.
+    async fn until_admitted(&self) {
+        for turn in self.share + 1.. {
+            let fleet = self.fleet();
+            let eldest = (0..fleet.cells.len()).min_by_key(|&at| fleet.roster.cells[at].since).unwrap_or(0);
+            let peer = &fleet.cells[eldest][turn % self.scheme.servers];
+            let is_denied =
+                async || matches!(timeout(GOSSIP_PAUSE, peer.call(GetStatus)).await, Ok(Err(Refusal::Denied(_))));
+            if peer.node.key != self.key.public() && !is_denied().await {
+                return;
+            }
+            sleep(RETRY_PAUSE).await;
+        }
     }
 
     /// Returns once `head` or a later one is on disk.
