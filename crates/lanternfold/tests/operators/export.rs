@@ -1,19 +1,26 @@
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::time::Duration;
 
 use lanternfold_client::{Client, Name, Options};
 use lanternfold_deploy::local::Plan;
 use lanternfold_scheme::Settings;
 use lanternfold_trust::Role;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use tokio::process::Command;
+use tokio::process::{Child, Command};
+use tokio::time::sleep;
 
 use crate::{PROGRAM, block_on, start, turn};
 
-async fn export(library: &Path, role: &str, dir: &Path) -> Option<i32> {
+fn begin(library: &Path, role: &str, dir: &Path) -> Child {
     let mut command = Command::new(PROGRAM);
     command.arg("--profile").arg(library.join(format!("{role}.toml"))).arg("--state").arg(library.join("state"));
-    command.arg("export").arg(dir).status().await.unwrap().code()
+    command.arg("export").arg(dir).kill_on_drop(true).spawn().unwrap()
+}
+
+async fn export(library: &Path, role: &str, dir: &Path) -> Option<i32> {
+    begin(library, role, dir).wait().await.unwrap().code()
 }
 
 /// An export's snapshot and documents, if they are all the files that it has.
@@ -67,30 +74,44 @@ fn any_24_servers_give_back_every_document_and_no_name_escapes_the_folder() {
 }
 
 #[test]
-fn an_export_during_writes_is_exactly_one_snapshot() {
+fn an_export_that_outlasts_its_snapshot_ends_as_exactly_a_newer_one() {
     let (_turn, folder) = (turn(), tempfile::tempdir().unwrap());
     let (dir, copy) = (folder.path().join("library"), folder.path().join("copy"));
     block_on(async {
         let scheme = Settings { slot_bytes: 8192, ..Settings::default() }.try_into().unwrap();
         let library = start(Plan { scheme, ..Plan::new(&dir, 5000) }).await;
-        let (generated, mut writes) = (library.plan.generated, Vec::new());
-        let writer = Client::open(&library.writer().unwrap(), Options::default()).unwrap();
-        let write = async {
-            loop {
-                let (name, bytes) = (generated.name(rand::random_range(0..5000)), rand::random::<[u8; 32]>().to_vec());
-                writes.push((name.clone(), bytes.clone(), u64::MAX));
-                writes.last_mut().unwrap().2 = writer.put(name, bytes).await.unwrap().snapshot;
-                if copy.join("index.jsonl").exists() {
-                    break;
-                }
+        let (generated, writer) =
+            (library.plan.generated, Client::open(&library.writer().unwrap(), Options::default()).unwrap());
+        let mut expected: BTreeMap<String, _> = (0..5000)
+            .map(|index| (generated.name(index).as_str().into(), generated.document(&scheme, index)))
+            .collect();
+        let files = || copy.join("documents").read_dir().into_iter().flatten().map(|file| file.unwrap().file_name());
+        let mut export = begin(&dir, "admin", &copy);
+        let pid = Pid::from_raw(export.id().unwrap() as i32).unwrap();
+        while files().count() < 4 {
+            assert!(export.try_wait().unwrap().is_none());
+            sleep(Duration::from_millis(1)).await;
+        }
+        kill_process(pid, Signal::STOP).unwrap();
+
+        // Some that it has saved, and some from all over the library.
+        let saved = files().take(4).map(|name| name.into_string().unwrap());
+        for (turn, name) in
+            saved.chain(expected.keys().step_by(250).cloned()).collect::<Vec<_>>().into_iter().enumerate()
+        {
+            if turn % 2 == 0 {
+                writer.put(name.parse().unwrap(), "new").await.unwrap();
+                expected.insert(name, "new".into());
+            } else {
+                writer.delete(name.parse().unwrap()).await.unwrap();
+                expected.remove(&name);
             }
-        };
-        tokio::join!(write, async { assert_eq!(export(&dir, "admin", &copy).await, Some(0)) });
+        }
+        // Longer than the servers keep a snapshot.
+        sleep(Duration::from_secs(12)).await;
+        kill_process(pid, Signal::CONT).unwrap();
+        assert!(export.wait().await.unwrap().success());
         let (snapshot, documents) = read(&copy);
-        let first = (0..5000).map(|index| (generated.name(index), generated.document(&scheme, index), 1));
-        let applied = first.chain(writes).filter(|&(.., at)| at <= snapshot);
-        let mut expected = BTreeMap::new();
-        applied.for_each(|(name, bytes, _)| _ = expected.insert(name.as_str().to_owned(), bytes));
-        assert!(documents == expected);
+        assert!(snapshot > 1 && documents == expected);
     });
 }
