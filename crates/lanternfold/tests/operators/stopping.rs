@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lanternfold_client::{Client, Options};
@@ -5,10 +7,11 @@ use lanternfold_deploy::generated::Sizes;
 use lanternfold_deploy::local::{Plan, Signal};
 use lanternfold_protocol::messages::{Ask, GetStatus};
 use lanternfold_trust::Role;
+use tokio::time::sleep;
 
 use crate::{block_on, start, turn};
 
-const QUERIES: u64 = 120;
+const QUERIES: u64 = 240;
 
 #[test]
 fn at_sigterm_a_server_answers_every_query_that_it_has_taken() {
@@ -23,7 +26,7 @@ fn at_sigterm_a_server_answers_every_query_that_it_has_taken() {
         let queries = scheme.query(scheme.slot(0, 0), Ask::stripes(40), &mut rand::rng());
         let sealed = Ask::seal(&fleet, head.id, queries).unwrap().0.remove(0);
 
-        // The signal has to find queries under way. A round in which they were all answered first shows nothing.
+        // The signal has to find queries under way. A round in which nearly all were answered first shows nothing.
         for _ in 0..50 {
             let before = server.call(GetStatus).await.unwrap().retrievals;
             let ask = |_| {
@@ -32,17 +35,21 @@ fn at_sigterm_a_server_answers_every_query_that_it_has_taken() {
             };
             let mut answers: FuturesUnordered<_> = (0..QUERIES).map(ask).collect();
             while server.call(GetStatus).await.unwrap().retrievals < before + QUERIES {}
-            let is_busy = answers.iter().all(|answer| !answer.is_finished());
+            // Frozen, it shows for certain how many it still owes.
             let node = library.node(Role::Server, 0).unwrap();
+            node.signal(Signal::STOP).unwrap();
+            sleep(Duration::from_millis(100)).await;
+            let is_busy = answers.iter().filter(|answer| !answer.is_finished()).count() >= 20;
             if is_busy {
                 node.signal(Signal::TERM).unwrap();
             }
+            node.signal(Signal::CONT).unwrap();
             while let Some(answer) = answers.next().await {
                 assert_eq!(answer.unwrap().unwrap().masked.len(), scheme.answer_bytes());
             }
             if is_busy {
                 while node.is_running() {
-                    tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+                    sleep(Duration::from_millis(10)).await;
                 }
                 return assert!(node.last_words().contains("stopped"));
             }
