@@ -25,19 +25,20 @@ impl Client {
         if document.len() > limit {
             return Err(Error::Input(format!("the document has {} bytes, and the limit is {limit}", document.len())));
         }
-        self.write(name, Some(document)).await
+        self.write(WriteId(rand::random()), name, Some(document)).await
     }
 
     pub async fn delete(&self, name: Name) -> Result<Receipt, Error> {
-        self.write(name, None).await
+        self.write(WriteId(rand::random()), name, None).await
     }
 
-    async fn write(&self, name: Name, document: Option<Bytes>) -> Result<Receipt, Error> {
+    /// A put, or without a document a delete, under an id of the caller's that no other write may ever have.
+    pub async fn write(&self, id: WriteId, name: Name, document: Option<Bytes>) -> Result<Receipt, Error> {
         let (shared, started) = (self.shared(), Instant::now());
         if !self.can_write() {
             return Err(Error::NotAuthorised(format!("this is a {}'s profile; writing takes a writer's", shared.role)));
         }
-        let mut write = Write { id: WriteId(rand::random()), after: 0, name, document };
+        let mut write = Write { id, after: 0, name, document };
         let (mut maybe_applied, mut tries) = (false, 0);
         loop {
             let fleet = self.fleet();

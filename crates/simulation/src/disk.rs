@@ -1,0 +1,238 @@
+//! A disk that gives exactly what [`Disk`] promises, and no more.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lanternfold_disk::Disk;
+use lanternfold_server::store::{File, parse_head};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+
+use crate::machine::Process;
+use crate::{dice, report};
+
+pub type Files = BTreeMap<String, Bytes>;
+
+#[derive(Default)]
+pub struct Drive(Mutex<Platter>);
+
+#[derive(Default)]
+struct Platter {
+    /// As reads see them.
+    files: Files,
+    /// For files that were created, replaced or removed since the folder's last sync, what they were before.
+    unsynced: BTreeMap<String, Option<Bytes>>,
+    /// The same for files that were written over, which only a sync of their own makes durable.
+    overwritten: Files,
+    ailment: Option<Ailment>,
+    slow: bool,
+    /// What was durable here until a fault destroyed it, which is not the server's failing.
+    destroyed: BTreeSet<String>,
+    destroyed_head: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Ailment {
+    Full,
+    /// Writes show, but report an error and are not durable.
+    FailingSync,
+}
+
+impl Drive {
+    pub fn files(&self) -> Files {
+        self.0.lock().files.clone()
+    }
+
+    pub fn install(&self, files: impl IntoIterator<Item = (String, Bytes)>) {
+        self.0.lock().files.extend(files);
+    }
+
+    pub fn ailment(&self) -> Option<Ailment> {
+        self.0.lock().ailment
+    }
+
+    pub fn ail(&self, ailment: Option<Ailment>) {
+        self.0.lock().ailment = ailment;
+    }
+
+    pub fn slow_down(&self, slow: bool) {
+        self.0.lock().slow = slow;
+    }
+
+    /// Whether `file` would survive a loss of power now, or would have but for a fault that destroyed it.
+    pub fn has_durably(&self, file: File) -> bool {
+        let (platter, name) = (self.0.lock(), file.to_string());
+        platter.durable(&name).is_some() || platter.destroyed.contains(&name)
+    }
+
+    /// The same for the newest head.
+    pub fn durable_head(&self) -> u64 {
+        self.0.lock().durable_head()
+    }
+
+    pub fn lose_power(&self) {
+        let platter = &mut *self.0.lock();
+        for (name, before) in std::mem::take(&mut platter.overwritten) {
+            let Some(after) = platter.files.get_mut(&name) else { continue };
+            let tear = dice::pick(&[0, dice::below(after.len()), after.len()]).min(before.len());
+            *after = [&after[..tear], &before[tear..]].concat().into();
+            report::count("writes torn");
+        }
+        for (name, before) in std::mem::take(&mut platter.unsynced) {
+            match before {
+                _ if dice::one_in(3) => {}
+                Some(before) => {
+                    if platter.files.insert(name, before).is_none() {
+                        report::count("removed files that came back");
+                    }
+                }
+                None => {
+                    platter.files.remove(&name);
+                    report::count("unsynced files lost");
+                }
+            }
+        }
+    }
+
+    /// Swaps the contents for an old copy, or for nothing.
+    pub fn replace(&self, files: Files) {
+        let platter = &mut *self.0.lock();
+        platter.destroyed_head = platter.durable_head();
+        platter.destroyed.extend(std::mem::replace(&mut platter.files, files).into_keys());
+        platter.unsynced.clear();
+        platter.overwritten.clear();
+    }
+
+    pub fn flip_a_bit(&self) {
+        let platter = &mut *self.0.lock();
+        platter.destroyed_head = platter.durable_head();
+        // By kind first, or the few heads and blobs would hardly ever be hit.
+        let kind = dice::pick(&["head", "manifest", "checkpoint", "piece"]);
+        for (name, file) in dice::some(1, platter.files.iter_mut().filter(|(name, _)| name.starts_with(kind))) {
+            let mut bytes = file.to_vec();
+            bytes[dice::below(file.len())] ^= 1 << dice::below(8);
+            *file = bytes.into();
+            platter.destroyed.insert(name.clone());
+        }
+    }
+
+    /// What opening a folder does.
+    pub fn mount(self: &Arc<Self>, process: Arc<Process>) -> Arc<dyn Disk> {
+        self.0.lock().unsynced.clear();
+        Arc::new(Mounted { drive: self.clone(), process })
+    }
+
+    async fn take_time(&self) {
+        let longest = if self.0.lock().slow { 150 } else { 4 };
+        sleep(dice::millis(0..=longest)).await;
+    }
+
+    async fn write(self: Arc<Self>, files: Vec<(String, Bytes)>) -> io::Result<()> {
+        self.take_time().await;
+        if self.ailment() == Some(Ailment::Full) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        for (name, bytes) in files {
+            report::trace(&name);
+            self.0.lock().set(name, Some(bytes));
+        }
+        self.sync(|platter| platter.unsynced.clear()).await
+    }
+
+    async fn overwrite(self: Arc<Self>, name: String, bytes: Bytes) -> io::Result<()> {
+        if !self.0.lock().files.contains_key(&name) {
+            return self.write(vec![(name, bytes)]).await;
+        }
+        {
+            let platter = &mut *self.0.lock();
+            let before = platter.files.insert(name.clone(), bytes).expect("the file exists");
+            platter.overwritten.entry(name.clone()).or_insert(before);
+        }
+        self.sync(|platter| _ = platter.overwritten.remove(&name)).await
+    }
+
+    async fn sync(&self, synced: impl FnOnce(&mut Platter)) -> io::Result<()> {
+        self.take_time().await;
+        if self.ailment() == Some(Ailment::FailingSync) {
+            return Err(io::Error::other("the sync failed"));
+        }
+        synced(&mut self.0.lock());
+        Ok(())
+    }
+}
+
+impl Platter {
+    fn set(&mut self, name: String, bytes: Option<Bytes>) {
+        let before = match bytes {
+            Some(bytes) => self.files.insert(name.clone(), bytes),
+            None => self.files.remove(&name),
+        };
+        let before = self.overwritten.remove(&name).or(before);
+        self.unsynced.entry(name).or_insert(before);
+    }
+
+    /// The contents, if they would be there whichever unsynced changes were lost.
+    fn durable(&self, name: &str) -> Option<&Bytes> {
+        let now = self.files.get(name)?;
+        let may_tear = self.overwritten.get(name).is_some_and(|before| before != now);
+        self.unsynced.get(name).map_or(Some(now), Option::as_ref).filter(|_| !may_tear)
+    }
+
+    fn durable_head(&self) -> u64 {
+        let number = |which| parse_head(self.durable(&File::Head(which).to_string())?).map(|head| head.number());
+        [false, true].into_iter().filter_map(number).fold(self.destroyed_head, u64::max)
+    }
+}
+
+struct Mounted {
+    drive: Arc<Drive>,
+    process: Arc<Process>,
+}
+
+impl Mounted {
+    /// Like the real disk's, the work goes on if its caller leaves, but not if the process dies.
+    async fn run<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> T {
+        let (sender, outcome) = oneshot::channel();
+        self.process.spawn(async { _ = sender.send(work.await) });
+        match outcome.await {
+            Ok(outcome) => outcome,
+            Err(_) => std::future::pending().await,
+        }
+    }
+}
+
+#[async_trait::async_trait]
+impl Disk for Mounted {
+    async fn list(&self) -> io::Result<Vec<String>> {
+        self.process.awake().await;
+        Ok(self.drive.0.lock().files.keys().cloned().collect())
+    }
+
+    async fn read(&self, name: &str) -> io::Result<Vec<u8>> {
+        self.process.awake().await;
+        let bytes = self.drive.0.lock().files.get(name).map(|bytes| bytes.to_vec());
+        sleep(dice::millis(0..=1)).await;
+        bytes.ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    async fn write(&self, files: Vec<(String, Bytes)>) -> io::Result<()> {
+        self.run(self.drive.clone().write(files)).await
+    }
+
+    async fn overwrite(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        self.run(self.drive.clone().overwrite(name.into(), bytes)).await
+    }
+
+    async fn remove(&self, names: Vec<String>) -> io::Result<()> {
+        let drive = self.drive.clone();
+        self.run(async move {
+            drive.take_time().await;
+            names.into_iter().for_each(|name| drive.0.lock().set(name, None));
+            Ok(())
+        })
+        .await
+    }
+}

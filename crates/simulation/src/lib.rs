@@ -1,0 +1,34 @@
+//! A whole library in one thread: the production servers, librarians, relays and clients, on a simulated clock,
+//! [network], [disk] and [register]. One seed decides the library's [shape], the [load] and the [faults], so a run can
+//! be repeated exactly:
+//!
+//! ```text
+//! SEEDS=417 cargo test -p lanternfold-simulation every_seed -- --nocapture     # one run, with its log
+//! SEEDS=0..100000 cargo test -p lanternfold-simulation every_seed              # a longer search
+//! ```
+//!
+//! `RUST_LOG=trace` adds every message to the log. A run fails if
+//! - the history that the clients saw breaks a promise, as `lanternfold-history` judges it;
+//! - a write is acknowledged before it is durable, applies twice, or applies though it was refused ([truth]);
+//! - a retrieval or a write fails with no outage to excuse it, or a retrieval takes over 5 s ([outages]);
+//! - after the last fault a node does not heal, a document does not read back, or a disk holds anything but the
+//!   live library ([ending]);
+//! - anything panics.
+#![cfg(test)]
+
+mod dice;
+mod disk;
+mod ending;
+mod faults;
+mod library;
+mod load;
+mod machine;
+mod network;
+mod outages;
+mod register;
+mod regressions;
+mod report;
+mod run;
+mod seeds;
+mod shape;
+mod truth;

@@ -1,0 +1,321 @@
+//! Connections that behave as the transport's do: ordered, with signs of life, given up after a silence, and
+//! cancelling the work on a call that is dropped. Messages on different connections overtake each other freely.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::abortable;
+use futures::stream::FuturesUnordered;
+use lanternfold_protocol::messages::Request;
+use lanternfold_protocol::{Door, Health, Link, Network, Refusal};
+use lanternfold_trust::encoding::decode;
+use lanternfold_trust::{Credential, Node, Role, Signed};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::library::Library;
+use crate::machine::{Machine, Process, Step};
+use crate::{dice, report};
+
+const REDIAL_PAUSE: Duration = Duration::from_millis(50);
+/// The waits after a first SYN and after its repeat, which together make the transport's limit on connecting.
+const SYN_WAITS: [Duration; 2] = [Duration::from_secs(1), Duration::from_millis(500)];
+
+#[derive(Clone)]
+pub struct Dialer {
+    pub library: Arc<Library>,
+    pub process: Arc<Process>,
+    pub credential: Option<Signed<Credential>>,
+}
+
+enum Frame {
+    Call(u64, Bytes),
+    Cancel(u64),
+    Reply(u64, Result<Bytes, Refusal>),
+    TurnedAway(Refusal),
+    Beat,
+}
+
+impl Network for Dialer {
+    fn link(&self, node: &Node) -> Arc<dyn Link> {
+        let (dialer, to) = (self.clone(), self.library.machine(&node.address));
+        let line = Arc::new(Line { dialer, to, calls: Mutex::default(), work: Notify::new() });
+        Arc::new(Connection { task: self.process.spawn(line.clone().run()), line })
+    }
+}
+
+struct Connection {
+    line: Arc<Line>,
+    task: AbortHandle,
+}
+
+struct Line {
+    dialer: Dialer,
+    to: Arc<Machine>,
+    calls: Mutex<Calls>,
+    work: Notify,
+}
+
+#[derive(Default)]
+struct Calls {
+    last: u64,
+    last_sent: u64,
+    waiting: BTreeMap<u64, oneshot::Sender<Result<Bytes, Refusal>>>,
+    unsent: VecDeque<Frame>,
+    silent_since: Option<Instant>,
+    down: bool,
+}
+
+#[async_trait::async_trait]
+impl Link for Connection {
+    async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
+        let (line, process) = (&*self.line, &self.line.dialer.process);
+        process.awake().await;
+        if process.machine.role == Role::Librarian {
+            match decode(&request) {
+                Ok(Request::Stage(stage)) => {
+                    line.dialer.library.truth.lock().note_staged(stage.manifest);
+                    process.pass(Step::Staging).await;
+                }
+                Ok(Request::Publish(_)) => process.pass(Step::Publishing).await,
+                Ok(Request::Compact(_)) => process.pass(Step::Compacting).await,
+                _ => {}
+            }
+        }
+        let (sender, receiver) = oneshot::channel();
+        let _cancel = {
+            let calls = &mut *line.calls.lock();
+            calls.last += 1;
+            calls.waiting.insert(calls.last, sender);
+            calls.unsent.push_back(Frame::Call(calls.last, request));
+            calls.silent_since.get_or_insert_with(Instant::now);
+            CancelOnDrop(line, calls.last)
+        };
+        line.work.notify_one();
+        receiver.await.unwrap_or(Err(Refusal::Broken))
+    }
+
+    fn health(&self) -> Health {
+        let calls = self.line.calls.lock();
+        Health { down: calls.down, silence: calls.silent_since.map(|since| since.elapsed()).unwrap_or_default() }
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+struct CancelOnDrop<'a>(&'a Line, u64);
+
+impl Drop for CancelOnDrop<'_> {
+    fn drop(&mut self) {
+        let Self(line, call) = *self;
+        let mut calls = line.calls.lock();
+        if calls.waiting.remove(&call).is_none() {
+            return;
+        }
+        if call > calls.last_sent {
+            calls.unsent.retain(|frame| !matches!(frame, Frame::Call(other, _) if *other == call));
+        } else {
+            calls.unsent.push_back(Frame::Cancel(call));
+            line.work.notify_one();
+        }
+    }
+}
+
+impl Line {
+    async fn run(self: Arc<Self>) {
+        loop {
+            while self.calls.lock().unsent.is_empty() {
+                self.work.notified().await;
+            }
+            let verdict = match self.connect().await {
+                Some(end) => self.converse(end).await,
+                None => None,
+            };
+            self.fail_all(verdict);
+            sleep(REDIAL_PAUSE).await;
+        }
+    }
+
+    async fn connect(&self) -> Option<End> {
+        let (from, to) = (&self.dialer.process.machine, &self.to);
+        let mut waits = SYN_WAITS.into_iter();
+        while !(from.reaches(to) && to.reaches(from)) {
+            sleep(waits.next()?).await;
+            if waits.len() == 0 {
+                return None;
+            }
+        }
+        sleep(delay(from, to) + delay(to, from)).await;
+        let (process, door) = (to.process()?, to.state.lock().door.clone()?);
+        let (mut ours, theirs) = End::pair(from, to);
+        process.spawn(serve(door, self.dialer.credential.clone(), theirs));
+        // The handshake, which a paused process does not answer.
+        timeout(Health::PATIENCE, ours.receive()).await.ok()??;
+        let mut calls = self.calls.lock();
+        (calls.down, calls.silent_since) = (false, None);
+        Some(ours)
+    }
+
+    /// Carries calls until the connection ends. Returns the node's reason, if it turned us away.
+    async fn converse(&self, mut end: End) -> Option<Refusal> {
+        loop {
+            let silent_since = {
+                let calls = &mut *self.calls.lock();
+                calls.unsent.drain(..).for_each(|frame| end.send(frame));
+                calls.last_sent = calls.last;
+                if !calls.waiting.is_empty() {
+                    calls.silent_since.get_or_insert(Instant::now() + Health::BEAT / 2);
+                }
+                calls.silent_since
+            };
+            let frame = tokio::select! {
+                biased;
+                frame = end.receive() => frame?,
+                () = self.work.notified() => continue,
+                () = at(silent_since.map(|since| since + Health::PATIENCE + Health::BEAT / 2)) => return None,
+            };
+            let mut calls = self.calls.lock();
+            calls.silent_since = None;
+            match frame {
+                Frame::Reply(call, outcome) => _ = calls.waiting.remove(&call).map(|caller| caller.send(outcome)),
+                Frame::TurnedAway(refusal) => return Some(refusal),
+                _ => {}
+            }
+        }
+    }
+
+    fn fail_all(&self, verdict: Option<Refusal>) {
+        let calls = &mut *self.calls.lock();
+        calls.down = true;
+        calls.unsent.clear();
+        for (call, caller) in std::mem::take(&mut calls.waiting) {
+            let lost = if call > calls.last_sent { Refusal::Unreachable } else { Refusal::Broken };
+            _ = caller.send(Err(verdict.clone().unwrap_or(lost)));
+        }
+    }
+}
+
+/// The called end of a connection.
+async fn serve(door: Arc<Door>, credential: Option<Signed<Credential>>, mut end: End) {
+    end.send(Frame::Beat);
+    let guest = match door.admit(end.there.key.public(), credential) {
+        Ok(guest) => guest,
+        Err(refusal) => return end.send(Frame::TurnedAway(refusal)),
+    };
+    let (mut running, mut handles, mut beat) = (FuturesUnordered::new(), BTreeMap::new(), None);
+    loop {
+        let sent = tokio::select! {
+            biased;
+            Some(done) = running.next() => {
+                let Ok((call, outcome)) = done else { continue };
+                handles.remove(&call);
+                Frame::Reply(call, outcome)
+            }
+            frame = end.receive() => {
+                match frame {
+                    Some(Frame::Call(call, request)) => {
+                        let guest = &guest;
+                        let (work, handle) = abortable(async move { (call, guest.call(request).await) });
+                        running.push(work);
+                        handles.insert(call, handle);
+                    }
+                    Some(Frame::Cancel(call)) => handles.remove(&call).iter().for_each(|handle| handle.abort()),
+                    _ => return,
+                }
+                beat.get_or_insert(Instant::now() + Health::BEAT);
+                continue;
+            }
+            () = at(beat) => Frame::Beat,
+        };
+        end.send(sent);
+        beat = (!handles.is_empty()).then(|| Instant::now() + Health::BEAT);
+    }
+}
+
+/// One end of an ordered stream. What a partition holds up arrives once it has healed, as TCP would have it.
+struct End {
+    here: Arc<Machine>,
+    there: Arc<Machine>,
+    outgoing: mpsc::UnboundedSender<(Instant, Frame)>,
+    incoming: mpsc::UnboundedReceiver<(Instant, Frame)>,
+    /// The next frame, or the end of the stream, and when it arrives.
+    arriving: Option<(Instant, Option<Frame>)>,
+}
+
+impl End {
+    fn pair(one: &Arc<Machine>, other: &Arc<Machine>) -> (Self, Self) {
+        let (forth, back) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let end = |here: &Arc<Machine>, there: &Arc<Machine>, outgoing, incoming| Self {
+            here: here.clone(),
+            there: there.clone(),
+            outgoing,
+            incoming,
+            arriving: None,
+        };
+        (end(one, other, forth.0, back.1), end(other, one, back.0, forth.1))
+    }
+
+    fn send(&self, frame: Frame) {
+        _ = self.outgoing.send((Instant::now() + delay(&self.here, &self.there), frame));
+    }
+
+    /// `None` once the stream has ended or was reset. Loses nothing if it is cancelled.
+    async fn receive(&mut self) -> Option<Frame> {
+        let (here, there) = (&self.here, &self.there);
+        if self.arriving.is_none() {
+            let (due, frame) = self.incoming.recv().await.unzip();
+            self.arriving = Some((due.unwrap_or_else(Instant::now), frame));
+        }
+        let (due, _) = self.arriving.as_mut()?;
+        loop {
+            sleep_until(*due).await;
+            if there.reaches(here) {
+                break;
+            }
+            while !there.reaches(here) {
+                tokio::select! { biased; () = here.replugged.notified() => {} () = there.replugged.notified() => {} }
+            }
+            *due = Instant::now() + dice::millis(0..=200);
+        }
+        if [here, there].iter().any(|machine| machine.state.lock().cable.flaky) && dice::one_in(12) {
+            report::count("connections reset");
+            return None;
+        }
+        let frame = self.arriving.take()?.1?;
+        // Never the bytes, which for queries and answers are truly random.
+        let (from, to) = (&there.name, &here.name);
+        match &frame {
+            Frame::Call(call, request) => {
+                report::trace((from, to, call, request[0]));
+                tracing::trace!(%from, call, "{}", decode::<Request>(request).map_or("?", |request| request.name()));
+            }
+            Frame::Reply(call, outcome) => {
+                report::trace((from, to, call, outcome.as_ref().err().map(std::mem::discriminant)));
+                tracing::trace!(%from, call, "{:?}", outcome.as_ref().map(Bytes::len));
+            }
+            _ => {}
+        }
+        Some(frame)
+    }
+}
+
+fn delay(from: &Machine, to: &Machine) -> Duration {
+    let added = [from, to].map(|machine| machine.state.lock().cable.delay);
+    dice::millis(1..=3 + added[0].max(added[1]))
+}
+
+async fn at(time: Option<Instant>) {
+    match time {
+        Some(time) => sleep_until(time).await,
+        None => std::future::pending().await,
+    }
+}

@@ -1,0 +1,144 @@
+//! Who was out when, and whether that excuses each failure.
+//!
+//! The history's checker has to allow for what it cannot see, and gives a node 5 s to rejoin. Here a server counts
+//! again the moment that it is reachable, or after a start the moment that it says that it is ready.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternfold_history::{Action, Fault, FaultKind, Layout, Micros, Node, Operation, Outcome, SECOND};
+use lanternfold_protocol::messages::State;
+use lanternfold_trust::Roster;
+
+use crate::library::Library;
+use crate::machine::Machine;
+use crate::report::{self, now, seconds};
+
+/// After too many were out, how long a link may take to find that its node is back: the handshake's patience.
+const RECONNECTING: Micros = 2 * SECOND;
+/// After a librarian, the register or too many servers were out, how long until writes must flow again.
+const WRITES_RESUME: Micros = 5 * SECOND;
+const LONGEST_RETRIEVAL: Micros = 5 * SECOND;
+
+#[derive(Default)]
+pub struct Outages {
+    /// Each holds until the next.
+    changes: Vec<(Micros, Condition)>,
+}
+
+#[derive(Clone, Default, PartialEq)]
+struct Condition {
+    out: BTreeMap<Node, Out>,
+    may_refuse_reads: bool,
+    may_refuse_writes: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Out {
+    /// Cut off from some, short of disk, or catching up: it need not serve, but may.
+    Maybe,
+    Surely,
+}
+
+/// Takes note of the present. To be called after each fault, and often while nodes recover.
+pub fn observe(library: &Library) {
+    let (roster, scheme) = (library.roster(), library.shape.scheme);
+    let mut condition = Condition::default();
+    let mut sound_slices = BTreeSet::new();
+    let has_changed = roster.version > 1;
+    for (cell, servers) in roster.cells.iter().zip(library.cells()) {
+        let before = condition.out.len();
+        for (share, machine) in servers.iter().enumerate() {
+            // Whom a new roster replaced may still stand in for a while.
+            let out = is_out(machine).map(|out| if has_changed { Out::Maybe } else { out });
+            condition.out.extend(out.map(|out| (Node::Server(cell.id as usize * scheme.servers + share), out)));
+        }
+        let is_sound = condition.out.len() - before <= scheme.silent;
+        // A new cell speaks for the library only after a commit that waited for it.
+        let counts = library.truth.lock().acknowledged_roster() >= cell.since;
+        sound_slices.extend((is_sound && counts).then_some(cell.slice));
+        condition.may_refuse_writes |= !is_sound;
+    }
+    let founding = library.rosters.lock()[0].clone();
+    for retired in founding.cells.iter().filter(|old| roster.cells.iter().all(|cell| cell.id != old.id)) {
+        let first = retired.id as usize * scheme.servers;
+        condition.out.extend((first..first + scheme.servers).map(|server| (Node::Server(server), Out::Maybe)));
+    }
+    for (at, machine) in library.machines_of(&roster.librarians).iter().enumerate() {
+        if let Some(out) = is_out(machine) {
+            condition.out.insert(Node::Librarian(at), out);
+            condition.may_refuse_writes = true;
+        }
+    }
+    let relays = library.machines_of(&roster.relays);
+    condition.out.extend(relays.iter().enumerate().filter_map(|(at, relay)| Some((Node::Relay(at), is_out(relay)?))));
+    let no_relay = !relays.is_empty() && relays.iter().all(|relay| is_out(relay).is_some());
+    condition.may_refuse_reads = sound_slices.len() < scheme.slices || no_relay;
+    let register = library.register.lock();
+    condition.may_refuse_writes |= register.ailment.is_some() || register.late > 0;
+
+    let changes = &mut library.outages.lock().changes;
+    if changes.last().is_none_or(|(_, last)| *last != condition) {
+        tracing::debug!(condition.may_refuse_reads, "out: {:?}", condition.out.keys());
+        changes.push((now(), condition));
+    }
+}
+
+pub fn is_sound(machine: &Machine) -> bool {
+    is_out(machine).is_none()
+}
+
+fn is_out(machine: &Machine) -> Option<Out> {
+    if !machine.is_running() {
+        return Some(Out::Surely);
+    }
+    let state = &mut *machine.state.lock();
+    if state.recovering && state.door.is_some() {
+        state.recovering = state.server.as_ref().is_some_and(|server| server.status().state != State::Ready);
+    }
+    (state.recovering || state.cable.is_cut() || machine.drive.ailment().is_some()).then_some(Out::Maybe)
+}
+
+impl Outages {
+    pub fn check(&self, operation: &Operation) {
+        let Operation { client, name, action, called, returned, outcome, .. } = operation;
+        let is_get = *action == Action::Get;
+        let what = || {
+            let verb = if is_get { "get" } else { "write" };
+            format!("client {client}'s {verb} of {name:?} from {} to {}", seconds(*called), seconds(*returned))
+        };
+        if is_get && returned - called > LONGEST_RETRIEVAL {
+            report::violation(format!("PromptRefusal: {} took over 5 s", what()));
+        }
+        let from = called - if is_get { RECONNECTING } else { WRITES_RESUME };
+        let first = self.changes.partition_point(|&(at, _)| at < from).saturating_sub(1);
+        let mut during = self.changes[first..].iter().take_while(|(at, _)| at <= returned);
+        let is_excused = during.any(|(_, then)| if is_get { then.may_refuse_reads } else { then.may_refuse_writes });
+        if !is_excused && !matches!(outcome, Outcome::Read { .. } | Outcome::Acknowledged { .. }) {
+            report::violation(format!("Completion: {} failed with no outage to excuse it: {outcome:?}", what()));
+        }
+    }
+
+    /// The same record, for the history's checker. To that, a cut that is not done until it heals only may have bitten.
+    pub fn faults(&self) -> Vec<Fault> {
+        let (mut faults, mut open) = (Vec::new(), BTreeMap::<Node, (Micros, Out)>::new());
+        for (at, condition) in self.changes.iter().chain([&(now(), Condition::default())]) {
+            for (node, (began, out)) in open.extract_if(.., |node, (_, out)| condition.out.get(node) != Some(out)) {
+                let done = if out == Out::Surely { began } else { *at };
+                faults.push(Fault { kind: FaultKind::Cut, nodes: vec![node], began, done });
+                faults.push(Fault { kind: FaultKind::Heal, nodes: vec![node], began: *at, done: *at });
+            }
+            condition.out.iter().for_each(|(&node, &out)| _ = open.entry(node).or_insert((*at, out)));
+        }
+        faults
+    }
+}
+
+/// The history's checker knows only the cells of the first roster.
+pub fn layout(roster: &Roster) -> Layout {
+    Layout {
+        shares: roster.scheme.servers,
+        tolerated: roster.scheme.silent,
+        cell_slices: roster.cells.iter().map(|cell| cell.slice).collect(),
+        relays: roster.relays.len(),
+    }
+}

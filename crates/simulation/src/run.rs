@@ -1,0 +1,56 @@
+//! One run, from a seed to its report.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use crate::faults::Faults;
+use crate::library::Library;
+use crate::load::Load;
+use crate::outages::observe;
+use crate::report::{self, Report};
+use crate::shape::Shape;
+use crate::{dice, ending};
+
+/// A library, its load and its faults, all drawn from `seed`.
+pub fn at_random(seed: u64) -> Report {
+    run(seed, Shape::draw, async |load| {
+        let end = Instant::now() + dice::millis(12_000..=30_000);
+        tokio::join!(biased; load.run(end), Faults::run(load.library.clone(), end));
+        ending::heal(load).await;
+        if dice::one_in(6) {
+            ending::roll_back(load).await;
+        }
+    })
+}
+
+/// Founds a library, lets `story` happen to it, and judges what its clients saw.
+pub fn run(seed: u64, shape: impl FnOnce() -> Shape, story: impl AsyncFnOnce(&Load)) -> Report {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+    let runtime = runtime.expect("a runtime without threads starts");
+    dice::seed(seed);
+    let load = runtime.block_on(async {
+        report::begin();
+        let shape = shape();
+        tracing::info!("{shape:?}");
+        report::count(if shape.scheme.servers == 40 { "runs of the [40, 24] code" } else { "runs of smaller codes" });
+        Load::new(Library::found(shape))
+    });
+    let watch = async {
+        loop {
+            observe(&load.library);
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    // A panic is already in the report.
+    _ = catch_unwind(AssertUnwindSafe(|| {
+        runtime.block_on(async {
+            tokio::select! { biased; _ = watch => {} () = story(&load) => {} }
+            load.judge();
+        })
+    }));
+    load.library.close();
+    drop(runtime);
+    report::end()
+}

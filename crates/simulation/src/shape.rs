@@ -1,0 +1,47 @@
+//! The kind of library that a seed gets.
+
+use lanternfold_scheme::{Scheme, Settings};
+
+use crate::dice;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    pub scheme: Scheme,
+    pub replicas: usize,
+    pub librarians: usize,
+    pub relays: usize,
+    /// How many documents it begins with.
+    pub documents: usize,
+}
+
+impl Shape {
+    /// Three in ten are the real [40, 24] code. In the smaller ones, as in that, a retrieval needs every server that
+    /// is not allowed to be silent, and their runs cost a fraction as much.
+    pub fn draw() -> Self {
+        let (servers, seats, colluders, silent) = match dice::below(10) {
+            0..3 => (40, 24, 4, 6),
+            3..5 => (16, 8, 2, 3),
+            _ => (10, 4, 1, 2),
+        };
+        let several = |rarity| 1 + usize::from(dice::one_in(rarity));
+        let (slices, replicas) = if servers == 10 { (several(3), several(2)) } else { (several(10), several(8)) };
+        let axes = dice::within(1..=2);
+        let lanes = servers - silent - (seats + axes * colluders - 1);
+        // The larger slot is the least that gives stripes of two widths.
+        let slot_bytes = dice::pick(&[100, 320 * lanes * slices]);
+        let settings = Settings { servers, seats, colluders, silent, lanes, axes, slices, slot_bytes };
+        Self {
+            scheme: settings.try_into().expect("the settings are valid"),
+            replicas,
+            librarians: dice::within(2..=3),
+            relays: 0,
+            documents: dice::pick(&[0, seats, 5 * seats]),
+        }
+    }
+
+    /// The real code in one cell.
+    pub fn plain() -> Self {
+        let scheme = Settings { slot_bytes: 100, ..Settings::default() }.try_into().expect("the settings are valid");
+        Self { scheme, replicas: 1, librarians: 2, relays: 0, documents: 48 }
+    }
+}
