@@ -28,7 +28,8 @@ struct Platter {
     /// The same for files that were written over, which only a sync of their own makes durable.
     overwritten: Files,
     ailment: Option<Ailment>,
-    slow: bool,
+    /// The most that it adds to each operation, in milliseconds.
+    delay: usize,
     /// What was durable here until a fault destroyed it, which is not the server's failing.
     destroyed: BTreeSet<String>,
     destroyed_head: u64,
@@ -58,8 +59,8 @@ impl Drive {
         self.0.lock().ailment = ailment;
     }
 
-    pub fn slow_down(&self, slow: bool) {
-        self.0.lock().slow = slow;
+    pub fn slow_down(&self, delay: usize) {
+        self.0.lock().delay = delay;
     }
 
     /// Whether `file` would survive a loss of power now, or would have but for a fault that destroyed it.
@@ -126,7 +127,7 @@ impl Drive {
     }
 
     async fn take_time(&self) {
-        let longest = if self.0.lock().slow { 150 } else { 4 };
+        let longest = 4 + self.0.lock().delay;
         sleep(dice::millis(0..=longest)).await;
     }
 

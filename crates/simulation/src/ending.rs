@@ -58,17 +58,31 @@ fn check_servers(library: &Library, catalog: &Catalog) -> Result<(), String> {
     // One row of seats and a half for each of the two widths, or a sixth of them all.
     let (seats, documents) = (roster.scheme.seats, catalog.iter().count());
     let free = catalog.stripes().iter().flatten().count() * seats - documents;
-    if free > 3 * seats + documents / 5 { Err(format!("{free} seats stay free beside {documents} documents")) } else { Ok(()) }
+    if free > 3 * seats + documents / 5 {
+        Err(format!("{free} seats stay free beside {documents} documents"))
+    } else {
+        Ok(())
+    }
 }
 
 fn check_status(machine: &Machine, catalog: &Catalog, roster: u64) -> Result<(), String> {
     let status = machine.state.lock().server.as_ref().ok_or("is not running")?.status();
     let is_current = (status.state, status.applied, status.roster) == (State::Ready, catalog.snapshot(), roster);
-    if is_current && status.missing_pieces == 0 { Ok(()) } else { Err(format!("is behind: {status:?}")) }
+    if is_current && status.missing_pieces == 0 {
+        Ok(())
+    } else {
+        Err(format!("is {:?} at snapshot {} with roster {}", status.state, status.applied, status.roster))
+    }
 }
 
 /// The disk must hold the newest snapshot intact, and beside it only the log and the checkpoints that are due.
-fn check_disk(files: &Files, catalog: &Catalog, committed: &[Arc<Manifest>], slice: usize, share: usize) -> Result<(), String> {
+fn check_disk(
+    files: &Files,
+    catalog: &Catalog,
+    committed: &[Arc<Manifest>],
+    slice: usize,
+    share: usize,
+) -> Result<(), String> {
     let newest = committed.last().expect("there is a genesis");
     let pieces = catalog.stripes().iter().flatten().map(|stripe| File::Piece(stripe.roots[slice]));
     let log = committed[newest.checkpoint.number as usize..].iter().map(|manifest| File::Manifest(manifest.id()));
@@ -121,7 +135,8 @@ async fn read_back(load: &Load, catalog: &Catalog) {
     };
     let disks: Vec<_> = (0..scheme.slices).map(disks_of).collect();
     let mut found = std::collections::BTreeMap::new();
-    for (number, stripe) in catalog.stripes().iter().enumerate().filter_map(|(at, stripe)| Some((at, stripe.as_ref()?))) {
+    for (number, stripe) in catalog.stripes().iter().enumerate().filter_map(|(at, stripe)| Some((at, stripe.as_ref()?)))
+    {
         let seated = catalog.iter().filter(|(_, entry)| scheme.stripe_and_seat(entry.slot).0 == number);
         let seated: Vec<_> = seated.map(|(name, entry)| (name, scheme.stripe_and_seat(entry.slot).1, entry)).collect();
         let mut lengths = vec![0; scheme.seats];
@@ -129,7 +144,8 @@ async fn read_back(load: &Load, catalog: &Catalog) {
         let piece = |root, (share, files): &(usize, Files)| {
             Some((*share, parse_piece(files.get(&File::Piece(root).to_string())?, &root, *share)?.data))
         };
-        let pieces = disks.iter().zip(&*stripe.roots).map(|(disks, &root)| disks.iter().map(|disk| piece(root, disk)).collect());
+        let pieces =
+            disks.iter().zip(&*stripe.roots).map(|(disks, &root)| disks.iter().map(|disk| piece(root, disk)).collect());
         let pieces: Vec<Vec<_>> = pieces.collect::<Option<_>>().expect("the disks were just checked");
         let known = pieces.iter().map(|pieces| pieces.iter().map(|(share, data)| (*share, &data[..])).collect());
         let documents = scheme.extract(&known.collect::<Vec<_>>(), &lengths);
@@ -146,7 +162,9 @@ async fn read_back(load: &Load, catalog: &Catalog) {
 pub async fn roll_back(load: &Load) {
     report::count("libraries rolled back");
     let (library, folder) = (&load.library, tempfile::tempdir().expect("there is room for a reader's state"));
-    let open = |direct| library.client(Role::Writer, Options { state: Some(folder.path().into()), direct, ..Options::default() });
+    let open = |direct| {
+        library.client(Role::Writer, Options { state: Some(folder.path().into()), direct, ..Options::default() })
+    };
     let (servers, name) = (library.cells().concat(), Name::new("written after the backup").expect("a valid name"));
     let write = async |client: &lanternfold_client::Client| {
         client.write(lanternfold_catalog::WriteId(dice::array()), name.clone(), Some(dice::bytes(8).into())).await

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lanternfold_client::Options;
 use lanternfold_protocol::messages::OfferRoster;
-use lanternfold_trust::{Role, Roster};
+use lanternfold_protocol::{Health, Peer};
+use lanternfold_trust::{Cell, Node, Role, Roster};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::disk::{self, Files};
@@ -74,16 +74,30 @@ pub fn restore(library: &Arc<Library>, machine: &Arc<Machine>) {
     observe(library);
 }
 
-/// Gives a roster to the first node that will take it. The rest is up to them.
-pub async fn introduce(library: &Arc<Library>, roster: Roster) {
+/// Publishes a roster in the order that the tenant's command does, and like its operator repeats a step that falls
+/// short. Nodes that are out miss it, and must learn it from the others.
+pub async fn publish(library: &Arc<Library>, roster: Roster) {
     tracing::info!("Roster {}", roster.version);
+    let (old, scheme) = (library.roster(), roster.scheme);
     let signed = library.issue(roster);
     observe(library);
-    let admin = library.client(Role::Admin, Options::default()).fleet();
-    let librarian = || dice::pick(&admin.librarians);
-    while !matches!(timeout(Duration::from_secs(3), librarian().call(OfferRoster(signed.clone()))).await, Ok(Ok(_))) {
-        sleep(Duration::from_millis(100)).await;
+    let (new, network) = (library.roster(), library.network_of(Role::Admin).1);
+    let offer = async |node: &Node| {
+        let peer = Peer::new(node.clone(), network.clone());
+        timeout(Health::PATIENCE, peer.call(OfferRoster(signed.clone()))).await.is_ok_and(|reply| reply.is_ok())
+    };
+    let tell = async |nodes: Vec<&Node>, may_miss: usize| {
+        while join_all(nodes.iter().copied().map(offer)).await.into_iter().filter(|told| !told).count() > may_miss {
+            sleep(Duration::from_millis(500)).await;
+        }
+    };
+    // Those who leave must stop attesting before a librarian stops waiting for them.
+    for cell in &old.cells {
+        let leaving = cell.servers.iter().filter(|node| new.place_of(&node.key).is_none());
+        tell(leaving.collect(), scheme.pin_quorum() - scheme.colluders - 1).await;
     }
+    join_all(new.cells.iter().map(|cell| tell(cell.servers.iter().collect(), scheme.silent))).await;
+    tell(new.relays.iter().chain(&new.librarians).collect(), usize::MAX).await;
 }
 
 pub struct Faults {
@@ -187,7 +201,8 @@ impl Faults {
 
     async fn damage(&self) {
         let library = &self.library;
-        let fragile = |cell: &Vec<Arc<Machine>>| self.fragile.iter().map(|&share| cell[share].clone()).collect::<Vec<_>>();
+        let fragile =
+            |cell: &Vec<Arc<Machine>>| self.fragile.iter().map(|&share| cell[share].clone()).collect::<Vec<_>>();
         let victims: Vec<_> = library.cells().iter().flat_map(fragile).filter(|_| !dice::one_in(4)).collect();
         let backups: Vec<Files> = victims.iter().map(|machine| machine.drive.files()).collect();
         sleep(dice::spell(6000)).await;
@@ -227,7 +242,8 @@ impl Faults {
                 (Step::Compacting, calls, "librarians stopped while making a checkpoint"),
             ]);
             librarians.iter().for_each(|machine| machine.state.lock().trap = Some((step, passes)));
-            let traps = futures::future::select_all(librarians.iter().map(|machine| Box::pin(machine.trapped.notified())));
+            let traps =
+                futures::future::select_all(librarians.iter().map(|machine| Box::pin(machine.trapped.notified())));
             let sprung = timeout(Duration::from_secs(4), traps).await.map(|(_, at, _)| librarians[at].clone());
             for machine in &librarians {
                 // Another may have sprung in the same instant.
@@ -287,13 +303,13 @@ impl Faults {
             match kind {
                 0 => machine.replug(|cable| cable.delay = 50),
                 1 => machine.replug(|cable| cable.flaky = machine.role == Role::Server),
-                _ => machine.drive.slow_down(true),
+                _ => machine.drive.slow_down(150),
             }
         }
         sleep(dice::spell(8000)).await;
         for machine in &victims {
             machine.replug(|cable| (cable.delay, cable.flaky) = (0, false));
-            machine.drive.slow_down(false);
+            machine.drive.slow_down(0);
         }
         tracing::info!("Weather over");
     }
@@ -306,7 +322,7 @@ impl Faults {
         let (at, version) = (dice::below(roster.cells.len()), roster.version);
         let (id, slice) = (roster.cells[at].id, roster.cells[at].slice);
         // An operator retires only a replica that another, which readers know of, can stand in for.
-        let stands_in = |cell: &lanternfold_trust::Cell| cell.id != id && cell.slice == slice && cell.since == 1;
+        let stands_in = |cell: &Cell| cell.id != id && cell.slice == slice && cell.since == 1;
         let gone = if dice::one_in(2) {
             report::count("servers replaced");
             let share = dice::pick(&self.fragile);
@@ -322,7 +338,7 @@ impl Faults {
         } else {
             return;
         };
-        introduce(library, roster).await;
+        publish(library, roster).await;
         // Those who left may well be forgotten and left running.
         sleep(dice::millis(3000..=6000)).await;
         if dice::one_in(2) {

@@ -11,7 +11,8 @@ use lanternfold_deploy::generated::{Generated, Sizes};
 use lanternfold_deploy::genesis::Genesis;
 use lanternfold_librarian::Librarian;
 use lanternfold_protocol::messages::Request;
-use lanternfold_protocol::{Door, Membership, Refusal, Service};
+use lanternfold_protocol::{Door, Membership, Network, Refusal, Service};
+use lanternfold_relay::Relay;
 use lanternfold_server::Server;
 use lanternfold_server::store::{File, piece_file};
 use lanternfold_trust::encoding::decode;
@@ -54,7 +55,8 @@ impl Library {
             opening_keys: (0..scheme.servers).map(|_| OpeningKey::from_seed(dice::array())).collect(),
             machines: Mutex::default(),
         });
-        let nodes = |role, count| (0..count).map(|at| library.add_machine(format!("{role}-{at}"), role).node()).collect();
+        let nodes =
+            |role, count| (0..count).map(|at| library.add_machine(format!("{role}-{at}"), role).node()).collect();
         let share = |key: &OpeningKey| Share { operator: "everyone".into(), sealing_key: key.public() };
         let roster = Roster {
             name: "simulated".into(),
@@ -146,7 +148,8 @@ impl Library {
     async fn run_node(self: Arc<Self>, process: Arc<Process>) {
         let (machine, key) = (process.machine.clone(), process.machine.key.clone());
         let roster = machine.state.lock().roster.clone().expect("a node is given a roster");
-        let (keeper, dialer) = (machine.clone(), Dialer { library: self.clone(), process: process.clone(), credential: None });
+        let (keeper, dialer) =
+            (machine.clone(), Dialer { library: self.clone(), process: process.clone(), credential: None });
         let keep = move |roster: &Signed<Roster>| {
             keeper.state.lock().roster = Some(roster.clone());
             Ok(())
@@ -164,6 +167,11 @@ impl Library {
                 open(server.clone());
                 server.run().await;
             }
+            Role::Relay => {
+                let relay = Relay::new(key.public(), membership.clone());
+                open(relay.clone());
+                relay.run().await;
+            }
             _ => {
                 let register = Arc::new(Remote { library: self.clone(), process: process.clone() });
                 let author = u64::from_le_bytes(dice::array());
@@ -175,7 +183,7 @@ impl Library {
     }
 
     /// A person on a machine of their own, whose profile holds the first roster.
-    pub fn client(self: &Arc<Self>, role: Role, options: Options) -> Client {
+    pub fn network_of(self: &Arc<Self>, role: Role) -> (Profile, Arc<dyn Network>) {
         let name = format!("{role}-{}", self.machines.lock().len());
         let machine = self.add_machine(name.clone(), role);
         let credential = Credential {
@@ -192,9 +200,13 @@ impl Library {
             credential: Signed::new(&credential, &self.tenant),
             roster: Signed::new(&*self.rosters.lock()[0], &self.tenant),
         };
-        let dialer = Dialer { library: self.clone(), process: machine.boot(), credential: Some(profile.credential.clone()) };
-        let options = Options { home: dice::below(1000), ..options };
-        Client::open_over(&profile, options, Arc::new(dialer)).expect("a valid profile")
+        let credential = Some(profile.credential.clone());
+        (profile, Arc::new(Dialer { library: self.clone(), process: machine.boot(), credential }))
+    }
+
+    pub fn client(self: &Arc<Self>, role: Role, options: Options) -> Client {
+        let (profile, network) = self.network_of(role);
+        Client::open_over(&profile, Options { home: dice::below(1000), ..options }, network).expect("a valid profile")
     }
 
     /// Kills everything, which also lets go of what the machines and the library hold of each other.

@@ -149,7 +149,8 @@ impl Load {
     /// Has the history's checkers judge all that was recorded.
     pub fn judge(&self) {
         let (library, scheme) = (&self.library, self.library.shape.scheme);
-        let generated = |index| (self.name(index).as_str().into(), Digest::of(&library.generated.document(&scheme, index)));
+        let generated =
+            |index| (self.name(index).as_str().into(), Digest::of(&library.generated.document(&scheme, index)));
         let header = Header {
             library: "simulated".into(),
             layout: outages::layout(&library.rosters.lock()[0]),
@@ -157,7 +158,8 @@ impl Load {
             seed: 0,
             generated_snapshot: 1,
             first_snapshot: 1,
-            sole_writer: true,
+            own_library: true,
+            setup: format!("{:?}", library.shape),
             parts: 1,
             shared: "nothing".into(),
         };

@@ -1,1 +1,96 @@
-//! Each bug that the search has found, as a story that does not depend on the luck of a seed.
+//! Each bug that the search has found, as a story that does not depend on the luck of one seed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use lanternfold_client::Options;
+use lanternfold_trust::Role;
+use tokio::time::sleep;
+
+use crate::ending::heal;
+use crate::faults::{Blow, restore, strike};
+use crate::load::{Load, NAMES, Person};
+use crate::machine::{Machine, Step};
+use crate::run::run;
+use crate::shape::Shape;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Tells a story a few times over, with different delays and choices, in a library that has had time to start.
+fn holds(shape: Shape, story: impl AsyncFn(&Load)) {
+    for seed in 0..6 {
+        let report = run(
+            seed,
+            || shape,
+            async |load| {
+                sleep(SECOND).await;
+                story(load).await
+            },
+        );
+        assert!(report.violations.is_empty(), "{:#?}", report.violations);
+    }
+}
+
+/// Has the first librarian stage a write and stop there, which makes its writer turn to the second.
+async fn stage_in_vain(load: &Load, meanwhile: impl AsyncFnOnce()) -> Arc<Machine> {
+    let (librarian, writer) = (load.library.machine("librarian-0"), load.person(Role::Writer));
+    librarian.state.lock().trap = Some((Step::BeforeSwap, 1));
+    let stop = async {
+        librarian.trapped.notified().await;
+        strike(&load.library, &librarian, Blow::Kill);
+        meanwhile().await;
+    };
+    tokio::join!(biased; stop, load.write(&writer, load.name(0), true));
+    librarian
+}
+
+#[test]
+fn a_relay_that_is_back_stands_in_for_one_that_is_cut_off_from_the_servers() {
+    holds(Shape { relays: 2, ..Shape::small() }, async |load| {
+        let library = &load.library;
+        let reader = Person { number: 100, client: library.client(Role::Reader, Options::default()) };
+        let relays = library.machines_of(&library.roster().relays);
+        for (back, cut_off) in [(&relays[0], &relays[1]), (&relays[1], &relays[0])] {
+            strike(library, back, Blow::Cut);
+            load.get(&reader, load.name(0)).await;
+            sleep(5 * SECOND).await;
+            restore(library, back);
+            strike(library, cut_off, Blow::CutFrom(&[Role::Server]));
+            sleep(5 * SECOND).await;
+            load.get(&reader, load.name(0)).await;
+            restore(library, cut_off);
+            sleep(5 * SECOND).await;
+        }
+    });
+}
+
+#[test]
+fn a_manifest_that_lost_leaves_a_server_that_catches_up_from_a_checkpoint() {
+    holds(Shape::small(), async |load| {
+        let (library, server) = (&load.library, load.library.machine("server-0.0"));
+        let stop_server = async || {
+            sleep(SECOND / 20).await;
+            strike(library, &server, Blow::Kill);
+        };
+        restore(library, &stage_in_vain(load, stop_server).await);
+        let writer = load.person(Role::Writer);
+        join_all((0..NAMES).map(|index| load.write(&writer, load.name(index), true))).await;
+        sleep(3 * SECOND).await;
+        restore(library, &server);
+        heal(load).await;
+    });
+}
+
+#[test]
+fn a_manifest_that_loses_while_it_is_being_written_leaves_the_disk() {
+    holds(Shape::small(), async |load| {
+        let library = &load.library;
+        let slow = &library.cells()[0][..library.shape.scheme.silent];
+        slow.iter().for_each(|server| server.drive.slow_down(20_000));
+        let speed_up = async || slow.iter().for_each(|server| server.drive.slow_down(0));
+        restore(library, &stage_in_vain(load, speed_up).await);
+        sleep(20 * SECOND).await;
+        heal(load).await;
+    });
+}

@@ -23,7 +23,10 @@ fn every_seed_keeps_the_promises() {
     let reports = if seeds.start + 1 == seeds.end { logged(seeds.start) } else { on_all_cores(seeds.clone()) };
 
     let mut counts = BTreeMap::<_, u64>::new();
-    reports.values().flat_map(|report| &report.counts).for_each(|(what, count)| *counts.entry(*what).or_default() += count);
+    reports
+        .values()
+        .flat_map(|report| &report.counts)
+        .for_each(|(what, count)| *counts.entry(*what).or_default() += count);
     counts.iter().for_each(|(what, count)| println!("{count:>9} {what}"));
     let failed: Vec<_> = reports.iter().filter(|(_, report)| !report.violations.is_empty()).collect();
     for (seed, Report { violations, .. }) in &failed {

@@ -34,14 +34,16 @@ impl Shape {
             scheme: settings.try_into().expect("the settings are valid"),
             replicas,
             librarians: dice::within(2..=3),
-            relays: 0,
+            relays: dice::within(0..=2),
             documents: dice::pick(&[0, seats, 5 * seats]),
         }
     }
 
-    /// The real code in one cell.
-    pub fn plain() -> Self {
-        let scheme = Settings { slot_bytes: 100, ..Settings::default() }.try_into().expect("the settings are valid");
-        Self { scheme, replicas: 1, librarians: 2, relays: 0, documents: 48 }
+    /// One cell of ten servers, of which two may be out.
+    pub fn small() -> Self {
+        let (lanes, axes, slices, slot_bytes) = (3, 2, 1, 100);
+        let settings = Settings { servers: 10, seats: 4, colluders: 1, silent: 2, lanes, axes, slices, slot_bytes };
+        let scheme = settings.try_into().expect("the settings are valid");
+        Self { scheme, replicas: 1, librarians: 2, relays: 0, documents: 8 }
     }
 }

@@ -74,7 +74,9 @@ impl Truth {
 pub fn check_acknowledgment(library: &Library, write: WriteId, receipt: Receipt) {
     let (mut truth, number, when) = (library.truth.lock(), receipt.snapshot, seconds(now()));
     if truth.applied.get(&write) != Some(&receipt) {
-        return report::violation(format!("Durability: at {when}, {receipt:?} is for a write that was not committed so"));
+        return report::violation(format!(
+            "Durability: at {when}, {receipt:?} is for a write that was not committed so"
+        ));
     }
     if !truth.acknowledged.insert(number) {
         return;
@@ -93,7 +95,8 @@ pub fn check_acknowledgment(library: &Library, write: WriteId, receipt: Receipt)
         let versions = rosters.iter().map(|roster| roster.cells.iter().find(|other| other.id == cell.id));
         let Some(versions) = versions.collect::<Option<Vec<_>>>() else { continue };
         let holders = |holds: &dyn Fn(&Machine) -> bool| {
-            let has_it = |share: &usize| versions.iter().any(|cell| holds(&library.machine(&cell.servers[*share].address)));
+            let has_it =
+                |share: &usize| versions.iter().any(|cell| holds(&library.machine(&cell.servers[*share].address)));
             (0..cell.servers.len()).filter(has_it).count()
         };
         let pieces = live.iter().map(|stripe| File::Piece(stripe.roots[cell.slice]));
