@@ -4,10 +4,11 @@
 //! again the moment that it is reachable, or after a start the moment that it says that it is ready.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use lanternfold_history::{Action, Fault, FaultKind, Layout, Micros, Node, Operation, Outcome, SECOND};
 use lanternfold_protocol::messages::State;
-use lanternfold_trust::Roster;
+use lanternfold_trust::{Role, Roster};
 
 use crate::library::Library;
 use crate::machine::Machine;
@@ -71,8 +72,14 @@ pub fn observe(library: &Library) {
     }
     let relays = library.machines_of(&roster.relays);
     condition.out.extend(relays.iter().enumerate().filter_map(|(at, relay)| Some((Node::Relay(at), is_out(relay)?))));
-    let no_relay = !relays.is_empty() && relays.iter().all(|relay| is_out(relay).is_some());
-    condition.may_refuse_reads = sound_slices.len() < scheme.slices || no_relay;
+    condition.may_refuse_reads = sound_slices.len() < scheme.slices;
+    // Readers go around relays that they cannot hear, but take the word of those that say the servers are out.
+    let misleads = |relay: &Arc<Machine>| relay.is_running() && relay.state.lock().cable.deaf_to == [Role::Server];
+    if relays.iter().any(misleads) && !relays.iter().any(|relay| is_sound(relay)) {
+        condition.may_refuse_reads = true;
+        let servers = (0..founding.cells.len() * scheme.servers).map(Node::Server);
+        servers.for_each(|server| _ = condition.out.entry(server).or_insert(Out::Maybe));
+    }
     let register = library.register.lock();
     condition.may_refuse_writes |= register.ailment.is_some() || register.late > 0;
 
@@ -139,6 +146,5 @@ pub fn layout(roster: &Roster) -> Layout {
         shares: roster.scheme.servers,
         tolerated: roster.scheme.silent,
         cell_slices: roster.cells.iter().map(|cell| cell.slice).collect(),
-        relays: roster.relays.len(),
     }
 }

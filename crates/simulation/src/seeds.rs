@@ -29,9 +29,6 @@ fn every_seed_keeps_the_promises() {
         .for_each(|(what, count)| *counts.entry(*what).or_default() += count);
     counts.iter().for_each(|(what, count)| println!("{count:>9} {what}"));
     let failed: Vec<_> = reports.iter().filter(|(_, report)| !report.violations.is_empty()).collect();
-    for (seed, Report { violations, .. }) in &failed {
-        println!("seed {seed}, first of {}: {}", violations.len(), violations[0]);
-    }
     if let Some((seed, _)) = failed.first() {
         panic!(
             "{} of {} seeds failed; replay one with\n\
@@ -101,6 +98,9 @@ fn on_all_cores(seeds: Range<u64>) -> BTreeMap<u64, Report> {
             scope.spawn(|| {
                 for seed in std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&seed| seed < seeds.end) {
                     let report = at_random(seed);
+                    if let Some(first) = report.violations.first() {
+                        println!("seed {seed}, first of {}: {first}", report.violations.len());
+                    }
                     reports.lock().insert(seed, report);
                 }
             });
