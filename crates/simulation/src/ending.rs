@@ -153,7 +153,7 @@ async fn read_back(load: &Load, catalog: &Catalog) {
     }
     for name in (0..crate::load::NAMES).map(|index| load.name(index)) {
         let outcome = Outcome::Read { snapshot: catalog.snapshot(), value: found.get(name.as_str()).copied() };
-        load.record(&reader, name, lanternfold_history::Action::Get, report::now(), outcome);
+        load.record(&reader, name, lanternfold_history::Action::Get, reader.begin(), outcome);
     }
 }
 

@@ -34,6 +34,13 @@ pub struct Person {
     pub client: Client,
 }
 
+impl Person {
+    /// The time, and the version of the roster that the person knows.
+    pub fn begin(&self) -> (Micros, u64) {
+        (now(), self.client.fleet().roster.version)
+    }
+}
+
 impl Load {
     pub fn new(library: Arc<Library>) -> Self {
         Self { library, operations: Mutex::default(), people: AtomicU32::new(0), last_written: Mutex::default() }
@@ -96,7 +103,7 @@ impl Load {
     }
 
     pub async fn get(&self, reader: &Person, name: Name) -> Outcome {
-        let called = now();
+        let called = reader.begin();
         let outcome = match timeout(GIVING_UP, reader.client.get(&name)).await {
             Ok(Ok(retrieved)) => {
                 report::count("retrievals");
@@ -114,7 +121,7 @@ impl Load {
 
     /// Puts bytes that were never put before, or deletes.
     pub async fn write(&self, writer: &Person, name: Name, is_put: bool) -> Outcome {
-        let (called, id) = (now(), WriteId(dice::array()));
+        let (called, id) = (writer.begin(), WriteId(dice::array()));
         let document = is_put.then(|| dice::bytes(dice::within(8..=self.library.shape.scheme.slot_bytes)));
         let action = document.as_deref().map_or(Action::Delete, |bytes| Action::Put(Digest::of(bytes)));
         let outcome = match timeout(GIVING_UP, writer.client.write(id, name.clone(), document.map(Into::into))).await {
@@ -137,11 +144,18 @@ impl Load {
         self.record(writer, name, action, called, outcome)
     }
 
-    pub fn record(&self, person: &Person, name: Name, action: Action, called: Micros, outcome: Outcome) -> Outcome {
+    pub fn record(
+        &self,
+        person: &Person,
+        name: Name,
+        action: Action,
+        (called, roster): (Micros, u64),
+        outcome: Outcome,
+    ) -> Outcome {
         let (client, name, returned) = (person.number, name.as_str().to_owned(), now());
         tracing::debug!(client, name, ?called, is_get = action == Action::Get, "{outcome:?}");
         let operation = Operation { client, name, action, at: called, called, returned, outcome: outcome.clone() };
-        self.library.outages.lock().check(&operation);
+        self.library.outages.lock().check(&operation, roster);
         self.operations.lock().push(operation);
         outcome
     }

@@ -3,7 +3,7 @@
 //! The history's checker has to allow for what it cannot see, and gives a node 5 s to rejoin. Here a server counts
 //! again the moment that it is reachable, or after a start the moment that it says that it is ready.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lanternfold_history::{Action, Fault, FaultKind, Layout, Micros, Node, Operation, Outcome, SECOND};
@@ -14,11 +14,11 @@ use crate::library::Library;
 use crate::machine::Machine;
 use crate::report::{self, now, seconds};
 
-/// After too many were out, how long a link may take to find that its node is back: the handshake's patience.
-const RECONNECTING: Micros = 2 * SECOND;
 /// After a librarian, the register or too many servers were out, how long until writes must flow again.
 const WRITES_RESUME: Micros = 5 * SECOND;
 const LONGEST_RETRIEVAL: Micros = 5 * SECOND;
+/// Whatever fails: a writer in doubt begins tries for 12 s, and the last may meet a slow register and an outage.
+const LONGEST_WRITE: Micros = 20 * SECOND;
 
 #[derive(Default)]
 pub struct Outages {
@@ -29,7 +29,8 @@ pub struct Outages {
 #[derive(Clone, Default, PartialEq)]
 struct Condition {
     out: BTreeMap<Node, Out>,
-    may_refuse_reads: bool,
+    /// Readers with this version of the roster, or a later one, know a sound cell of every slice.
+    readable_with: Option<u64>,
     may_refuse_writes: bool,
 }
 
@@ -44,7 +45,7 @@ enum Out {
 pub fn observe(library: &Library) {
     let (roster, scheme) = (library.roster(), library.shape.scheme);
     let mut condition = Condition::default();
-    let mut sound_slices = BTreeSet::new();
+    let mut sound_since = vec![None; scheme.slices];
     let has_changed = roster.version > 1;
     for (cell, servers) in roster.cells.iter().zip(library.cells()) {
         let before = condition.out.len();
@@ -56,7 +57,9 @@ pub fn observe(library: &Library) {
         let is_sound = condition.out.len() - before <= scheme.silent;
         // A new cell speaks for the library only after a commit that waited for it.
         let counts = library.truth.lock().acknowledged_roster() >= cell.since;
-        sound_slices.extend((is_sound && counts).then_some(cell.slice));
+        if is_sound && counts {
+            sound_since[cell.slice].get_or_insert(cell.since);
+        }
         condition.may_refuse_writes |= !is_sound;
     }
     let founding = library.rosters.lock()[0].clone();
@@ -65,27 +68,32 @@ pub fn observe(library: &Library) {
         condition.out.extend((first..first + scheme.servers).map(|server| (Node::Server(server), Out::Maybe)));
     }
     for (at, machine) in library.machines_of(&roster.librarians).iter().enumerate() {
-        if let Some(out) = is_out(machine) {
-            condition.out.insert(Node::Librarian(at), out);
-            condition.may_refuse_writes = true;
-        }
+        condition.out.extend(is_out(machine).map(|out| (Node::Librarian(at), out)));
     }
     let relays = library.machines_of(&roster.relays);
     condition.out.extend(relays.iter().enumerate().filter_map(|(at, relay)| Some((Node::Relay(at), is_out(relay)?))));
-    condition.may_refuse_reads = sound_slices.len() < scheme.slices;
+    condition.readable_with = sound_since.into_iter().try_fold(1, |newest, since| Some(since?.max(newest)));
     // Readers go around relays that they cannot hear, but take the word of those that say the servers are out.
     let misleads = |relay: &Arc<Machine>| relay.is_running() && relay.state.lock().cable.deaf_to == [Role::Server];
     if relays.iter().any(misleads) && !relays.iter().any(|relay| is_sound(relay)) {
-        condition.may_refuse_reads = true;
+        condition.readable_with = None;
         let servers = (0..founding.cells.len() * scheme.servers).map(Node::Server);
         servers.for_each(|server| _ = condition.out.entry(server).or_insert(Out::Maybe));
     }
     let register = library.register.lock();
-    condition.may_refuse_writes |= register.ailment.is_some() || register.late > 0;
+    let is_failing_over = register.ailment.is_some()
+        || register.late > 0
+        || condition.out.keys().any(|node| matches!(node, Node::Librarian(_)));
+    if is_failing_over {
+        condition.may_refuse_writes = true;
+        // The 5 s for a refusal are for an outage of servers. A writer that has lost its librarian too cannot know of
+        // that, and rightly goes on trying to learn what became of its write.
+        condition.out.values_mut().for_each(|out| *out = Out::Maybe);
+    }
 
     let changes = &mut library.outages.lock().changes;
     if changes.last().is_none_or(|(_, last)| *last != condition) {
-        tracing::debug!(condition.may_refuse_reads, "out: {:?}", condition.out.keys());
+        tracing::debug!(condition.readable_with, "out: {:?}", condition.out.keys());
         changes.push((now(), condition));
     }
 }
@@ -106,20 +114,23 @@ fn is_out(machine: &Machine) -> Option<Out> {
 }
 
 impl Outages {
-    pub fn check(&self, operation: &Operation) {
+    /// `roster` is the version that the client knew when it began.
+    pub fn check(&self, operation: &Operation, roster: u64) {
         let Operation { client, name, action, called, returned, outcome, .. } = operation;
         let is_get = *action == Action::Get;
         let what = || {
             let verb = if is_get { "get" } else { "write" };
             format!("client {client}'s {verb} of {name:?} from {} to {}", seconds(*called), seconds(*returned))
         };
-        if is_get && returned - called > LONGEST_RETRIEVAL {
-            report::violation(format!("PromptRefusal: {} took over 5 s", what()));
+        if returned - called > if is_get { LONGEST_RETRIEVAL } else { LONGEST_WRITE } {
+            report::violation(format!("PromptRefusal: {} took too long", what()));
         }
-        let from = called - if is_get { RECONNECTING } else { WRITES_RESUME };
+        let from = called - if is_get { 0 } else { WRITES_RESUME };
         let first = self.changes.partition_point(|&(at, _)| at < from).saturating_sub(1);
         let mut during = self.changes[first..].iter().take_while(|(at, _)| at <= returned);
-        let is_excused = during.any(|(_, then)| if is_get { then.may_refuse_reads } else { then.may_refuse_writes });
+        let is_excused = during.any(|(_, then)| {
+            if is_get { then.readable_with.is_none_or(|needed| roster < needed) } else { then.may_refuse_writes }
+        });
         if !is_excused && !matches!(outcome, Outcome::Read { .. } | Outcome::Acknowledged { .. }) {
             report::violation(format!("Completion: {} failed with no outage to excuse it: {outcome:?}", what()));
         }

@@ -8,6 +8,7 @@ use lanternfold_client::Options;
 use lanternfold_trust::Role;
 use tokio::time::sleep;
 
+use crate::dice;
 use crate::ending::heal;
 use crate::faults::{Blow, restore, strike};
 use crate::load::{Load, NAMES, Person};
@@ -92,5 +93,21 @@ fn a_manifest_that_loses_while_it_is_being_written_leaves_the_disk() {
         restore(library, &stage_in_vain(load, speed_up).await);
         sleep(20 * SECOND).await;
         heal(load).await;
+    });
+}
+
+#[test]
+fn a_retrieval_that_begins_as_a_partition_heals_completes() {
+    holds(Shape { relays: 1, ..Shape::small() }, async |load| {
+        let (library, reader) = (&load.library, load.person(Role::Reader));
+        for _ in 0..4 {
+            let servers = library.cells().concat();
+            servers.iter().for_each(|server| strike(library, server, Blow::Cut));
+            load.get(&reader, load.name(0)).await;
+            sleep(dice::millis(0..=1500)).await;
+            servers.iter().for_each(|server| restore(library, server));
+            sleep(SECOND / 100).await;
+            load.get(&reader, load.name(0)).await;
+        }
     });
 }
