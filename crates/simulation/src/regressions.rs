@@ -111,3 +111,27 @@ fn a_retrieval_that_begins_as_a_partition_heals_completes() {
         }
     });
 }
+
+#[test]
+fn a_writer_is_not_starved_by_a_librarian_that_keeps_losing_to_a_busier_one() {
+    holds(Shape::small(), async |load| {
+        let (library, first) = (&load.library, load.library.machine("librarian-0"));
+        let (moved, busy) = (load.person(Role::Writer), load.person(Role::Writer));
+        strike(library, &first, Blow::Kill);
+        load.write(&moved, load.name(0), true).await;
+        restore(library, &first);
+        library.machine("librarian-1").replug(|cable| cable.delay = 10);
+        sleep(6 * SECOND).await;
+        let keep_writing = async |index: usize| {
+            sleep(SECOND / 100 * index as u32).await;
+            loop {
+                load.write(&busy, load.name(index), true).await;
+            }
+        };
+        let write = async {
+            sleep(SECOND).await;
+            tokio::time::timeout(5 * SECOND, load.write(&moved, load.name(0), true)).await.expect("the write starved")
+        };
+        tokio::select! { biased; _ = join_all((1..8).map(keep_writing)) => {} _ = write => {} }
+    });
+}
