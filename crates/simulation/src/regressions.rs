@@ -135,3 +135,28 @@ fn a_writer_is_not_starved_by_a_librarian_that_keeps_losing_to_a_busier_one() {
         tokio::select! { biased; _ = join_all((1..8).map(keep_writing)) => {} _ = write => {} }
     });
 }
+
+#[test]
+fn a_checkpoint_that_reaches_the_disk_after_it_is_out_of_date_leaves_again() {
+    holds(Shape::small(), async |load| {
+        let (library, writer) = (&load.library, load.person(Role::Writer));
+        let (librarian, server) = (library.machine("librarian-0"), library.machine("server-0.0"));
+        let import = || join_all((0..NAMES).map(|index| load.write(&writer, load.name(index), true)));
+        librarian.state.lock().trap = Some((Step::Compacting, 1));
+        let delay_the_checkpoint = async {
+            librarian.trapped.notified().await;
+            sleep(SECOND / 10).await;
+            server.drive.slow_down(30_000);
+            restore(library, &librarian);
+            sleep(SECOND / 20).await;
+            server.drive.slow_down(0);
+        };
+        tokio::join!(biased; delay_the_checkpoint, import());
+        for _ in 0..2 {
+            sleep(2 * SECOND).await;
+            import().await;
+        }
+        sleep(30 * SECOND).await;
+        heal(load).await;
+    });
+}
