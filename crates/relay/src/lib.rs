@@ -107,6 +107,14 @@ impl Relay {
         (cells, (2 * count).div_ceil(relays).max(2).min(count))
     }
 
+    /// Whether most servers are silent, which is likelier to be this relay's trouble than theirs.
+    fn is_cut_off(&self) -> bool {
+        let fleet = self.membership.fleet();
+        let cells = self.all_cells(&fleet);
+        let silent = cells.iter().flat_map(|&cell| &fleet.cells[cell]).filter(|peer| peer.health().is_doubtful());
+        2 * silent.count() > cells.len() * fleet.roster.scheme.servers
+    }
+
     fn position(&self, fleet: &Fleet) -> usize {
         fleet.relays.iter().position(|relay| relay.node.key == self.key).unwrap_or(0)
     }
@@ -120,7 +128,7 @@ impl Relay {
 #[async_trait::async_trait]
 impl Service for Relay {
     async fn handle(self: Arc<Self>, request: Request) -> Result<Bytes, Refusal> {
-        match request {
+        let reply = match request {
             Request::GetStatus(_) => GetStatus::reply(Ok(self.status())),
             Request::Pin(Pin(nonce)) => Pin::reply(self.pins.join(nonce).await),
             Request::Retrieve(retrieve) => Retrieve::reply(self.retrieve(retrieve).await.map(Folds)),
@@ -129,6 +137,11 @@ impl Service for Relay {
             ),
             Request::GetBlob(wanted) => GetBlob::reply(self.blob(wanted).await),
             other => Err(Refusal::Invalid(format!("a relay does not take {}", other.name()))),
-        }
+        };
+        // Readers take our word that too few servers are up, but go around a relay that they have lost.
+        reply.map_err(|refusal| match refusal {
+            Refusal::Unavailable(_) | Refusal::Behind if self.is_cut_off() => Refusal::Broken,
+            refusal => refusal,
+        })
     }
 }
