@@ -4,11 +4,10 @@
 //! again the moment that it is reachable, or after a start the moment that it says that it is ready.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use lanternfold_history::{Action, Fault, FaultKind, Layout, Micros, Node, Operation, Outcome, SECOND};
 use lanternfold_protocol::messages::State;
-use lanternfold_trust::{Role, Roster};
+use lanternfold_trust::Roster;
 
 use crate::library::Library;
 use crate::machine::Machine;
@@ -73,13 +72,6 @@ pub fn observe(library: &Library) {
     let relays = library.machines_of(&roster.relays);
     condition.out.extend(relays.iter().enumerate().filter_map(|(at, relay)| Some((Node::Relay(at), is_out(relay)?))));
     condition.readable_with = sound_since.into_iter().try_fold(1, |newest, since| Some(since?.max(newest)));
-    // Readers go around relays that they cannot hear, but take the word of those that say the servers are out.
-    let misleads = |relay: &Arc<Machine>| relay.is_running() && relay.state.lock().cable.deaf_to == [Role::Server];
-    if relays.iter().any(misleads) && !relays.iter().any(|relay| is_sound(relay)) {
-        condition.readable_with = None;
-        let servers = (0..founding.cells.len() * scheme.servers).map(Node::Server);
-        servers.for_each(|server| _ = condition.out.entry(server).or_insert(Out::Maybe));
-    }
     let register = library.register.lock();
     let is_failing_over = register.ailment.is_some()
         || register.late > 0

@@ -160,3 +160,14 @@ fn a_checkpoint_that_reaches_the_disk_after_it_is_out_of_date_leaves_again() {
         heal(load).await;
     });
 }
+
+#[test]
+fn readers_go_around_their_only_relay_when_it_is_cut_off_from_the_servers() {
+    holds(Shape { relays: 1, ..Shape::small() }, async |load| {
+        let reader = Person { number: 100, client: load.library.client(Role::Reader, Options::default()) };
+        strike(&load.library, &load.library.machine("relay-0"), Blow::CutFrom(&[Role::Server]));
+        for _ in 0..3 {
+            load.get(&reader, load.name(0)).await;
+        }
+    });
+}
