@@ -82,6 +82,8 @@ struct Shared {
     standings: Standings,
     /// The relay to try first.
     relay: AtomicUsize,
+    /// Servers that claim a newer roster are asked for it in turn, so that a liar among them is not always the one.
+    informant: AtomicUsize,
     /// The librarian to try first.
     librarian: AtomicUsize,
     /// A snapshot that a librarian told us of, and when.
@@ -125,6 +127,7 @@ impl Client {
             empty: Entry::new(&membership.fleet().roster.scheme, lanternfold_scheme::Slot(0), &[]).digest,
             standings: Standings::default(),
             relay: AtomicUsize::new(options.home),
+            informant: AtomicUsize::new(options.home),
             membership,
             options,
             traffic,

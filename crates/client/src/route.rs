@@ -11,7 +11,6 @@ use lanternfold_gather::{Breadth, Gathering, attestations, verify_pin};
 use lanternfold_protocol::messages::{GetStatus, Pin, PinRound, Pinned, Retrieve};
 use lanternfold_protocol::{Fleet, Health, Peer, Refusal};
 use lanternfold_trust::Digest;
-use rand::seq::IndexedRandom;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -94,10 +93,10 @@ impl<'a> Route<'a> {
         let fleet = self.shared.membership.fleet();
         let (pinned, challenge) = self.in_time(deadline, 0.3, self.attestations(&fleet)).await?;
         let ahead = pinned.shares_ahead_of(fleet.roster.version);
-        let informant = ahead.choose(&mut rand::rng());
-        if let Some(share) = informant {
+        if !ahead.is_empty() {
+            let share = ahead[self.shared.informant.fetch_add(1, Relaxed) % ahead.len()];
             let cell = fleet.roster.cells.iter().position(|cell| cell.id == pinned.cell);
-            let knows = self.relay.as_ref().map(|(_, relay)| relay).or_else(|| fleet.cells[cell?].get(*share));
+            let knows = self.relay.as_ref().map(|(_, relay)| relay).or_else(|| fleet.cells[cell?].get(share));
             if let Some(peer) = knows {
                 _ = timeout(SILENCE, self.shared.membership.learn_from(peer)).await;
             }
