@@ -5,18 +5,27 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use lanternfold_catalog::{Piece, Stripe};
 use lanternfold_protocol::messages::GetPiece;
-use lanternfold_protocol::{Fleet, Peer, Refusal, offload};
+use lanternfold_protocol::{Fleet, Health, Peer, Refusal, offload};
 use lanternfold_trust::Digest;
+use tokio::time::{Instant, sleep};
 
 use crate::history::call_in_time;
 use crate::quorum::first_of;
 
 const SERVER_PATIENCE: Duration = Duration::from_millis(250);
+const RESET_PAUSE: Duration = Duration::from_millis(10);
 const CELL_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The piece of `share` under `root`, checked.
 pub async fn fetch_piece(peer: &Peer, root: Digest, share: usize) -> Result<Piece, Refusal> {
-    let piece = call_in_time(peer, GetPiece { root, share }).await?;
+    let started = Instant::now();
+    let piece = loop {
+        match call_in_time(peer, GetPiece { root, share }).await {
+            // A reset, not a silence. Giving up on this holder could leave us waiting for others that are gone.
+            Err(Refusal::Broken) if started.elapsed() < Health::PATIENCE / 2 => sleep(RESET_PAUSE).await,
+            outcome => break outcome?,
+        }
+    };
     if piece.is(&root, share) { Ok(piece) } else { Err(Refusal::Malformed) }
 }
 
