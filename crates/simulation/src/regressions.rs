@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lanternfold_client::Options;
-use lanternfold_trust::Role;
+use lanternfold_history::Outcome;
+use lanternfold_trust::{Role, Roster};
 use tokio::time::sleep;
 
 use crate::dice;
+use crate::disk::Ailment;
 use crate::ending::heal;
-use crate::faults::{Blow, restore, strike};
+use crate::faults::{Blow, publish, restore, strike};
 use crate::load::{Load, NAMES, Person};
 use crate::machine::{Machine, Step};
 use crate::run::run;
@@ -169,5 +171,40 @@ fn readers_go_around_their_only_relay_when_it_is_cut_off_from_the_servers() {
         for _ in 0..3 {
             load.get(&reader, load.name(0)).await;
         }
+    });
+}
+
+#[test]
+fn a_reset_connection_does_not_keep_a_reader_on_an_old_roster() {
+    holds(Shape::small(), async |load| {
+        let library = &load.library;
+        let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
+        roster.cells[0].servers[0] = library.add_machine("successor".into(), Role::Server).node();
+        publish(library, roster).await;
+        sleep(3 * SECOND).await;
+        let servers = library.cells().concat();
+        [&servers[1], &servers[2]].into_iter().for_each(|server| strike(library, server, Blow::Pause));
+        servers.iter().for_each(|server| server.replug(|cable| cable.flaky = true));
+        for _ in 0..10 {
+            load.get(&load.person(Role::Reader), load.name(0)).await;
+        }
+    });
+}
+
+#[test]
+fn a_rebuild_asks_again_after_a_reset_rather_than_wait_for_servers_that_are_gone() {
+    holds(Shape::small(), async |load| {
+        let (library, writer) = (&load.library, load.person(Role::Writer));
+        let servers = library.cells().concat();
+        servers[..2].iter().for_each(|server| strike(library, server, Blow::Disk(Ailment::Full)));
+        join_all((0..NAMES).map(|index| load.write(&writer, load.name(index), true))).await;
+        servers[..2].iter().for_each(|server| strike(library, server, Blow::Kill));
+        library.machines_of(&library.roster().librarians).iter().for_each(|one| strike(library, one, Blow::Kill));
+        servers[2..4].iter().for_each(|server| strike(library, server, Blow::Pause));
+        servers[4..].iter().for_each(|server| server.replug(|cable| cable.flaky = true));
+        servers[..2].iter().for_each(|server| restore(library, server));
+        sleep(SECOND).await;
+        let outcome = load.get(&writer, load.name(0)).await;
+        assert!(matches!(outcome, Outcome::Read { .. }), "{outcome:?}");
     });
 }
