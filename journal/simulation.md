@@ -1,0 +1,86 @@
+# The deterministic simulation
+
+## The problem
+
+The commit, pin and catch-up code has more interleavings than tests on real processes can reach: those take seconds for
+each fault, and a failure that depends on a millisecond does not come back when asked. `crates/simulation` runs the
+production servers, librarians, relays and clients in one thread on a stopped clock, with faults drawn from a seed.
+
+```
+cargo test -p lanternfold-simulation                                        # 1,000 seeds, and the stories below
+SEEDS=417 cargo test -p lanternfold-simulation every_seed -- --nocapture    # one seed, with its log
+```
+
+## Choices
+
+**One runtime, fenced at the edges.** Production code spawns tasks, which a simulated kill cannot find. A runtime for
+each node would contain them, but must be stepped for every node at every tick; that was not built. Instead a task
+reaches the world only through the network, the disk and the register, and those never answer a dead process, or a
+paused one until it wakes. What a leftover task computes meanwhile, it might as well have computed just before.
+
+**The network imitates the transport, not a lossy datagram link.** Ordered streams, signs of life, 2 s of patience, a
+SYN repeated after a second, cancellation by drop, and partitions that hold data up. Three of the bugs below lie exactly
+in how the callers read a link's health, and a simpler model would have had none of them. The price is a second
+implementation of that contract: TLS, framing and the listener's limits are not simulated.
+
+**Real cryptography and real randomness.** Queries, masks and challenges come from the system's generator as always, so
+no seeded generator is within the reader's reach. Nothing that a node decides may depend on them, and the trace that the
+test of determinism compares leaves their bytes out. Two changes were needed: `Client::write` takes the write's id,
+which is part of a manifest's hash, and a reader asks for a newer roster in turn rather than at random. Signatures and
+sealing are about 40% of a run's time, so a quarter of the seeds use the [40, 24] code and the rest [16, 8] or [10, 4],
+with up to two slices, two replicas and two relays.
+
+**Stricter than a history can be.** The history's checkers give a node 5 s to rejoin. The simulation sees the truth, and
+gives none: a retrieval must complete if every slice has one sound cell from its first moment to its last. It also looks
+at the disks at the moment of each acknowledgment, and at the end demands that every disk hold the live library and
+nothing else.
+
+## What it found
+
+No run lost an acknowledged write, returned wrong bytes or went back a snapshot. It found these, each now a story in
+`regressions.rs`:
+
+| Bug | Fix |
+| --- | --- |
+| A reader passed over a relay that had once been silent, and was refused by the other although the first was back. | A relay that was passed over is tried last. |
+| A relay cut off from the servers told readers that the servers were out, and they believed it. | When most servers are silent it reports itself as broken, and readers go around it. |
+| Retrievals were refused for up to a second after a partition had healed: a lost link got 400 ms to show that it was back, and its next SYN was a second away. | It gets 1.4 s. The price is that a refusal in a standing outage takes that long. |
+| A rebuild gave up on holders whose connections were reset, and then waited 2 s for servers that were gone, with a query waiting for it. | It asks again after a reset. |
+| A reader whose request for the newer roster was reset went on with the old one, and counted a replaced server as a seventh failure. | It starts afresh when more servers than can lie claim a newer roster. That change was made for privacy at the same time. |
+| A writer on a slower librarian starved while another committed back to back. Found by reading, and then reproduced. | After three lost turns a librarian sends its writers on. |
+| A manifest that had lost its number stayed on a server that caught up from a checkpoint. | Jumping to a checkpoint drops all but its ancestors. |
+| A manifest that lost while it was being written was removed first and written afterwards, and stayed until a restart. | A finished write has its file looked at again. |
+| The same for an old checkpoint, which could also be fetched back for a librarian that was behind. | Old checkpoints are cleared at every sweep. |
+
+## Does silence mean anything?
+
+All four planted bugs of `crates/planted` that bear on it are caught, in a test. Six more were put in by hand, once, and
+run against seeds 0 to 19:
+
+| Bug | Seeds that failed | First by |
+| --- | --- | --- |
+| The librarian waits for one server too few | 13 | durability at the acknowledgment |
+| A server sweeps staged pieces | 14 | durability |
+| A server does not write a head that it learns | 20 | durability |
+| A retry is not recognised by another librarian | 3 | at most once |
+| A lost swap is taken for won | 3 | a client's alarm of a fork |
+| A pin takes the first attestation alone | 4 | visibility |
+
+## Where the simulation itself was wrong
+
+- Its operator first gave a new roster to a librarian alone. A third of the first 100 seeds never healed, since servers
+  learn rosters only from servers. It now follows the order of the tenant's command: those who leave, servers, and
+  librarians last.
+- It demanded that a reader use a new replica of which it could not have heard, with all the servers that it knew out.
+- It demanded that a write be refused within 5 s of an outage of servers even while librarians or the register were
+  failing too. Such writes took 5.5 to 6.6 s. A writer in doubt tries for 12 s to learn what became of its write, and
+  cannot know about the servers. The limit is 20 s in that case, and 5 s for servers alone and for every retrieval.
+
+## What it does not cover
+
+Overload, since computing takes no simulated time. Servers that lie, but for the planted bug. etcd and
+`recover-register`: the register is a model, and its operator knows the right value. Loss of data on more shares than
+may be silent. Skewed clocks: all nodes share one, and only a credential's expiry reads the time of day.
+
+A change to any timing in the production code gives every seed a different run. So a seed that begins to fail has
+probably found an old, rare bug, and is to be replayed and fixed, not avoided.
