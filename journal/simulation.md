@@ -68,7 +68,7 @@ run against seeds 0 to 19:
 
 ## Where the simulation itself was wrong
 
-- Its operator first gave a new roster to a librarian alone. A third of the first 100 seeds never healed, since servers
+- Its operator first gave a new roster to a librarian alone. About a third of the first 100 seeds never healed, since servers
   learn rosters only from servers. It now follows the order of the tenant's command: those who leave, servers, and
   librarians last.
 - It demanded that a reader use a new replica of which it could not have heard, with all the servers that it knew out.

@@ -178,6 +178,9 @@ fn readers_go_around_their_only_relay_when_it_is_cut_off_from_the_servers() {
 fn a_reset_connection_does_not_keep_a_reader_on_an_old_roster() {
     holds(Shape::small(), async |load| {
         let library = &load.library;
+        let readers: Vec<_> = (0..10).map(|_| load.person(Role::Reader)).collect();
+        let everyone_reads = || join_all(readers.iter().map(|reader| load.get(reader, load.name(0))));
+        everyone_reads().await;
         let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
         roster.cells[0].servers[0] = library.add_machine("successor".into(), Role::Server).node();
         publish(library, roster).await;
@@ -185,9 +188,7 @@ fn a_reset_connection_does_not_keep_a_reader_on_an_old_roster() {
         let servers = library.cells().concat();
         [&servers[1], &servers[2]].into_iter().for_each(|server| strike(library, server, Blow::Pause));
         servers.iter().for_each(|server| server.replug(|cable| cable.flaky = true));
-        for _ in 0..10 {
-            load.get(&load.person(Role::Reader), load.name(0)).await;
-        }
+        everyone_reads().await;
     });
 }
 
