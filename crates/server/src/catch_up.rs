@@ -167,7 +167,8 @@ impl Source for Server {
 
     async fn blob(&self, wanted: GetBlob) -> Result<Vec<u8>, Refusal> {
         let (file, digest) = (File::Blob(wanted.checkpoint, wanted.digest), wanted.digest);
-        if let Some(compressed) = self.store.read(file).await
+        // Uncached, since this is also how the scrub reads a checkpoint.
+        if let Some(compressed) = self.store.read_uncached(file).await
             && let Ok(plain) = offload(move || Blob { digest, compressed }.open()).await
         {
             return Ok(plain);

@@ -112,7 +112,7 @@ impl Server {
         else {
             return;
         };
-        let stored = self.store.read(File::Head(!*which)).await;
+        let stored = self.store.read_uncached(File::Head(!*which)).await;
         if stored.and_then(|file| parse_head(&file)) != Some(head) || self.store.trouble().is_some() {
             _ = self.store.write_head(&mut which, &head).await;
             // A whole new file shows whether a disk that was in trouble has recovered.
