@@ -12,7 +12,7 @@ use lanternfold_protocol::messages::{GetBlob, GetManifests, GetStatus};
 use lanternfold_protocol::{Health, Refusal, offload};
 use lanternfold_scan::Resident;
 use lanternfold_trust::Digest;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Server;
 use crate::store::{File, parse_piece};
@@ -140,6 +140,7 @@ impl Server {
                 Ok(update) => self.change(|ledger| ledger.apply(&update)),
                 Err(refusal) => {
                     tracing::debug!(%refusal, snapshot = head.number(), "cannot fetch manifests yet");
+                    self.ledger.lock().stuck_since.get_or_insert_with(Instant::now);
                     sleep(RETRY_PAUSE).await;
                 }
             }

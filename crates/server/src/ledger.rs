@@ -43,6 +43,8 @@ pub struct Ledger {
     unwanted: Vec<File>,
     /// Set when a piece in memory no longer matches its hash.
     pub memory_is_damaged: bool,
+    /// Since when every try to fetch the manifests that lead to `head` has failed.
+    pub stuck_since: Option<Instant>,
 }
 
 struct Snapshot {
@@ -79,6 +81,7 @@ impl Ledger {
             unsaved: BTreeSet::new(),
             unwanted: Vec::new(),
             memory_is_damaged: false,
+            stuck_since: None,
         }
     }
 
@@ -134,6 +137,7 @@ impl Ledger {
     }
 
     pub fn apply(&mut self, update: &Update) {
+        self.stuck_since = None;
         let mut view = self.snapshots.back().map(|snapshot| View::clone(&snapshot.view)).unwrap_or_default();
         if let Some(checkpoint) = &update.checkpoint {
             view.resize(checkpoint.stripes().len());

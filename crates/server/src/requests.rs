@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use lanternfold_catalog::{Head, Manifest, Piece};
@@ -17,6 +18,7 @@ use crate::store::{File, piece_file};
 
 /// A server that keeps up is this far behind for a moment at every commit.
 const USUAL_LAG: u64 = 2;
+const STUCK_AFTER: Duration = Duration::from_secs(5);
 
 #[async_trait::async_trait]
 impl Service for Server {
@@ -51,7 +53,10 @@ impl Server {
         let missing_pieces = (ledger.current_gaps().count() + unsaved) as u64;
         let lagging = ledger.current_gaps().any(|(_, gap)| gap.due < tokio::time::Instant::now());
         let damaged = ledger.memory_is_damaged.then(|| "a piece was damaged in memory; restart this server".to_owned());
-        let trouble = damaged.or_else(|| self.store.trouble());
+        let stuck = ledger.stuck_since.filter(|since| since.elapsed() > STUCK_AFTER).map(|_| {
+            "no peer has the newest snapshot's manifests; if disks were restored, bring back newer ones".to_owned()
+        });
+        let trouble = damaged.or_else(|| self.store.trouble()).or(stuck);
         let state = match head {
             _ if trouble.is_some() => State::Blocked,
             _ if !ledger.informed || applied == 0 => State::Starting,

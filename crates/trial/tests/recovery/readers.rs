@@ -37,6 +37,8 @@ async fn a_reader_never_accepts_an_older_snapshot_even_after_every_server_was_ro
         }
     };
     assert_refuses(&scene, &[4]).await;
+    // The reader's queries carried its head, so now the servers know what they have lost.
+    scene.until_in_state(&servers(0..40), "blocked").await;
     // Its head alone is enough, and damage to that is not taken for a fresh start.
     let state = files_in(&scene.scratch("reader")).remove(0);
     flip_a_bit(&state.join("catalog"));
