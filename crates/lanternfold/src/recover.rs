@@ -35,6 +35,7 @@ impl RecoverRegister {
         }
         if !unheard.is_empty() {
             println!("No head came from {}. No acknowledged write depends on them.", unheard.join(", "));
+            println!("If a librarian among them is only frozen or cut off, stop it before it can return.");
         }
         Ok(())
     }
