@@ -40,6 +40,8 @@ it was not. All of these were fixed in 7f3a8e7 and 3101ab6. The factors are work
 | A refusal's words reached the reader's terminal with any control characters in them. | They are cleaned and cut as they are decoded. |
 | A rogue librarian could crash a scan with a piece of odd length, or a reader with a slot outside the library. The reader would have died instead of sending its query, which shows the name. | The scan ignores the excess. The reader queries, and then fails verification. |
 
+The reading room's port had a like hole, found later: it waited for ever for a request's head. It now waits 30 s.
+
 Growth of a node's peak memory under each attack in `crates/lanternfold/tests/doors/abuse.rs`, with 9 servers, test
 builds and a busy 32-thread Xeon (16 cores). Other callers write and read meanwhile.
 

@@ -12,6 +12,7 @@ mod pdf;
 mod problem;
 mod shelf;
 
+use std::convert::Infallible;
 use std::ffi::OsString;
 use std::io;
 use std::net::Ipv4Addr;
@@ -19,6 +20,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::serve::Listener;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
 
 pub use door::{Token, WeakToken};
@@ -66,10 +70,19 @@ impl Room {
 
     /// Serves until dropped.
     pub async fn serve(self) -> io::Result<()> {
-        let serving = axum::serve(self.listener, self.router).into_future();
         tokio::select! {
-            ended = serving => ended,
+            never = accept(self.listener, self.router) => match never {},
             () = self.desk.keep_current(self.refresh_period) => Ok(()),
         }
+    }
+}
+
+/// Not `axum::serve`, which waits for ever for a request's head, and so for anyone on this machine who has no token.
+async fn accept(mut listener: TcpListener, router: Router) -> Infallible {
+    let mut http = hyper::server::conn::http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(Duration::from_secs(30));
+    loop {
+        let (stream, _) = Listener::accept(&mut listener).await;
+        tokio::spawn(http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router.clone())));
     }
 }

@@ -256,3 +256,21 @@ async fn a_write_with_an_unknown_outcome_is_not_called_a_refusal() {
     let reply = Visit::start(true, 0).await.ask("DELETE", "document?name=a", "").await;
     assert_eq!((reply.status, &reply.json()["error"]), (504, &json!("unknown_outcome")));
 }
+
+#[tokio::test]
+async fn garbage_a_huge_head_and_one_that_never_ends_are_hung_up_on() {
+    let visit = Visit::start(true, 0).await;
+    let mut streams = Vec::new();
+    for start in ["\0\0\0\r\n".to_owned(), format!("GET / HTTP/1.1\r\nx: {}", "y".repeat(1 << 20)), "GET /".into()] {
+        let mut stream = TcpStream::connect(&visit.host).await.unwrap();
+        _ = stream.write_all(start.as_bytes()).await;
+        streams.push(stream);
+    }
+    assert_eq!(visit.ask("GET", "no-such-route", "").await.status, 404);
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(31)).await;
+    tokio::time::resume();
+    for mut stream in streams {
+        _ = tokio::time::timeout(Duration::from_secs(60), stream.read_to_end(&mut Vec::new())).await.unwrap();
+    }
+}
