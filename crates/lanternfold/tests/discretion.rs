@@ -1,8 +1,10 @@
-//! Nothing about a retrieval is left where a person could come across it: in a log, a status, a `Debug` string, an
+//! Nothing about a retrieval is left where a person could come across it: in a log, a metric, a `Debug` string, an
 //! error or the reader's state. Nor does the command give it away by when it leaves.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Arc, Mutex};
@@ -95,7 +97,7 @@ fn no_log_status_or_debug_string_holds_a_name_slot_or_query(stage: &Stage) {
 
     let status = lanternfold(stage, &stage.folder().join("home")).args(["status", "--json"]).output().unwrap().stdout;
     let mut written = files(stage.folder());
-    written.insert("status.log".into(), status);
+    written.extend([("status.log".into(), status), ("metrics.log".into(), metrics(stage))]);
     let mut secrets: Vec<Vec<u8>> = queries.iter().flat_map(|query| spellings(&query[..8])).collect();
     secrets.push(missing.as_str().into());
     // The catalog holds these for every document, so only what is meant for people must be free of them.
@@ -119,6 +121,14 @@ fn lanternfold(stage: &Stage, home: &Path) -> Command {
     command.env_clear().env("HOME", home).env("TMPDIR", home).env("LANTERNFOLD_LOG", "trace");
     command.env("LANTERNFOLD_PROFILE", stage.folder().join("library/reader.toml"));
     command
+}
+
+fn metrics(stage: &Stage) -> Vec<u8> {
+    let (mut stream, mut page) = (TcpStream::connect(stage.monitor).unwrap(), String::new());
+    stream.write_all(b"GET /metrics HTTP/1.1\r\nHost: monitor\r\nConnection: close\r\n\r\n").unwrap();
+    stream.read_to_string(&mut page).unwrap();
+    assert!(page.contains(r#"request="Ask""#), "{page}");
+    page.into()
 }
 
 /// Raw, in hexadecimal, and as `Debug` and JSON print a list.

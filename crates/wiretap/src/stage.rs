@@ -1,6 +1,7 @@
 //! A tiny library of real processes, and the keys of the nodes that have turned against its readers.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use itertools::Itertools;
 use lanternfold_client::{Client, Error, Name, Options, Profile};
 use lanternfold_deploy::generated::Sizes;
 use lanternfold_deploy::local::{Library, Plan, Process};
-use lanternfold_deploy::settings::{NodeKeys, NodeSettings, read_secret_toml};
+use lanternfold_deploy::settings::{NodeKeys, NodeSettings, read_secret_toml, read_toml, write_toml};
 use lanternfold_protocol::messages::{Ask, OfferRoster, Request};
 use lanternfold_scheme::{Scheme, Settings};
 use lanternfold_trust::{Role, Roster, Signed, SigningKey};
@@ -28,6 +29,8 @@ pub struct Stage {
     pub scheme: Scheme,
     pub reader: Profile,
     pub names: Names,
+    /// Where one server of the coalition serves its metrics.
+    pub monitor: SocketAddr,
     pub(crate) roster: Roster,
     /// Signs rosters whose addresses lead through the taps.
     pub(crate) tenant: SigningKey,
@@ -62,9 +65,8 @@ impl Stage {
         plan.scheme = Settings { slot_bytes, ..Settings::default() }.try_into()?;
         plan.generated.sizes = Sizes::Full;
         let (scheme, generated) = (plan.scheme, plan.generated);
-        let verbose = |node: &mut Process| node.environment.push(("LANTERNFOLD_LOG".into(), "trace".into()));
         let (plan, progress) = (plan.on_free_ports()?, ProgressBar::hidden());
-        let mut library = runtime.block_on(Library::start_with(plan, program, &progress, verbose))?;
+        let mut library = runtime.block_on(Library::start_with(plan, program, &progress, make_talkative))?;
 
         let writer = Client::open(&library.writer()?, Options::default())?;
         runtime.block_on(patiently(|| writer.refresh()))?;
@@ -87,6 +89,7 @@ impl Stage {
             servers: COALITION.into_iter().map(|share| keys(Role::Server, share)).collect::<Result<_>>()?,
             relay: keys(Role::Relay, 0)?.signing,
             tenant: read_secret_toml::<NodeKeys>(&library.plan.dir.join("tenant.toml"))?.signing,
+            monitor: monitor_of(library.node(Role::Server, COALITION[0])?),
             reader: library.reader()?,
             roster: writer.fleet().roster.clone(),
             _library: library,
@@ -142,6 +145,20 @@ impl Stage {
         let put = || self.writer.put(name.clone(), self.documents[name].clone());
         Ok(self.runtime.block_on(patiently(put))?.snapshot)
     }
+}
+
+fn make_talkative(node: &mut Process) {
+    node.environment.push(("LANTERNFOLD_LOG".into(), "trace".into()));
+    if (node.role, node.index) == (Role::Server, COALITION[0]) {
+        let with_monitor = |settings| NodeSettings { monitor: Some(monitor_of(node)), ..settings };
+        let rewritten = read_toml(&node.settings).and_then(|old| write_toml(&node.settings, &with_monitor(old)));
+        rewritten.expect("the settings were just written");
+    }
+}
+
+/// The node's own port, which is known to be free, at another loopback address.
+fn monitor_of(node: &Process) -> SocketAddr {
+    ([127, 0, 0, 2], node.address.port()).into()
 }
 
 /// Setting the stage is not under test, and a busy machine may refuse for a while.
