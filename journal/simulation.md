@@ -52,10 +52,16 @@ No run lost an acknowledged write, returned wrong bytes or went back a snapshot.
 | A manifest that lost while it was being written was removed first and written afterwards, and stayed until a restart. | A finished write has its file looked at again. |
 | The same for an old checkpoint, which could also be fetched back for a librarian that was behind. | Old checkpoints are cleared at every sweep. |
 
+With these fixed, seeds 0 to 999 passed: 245 of the [40, 24] code, 41,418 commits, 1,622 checkpoints, 50,982
+retrievals, 329,778 acknowledged writes and 741 librarians stopped inside a commit. They took 24 minutes of processor
+time on a 32-thread Xeon (16 cores), and 508 s on the clock while other work had most of it. On the idle machine that
+should be about a minute, and on two cores about 12; neither was measured. The last bugs showed in one seed of several
+hundred, so a longer search is likely to find more.
+
 ## Does silence mean anything?
 
-All four planted bugs of `crates/planted` that bear on it are caught, in a test. Six more were put in by hand, once, and
-run against seeds 0 to 19:
+A test shows that the planted early acknowledgment, stale pin, wrong snapshot and lying server are caught. Six more were
+put in by hand, once, and run against seeds 0 to 19:
 
 | Bug | Seeds that failed | First by |
 | --- | --- | --- |
