@@ -10,12 +10,15 @@ use lanternfold_scheme::Scheme;
 use lanternfold_trust::Digest;
 use serde::{Deserialize, Serialize};
 
-/// Written as `documents:sizes:seed`, such as `20000:full:7`.
+/// Written as `documents:sizes:seed`, such as `20000:full:7`, and then `:cases` for case names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Generated {
     pub documents: usize,
     pub sizes: Sizes,
     pub seed: u64,
+    /// Names as long and as varied as real ones, which make the catalog its true size.
+    #[serde(default)]
+    pub case_names: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +33,20 @@ pub enum Sizes {
 
 impl Generated {
     pub fn name(&self, index: usize) -> Name {
-        Name::new(&format!("doc-{index:06}")).expect("a valid name")
+        let name = if self.case_names { self.case_name(index) } else { format!("doc-{index:06}") };
+        Name::new(&name).expect("a valid name")
+    }
+
+    /// Such as `Lomaruke-v-Tisabeno-Mivu_1987_No-004211_order.pdf`.
+    fn case_name(&self, index: usize) -> String {
+        let secret = self.secret(index).0.map(usize::from);
+        let word = |bytes: &[usize]| -> String {
+            let letters = bytes.iter().flat_map(|byte| [b"bdfghklmnprstvwz"[byte % 16], b"aeiou"[byte / 16 % 5]]);
+            letters.enumerate().map(|(at, letter)| char::from(if at == 0 { letter - 32 } else { letter })).collect()
+        };
+        let [first, second, third] = [&secret[..4], &secret[4..8], &secret[8..10]].map(word);
+        let kind = ["brief", "order", "opinion", "reply-brief"][secret[11] % 4];
+        format!("{first}-v-{second}-{third}_{}_No-{index:06}_{kind}.pdf", 1970 + secret[10] % 57)
     }
 
     pub fn length(&self, scheme: &Scheme, index: usize) -> usize {
@@ -56,7 +72,7 @@ impl Generated {
 
 impl fmt::Display for Generated {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{}:{}:{}", self.documents, self.sizes, self.seed)
+        write!(f, "{}:{}:{}{}", self.documents, self.sizes, self.seed, if self.case_names { ":cases" } else { "" })
     }
 }
 
@@ -64,13 +80,15 @@ impl FromStr for Generated {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let [documents, sizes, seed] = text.split(':').collect::<Vec<_>>()[..] else {
+        let numbers = text.strip_suffix(":cases");
+        let [documents, sizes, seed] = numbers.unwrap_or(text).split(':').collect::<Vec<_>>()[..] else {
             bail!("expected DOCUMENTS:SIZES:SEED")
         };
         Ok(Self {
             documents: documents.parse().context("the number of documents")?,
             sizes: sizes.parse()?,
             seed: seed.parse().context("the seed")?,
+            case_names: numbers.is_some(),
         })
     }
 }

@@ -66,7 +66,12 @@ impl Cluster {
 impl Planning {
     fn run(self) -> Result<()> {
         let Self { plan, servers, relays, librarians, port, seed, shape } = self;
-        let generated = Generated { documents: shape.documents, sizes: shape.sizes, seed: seed.into() };
+        let generated = Generated {
+            documents: shape.documents,
+            sizes: shape.sizes,
+            seed: seed.into(),
+            case_names: shape.case_names,
+        };
         let (scheme, replicas, etcd) = (shape.scheme()?, shape.replicas.into(), shape.etcd());
         Plan { scheme, replicas, generated, port, servers, relays, librarians, etcd }.write(&plan, &generating())?;
         println!("Copy {0} to every host, and there: lanternfold cluster run {0} HOST --data DIR", plan.display());

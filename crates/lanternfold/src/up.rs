@@ -44,6 +44,9 @@ pub struct Shape {
     /// The generated documents' sizes: mixed, or full for the most work
     #[arg(long, default_value_t, help_heading = "For tests")]
     pub sizes: Sizes,
+    /// Name the generated documents like real cases
+    #[arg(long, help_heading = "For tests")]
+    pub case_names: bool,
     #[arg(long, default_value_t = Settings::default().slot_bytes, help_heading = "For tests")]
     slot_bytes: usize,
     #[arg(long, default_value_t = Settings::default().lanes, help_heading = "For tests")]
@@ -79,6 +82,7 @@ impl Up {
             ..Plan::new(self.dir.map_or_else(default_library, Ok)?, self.shape.documents)
         };
         plan.generated.sizes = self.shape.sizes;
+        plan.generated.case_names = self.shape.case_names;
         online(run(plan))?
     }
 }

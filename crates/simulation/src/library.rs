@@ -46,7 +46,7 @@ impl Library {
         let scheme = shape.scheme;
         let library = Arc::new(Self {
             shape,
-            generated: Generated { documents: shape.documents, sizes: Sizes::Mixed, seed: 1 },
+            generated: Generated { documents: shape.documents, sizes: Sizes::Mixed, seed: 1, case_names: false },
             register: Mutex::default(),
             truth: Mutex::default(),
             outages: Mutex::default(),

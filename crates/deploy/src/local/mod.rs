@@ -63,7 +63,12 @@ impl Plan {
         Self {
             dir: dir.into(),
             port: None,
-            generated: Generated { documents, sizes: Sizes::Mixed, seed: rand::random::<u32>().into() },
+            generated: Generated {
+                documents,
+                sizes: Sizes::Mixed,
+                seed: rand::random::<u32>().into(),
+                case_names: false,
+            },
             scheme: Scheme::default(),
             replicas: 1,
             relays: 1,

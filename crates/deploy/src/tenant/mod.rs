@@ -67,7 +67,7 @@ impl Tenant {
     pub fn sign(&self) -> Result<(Roster, Vec<String>)> {
         let (published, described) = (self.published()?, Description::load(&self.dir)?.roster(&self.dir)?);
         let Some((_, in_force)) = published.last() else {
-            let nothing = Generated { documents: 0, sizes: Sizes::Mixed, seed: 0 };
+            let nothing = Generated { documents: 0, sizes: Sizes::Mixed, seed: 0, case_names: false };
             let genesis =
                 Genesis::create(&self.key, &described.scheme, nothing, &|_, _| Ok(()), &ProgressBar::hidden());
             write_binary(&self.dir.join("genesis"), &genesis?)?;
