@@ -72,9 +72,6 @@ impl Admission {
 impl Pass<'_> {
     /// Spare queries cut the slowest answers out of the wait, but each costs a scan, which busy servers cannot afford.
     pub fn spare_queries(&self) -> usize {
-        if let Ok(tried) = std::env::var("TRY_SPARES") {
-            return tried.parse().expect("a setting is a number");
-        }
         match self.usual_wait.as_millis() {
             ..100 => 2,
             100..250 => 1,

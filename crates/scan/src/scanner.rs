@@ -21,11 +21,6 @@ const LONGEST_TURN: Duration = Duration::from_millis(1200);
 /// A query that waits this long for a place in the scan is refused.
 const LONGEST_WAIT: Duration = Duration::from_millis(600);
 
-/// An experiment's setting, or 0.
-fn setting(name: &str) -> u64 {
-    std::env::var(name).map_or(0, |value| value.parse().expect("a setting is a number"))
-}
-
 pub struct Scanner<P> {
     shared: Arc<Shared<P>>,
     threads: usize,
@@ -59,8 +54,6 @@ struct Schedule<P> {
     next_unit: usize,
     totals: Totals,
     stopped: bool,
-    passes: bool,
-    gather: Duration,
 }
 
 struct Passenger<P> {
@@ -75,7 +68,6 @@ struct Passenger<P> {
 impl<P: Scannable> Scanner<P> {
     /// With no threads, each query is answered on its caller's, as a deterministic simulation needs.
     pub fn new(threads: usize, lanes: usize, answer_bytes: usize) -> Self {
-        let threads = Some(setting("TRY_THREADS") as usize).filter(|&tried| tried > 0).unwrap_or(threads);
         let schedule = Schedule {
             waiting: BTreeMap::new(),
             arrivals: 0,
@@ -84,8 +76,6 @@ impl<P: Scannable> Scanner<P> {
             next_unit: 0,
             totals: Totals::default(),
             stopped: false,
-            passes: setting("TRY_PASSES") > 0,
-            gather: Duration::from_millis(setting("TRY_GATHER_MS")),
         };
         let shape = Shape { lanes, answer_bytes };
         let shared = Arc::new(Shared { shape, schedule: Mutex::new(schedule), work: Condvar::new() });
@@ -133,15 +123,10 @@ impl<P: Scannable> Shared<P> {
         // Messages are short work and others wait on them, so they go first.
         _ = rustix::process::nice(10);
         let mut scratch = Scratch::default();
-        let yields = setting("TRY_YIELD") > 0;
         let mut schedule = self.schedule.lock();
         while !schedule.stopped {
             let Some((unit, batch)) = schedule.next(self.shape) else {
-                match schedule.gathered_at().filter(|&at| at > Instant::now()) {
-                    Some(at) => _ = self.work.wait_until(&mut schedule, at),
-                    None if schedule.waiting.is_empty() => self.work.wait(&mut schedule),
-                    None => _ = self.work.wait_for(&mut schedule, Duration::from_millis(1)),
-                }
+                self.work.wait(&mut schedule);
                 continue;
             };
             drop(schedule);
@@ -152,25 +137,16 @@ impl<P: Scannable> Shared<P> {
             schedule.totals.multiply_adds += bytes * batch.len() as u64;
             schedule.totals.busy += started.elapsed();
             schedule.finish(&batch);
-            if yields {
-                parking_lot::MutexGuard::unlocked(&mut schedule, std::thread::yield_now);
-            }
         }
     }
 }
 
 impl<P: Scannable> Schedule<P> {
-    fn gathered_at(&self) -> Option<Instant> {
-        self.waiting.values().map(|passenger| passenger.since + self.gather).min()
-    }
-
     fn next(&mut self, shape: Shape) -> Option<(usize, Vec<Arc<Job<P>>>)> {
         self.riding.retain(|passenger| !passenger.reply.is_closed());
         self.waiting.retain(|_, passenger| !passenger.reply.is_closed() && passenger.since.elapsed() < LONGEST_WAIT);
-        let in_turn = self.riding.iter().any(|passenger| passenger.to_start > 0);
-        let may_board = if in_turn { !self.passes } else { self.gathered_at()? <= Instant::now() };
-        let places = if may_board { self.limit.saturating_sub(self.riding.len()) } else { 0 };
-        let boarding = std::iter::from_fn(|| self.waiting.pop_first()).take(places);
+        let boarding =
+            std::iter::from_fn(|| self.waiting.pop_first()).take(self.limit.saturating_sub(self.riding.len()));
         self.riding.extend(boarding.map(|(_, passenger)| Passenger { since: Instant::now(), ..passenger }));
 
         // Snapshots differ in length. A turn is as long as the longest, so each passenger meets each of its units once.
