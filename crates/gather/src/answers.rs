@@ -193,6 +193,11 @@ impl Gathering {
             Ok(_) => Stage::Refused(Refusal::Malformed),
             // The same share gets the same bytes again, which shows it nothing new.
             Err(refusal) if refusal.is_passing() => Stage::Free(Instant::now() + RETRY_PAUSE),
+            Err(Refusal::Busy) => {
+                // Each stand-in may take as long to refuse, so asking them one by one would keep the reader waiting.
+                self.wanted += 2;
+                Stage::Refused(Refusal::Busy)
+            }
             Err(refusal) => Stage::Refused(refusal),
         };
         self.next_review = Instant::now();

@@ -111,3 +111,6 @@ impl State {
         self.allowance = (self.allowance - 0.5).max(FLOOR);
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -10,16 +10,12 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
+use crate::places::Places;
 use crate::unit::{Job, Scratch, Shape};
 use crate::{Scannable, View};
 
-/// Larger batches are no more efficient.
-const LARGEST_BATCH: usize = 256;
-const SMALLEST_LIMIT: usize = 16;
-/// The batch is kept small enough for a turn to take no longer than this.
-const LONGEST_TURN: Duration = Duration::from_millis(1200);
-/// A query that waits this long for a place in the scan is refused.
-const LONGEST_WAIT: Duration = Duration::from_millis(600);
+/// A query that has waited this long and still finds no place is refused. Other servers work on it meanwhile, in vain.
+const LONGEST_WAIT: Duration = Duration::from_millis(250);
 
 pub struct Scanner<P> {
     shared: Arc<Shared<P>>,
@@ -49,8 +45,7 @@ struct Schedule<P> {
     waiting: BTreeMap<(u32, u64), Passenger<P>>,
     arrivals: u64,
     riding: Vec<Passenger<P>>,
-    /// How many may ride at once.
-    limit: usize,
+    places: Places,
     next_unit: usize,
     totals: Totals,
     stopped: bool,
@@ -62,6 +57,8 @@ struct Passenger<P> {
     since: Instant,
     to_start: usize,
     to_finish: usize,
+    /// The sizes of the batches that it has been in, summed.
+    company: usize,
     reply: oneshot::Sender<Result<Vec<u8>, Busy>>,
 }
 
@@ -72,7 +69,7 @@ impl<P: Scannable> Scanner<P> {
             waiting: BTreeMap::new(),
             arrivals: 0,
             riding: Vec::new(),
-            limit: LARGEST_BATCH,
+            places: Places::new(),
             next_unit: 0,
             totals: Totals::default(),
             stopped: false,
@@ -99,7 +96,8 @@ impl<P: Scannable> Scanner<P> {
         {
             let schedule = &mut *self.shared.schedule.lock();
             schedule.arrivals += 1;
-            let passenger = Passenger { job, since: Instant::now(), to_start: units, to_finish: units, reply };
+            let passenger =
+                Passenger { job, since: Instant::now(), to_start: units, to_finish: units, company: 0, reply };
             schedule.waiting.insert((ticket, schedule.arrivals), passenger);
         }
         self.shared.work.notify_all();
@@ -136,18 +134,24 @@ impl<P: Scannable> Shared<P> {
             schedule.totals.bytes_read += bytes;
             schedule.totals.multiply_adds += bytes * batch.len() as u64;
             schedule.totals.busy += started.elapsed();
-            schedule.finish(&batch);
+            schedule.finish(self.shape, &batch);
         }
     }
 }
 
 impl<P: Scannable> Schedule<P> {
     fn next(&mut self, shape: Shape) -> Option<(usize, Vec<Arc<Job<P>>>)> {
-        self.riding.retain(|passenger| !passenger.reply.is_closed());
-        self.waiting.retain(|_, passenger| !passenger.reply.is_closed() && passenger.since.elapsed() < LONGEST_WAIT);
-        let boarding =
-            std::iter::from_fn(|| self.waiting.pop_first()).take(self.limit.saturating_sub(self.riding.len()));
+        for passenger in self.riding.extract_if(.., |passenger| passenger.reply.is_closed()) {
+            passenger.leave(shape, &mut self.places);
+        }
+        if self.riding.iter().all(|passenger| passenger.to_start == 0) {
+            self.places.release(1.0);
+        }
+        self.waiting.retain(|_, passenger| !passenger.reply.is_closed());
+        let places = self.places.take(self.waiting.len());
+        let boarding = std::iter::from_fn(|| self.waiting.pop_first()).take(places);
         self.riding.extend(boarding.map(|(_, passenger)| Passenger { since: Instant::now(), ..passenger }));
+        self.waiting.retain(|_, passenger| passenger.since.elapsed() < LONGEST_WAIT);
 
         // Snapshots differ in length. A turn is as long as the longest, so each passenger meets each of its units once.
         let turn = self.riding.iter().filter(|p| p.to_start > 0).map(|passenger| passenger.job.units(shape)).max()?;
@@ -158,23 +162,31 @@ impl<P: Scannable> Schedule<P> {
             batch.push(passenger.job.clone());
         }
         self.next_unit = unit + 1;
+        self.places.release(1.0 / turn as f64);
         Some((unit, batch))
     }
 
-    fn finish(&mut self, batch: &[Arc<Job<P>>]) {
+    fn finish(&mut self, shape: Shape, batch: &[Arc<Job<P>>]) {
         // Both lists are in the order of boarding, but jobs that were dropped since have left ours.
         let mut rest = batch;
         let done = self.riding.extract_if(.., |passenger| {
             if let Some(at) = rest.iter().position(|job| Arc::ptr_eq(job, &passenger.job)) {
                 rest = &rest[at + 1..];
                 passenger.to_finish -= 1;
+                passenger.company += batch.len();
             }
             passenger.to_finish == 0
         });
         for passenger in done {
-            let limit = if passenger.since.elapsed() > LONGEST_TURN { self.limit - 1 } else { self.limit + 1 };
-            self.limit = limit.clamp(SMALLEST_LIMIT, LARGEST_BATCH);
+            passenger.leave(shape, &mut self.places);
             _ = passenger.reply.send(Ok(std::mem::take(&mut *passenger.job.answer.lock())));
         }
+    }
+}
+
+impl<P: Scannable> Passenger<P> {
+    /// Also when its reader has given up: turns too slow for anyone to finish must still shrink the batch.
+    fn leave(&self, shape: Shape, places: &mut Places) {
+        places.learn(self.since.elapsed(), self.company as f64 / self.job.units(shape) as f64);
     }
 }
