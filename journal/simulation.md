@@ -58,6 +58,12 @@ time on a 32-thread Xeon (16 cores), and 508 s on the clock while other work had
 should be about a minute, and on two cores about 12; neither was measured. The last bugs showed in one seed of several
 hundred, so a longer search is likely to find more.
 
+The next run, after unrelated changes, did: a write was acknowledged with its head durable on 7 disks of 10, where 8 are
+needed. One server had just recovered from failing syncs. The likely cause is that the scrub tried the disk by replacing
+a head's file, the folder's sync failed, and a later head was written over a file whose name was not durable. The scrub
+now tries the disk with a manifest. This one has no story of its own yet, and a head's file that is first created
+while syncs fail has the same weakness.
+
 ## Does silence mean anything?
 
 A test shows that the planted early acknowledgment, stale pin, wrong snapshot and lying server are caught. Six more were

@@ -9,7 +9,7 @@ use lanternfold_protocol::offload;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Server;
-use crate::store::{File, head_file, parse_head, piece_file};
+use crate::store::{File, parse_head, piece_file};
 
 const SWEEP_PAUSE: Duration = Duration::from_millis(500);
 const SAVED_AT_ONCE: usize = 32;
@@ -115,8 +115,11 @@ impl Server {
         let stored = self.store.read_uncached(File::Head(!*which)).await;
         if stored.and_then(|file| parse_head(&file)) != Some(head) || self.store.trouble().is_some() {
             _ = self.store.write_head(&mut which, &head).await;
-            // A whole new file shows whether a disk that was in trouble has recovered.
-            _ = self.store.write(vec![(File::Head(*which), head_file(&head))]).await;
+            // A whole new file shows whether a disk that was in trouble has recovered. Not a head's: were its rename
+            // left unsynced, writing over it later would seem durable and not be.
+            let ledger = &mut *self.ledger.lock();
+            let newest = ledger.applied().map(File::Manifest);
+            ledger.unsaved.extend(newest);
         }
     }
 }
