@@ -127,6 +127,12 @@ pub struct Check {
     /// The most by which the clocks of two histories may differ
     #[arg(long, value_name = "MS", default_value_t = 20)]
     pub clock_error_ms: u32,
+    /// For each file, how far ahead its machine's clock was measured to be. Keeps the check strict despite bad clocks
+    #[arg(long, value_name = "MS,...", value_delimiter = ',', allow_hyphen_values = true)]
+    pub clocks_ahead_ms: Vec<f64>,
+    /// The files hold every write since the library was generated, so every read must be explained by them
+    #[arg(long)]
+    pub complete: bool,
     #[command(flatten)]
     pub faults: Faults,
     /// Prints a line for each second before the summary

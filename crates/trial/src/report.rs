@@ -6,7 +6,7 @@ use std::io::{BufReader, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use lanternfold_history::{History, Micros, Outcome, Summary, check, timeline};
+use lanternfold_history::{History, Micros, Outcome, Summary, Verdict, check, check_complete, timeline};
 
 use crate::arguments::Check;
 use crate::faults::declared;
@@ -24,14 +24,24 @@ pub fn check_files(arguments: Check) -> Result<bool> {
         ensure!(!histories.contains(&history), "{} was given twice", path.display());
         histories.push(history);
     }
+    let offsets = &arguments.clocks_ahead_ms;
+    ensure!(offsets.is_empty() || offsets.len() == histories.len(), "give one clock offset for each file");
+    for (history, ahead_ms) in histories.iter_mut().zip(offsets) {
+        let times = history.operations.iter_mut().flat_map(|op| [&mut op.at, &mut op.called, &mut op.returned]);
+        times.for_each(|time| *time -= (ahead_ms * 1e3) as Micros);
+    }
     let zero = histories.iter().map(|history| history.header.start).min().unwrap_or_default();
     histories[0].faults.extend(declared(&arguments.faults.list, zero, arguments.faults.slack));
-    judge(&histories, Micros::from(arguments.clock_error_ms) * 1000, arguments.timeline)
+    let check = if arguments.complete { check_complete } else { check };
+    show(&histories, &check(&histories, Micros::from(arguments.clock_error_ms) * 1000), arguments.timeline)
 }
 
 /// Returns whether every promise was kept.
 pub fn judge(histories: &[History], clock_error: Micros, with_timeline: bool) -> Result<bool> {
-    let verdict = check(histories, clock_error);
+    show(histories, &check(histories, clock_error), with_timeline)
+}
+
+fn show(histories: &[History], verdict: &Verdict, with_timeline: bool) -> Result<bool> {
     print_errors(histories);
     let mut counts = BTreeMap::<_, usize>::new();
     for violation in &verdict.violations {
@@ -39,7 +49,7 @@ pub fn judge(histories: &[History], clock_error: Micros, with_timeline: bool) ->
             eprintln!("BROKEN {violation}");
         }
     }
-    let summary = Summary::new(histories, &verdict);
+    let summary = Summary::new(histories, verdict);
     summary.notes.iter().for_each(|note| eprintln!("note: {note}"));
     let mut out = std::io::stdout().lock();
     if with_timeline {

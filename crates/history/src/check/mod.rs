@@ -60,8 +60,18 @@ pub struct Verdict {
 
 /// Judges histories of one library together. The clocks of any two may differ by up to `clock_error`.
 pub fn check(histories: &[History], clock_error: Micros) -> Verdict {
+    judge(Case::new(histories, clock_error))
+}
+
+/// As [`check`], given that nobody else has written since the library was generated. Histories cannot show that
+/// themselves, as a librarian's own housekeeping commits look like a stranger's.
+pub fn check_complete(histories: &[History], clock_error: Micros) -> Verdict {
+    judge(Case::new(histories, clock_error).map(|case| Case { strangers: Strangers::Never, ..case }))
+}
+
+fn judge(case: Option<Case>) -> Verdict {
     let mut verdict = Verdict::default();
-    if let Some(case) = Case::new(histories, clock_error) {
+    if let Some(case) = case {
         contents::check(&case, &mut verdict);
         order::check(&case, &mut verdict);
         availability::check(&case, &mut verdict);
