@@ -193,6 +193,12 @@ impl Gathering {
             Ok(_) => Stage::Refused(Refusal::Malformed),
             // The same share gets the same bytes again, which shows it nothing new.
             Err(refusal) if refusal.is_passing() => Stage::Free(Instant::now() + RETRY_PAUSE),
+            // Most servers have already done their part, so this one has only fallen behind. Giving up would waste
+            // their scans, and with no server to spare would fail the retrieval. It goes to the front of the queue.
+            Err(Refusal::Busy) if self.answers.len() * 4 >= self.scheme.answers_needed() * 3 => {
+                share.ask.ticket = 0;
+                Stage::Free(Instant::now() + TICK)
+            }
             Err(Refusal::Busy) => {
                 // Each stand-in may take as long to refuse, so asking them one by one would keep the reader waiting.
                 self.wanted += 2;
