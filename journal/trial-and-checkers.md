@@ -42,7 +42,9 @@ only while all nodes are up or load is being shed.
 
 The first version excused reads while every relay was down. Readers turned out to fall back on the servers, so it no
 longer does. It also held writes to the 5 s limit while their librarian was down; but a writer then waits up to 12 s on
-purpose, to learn the outcome, and the limit was narrowed to outages of servers (b0353cd).
+purpose, to learn the outcome, and the limit was narrowed to outages of servers (b0353cd). A review found that too wide:
+any librarian's outage excused any write, for any time. Now only a write that may have been in doubt is excused (a refused
+one never was), and for 17 s: the 12, and 5 for its last try.
 
 ## Libraries that others write to
 

@@ -8,6 +8,8 @@ use super::{Case, Promise, Verdict};
 use crate::{Layout, Micros, Node, Operation, Outcome, Refusal, SECOND};
 
 const REFUSAL_LIMIT: Micros = 5 * SECOND;
+/// A writer whose librarian fell silent with its write asks for 12 s what became of it. Its last try is prompt too.
+const IN_DOUBT_LIMIT: Micros = 12 * SECOND + REFUSAL_LIMIT;
 
 pub(super) fn check(case: &Case, verdict: &mut Verdict) {
     let layout = &case.histories[0].header.layout;
@@ -37,8 +39,12 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
             Outcome::Read { .. } if throughout => {
                 (Promise::PromptRefusal, "completed while too many servers were down to answer it".into())
             }
-            // A writer whose librarian has gone silent waits longer, to learn what became of the write.
-            _ if !op.is_get() && during(&librarian_down).is_some() => continue,
+            // A write that ends in a refusal was never in doubt, so it has no such excuse.
+            Outcome::Acknowledged { .. } | Outcome::Unknown { .. }
+                if !op.is_get() && during(&librarian_down).is_some() && impossible <= Some(IN_DOUBT_LIMIT) =>
+            {
+                continue;
+            }
             _ if impossible > Some(REFUSAL_LIMIT) => (Promise::PromptRefusal, "waited over 5 s in an outage".into()),
             Outcome::Refused { why: Refusal::Overload, .. } => continue,
             // With every node up, or while load is being shed, running out of time is overload too.

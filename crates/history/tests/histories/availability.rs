@@ -43,6 +43,14 @@ fn a_slow_refusal_or_none_at_all_is_caught() {
 }
 
 #[test]
+fn a_lost_librarian_excuses_only_a_write_in_doubt_and_not_for_ever() {
+    let faults = [fault(0, Kill, 0..7), Fault { nodes: vec![Node::Librarian(0)], ..fault(0, Pause, 0..0) }];
+    assert_eq!(under(&faults, put(100..5200, "new", refused(Refusal::Unavailable))), [Promise::PromptRefusal]);
+    assert_eq!(under(&faults, put(100..17_000, "new", unknown())), FINE);
+    assert_eq!(under(&faults, put(100..17_200, "new", unknown())), [Promise::PromptRefusal]);
+}
+
+#[test]
 fn an_acknowledgment_with_seven_down_is_caught() {
     let faults = [fault(50, Kill, 0..7)];
     assert_eq!(under(&faults, put(100..200, "new", acknowledged(2))), [Promise::Quorum]);
