@@ -35,7 +35,7 @@ const WRITE_LIMIT: Duration = Duration::from_secs(30);
 const IDLE_LIMIT: Duration = Duration::from_secs(300);
 /// How long a request may take to arrive: a whole document's worth at 5 KB a second.
 const BODY_LIMIT: Duration = Duration::from_secs(60);
-/// How long a caller who broke the rules has to read why it is cut off.
+/// How long a caller has to read our last frames: why it is cut off, or a stopping node's replies.
 const LINGER: Duration = Duration::from_secs(1);
 /// How long calls under way may take to finish when the node stops.
 const DRAIN_LIMIT: Duration = Duration::from_secs(4);
@@ -129,13 +129,16 @@ type Outgoing = (Frame, Option<Reservation>);
 
 impl Session {
     async fn run(self: Arc<Self>, stream: Stream, guest: Guest, stopping: watch::Receiver<bool>) {
-        let (reader, writer) = tokio::io::split(stream);
+        let (mut reader, writer) = tokio::io::split(stream);
         let (replies, outgoing) = mpsc::channel(64);
-        _ = tokio::try_join!(
-            self.receive(reader, Arc::new(guest), replies, stopping.clone()),
+        let stopped = tokio::try_join!(
+            self.receive(&mut reader, Arc::new(guest), replies, stopping.clone()),
             self.send(BufWriter::with_capacity(16 << 10, writer), outgoing)
         );
         self.running.lock().drain().for_each(|(_, task)| task.abort());
+        if stopped.is_ok() {
+            linger(&mut reader).await;
+        }
     }
 
     async fn receive(
@@ -152,7 +155,7 @@ impl Session {
         if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::TimedOut) {
             let why = if error.kind() == io::ErrorKind::TimedOut { Refusal::Broken } else { Refusal::Malformed };
             _ = replies.try_send((reply(0, Err(why)), None));
-            _ = timeout(LINGER, tokio::io::copy(&mut reader, &mut tokio::io::sink())).await;
+            linger(&mut reader).await;
         }
         Err(error)
     }
@@ -234,6 +237,11 @@ impl Session {
         }
         sleep(Health::BEAT).await;
     }
+}
+
+/// Closing with calls unread would reset the connection, and lose whatever of ours is still on its way.
+async fn linger(reader: &mut (impl AsyncRead + Unpin)) {
+    _ = timeout(LINGER, tokio::io::copy(reader, &mut tokio::io::sink())).await;
 }
 
 fn reply(call: u64, outcome: Result<Bytes, Refusal>) -> Frame {

@@ -210,6 +210,27 @@ async fn a_stopping_node_finishes_its_calls_and_is_dialled_again_when_it_is_back
 }
 
 #[tokio::test]
+async fn a_call_that_comes_too_late_for_a_stopping_node_costs_no_earlier_one_its_reply() {
+    let node = Running::on(own_address());
+    let mut stream = node.raw().await;
+    // More than our end takes in unread, so that the rest waits at the node's.
+    call(2, 900_000).write(&mut stream).await.unwrap();
+    call(3, 0).write(&mut stream).await.unwrap();
+    node.until_holding(1).await;
+    node.stop.send(()).unwrap();
+    while TcpStream::connect(node.address).await.is_ok() {}
+    call(4, 1).write(&mut stream).await.unwrap();
+    node.service.released.send_replace(true);
+    sleep(Duration::from_millis(200)).await;
+
+    let mut answered = Vec::new();
+    while let Ok(frame) = next_frame(&mut stream).await {
+        answered.push(frame.call);
+    }
+    assert!(answered.contains(&2) && answered.contains(&3), "only {answered:?} were answered");
+}
+
+#[tokio::test]
 async fn a_node_with_another_key_than_the_rosters_is_sent_nothing() {
     let node = Running::on(own_address());
     assert_eq!(peer(node.address, NODE + 1).call(ask(0)).await, Err(Refusal::Unreachable));
