@@ -5,17 +5,16 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
-use lanternfold_catalog::{Blob, Head, Manifest, Piece};
+use lanternfold_catalog::{Blob, Head, Manifest};
 use lanternfold_gather::history::{self, Peers, Progress, Source};
 use lanternfold_gather::newest_head;
 use lanternfold_protocol::messages::{GetBlob, GetManifests, GetStatus};
 use lanternfold_protocol::{Health, Refusal, offload};
 use lanternfold_scan::Resident;
-use lanternfold_trust::Digest;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Server;
-use crate::store::{File, parse_piece};
+use crate::store::File;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const GOSSIP_PAUSE: Duration = Duration::from_millis(250);
@@ -109,19 +108,13 @@ impl Server {
     pub(crate) async fn load_pieces(&self) {
         let files = self.store.list().await.unwrap_or_default();
         let roots = files.into_iter().filter_map(|file| if let File::Piece(root) = file { Some(root) } else { None });
-        let load = async |root| match self.read_piece(root).await {
-            Some(piece) => {
+        let load = async |root| {
+            if let Some(piece) = self.store.load_piece(root, self.share).await {
                 let (label, bytes) = offload(move || (piece.label, Resident::new(&piece.data))).await;
                 self.ledger.lock().hold(label, bytes);
             }
-            None => self.store.discard(File::Piece(root)).await,
         };
         futures::stream::iter(roots.collect::<Vec<_>>()).for_each_concurrent(4, load).await;
-    }
-
-    pub(crate) async fn read_piece(&self, root: Digest) -> Option<Piece> {
-        let (file, share) = (self.store.read(File::Piece(root)).await?, self.share);
-        offload(move || parse_piece(&file, &root, share)).await
     }
 
     /// Applies manifests up to each new head. That only notes which pieces are missing: a server that was away fetches

@@ -115,7 +115,7 @@ impl Server {
         };
         match holding {
             _ if share != self.share => None,
-            None if loading => self.read_piece(root).await,
+            None if loading => self.store.read_piece(root, share).await?.ok(),
             holding => holding?.piece(),
         }
     }

@@ -9,9 +9,9 @@ use bytes::Bytes;
 use futures::StreamExt;
 use lanternfold_catalog::{Head, Manifest, Piece, SnapshotId};
 use lanternfold_disk::Disk;
-use lanternfold_protocol::Refusal;
+use lanternfold_protocol::{Refusal, offload};
 use lanternfold_trust::Digest;
-use lanternfold_trust::encoding::{decode, encode, encode_after};
+use lanternfold_trust::encoding::{Malformed, decode, encode, encode_after};
 use parking_lot::Mutex;
 
 const FORMAT: u8 = 1;
@@ -79,8 +79,24 @@ impl Store {
         manifest
     }
 
-    /// Removes a file that was found damaged.
-    pub async fn discard(&self, file: File) {
+    /// `None` if the file cannot be read.
+    pub async fn read_piece(&self, root: Digest, share: usize) -> Option<Result<Piece, Malformed>> {
+        let file = self.read(File::Piece(root)).await?;
+        Some(offload(move || parse_piece(&file, &root, share)).await.ok_or(Malformed))
+    }
+
+    /// As [`Self::read_piece`], and removes the file if it is damaged.
+    pub async fn load_piece(&self, root: Digest, share: usize) -> Option<Piece> {
+        let piece = self.read_piece(root, share).await?;
+        if piece.is_err() {
+            self.discard(File::Piece(root)).await;
+        }
+        piece.ok()
+    }
+
+    /// Removes a file that was read and found damaged. One that could not be read may be sound, and the same trouble
+    /// (a wrong owner after a restore, say) may have struck every server.
+    async fn discard(&self, file: File) {
         tracing::warn!(%file, "found a damaged file");
         self.remove(vec![file]).await;
     }
@@ -174,6 +190,51 @@ impl fmt::Display for File {
             Self::Manifest(id) => write!(f, "manifest-{}-{}", id.number, id.manifest),
             Self::Blob(checkpoint, digest) => write!(f, "checkpoint-{checkpoint}-{digest}"),
             Self::Piece(root) => write!(f, "piece-{root}"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Every file is damaged or else cannot be read. It notes what is removed.
+    struct Poorly {
+        is_readable: bool,
+        removed: Mutex<Vec<String>>,
+    }
+
+    #[async_trait::async_trait]
+    impl Disk for Poorly {
+        async fn list(&self) -> io::Result<Vec<String>> {
+            Ok(Vec::new())
+        }
+
+        async fn read(&self, _: &str) -> io::Result<Vec<u8>> {
+            self.is_readable.then(Vec::new).ok_or(io::ErrorKind::PermissionDenied.into())
+        }
+
+        async fn write(&self, _: Vec<(String, Bytes)>) -> io::Result<()> {
+            Ok(())
+        }
+
+        async fn overwrite(&self, _: &str, _: Bytes) -> io::Result<()> {
+            Ok(())
+        }
+
+        async fn remove(&self, names: Vec<String>) -> io::Result<()> {
+            self.removed.lock().extend(names);
+            Ok(())
+        }
+    }
+
+    #[tokio::test]
+    async fn a_damaged_piece_is_removed_but_not_one_that_merely_cannot_be_read() {
+        for is_readable in [true, false] {
+            let disk = Arc::new(Poorly { is_readable, removed: Mutex::default() });
+            let (store, ..) = Store::open(disk.clone()).await.unwrap();
+            assert!(store.load_piece(Digest::default(), 0).await.is_none());
+            assert_eq!(disk.removed.lock().len(), usize::from(is_readable));
         }
     }
 }
