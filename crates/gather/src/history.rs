@@ -88,8 +88,7 @@ pub async fn fetch_checkpoint(
 ) -> Result<Checkpoint, Refusal> {
     let blob = |digest| source.blob(GetBlob { checkpoint: id.number, digest });
     let parts = Checkpoint::parts(&blob(id.index).await?);
-    progress.done.store(0, Relaxed);
-    progress.total.store(parts.len() as u64, Relaxed);
+    let _under_way = progress.begin(parts.len());
     let mut bytes = Vec::with_capacity(parts.len().min(256) * Blob::MAX_BYTES);
     let mut blobs = futures::stream::iter(parts).map(blob).buffered(BLOBS_AT_ONCE);
     while let Some(plain) = blobs.try_next().await? {
@@ -123,7 +122,22 @@ pub fn page(
     if page.is_empty() { Err(Refusal::Missing) } else { Ok(page) }
 }
 
+/// A download, which is over when this is dropped, however it ends.
+struct UnderWay<'a>(&'a Progress);
+
+impl Drop for UnderWay<'_> {
+    fn drop(&mut self) {
+        self.0.total.store(0, Relaxed);
+    }
+}
+
 impl Progress {
+    fn begin(&self, blobs: usize) -> UnderWay<'_> {
+        self.done.store(0, Relaxed);
+        self.total.store(blobs as u64, Relaxed);
+        UnderWay(self)
+    }
+
     /// Blobs fetched and blobs in all, while a download is under way.
     pub fn get(&self) -> Option<(u64, u64)> {
         Some((self.done.load(Relaxed), self.total.load(Relaxed))).filter(|(done, total)| done < total)
@@ -179,4 +193,32 @@ impl Source for Peers {
 
 pub(crate) async fn call_in_time<C: Call>(peer: &Peer, call: C) -> Result<C::Reply, Refusal> {
     tokio::time::timeout(CALL_LIMIT, peer.call(call)).await.unwrap_or(Err(Refusal::Broken))
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternfold_trust::Digest;
+
+    use super::*;
+
+    /// Has an index that lists one blob, but not that blob.
+    struct IndexOnly;
+
+    #[async_trait::async_trait]
+    impl Source for IndexOnly {
+        async fn manifests(&self, _: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
+            Err(Refusal::Missing)
+        }
+
+        async fn blob(&self, wanted: GetBlob) -> Result<Vec<u8>, Refusal> {
+            if wanted.digest == Digest::default() { Ok(vec![1; 32]) } else { Err(Refusal::Missing) }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_download_that_failed_is_no_longer_shown_as_under_way() {
+        let progress = Progress::default();
+        assert!(fetch_checkpoint(&IndexOnly, CheckpointId::default(), &progress).await.is_err());
+        assert_eq!(progress.get(), None);
+    }
 }
