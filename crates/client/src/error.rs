@@ -5,9 +5,9 @@ use lanternfold_protocol::Refusal;
 pub enum Error {
     #[error("{0}")]
     Input(String),
-    /// Too few servers, overload, or the deadline. A write that was refused was not applied, and never will be.
+    /// A write that was refused was not applied, and never will be.
     #[error("refused: {0}")]
-    Refused(String),
+    Refused(Cause),
     #[error("verification failed: {0}")]
     Verification(String),
     #[error("not authorised: {0}")]
@@ -18,6 +18,26 @@ pub enum Error {
     State(std::path::PathBuf, std::io::Error),
 }
 
+/// Why an operation was refused.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Cause {
+    #[error("{}", Refusal::Busy)]
+    Overload,
+    #[error("{}", Refusal::Throttled)]
+    Throttled,
+    #[error("too few servers answered in time")]
+    Deadline,
+    /// Something that it needs is down, broken or not there yet.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl Error {
+    pub fn unavailable(why: impl Into<String>) -> Self {
+        Self::Refused(Cause::Unavailable(why.into()))
+    }
+}
+
 impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         match refusal {
@@ -25,11 +45,25 @@ impl From<Refusal> for Error {
             Refusal::Invalid(why) => Self::Input(why),
             Refusal::Undecided(why) => Self::UnknownOutcome(why),
             Refusal::Malformed | Refusal::Fork(_) => Self::Verification(refusal.to_string()),
+            Refusal::Busy => Self::Refused(Cause::Overload),
+            Refusal::Throttled => Self::Refused(Cause::Throttled),
+            Refusal::Behind => Self::Refused(Cause::Deadline),
             Refusal::Missing => {
-                Self::Refused("the servers do not have a snapshot that this device has already seen".into())
+                Self::unavailable("the servers do not have a snapshot that this device has already seen")
             }
-            Refusal::Behind => Self::Refused("too few servers answered in time".into()),
-            _ => Self::Refused(refusal.to_string()),
+            _ => Self::unavailable(refusal.to_string()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_nodes_words_cannot_pass_an_outage_off_as_overload() {
+        assert!(matches!(Refusal::Busy.into(), Error::Refused(Cause::Overload)));
+        let outage = Refusal::Unavailable(Refusal::Busy.to_string());
+        assert!(matches!(outage.into(), Error::Refused(Cause::Unavailable(_))));
     }
 }

@@ -30,7 +30,7 @@ use std::time::Duration;
 
 pub use delivery::Delivery;
 pub use device::{Device, Retrieved};
-pub use error::Error;
+pub use error::{Cause, Error};
 pub use lanternfold_catalog::{Catalog, Entry, Name, NameError, Receipt};
 use lanternfold_gather::Standings;
 use lanternfold_protocol::{Fleet, Membership, Network};

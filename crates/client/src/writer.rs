@@ -86,7 +86,7 @@ impl Client {
                 return Err(match refusal {
                     Refusal::Undecided(why) => Error::UnknownOutcome(why),
                     _ if maybe_applied => Error::UnknownOutcome(refusal.to_string()),
-                    _ if silent => Error::Refused("no librarian can be reached".into()),
+                    _ if silent => Error::unavailable("no librarian can be reached"),
                     _ => refusal.into(),
                 });
             }

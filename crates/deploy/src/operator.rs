@@ -104,7 +104,7 @@ pub async fn until_ready(settings: &NodeSettings, patience: Duration) -> Result<
             Ok(Err(refusal)) => format!("{}: {refusal}", settings.listen),
             Err(_) => "it does not reply".into(),
         };
-        ensure!(Instant::now() < deadline, Error::Refused(format!("the node is not ready: {why}")));
+        ensure!(Instant::now() < deadline, Error::unavailable(format!("the node is not ready: {why}")));
         sleep(Duration::from_millis(100)).await;
     }
 }

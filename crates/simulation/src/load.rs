@@ -193,8 +193,8 @@ impl Load {
 
 /// Nothing here is overloaded and nobody lies, so no failure gets the excuses that go with those.
 fn failure(error: Error) -> Outcome {
-    if let Error::Refused(message) = error {
-        return Outcome::Refused { why: Refusal::Unavailable, message };
+    if let Error::Refused(cause) = error {
+        return Outcome::Refused { why: Refusal::Unavailable, message: cause.to_string() };
     }
     report::violation(format!("Alarm: at {}, {error}", report::seconds(now())));
     Outcome::Failed { message: error.to_string() }

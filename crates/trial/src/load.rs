@@ -5,9 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures::future::try_join_all;
-use lanternfold_client::{Client, Device, Error, Options, Profile};
+use lanternfold_client::{Cause, Client, Device, Error, Options, Profile};
 use lanternfold_history::{Action, Digest, Operation, Outcome, Refusal};
-use lanternfold_protocol::Refusal as Cause;
 use rand::Rng;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
@@ -121,13 +120,10 @@ async fn perform(
 
 fn failure(error: Error) -> Outcome {
     let message = error.to_string();
-    let reads_as = |cause: Cause| Error::from(cause).to_string() == message;
     match error {
-        Error::Refused(_) if reads_as(Cause::Busy) || reads_as(Cause::Throttled) => {
-            Outcome::Refused { why: Refusal::Overload, message }
-        }
-        Error::Refused(_) if reads_as(Cause::Behind) => Outcome::Refused { why: Refusal::Deadline, message },
-        Error::Refused(_) => Outcome::Refused { why: Refusal::Unavailable, message },
+        Error::Refused(Cause::Overload | Cause::Throttled) => Outcome::Refused { why: Refusal::Overload, message },
+        Error::Refused(Cause::Deadline) => Outcome::Refused { why: Refusal::Deadline, message },
+        Error::Refused(Cause::Unavailable(_)) => Outcome::Refused { why: Refusal::Unavailable, message },
         Error::UnknownOutcome(_) => Outcome::Unknown { message },
         _ => Outcome::Failed { message },
     }

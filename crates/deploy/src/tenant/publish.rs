@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::StreamExt;
-use lanternfold_client::Error::Refused;
+use lanternfold_client::Error;
 use lanternfold_protocol::messages::{GetRoster, GetStatus, OfferRoster, State, Status};
 use lanternfold_protocol::{Network, Peer, Refusal};
 use lanternfold_transport::Dialer;
@@ -60,7 +60,7 @@ impl Tenant {
         for Cell { id, servers, .. } in &new.cells {
             let reached = servers.iter().filter(|node| holders.contains(&node.key)).count();
             let why = format!("only {reached} servers of cell {id} have roster {} so far", new.version);
-            let again = Refused(format!("{why}; run `lanternfold tenant publish` when more are up"));
+            let again = Error::unavailable(format!("{why}; run `lanternfold tenant publish` when more are up"));
             ensure!(reached >= new.scheme.write_quorum(), again);
         }
         let unreached = new.nodes().filter(|(_, node)| !holders.contains(&node.key));
@@ -118,7 +118,7 @@ fn check_cells(old: &Roster, new: &Roster, statuses: &BTreeMap<PublicKey, Status
         let (id, running) = (cell.id, heard(cell).len());
         let why = format!("only {running} servers of cell {id} are running, and every write would wait for {quorum}");
         let has_newcomers = cell_of(old, id).is_none_or(|before| before.servers != cell.servers);
-        ensure!(!has_newcomers || running >= quorum, Refused(format!("{why}; start the new ones first")));
+        ensure!(!has_newcomers || running >= quorum, Error::unavailable(format!("{why}; start the new ones first")));
     }
     let is_whole = |cell: &Cell| {
         let speaks = |status: &Status| status.head.is_some_and(|head| head.roster >= cell.since);
@@ -127,7 +127,9 @@ fn check_cells(old: &Roster, new: &Roster, statuses: &BTreeMap<PublicKey, Status
     for Cell { id, slice, .. } in old.cells.iter().filter(|cell| cell_of(new, cell.id).is_none()) {
         ensure!(
             new.cells.iter().any(|cell| cell.slice == *slice && is_whole(cell)),
-            Refused(format!("cell {id} cannot retire until another cell of slice {slice} has {quorum} ready servers"))
+            Error::unavailable(format!(
+                "cell {id} cannot retire until another cell of slice {slice} has {quorum} ready servers"
+            ))
         );
     }
     Ok(())
@@ -140,7 +142,7 @@ fn check_departures(old: &Roster, new: &Roster, gone: bool, knows: impl Fn(&Publ
         let unaware = departed(cell, cell_of(new, cell.id)).filter(|node| !knows(&node.key)).count();
         ensure!(
             unaware + old.scheme.colluders < old.scheme.pin_quorum(),
-            Refused(format!(
+            Error::unavailable(format!(
                 "{unaware} servers of cell {} cannot be told that they retire, and could pass an old snapshot off as \
                  the newest; bring them back, or if they will never run again, publish with --gone",
                 cell.id
