@@ -76,10 +76,6 @@ The last three are shallow at those counts, and `liar` never got beyond one edit
 
 ## What is not defended
 
-- Strangers can spend a node's processor on handshakes, and more than 512 new connections within one honest handshake
-  displace it. That is a job for a firewall.
-- Each node counts a credential's rate by itself, so a reader who uses every relay and the servers too gets it at each.
-- A relay has no rate. A hostile one can keep the scans busy until it is taken off the roster.
-- A writer can fill the librarian's queue of 512, so that other writers are told it is busy.
+- Floods of handshakes, rates across nodes and a full queue of writes: see [the threat model](../docs/threat-model.md#what-is-not-defended).
 - etcd is trusted: its replies are neither bounded nor fuzzed. The reading room's PDFs are not fuzzed either; they are
   drawn in a process of their own.

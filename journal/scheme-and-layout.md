@@ -25,7 +25,7 @@ and the last is the default ([query-shape.md](query-shape.md)).
 
 ## Padding is neither stored nor scanned
 
-The brief pads every document to 256 KiB, but the 180 sample opinions average 77 KB. Scanning zeros changes no answer.
+The tenant's figures pad every document to 256 KiB, but the 180 sample opinions average 77 KB. Scanning zeros changes no answer.
 What stood in the way of skipping them is that a stripe mixes 24 documents, so it is as wide as its longest.
 
 | Option | Verdict |
@@ -44,7 +44,7 @@ evenly up to the slot a turn of the scan took 8-20 ms (median, by machine), and 
 since those machines were then near their limit.
 
 This makes "5 GB" ambiguous, and a benchmark on short documents would flatter us. So every figure says `full` (each
-document fills its slot: the brief's worst case) or `mixed` (about half the work, and what `up` generates).
+document fills its slot: the tenant's worst case) or `mixed` (about half the work, and what `up` generates).
 
 ## A name that does not exist
 
