@@ -1,0 +1,239 @@
+#!/usr/bin/env python3
+"""Holds a record, and the faults that were done meanwhile, against the promises. Exits with 1 if one was broken."""
+import argparse
+import bisect
+import json
+import math
+import random
+import sys
+from collections import Counter, defaultdict
+
+INF = math.inf
+GRACE = 5  # seconds that a node may count as down after it is back, as docs/trial.md says
+STALL = 30  # the longest that any operation may take
+UNDOES = {"start": ("kill", "wipe"), "resume": ("pause",), "heal": ("cut",), "calm": ("overload",), "mend": ("spoil",)}
+ANSWERED = ("ok", "not_found")
+EXPLICIT = ANSWERED + ("refused", "verification", "unknown_outcome", "closed")
+
+
+class Outages:
+    """When each node may have been down, and when it surely was. A fault takes effect between `at` and `done`."""
+
+    def __init__(self, faults, slack):
+        self.spans, begun = [], {}
+        for fault in sorted(faults, key=lambda fault: fault["at"]):
+            kind = fault["fault"]
+            early, late = fault["at"] - slack, fault.get("done", fault["at"]) + slack
+            nodes = [(role, i) for role in ("servers", "relays", "librarians") for i in fault.get(role, [])]
+            for node in nodes or [("load", 0)]:
+                if kind not in UNDOES:
+                    span = {"node": node, "kind": kind, "may": [early, INF], "sure": [late, INF]}
+                    self.spans.append(span)
+                    begun.setdefault((node, kind), []).append(span)
+                for undone in UNDOES.get(kind, ()):
+                    for span in begun.pop((node, undone), []):
+                        span["may"][1], span["sure"][1] = late, early
+
+    def may(self, op, grace=GRACE):
+        return {s["node"] for s in self.spans if s["may"][0] <= op["end"] and op["start"] <= s["may"][1] + grace}
+
+    def surely(self, op):
+        spans = (s for s in self.spans if s["kind"] != "spoil")  # a spoilt server may still do some of its work
+        return {s["node"] for s in spans if s["sure"][0] <= op["start"] and op["end"] <= s["sure"][1]}
+
+
+class Floor:
+    """The highest snapshot among the operations that had ended by a given time."""
+
+    def __init__(self, pairs):
+        self.times, self.highest = [], [0]
+        for time, snapshot in sorted(pairs):
+            self.times.append(time)
+            self.highest.append(max(self.highest[-1], snapshot))
+
+    def at(self, time):
+        return self.highest[bisect.bisect_left(self.times, time)]
+
+
+def grouped(ops, key):
+    groups = defaultdict(list)
+    for op in ops:
+        groups[op[key]].append(op)
+    return groups.values()
+
+
+def floor_of(ops):
+    return Floor((op["end"], op["snapshot"]) for op in ops if "snapshot" in op)
+
+
+def check_snapshots(ops):
+    acknowledged = floor_of(op for op in ops if op["op"] != "get")
+    for op in ops:
+        if op.get("snapshot", INF) < acknowledged.at(op["start"]):
+            yield "4: sees what was acknowledged", op
+    for own in grouped(ops, "client"):
+        seen = floor_of(own)
+        for op in own:
+            if op.get("snapshot", INF) < seen.at(op["start"]):
+                yield "4: never an older snapshot", op
+
+
+def check_name(ops, one_cell):
+    """Every read of one name must be explained by a write that nothing had surely replaced."""
+    reads = [op for op in ops if op["op"] == "get" and op["outcome"] in ANSWERED]
+    first_read, held, previous, gone = {}, {}, None, set()
+    for read in sorted((r for r in reads if "snapshot" in r), key=lambda r: r["snapshot"]):
+        value = read["sha256"]
+        first_read.setdefault(value, read["snapshot"])
+        if held.setdefault(read["snapshot"], value) != value:
+            yield "2: exact bytes", read
+        elif value in gone:
+            yield "a write applies at most once", read
+        elif previous not in (None, value):
+            gone.add(previous)
+        previous = value
+    if ops[0]["name"].startswith("doc-"):  # generated and never written: it must exist and never change
+        yield from (("2: exact bytes", r) for r in reads if r.get("sha256", 0) != next(iter(first_read), None))
+        return
+
+    writes = [{"start": -INF, "end": -INF, "low": 0, "high": 0, "outcome": "ok"}]  # absent at first
+    for op in ops:
+        if op["op"] != "get":
+            high = op.get("snapshot", first_read.get(op.get("sha256"), INF))
+            writes.append({**op, "low": op.get("snapshot", 0), "high": high})
+            if op["outcome"] not in ANSWERED:
+                writes[-1]["end"] = INF
+    by_value = defaultdict(list)
+    for write in writes:
+        by_value[write.get("sha256")].append(write)
+    shown = Floor((r["end"], w["low"]) for r in reads if "sha256" in r for w in by_value[r["sha256"]])
+
+    for read in reads:
+        sources = [w for w in by_value[read.get("sha256")] if w["start"] < read["end"]]
+        if sources and all(w["outcome"] == "refused" for w in sources):
+            yield "a refused write never applies", read
+            continue
+        sources = [w for w in sources if w["outcome"] != "refused" and w["low"] <= read.get("snapshot", INF)]
+
+        def replaced(by):
+            low = max((w["low"] for w in by), default=-INF)
+            start = max((w["start"] for w in by), default=-INF)
+            return all(low > source["high"] or start > source["end"] for source in sources)
+
+        if replaced([w for w in writes if w["high"] <= read.get("snapshot", -1)]):
+            yield "2: exact bytes", read
+        elif replaced([w for w in writes if w["end"] < read["start"]]):
+            yield "4: sees what was acknowledged", read
+        elif one_cell and all(source["high"] < shown.at(read["start"]) for source in sources):
+            yield "one name's operations are linearizable", read
+
+
+def check_progress(ops, outages, slices, replicas, figures):
+    def down(nodes):
+        counts = Counter(i // 40 for role, i in nodes if role == "servers")
+        return [counts[cell] for cell in range(slices * replicas)]
+
+    def readable(nodes):  # a slice's cells have adjacent numbers
+        return all(min(down(nodes)[part * replicas:][:replicas]) <= 6 for part in range(slices))
+
+    def hopeless(nodes):  # a share may be answered from any cell of the slice
+        lost = Counter((i // 40 // replicas, i % 40) for role, i in nodes if role == "servers")
+        return max(Counter(part for (part, _), cells in lost.items() if cells == replicas).values(), default=0) > 6
+
+    for op in ops:
+        wait, answered = op["end"] - op["start"], op["outcome"] in ANSWERED
+        may, surely = outages.may(op), outages.surely(op)
+        if wait > STALL:
+            yield "3: never stalls", op
+        elif op["outcome"] not in EXPLICIT:
+            yield "2: errors are explicit", op
+        if op["op"] != "get":
+            if op["outcome"] == "ok" and max(down(surely)) > 6:
+                yield "4: acknowledged only with 34 servers", op
+            figures["writes acknowledged with 6 down"] += op["outcome"] == "ok" and max(down(surely)) == 6
+            able = max(down(may)) <= 6 and all(role in ("servers", "relays") for role, _ in may)
+            figures["writes that failed with a librarian and 34 up"] += able and not answered
+        elif hopeless(surely):
+            figures["reads refused with 7 or more down"] += not answered
+            figures["their longest wait, s"] = max(figures["their longest wait, s"], round(wait, 1))
+            if answered:
+                yield "3: refused with more than 6 down", op
+        elif answered:
+            figures["reads completed with 6 down"] += max(down(surely)) >= 6
+        elif ("load", 0) in may:
+            figures["reads refused in overload"] += 1
+        elif op["outcome"] != "closed" and readable(may):
+            yield "3: completes with up to 6 down", op
+        elif op["outcome"] != "closed" and readable(outages.may(op, grace=0)):
+            figures["reads refused within the grace"] += 1
+
+
+def check_wire(visits):
+    """A permutation test on the ranks of each number that a visit shows. False alarms: under 1 run in 1,000."""
+    lots, rounds = random.Random(0), 100_000
+    for same in grouped(visits, "condition"):
+        labels = [visit["target"] for visit in same]
+        members = [[i for i, label in enumerate(labels) if label == target] for target in set(labels)]
+        for number in same[0]["seen"]:
+            values = [visit["seen"][number] for visit in same]
+            ranks = [sum((v > other) - (v < other) for other in values) for v in values]
+
+            def spread():
+                return sum(sum(ranks[i] for i in group) ** 2 / len(group) for group in members)
+
+            observed, as_large = spread(), 0
+            for _ in range(rounds):
+                lots.shuffle(ranks)
+                as_large += spread() >= observed - 1e-9
+                if as_large:
+                    break
+            else:
+                yield "1: the wire is the same for every target", {"condition": same[0]["condition"], "number": number}
+
+
+def check(lines, slack=0):
+    """Returns the broken promises, each with the line that shows it, and some figures."""
+    ops = [line for line in lines if "op" in line]
+    shape = next(line for line in lines if "slices" in line)
+    slices, replicas = shape["slices"], shape["replicas"]
+    figures = Counter(f"{op['op']} {op['outcome']}" for op in ops)
+    broken = list(check_snapshots(ops))
+    for same in grouped(ops, "name"):
+        broken += check_name(same, replicas == 1)
+    broken += check_progress(ops, Outages([line for line in lines if "fault" in line], slack), slices, replicas, figures)
+    visits = [line for line in lines if "seen" in line]
+    broken += check_wire(visits)
+    counted = [line for line in lines if "disks" in line]
+    broken += [("4: pieces on 34 disks", line) for line in counted if min(line["disks"], line["synced"]) < 34]
+    claims = [line for line in lines if "claim" in line]
+    broken += [(line["claim"], line) for line in claims if not line["held"]]
+    if not (figures["get ok"] and figures["put ok"]):
+        broken.append(("the record shows some work", {}))
+    figures.update({"visits": len(visits), "uploads traced to disk": len(counted), "other claims": len(claims)})
+    figures["longest wait, s"] = round(max((op["end"] - op["start"] for op in ops), default=0), 1)
+    figures["longest stall of the recorder, s"] = round(max(line.get("machine_stall", 0) for line in lines), 1)
+    return broken, {name: figure for name, figure in sorted(figures.items()) if figure}
+
+
+def load(*paths):
+    return [json.loads(line) for path in paths for line in open(path) if line.strip()]
+
+
+def report(title, lines, slack=0):
+    broken, figures = check(lines, slack)
+    zero = next(line["at"] for line in lines if "slices" in line)
+    print(f"{'BROKEN' if broken else 'kept'}: {title} {json.dumps(figures)}")
+    for promise, count in Counter(promise for promise, _ in broken).items():
+        print(f"  {count} x {promise}")
+        for line in [line for name, line in broken if name == promise][:4]:
+            print("     ", {k: round(v - zero, 2) if k in ("start", "end", "at") else v for k, v in line.items()})
+    sys.stdout.flush()
+    return not broken
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("files", nargs="+", help="a record, and lists of faults")
+    parser.add_argument("--slack", type=float, default=0, help="how wrong a fault's time may be, in seconds")
+    given = parser.parse_args()
+    sys.exit(not report(given.files[0], load(*given.files), given.slack))

@@ -1,0 +1,160 @@
+"""A library of real processes in this network namespace, and the faults that can be done to it."""
+import contextlib
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from record import PROGRAM, Command, now
+
+DOCUMENTS = 300
+# Each node gets a group of its own, by which the firewall knows the connections that it opens. That takes real root.
+GROUPS = "4294967295" in Path("/proc/self/gid_map").read_text()
+
+
+def nft(rules):
+    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+
+
+class Library:
+    def __init__(self, record, folder, slices=1, replicas=1, options=()):
+        self.record, self.folder, self.cuts = record, Path(folder), []
+        home = self.folder / "library"
+        self.profile = home / "writer.toml"
+        words = [PROGRAM, "up", "--dir", home, "--documents", str(DOCUMENTS), "--port", "7000"]
+        words += ["--slices", str(slices), "--replicas", str(replicas), *options]
+        with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as up:
+            ready = up.stdout.readline()
+            up.terminate()
+        record.claim("`up` prints `ready`, and stops at SIGTERM", ready.startswith("ready") and up.returncode == 0, ready)
+        self.nodes = {(n["role"] + "s", n["index"]): n for n in json.loads((home / "nodes.json").read_text())}
+        self.everyone = {role: [i for r, i in self.nodes if r == role] for role in ("servers", "relays", "librarians")}
+        for group, node in enumerate(self.nodes.values(), 20000):
+            node.update(group=group, port=int(node["address"].rsplit(":")[-1]), data=Path(node["data"]))
+        self.watcher = Command("watcher", self.profile, folder, forgetful=True)
+        nft("add table ip audit\nadd chain ip audit out { type filter hook output priority 0; }\n"
+            "add chain ip audit in { type filter hook input priority 0; }")
+        record.add(slices=slices, replicas=replicas, at=now())
+        self.start(**self.everyone)
+
+    def pick(self, **who):
+        return [self.nodes[role, i] for role, indexes in who.items() for i in indexes]
+
+    @contextlib.contextmanager
+    def fault(self, kind, who):
+        at = now()
+        yield self.pick(**who)
+        if not who or any(who.values()):
+            self.record.add(fault=kind, at=at, done=now(), **{role: list(indexes) for role, indexes in who.items()})
+
+    def status(self):
+        with contextlib.suppress(ValueError):
+            return json.loads(self.watcher.run("status", "--json").stdout)["nodes"]
+        return []
+
+    def await_ready(self, **who):
+        wanted, deadline = {(role, i) for role, indexes in who.items() for i in indexes}, now() + 60
+        while wanted and now() < deadline:
+            wanted -= {(n["role"] + "s", n["index"]) for n in self.status() if n["state"] == "ready"}
+            time.sleep(0.3 if wanted else 0)
+        self.record.claim("a started node is ready within a minute", not wanted, sorted(wanted))
+
+    def start(self, wait=True, **who):
+        with self.fault("start", who) as nodes:
+            for node in nodes:
+                with open(self.folder / f"{node['role']}-{node['index']}.log", "a") as log:
+                    group = node["group"] if GROUPS else None
+                    node["process"] = subprocess.Popen(node["command"], stdout=log, stderr=log, group=group)
+            if wait:
+                self.await_ready(**who)
+
+    def kill(self, how=signal.SIGKILL, **who):
+        with self.fault("kill", who) as nodes:
+            nodes = [node for node in nodes if node["process"]]
+            died = [(node["address"], node["process"].poll()) for node in nodes if node["process"].poll() is not None]
+            if died:
+                self.record.claim("no node dies by itself", False, died)
+            for node in nodes:
+                node["process"].send_signal(how)
+            for node in nodes:
+                node["process"].wait()
+                node["process"] = None
+
+    def pause(self, **who):
+        with self.fault("pause", who) as nodes:
+            for node in nodes:
+                node["process"].send_signal(signal.SIGSTOP)
+            for node in nodes:
+                os.waitid(os.P_PID, node["process"].pid, os.WSTOPPED)
+
+    def resume(self, **who):
+        with self.fault("resume", who) as nodes:
+            for node in nodes:
+                node["process"].send_signal(signal.SIGCONT)
+
+    def firewall(self):
+        nft("flush table ip audit\n" + "".join(f"add rule ip audit {rule} drop\n" for _, rule in self.cuts))
+
+    def cut(self, **who):
+        with self.fault("cut", who) as nodes:
+            for node in nodes:
+                rules = [f"in tcp dport {node['port']}", f"in tcp sport {node['port']}"]
+                self.cuts += [(node["port"], rule) for rule in rules + [f"out meta skgid {node['group']}"] * GROUPS]
+            self.firewall()
+
+    def strand(self, **who):
+        """Readers and relays still reach these servers, but librarians and other servers do not, so they go stale."""
+        with self.fault("spoil", who) as nodes:
+            others = self.pick(servers=self.everyone["servers"], librarians=self.everyone["librarians"])
+            groups = ",".join(str(node["group"]) for node in others)
+            for node in nodes if GROUPS else []:
+                self.cuts.append((node["port"], f"out meta skgid {{ {groups} }} tcp dport {node['port']}"))
+                self.cuts.append((node["port"], f"out meta skgid {node['group']} tcp dport 7000-7999"))
+            self.firewall()
+
+    def sever(self, servers, **who):
+        """These nodes lose their way to some servers, while readers still reach everyone."""
+        ports = ",".join(str(node["port"]) for node in self.pick(servers=servers))
+        with self.fault("spoil", who) as nodes:
+            for node in nodes if GROUPS else []:
+                self.cuts.append((node["port"], f"out meta skgid {node['group']} tcp dport {{ {ports} }}"))
+            self.firewall()
+
+    def heal(self, kind="heal", **who):
+        with self.fault(kind, who) as nodes:
+            self.cuts = [cut for cut in self.cuts if cut[0] not in {node["port"] for node in nodes}]
+            self.firewall()
+
+    def back_up(self, **who):
+        """Copies the disks as they are at one instant."""
+        self.pause(**who)
+        for node in self.pick(**who):
+            shutil.rmtree(f"{node['data']}.old", ignore_errors=True)
+            shutil.copytree(node["data"], f"{node['data']}.old")
+        self.resume(**who)
+
+    def wipe(self, **who):
+        self.kill(**who)
+        for node in self.pick(**who):
+            shutil.rmtree(node["data"])
+            node["data"].mkdir()
+
+    def roll_back(self, **who):
+        self.wipe(**who)
+        for node in self.pick(**who):
+            shutil.copytree(f"{node['data']}.old", node["data"], dirs_exist_ok=True)
+
+    def flip(self, pattern, **who):
+        """Flips a bit in every file that matches. Returns what the files held."""
+        before = {}
+        for file in (file for node in self.pick(**who) for file in node["data"].glob(pattern)):
+            with contextlib.suppress(FileNotFoundError), open(file, "r+b") as opened:
+                if data := opened.read():
+                    before[file], place = data, random.randrange(len(data))
+                    opened.seek(place)
+                    opened.write(bytes([data[place] ^ 1 << random.randrange(8)]))
+        return before

@@ -1,0 +1,246 @@
+#!/usr/bin/env python3
+"""Loads a running library through its command and its reading room, and records what every client sent and got."""
+import argparse
+import hashlib
+import http.client
+import itertools
+import json
+import os
+import random
+import shutil
+import subprocess
+import tempfile
+import threading
+import time
+from pathlib import Path
+from urllib.parse import urlencode, urlsplit
+
+PROGRAM = os.environ.get("LANTERNFOLD") or str(Path(__file__).resolve().parent.parent / "target/release/lanternfold")
+PATIENCE = 45  # longer than any wait that the checker allows
+SLOT = 262144
+EXITS = {0: "ok", 3: "not_found", 4: "refused", 5: "verification", 7: "unknown_outcome"}
+EPOCH = time.time() - time.monotonic()
+
+
+def now():
+    """Unix time that never steps."""
+    return EPOCH + time.monotonic()
+
+
+def digest(data):
+    return hashlib.sha256(data).hexdigest()
+
+
+class Record:
+    """A file of JSON lines that many threads add to."""
+
+    def __init__(self, path):
+        self.file, self.lock = open(path, "w"), threading.Lock()
+
+    def add(self, **line):
+        with self.lock:
+            print(json.dumps(line), file=self.file, flush=True)
+        return line
+
+    def claim(self, what, held, detail=""):
+        self.add(claim=what, held=bool(held), detail=str(detail)[:400], at=now())
+
+    def call(self, client, op, name, body=None):
+        line = {"op": op, "client": client.name, "name": name}
+        if op == "put":
+            line["sha256"] = digest(body)
+        line["start"] = now()
+        line.update(client.call(op, name, body))
+        return self.add(**line, end=now())
+
+
+class Command:
+    """A device that runs the command once for each operation. A forgetful one is a new device every time."""
+
+    def __init__(self, name, profile, folder, direct=False, forgetful=False):
+        self.name, self.profile, self.direct, self.forgetful = name, str(profile), direct, forgetful
+        self.folder = Path(folder) / name
+        self.folder.mkdir(exist_ok=True)
+
+    def run(self, *words, state=None):
+        words = [PROGRAM, *words, "--profile", self.profile, "--state", state or self.folder / "state"]
+        return subprocess.run(words, capture_output=True, text=True, errors="replace", timeout=PATIENCE)
+
+    def call(self, op, name, body):
+        with tempfile.TemporaryDirectory(dir=self.folder) as scratch:
+            file = Path(scratch) / "document"
+            if op == "put":
+                file.write_bytes(body)
+            words = {
+                "get": ["get", name, "-o", file, "--json"] + ["--direct"] * self.direct,
+                "put": ["put", file, "--name", name],
+                "delete": ["rm", name],
+            }[op]
+            try:
+                ran = self.run(*words, state=Path(scratch) / "state" if self.forgetful else None)
+            except subprocess.TimeoutExpired:
+                return {"outcome": "stalled"}
+            got = {"outcome": EXITS.get(ran.returncode, f"exit {ran.returncode}")}
+            if self.forgetful:
+                got["client"] = f"{self.name}/{Path(scratch).name}"
+            if ran.returncode:
+                got["message"] = ran.stderr.strip()[-300:]
+                if op == "get" and file.exists():
+                    got["outcome"] = "file left by a failure"
+            elif op == "get":
+                got.update(snapshot=json.loads(ran.stdout)["snapshot"], sha256=digest(file.read_bytes()))
+            return got
+
+
+class Room:
+    """A device that keeps a reading room open."""
+
+    def __init__(self, name, profile, folder, direct=False):
+        self.name, self.life = name, 0
+        self.words = [PROGRAM, "open", "--no-browser", "--profile", profile, "--state", Path(folder) / name]
+        self.words += ["--direct"] * direct
+        self.open()
+
+    def open(self):
+        self.process = subprocess.Popen(self.words, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
+        self.address = urlsplit(self.process.stdout.readline().strip())
+        deadline = now() + PATIENCE
+        while self.request("POST", "refresh")[0] != 200 and now() < deadline:
+            time.sleep(0.3)
+        self.life += 1  # odd while it is open
+
+    def close(self):
+        self.life += 1
+        self.process.kill()
+        self.process.wait()
+
+    def request(self, method, path, body=None):
+        address = self.address
+        connection = http.client.HTTPConnection(address.netloc, timeout=PATIENCE)
+        try:
+            connection.request(method, f"{address.path}v1/{path}", body)
+            reply = connection.getresponse()
+            return reply.status, reply.headers, reply.read()
+        finally:
+            connection.close()
+
+    def call(self, op, name, body):
+        life = self.life
+        try:
+            status, headers, data = self.request(op.upper(), "document?" + urlencode({"name": name}), body)
+        except TimeoutError:
+            return {"outcome": "stalled"}
+        except (OSError, http.client.HTTPException) as error:
+            return {"outcome": "room died" if life == self.life and life % 2 else "closed", "message": repr(error)}
+        if status != 200:
+            problem = json.loads(data)
+            outcome = problem["error"] if life % 2 or problem["error"] != "no_catalog" else "closed"
+            return {"outcome": outcome, "message": problem["message"]}
+        if op == "get":
+            return {"outcome": "ok", "snapshot": int(headers["Lanternfold-Snapshot"]), "sha256": digest(data)}
+        return {"outcome": "ok", "snapshot": json.loads(data)["snapshot"]}
+
+
+class Load:
+    """Readers and writers who fight over a few names. Each acknowledged write is read at once by another device."""
+
+    def __init__(self, record, profile, folder, documents, readers=12, writers=4, pause=0.3):
+        self.record, self.documents, self.pause = record, documents, pause
+        self.prefix, self.serial = f"audit/{os.urandom(4).hex()}/", itertools.count()
+        self.hot, self.written = [f"{self.prefix}hot-{i}" for i in range(6)], set()
+        self.rooms = [Room(f"room-{i}", profile, folder) for i in range(3)]
+        self.rooms.append(Room("room-direct", profile, folder, direct=True))
+        shared = Command("command", profile, folder)
+        commands = [shared, shared, Command("command-direct", profile, folder, direct=True)]
+        commands.append(Command("newcomer", profile, folder, forgetful=True))
+        self.devices = self.rooms[:3] * 3 + self.rooms[3:] + commands
+        self.stopping, self.threads = threading.Event(), []
+        for i in range(readers):
+            self.repeat(self.read, self.rooms[i % 3], pause)
+        for device in self.rooms[3:] + commands:
+            self.repeat(self.read, device, max(pause, 1))
+        for i in range(writers):
+            self.repeat(self.write, self.rooms[i % 3], 0.4)
+        self.repeat(self.write, shared, 1)
+        self.repeat(self.feel_machine, None, 0)
+
+    def repeat(self, act, device, pause, until=None):
+        def loop():
+            try:
+                while not (until or self.stopping).wait(random.uniform(0, 2 * pause)):
+                    act(device)
+            except Exception as error:
+                self.record.claim("the recorder understands every reply", False, repr(error))
+
+        self.threads.append(threading.Thread(target=loop, daemon=True))
+        self.threads[-1].start()
+
+    def feel_machine(self, _):
+        """Notes when the recorder itself is kept waiting, to tell a slow machine from a slow library."""
+        before = now()
+        time.sleep(0.1)
+        if now() - before > 0.6:
+            self.record.add(machine_stall=now() - before - 0.1, at=before)
+
+    def read(self, device):
+        names = [random.choice(self.hot), f"doc-{random.randrange(self.documents):06}", self.prefix + "never"]
+        names.append(random.choice(list(self.written) or self.hot))
+        self.record.call(device, "get", random.choices(names, [10, 3, 1, 6])[0])
+
+    def write(self, device):
+        lot = random.random()
+        name = f"{self.prefix}new-{next(self.serial)}" if lot < 0.35 else random.choice(self.hot)
+        self.written.add(name)
+        if lot > 0.88:
+            line = self.record.call(device, "delete", name)
+        else:
+            size = random.choice([16, SLOT, random.randint(16, 4096), random.randint(16, SLOT)])
+            line = self.record.call(device, "put", name, os.urandom(size))
+        if line["outcome"] == "ok":
+            self.record.call(random.choice(self.devices), "get", name)
+
+    def finish(self):
+        """Stops the load. Then a write must work, and every name that anyone tried to write is read once more."""
+        self.stopping.set()
+        for thread in self.threads:
+            thread.join()
+        last = self.record.call(self.rooms[0], "put", self.prefix + "last", os.urandom(99))
+        self.record.claim("writes work after the faults", last["outcome"] == "ok", last.get("message"))
+        names = sorted(self.written)
+
+        def sweep(part):
+            for name in names[part::6]:
+                self.record.call(self.rooms[part % 3], "get", name)
+
+        sweepers = [threading.Thread(target=sweep, args=[part]) for part in range(6)]
+        for thread in sweepers:
+            thread.start()
+        for thread in sweepers:
+            thread.join()
+        for room in self.rooms:
+            room.close()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("profile", help="a writer's")
+    parser.add_argument("record")
+    parser.add_argument("--documents", type=int, required=True, help="how many the library was generated with")
+    parser.add_argument("--seconds", type=float, default=60)
+    parser.add_argument("--readers", type=int, default=32)
+    parser.add_argument("--writers", type=int, default=6)
+    parser.add_argument("--pause", type=float, default=0.3, help="a reader's mean rest, in seconds")
+    parser.add_argument("--slices", type=int, default=1)
+    parser.add_argument("--replicas", type=int, default=1)
+    given = parser.parse_args()
+    record, folder = Record(given.record), tempfile.mkdtemp(prefix="lanternfold-audit.")
+    record.add(slices=given.slices, replicas=given.replicas, at=now())
+    load = Load(record, given.profile, folder, given.documents, given.readers, given.writers, given.pause)
+    print(f"loading from {now():.1f}", flush=True)
+    time.sleep(given.seconds)
+    load.finish()
+    shutil.rmtree(folder)
+
+
+if __name__ == "__main__":
+    main()
