@@ -133,11 +133,11 @@ def check_progress(ops, outages, slices, replicas, figures):
         counts = Counter(i // 40 for role, i in nodes if role == "servers")
         return [counts[cell] for cell in range(slices * replicas)]
 
-    def readable(nodes):  # a slice's cells have adjacent numbers
-        return all(min(down(nodes)[part * replicas:][:replicas]) <= 6 for part in range(slices))
+    def readable(nodes):  # cell = replica * slices + slice
+        return all(min(down(nodes)[part::slices]) <= 6 for part in range(slices))
 
     def hopeless(nodes):  # a share may be answered from any cell of the slice
-        lost = Counter((i // 40 // replicas, i % 40) for role, i in nodes if role == "servers")
+        lost = Counter((i // 40 % slices, i % 40) for role, i in nodes if role == "servers")
         return max(Counter(part for (part, _), cells in lost.items() if cells == replicas).values(), default=0) > 6
 
     for op in ops:

@@ -285,7 +285,7 @@ def cells(record, folder):
         library.wipe(servers=range(120, 160))
         sleep(3)
         library.start(servers=range(120, 160))
-        one_slice = [*range(80, 87), *range(120, 127)]  # the same 7 shares in both of its cells
+        one_slice = [*range(40, 47), *range(120, 127)]  # the same 7 shares in both of its cells
         library.kill(servers=one_slice)
         sleep(5)
         library.start(servers=one_slice)

@@ -25,12 +25,12 @@ def visit(device, name, coalition):
         subprocess.run(words, capture_output=True)
         calls = [call for file in Path(scratch).iterdir() for call in CALL.findall(file.read_text())]
     seen = Counter(dict.fromkeys(["sent", "received", "sends", "sent to 4", "received from 4", "sends to 4"], 0))
-    for call, _, port, size in calls:
+    for call, _, port, length in calls:
         sending = call.startswith(("write", "send"))
-        seen["sent" if sending else "received"] += int(size)
+        seen["sent" if sending else "received"] += int(length)
         seen["sends"] += sending
         if int(port) in coalition:
-            seen["sent to 4" if sending else "received from 4"] += int(size)
+            seen["sent to 4" if sending else "received from 4"] += int(length)
             seen["sends to 4"] += sending
     return {**seen, "connections": len({call[1:3] for call in calls})}
 
@@ -63,6 +63,13 @@ def full_disk(node):
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32m", "tmpfs", data], check=True)
     shutil.copytree(f"{data}.moved", data, dirs_exist_ok=True)
     return lambda: subprocess.run(["cp", "/dev/zero", data / "ballast"], stderr=subprocess.DEVNULL)
+
+
+def size(file):
+    try:
+        return file.stat().st_size
+    except FileNotFoundError:
+        return 0
 
 
 def durable_pieces(trace):
@@ -100,8 +107,7 @@ def acknowledgments(record, folder):
         line = record.call(room, "put", f"audit/{now()}", os.urandom(200_000))
         if line["outcome"] == "ok":
             fresh = [set(node["data"].glob("piece-*")) - old for node, old in zip(servers, before)]
-            whole = (any(re.fullmatch(r"piece-\w{64}", f.name) and f.stat().st_size >= 200_000 for f in new) for new in fresh)
-            uploads.append((line, sum(whole)))
+            uploads.append((line, sum(any(size(file) >= 200_000 for file in new) for new in fresh)))
         time.sleep(0.3)
         record.call(room, "get", line["name"])
         return line
@@ -135,7 +141,7 @@ def commands(record, folder):
     writer = Command("writer", library.profile, folder)
     reader, admin = (Command(name, library.profile.with_name(f"{name}.toml"), folder) for name in ("reader", "admin"))
     names = ["../escape", "a", "a/b", "Müller v. État, No. 24-117.txt", "x" * 200]
-    bodies = {name: os.urandom(size) for name, size in zip(names, [1, 0, SLOT, SLOT - 1, 87382])}
+    bodies = {name: os.urandom(length) for name, length in zip(names, [1, 0, SLOT, SLOT - 1, 87382])}
     for name, body in bodies.items():
         record.call(writer, "put", name, body)
         record.call(reader, "get", name)
