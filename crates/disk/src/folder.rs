@@ -89,10 +89,10 @@ impl Disk for Folder {
 
     async fn overwrite(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         let path = self.0.path.join(name);
-        self.blocking(move |_| match File::options().write(true).open(&path) {
-            Ok(file) => file.write_all_at(&bytes, 0).and_then(|()| file.sync_data()),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => crate::replace(&path, &bytes),
-            Err(error) => Err(error),
+        self.blocking(move |_| {
+            let file = File::options().write(true).open(path)?;
+            file.write_all_at(&bytes, 0)?;
+            file.sync_data()
         })
         .await
     }

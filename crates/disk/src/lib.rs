@@ -26,7 +26,8 @@ pub trait Disk: Send + Sync {
     async fn write(&self, files: Vec<(String, Bytes)>) -> io::Result<()>;
 
     /// Durably writes over the start of a small file. Several times quicker than `write`, as it leaves the file
-    /// system's journal alone, but a crash may tear it.
+    /// system's journal alone, but a crash may tear it. The file must exist, and its last `write` must have succeeded:
+    /// this does not make its name durable.
     async fn overwrite(&self, name: &str, bytes: Bytes) -> io::Result<()>;
 
     /// Removes those of the files that exist. A crash may bring them back.

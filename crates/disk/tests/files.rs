@@ -29,10 +29,11 @@ async fn files_outlast_the_folder_being_closed_and_are_their_owners_alone() {
 }
 
 #[tokio::test]
-async fn overwriting_creates_a_file_or_changes_its_start() {
+async fn overwriting_changes_the_start_of_a_file_and_never_creates_one() {
     let path = tempdir().unwrap();
     let folder = Folder::open(path.path()).unwrap();
-    folder.overwrite("head", "first".into()).await.unwrap();
+    assert_eq!(folder.overwrite("head", "first".into()).await.unwrap_err().kind(), ErrorKind::NotFound);
+    folder.write(vec![("head".into(), "first".into())]).await.unwrap();
     folder.overwrite("head", "wo".into()).await.unwrap();
     assert_eq!(folder.read("head").await.unwrap(), b"worst");
 }

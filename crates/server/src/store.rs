@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fmt, io};
 
 use bytes::Bytes;
@@ -32,6 +33,8 @@ pub(crate) struct Store {
     disk: Arc<dyn Disk>,
     /// The head file to write next. Held while it is written.
     pub next_head: tokio::sync::Mutex<bool>,
+    /// Whether the last try at writing that file did not succeed, so that even its name may not be durable.
+    head_in_doubt: AtomicBool,
     blobs: Mutex<BTreeSet<File>>,
     /// Why the last write failed, if it did.
     trouble: Mutex<Option<String>>,
@@ -40,7 +43,13 @@ pub(crate) struct Store {
 impl Store {
     /// Returns the store, and the head and the manifests that are intact in it.
     pub async fn open(disk: Arc<dyn Disk>) -> io::Result<(Self, Option<Head>, Vec<Manifest>)> {
-        let mut store = Self { disk, next_head: false.into(), blobs: Mutex::default(), trouble: Mutex::default() };
+        let mut store = Self {
+            disk,
+            next_head: false.into(),
+            head_in_doubt: false.into(),
+            blobs: Mutex::default(),
+            trouble: Mutex::default(),
+        };
         let files = store.list().await?;
         let mut newest = None;
         for which in [false, true] {
@@ -114,10 +123,12 @@ impl Store {
     }
 
     pub async fn write_head(&self, which: &mut bool, head: &Head) -> Result<(), Refusal> {
-        self.disk
-            .overwrite(&File::Head(*which).to_string(), head_file(head))
-            .await
-            .map_err(|error| self.note(error))?;
+        let (name, bytes) = (File::Head(*which).to_string(), head_file(head));
+        let in_doubt = self.head_in_doubt.swap(true, Relaxed);
+        if in_doubt || self.disk.overwrite(&name, bytes.clone()).await.is_err() {
+            self.disk.write(vec![(name, bytes)]).await.map_err(|error| self.note(error))?;
+        }
+        self.head_in_doubt.store(false, Relaxed);
         *which = !*which;
         Ok(())
     }

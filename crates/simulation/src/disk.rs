@@ -145,7 +145,7 @@ impl Drive {
 
     async fn overwrite(self: Arc<Self>, name: String, bytes: Bytes) -> io::Result<()> {
         if !self.0.lock().files.contains_key(&name) {
-            return self.write(vec![(name, bytes)]).await;
+            return Err(io::ErrorKind::NotFound.into());
         }
         {
             let platter = &mut *self.0.lock();
