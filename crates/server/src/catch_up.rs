@@ -27,6 +27,7 @@ impl Server {
             tracing::debug!(%refusal, "waiting for peers");
             sleep(RETRY_PAUSE).await;
         }
+        let mut dissenters = 0;
         for turn in self.share + 1.. {
             let fleet = self.fleet();
             let own = fleet.roster.cells.iter().position(|cell| cell.servers[self.share].key == self.key.public());
@@ -38,7 +39,13 @@ impl Server {
             if let Ok(Ok(status)) = timeout(GOSSIP_PAUSE, peer.call(GetStatus)).await
                 && let Some(head) = status.head
             {
-                _ = self.learn(head).await;
+                match self.learn(head).await {
+                    Err(Refusal::Fork(_)) => dissenters += 1,
+                    _ if peer.node.key != self.key.public() => dissenters = 0,
+                    _ => {}
+                }
+                // Fewer may be the ones that are astray.
+                self.ledger.lock().forked |= dissenters > self.scheme.silent;
             }
             // Repair passes over copies behind doubtful links, so something else must find out that they are back.
             let siblings = fleet.cells.iter().map(|cell| &cell[self.share]);
@@ -134,6 +141,7 @@ impl Server {
                 Err(refusal) => {
                     tracing::debug!(%refusal, snapshot = head.number(), "cannot fetch manifests yet");
                     self.ledger.lock().stuck_since.get_or_insert_with(Instant::now);
+                    self.ledger.lock().forked |= matches!(refusal, Refusal::Fork(_));
                     sleep(RETRY_PAUSE).await;
                 }
             }

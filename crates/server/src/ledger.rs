@@ -45,6 +45,8 @@ pub struct Ledger {
     pub memory_is_damaged: bool,
     /// Since when every try to fetch the manifests that lead to `head` has failed.
     pub stuck_since: Option<Instant>,
+    /// Whether the other servers have gone on without a snapshot that was applied here.
+    pub forked: bool,
 }
 
 struct Snapshot {
@@ -82,6 +84,7 @@ impl Ledger {
             unwanted: Vec::new(),
             memory_is_damaged: false,
             stuck_since: None,
+            forked: false,
         }
     }
 
@@ -137,7 +140,7 @@ impl Ledger {
     }
 
     pub fn apply(&mut self, update: &Update) {
-        self.stuck_since = None;
+        (self.stuck_since, self.forked) = (None, false);
         let mut view = self.snapshots.back().map(|snapshot| View::clone(&snapshot.view)).unwrap_or_default();
         if let Some(checkpoint) = &update.checkpoint {
             view.resize(checkpoint.stripes().len());

@@ -56,7 +56,13 @@ impl Server {
         let stuck = ledger.stuck_since.filter(|since| since.elapsed() > STUCK_AFTER).map(|_| {
             "no peer has the newest snapshot's manifests; if disks were restored, bring back newer ones".to_owned()
         });
-        let trouble = damaged.or_else(|| self.store.trouble()).or(stuck);
+        let forked = ledger.forked.then(|| {
+            format!(
+                "this server's snapshot {applied} is not in the others' history, as after a register was set back; \
+                 restart this server to drop it"
+            )
+        });
+        let trouble = damaged.or(forked).or_else(|| self.store.trouble()).or(stuck);
         let state = match head {
             _ if trouble.is_some() => State::Blocked,
             _ if !ledger.informed || applied == 0 => State::Starting,
