@@ -4,13 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use lanternfold_catalog::{Head, Manifest};
 use lanternfold_client::Options;
 use lanternfold_history::Outcome;
+use lanternfold_protocol::Service;
+use lanternfold_protocol::messages::{Publish, Request, State};
 use lanternfold_trust::{Role, Roster};
 use tokio::time::sleep;
 
 use crate::dice;
-use crate::disk::Ailment;
+use crate::disk::{Ailment, Files};
 use crate::ending::heal;
 use crate::faults::{Blow, publish, restore, strike};
 use crate::load::{Load, NAMES, Person};
@@ -208,4 +211,71 @@ fn a_rebuild_asks_again_after_a_reset_rather_than_wait_for_servers_that_are_gone
         let outcome = load.get(&writer, load.name(0)).await;
         assert!(matches!(outcome, Outcome::Read { .. }), "{outcome:?}");
     });
+}
+
+/// The first server's syncs fail for a commit and then for `spell`. They work again just as a commit needs its head.
+async fn need_a_head_after_failing_syncs(load: &Load, spell: Duration) {
+    let (library, writer) = (&load.library, load.person(Role::Writer));
+    let (librarian, servers) = (library.machine("librarian-0"), library.cells().concat());
+    strike(library, &servers[0], Blow::Disk(Ailment::FailingSync));
+    load.write(&writer, load.name(0), true).await;
+    sleep(spell).await;
+    librarian.state.lock().trap = Some((Step::BeforeSwap, 1));
+    let move_the_outage = async {
+        librarian.trapped.notified().await;
+        sleep(SECOND / 20).await;
+        restore(library, &servers[0]);
+        servers[1..=library.shape.scheme.silent].iter().for_each(|server| strike(library, server, Blow::Kill));
+        restore(library, &librarian);
+    };
+    let ((), outcome) = tokio::join!(biased; move_the_outage, load.write(&writer, load.name(1), true));
+    assert!(matches!(outcome, Outcome::Acknowledged { .. }), "{outcome:?}");
+}
+
+#[test]
+fn a_head_is_durable_although_the_scrub_tried_the_disk_while_syncs_failed() {
+    holds(Shape::small(), async |load| need_a_head_after_failing_syncs(load, 12 * SECOND).await);
+}
+
+#[test]
+fn a_head_is_durable_although_its_file_was_created_while_syncs_failed() {
+    holds(Shape::small(), async |load| {
+        let (library, server) = (&load.library, load.library.machine("server-0.0"));
+        strike(library, &server, Blow::Kill);
+        server.drive.replace(Files::new());
+        restore(library, &server);
+        sleep(3 * SECOND).await;
+        need_a_head_after_failing_syncs(load, SECOND / 10).await;
+    });
+}
+
+#[test]
+fn a_server_that_took_a_head_which_lost_says_so_and_is_healed_by_a_restart() {
+    for library_moves_on in [false, true] {
+        holds(Shape::small(), async |load| {
+            let (library, machine) = (&load.library, load.library.machine("server-0.0"));
+            let cut_off = async || {
+                sleep(SECOND / 20).await;
+                strike(library, &machine, Blow::Cut);
+            };
+            let librarian = stage_in_vain(load, cut_off).await;
+            // What that librarian would publish, had it woken to a register that was set back.
+            let manifests = machine.drive.files().into_iter().filter(|(name, _)| name.starts_with("manifest"));
+            let lost = manifests.map(|(_, file)| Manifest::parse(file).unwrap()).max_by_key(|one| one.number).unwrap();
+            let head = Head::sign(&load.person(Role::Reader).client.fleet().library, &lost, &librarian.key);
+            let server = machine.state.lock().server.clone().unwrap();
+            server.clone().handle(Request::Publish(Publish(head))).await.unwrap();
+            if library_moves_on {
+                load.write(&load.person(Role::Writer), load.name(1), true).await;
+            }
+            restore(library, &machine);
+            sleep(8 * SECOND).await;
+            let status = server.status();
+            let says_so = status.trouble.as_ref().is_some_and(|why| why.contains("not in the others' history"));
+            assert!(status.state == State::Blocked && says_so, "{status:?}");
+            strike(library, &machine, Blow::Kill);
+            [&machine, &librarian].into_iter().for_each(|one| restore(library, one));
+            heal(load).await;
+        });
+    }
 }
