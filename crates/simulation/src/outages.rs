@@ -16,6 +16,8 @@ use crate::report::{self, now, seconds};
 /// After a librarian, the register or too many servers were out, how long until writes must flow again.
 const WRITES_RESUME: Micros = 5 * SECOND;
 const LONGEST_RETRIEVAL: Micros = 5 * SECOND;
+/// How long a write may wait while too many servers are out, and the librarians and the register are in order.
+const LONGEST_REFUSAL: Micros = 5 * SECOND;
 /// Whatever fails: a writer in doubt begins tries for 12 s, and the last may meet a slow register and an outage.
 const LONGEST_WRITE: Micros = 20 * SECOND;
 
@@ -31,6 +33,7 @@ struct Condition {
     /// Readers with this version of the roster, or a later one, know a sound cell of every slice.
     readable_with: Option<u64>,
     may_refuse_writes: bool,
+    must_refuse_writes: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -60,6 +63,8 @@ pub fn observe(library: &Library) {
             sound_since[cell.slice].get_or_insert(cell.since);
         }
         condition.may_refuse_writes |= !is_sound;
+        let stopped = servers.iter().filter(|machine| !machine.is_running()).count();
+        condition.must_refuse_writes |= !has_changed && stopped > scheme.silent;
     }
     let founding = library.rosters.lock()[0].clone();
     for retired in founding.cells.iter().filter(|old| roster.cells.iter().all(|cell| cell.id != old.id)) {
@@ -73,14 +78,14 @@ pub fn observe(library: &Library) {
     condition.out.extend(relays.iter().enumerate().filter_map(|(at, relay)| Some((Node::Relay(at), is_out(relay)?))));
     condition.readable_with = sound_since.into_iter().try_fold(1, |newest, since| Some(since?.max(newest)));
     let register = library.register.lock();
-    let is_failing_over = register.ailment.is_some()
-        || register.late > 0
-        || condition.out.keys().any(|node| matches!(node, Node::Librarian(_)));
-    if is_failing_over {
-        condition.may_refuse_writes = true;
+    if register.ailment.is_some() || register.late > 0 {
+        // The history knows no register, and to a writer this is the same.
+        condition.out.entry(Node::Librarian(0)).or_insert(Out::Maybe);
+    }
+    if condition.out.keys().any(|node| matches!(node, Node::Librarian(_))) {
         // The 5 s for a refusal are for an outage of servers. A writer that has lost its librarian too cannot know of
         // that, and rightly goes on trying to learn what became of its write.
-        condition.out.values_mut().for_each(|out| *out = Out::Maybe);
+        (condition.may_refuse_writes, condition.must_refuse_writes) = (true, false);
     }
 
     let changes = &mut library.outages.lock().changes;
@@ -117,6 +122,9 @@ impl Outages {
         if returned - called > if is_get { LONGEST_RETRIEVAL } else { LONGEST_WRITE } {
             report::violation(format!("PromptRefusal: {} took too long", what()));
         }
+        if self.longest_wait_for_a_refusal(*called, *returned) > LONGEST_REFUSAL {
+            report::violation(format!("PromptRefusal: {} waited over 5 s in an outage of servers alone", what()));
+        }
         let from = called - if is_get { 0 } else { WRITES_RESUME };
         let first = self.changes.partition_point(|&(at, _)| at < from).saturating_sub(1);
         let mut during = self.changes[first..].iter().take_while(|(at, _)| at <= returned);
@@ -126,6 +134,22 @@ impl Outages {
         if !is_excused && !matches!(outcome, Outcome::Read { .. } | Outcome::Acknowledged { .. }) {
             report::violation(format!("Completion: {} failed with no outage to excuse it: {outcome:?}", what()));
         }
+    }
+
+    /// The history's checker excuses all of a write that met a failing librarian. This excuses only that part of it.
+    fn longest_wait_for_a_refusal(&self, called: Micros, returned: Micros) -> Micros {
+        let (mut longest, mut until) = (0, returned);
+        for (at, then) in self.changes.iter().rev() {
+            if then.must_refuse_writes {
+                longest = longest.max(until - called.max(*at));
+            } else {
+                until = *at;
+            }
+            if *at <= called {
+                break;
+            }
+        }
+        longest
     }
 
     /// The same record, for the history's checker. To that, a cut that is not done until it heals only may have bitten.
