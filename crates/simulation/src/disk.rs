@@ -136,11 +136,15 @@ impl Drive {
         if self.ailment() == Some(Ailment::Full) {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        for (name, bytes) in files {
+        for (name, bytes) in files.clone() {
             report::trace(&name);
             self.0.lock().set(name, Some(bytes));
         }
-        self.sync(|platter| platter.unsynced.clear()).await
+        self.sync(|platter| {
+            platter.unsynced.clear();
+            files.iter().for_each(|(name, bytes)| platter.note_synced(name, bytes));
+        })
+        .await
     }
 
     async fn overwrite(self: Arc<Self>, name: String, bytes: Bytes) -> io::Result<()> {
@@ -149,10 +153,14 @@ impl Drive {
         }
         {
             let platter = &mut *self.0.lock();
-            let before = platter.files.insert(name.clone(), bytes).expect("the file exists");
+            let before = platter.files.insert(name.clone(), bytes.clone()).expect("the file exists");
             platter.overwritten.entry(name.clone()).or_insert(before);
         }
-        self.sync(|platter| _ = platter.overwritten.remove(&name)).await
+        self.sync(|platter| {
+            platter.overwritten.remove(&name);
+            platter.note_synced(&name, &bytes);
+        })
+        .await
     }
 
     async fn sync(&self, synced: impl FnOnce(&mut Platter)) -> io::Result<()> {
@@ -173,6 +181,15 @@ impl Platter {
         };
         let before = self.overwritten.remove(&name).or(before);
         self.unsynced.entry(name).or_insert(before);
+    }
+
+    /// A head whose bit was flipped between its write and its sync was destroyed just like one flipped a moment later.
+    fn note_synced(&mut self, name: &str, written: &Bytes) {
+        let was_flipped = self.destroyed.contains(name) && self.durable(name).is_some_and(|stored| stored != written);
+        if let Some(head) = was_flipped.then(|| parse_head(written)).flatten() {
+            tracing::info!("A bit of head {} was flipped while it was being synced", head.number());
+            self.destroyed_head = self.destroyed_head.max(head.number());
+        }
     }
 
     /// The contents, if they would be there whichever unsynced changes were lost.
