@@ -16,7 +16,7 @@ use crate::{dice, ending};
 /// A library, its load and its faults, all drawn from `seed`.
 pub fn at_random(seed: u64) -> Report {
     run(seed, Shape::draw, async |load| {
-        let end = Instant::now() + dice::millis(10_000..=20_000);
+        let end = Instant::now() + dice::millis(12_000..=30_000);
         tokio::join!(biased; load.run(end), Faults::run(load.library.clone(), end));
         ending::heal(load).await;
         if dice::one_in(6) {

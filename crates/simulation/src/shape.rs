@@ -15,16 +15,16 @@ pub struct Shape {
 }
 
 impl Shape {
-    /// A quarter are the real [40, 24] code. In the smaller ones, as in that, a retrieval needs every server that
+    /// Three in ten are the real [40, 24] code. In the smaller ones, as in that, a retrieval needs every server that
     /// is not allowed to be silent, and their runs cost a fraction as much.
     pub fn draw() -> Self {
-        let (servers, seats, colluders, silent) = match dice::below(8) {
-            0..2 => (40, 24, 4, 6),
-            2 => (16, 8, 2, 3),
+        let (servers, seats, colluders, silent) = match dice::below(10) {
+            0..3 => (40, 24, 4, 6),
+            3..5 => (16, 8, 2, 3),
             _ => (10, 4, 1, 2),
         };
         let several = |rarity| 1 + usize::from(dice::one_in(rarity));
-        let (slices, replicas) = if servers == 10 { (several(3), several(2)) } else { (several(16), several(12)) };
+        let (slices, replicas) = if servers == 10 { (several(3), several(2)) } else { (several(10), several(8)) };
         let axes = dice::within(1..=2);
         let lanes = servers - silent - (seats + axes * colluders - 1);
         // The larger slot is the least that gives stripes of two widths.
@@ -34,8 +34,7 @@ impl Shape {
             scheme: settings.try_into().expect("the settings are valid"),
             replicas,
             librarians: dice::within(2..=3),
-            // Their probes are retrievals too, and a large part of the cost.
-            relays: dice::pick(if servers == 40 { &[0, 0, 1, 2] } else { &[0, 1, 2, 2] }),
+            relays: dice::within(0..=2),
             documents: dice::pick(&[0, seats, 5 * seats]),
         }
     }
