@@ -7,12 +7,14 @@ use bytes::Bytes;
 use lanternfold_catalog::{Name, Receipt, WriteId};
 use lanternfold_protocol::messages::{GetStatus, Write};
 use lanternfold_protocol::{Peer, Refusal};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{Client, Error};
 
 /// No new try begins after this long, unless an earlier one may have been applied: that is worth finding out.
 const PATIENCE: Duration = Duration::from_millis(2000);
+/// Once a librarian has turned a write down. The next may wait 3 s for the register, and a refusal is due within 5.
+const PATIENCE_WHEN_REFUSED: Duration = Duration::from_millis(1500);
 const PATIENCE_WHEN_IN_DOUBT: Duration = Duration::from_secs(12);
 /// For a librarian that shows signs of life but does not finish.
 const CALL_LIMIT: Duration = Duration::from_secs(60);
@@ -40,11 +42,19 @@ impl Client {
         }
         let mut write = Write { id, after: 0, name, document };
         let (mut maybe_applied, mut tries) = (false, 0);
+        let mut turned_down: Option<Refusal> = None;
         loop {
             let fleet = self.fleet();
             let turn = shared.librarian.load(Relaxed);
             let librarian = &fleet.librarians[turn % fleet.librarians.len()];
-            let refusal = match self.base(librarian).await {
+            let base = match turned_down.as_ref().filter(|_| !maybe_applied) {
+                None => self.base(librarian).await,
+                Some(refusal) => match timeout_at(started + PATIENCE_WHEN_REFUSED, self.base(librarian)).await {
+                    Ok(base) => base,
+                    Err(_) => return Err(refusal.clone().into()),
+                },
+            };
+            let refusal = match base {
                 Err(refusal) => refusal,
                 Ok(base) => {
                     if !maybe_applied {
@@ -73,6 +83,9 @@ impl Client {
                 }
             }
             tries += 1;
+            if matches!(refusal, Refusal::Unavailable(_)) {
+                turned_down = Some(refusal.clone());
+            }
             let retry = match &refusal {
                 Refusal::Denied(_) | Refusal::Invalid(_) => false,
                 Refusal::Expired(_) => !maybe_applied && started.elapsed() < PATIENCE,
@@ -86,7 +99,9 @@ impl Client {
                 return Err(match refusal {
                     Refusal::Undecided(why) => Error::UnknownOutcome(why),
                     _ if maybe_applied => Error::UnknownOutcome(refusal.to_string()),
-                    _ if silent => Error::unavailable("no librarian can be reached"),
+                    _ if silent => {
+                        turned_down.map_or_else(|| Error::unavailable("no librarian can be reached"), Error::from)
+                    }
                     _ => refusal.into(),
                 });
             }

@@ -279,3 +279,21 @@ fn a_server_that_took_a_head_which_lost_says_so_and_is_healed_by_a_restart() {
         });
     }
 }
+
+#[test]
+fn a_write_that_one_librarian_refused_is_not_kept_waiting_by_another_that_is_silent() {
+    holds(Shape { librarians: 3, ..Shape::small() }, async |load| {
+        let (library, early, late) = (&load.library, load.person(Role::Writer), load.person(Role::Writer));
+        load.write(&early, load.name(0), true).await;
+        sleep(2 * SECOND).await;
+        strike(library, &library.machine("librarian-1"), Blow::PowerLoss);
+        let servers = &library.cells()[0][..=library.shape.scheme.silent];
+        servers.iter().for_each(|server| strike(library, server, Blow::PowerLoss));
+        // It shares the first one's refusal, and so gets it with a little patience left.
+        let follow = async {
+            sleep(SECOND / 4).await;
+            load.write(&late, load.name(1), true).await
+        };
+        tokio::join!(biased; load.write(&early, load.name(0), true), follow);
+    });
+}
