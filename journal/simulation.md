@@ -27,7 +27,7 @@ implementation of that contract: TLS, framing and the listener's limits are not 
 no seeded generator is within the reader's reach. Nothing that a node decides may depend on them, and the trace that the
 test of determinism compares leaves their bytes out. Two changes were needed: `Client::write` takes the write's id,
 which is part of a manifest's hash, and a reader asks for a newer roster in turn rather than at random. Signatures and
-sealing are about 40% of a run's time, so a quarter of the seeds use the [40, 24] code and the rest [16, 8] or [10, 4],
+sealing are about 40% of a run's time, so three in ten of the seeds use the [40, 24] code and the rest [16, 8] or [10, 4],
 with up to two slices, two replicas and two relays.
 
 **Stricter than a history can be.** The history's checkers give a node 5 s to rejoin. The simulation sees the truth, and
@@ -59,10 +59,23 @@ should be about a minute, and on two cores about 12; neither was measured. The l
 hundred, so a longer search is likely to find more.
 
 The next run, after unrelated changes, did: a write was acknowledged with its head durable on 7 disks of 10, where 8 are
-needed. One server had just recovered from failing syncs. The likely cause is that the scrub tried the disk by replacing
-a head's file, the folder's sync failed, and a later head was written over a file whose name was not durable. The scrub
-now tries the disk with a manifest. This one has no story of its own yet, and a head's file that is first created
-while syncs fail has the same weakness.
+needed. One server had just recovered from failing syncs. The scrub had tried the disk by replacing a head's
+file, the folder's sync had failed, and a later head was written over a file whose name was not durable. Trying the disk
+with a manifest instead closed only that way in: a head's file that was first created while syncs failed did the same.
+Each has a story, which ends with 7 disks of 10 on the old code. Now a head's file is written afresh after any failure.
+
+## An independent review
+
+It restored the first workload, which had been cut to save time: 12 to 30 s of faults rather than 10 to 20, and more
+libraries of 40 servers, with more cells and relays. It also narrowed the excuse for failing librarians (below). Then 4
+seeds of 1,000 had a write, never in doubt, wait over 5 s for its refusal (5.05 to 5.7 s). One librarian had turned it
+down just inside the writer's 2 s of patience, and the next was silent or waited 3 s for the register. After a refusal
+no try now begins later than 1.5 s. By the arithmetic 5 s can still be passed, in an outage of servers, if the first
+librarian is silent and so is a second or the register. The check does not excuse that.
+
+It also confirmed that a server which takes a head that lost, as only a register that was set back allows, stays on it,
+and that it called itself ready until the next commit. It now says that it is blocked and must be restarted, which heals
+it. It does not drop its history by itself: if it is the others that were restored from old copies, its own is the true one.
 
 ## Does silence mean anything?
 
@@ -86,7 +99,11 @@ put in by hand, once, and run against seeds 0 to 19:
 - It demanded that a reader use a new replica of which it could not have heard, with all the servers that it knew out.
 - It demanded that a write be refused within 5 s of an outage of servers even while librarians or the register were
   failing too. Such writes took 5.5 to 6.6 s. A writer in doubt tries for 12 s to learn what became of its write, and
-  cannot know about the servers. The limit is 20 s in that case, and 5 s for servers alone and for every retrieval.
+  cannot know about the servers. The first excuse for this was too wide: it hid the outage of servers from every check.
+  Now only a write that may be in doubt is excused, for 17 s, and not for 5 s on end of an outage of servers alone. No
+  write may take over 20 s, and no retrieval over 5 s.
+- It took a head whose bit it flipped between the write and its sync for one that was never stored, although it excused
+  the same flip a moment later. One seed in 1,000 did that to two servers at once.
 
 ## What it does not cover
 
