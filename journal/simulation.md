@@ -70,7 +70,8 @@ It restored the first workload, which had been cut to save time: 12 to 30 s of f
 libraries of 40 servers, with more cells and relays. It also narrowed the excuse for failing librarians (below). Then 4
 seeds of 1,000 had a write, never in doubt, wait over 5 s for its refusal (5.05 to 5.7 s). One librarian had turned it
 down just inside the writer's 2 s of patience, and the next was silent or waited 3 s for the register. After a refusal
-no try now begins later than 1.5 s. By the arithmetic 5 s can still be passed, in an outage of servers, if the first
+no try now begins later than 1.5 s. That exposed a librarian which refused writes for want of the newest roster, and
+whose writers had got through by retrying: it now sends them on. By the arithmetic 5 s can still be passed, in an outage of servers, if the first
 librarian is silent and so is a second or the register. The check does not excuse that.
 
 It also confirmed that a server which takes a head that lost, as only a register that was set back allows, stays on it,

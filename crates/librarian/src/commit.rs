@@ -41,6 +41,8 @@ pub struct Committer {
     pending: Vec<Pending>,
     /// Turns in a row that had writes to commit, and lost to another librarian.
     fruitless_turns: usize,
+    /// Whether this turn failed since another librarian commits under a newer roster. Our writers are sent on to it.
+    lacks_roster: bool,
     shelf: Shelf,
     checkpoints: Checkpoints,
 }
@@ -61,6 +63,7 @@ impl Committer {
             undecided: None,
             pending: Vec::new(),
             fruitless_turns: 0,
+            lacks_roster: false,
             shelf: Shelf::new(SHELF_BYTES),
             checkpoints: Checkpoints::default(),
         }
@@ -197,6 +200,7 @@ impl Committer {
     async fn publish(&mut self, fleet: &Fleet) -> Result<(), Refusal> {
         let Current { seating, manifest } = self.current.as_ref().expect("the register was followed");
         if manifest.roster > fleet.roster.version {
+            self.lacks_roster = true;
             return Err(Refusal::Unavailable("this librarian has yet to learn the newest roster".into()));
         }
         let head = self.published.unwrap_or_else(|| Head::sign(&fleet.library, manifest, &self.librarian.key));
@@ -280,9 +284,12 @@ impl Committer {
             }
             other => other.to_string(),
         };
+        let lacks_roster = std::mem::take(&mut self.lacks_roster);
         for Pending { reply, in_doubt, .. } in self.pending.drain(..) {
             _ = reply.send(Err(if in_doubt {
                 Refusal::Undecided(why.clone())
+            } else if lacks_roster {
+                Refusal::Behind
             } else {
                 Refusal::Unavailable(why.clone())
             }));
