@@ -74,6 +74,9 @@ no try now begins later than 1.5 s. That exposed a librarian which refused write
 whose writers had got through by retrying: it now sends them on. By the arithmetic 5 s can still be passed, in an outage of servers, if the first
 librarian is silent and so is a second or the register. The check does not excuse that.
 
+After that seeds 0 to 999 passed: 295 of the [40, 24] code, 55,091 commits, 65,938 retrievals and 462,605 acknowledged
+writes, in 24 minutes of processor time, and 216 s on 12 threads of the same busy Xeon.
+
 It also confirmed that a server which takes a head that lost, as only a register that was set back allows, stays on it,
 and that it called itself ready until the next commit. It now says that it is blocked and must be restarted, which heals
 it. It does not drop its history by itself: if it is the others that were restored from old copies, its own is the true one.
