@@ -49,7 +49,7 @@ impl From<Refusal> for Error {
             Refusal::Throttled => Self::Refused(Cause::Throttled),
             Refusal::Behind => Self::Refused(Cause::Deadline),
             Refusal::Missing => {
-                Self::unavailable("the servers do not have a snapshot that this device has already seen")
+                Self::unavailable("the servers have lost a snapshot that was committed; tell the library's tenant")
             }
             _ => Self::unavailable(refusal.to_string()),
         }

@@ -95,7 +95,8 @@ impl Client {
                     Some(State::Blocked) => "blocked",
                 },
                 snapshot: Some(applied).filter(|&applied| applied > 0),
-                behind: if applied > 0 { snapshot.saturating_sub(applied) } else { 0 },
+                // A relay holds no snapshot, and only reports the one it last saw.
+                behind: if applied > 0 && role != Role::Relay { snapshot.saturating_sub(applied) } else { 0 },
                 missing_pieces,
                 retrievals,
                 trouble,

@@ -149,7 +149,7 @@ impl Store {
     }
 
     fn note(&self, error: io::Error) -> Refusal {
-        let trouble = format!("cannot write to the disk: {error}");
+        let trouble = format!("a server cannot write to its disk: {error}");
         if self.trouble.lock().replace(trouble.clone()).is_none() {
             tracing::error!(%error, "cannot write to the disk");
         }
