@@ -41,6 +41,13 @@ impl Places {
         let per_turn = if ride > LONGEST_TURN { fitting } else { fitting.max(self.per_turn + 0.25) };
         self.per_turn = per_turn.clamp(SMALLEST_BATCH, LARGEST_BATCH);
     }
+
+    /// Turns too slow for anyone to finish must still shrink the batch. A short ride says nothing, as units differ.
+    pub fn learn_from_cancelled(&mut self, ride: Duration, answers: f64) {
+        if ride > LONGEST_TURN {
+            self.learn(ride, answers);
+        }
+    }
 }
 
 #[cfg(test)]
@@ -66,6 +73,14 @@ mod tests {
     fn many_slow_rides_of_one_turn_shrink_the_batch_only_to_what_fits() {
         let mut places = Places::new();
         (0..256).for_each(|_| places.learn(LONGEST_TURN * 2, 256.0));
+        assert_eq!(crowded_turn(&mut places), [4; 32]);
+    }
+
+    #[test]
+    fn a_ride_cancelled_after_a_few_small_units_does_not_grow_the_batch() {
+        let mut places = Places::new();
+        places.learn_from_cancelled(LONGEST_TURN * 2, 256.0);
+        places.learn_from_cancelled(Duration::from_millis(20), 8.0);
         assert_eq!(crowded_turn(&mut places), [4; 32]);
     }
 

@@ -142,7 +142,7 @@ impl<P: Scannable> Shared<P> {
 impl<P: Scannable> Schedule<P> {
     fn next(&mut self, shape: Shape) -> Option<(usize, Vec<Arc<Job<P>>>)> {
         for passenger in self.riding.extract_if(.., |passenger| passenger.reply.is_closed()) {
-            passenger.leave(shape, &mut self.places);
+            self.places.learn_from_cancelled(passenger.since.elapsed(), passenger.answers_seen(shape));
         }
         if self.riding.iter().all(|passenger| passenger.to_start == 0) {
             self.places.release(1.0);
@@ -178,15 +178,15 @@ impl<P: Scannable> Schedule<P> {
             passenger.to_finish == 0
         });
         for passenger in done {
-            passenger.leave(shape, &mut self.places);
+            self.places.learn(passenger.since.elapsed(), passenger.answers_seen(shape));
             _ = passenger.reply.send(Ok(std::mem::take(&mut *passenger.job.answer.lock())));
         }
     }
 }
 
 impl<P: Scannable> Passenger<P> {
-    /// Also when its reader has given up: turns too slow for anyone to finish must still shrink the batch.
-    fn leave(&self, shape: Shape, places: &mut Places) {
-        places.learn(self.since.elapsed(), self.company as f64 / self.job.units(shape) as f64);
+    /// The work that the scan has done during its ride, in whole answers.
+    fn answers_seen(&self, shape: Shape) -> f64 {
+        self.company as f64 / self.job.units(shape) as f64
     }
 }
