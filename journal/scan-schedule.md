@@ -1,0 +1,51 @@
+# When a query joins the scan
+
+With back-to-back passes a query waits for the present pass to end and then rides the next: one and a half passes on
+average. In a circular scan it boards at the next unit and leaves one turn later. `d13271d` has both, and four more
+ideas, behind settings in one program; `c7c7778` takes them out again.
+
+    TRY_PASSES=1 bench/sweep passes 20 55 --seconds 6    # at d13271d
+
+All 40 servers on an otherwise idle 32-core EPYC (Zen 3, no GFNI), 5 GB, relayed, 10 writes/s. Two runs of each, in ms.
+They are short, with 110 to 360 reads each, so a p99 is nearly a maximum.
+
+| | p50 at 20/s | p99 at 20/s | p50 at 55/s | p99 at 55/s | CPU a get at 55/s |
+| --- | --- | --- | --- | --- | --- |
+| **Circular** | 291, 269 | 430, 385 | 500, 535 | 743, 839 | 576, 602 |
+| Passes | 384, 394 | 608, 640 | 720, 577 | 1167, 731 | 593, 567 |
+| Passes, after gathering for 20 ms | 333, 377 | 506, 570 | 608, 710 | 839, 1133 | 595, 584 |
+| Circular, asking exactly 34 | 277, 278 | 428, 430 | 440, 510 | 596, 817 | 636, 632 |
+| Circular, asking all 40 | 222, 184 | 326, 257 | 435, 371 | 679, 572 | 654, 568 |
+| Circular, 2 scan threads a server | 289, 335 | 427, 494 | 560, 599 | 785, 975 | 570, 619 |
+| Circular, 4 threads | 316, 321 | 452, 468 | 822, 607 | 1373, 977 | 552, 602 |
+| Circular, 3 threads that yield | 295, 196 | 428, 311 | 716, 380 | 1177, 564 | 585, 595 |
+
+**Chosen: circular.** Passes have a median about 1.4 times as long at the low rate, near the 1.5 of the argument above,
+and save no processor time.
+
+## Cores for each retrieval
+
+At these rates some query is always riding, so every server scans without pause and the machine is full: the time of a
+retrieval is 32 cores divided by the rate, about 94% of it in the servers. Nothing above changed that, and none was kept.
+
+- Gathering lengthens the wait, and saves nothing, because queries have nearly always waited that long when a pass ends.
+- We expected asking exactly 34 to let 6 servers idle. It saved nothing: 34 still fill 32 cores.
+- We expected more threads to even out servers that share a core. Two and four were worse, and yielding was erratic.
+- Asking all 40 was the surprise, and the best in the table. While a turn is bound by memory a spare query rides almost
+  free, and it cuts off the slowest servers. But a relay asks fewer spares as the wait grows, to save capacity near the
+  multiplier's limit, where this was not measured. Choosing by the servers' batch size instead is the next thing to try.
+
+## 300 a second on one machine: not shown
+
+The target is a p99 of 500 ms at 300/s and 5 GB on one 32-core machine. The Zen 3 above sustains 75 to 100/s. Our only
+machine with GFNI, a 32-thread Xeon (16 cores), was never free of other work, to which the scan gives way by design. Six
+runs of `bench/sweep new 300` on `edcc1a6` all missed:
+
+| Load average at the start | 143 | 200 | 234 | 86 | 34 | 46 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Refused, of about 6,000 | 4322 | 4026 | 3288 | 2152 | 1290 | 2259 |
+| CPU ms a get | 140 | 120 | 106 | 120 | 109 | 111 |
+
+At 110 ms a retrieval, 32 threads allow 290/s, so an idle machine may miss too. The settings of `d13271d` were also tried
+there, and the other work drowned their differences. One sweep in 24 held 300/s without a refusal: passes with gathering,
+at a p99 of 592 ms.
