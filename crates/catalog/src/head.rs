@@ -40,6 +40,11 @@ impl Head {
         self.signer.verify(&Committed(library, self.id, self.roster), &self.signature)
     }
 
+    /// Such a head still verifies, as it may be the newest there is. But its signer's word no longer moves anyone on.
+    pub fn signer_is_revoked(&self, roster: &Roster) -> bool {
+        roster.revoked.contains(&self.signer)
+    }
+
     pub fn number(&self) -> u64 {
         self.id.number
     }

@@ -94,7 +94,12 @@ impl Server {
         if head.number() < own.number() || head.id == own.id {
             return Ok(());
         }
-        self.fleet().verify(&head)?;
+        let fleet = self.fleet();
+        fleet.verify(&head)?;
+        if head.signer_is_revoked(&fleet.roster) {
+            // If it is genuine, the register holds it and another librarian is about to publish it.
+            return Err(Refusal::Behind);
+        }
         if head.number() == own.number() {
             tracing::error!(snapshot = head.number(), "two different heads have one number");
             return Err(Refusal::Fork(head.number()));

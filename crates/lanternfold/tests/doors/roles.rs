@@ -104,6 +104,22 @@ async fn no_server_relay_or_person_can_forge_a_snapshot_or_a_roster() {
 }
 
 #[tokio::test]
+async fn a_revoked_librarians_key_moves_no_server_to_a_new_head() {
+    let tenancy = Tenancy::start(3).await;
+    let (head, library, stolen) = (tenancy.head().await, tenancy.tenant.public(), tenancy.caller(Librarian).key);
+    let revoking = Roster { version: 2, revoked: [stolen.public()].into(), ..tenancy.roster.clone() };
+    let server = tenancy.caller(Reader).peer(tenancy.node(Server));
+    assert_eq!(server.call(OfferRoster(Signed::new(&revoking, &tenancy.tenant))).await, Ok(2));
+
+    let forged =
+        Head::sign(&library, &Manifest::new(Commit { number: head.number() + 9, ..Commit::default() }), &stolen);
+    let context = Ask::context(&library, 0, forged.id);
+    let sealed = tenancy.roster.shares[0].sealing_key.seal(&context, vec![0; 8].into()).unwrap().0;
+    assert!(server.call(Ask { head: forged, sealed, ticket: 0 }).await.is_err());
+    assert!(server.call(GetStatus).await.unwrap().head.unwrap().number() < forged.number());
+}
+
+#[tokio::test]
 async fn expiry_reaches_connections_that_are_already_open() {
     let tenancy = Tenancy::start(3).await;
     let expiry = unix_seconds() + 6;
