@@ -32,7 +32,8 @@ their number), against a target of 300 KB. Real slots would add that download an
 Mbit/s a new device took 5.7 s with the short names.
 
 The whole `get` on loopback includes the relay, 40 servers and a disk sync, all waiting for a busy machine, so it only
-bounds what `get` adds; it was not measured on an idle one. "Current" is strict: a reader that comes back later also
+bounds what `get` adds. On the same machine when idle it took 22 ms, and at worst 27 of 9 (case names, `edcc1a6`).
+"Current" is strict: a reader that comes back later also
 fetches about 200 bytes for each write that it missed, so it passes 300 KB after about 150 of them.
 
 ## The wrong guess

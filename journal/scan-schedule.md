@@ -35,17 +35,25 @@ retrieval is 32 cores divided by the rate, about 94% of it in the servers. Nothi
   free, and it cuts off the slowest servers. But a relay asks fewer spares as the wait grows, to save capacity near the
   multiplier's limit, where this was not measured. Choosing by the servers' batch size instead is the next thing to try.
 
-## 300 a second on one machine: not shown
+## 300 a second on one machine: missed
 
 The target is a p99 of 500 ms at 300/s and 5 GB on one 32-core machine. The Zen 3 above sustains 75 to 100/s. Our only
-machine with GFNI, a 32-thread Xeon (16 cores), was never free of other work, to which the scan gives way by design. Six
-runs of `bench/sweep new 300` on `edcc1a6` all missed:
+machine with GFNI has 32 threads but 16 cores (a Xeon), and was shared with other work, to which the scan gives way by
+design. Nine runs of `bench/sweep new 300` on `edcc1a6` all missed. The seventh began on an idle machine, whose load
+average was left over from the run before.
 
-| Load average at the start | 143 | 200 | 234 | 86 | 34 | 46 |
-| --- | --- | --- | --- | --- | --- | --- |
-| Refused, of about 6,000 | 4322 | 4026 | 3288 | 2152 | 1290 | 2259 |
-| CPU ms a get | 140 | 120 | 106 | 120 | 109 | 111 |
+| Load average at the start | 143 | 200 | 234 | 86 | 34 | 46 | 59 | 66 | 77 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Refused, of about 6,000 | 4322 | 4026 | 3288 | 2152 | 1290 | 2259 | 544 | 1792 | 1032 |
+| CPU ms a get | 140 | 120 | 106 | 120 | 109 | 111 | 115 | 106 | 110 |
 
-At 110 ms a retrieval, 32 threads allow 290/s, so an idle machine may miss too. The settings of `d13271d` were also tried
-there, and the other work drowned their differences. One sweep in 24 held 300/s without a refusal: passes with gathering,
-at a p99 of 592 ms.
+At 110 ms a retrieval 32 threads allow 290/s, so the other work is not the whole reason. At 200/s two runs had a
+p99 of 916 and 1171 ms, and a third, under other work, refused nearly half. With mixed sizes on a quiet machine,
+one run held 300/s with a p50 of 122 ms and a p99 of 233 ms.
+
+A profile of one server at 200/s puts 78% of its time in the kernel and 15% in messages at 5 GB, and about the same with
+mixed sizes. At 300/s a thread does about 75 G MAC/s (7.4 G in 100 ms), against 110 to 130 for the kernel alone on 32
+threads ([scan-kernel.md](scan-kernel.md)). That gap is the next thing to explain.
+
+The settings of `d13271d` were also tried on this machine, and the other work drowned their differences. One sweep in 24
+held 300/s without a refusal: passes with gathering, at a p99 of 592 ms.
