@@ -77,9 +77,10 @@ librarian is silent and so is a second or the register. The check does not excus
 After that seeds 0 to 999 passed: 295 of the [40, 24] code, 55,091 commits, 65,938 retrievals and 462,605 acknowledged
 writes, in 24 minutes of processor time, and 216 s on 12 threads of the same busy Xeon.
 
-A search from seed 1,000 on, which was cut short, found one more that is **not fixed**. In seed 1051 a relay's partition
+A search from seed 1,000 on, which was cut short, found one more. In seed 1051 a relay's partition
 from the servers heals during a pin. When it gives up, half of its links are back, so it no longer counts itself as cut
 off, says that too few servers are available, and is believed: two retrievals are refused while enough servers are up.
+The relay now also counts itself as cut off if it was so when the request came.
 
 It also confirmed that a server which takes a head that lost, as only a register that was set back allows, stays on it,
 and that it called itself ready until the next commit. It now says that it is blocked and must be restarted, which heals

@@ -128,6 +128,8 @@ impl Relay {
 #[async_trait::async_trait]
 impl Service for Relay {
     async fn handle(self: Arc<Self>, request: Request) -> Result<Bytes, Refusal> {
+        // Asked before as well as after: a partition can heal just too late for this request.
+        let was_cut_off = self.is_cut_off();
         let reply = match request {
             Request::GetStatus(_) => GetStatus::reply(Ok(self.status())),
             Request::Pin(Pin(nonce)) => Pin::reply(self.pins.join(nonce).await),
@@ -140,7 +142,7 @@ impl Service for Relay {
         };
         // Readers take our word that too few servers are up, but go around a relay that they have lost.
         reply.map_err(|refusal| match refusal {
-            Refusal::Unavailable(_) | Refusal::Behind if self.is_cut_off() => Refusal::Broken,
+            Refusal::Unavailable(_) | Refusal::Behind if was_cut_off || self.is_cut_off() => Refusal::Broken,
             refusal => refusal,
         })
     }

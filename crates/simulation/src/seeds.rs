@@ -14,6 +14,12 @@ use crate::run::at_random;
 
 const USUAL_SEEDS: Range<u64> = 0..1000;
 
+/// The seed that found it. A change to any timing makes it a different run, and then it is merely one more.
+#[test]
+fn a_relay_whose_partition_heals_during_a_pin_does_not_blame_the_servers() {
+    assert!(on_all_cores(1051..1052)[&1051].violations.is_empty());
+}
+
 #[test]
 fn every_seed_keeps_the_promises() {
     let seeds = std::env::var("SEEDS").map_or(USUAL_SEEDS, |text| {
