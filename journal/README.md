@@ -1,0 +1,39 @@
+# The journal
+
+One file for each design decision: the problem and how we knew, what was tried with its numbers, what was chosen, and
+what we guessed wrongly. Where a loser was built, its commit is named.
+
+## The design
+
+| Entry | Decides |
+| --- | --- |
+| [scheme-and-layout](scheme-and-layout.md) | Stripes of like-sized documents, with no padding stored or scanned; what a missing name fetches |
+| [query-shape](query-shape.md) | Two factors through a relay, against a plain vector and against asking directly |
+| [shard-format](shard-format.md) | A file for each piece; huge pages in memory |
+| [transport](transport.md) | Our own frames over TLS, against HTTP/2 |
+| [catalog](catalog.md) | 400,000 names on every reader |
+| [register-and-failover](register-and-failover.md) | etcd, and librarians that need no election |
+| [healing](healing.md) | Catching up, rebuilding, scrubbing and bounded space |
+| [roster-and-credentials](roster-and-credentials.md) | Keys that operators make themselves; changes without a restart |
+| [doors](doors.md) | Who gets in, and how much they may take |
+| [reading-room](reading-room.md), [search](search.md) | The page, and finding a name as it is typed |
+
+## Speed
+
+| Entry | Decides or measures |
+| --- | --- |
+| [baseline](baseline.md) | The first version against the present one |
+| [scan-kernel](scan-kernel.md) | Strassen's and Winograd's tricks on the field's multiplier |
+| [scan-schedule](scan-schedule.md) | A circular scan, against back-to-back passes |
+| [relay](relay.md) | Whom to ask, and hedges that fed on themselves |
+| [overload](overload.md) | Shedding whole retrievals |
+| [one-cell-run](one-cell-run.md) | 600 a second on 40 machines, with faults and power loss |
+
+## Evidence
+
+| Entry | Shows |
+| --- | --- |
+| [trial-and-checkers](trial-and-checkers.md) | Load and faults on real processes, and how a history is judged |
+| [simulation](simulation.md) | A thousand seeds, and the bugs that they found |
+| [privacy-evidence](privacy-evidence.md) | The exact test, the wiretap, and two real leaks |
+| [audit](audit.md) | What an independent audit and a newcomer's reading found |

@@ -1,0 +1,35 @@
+# What the audit found
+
+An independent audit had the documents and the programs, but neither the code nor our checkers. It wrote its own
+(`audit/`), and [docs/promises.md](../docs/promises.md) has its verdict on each promise. Separately, someone who had not
+written the code read it, and checked each change that anyone had made to a fault test of their own.
+
+## The first round
+
+None of the four promises was broken in 22 scenarios. It found:
+
+| Finding | What we did |
+| --- | --- |
+| A library restored whole from old copies of its disks stops for good at the first read by a device that has seen a newer snapshot | Kept, and now explained in the operators' guide, with a way out. Servers could ignore a head whose manifest nobody has. They would then give the lost numbers to new snapshots, and a library that has lost acknowledged uploads would look healthy. |
+| Its message blamed the device, even a new one | Reworded |
+| If every relay is cut off from the same 7 servers, a reader who could reach them is refused | Kept. A reader cannot tell that from a real outage, in which asking directly would only add load past the relays' admission, and show the servers who is asking. `--direct` gets through. |
+| "Overload is refused at once" was untrue on one starved processor: 1-2 s was usual, and 5.7 s the worst | The claim is gone. [overload.md](overload.md) has the figures. |
+| The README's commands failed when pasted, as `put` ran before `up` was ready | Rewritten |
+| `status` called a relay behind; a full disk's message did not say whose it was; nothing said which cell holds which slice | Mended |
+
+## The reading
+
+| Finding | Commit, with its test |
+| --- | --- |
+| At a start, a piece's file that merely could not be read was deleted as damaged. A wrong owner after a restore could have emptied every server | `920b914` |
+| A stopping node's last replies could be lost to a reset | `0a05e4c` |
+| A failed download of the catalog went on showing as under way | `a8775a1` |
+| A revoked librarian's key could still move servers to a forged head | `36770ff` |
+
+## Tests that had been loosened
+
+The check of changed tests was worth more than we expected. Two checkers had come to excuse a slow write whenever any
+librarian was in trouble, and the simulation's runs had been shortened to save time. With the excuse narrowed to writes
+whose outcome is in doubt (`885cd5e`, `68f9140`) and the runs restored (`a06dcdb`), 4 seeds in 1,000 failed: refusals took
+5.05-5.7 s. The writer was fixed (`2ae3bf0`), and that uncovered one more bug (`8ede10e`). [simulation.md](simulation.md)
+has the rest.
