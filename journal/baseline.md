@@ -33,4 +33,19 @@ The wait is a half to a third of the baseline's. Capacity on this machine moved 
 same multiplications with the same kernel. We expected the CPU time of a retrieval to fall too. Below capacity it does
 not: both scan whenever anyone waits, so it is just 32 cores divided by the rate ([scan-schedule.md](scan-schedule.md)).
 
+## Again, with the final code
+
+`2985623` against the baseline, alternately, on the same kind of machine: 12 s at each rate, full sizes, every run. The
+host was crowded during the first pair.
+
+    lanternfold-trial run --documents 20000 --sizes full --dir lib --rate R --writes 10 --seconds 12
+
+| Rate | Baseline p50 | Final p50 | Baseline p99 | Final p99 | Baseline CPU ms a get | Final CPU ms a get |
+| --- | --- | --- | --- | --- | --- | --- |
+| 50 | 1126, 722, 592 | 503, 373, 350 | 1656, 1195, 870 | 961, 565, 484 | 610, 675, 692 | 630, 601, 618 |
+| 75 | 2581, 1491, 1745 | 971, 625, 520 | 3730, 2672, 2301 | ✗, 884, 1010 | 441, 448, 440 | 406, 419, 431 |
+
+In the crowded run at 75/s the final version refused 18 of 1,082 requests, where the baseline refused none and let its
+readers wait 3.7 s.
+
 Not measured: this comparison on an idle machine with GFNI.
