@@ -1,14 +1,15 @@
 # The whole library: 400,000 documents
 
 **Target:** 600 retrievals/s with no refusal and a p99 of at most 500 ms, through the loss of 6 shares, on at most 1,000
-server cores. **Not met.** We planned 960 cores and could get only 480. Those held 600/s with a p99 of 131 ms while
+server cores. **Not met.** We asked for 960, did not get them, and ran on 480. Those held 600/s with a p99 of 131 ms while
 healthy. With 6 shares dead they refused 2.8% of it, and held 450/s. No answer was wrong.
 
 Measured at commit `9a2b5c0`, with 400,000 documents that all fill their 256 KiB, in 3 slices: 120 servers, 30 relays,
 a librarian and 8 load generators, each on a four-core AMD EPYC virtual machine with GFNI. The library was generated in
 place, in about 10 s, and did not pass through the librarian. Traffic went through tunnels that use the machines' own
 cores, and such machines can differ by a factor of two. The hosts were quieter than in the [one-cell run](one-cell-run.md):
-3% of the servers' time was stolen, against 10-18%. Every run had 10 writes/s, and each was made once.
+3% of the servers' time was stolen, against 10-18%. A few tunnels were reported silent, with no effect that we saw.
+Every run had 10 writes/s, and each was made once.
 The figures are in `bench/results/full-size-*`.
 
 ```sh

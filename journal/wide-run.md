@@ -1,8 +1,8 @@
 # Do more machines give more retrievals?
 
 **Target:** the 5 GB library on nearly 1,000 small machines at 6,000 retrievals/s, with a p99 of at most 500 ms and 80% of
-one cell's rate per server. **Not met.** We planned 19 cells on 997 machines and could get only 159 machines, so we ran
-up to 8 cells. Those reached 4,000/s in a short step, 71-83% of one cell's rate per server. A longer run at that rate
+one cell's rate per server. **Not met.** We planned 19 cells on 997 machines. After a request for 177 had failed we
+asked for only 159, and ran up to 8 cells. Those reached 4,000/s in a short step, 71-83% of one cell's rate per server. A longer run at that rate
 missed the p99 for one slow relay, and with 6 shares dead it was overloaded. No answer was wrong.
 
 ![Retrievals a second against replica cells, and wait against load](../docs/images/scaling.png)
