@@ -28,6 +28,8 @@ what we guessed wrongly. Where a loser was built, its commit is named.
 | [relay](relay.md) | Whom to ask, and hedges that fed on themselves |
 | [overload](overload.md) | Shedding whole retrievals |
 | [one-cell-run](one-cell-run.md) | 600 a second on 40 machines, with faults and power loss |
+| [full-size-run](full-size-run.md) | 100 GB on 480 cores |
+| [wide-run](wide-run.md) | Up to 8 replica cells |
 
 ## Evidence
 
