@@ -11,7 +11,9 @@ from collections import Counter, defaultdict
 INF = math.inf
 GRACE = 5  # seconds that a node may count as down after it is back, as docs/trial.md says
 STALL = 30  # the longest that any operation may take
-UNDOES = {"start": ("kill", "wipe"), "resume": ("pause",), "heal": ("cut",), "calm": ("overload",), "mend": ("spoil",)}
+PROMPT, IN_DOUBT = 5, 17  # the longest wait while too many are down, and that of a write that lost its librarian too
+UNSURE = ("spoil", "sever")  # such a server may still do some of its work
+UNDOES = {"start": ("kill", "wipe"), "resume": ("pause",), "heal": ("cut",), "calm": ("overload",), "mend": UNSURE}
 ANSWERED = ("ok", "not_found")
 EXPLICIT = ANSWERED + ("refused", "verification", "unknown_outcome", "closed")
 
@@ -35,11 +37,17 @@ class Outages:
                         span["may"][1], span["sure"][1] = late, early
 
     def may(self, op, grace=GRACE):
-        return {s["node"] for s in self.spans if s["may"][0] <= op["end"] and op["start"] <= s["may"][1] + grace}
+        spans = (s for s in self.spans if s["kind"] != "sever" or not op["client"].endswith("-direct"))
+        return {s["node"] for s in spans if s["may"][0] <= op["end"] and op["start"] <= s["may"][1] + grace}
 
     def surely(self, op):
-        spans = (s for s in self.spans if s["kind"] != "spoil")  # a spoilt server may still do some of its work
+        spans = (s for s in self.spans if s["kind"] not in UNSURE)
         return {s["node"] for s in spans if s["sure"][0] <= op["start"] and op["end"] <= s["sure"][1]}
+
+    def stretches(self, op, seconds):
+        """Who was surely down, for each stretch of that length within the operation that could be the worst."""
+        starts = {op["start"]} | {s["sure"][0] for s in self.spans if s["sure"][0] > op["start"]}
+        return (self.surely({"start": at, "end": at + seconds}) for at in starts if at + seconds < op["end"])
 
 
 class Floor:
@@ -143,11 +151,16 @@ def check_progress(ops, outages, slices, replicas, figures):
     for op in ops:
         wait, answered = op["end"] - op["start"], op["outcome"] in ANSWERED
         may, surely = outages.may(op), outages.surely(op)
+        is_get = op["op"] == "get"
+        in_doubt = not is_get and op["outcome"] != "refused" and any(role == "librarians" for role, _ in may)
+        stretches = outages.stretches(op, IN_DOUBT if in_doubt else PROMPT)
         if wait > STALL:
             yield "3: never stalls", op
+        elif any(hopeless(nodes) if is_get else max(down(nodes)) > 6 for nodes in stretches):
+            yield "3: refused promptly", op
         elif op["outcome"] not in EXPLICIT:
             yield "2: errors are explicit", op
-        if op["op"] != "get":
+        if not is_get:
             if op["outcome"] == "ok" and max(down(surely)) > 6:
                 yield "4: acknowledged only with 34 servers", op
             figures["writes acknowledged with 6 down"] += op["outcome"] == "ok" and max(down(surely)) == 6

@@ -25,6 +25,8 @@ def doctorings(lines):
     yield "2: errors are explicit", [{**failed, "outcome": "exit -11"}]
     yield "3: completes with up to 6 down", [{**failed, "start": old["start"], "end": old["start"] + 0.01}]
     yield "3: never stalls", [seven, {**failed, "end": end + 40}]
+    yield "3: refused promptly", [seven, {**seven, "fault": "start", "at": end + 8}, {**get, "start": end, "end": end + 9}]
+    yield "3: completes with up to 6 down", [{**seven, "fault": "sever"}, {**failed, "client": "room-direct"}]
     yield "3: refused with more than 6 down", [seven, put, get]
     yield "4: acknowledged only with 34 servers", [seven, put]
     yield "4: pieces on 34 disks", [{"disks": 34, "synced": 33}]
@@ -48,6 +50,9 @@ def leaks(lines):
 
 
 def noticed(loaded, wire):
+    end = max(line["end"] for line in loaded if "op" in line)
+    # Without the closing kill of every node, or the doctored outages would be of 40 servers and not of 7.
+    loaded = [line for line in loaded if "fault" not in line or line["at"] < end]
     cases = [(promise, loaded, loaded + extra) for promise, extra in doctorings(loaded)]
     cases.append(("1: the wire is the same for every target", wire, leaks(wire)))
 

@@ -152,10 +152,12 @@ def stranded_relay(record, folder):
             library.heal("mend", relays=relays)
             sleep(3)
         # Cut off from every relay, these count as down: only a reader who reaches no relay asks the servers itself.
-        with library.fault("spoil", {"servers": (seven := shuffled()[:7])}):
-            library.sever(seven, relays=[0, 1])
-        sleep(6)
-        library.heal("mend", relays=[0, 1], servers=seven)
+        for lost in shuffled()[:7], shuffled()[:6]:
+            with library.fault("sever", {"servers": lost}):
+                library.sever(lost, relays=[0, 1])
+            sleep(6)
+            library.heal("mend", relays=[0, 1], servers=lost)
+            sleep(SETTLE)
 
 
 def restless(record, folder):
