@@ -13,7 +13,7 @@ use lanternfold_protocol::{Network, Peer, Refusal};
 use lanternfold_transport::Dialer;
 use lanternfold_trust::encoding::encode;
 use lanternfold_trust::{Cell, Credential, Node, PublicKey, Role, Roster, Signed, SigningKey, unix_seconds};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::succession::{cell_of, departed};
 use super::{PUBLISHED, Tenant};
@@ -21,6 +21,8 @@ use crate::local::BadPlan;
 
 const NODES_AT_ONCE: usize = 128;
 const CALL_LIMIT: Duration = Duration::from_secs(10);
+/// A cell that was just added is ready a moment before the librarian's first commit lets it speak for the library.
+const SETTLING: Duration = Duration::from_secs(5);
 
 pub struct Published {
     pub version: u64,
@@ -37,8 +39,15 @@ impl Tenant {
         let ((signed, new), published) = (self.signed()?, self.published()?);
         let old = published.iter().rfind(|(_, old)| old.version < new.version).map_or(&new, |(_, old)| old);
         let network = self.dialer();
-        let servers = old.cells.iter().chain(&new.cells).flat_map(|cell| &cell.servers);
-        let statuses = ask(&network, servers, async |peer| peer.call(GetStatus).await).await;
+        let started = Instant::now();
+        let statuses = loop {
+            let servers = old.cells.iter().chain(&new.cells).flat_map(|cell| &cell.servers);
+            let statuses = ask(&network, servers, async |peer| peer.call(GetStatus).await).await;
+            if check_cells(old, &new, &statuses).is_ok() || started.elapsed() > SETTLING {
+                break statuses;
+            }
+            sleep(Duration::from_millis(200)).await;
+        };
         let ahead = new.nodes().map(|(_, node)| node);
         let ahead = ahead.filter(|node| statuses.get(&node.key).is_some_and(|status| status.roster >= new.version));
         self.holders(&network, ahead, &signed, new.version).await?;
