@@ -17,6 +17,16 @@ None of the four promises was broken in 22 scenarios. It found:
 | The README's commands failed when pasted, as `put` ran before `up` was ready | Rewritten |
 | `status` called a relay behind; a full disk's message did not say whose it was; nothing said which cell holds which slice | Mended |
 
+## The second round
+
+After those fixes, at `2985623`, it ran again in full, and also on 40 one-core machines with 5 GB under partitions and
+real power loss. The four promises held. It found that the operators' rehearsal failed when pasted into a shell with a
+release build: retiring a cell came half a second before the new one could speak for the library, and the script then
+stopped the old cell anyway. Our own tests of the guide had passed. `tenant publish` now waits for that, and the audit
+on one machine was repeated. No test of ours fails without that fix; only pasting the guide into a release build does.
+
+It also found three of the first round's own checks too lenient, and tightened them (`254af9a`).
+
 ## The reading
 
 | Finding | Commit, with its test |
