@@ -23,7 +23,9 @@ lanternfold-trial run --profile plan/writer.toml --rate 600 --writes 10 --second
 A reader sent 10 KB and received 268 KB a retrieval, and spent 5 ms of CPU.
 
 Earlier runs with full documents and 16 relays were worse: a p99 of 280-370 ms at first, 590-620 ms ten minutes later,
-and twice, with experimental builds, refusals. [relay.md](relay.md) has what was changed; the hosts' other tenants did the rest.
+and twice, with experimental builds, refusals. [relay.md](relay.md) has what was changed. Those three later runs used
+builds with timing probes and without link-time optimisation, and the hosts' load varied, so we cannot say how much each
+of these mattered.
 
 **The bottleneck with full documents is the servers' CPU.** Of a machine's 2 cores, 0.2 were stolen and 0.6 went to
 messages (the tunnel, the kernel, TLS). The scan had the other 1.2 and needed 1.07: it made about 110 G multiply-adds in a

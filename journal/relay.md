@@ -31,7 +31,9 @@ asked in the median retrieval**. The machines came in a quick kind and a slow ki
 always late, and every hedge went to those slower still: the very machines that needed relief got all of the load.
 
 Now an answer is late only if it is also late by that server's own habit. The median fell to 35 asked, and the next run
-had no refusals. For the same reason pins go first to the 25 quickest servers rather than to all 40; the relay now checks
+had no refusals, but a p99 of about 600 ms. That run and the collapsed one were built with timing probes and without
+link-time optimisation, and the later one also had taller scan units and fewer pins, so only the count of shares asked
+is firm evidence for the rule. For the same reason pins go first to the 25 quickest servers rather than to all 40; the relay now checks
 their signatures, so it needs only 21 of them.
 
 Shares are ranked by their recent wait alone. Replicas of one share are ranked by wait times the queries that are out,
@@ -53,4 +55,5 @@ With 24 relays the readers' p99 fell to 137-149 ms. So the [capacity guide](../d
   servers down, the case that a library must be sized for, they save nothing. It is the next thing to try where
   bandwidth is dear.
 - **Moving readers off a slow relay.** They move only when it dies or stalls. A caseworker makes one retrieval every
-  100 s, so would learn too slowly, and a new connection costs more than the slow relay does.
+  100 s, so would learn too slowly, and a new connection costs more than the slow relay does. That was reasoned, not
+  measured, and the [wide run](wide-run.md) speaks against it: one crowded relay caused all of its healthy refusals.

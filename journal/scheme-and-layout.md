@@ -25,13 +25,13 @@ and the last is the default ([query-shape.md](query-shape.md)).
 
 ## Padding is neither stored nor scanned
 
-The tenant's figures pad every document to 256 KiB, but the 180 sample opinions average 77 KB. Scanning zeros changes no answer.
+The tenant's figures pad every document to 256 KiB, but the 180 sample opinions average 76 KB. Scanning zeros changes no answer.
 What stood in the way of skipping them is that a stripe mixes 24 documents, so it is as wide as its longest.
 
 | Option | Verdict |
 | --- | --- |
 | Pad everything | Simple, and for the sample opinions about 70% of all work is on zeros. |
-| Cut a document into lanes of a fixed third of the slot | A 77 KB document fills most of its first lane, so the stripe keeps nearly its whole width. |
+| Cut a document into lanes of a fixed third of the slot | A 76 KB document fills most of its first lane, so the stripe keeps nearly its whole width. |
 | Cut it into three *equal* parts, and seat documents of one size together | Chosen. |
 
 Stripes come in 16 widths, and a piece holds only that many bytes of each lane. An answer is always the full width, and
@@ -41,7 +41,7 @@ moves to another stripe and rewrites two, and each width keeps a partly empty st
 
 Measured on 40 two-core machines at 600/s with 20,000 documents ([one-cell-run.md](one-cell-run.md)): with sizes spread
 evenly up to the slot a turn of the scan took 8-20 ms (median, by machine), and with every document full 50-140 ms,
-since those machines were then near their limit.
+or 200-500 ms in worse runs, since those machines were then near their limit.
 
 This makes "5 GB" ambiguous, and a benchmark on short documents would flatter us. So every figure says `full` (each
 document fills its slot: the tenant's worst case) or `mixed` (about half the work, and what `up` generates).
