@@ -46,6 +46,10 @@ each (G multiply-adds a second):
 So pieces are copied into an arena of huge pages (`scan/memory.rs`), which returns each 2 MiB to the system as it
 empties. It also means that a disk that rots cannot change an answer.
 
+The arena first took the lowest gap that fitted, found by walking them all under its lock. The simulation, whose
+hundreds of servers share one arena, showed the cost: 64 seeds took 27 and 30 s on a busy 32-thread Xeon (16 cores), with
+four or five threads at work. Looking up the shortest gap that fits in an index made that 5.5 and 5.6 s.
+
 Each piece is immutable and lies by itself, in plain row order. Laying the shard out tile after tile was 5-25% quicker in
 earlier measurements on Zen 5, and within noise on the Xeon (163 against 150 at a batch of 32, 85 against 92 at 8). It
 would make every commit copy a whole block of stripes. A snapshot is instead a list of pointers that shares all unchanged

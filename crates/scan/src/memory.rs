@@ -4,7 +4,7 @@
 //! blocks of a piece's size, or round those up by a quarter.
 #![allow(unsafe_code)]
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ptr;
 
 use parking_lot::Mutex;
@@ -14,8 +14,7 @@ const HUGE_PAGE: usize = 2 << 20;
 const REGION: usize = 1 << 30;
 const ALIGNMENT: usize = 64;
 
-/// Unused stretches of the regions, as address and length. No two touch.
-static FREE: Mutex<BTreeMap<usize, usize>> = Mutex::new(BTreeMap::new());
+static FREE: Mutex<Stretches> = Mutex::new(Stretches { by_address: BTreeMap::new(), by_length: BTreeSet::new() });
 
 /// Immutable bytes that start on a cache line.
 pub struct Resident {
@@ -45,9 +44,9 @@ impl Drop for Resident {
     fn drop(&mut self) {
         let (own_start, own_end) = (self.address, self.address + footprint(self.length));
         let mut free = FREE.lock();
-        let end = own_end + free.remove(&own_end).unwrap_or(0);
-        let before = free.range(..own_start).next_back().filter(|&(address, length)| address + length == own_start);
-        let start = before.map_or(own_start, |(&address, _)| address);
+        let end = own_end + free.remove(own_end).unwrap_or(0);
+        let start = free.ending_at(own_start).unwrap_or(own_start);
+        free.remove(start);
         free.insert(start, end - start);
 
         let first = start.next_multiple_of(HUGE_PAGE).max(own_start / HUGE_PAGE * HUGE_PAGE);
@@ -59,16 +58,40 @@ impl Drop for Resident {
     }
 }
 
+/// The unused parts of the regions. No two touch.
+struct Stretches {
+    by_address: BTreeMap<usize, usize>,
+    /// Length first, so that a search need not pass all the gaps that are too short.
+    by_length: BTreeSet<(usize, usize)>,
+}
+
+impl Stretches {
+    fn insert(&mut self, address: usize, length: usize) {
+        self.by_address.insert(address, length);
+        self.by_length.insert((length, address));
+    }
+
+    /// Returns the length of the stretch that began there, if one did.
+    fn remove(&mut self, address: usize) -> Option<usize> {
+        self.by_address.remove(&address).inspect(|&length| _ = self.by_length.remove(&(length, address)))
+    }
+
+    fn ending_at(&self, end: usize) -> Option<usize> {
+        let (&address, length) = self.by_address.range(..end).next_back()?;
+        (address + length == end).then_some(address)
+    }
+}
+
 fn footprint(length: usize) -> usize {
     length.max(1).next_multiple_of(ALIGNMENT)
 }
 
-/// The lowest stretch that fits, which keeps the pieces close together.
+/// The shortest stretch that fits, and of those the lowest, which fills gaps before it touches new pages.
 fn take(bytes: usize) -> usize {
     let mut free = FREE.lock();
-    let found = free.iter().map(|(&address, &length)| (address, length)).find(|&(_, length)| length >= bytes);
+    let found = free.by_length.range((bytes, 0)..).next().map(|&(length, address)| (address, length));
     let (address, length) = found.unwrap_or_else(|| map_region(bytes.max(REGION)));
-    free.remove(&address);
+    free.remove(address);
     if length > bytes {
         free.insert(address + bytes, length - bytes);
     }
