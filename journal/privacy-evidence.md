@@ -1,7 +1,7 @@
 # Evidence for privacy
 
 A reviewer should be able to check promise 1 rather than believe it. A history cannot show it, since a leaking reader
-returns the right bytes. So it has tests of its own, and they found two real leaks.
+returns the right bytes. So it has tests of its own. They found two real leaks, and reading found a third.
 All runs were on a 32-thread Xeon (16 cores) that other work kept at a load of 60 to 190, with the optimised debug
 build and a library of 193 documents.
 
@@ -73,6 +73,19 @@ Found while writing down what a theft of keys would reveal, whose remedy is a ro
 of a newer roster asked its relay for it, and went on with the old one if none came. A relay that held 5 replaced keys
 could so read every query for as long as it liked. The test failed on that code. Now a reader sends no query while more
 than 4 servers attest to a roster that it lacks, and a relay that sees the same fetches it at once (`d863768`).
+
+## Leak 3: when later names were looked up
+
+"Look the name up before the pin" was true of each retrieval, but not of a `get` with several names: each later lookup lay
+between two retrievals, where a relay can time it. A lookup is a binary search, and we expected microseconds, so the wiretap
+could not have seen it, and at first we only wrote it down. But the rule has no threshold. The reading room had the same
+pattern, and also decoded one name of a request while it still fetched the others. `export` reads every stripe, and has
+no name to hide.
+
+A lookup of constant cost would have to read the whole catalog each time. Instead `fetch` now takes no name, only what
+`look_up` has made of one, and that is carried through the changes since as it always was from pin to query. A retry no
+longer repeats a lookup that can still be carried. The price falls on a reader without a catalog, for which each later name
+costs one more pin. The test makes each lookup take 2 s and times the real command on the wire.
 
 ## Not done
 

@@ -54,6 +54,7 @@ only the room's own memory.
   and the failed verification has no "Try again".
 - **A retrieval outlives its caller.** Clicking on to another document must not cut a query short.
 - **Several names start together.** In a sliding window, each start would wait on how the one before was decoded.
+  All are looked up before the first starts, and none is decoded until all have been fetched.
 
 ## A wrong first design
 

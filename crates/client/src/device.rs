@@ -19,7 +19,7 @@ use crate::{Delivery, Error, Shared};
 
 /// After catching up for longer than this, the pin is old enough to be worth making again.
 const LONG_CATCH_UP: Duration = Duration::from_secs(2);
-/// A lookup between two attempts hides in a pause at least this long, whose end was set before it began.
+/// A lookup that had to wait for the catalog hides in a pause at least this long, whose end was set before it began.
 const LOOKUP_COVER: Duration = Duration::from_millis(2);
 /// Fetching up to this many commits is part of any retrieval. More is a download, which the deadline waits for.
 const SHORT_CATCH_UP: u64 = 32;
@@ -31,6 +31,14 @@ pub struct Device {
     pub(crate) shared: Arc<Shared>,
     newest: Arc<Mutex<Option<Head>>>,
     state: Option<Arc<State>>,
+}
+
+/// A name that has been looked up, in a time that depends on it. Fetching it takes none that does.
+#[derive(Clone, Copy)]
+pub struct Wanted<'a> {
+    name: &'a Name,
+    /// `None` if there was no catalog yet.
+    lookup: Option<Lookup>,
 }
 
 /// The verified outcome of a retrieval.
@@ -59,28 +67,28 @@ impl Device {
     /// Retrieves a document so that no coalition of servers within the library's limit learns which.
     /// A name that does not exist costs a retrieval like any other, and nothing is ever answered from a cache.
     pub async fn get(&self, name: &Name) -> Result<Retrieved, Error> {
-        self.fetch(name).await?.open().await
+        self.fetch(self.look_up(name)).await?.open().await
     }
 
-    /// All of [`Self::get`] that the network sees. How long opening takes depends on the document and on what liars
-    /// did to it, so a program that is about to fetch another or to disconnect does that first, and opens afterwards.
-    pub async fn fetch(&self, name: &Name) -> Result<Delivery, Error> {
-        self.persist(Some(name)).await?.1.ok_or_else(|| Error::Input("no query was sent".into()))
+    pub(crate) fn look_up<'a>(&self, name: &'a Name) -> Wanted<'a> {
+        Wanted { name, lookup: self.shared.mirror.look_up(name) }
+    }
+
+    pub(crate) async fn fetch(&self, wanted: Wanted<'_>) -> Result<Delivery, Error> {
+        self.persist(Some(wanted)).await?.1.ok_or_else(|| Error::Input("no query was sent".into()))
     }
 
     pub(crate) async fn refresh(&self) -> Result<u64, Error> {
         Ok(self.persist(None).await?.0)
     }
 
-    async fn persist(&self, name: Option<&Name>) -> Result<(u64, Option<Delivery>), Error> {
+    async fn persist(&self, mut wanted: Option<Wanted<'_>>) -> Result<(u64, Option<Delivery>), Error> {
         let deadline = Deadline::after(self.shared.options.deadline);
         let mut route = Route::first(&self.shared);
-        let look_up = || name.map(|name| self.shared.mirror.look_up(name));
-        let mut lookup = look_up();
         for tries in 0u32.. {
             let outcome = tokio::select! {
                 biased;
-                outcome = self.attempt(&route, lookup, &deadline) => outcome,
+                outcome = self.attempt(&route, wanted.map(|wanted| wanted.lookup), &deadline) => outcome,
                 () = route.until_silent() => Err(Refusal::Broken.into()),
             };
             let pause = match outcome {
@@ -95,7 +103,8 @@ impl Device {
                 }
             };
             let resume = Instant::now() + pause.max(LOOKUP_COVER);
-            lookup = look_up();
+            let can_carry = |wanted: &Wanted| wanted.lookup.is_some_and(|lookup| self.shared.mirror.can_carry(&lookup));
+            wanted = wanted.map(|wanted| if can_carry(&wanted) { wanted } else { self.look_up(wanted.name) });
             sleep_until(resume).await;
             if Instant::now() >= deadline.at() {
                 break;

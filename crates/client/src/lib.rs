@@ -29,8 +29,9 @@ use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 pub use delivery::Delivery;
-pub use device::{Device, Retrieved};
+pub use device::{Device, Retrieved, Wanted};
 pub use error::{Cause, Error};
+use futures::future::join_all;
 pub use lanternfold_catalog::{Catalog, Entry, Name, NameError, Receipt};
 use lanternfold_gather::Standings;
 use lanternfold_protocol::{Fleet, Membership, Network};
@@ -143,9 +144,21 @@ impl Client {
         self.device.get(name).await
     }
 
-    /// See [`Device::fetch`].
-    pub async fn fetch(&self, name: &Name) -> Result<Delivery, Error> {
-        self.device.fetch(name).await
+    /// Several at once. All are looked up before the first is fetched, and fetched before the first is opened.
+    pub async fn get_all(&self, names: &[Name]) -> Vec<Result<Retrieved, Error>> {
+        let deliveries = join_all(self.look_up(names).into_iter().map(|wanted| self.fetch(wanted))).await;
+        join_all(deliveries.into_iter().map(async |delivery| delivery?.open().await)).await
+    }
+
+    /// Sends nothing. Give it every name before fetching any, or the gaps between retrievals would tell of them.
+    pub fn look_up<'a>(&self, names: &'a [Name]) -> Vec<Wanted<'a>> {
+        names.iter().map(|name| self.device.look_up(name)).collect()
+    }
+
+    /// All of [`Self::get`] that the network sees. How long opening takes depends on the document and on what liars
+    /// did to it, so a program that is about to fetch another or to disconnect does that first, and opens afterwards.
+    pub async fn fetch(&self, wanted: Wanted<'_>) -> Result<Delivery, Error> {
+        self.device.fetch(wanted).await
     }
 
     /// Brings the local catalog up to the newest snapshot, and returns that one's number.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use lanternfold_catalog::{Catalog, Entry, Fork, Name, SnapshotId};
 use lanternfold_gather::history::{self, Progress, Source, Update};
+use lanternfold_planted as planted;
 use lanternfold_protocol::{Refusal, offload};
 use lanternfold_trust::Digest;
 use parking_lot::{Mutex, RwLock};
@@ -50,6 +51,7 @@ struct Change {
 }
 
 /// What a name had at one snapshot.
+#[derive(Clone, Copy)]
 pub struct Lookup {
     key: u128,
     snapshot: u64,
@@ -84,12 +86,20 @@ impl Mirror {
     }
 
     pub fn look_up(&self, name: &Name) -> Option<Lookup> {
+        if planted::on(planted::SLOW_LOOKUP) {
+            std::thread::sleep(std::time::Duration::from_secs(2));
+        }
         let local = self.local.read();
         local.as_ref().map(|Local { catalog, .. }| Lookup {
             key: key(name),
             snapshot: catalog.snapshot(),
             entry: catalog.get(name),
         })
+    }
+
+    /// Whether the changes since `lookup` are still at hand, which does not depend on its name.
+    pub fn can_carry(&self, lookup: &Lookup) -> bool {
+        self.local.read().as_ref().is_some_and(|local| local.steps[0].id.number <= lookup.snapshot)
     }
 
     /// Carries a lookup over to `pinned`. `None` if the changes between the two are not at hand.

@@ -95,9 +95,9 @@ impl Get {
 
 async fn fetch_all(client: &Client, names: &[Name]) -> Vec<Fetched> {
     let (mut fetched, traffic) = (Vec::new(), client.traffic());
-    for name in names {
+    for wanted in client.look_up(names) {
         let (sent, received) = (traffic.sent_bytes(), traffic.received_bytes());
-        let outcome = client.fetch(name).await;
+        let outcome = client.fetch(wanted).await;
         client.settle().await;
         fetched.push(Fetched {
             outcome,

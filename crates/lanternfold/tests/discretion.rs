@@ -45,6 +45,30 @@ fn the_moment_at_which_get_disconnects_does_not_tell_the_seat() {
     assert!(report.is_conclusive() && report.alarms().is_empty() && report.comparisons[0].failures > 200, "{report}");
 }
 
+/// With lookups made slow, a visit that had one inside it could not be over in less time than one takes.
+#[test]
+#[cfg(debug_assertions)]
+fn get_looks_up_all_its_names_before_it_sends_anything() {
+    use std::time::{Duration, Instant};
+
+    let _turn = TURN.lock();
+    let stage = Stage::start(Path::new(LANTERNFOLD), Stage::SMALL_SLOT_BYTES).unwrap();
+    let (names, lookup) = ([stage.names.first.clone(), stage.names.missing.clone()], Duration::from_secs(2));
+    let bench = Bench::new(&stage, Route::Relayed, 0).unwrap();
+    let is_shorter_than_a_lookup = |_| {
+        let (mut slow, started) = (Command::new(LANTERNFOLD), Instant::now());
+        slow.env("LANTERNFOLD_PLANT", lanternfold_planted::SLOW_LOOKUP);
+        // The first query of each visit is turned down, so that a second attempt is timed as well.
+        let script = Condition::Refusals.script(stage.scheme, Route::Relayed, false);
+        let (events, failed) = bench.run_get(slow, &names, script).unwrap();
+        assert!(started.elapsed() >= 2 * lookup, "the lookups were not slow");
+        let times: Vec<_> = events.iter().filter(|event| event.concerns_reader).map(|event| event.at).collect();
+        !failed && times[times.len() - 1] - times[0] < lookup
+    };
+    // A busy machine can make a visit longer, and never shorter.
+    assert!((0..10).any(is_shorter_than_a_lookup));
+}
+
 fn the_state_and_chatter_of_get_are_the_same_for_every_target(stage: &Stage) {
     let names = &stage.names;
     let traces = |name: &Name, route: &[&str]| {

@@ -91,7 +91,7 @@ struct Document {
 
 /// Always whole and always as plain bytes, so that no browser shows it, runs it or comes back for ranges of it.
 async fn get(State(desk): State<Arc<Desk>>, document: Parameters<Document>) -> Reply {
-    let (snapshot, bytes) = found(desk.get(document?.0.name).await?)?;
+    let (snapshot, bytes) = found(desk.get_all(vec![document?.0.name]).await?.remove(0))?;
     let headers = [(CONTENT_TYPE, "application/octet-stream"), (CONTENT_DISPOSITION, "attachment")];
     Ok((headers, [("lanternfold-snapshot", snapshot)], bytes).into_response())
 }
@@ -130,15 +130,11 @@ async fn get_several(State(desk): State<Arc<Desk>>, names: Result<Json<Names>, J
     if names.len() > MAX_NAMES_AT_ONCE {
         return Err(Problem::new(Kind::BadInput, format!("Ask for at most {MAX_NAMES_AT_ONCE} names at once.")));
     }
-    // All start now, repeats too: neither their number nor their timing depends on the names or on each other.
-    let retrievals: Vec<_> = names.iter().map(|name| desk.get(name.clone())).collect();
-    let mut outcomes = Vec::new();
-    for (name, retrieval) in names.into_iter().zip(retrievals) {
-        outcomes.push(match found(retrieval.await?) {
-            Ok((snapshot, bytes)) => Outcome::Verified { name, snapshot, base64: BASE64_STANDARD.encode(bytes) },
-            Err(problem) => Outcome::Failed { name, problem },
-        });
-    }
+    let outcome = |(retrieved, name)| match found(retrieved) {
+        Ok((snapshot, bytes)) => Outcome::Verified { name, snapshot, base64: BASE64_STANDARD.encode(bytes) },
+        Err(problem) => Outcome::Failed { name, problem },
+    };
+    let outcomes: Vec<_> = desk.get_all(names.clone()).await?.into_iter().zip(names).map(outcome).collect();
     Ok(Json(json!({ "documents": outcomes })).into_response())
 }
 

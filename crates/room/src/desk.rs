@@ -102,12 +102,13 @@ impl Desk {
         status
     }
 
-    /// Starts one retrieval, which runs to its end even if the caller leaves: only the network may cut one short.
-    pub fn get(self: &Arc<Self>, name: Name) -> JoinHandle<Result<Retrieved, Error>> {
+    /// Starts one retrieval for each name, repeats too. They run to their end even if the caller leaves: only the
+    /// network may cut one short.
+    pub fn get_all(self: &Arc<Self>, names: Vec<Name>) -> JoinHandle<Vec<Result<Retrieved, Error>>> {
         let desk = self.clone();
         tokio::spawn(async move {
-            let retrieved = desk.library.get(&name).await;
-            // Its pin may have moved the catalog on.
+            let retrieved = desk.library.get_all(&names).await;
+            // Their pins may have moved the catalog on.
             tokio::spawn(async move { desk.restock().await });
             retrieved
         })

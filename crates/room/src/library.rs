@@ -7,7 +7,7 @@ use bytes::Bytes;
 use lanternfold_client::{Catalog, Client, Error, LibraryStatus, Name, Receipt, Retrieved};
 use serde::Serialize;
 
-/// Only `refresh`, `status`, `get`, `put` and `delete` use the network. [`Client`] describes them.
+/// Only `refresh`, `status`, `get_all`, `put` and `delete` use the network. [`Client`] describes them.
 #[async_trait]
 pub trait Library: Send + Sync + 'static {
     fn snapshot(&self) -> Option<u64>;
@@ -21,7 +21,7 @@ pub trait Library: Send + Sync + 'static {
     async fn refresh(&self) -> Result<u64, Error>;
     async fn tidy(&self);
     async fn status(&self) -> Result<Status, Error>;
-    async fn get(&self, name: &Name) -> Result<Retrieved, Error>;
+    async fn get_all(&self, names: &[Name]) -> Vec<Result<Retrieved, Error>>;
     async fn put(&self, name: Name, bytes: Bytes) -> Result<Receipt, Error>;
     async fn delete(&self, name: Name) -> Result<Receipt, Error>;
 }
@@ -83,8 +83,8 @@ impl Library for Client {
         Ok(Status { shares: scheme.servers, shares_needed: scheme.answers_needed(), shares_up, library })
     }
 
-    async fn get(&self, name: &Name) -> Result<Retrieved, Error> {
-        self.get(name).await
+    async fn get_all(&self, names: &[Name]) -> Vec<Result<Retrieved, Error>> {
+        self.get_all(names).await
     }
 
     async fn put(&self, name: Name, bytes: Bytes) -> Result<Receipt, Error> {

@@ -20,7 +20,7 @@ const CATALOG: [(&str, &[u8]); 2] = [("Reyes-v-Alder.txt", b"affirmed"), ("spoil
 struct Recorder {
     has_catalog: bool,
     calls: mpsc::UnboundedSender<&'static str>,
-    /// Each retrieval waits for a permit between its two records.
+    /// Each call of `get_all` waits for a permit between its two records.
     answers: Semaphore,
 }
 
@@ -61,15 +61,18 @@ impl Library for Recorder {
         let library = LibraryStatus { name: "recorder".into(), snapshot: 7, spare_failures: 6, nodes: Vec::new() };
         Ok(Status { shares: 40, shares_needed: 34, shares_up: 40, library })
     }
-    async fn get(&self, name: &Name) -> Result<Retrieved, Error> {
+    async fn get_all(&self, names: &[Name]) -> Vec<Result<Retrieved, Error>> {
         self.record("query");
         self.answers.acquire().await.unwrap().forget();
         self.record("answer");
-        if name.as_str() == "spoiled.txt" {
-            return Err(Error::Verification("wrong bytes".into()));
-        }
-        let bytes = CATALOG.iter().find(|(held, _)| *held == name.as_str()).map(|(_, bytes)| bytes.to_vec());
-        Ok(Retrieved { snapshot: 7, bytes, liars: Vec::new() })
+        let get = |name: &Name| {
+            if name.as_str() == "spoiled.txt" {
+                return Err(Error::Verification("wrong bytes".into()));
+            }
+            let bytes = CATALOG.iter().find(|(held, _)| *held == name.as_str()).map(|(_, bytes)| bytes.to_vec());
+            Ok(Retrieved { snapshot: 7, bytes, liars: Vec::new() })
+        };
+        names.iter().map(get).collect()
     }
     async fn put(&self, _: Name, _: Bytes) -> Result<Receipt, Error> {
         self.record("put");
@@ -207,12 +210,13 @@ async fn a_retrieval_runs_to_its_end_when_the_caller_leaves() {
 }
 
 #[tokio::test]
-async fn several_names_all_start_before_any_is_answered() {
+async fn several_names_go_to_the_library_together() {
     let mut visit = Visit::start(true, 0).await;
     let names = json!({ "names": ["spoiled.txt", "gone", "Reyes-v-Alder.txt", "Reyes-v-Alder.txt"] });
     let caller = visit.begin("POST", "retrievals", &names.to_string()).await;
-    visit.expect(&["query"; 4]).await;
-    visit.library.answers.add_permits(4);
+    visit.expect(&["query"]).await;
+    visit.expect_no_more().await;
+    visit.library.answers.add_permits(1);
     let outcomes = &reply(caller).await.json()["documents"];
     assert_eq!([&outcomes[0]["error"], &outcomes[1]["error"]], ["verification", "not_found"]);
     assert_eq!(outcomes[3], json!({ "name": "Reyes-v-Alder.txt", "snapshot": 7, "base64": "YWZmaXJtZWQ=" }));

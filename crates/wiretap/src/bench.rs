@@ -1,7 +1,6 @@
 //! One reader's way into the library, through taps and a relay of its own. So everything that the taps see belongs to
 //! that reader's present visit, and many benches can work side by side.
 
-use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
@@ -96,8 +95,8 @@ impl<'a> Bench<'a> {
         let client = Client::open(&self.profile, options)?;
         let deliveries = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let mut deliveries = Vec::new();
-            for name in names {
-                deliveries.push(client.fetch(name).await);
+            for wanted in client.look_up(names) {
+                deliveries.push(client.fetch(wanted).await);
                 client.settle().await;
             }
             deliveries
@@ -107,12 +106,12 @@ impl<'a> Bench<'a> {
     }
 
     /// Runs `lanternfold get` itself. Returns what the coalition saw, and whether a retrieval failed.
-    pub fn run_get(&self, program: &Path, names: &[Name], script: Script) -> Result<(Vec<Event>, bool)> {
+    pub fn run_get(&self, mut program: Command, names: &[Name], script: Script) -> Result<(Vec<Event>, bool)> {
         let folder = tempfile::tempdir_in(self.stage.folder())?;
         let profile = folder.path().join("reader.toml");
         lanternfold_deploy::settings::write(&profile, self.profile.to_toml().as_bytes())?;
-        let mut get = Command::new(program);
-        get.arg("get").args(names.iter().map(Name::as_str)).args((self.route == Route::Direct).then_some("--direct"));
+        let get = program.arg("get");
+        get.args(names.iter().map(Name::as_str)).args((self.route == Route::Direct).then_some("--direct"));
         get.arg("--profile")
             .arg(profile)
             .arg("--state")
@@ -121,7 +120,7 @@ impl<'a> Bench<'a> {
             .arg(folder.path().join("out"));
 
         *self.pool.notes.lock() = Notes::starting_with(script);
-        let output = get.output().with_context(|| format!("cannot run {}", program.display()))?;
+        let output = get.output().with_context(|| format!("cannot run {}", get.get_program().display()))?;
         let failed = match output.status.code() {
             Some(0 | 3) => false,
             Some(4 | 5) => true,

@@ -53,7 +53,7 @@ impl Condition {
 
     /// `spoil` is the one thing that may follow the target: it stands for a document that the librarian made
     /// unverifiable. The taps do the same work with it and without.
-    pub(crate) fn script(self, scheme: Scheme, route: Route, spoil: bool) -> Script {
+    pub fn script(self, scheme: Scheme, route: Route, spoil: bool) -> Script {
         Arc::new(move |post, request, earlier| match (self, post, earlier) {
             _ if !is_query(&request) => Move::pass(request),
             (Self::Refusals, Post::Server(_), 0) => Move::HangUp,

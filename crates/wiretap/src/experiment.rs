@@ -1,6 +1,7 @@
 //! Which targets are compared, under what, and how often.
 
 use std::path::PathBuf;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
@@ -101,7 +102,7 @@ impl Experiment {
         let targets = pair.targets(&stage.names);
         let script = |at| condition.script(stage.scheme, route, (pair == Pair::SpoiledAndSound) & (at == 0));
         if let Some(program) = &self.get_with {
-            let visits = in_random_order(|at| bench.run_get(program, &targets[at], script(at)))?;
+            let visits = in_random_order(|at| bench.run_get(Command::new(program), &targets[at], script(at)))?;
             return Ok(visits.map(|(events, failed)| View::new(stage, events, failed.into())));
         }
         let [first, second] = in_random_order(|at| bench.visit(&targets[at], script(at)))?;
