@@ -23,7 +23,8 @@ After those fixes, at `2985623`, it ran again in full, and also on 40 one-core m
 real power loss. The four promises held. It found that the operators' rehearsal failed when pasted into a shell with a
 release build: retiring a cell came half a second before the new one could speak for the library, and the script then
 stopped the old cell anyway. Our own tests of the guide had passed. `tenant publish` now waits for that, and the audit
-on one machine was repeated. No test of ours fails without that fix; only pasting the guide into a release build does.
+on one machine was repeated. At first only pasting the guide into a release build failed without that fix. A test on a paused
+clock now does (`a_cell_can_be_retired_right_after_its_successor_became_ready`).
 
 It also found three of the first round's own checks too lenient, and tightened them (`254af9a`).
 

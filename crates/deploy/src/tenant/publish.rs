@@ -1,6 +1,9 @@
 //! Putting a signed roster in force. Nodes pass a roster on among themselves, so it cannot be called back from even
 //! one: whatever could go wrong is looked for before the first is offered it.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,9 +39,12 @@ impl Tenant {
     /// Offers the newest signed roster to its nodes, and to those that it retires. It can be repeated.
     /// `gone` is the tenant's word that the servers which leave and cannot be reached will never run again.
     pub async fn publish(&self, gone: bool) -> Result<Published> {
+        self.publish_over(self.dialer(), gone).await
+    }
+
+    async fn publish_over(&self, network: Arc<dyn Network>, gone: bool) -> Result<Published> {
         let ((signed, new), published) = (self.signed()?, self.published()?);
         let old = published.iter().rfind(|(_, old)| old.version < new.version).map_or(&new, |(_, old)| old);
-        let network = self.dialer();
         let started = Instant::now();
         let statuses = loop {
             let servers = old.cells.iter().chain(&new.cells).flat_map(|cell| &cell.servers);
