@@ -52,9 +52,10 @@ builds and a busy 32-thread Xeon (16 cores). Other callers write and read meanwh
 | 1 MB requests of garbage and of empty items, of every kind | 2 MB | 5 MB | 5 MB |
 | 120 requests of 1 MB that never end, from one reader | 40 MB | 39 MB | 41 MB |
 | 2,000 large replies that are never read, by one server | 52 MB | 22 MB | |
+| At the metrics port: 20 MB of garbage or of one request, then 3,000 requests that never end | 2 MB | 5 MB | 5 MB |
 
-Before the fixes the last attack grew a server by 201 MB within its 2 s, and a huge frame got a closed connection and
-no reason.
+Before the fixes the unread replies grew a server by 201 MB within their 2 s, and a huge frame got a closed connection and
+no reason. With the metrics port's limit on connections taken out, the last attack grew a server by 25 MB.
 
 ## Fuzzing
 
@@ -74,8 +75,12 @@ libFuzzer, 300 s for each target on the same busy machine, with overflow checks 
 
 The last three are shallow at those counts, and `liar` never got beyond one edit. They deserve hours.
 
+PDFs are not among those targets. A panic or an endless loop in the drawing is allowed, since it has a process of its own,
+so what counts is what the reading room makes of it. `crates/lanternfold/tests/doors/pdfs.rs` gives a real room 532 edits of
+one small PDF: each number in turn replaced, and random bytes. It drew 458, called the rest unreadable, and went on. The test
+fails if the limit on a picture's size is raised. It is not guided by coverage, and has no embedded font or compressed picture.
+
 ## What is not defended
 
 - Floods of handshakes, rates across nodes and a full queue of writes: see [the threat model](../docs/threat-model.md#what-is-not-defended).
-- etcd is trusted: its replies are neither bounded nor fuzzed. The reading room's PDFs are not fuzzed either; they are
-  drawn in a process of their own.
+- etcd is trusted: its replies are neither bounded nor fuzzed.

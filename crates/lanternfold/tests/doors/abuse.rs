@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lanternfold_catalog::{Checkpoint, Manifest};
+use lanternfold_deploy::local::Process;
+use lanternfold_deploy::settings::{NodeSettings, read_toml, write_toml};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::*;
 use lanternfold_transport::frame::{Frame, Kind};
@@ -12,10 +14,10 @@ use lanternfold_trust::encoding::{decode, encode};
 use lanternfold_trust::{Node, Role};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
-use crate::{Caller, KINDS_OF_NODE, Tenancy};
+use crate::{Caller, KINDS_OF_NODE, Tenancy, exchange};
 
 impl Caller {
     async fn greet(&self, node: &Node) -> TlsStream<TcpStream> {
@@ -73,11 +75,7 @@ async fn garbage_from_a_stranger_is_hung_up_on() {
     let attack = async |_: &Tenancy, node: &Node| {
         let endless_hello = [&[0x16, 3, 1, 0x40, 0, 1, 0xff, 0xff, 0xff][..], &[0; 0x4000]].concat();
         for garbage in [b"GET / HTTP/1.1\r\n\r\n".to_vec(), endless_hello, vec![0; 1 << 20], random_bytes(20 << 20)] {
-            let mut stream = TcpStream::connect(&node.address).await.unwrap();
-            _ = stream.write_all(&garbage).await;
-            let mut reply = Vec::new();
-            _ = timeout(Duration::from_secs(60), stream.read_to_end(&mut reply)).await.expect("it hangs up");
-            assert!(reply.len() < 32, "at most a TLS alert");
+            assert!(exchange(&node.address, &garbage).await.len() < 32, "at most a TLS alert");
         }
     };
     Tenancy::start(3).await.withstands(&KINDS_OF_NODE, 10, attack).await;
@@ -183,4 +181,33 @@ async fn large_replies_that_are_never_read_do_not_pile_up() {
         streams
     };
     Tenancy::start(15_000).await.withstands(&[Role::Server, Role::Relay], 100, attack).await;
+}
+
+#[tokio::test]
+async fn garbage_and_endless_requests_at_the_metrics_port_keep_no_scrape_out() {
+    lanternfold_deploy::node::allow_many_connections();
+    // The node's own port, which is known to be free, at another loopback address.
+    let monitor_of = |address: &str| address.replace("127.0.0.1", "127.0.0.2");
+    let monitored = |node: &mut Process| {
+        let monitor = monitor_of(&node.address.to_string()).parse().ok();
+        write_toml(&node.settings, &NodeSettings { monitor, ..read_toml(&node.settings).unwrap() }).unwrap();
+    };
+    let attack = async |_: &Tenancy, node: &Node| {
+        let address = monitor_of(&node.address);
+        let huge =
+            [&b"GET /"[..], b"GET /metrics HTTP/1.1\r\nx: "].map(|start| [start, &vec![b'x'; 20 << 20]].concat());
+        for garbage in huge.into_iter().chain([vec![0; 1 << 20], random_bytes(20 << 20)]) {
+            assert!(!exchange(&address, &garbage).await.starts_with(b"HTTP/1.1 200"));
+        }
+        let mut streams = Vec::new();
+        for _ in 0..3000 {
+            let mut stream = TcpStream::connect(&address).await.unwrap();
+            _ = stream.write_all(&[&b"GET /metrics HTTP/1.1\r\nx: "[..], &[b'x'; 8000]].concat()).await;
+            streams.push(stream);
+        }
+        let page = exchange(&address, b"GET /metrics HTTP/1.1\r\n\r\n").await;
+        assert!(String::from_utf8(page).unwrap().contains("lanternfold_roster_version 1"));
+        streams
+    };
+    Tenancy::start_with(3, monitored).await.withstands(&KINDS_OF_NODE, 10, attack).await;
 }

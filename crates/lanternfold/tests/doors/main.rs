@@ -1,14 +1,17 @@
 //! Who gets in and how much they may take, tried on the sockets of real processes.
 
 mod abuse;
+mod pdfs;
 mod roles;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
+use indicatif::ProgressBar;
 use lanternfold_catalog::Head;
 use lanternfold_client::{Client, Options};
-use lanternfold_deploy::local::{Library, Plan};
+use lanternfold_deploy::local::{Library, Plan, Process};
 use lanternfold_deploy::settings::{NodeKeys, NodeSettings, read_toml};
 use lanternfold_protocol::messages::{GetStatus, Request};
 use lanternfold_protocol::{Link, Network, Peer, Refusal};
@@ -17,7 +20,11 @@ use lanternfold_transport::Dialer;
 use lanternfold_trust::encoding::encode;
 use lanternfold_trust::{Credential, Node, Profile, Role, Roster, Signed, SigningKey};
 use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 
+const PROGRAM: &str = env!("CARGO_BIN_EXE_lanternfold");
 const KINDS_OF_NODE: [Role; 3] = [Role::Server, Role::Relay, Role::Librarian];
 
 /// A running library, and its tenant's key. Doors are the same at any size, so it has few servers.
@@ -37,13 +44,18 @@ struct Caller {
 
 impl Tenancy {
     async fn start(documents: usize) -> Self {
+        Self::start_with(documents, |_| {}).await
+    }
+
+    /// `prepare` may change each node before it runs.
+    async fn start_with(documents: usize, prepare: impl Fn(&mut Process)) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let few = Settings { servers: 9, seats: 3, colluders: 2, silent: 1, lanes: 2, axes: 2, ..Settings::default() };
         // Where there are many documents, it is their names that matter.
         let scheme = Settings { slot_bytes: if documents > 100 { 64 } else { few.slot_bytes }, ..few };
         let plan = Plan { scheme: scheme.try_into().unwrap(), ..Plan::new(folder.path(), documents) };
-        let program = Path::new(env!("CARGO_BIN_EXE_lanternfold"));
-        let library = Library::start(plan.on_free_ports().unwrap(), program).await.unwrap();
+        let (plan, progress) = (plan.on_free_ports().unwrap(), ProgressBar::hidden());
+        let library = Library::start_with(plan, Path::new(PROGRAM), &progress, prepare).await.unwrap();
         let tenant = read_toml::<NodeKeys>(&folder.path().join("tenant.toml")).unwrap().signing;
         let roster = library.reader().unwrap().roster.open(&tenant.public()).unwrap();
         Self { library, tenant, roster, _folder: folder }
@@ -106,6 +118,14 @@ impl Caller {
     fn link(&self, node: &Node) -> Arc<dyn Link> {
         self.dialer().link(node)
     }
+}
+
+/// Sends these bytes to a port, and returns all that comes before it hangs up.
+async fn exchange(address: &str, request: &[u8]) -> Vec<u8> {
+    let (mut stream, mut reply) = (TcpStream::connect(address).await.unwrap(), Vec::new());
+    _ = stream.write_all(request).await;
+    _ = timeout(Duration::from_secs(60), stream.read_to_end(&mut reply)).await.expect("it hangs up");
+    reply
 }
 
 async fn is_denied(link: &Arc<dyn Link>, request: impl Into<Request>) -> bool {

@@ -1,0 +1,82 @@
+//! Any writer can put a PDF before a reader. Whatever is in it, the reading room draws it or says that it cannot.
+
+use std::process::Stdio;
+
+use futures::StreamExt;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use serde_json::Value;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::Command;
+
+use crate::{PROGRAM, Tenancy, exchange};
+
+/// Text in a usual font and in one of its own, a path, a picture and a form. Its words are apart, to be replaced.
+const SEED: &str = "%PDF-1.7
+1 0 obj << /Type /Catalog /Pages 2 0 R >> endobj
+2 0 obj << /Type /Pages /Count 1 /Kids [ 3 0 R ] >> endobj
+3 0 obj << /Type /Page /Parent 2 0 R /MediaBox [ 0 0 612 792 ] /Rotate 0 /Contents 4 0 R /Resources <<
+  /XObject << /Picture 5 0 R /Form 6 0 R >> /Font << /Usual << /Subtype /Type1 /BaseFont /Helvetica >>
+  /Own << /Subtype /Type3 /FontBBox [ 0 0 9 9 ] /FontMatrix [ 0.1 0 0 0.1 0 0 ] /FirstChar 97 /LastChar 97
+    /Widths [ 9 ] /Encoding << /Differences [ 97 /a ] >> /CharProcs << /a 6 0 R >> >> >> >> >> endobj
+4 0 obj << /Length 112 >> stream
+BT /Usual 12 Tf 90 700 Td (We reverse.) Tj /Own 20 Tf 0 -50 Td (a) Tj ET 90 0 0 90 9 9 cm /Picture Do /Form Do
+endstream endobj
+5 0 obj << /Subtype /Image /Width 2 /Height 1 /BitsPerComponent 8 /ColorSpace /DeviceGray /Filter /ASCIIHexDecode
+  /Length 5 >> stream
+40c0>
+endstream endobj
+6 0 obj << /Subtype /Form /BBox [ 0 0 9 9 ] /Length 36 >> stream
+0.1 w [ 1 2 ] 0 d 0 0 m 9 9 l 9 0 l S
+endstream endobj
+trailer << /Root 1 0 R >>";
+
+/// The seed with each number in turn made odd, huge or a reference to a parent, and with bytes changed by lot.
+fn edited() -> Vec<Vec<u8>> {
+    const NUMBERS: [&str; 6] = ["0", "-1", "2", "6", "0.000001", "4294967296"];
+    let (words, mut rng) = (SEED.split(' ').collect::<Vec<_>>(), StdRng::seed_from_u64(1));
+    let mut pdfs = Vec::new();
+    for at in (0..words.len()).filter(|&at| words[at].parse::<f64>().is_ok()) {
+        pdfs.extend(NUMBERS.map(|number| [&words[..at], &[number], &words[at + 1..]].concat().join(" ").into_bytes()));
+    }
+    for edits in [1, 2, 4, 16].repeat(25) {
+        let mut pdf = SEED.as_bytes().to_vec();
+        (0..edits).for_each(|_| pdf[rng.random_range(0..SEED.len())] = rng.random());
+        pdfs.push(pdf);
+    }
+    pdfs
+}
+
+#[tokio::test]
+async fn an_edited_pdf_is_drawn_or_called_unreadable_and_the_room_goes_on() {
+    let tenancy = Tenancy::start(3).await;
+    let (dir, mut open) = (&tenancy.library.plan.dir, Command::new(PROGRAM));
+    open.args(["open", "--no-browser", "--profile"]).arg(dir.join("reader.toml")).arg("--state").arg(dir.join("state"));
+    let mut room = open.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let address = BufReader::new(room.stdout.take().unwrap()).lines().next_line().await.unwrap().unwrap();
+    let (host, root) = address.trim_start_matches("http://").split_once('/').unwrap();
+
+    let draw = async |job: &str, pdf: &[u8]| {
+        let length = pdf.len();
+        let head = format!("POST /{root}v1/pdf/{job} HTTP/1.0\r\nhost: {host}\r\ncontent-length: {length}\r\n\r\n");
+        let reply = exchange(host, &[head.as_bytes(), pdf].concat()).await;
+        let body = reply.windows(4).position(|window| window == b"\r\n\r\n").expect("the room replies") + 4;
+        let status = str::from_utf8(&reply[9..12]).unwrap();
+        assert!(["200", "422"].contains(&status), "{status} for {}", pdf.escape_ascii());
+        (status == "200").then(|| reply[body..].to_vec())
+    };
+    let text_and_picture = async |pdf: Vec<u8>| {
+        let text = draw("text", &pdf).await.map(|text| serde_json::from_slice::<Value>(&text).unwrap());
+        let picture = draw("picture?page=1&width=200", &pdf).await;
+        if let Some(png) = &picture {
+            let [width, height] = [16, 20].map(|at| u32::from_be_bytes(*png[at..].first_chunk().unwrap()));
+            assert!(png.starts_with(b"\x89PNG") && width <= 200 && height <= 4096, "{}", pdf.escape_ascii());
+        }
+        text.zip(picture)
+    };
+    let drawn: Vec<_> = futures::stream::iter(edited()).map(text_and_picture).buffered(2).collect().await;
+    let (count, all) = (drawn.iter().flatten().count(), drawn.len());
+    println!("{count} of {all} were drawn");
+    assert!((all / 2..all).contains(&count), "the edits must reach both the drawing and its failure");
+    assert_eq!(text_and_picture(SEED.into()).await.unwrap().0[0]["lines"][0]["text"], "We reverse.");
+}
