@@ -20,8 +20,9 @@ paused one until it wakes. What a leftover task computes meanwhile, it might as 
 
 **The network imitates the transport, not a lossy datagram link.** Ordered streams, signs of life, 2 s of patience, a
 SYN repeated after a second, cancellation by drop, and partitions that hold data up. Three of the bugs below lie exactly
-in how the callers read a link's health, and a simpler model would have had none of them. The price is a second
-implementation of that contract: TLS, framing and the listener's limits are not simulated.
+in how the callers read a link's health, and a simpler model would have had none of them. The calls on a link and its
+health are the transport's own code (`protocol/calls.rs`); they were a copy at first. The connection under them is a
+model: TLS, framing and the listener's limits are not simulated.
 
 **Real cryptography and real randomness.** Queries, masks and challenges come from the system's generator as always, so
 no seeded generator is within the reader's reach. Nothing that a node decides may depend on them, and the trace that the

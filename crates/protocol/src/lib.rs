@@ -2,6 +2,7 @@
 //!
 //! Nothing here opens a socket. The transport crate supplies a real [`Network`], and the simulation an unreal one.
 
+mod calls;
 mod door;
 mod fleet;
 mod link;
@@ -9,6 +10,7 @@ pub mod messages;
 mod recent;
 mod refusal;
 
+pub use calls::{Calls, Outgoing};
 pub use door::{Door, Guest, Observer, Reservation, Service};
 pub use fleet::{Fleet, Membership};
 pub use link::{Health, Link, Network, Peer};

@@ -1,7 +1,7 @@
 //! Connections that behave as the transport's do: ordered, with signs of life, given up after a silence, and
 //! cancelling the work on a call that is dropped. Messages on different connections overtake each other freely.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,11 +10,10 @@ use futures::StreamExt;
 use futures::future::abortable;
 use futures::stream::FuturesUnordered;
 use lanternfold_protocol::messages::Request;
-use lanternfold_protocol::{Door, Health, Link, Network, Refusal};
+use lanternfold_protocol::{Calls, Door, Health, Link, Network, Outgoing, Refusal};
 use lanternfold_trust::encoding::decode;
 use lanternfold_trust::{Credential, Node, Role, Signed};
-use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -22,7 +21,6 @@ use crate::library::Library;
 use crate::machine::{Machine, Process, Step};
 use crate::{dice, report};
 
-const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 /// The waits after a first SYN and after its repeat, which together make the transport's limit on connecting.
 const SYN_WAITS: [Duration; 2] = [Duration::from_secs(1), Duration::from_millis(500)];
 
@@ -34,8 +32,7 @@ pub struct Dialer {
 }
 
 enum Frame {
-    Call(u64, Bytes),
-    Cancel(u64),
+    Caller(Outgoing),
     Reply(u64, Result<Bytes, Refusal>),
     TurnedAway(Refusal),
     Beat,
@@ -44,7 +41,7 @@ enum Frame {
 impl Network for Dialer {
     fn link(&self, node: &Node) -> Arc<dyn Link> {
         let (dialer, to) = (self.clone(), self.library.machine(&node.address));
-        let line = Arc::new(Line { dialer, to, calls: Mutex::default(), work: Notify::new() });
+        let line = Arc::new(Line { dialer, to, calls: Calls::default() });
         Arc::new(Connection { task: self.process.spawn(line.clone().run()), line })
     }
 }
@@ -57,18 +54,7 @@ struct Connection {
 struct Line {
     dialer: Dialer,
     to: Arc<Machine>,
-    calls: Mutex<Calls>,
-    work: Notify,
-}
-
-#[derive(Default)]
-struct Calls {
-    last: u64,
-    last_sent: u64,
-    waiting: BTreeMap<u64, oneshot::Sender<Result<Bytes, Refusal>>>,
-    unsent: VecDeque<Frame>,
-    silent_since: Option<Instant>,
-    down: bool,
+    calls: Calls,
 }
 
 #[async_trait::async_trait]
@@ -87,22 +73,11 @@ impl Link for Connection {
                 _ => {}
             }
         }
-        let (sender, receiver) = oneshot::channel();
-        let _cancel = {
-            let calls = &mut *line.calls.lock();
-            calls.last += 1;
-            calls.waiting.insert(calls.last, sender);
-            calls.unsent.push_back(Frame::Call(calls.last, request));
-            calls.silent_since.get_or_insert_with(Instant::now);
-            CancelOnDrop(line, calls.last)
-        };
-        line.work.notify_one();
-        receiver.await.unwrap_or(Err(Refusal::Broken))
+        line.calls.call(request).await
     }
 
     fn health(&self) -> Health {
-        let calls = self.line.calls.lock();
-        Health { down: calls.down, silence: calls.silent_since.map(|since| since.elapsed()).unwrap_or_default() }
+        self.line.calls.health()
     }
 }
 
@@ -112,36 +87,15 @@ impl Drop for Connection {
     }
 }
 
-struct CancelOnDrop<'a>(&'a Line, u64);
-
-impl Drop for CancelOnDrop<'_> {
-    fn drop(&mut self) {
-        let Self(line, call) = *self;
-        let mut calls = line.calls.lock();
-        if calls.waiting.remove(&call).is_none() {
-            return;
-        }
-        if call > calls.last_sent {
-            calls.unsent.retain(|frame| !matches!(frame, Frame::Call(other, _) if *other == call));
-        } else {
-            calls.unsent.push_back(Frame::Cancel(call));
-            line.work.notify_one();
-        }
-    }
-}
-
 impl Line {
     async fn run(self: Arc<Self>) {
         loop {
-            while self.calls.lock().unsent.is_empty() {
-                self.work.notified().await;
-            }
+            self.calls.until_queued().await;
             let verdict = match self.connect().await {
                 Some(end) => self.converse(end).await,
                 None => None,
             };
-            self.fail_all(verdict);
-            sleep(REDIAL_PAUSE).await;
+            self.calls.hang_up(verdict).await;
         }
     }
 
@@ -160,46 +114,29 @@ impl Line {
         process.spawn(serve(door, self.dialer.credential.clone(), theirs));
         // The handshake, which a paused process does not answer.
         timeout(Health::PATIENCE, ours.receive()).await.ok()??;
-        let mut calls = self.calls.lock();
-        (calls.down, calls.silent_since) = (false, None);
+        self.calls.note_connected();
         Some(ours)
     }
 
     /// Carries calls until the connection ends. Returns the node's reason, if it turned us away.
     async fn converse(&self, mut end: End) -> Option<Refusal> {
+        let mut silent = std::pin::pin!(self.calls.until_silent());
         loop {
-            let silent_since = {
-                let calls = &mut *self.calls.lock();
-                calls.unsent.drain(..).for_each(|frame| end.send(frame));
-                calls.last_sent = calls.last;
-                if !calls.waiting.is_empty() {
-                    calls.silent_since.get_or_insert(Instant::now() + Health::BEAT / 2);
-                }
-                calls.silent_since
-            };
+            while let Some(next) = self.calls.next_to_send() {
+                end.send(Frame::Caller(next));
+            }
             let frame = tokio::select! {
                 biased;
                 frame = end.receive() => frame?,
-                () = self.work.notified() => continue,
-                () = at(silent_since.map(|since| since + Health::PATIENCE + Health::BEAT / 2)) => return None,
+                () = self.calls.until_queued() => continue,
+                () = &mut silent => return None,
             };
-            let mut calls = self.calls.lock();
-            calls.silent_since = None;
+            self.calls.note_heard();
             match frame {
-                Frame::Reply(call, outcome) => _ = calls.waiting.remove(&call).map(|caller| caller.send(outcome)),
+                Frame::Reply(call, outcome) => self.calls.note_reply(call, outcome),
                 Frame::TurnedAway(refusal) => return Some(refusal),
                 _ => {}
             }
-        }
-    }
-
-    fn fail_all(&self, verdict: Option<Refusal>) {
-        let calls = &mut *self.calls.lock();
-        calls.down = true;
-        calls.unsent.clear();
-        for (call, caller) in std::mem::take(&mut calls.waiting) {
-            let lost = if call > calls.last_sent { Refusal::Unreachable } else { Refusal::Broken };
-            _ = caller.send(Err(verdict.clone().unwrap_or(lost)));
         }
     }
 }
@@ -222,13 +159,15 @@ async fn serve(door: Arc<Door>, credential: Option<Signed<Credential>>, mut end:
             }
             frame = end.receive() => {
                 match frame {
-                    Some(Frame::Call(call, request)) => {
+                    Some(Frame::Caller(Outgoing::Call(call, request))) => {
                         let guest = &guest;
                         let (work, handle) = abortable(async move { (call, guest.call(request).await) });
                         running.push(work);
                         handles.insert(call, handle);
                     }
-                    Some(Frame::Cancel(call)) => handles.remove(&call).iter().for_each(|handle| handle.abort()),
+                    Some(Frame::Caller(Outgoing::Cancel(call))) => {
+                        handles.remove(&call).iter().for_each(|handle| handle.abort());
+                    }
                     _ => return,
                 }
                 beat.get_or_insert(Instant::now() + Health::BEAT);
@@ -294,7 +233,7 @@ impl End {
         // Never the bytes, which for queries and answers are truly random.
         let (from, to) = (&there.name, &here.name);
         match &frame {
-            Frame::Call(call, request) => {
+            Frame::Caller(Outgoing::Call(call, request)) => {
                 report::trace((from, to, call, request[0]));
                 tracing::trace!(%from, call, "{}", decode::<Request>(request).map_or("?", |request| request.name()));
             }

@@ -1,6 +1,5 @@
 //! The calling end of a connection.
 
-use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -8,14 +7,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternfold_protocol::{Health, Link, Network, Refusal};
+use lanternfold_protocol::{Calls, Health, Link, Network, Outgoing, Refusal};
 use lanternfold_trust::encoding::{decode, encode};
 use lanternfold_trust::{Credential, Node, Signed, SigningKey};
-use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use crate::frame::{Frame, Kind};
@@ -24,7 +21,6 @@ use crate::{Traffic, tls};
 
 /// The longest reply: a page of manifests that ends with a large one, or a fold of the largest slot.
 const REPLY_LIMIT: usize = 4 << 20;
-const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 /// A lost SYN is sent again after a second, and then ever more rarely. Starting over finds a healed network sooner.
 const CONNECT_LIMIT: Duration = Duration::from_millis(1500);
 
@@ -54,8 +50,7 @@ impl Dialer {
 
 impl Network for Dialer {
     fn link(&self, node: &Node) -> Arc<dyn Link> {
-        let line =
-            Arc::new(Line { dialer: self.clone(), node: node.clone(), calls: Mutex::default(), work: Notify::new() });
+        let line = Arc::new(Line { dialer: self.clone(), node: node.clone(), calls: Calls::default() });
         Arc::new(Connection { task: tokio::spawn(line.clone().run()), line })
     }
 }
@@ -68,40 +63,17 @@ struct Connection {
 struct Line {
     dialer: Dialer,
     node: Node,
-    calls: Mutex<Calls>,
-    work: Notify,
-}
-
-#[derive(Default)]
-struct Calls {
-    last: u64,
-    waiting: HashMap<u64, oneshot::Sender<Result<Bytes, Refusal>>>,
-    /// Calls in order, and cancellations.
-    unsent: VecDeque<Frame>,
-    last_sent: u64,
-    silent_since: Option<Instant>,
-    down: bool,
+    calls: Calls,
 }
 
 #[async_trait::async_trait]
 impl Link for Connection {
     async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
-        let (sender, receiver) = oneshot::channel();
-        let _cancel = {
-            let calls = &mut *self.line.calls.lock();
-            calls.last += 1;
-            calls.waiting.insert(calls.last, sender);
-            calls.unsent.push_back(Frame::new(Kind::Call, calls.last, request));
-            calls.silent_since.get_or_insert_with(Instant::now);
-            CancelOnDrop { line: &self.line, call: calls.last }
-        };
-        self.line.work.notify_one();
-        receiver.await.unwrap_or(Err(Refusal::Broken))
+        self.line.calls.call(request).await
     }
 
     fn health(&self) -> Health {
-        let calls = self.line.calls.lock();
-        Health { down: calls.down, silence: calls.silent_since.map(|since| since.elapsed()).unwrap_or_default() }
+        self.line.calls.health()
     }
 }
 
@@ -111,32 +83,10 @@ impl Drop for Connection {
     }
 }
 
-struct CancelOnDrop<'a> {
-    line: &'a Line,
-    call: u64,
-}
-
-impl Drop for CancelOnDrop<'_> {
-    fn drop(&mut self) {
-        let mut calls = self.line.calls.lock();
-        if calls.waiting.remove(&self.call).is_none() {
-            return;
-        }
-        if self.call > calls.last_sent {
-            calls.unsent.retain(|frame| frame.call != self.call);
-        } else {
-            calls.unsent.push_back(Frame::new(Kind::Cancel, self.call, Bytes::new()));
-            self.line.work.notify_one();
-        }
-    }
-}
-
 impl Line {
     async fn run(self: Arc<Self>) {
         loop {
-            while self.calls.lock().unsent.is_empty() {
-                self.work.notified().await;
-            }
+            self.calls.until_queued().await;
             let verdict = match self.connect().await {
                 Ok(stream) => self.converse(stream).await,
                 Err(error) => {
@@ -144,8 +94,7 @@ impl Line {
                     None
                 }
             };
-            self.fail_all(verdict);
-            sleep(REDIAL_PAUSE).await;
+            self.calls.hang_up(verdict).await;
         }
     }
 
@@ -155,8 +104,7 @@ impl Line {
         let name = "lanternfold".try_into().expect("a valid name");
         let mut stream = timeout(Health::PATIENCE, connector.connect(name, socket)).await??;
         stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES));
-        let mut calls = self.calls.lock();
-        (calls.down, calls.silent_since) = (false, None);
+        self.calls.note_connected();
         Ok(stream)
     }
 
@@ -183,7 +131,7 @@ impl Line {
         tokio::select! {
             verdict = self.receive(&mut reader) => verdict,
             _ = self.send(BufWriter::with_capacity(16 << 10, writer)) => None,
-            () = self.until_silent() => None,
+            () = self.calls.until_silent() => None,
         }
     }
 
@@ -191,19 +139,16 @@ impl Line {
         Frame::new(Kind::Hello, 0, self.dialer.hello.clone()).write(&mut writer).await?;
         loop {
             // Whatever gathered while the last write was under way leaves together.
-            while let Some(frame) = self.next_to_send() {
+            while let Some(next) = self.calls.next_to_send() {
+                let frame = match next {
+                    Outgoing::Call(call, request) => Frame::new(Kind::Call, call, request),
+                    Outgoing::Cancel(call) => Frame::new(Kind::Cancel, call, Bytes::new()),
+                };
                 frame.write(&mut writer).await?;
             }
             writer.flush().await?;
-            self.work.notified().await;
+            self.calls.until_queued().await;
         }
-    }
-
-    fn next_to_send(&self) -> Option<Frame> {
-        let mut calls = self.calls.lock();
-        let frame = calls.unsent.pop_front()?;
-        calls.last_sent = calls.last_sent.max(frame.call);
-        Some(frame)
     }
 
     async fn receive(&self, reader: &mut (impl AsyncRead + Unpin)) -> Option<Refusal> {
@@ -216,32 +161,7 @@ impl Line {
                 Kind::Refusal => Err(decode(&frame.body).unwrap_or(Refusal::Malformed)),
                 Kind::Hello | Kind::Call | Kind::Cancel => return None,
             };
-            if let Some(caller) = self.calls.lock().waiting.remove(&frame.call) {
-                _ = caller.send(outcome);
-            }
-        }
-    }
-
-    async fn until_silent(&self) {
-        loop {
-            sleep(Health::BEAT).await;
-            let mut calls = self.calls.lock();
-            if !calls.waiting.is_empty() {
-                calls.silent_since.get_or_insert_with(Instant::now);
-            }
-            if calls.silent_since.is_some_and(|since| since.elapsed() > Health::PATIENCE) {
-                return;
-            }
-        }
-    }
-
-    fn fail_all(&self, verdict: Option<Refusal>) {
-        let calls = &mut *self.calls.lock();
-        calls.down = true;
-        calls.unsent.clear();
-        for (call, caller) in calls.waiting.drain() {
-            let lost = if call > calls.last_sent { Refusal::Unreachable } else { Refusal::Broken };
-            _ = caller.send(Err(verdict.clone().unwrap_or(lost)));
+            self.calls.note_reply(frame.call, outcome);
         }
     }
 }
@@ -249,7 +169,7 @@ impl Line {
 impl Observer for Arc<Line> {
     fn received(&self, bytes: usize) {
         self.dialer.traffic.received.fetch_add(bytes as u64, Relaxed);
-        self.calls.lock().silent_since = None;
+        self.calls.note_heard();
     }
 
     fn sent(&self, bytes: usize) {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::join_all;
 use lanternfold_protocol::messages::{Call, GetBlob, Request};
 use lanternfold_protocol::{Door, Health, Membership, Peer, Refusal, Service};
@@ -188,6 +189,54 @@ async fn a_node_that_falls_silent_breaks_the_call_and_one_that_never_greets_was_
     assert_eq!(asking.await.unwrap(), Err(Refusal::Broken));
     assert!(peer.health().is_lost());
     assert_eq!(peer.call(ask(1)).await, Err(Refusal::Unreachable));
+}
+
+#[tokio::test]
+async fn a_live_node_does_not_go_on_looking_silent_after_a_call_is_cancelled() {
+    let node = Running::on(own_address());
+    let peer = peer(node.address, NODE);
+    let until_heard = async |when| {
+        while !peer.health().silence.is_zero() {
+            assert!(!peer.health().is_lost(), "cancelled {when}");
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    for when in ["before there was a connection", "before it was sent"] {
+        assert!(peer.call(ask(0)).now_or_never().is_none());
+        until_heard(when).await;
+    }
+    let sent = held_call(&peer);
+    node.until_holding(1).await;
+    sent.abort();
+    node.until_holding(0).await;
+    until_heard("after it was sent").await;
+    assert!(!peer.health().down);
+}
+
+#[tokio::test]
+async fn a_paused_node_goes_on_looking_silent_after_a_call_is_cancelled() {
+    let paused = async |greets: bool, is_sent: bool| {
+        let listener = TcpListener::bind(own_address()).await.unwrap();
+        let peer = peer(listener.local_addr().unwrap(), NODE);
+        let first = held_call(&peer);
+        let socket = listener.accept().await.unwrap().0;
+        let _connection = if greets {
+            let mut stream = TlsAcceptor::from(tls::server_config(&key(NODE))).accept(socket).await.unwrap();
+            Frame::new(Kind::Refusal, 1, encode(&Refusal::Missing)).write(&mut stream).await.unwrap();
+            stream.flush().await.unwrap();
+            assert_eq!(first.await.unwrap(), Err(Refusal::Missing));
+            let mut call = Box::pin(peer.call(ask(0)));
+            assert!((&mut call).now_or_never().is_none());
+            while is_sent && Frame::read(&mut stream, 1 << 10).await.unwrap().call != 2 {}
+            Ok(stream)
+        } else {
+            first.abort();
+            Err(socket)
+        };
+        sleep(Health::PATIENCE + Health::BEAT).await;
+        assert!(peer.health().is_lost(), "greets: {greets}, sent: {is_sent}");
+    };
+    tokio::join!(paused(false, false), paused(true, false), paused(true, true));
 }
 
 #[tokio::test]

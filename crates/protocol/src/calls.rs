@@ -1,0 +1,151 @@
+//! The calls on one link, and what they show of its health. A network adds only the connection that carries them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
+
+use crate::{Health, Refusal};
+
+const REDIAL_PAUSE: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub struct Calls {
+    state: Mutex<State>,
+    queued: Notify,
+    begun: Notify,
+}
+
+/// The called end owes a sign of life within [`Health::BEAT`] for either, even if it does not know the call.
+pub enum Outgoing {
+    Call(u64, Bytes),
+    Cancel(u64),
+}
+
+#[derive(Default)]
+struct State {
+    last: u64,
+    last_sent: u64,
+    waiting: BTreeMap<u64, oneshot::Sender<Result<Bytes, Refusal>>>,
+    unsent: VecDeque<Outgoing>,
+    silent_since: Option<Instant>,
+    down: bool,
+}
+
+impl Calls {
+    /// As [`Link::call`](crate::Link::call).
+    pub async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
+        let (sender, receiver) = oneshot::channel();
+        let _cancel = {
+            let state = &mut *self.state.lock();
+            state.last += 1;
+            state.waiting.insert(state.last, sender);
+            state.unsent.push_back(Outgoing::Call(state.last, request));
+            state.silent_since.get_or_insert_with(Instant::now);
+            CancelOnDrop { calls: self, call: state.last }
+        };
+        self.queued.notify_one();
+        self.begun.notify_one();
+        receiver.await.unwrap_or(Err(Refusal::Broken))
+    }
+
+    pub fn health(&self) -> Health {
+        let state = self.state.lock();
+        Health { down: state.down, silence: state.silent_since.map(|since| since.elapsed()).unwrap_or_default() }
+    }
+
+    /// Waits until there is something to send, or in other words a reason to connect.
+    pub async fn until_queued(&self) {
+        while self.state.lock().unsent.is_empty() {
+            self.queued.notified().await;
+        }
+    }
+
+    pub fn next_to_send(&self) -> Option<Outgoing> {
+        let mut state = self.state.lock();
+        let next = state.unsent.pop_front()?;
+        if let Outgoing::Call(call, _) = next {
+            state.last_sent = call;
+        }
+        Some(next)
+    }
+
+    pub fn note_connected(&self) {
+        let mut state = self.state.lock();
+        (state.down, state.silent_since) = (false, None);
+    }
+
+    /// Anything at all has come from the node.
+    pub fn note_heard(&self) {
+        self.state.lock().silent_since = None;
+    }
+
+    pub fn note_reply(&self, call: u64, outcome: Result<Bytes, Refusal>) {
+        if let Some(caller) = self.state.lock().waiting.remove(&call) {
+            _ = caller.send(outcome);
+        }
+    }
+
+    /// Watches over a connection, and resolves when it is to be given up.
+    pub async fn until_silent(&self) {
+        let mut beats = interval_at(Instant::now() + Health::BEAT, Health::BEAT);
+        beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        loop {
+            beats.tick().await;
+            let silent_since = {
+                let mut state = self.state.lock();
+                if !state.waiting.is_empty() {
+                    state.silent_since.get_or_insert_with(Instant::now);
+                }
+                state.silent_since
+            };
+            match silent_since {
+                Some(since) if since.elapsed() > Health::PATIENCE => return,
+                Some(_) => {}
+                None => self.begun.notified().await,
+            }
+        }
+    }
+
+    /// The connection, or the try at one, has ended; with the node's `verdict` if it turned us away. Fails every
+    /// call, and waits until it is decent to dial again.
+    pub async fn hang_up(&self, verdict: Option<Refusal>) {
+        {
+            let state = &mut *self.state.lock();
+            state.down = true;
+            state.unsent.clear();
+            for (call, caller) in std::mem::take(&mut state.waiting) {
+                let lost = if call > state.last_sent { Refusal::Unreachable } else { Refusal::Broken };
+                _ = caller.send(Err(verdict.clone().unwrap_or(lost)));
+            }
+        }
+        sleep(REDIAL_PAUSE).await;
+    }
+}
+
+struct CancelOnDrop<'a> {
+    calls: &'a Calls,
+    call: u64,
+}
+
+impl Drop for CancelOnDrop<'_> {
+    fn drop(&mut self) {
+        let mut state = self.calls.state.lock();
+        if state.waiting.remove(&self.call).is_none() {
+            return;
+        }
+        if self.call > state.last_sent {
+            state.unsent.retain(|unsent| !matches!(unsent, Outgoing::Call(call, _) if *call == self.call));
+            // The silence that this call began can end only if the node is sent something. If nothing else is on its
+            // way, that is the needless cancellation.
+            if state.silent_since.is_none() || !state.unsent.is_empty() {
+                return;
+            }
+        }
+        state.unsent.push_back(Outgoing::Cancel(self.call));
+        self.calls.queued.notify_one();
+    }
+}
