@@ -8,6 +8,7 @@ mod cache;
 mod pins;
 mod watch;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -16,7 +17,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use lanternfold_gather::{Breadth, Gathering, Standings};
 use lanternfold_protocol::messages::*;
-use lanternfold_protocol::{Fleet, Membership, Refusal, Service};
+use lanternfold_protocol::{Fleet, Health, Membership, Refusal, Service};
 use lanternfold_trust::PublicKey;
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -55,6 +56,19 @@ impl Relay {
     pub fn status(&self) -> Status {
         let (roster, retrievals) = (self.membership.fleet().roster.version, self.retrievals.load(Relaxed));
         Status { roster, retrievals, liars: self.standings.liars(), ..self.status.lock().clone() }
+    }
+
+    async fn reply(&self, request: Request) -> Result<Bytes, Refusal> {
+        match request {
+            Request::GetStatus(_) => GetStatus::reply(Ok(self.status())),
+            Request::Pin(Pin(nonce)) => Pin::reply(self.pins.join(nonce).await),
+            Request::Retrieve(retrieve) => Retrieve::reply(self.retrieve(retrieve).await.map(Folds)),
+            Request::GetManifests(wanted) => GetManifests::reply(
+                self.manifests(wanted).await.map(|page| page.iter().map(|m| m.bytes().clone()).collect()),
+            ),
+            Request::GetBlob(wanted) => GetBlob::reply(self.blob(wanted).await),
+            other => Err(Refusal::Invalid(format!("a relay does not take {}", other.name()))),
+        }
     }
 
     async fn retrieve(&self, Retrieve { head, sealed }: Retrieve) -> Result<Vec<Fold>, Refusal> {
@@ -128,17 +142,13 @@ impl Relay {
 #[async_trait::async_trait]
 impl Service for Relay {
     async fn handle(self: Arc<Self>, request: Request) -> Result<Bytes, Refusal> {
-        // Asked before as well as after: a partition can heal just too late for this request.
-        let was_cut_off = self.is_cut_off();
-        let reply = match request {
-            Request::GetStatus(_) => GetStatus::reply(Ok(self.status())),
-            Request::Pin(Pin(nonce)) => Pin::reply(self.pins.join(nonce).await),
-            Request::Retrieve(retrieve) => Retrieve::reply(self.retrieve(retrieve).await.map(Folds)),
-            Request::GetManifests(wanted) => GetManifests::reply(
-                self.manifests(wanted).await.map(|page| page.iter().map(|m| m.bytes().clone()).collect()),
-            ),
-            Request::GetBlob(wanted) => GetBlob::reply(self.blob(wanted).await),
-            other => Err(Refusal::Invalid(format!("a relay does not take {}", other.name()))),
+        // Asked all along: a partition can begin just before this request, and heal just too late for it.
+        let (mut reply, mut was_cut_off) = (pin!(self.reply(request)), false);
+        let reply = loop {
+            was_cut_off = was_cut_off || self.is_cut_off();
+            if let Ok(reply) = timeout(Health::BEAT, &mut reply).await {
+                break reply;
+            }
         };
         // Readers take our word that too few servers are up, but go around a relay that they have lost.
         reply.map_err(|refusal| match refusal {

@@ -177,6 +177,30 @@ fn readers_go_around_their_only_relay_when_it_is_cut_off_from_the_servers() {
     });
 }
 
+/// Its links come back one by one, so when the relay gives up it may no longer look cut off.
+#[test]
+fn a_relay_that_was_cut_off_at_any_time_during_a_pin_does_not_blame_the_servers() {
+    holds(Shape { relays: 1, ..Shape::small() }, async |load| {
+        let (library, relay) = (&load.library, load.library.machine("relay-0"));
+        let out = &library.cells()[0][..library.shape.scheme.silent];
+        out.iter().for_each(|server| strike(library, server, Blow::Cut));
+        for turn in 0..60 {
+            let reader = Person { number: 100 + turn, client: library.client(Role::Reader, Options::default()) };
+            sleep(dice::millis(3000..=4000)).await;
+            strike(library, &relay, Blow::CutFrom(&[Role::Server]));
+            let get = async {
+                sleep(dice::millis(0..=1000)).await;
+                load.get(&reader, load.name(0)).await;
+            };
+            let heal = async {
+                sleep(dice::millis(1800..=2400)).await;
+                restore(library, &relay);
+            };
+            tokio::join!(biased; get, heal);
+        }
+    });
+}
+
 #[test]
 fn a_reset_connection_does_not_keep_a_reader_on_an_old_roster() {
     holds(Shape::small(), async |load| {
