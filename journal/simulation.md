@@ -81,7 +81,9 @@ writes, in 24 minutes of processor time, and 216 s on 12 threads of the same bus
 A search from seed 1,000 on, which was cut short, found one more. In seed 1051 a relay's partition
 from the servers heals during a pin. When it gives up, half of its links are back, so it no longer counts itself as cut
 off, says that too few servers are available, and is believed: two retrievals are refused while enough servers are up.
-The relay now also counts itself as cut off if it was so when the request came.
+The relay now also counts itself as cut off if it was so when the request came. That was half a fix: after other changes, seed
+611 had a partition begin just before the pin, when no link looked silent yet, and heal during it. The relay now looks
+every 100 ms while it works, and a story tries 360 such partitions.
 
 It also confirmed that a server which takes a head that lost, as only a register that was set back allows, stays on it,
 and that it called itself ready until the next commit. It now says that it is blocked and must be restarted, which heals
@@ -113,7 +115,9 @@ put in by hand, once, and run against seeds 0 to 19:
   Now only a write that may be in doubt is excused, for 17 s, and not for 5 s on end of an outage of servers alone. No
   write may take over 20 s, and no retrieval over 5 s.
 - It took a head whose bit it flipped between the write and its sync for one that was never stored, although it excused
-  the same flip a moment later. One seed in 1,000 did that to two servers at once.
+  the same flip a moment later. One seed in 1,000 did that to two servers at once. The first remedy excused too much:
+  any head written over a name that was not durable, if that file had ever been flipped. And a wipe or a flip had always
+  excused files that were not yet durable. Now only what was durable, or is made so by a sync, counts as destroyed.
 
 ## What it does not cover
 

@@ -33,6 +33,8 @@ struct Platter {
     /// What was durable here until a fault destroyed it, which is not the server's failing.
     destroyed: BTreeSet<String>,
     destroyed_head: u64,
+    /// For files that have had a bit flipped since they were last written, what was written.
+    flipped: Files,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -76,6 +78,7 @@ impl Drive {
 
     pub fn lose_power(&self) {
         let platter = &mut *self.0.lock();
+        platter.flipped.clear();
         for (name, before) in std::mem::take(&mut platter.overwritten) {
             let Some(after) = platter.files.get_mut(&name) else { continue };
             let tear = dice::pick(&[0, dice::below(after.len()), after.len()]).min(before.len());
@@ -102,21 +105,20 @@ impl Drive {
     pub fn replace(&self, files: Files) {
         let platter = &mut *self.0.lock();
         platter.destroyed_head = platter.durable_head();
-        platter.destroyed.extend(std::mem::replace(&mut platter.files, files).into_keys());
+        let durable = Vec::from_iter(platter.files.keys().filter(|name| platter.durable(name).is_some()).cloned());
+        platter.destroyed.extend(durable);
+        platter.files = files;
+        platter.flipped.clear();
         platter.unsynced.clear();
         platter.overwritten.clear();
     }
 
     pub fn flip_a_bit(&self) {
         let platter = &mut *self.0.lock();
-        platter.destroyed_head = platter.durable_head();
         // By kind first, or the few heads and blobs would hardly ever be hit.
         let kind = dice::pick(&["head", "manifest", "checkpoint", "piece"]);
-        for (name, file) in dice::some(1, platter.files.iter_mut().filter(|(name, _)| name.starts_with(kind))) {
-            let mut bytes = file.to_vec();
-            bytes[dice::below(file.len())] ^= 1 << dice::below(8);
-            *file = bytes.into();
-            platter.destroyed.insert(name.clone());
+        for name in dice::some(1, platter.files.keys().filter(|name| name.starts_with(kind)).cloned()) {
+            platter.flip_a_bit(name);
         }
     }
 
@@ -136,15 +138,11 @@ impl Drive {
         if self.ailment() == Some(Ailment::Full) {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        for (name, bytes) in files.clone() {
+        for (name, bytes) in files {
             report::trace(&name);
             self.0.lock().set(name, Some(bytes));
         }
-        self.sync(|platter| {
-            platter.unsynced.clear();
-            files.iter().for_each(|(name, bytes)| platter.note_synced(name, bytes));
-        })
-        .await
+        self.sync(|platter| platter.unsynced.clear()).await
     }
 
     async fn overwrite(self: Arc<Self>, name: String, bytes: Bytes) -> io::Result<()> {
@@ -153,14 +151,11 @@ impl Drive {
         }
         {
             let platter = &mut *self.0.lock();
-            let before = platter.files.insert(name.clone(), bytes.clone()).expect("the file exists");
+            let before = platter.files.insert(name.clone(), bytes).expect("the file exists");
+            platter.flipped.remove(&name);
             platter.overwritten.entry(name.clone()).or_insert(before);
         }
-        self.sync(|platter| {
-            platter.overwritten.remove(&name);
-            platter.note_synced(&name, &bytes);
-        })
-        .await
+        self.sync(|platter| _ = platter.overwritten.remove(&name)).await
     }
 
     async fn sync(&self, synced: impl FnOnce(&mut Platter)) -> io::Result<()> {
@@ -168,7 +163,9 @@ impl Drive {
         if self.ailment() == Some(Ailment::FailingSync) {
             return Err(io::Error::other("the sync failed"));
         }
-        synced(&mut self.0.lock());
+        let platter = &mut *self.0.lock();
+        synced(platter);
+        platter.note_synced_flips();
         Ok(())
     }
 }
@@ -180,16 +177,35 @@ impl Platter {
             None => self.files.remove(&name),
         };
         let before = self.overwritten.remove(&name).or(before);
+        self.flipped.remove(&name);
         self.unsynced.entry(name).or_insert(before);
     }
 
-    /// A head whose bit was flipped between its write and its sync was destroyed just like one flipped a moment later.
-    fn note_synced(&mut self, name: &str, written: &Bytes) {
-        let was_flipped = self.destroyed.contains(name) && self.durable(name).is_some_and(|stored| stored != written);
-        if let Some(head) = was_flipped.then(|| parse_head(written)).flatten() {
-            tracing::info!("A bit of head {} was flipped while it was being synced", head.number());
-            self.destroyed_head = self.destroyed_head.max(head.number());
+    fn flip_a_bit(&mut self, name: String) {
+        if let Some(durable) = self.durable(&name).cloned() {
+            self.note_destroyed(name.clone(), &durable);
         }
+        let mut bytes = self.files[&name].to_vec();
+        let length = bytes.len();
+        bytes[dice::below(length)] ^= 1 << dice::below(8);
+        let written = self.files.insert(name.clone(), bytes.into()).expect("the file exists");
+        self.flipped.entry(name).or_insert(written);
+    }
+
+    /// A file whose bit was flipped between its write and its sync was destroyed just like one flipped a moment later.
+    fn note_synced_flips(&mut self) {
+        for (name, written) in std::mem::take(&mut self.flipped) {
+            if self.unsynced.contains_key(&name) || self.overwritten.contains_key(&name) {
+                self.flipped.insert(name, written);
+            } else {
+                self.note_destroyed(name, &written);
+            }
+        }
+    }
+
+    fn note_destroyed(&mut self, name: String, contents: &[u8]) {
+        self.destroyed_head = self.destroyed_head.max(parse_head(contents).map_or(0, |head| head.number()));
+        self.destroyed.insert(name);
     }
 
     /// The contents, if they would be there whichever unsynced changes were lost.
@@ -252,5 +268,78 @@ impl Disk for Mounted {
             Ok(())
         })
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternfold_server::store::head_file;
+    use lanternfold_trust::Digest;
+
+    use super::*;
+    use crate::run::run;
+    use crate::shape::Shape;
+
+    const HEAD: File = File::Head(false);
+
+    /// The story gets a disk that holds head 1, and the files of heads by their numbers.
+    fn on_a_disk(story: impl AsyncFnOnce(Arc<Drive>, &dyn Fn(u64) -> Bytes)) {
+        let report = run(0, Shape::small, async |load| {
+            let genesis = load.library.machine("server-0.0").drive.files()[&HEAD.to_string()].clone();
+            let (head, drive) = (parse_head(&genesis).unwrap(), Arc::new(Drive::default()));
+            drive.install([(HEAD.to_string(), genesis)]);
+            let numbered = |number| {
+                let mut head = head;
+                head.id.number = number;
+                head_file(&head)
+            };
+            story(drive, &numbered).await
+        });
+        assert!(report.violations.is_empty(), "{:#?}", report.violations);
+    }
+
+    /// Until the file no longer reads as a head: most of it is padding.
+    fn ruin_head(drive: &Drive) {
+        while parse_head(&drive.files()[&HEAD.to_string()]).is_some() {
+            drive.0.lock().flip_a_bit(HEAD.to_string());
+        }
+    }
+
+    #[test]
+    fn a_head_that_is_flipped_during_its_sync_counts_once_the_sync_is_done() {
+        on_a_disk(async |drive, head| {
+            drive.slow_down(10_000);
+            let flip = async {
+                ruin_head(&drive);
+                assert!(drive.durable_head() < 2);
+            };
+            tokio::join!(biased; drive.clone().overwrite(HEAD.to_string(), head(2)), flip).0.unwrap();
+            assert_eq!(drive.durable_head(), 2);
+        });
+    }
+
+    #[test]
+    fn an_earlier_flip_does_not_excuse_a_head_whose_name_is_not_durable() {
+        on_a_disk(async |drive, head| {
+            ruin_head(&drive);
+            drive.ail(Some(Ailment::FailingSync));
+            drive.clone().write(vec![(HEAD.to_string(), head(2))]).await.unwrap_err();
+            drive.ail(None);
+            drive.clone().overwrite(HEAD.to_string(), head(3)).await.unwrap();
+            assert_eq!(drive.durable_head(), 1);
+        });
+    }
+
+    #[test]
+    fn destroying_a_file_that_was_never_durable_excuses_nothing() {
+        on_a_disk(async |drive, _| {
+            let piece = File::Piece(Digest::default());
+            drive.ail(Some(Ailment::FailingSync));
+            drive.clone().write(vec![(piece.to_string(), "bytes".into())]).await.unwrap_err();
+            drive.0.lock().flip_a_bit(piece.to_string());
+            assert!(!drive.has_durably(piece));
+            drive.replace(Files::new());
+            assert!(!drive.has_durably(piece) && drive.has_durably(HEAD));
+        });
     }
 }
