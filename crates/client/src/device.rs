@@ -86,10 +86,10 @@ impl Device {
         let deadline = Deadline::after(self.shared.options.deadline);
         let mut route = Route::first(&self.shared);
         for tries in 0u32.. {
-            let outcome = tokio::select! {
-                biased;
-                outcome = self.attempt(&route, wanted.map(|wanted| wanted.lookup), &deadline) => outcome,
-                () = route.until_silent() => Err(Refusal::Broken.into()),
+            let lookup = wanted.map(|wanted| wanted.lookup);
+            let outcome = match route.pin(deadline.at()).await {
+                Ok(pinned) => route.while_heard(self.attempt(&route, pinned, lookup, &deadline)).await,
+                Err(setback) => Err(setback),
             };
             let pause = match outcome {
                 Ok(outcome) => return Ok(outcome),
@@ -98,7 +98,7 @@ impl Device {
                 Err(Setback::Refused(Refusal::Throttled)) if tries < 4 => Duration::from_millis(150),
                 Err(Setback::Refused(Refusal::Retired)) if self.learn_successors().await => Duration::ZERO,
                 Err(Setback::Refused(refusal)) => {
-                    route = route.next_after(&refusal).ok_or(refusal)?;
+                    route = route.next_after(refusal)?;
                     Duration::ZERO
                 }
             };
@@ -116,11 +116,11 @@ impl Device {
     async fn attempt(
         &self,
         route: &Route<'_>,
+        pinned: Head,
         lookup: Option<Option<Lookup>>,
         deadline: &Deadline,
     ) -> Result<(u64, Option<Delivery>), Setback> {
         let mirror = &self.shared.mirror;
-        let pinned = route.pin(deadline.at()).await?;
         let head = self.raise(pinned).await.map_err(Setback::Final)?;
 
         let started = Instant::now();

@@ -17,6 +17,7 @@ mod delivery;
 mod device;
 mod error;
 mod mirror;
+mod relays;
 mod retrieval;
 mod route;
 pub mod state;
@@ -43,6 +44,7 @@ pub use lanternfold_trust::{Profile, ProfileError};
 pub use status::{LibraryStatus, NodeStatus};
 
 use crate::mirror::Mirror;
+use crate::relays::Relays;
 use crate::state::State;
 
 #[derive(Clone, Debug)]
@@ -81,8 +83,7 @@ struct Shared {
     /// Readers hold it while queries of theirs are still out.
     unsettled: Arc<tokio::sync::RwLock<()>>,
     standings: Standings,
-    /// The relay to try first.
-    relay: AtomicUsize,
+    relays: Relays,
     /// Servers that claim a newer roster are asked for it in turn, so that a liar among them is not always the one.
     informant: AtomicUsize,
     /// The librarian to try first.
@@ -127,7 +128,7 @@ impl Client {
             mirror: Mirror::new(state.clone()),
             empty: Entry::new(&membership.fleet().roster.scheme, lanternfold_scheme::Slot(0), &[]).digest,
             standings: Standings::default(),
-            relay: AtomicUsize::new(options.home),
+            relays: Relays::new(options.home),
             informant: AtomicUsize::new(options.home),
             membership,
             options,

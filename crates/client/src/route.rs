@@ -1,5 +1,6 @@
 //! The way from a reader to the servers: through a relay, or without one by running the relay's code itself.
 
+use std::future::pending;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -10,11 +11,12 @@ use lanternfold_gather::history::Peers;
 use lanternfold_gather::{Breadth, Gathering, attestations, verify_pin};
 use lanternfold_protocol::messages::{GetStatus, Pin, PinRound, Pinned, Retrieve};
 use lanternfold_protocol::{Fleet, Health, Peer, Refusal};
-use lanternfold_trust::Digest;
+use lanternfold_trust::{Digest, PublicKey};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::device::Setback;
+use crate::relays::Choice;
 use crate::retrieval::Target;
 use crate::{Delivery, Shared};
 
@@ -23,65 +25,100 @@ const SILENCE: Duration = Duration::from_millis(800);
 /// One retrieval tries no more relays than this.
 const MOST_RELAYS: usize = 3;
 
+#[derive(Clone)]
 pub struct Route<'a> {
     shared: &'a Shared,
-    /// With the value of the client's relay counter that chose it.
-    relay: Option<(usize, Arc<Peer>)>,
+    relay: Option<Choice>,
     /// Relays that this retrieval has left, and whether any of them could be heard.
-    left: usize,
+    left: Vec<PublicKey>,
     any_heard: bool,
     /// Those among them that were not even tried, as they had fallen silent before. That may be old news.
-    passed_over: Vec<(usize, Arc<Peer>)>,
+    passed_over: Vec<Choice>,
+    /// A relay was full. One other gets a try, since overload is most often the same everywhere.
+    was_turned_away: bool,
 }
 
 impl<'a> Route<'a> {
     pub fn first(shared: &'a Shared) -> Self {
-        let direct = Self { shared, relay: None, left: 0, any_heard: false, passed_over: Vec::new() };
+        let (relay, left, any_heard, passed_over, was_turned_away) = Default::default();
+        let direct = Self { shared, relay, left, any_heard, passed_over, was_turned_away };
         if shared.options.direct { direct } else { direct.onwards().expect("the servers can always be asked") }
     }
 
-    /// Where to try after `refusal`, if anywhere. Overload and denial would be the same everywhere.
-    pub fn next_after(mut self, refusal: &Refusal) -> Option<Self> {
-        let (turn, _) = self.relay.take()?;
-        if matches!(refusal, Refusal::Busy | Refusal::Throttled | Refusal::Denied(_)) {
-            return None;
+    /// Where to try after `refusal`, or else the reason to give.
+    pub fn next_after(mut self, refusal: Refusal) -> Result<Self, Refusal> {
+        let Some(relay) = self.relay.clone() else { return Err(refusal) };
+        match refusal {
+            Refusal::Throttled | Refusal::Denied(_) => Err(refusal),
+            Refusal::Unreachable | Refusal::Broken | Refusal::Behind if self.was_turned_away => Err(Refusal::Busy),
+            _ if self.was_turned_away => Err(refusal),
+            Refusal::Busy => {
+                let rival = self.rival().filter(|rival| !rival.peer.health().is_doubtful()).ok_or(refusal)?;
+                self.left.push(relay.peer.node.key);
+                Ok(Self { relay: Some(rival), was_turned_away: true, ..self })
+            }
+            _ => {
+                self.any_heard |= !matches!(refusal, Refusal::Unreachable | Refusal::Broken);
+                self.leave(&relay);
+                self.onwards().ok_or(refusal)
+            }
         }
-        self.any_heard |= !matches!(refusal, Refusal::Unreachable | Refusal::Broken);
-        self.leave(turn);
-        self.onwards()
     }
 
     /// The client's present relay, or if none can be reached the servers themselves.
     fn onwards(mut self) -> Option<Self> {
-        let fleet = self.shared.membership.fleet();
-        while self.left < fleet.relays.len().min(MOST_RELAYS) {
-            let turn = self.shared.relay.load(Relaxed);
-            let relay = fleet.relays[turn % fleet.relays.len()].clone();
-            if is_heard(&relay) {
-                return Some(Self { relay: Some((turn, relay)), ..self });
+        while let Some(relay) = self.untried().into_iter().next() {
+            if is_heard(&relay.peer) {
+                return Some(Self { relay: Some(relay), ..self });
             }
-            self.passed_over.push((turn, relay.clone()));
+            self.leave(&relay);
+            self.passed_over.push(relay.clone());
             // Finds out whether it is back.
-            tokio::spawn(async move { _ = timeout(Health::PATIENCE, relay.call(GetStatus)).await });
-            self.leave(turn);
+            tokio::spawn(async move { _ = timeout(Health::PATIENCE, relay.peer.call(GetStatus)).await });
         }
         // Silent ones get a second chance until their connections have failed. A relay that is merely overloaded must
         // not send its readers to the servers, past its admission.
-        self.passed_over.sort_by_cached_key(|(_, relay)| (!relay.health().down, is_heard(relay)));
-        self.relay = self.passed_over.pop_if(|(_, relay)| self.any_heard || !relay.health().down || is_heard(relay));
+        self.passed_over.sort_by_cached_key(|Choice { peer, .. }| (!peer.health().down, is_heard(peer)));
+        self.relay =
+            self.passed_over.pop_if(|Choice { peer, .. }| self.any_heard || !peer.health().down || is_heard(peer));
         (self.relay.is_some() || !self.any_heard).then_some(self)
     }
 
-    fn leave(&mut self, turn: usize) {
-        _ = self.shared.relay.compare_exchange(turn, turn.wrapping_add(1), Relaxed, Relaxed);
-        self.left += 1;
+    fn leave(&mut self, relay: &Choice) {
+        self.shared.relays.give_up(relay);
+        self.left.push(relay.peer.node.key);
     }
 
-    /// Resolves if the relay stops showing signs of life while there is another to try.
-    pub async fn until_silent(&self) {
-        let Some((_, relay)) = self.relay.as_ref().filter(|_| self.has_another()) else {
-            return std::future::pending().await;
-        };
+    /// The relays that this retrieval may still use, in order.
+    fn untried(&self) -> Vec<Choice> {
+        let fleet = self.shared.membership.fleet();
+        let relays = self.shared.relays.in_order(&fleet.relays);
+        let untried = relays.filter(|relay| !self.left.contains(&relay.peer.node.key));
+        untried.take(MOST_RELAYS.saturating_sub(self.left.len())).collect()
+    }
+
+    /// The best of them besides the one in use.
+    fn rival(&self) -> Option<Choice> {
+        let own = self.peer()?.node.key;
+        let others = self.untried().into_iter().filter(|relay| relay.peer.node.key != own);
+        others.min_by_key(|relay| relay.peer.health().is_doubtful())
+    }
+
+    fn peer(&self) -> Option<&Arc<Peer>> {
+        self.relay.as_ref().map(|relay| &relay.peer)
+    }
+
+    /// Gives `work` up if the relay stops showing signs of life while there is another to try.
+    pub async fn while_heard<T>(&self, work: impl Future<Output = Result<T, Setback>>) -> Result<T, Setback> {
+        tokio::select! {
+            biased;
+            outcome = work => outcome,
+            () = self.until_silent() => Err(Refusal::Broken.into()),
+        }
+    }
+
+    async fn until_silent(&self) {
+        let Some(relay) = self.peer().filter(|_| self.has_another()) else { return pending().await };
         sleep(SILENCE / 2).await;
         while let Some(rest) = SILENCE.checked_sub(relay.health().silence).filter(|rest| !rest.is_zero()) {
             sleep(rest).await;
@@ -89,14 +126,34 @@ impl<'a> Route<'a> {
     }
 
     /// The newest head that a quorum of servers attest to now.
-    pub async fn pin(&self, deadline: Instant) -> Result<Head, Setback> {
-        let fleet = self.shared.membership.fleet();
+    ///
+    /// A pin is cheap, and waits in the same queues as answers do. So if it is late a second relay is asked too, and the
+    /// first to reply carries the retrieval.
+    pub async fn pin(&mut self, deadline: Instant) -> Result<Head, Setback> {
+        let hedge = async {
+            sleep(self.shared.relays.patience()).await;
+            let Some(rival) = self.rival() else { return pending().await };
+            let route = Self { relay: Some(rival), ..self.clone() };
+            let Ok(head) = route.pin_here(deadline).await else { return pending().await };
+            (route, head)
+        };
+        let (route, head) = tokio::select! {
+            biased;
+            outcome = self.while_heard(self.pin_here(deadline)) => return outcome,
+            won = hedge => won,
+        };
+        *self = route;
+        Ok(head)
+    }
+
+    async fn pin_here(&self, deadline: Instant) -> Result<Head, Setback> {
+        let (fleet, started) = (self.shared.membership.fleet(), Instant::now());
         let (pinned, challenge) = self.in_time(deadline, 0.3, self.attestations(&fleet)).await?;
         let ahead = pinned.shares_ahead_of(fleet.roster.version);
         if !ahead.is_empty() {
             let share = ahead[self.shared.informant.fetch_add(1, Relaxed) % ahead.len()];
             let cell = fleet.roster.cells.iter().position(|cell| cell.id == pinned.cell);
-            let knows = self.relay.as_ref().map(|(_, relay)| relay).or_else(|| fleet.cells[cell?].get(share));
+            let knows = self.peer().or_else(|| fleet.cells[cell?].get(share));
             if let Some(peer) = knows {
                 _ = timeout(SILENCE, self.shared.membership.learn_from(peer)).await;
             }
@@ -107,14 +164,16 @@ impl<'a> Route<'a> {
                 return Err(Setback::Afresh);
             }
         }
-        Ok(verify_pin(&fleet, &pinned, challenge)?)
+        let head = verify_pin(&fleet, &pinned, challenge)?;
+        self.shared.relays.note_pin(started.elapsed());
+        Ok(head)
     }
 
     /// Attestations, unchecked, and a challenge that cannot have been known before now.
     async fn attestations(&self, fleet: &Fleet) -> Result<(Pinned, Digest), Refusal> {
         let nonce = rand::random();
-        let PinRound { nonces, pinned } = match &self.relay {
-            Some((_, relay)) => relay.call(Pin(nonce)).await?,
+        let PinRound { nonces, pinned } = match self.peer() {
+            Some(relay) => relay.call(Pin(nonce)).await?,
             None => {
                 let cells = self.home_first((0..fleet.cells.len()).collect());
                 PinRound {
@@ -127,15 +186,15 @@ impl<'a> Route<'a> {
     }
 
     pub fn history(&self) -> Peers {
-        match &self.relay {
-            Some((_, relay)) => Peers::new([relay], 0),
+        match self.peer() {
+            Some(relay) => Peers::new([relay], 0),
             None => Peers::new(self.shared.membership.fleet().servers(), self.shared.options.home),
         }
     }
 
     pub async fn retrieve(&self, target: Target, deadline: Instant) -> Result<Delivery, Setback> {
         let (fleet, head) = (self.shared.membership.fleet(), target.head());
-        let Some((_, relay)) = &self.relay else { return self.retrieve_directly(&fleet, target, deadline).await };
+        let Some(relay) = self.peer() else { return self.retrieve_directly(&fleet, target, deadline).await };
         let (sealed, opener) = target.seal(&fleet)?;
         let folds = self.in_time(deadline, 0.55, relay.call(Retrieve { head, sealed })).await?;
         Ok(Delivery::of_folds(opener, folds.0))
@@ -187,8 +246,8 @@ impl<'a> Route<'a> {
     }
 
     fn has_another(&self) -> bool {
-        let untried = self.left + 1 < self.shared.membership.fleet().relays.len().min(MOST_RELAYS);
-        self.relay.is_some() && (untried || self.passed_over.iter().any(|(_, relay)| is_heard(relay)))
+        let is_any_back = || self.passed_over.iter().any(|relay| is_heard(&relay.peer));
+        self.relay.is_some() && (self.rival().is_some() || is_any_back())
     }
 
     fn home_first(&self, mut cells: Vec<usize>) -> Vec<usize> {

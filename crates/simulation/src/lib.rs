@@ -27,6 +27,7 @@ mod network;
 mod outages;
 mod register;
 mod regressions;
+mod relays;
 mod report;
 mod run;
 mod seeds;

@@ -24,7 +24,7 @@ use crate::shape::Shape;
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Tells a story a few times over, with different delays and choices, in a library that has had time to start.
-fn holds(shape: Shape, story: impl AsyncFn(&Load)) {
+pub fn holds(shape: Shape, story: impl AsyncFn(&Load)) {
     for seed in 0..6 {
         let report = run(
             seed,
