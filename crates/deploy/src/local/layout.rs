@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use indicatif::ProgressBar;
 use lanternfold_disk::{claim, create_private_folder};
 use lanternfold_trust::{Role, Roster, SigningKey};
@@ -12,13 +12,16 @@ use lanternfold_trust::{Role, Roster, SigningKey};
 use super::{BadPlan, DEFAULT_PORT, Plan, Process};
 use crate::genesis::{Founders, Genesis};
 use crate::node::cores;
-use crate::settings::{NodeKeys, NodeSettings, read_secret_toml, read_toml, write_binary, write_toml};
+use crate::settings::{NodeKeys, NodeSettings, read_secret_toml, read_toml, write, write_binary, write_toml};
 use crate::testing;
 
 /// Written last, so a folder with it holds a whole library.
 const PLAN: &str = "library.toml";
-/// Written first, so a folder with it alone holds what a start that was interrupted left behind.
+/// Written first and removed after [`PLAN`], so a folder with it alone holds what an interrupted start left behind.
+const UNFINISHED: &str = "library.unfinished";
 const TENANT_KEYS: &str = "tenant.toml";
+/// What creating a library would destroy. A profile may hold the only copy of somebody's key.
+const OWN: [&str; 7] = ["nodes", "data", "nodes.json", TENANT_KEYS, "reader.toml", "writer.toml", "admin.toml"];
 
 /// Creates the library's folder or takes up an old one. Returns the plan in force, the claim on the folder, and the nodes.
 pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> Result<(Plan, File, Vec<Process>)> {
@@ -45,6 +48,9 @@ pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> 
     }
     create_private_folder(&dir.join("logs"))?;
     write_toml(&dir.join(PLAN), &plan)?;
+    if dir.join(UNFINISHED).exists() {
+        fs::remove_file(dir.join(UNFINISHED))?;
+    }
     Ok((plan, claim, nodes))
 }
 
@@ -85,12 +91,14 @@ fn nodes(plan: &Plan, program: &Path) -> Vec<Process> {
 }
 
 async fn create(plan: &Plan, nodes: &[Process], progress: &ProgressBar) -> Result<()> {
-    for own in ["nodes", "data"].map(|name| plan.dir.join(name)).iter().filter(|own| own.exists()) {
-        if !plan.dir.join(TENANT_KEYS).exists() || plan.dir.join("nodes.json").exists() {
-            return Err(BadPlan(format!("{} is in the way; choose another --dir", own.display())).into());
+    for own in OWN.map(|name| plan.dir.join(name)).iter().filter(|own| own.exists()) {
+        let in_the_way = BadPlan(format!("{} is in the way; choose another --dir", own.display()));
+        ensure!(plan.dir.join(UNFINISHED).exists(), in_the_way);
+        if own.is_dir() {
+            fs::remove_dir_all(own)?;
         }
-        fs::remove_dir_all(own)?;
     }
+    write(&plan.dir.join(UNFINISHED), b"")?;
     let tenant = SigningKey::generate();
     write_toml(&plan.dir.join(TENANT_KEYS), &NodeKeys { signing: tenant.clone(), opening: None })?;
 

@@ -2,7 +2,7 @@
 
 use std::net::TcpListener;
 
-use crate::{SLOT_BYTES, User, free_ports, random_bytes};
+use crate::{Running, SLOT_BYTES, User, eventually, free_ports, random_bytes};
 
 #[test]
 fn a_document_over_the_limit_is_named_with_its_size_and_the_rest_of_its_folder_uploads() {
@@ -89,6 +89,19 @@ fn up_leaves_alone_a_folder_that_is_not_a_librarys() {
     user.run(&["up", "--dir", "mine", "--port", &free_ports()]).fails(2, &["in the way", "--dir"]);
     user.run(&["up", "--dir", "mine/data/thesis", "--port", &free_ports()]).fails(2, &["--dir"]);
     assert_eq!(user.read("mine/data/thesis"), b"years of work");
+}
+
+#[test]
+fn up_overwrites_no_key_that_it_did_not_make() {
+    let user = User::new();
+    for (folder, file) in [("a", "reader.toml"), ("b", "writer.toml"), ("c", "admin.toml"), ("d", "tenant.toml")] {
+        let path = format!("{folder}/{file}");
+        user.write(&path, "the only copy");
+        let mut up = Running(user.command(&["up", "--dir", folder, "--port", &free_ports()]).spawn().unwrap());
+        eventually("up ends or writes", || up.0.try_wait().unwrap().is_some() || user.read(&path) != b"the only copy");
+        assert!(user.read(&path) == b"the only copy", "{file} was overwritten");
+        assert_eq!(up.0.wait().unwrap().code(), Some(2));
+    }
 }
 
 #[test]

@@ -9,7 +9,7 @@ use rand::seq::SliceRandom;
 use rustix::process::Signal;
 use walkdir::WalkDir;
 
-use crate::{SLOT_BYTES, User, eventually, free_ports, random_bytes};
+use crate::{Running, SLOT_BYTES, User, eventually, free_ports, random_bytes};
 
 #[test]
 fn documents_come_back_exactly_with_six_servers_killed_and_after_a_restart_but_seven_is_refused() {
@@ -112,6 +112,17 @@ fn nodes_end_with_an_up_that_is_killed_and_resume_on_other_ports() {
 
     user.up(&["--port", &free_ports()]);
     assert!(user.run(&["get", "doc-000001"]).bytes() == expected);
+}
+
+#[test]
+fn an_up_that_was_killed_while_it_made_a_library_begins_again() {
+    let mut user = User::new();
+    let slow_to_make = ["up", "--documents", "5000000", "--slot-bytes", "64", "--port", &free_ports()];
+    let up = Running(user.command(&slow_to_make).spawn().unwrap());
+    eventually("it has written profiles", || fs::exists(user.library("admin.toml")).unwrap());
+    drop(up);
+    user.up(&["--documents", "1", "--port", &free_ports()]);
+    assert_eq!(user.run(&["ls"]).lines(), ["doc-000000"]);
 }
 
 #[test]
