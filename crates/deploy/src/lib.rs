@@ -10,4 +10,13 @@ pub mod node;
 pub mod operator;
 pub mod settings;
 pub mod tenant;
-mod testing;
+mod test_library;
+
+/// What was asked for cannot be done as given. The message says what to do instead.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct BadInput(pub String);
+
+fn require(holds: bool, why: String) -> Result<(), BadInput> {
+    if holds { Ok(()) } else { Err(BadInput(why)) }
+}

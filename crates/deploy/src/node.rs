@@ -1,5 +1,6 @@
 //! Running one node as this process.
 
+use std::net::{IpAddr, Ipv4Addr};
 use std::num::NonZero;
 use std::sync::Arc;
 
@@ -73,9 +74,10 @@ pub fn run(settings: &NodeSettings) -> Result<()> {
 
 /// The node's roster, with links to the others in its name.
 pub fn membership(settings: &NodeSettings, keys: &NodeKeys) -> Result<Arc<Membership>> {
-    let (signed, _) = settings.load_roster()?;
-    let source =
-        Some(settings.listen.ip()).filter(|ip| ip.is_loopback() && ip.is_ipv4() && !ip.to_string().ends_with(".0.0.1"));
+    let (signed, roster) = settings.load_roster()?;
+    // A test's node with a loopback address of its own dials from it. From there a real one would reach nobody.
+    let is_own = |ip: &IpAddr| matches!(ip, IpAddr::V4(ip) if ip.is_loopback() && *ip != Ipv4Addr::LOCALHOST);
+    let source = Some(settings.listen.ip()).filter(|ip| roster.test && is_own(ip));
     let dialer = Dialer::new(keys.signing.clone(), None).with_source(source);
     let path = settings.roster.clone();
     let keep = move |roster: &_| lanternfold_disk::replace(&path, &encode(roster));

@@ -13,8 +13,8 @@ use lanternfold_trust::{Node, OpeningKey, PublicKey, Role, Roster, SealingKey, S
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::BadInput;
 use crate::genesis::{Founders, Genesis, has_moved_on};
-use crate::local::BadPlan;
 use crate::node::membership;
 use crate::settings::{NodeKeys, NodeSettings, read_binary, write_binary, write_toml};
 
@@ -46,7 +46,7 @@ pub enum Duty {
 /// Makes a node's keys, settings and card in `dir`.
 pub fn create(dir: &Path, duty: Duty, operator: &str, address: &str, settings: &NodeSettings) -> Result<Card> {
     let keys_file = dir.join(&settings.keys);
-    ensure!(!keys_file.exists(), BadPlan(format!("{} already holds a node's keys; name a new folder", dir.display())));
+    ensure!(!keys_file.exists(), BadInput(format!("{} already holds a node's keys; name a new folder", dir.display())));
     let (role, share, opening) = match duty {
         Duty::Server { share, opening } => {
             (Role::Server, Some(share), opening.or_else(|| Some(OpeningKey::generate())))
@@ -67,7 +67,7 @@ pub fn create(dir: &Path, duty: Duty, operator: &str, address: &str, settings: &
 /// Gives a node the tenant's roster, and returns its role there. With a `genesis`, the node also founds the library.
 pub async fn join(settings: &NodeSettings, roster: &Path, genesis: Option<&Path>) -> Result<Role> {
     let (keys, signed): (_, Signed<Roster>) = (settings.load_keys()?, read_binary(roster)?);
-    let (key, bad) = (keys.signing.public(), |why: &str| BadPlan(format!("{} {why}", roster.display())));
+    let (key, bad) = (keys.signing.public(), |why: &str| BadInput(format!("{} {why}", roster.display())));
     let new = signed.open(&settings.library).map_err(|_| bad("was not signed by this node's tenant"))?;
     new.validate()?;
     let role = new.nodes().find(|(_, node)| node.key == key).map(|(role, _)| role);
@@ -80,10 +80,10 @@ pub async fn join(settings: &NodeSettings, roster: &Path, genesis: Option<&Path>
 
     let Some(genesis) = genesis else { return Ok(role) };
     let (genesis, fleet): (Genesis, _) = (read_binary(genesis)?, membership(settings, &keys)?.fleet());
-    ensure!(fleet.verify(&genesis.head).is_ok(), BadPlan("this is another library's genesis".into()));
+    ensure!(fleet.verify(&genesis.head).is_ok(), BadInput("this is another library's genesis".into()));
     ensure!(
         !has_moved_on(&fleet, &key).await,
-        BadPlan("the library has begun already; join without --genesis, and the node will catch up".into())
+        BadInput("the library has begun already; join without --genesis, and the node will catch up".into())
     );
     Founders::open(std::slice::from_ref(settings)).await?.install(&genesis).await?;
     Ok(role)

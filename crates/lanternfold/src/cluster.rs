@@ -2,7 +2,6 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use lanternfold_deploy::cluster::{Host, Plan};
-use lanternfold_deploy::generated::Generated;
 use lanternfold_deploy::local::{DEFAULT_PORT, supervise};
 use lanternfold_deploy::node::stop_signal;
 
@@ -66,12 +65,7 @@ impl Cluster {
 impl Planning {
     fn run(self) -> Result<()> {
         let Self { plan, servers, relays, librarians, port, seed, shape } = self;
-        let generated = Generated {
-            documents: shape.documents,
-            sizes: shape.sizes,
-            seed: seed.into(),
-            case_names: shape.case_names,
-        };
+        let generated = shape.generated(seed);
         let (scheme, replicas, etcd) = (shape.scheme()?, shape.replicas.into(), shape.etcd());
         Plan { scheme, replicas, generated, port, servers, relays, librarians, etcd }.write(&plan, &generating())?;
         println!("Copy {0} to every host, and there: lanternfold cluster run {0} HOST --data DIR", plan.display());

@@ -15,7 +15,7 @@ use lanternfold_disk::create_private_folder;
 use lanternfold_gather::read_stripe;
 use lanternfold_trust::{Digest, Role};
 
-use crate::exit::Failure;
+use crate::exit::{Code, Failure};
 use crate::get::below;
 use crate::session::{Session, online};
 use crate::terminal::{bar, with_catalog_bar};
@@ -41,10 +41,13 @@ impl Export {
     pub fn run(self, session: &Session) -> Result<()> {
         let (profile, shown) = (session.profile()?, self.dir.display());
         let role = profile.credential.open(&profile.library)?.role;
-        ensure!(role == Role::Admin, Failure(6, format!("this is a {role}'s profile; exporting takes an admin's")));
+        ensure!(
+            role == Role::Admin,
+            Failure(Code::NotAuthorised, format!("this is a {role}'s profile; exporting takes an admin's"))
+        );
         // Nothing that was there before, such as a link, can then lead a name elsewhere.
         let is_used = self.dir.read_dir().is_ok_and(|mut entries| entries.next().is_some());
-        ensure!(!is_used, Failure(2, format!("{shown} is not empty; name a new folder")));
+        ensure!(!is_used, Failure::bad_input(format!("{shown} is not empty; name a new folder")));
         create_private_folder(&self.dir).with_context(|| format!("cannot create {shown}"))?;
 
         let mut copy = Copy { dir: &self.dir, saved: BTreeMap::new() };

@@ -49,7 +49,7 @@ impl Get {
             return outcomes.remove(0);
         }
         let failures = self.names.iter().zip(outcomes).filter_map(|(name, outcome)| Some((name, outcome.err()?)));
-        let codes: Vec<u8> = failures
+        let codes: Vec<_> = failures
             .inspect(|(name, error)| eprintln!("lanternfold: {name}: {error:#}"))
             .map(|(_, error)| exit::code(&error))
             .collect();

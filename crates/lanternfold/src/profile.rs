@@ -28,7 +28,7 @@ impl Profile {
     pub fn run(self) -> Result<()> {
         match self {
             Self::New { file } => {
-                ensure!(!file.exists(), Failure(2, format!("{} exists; name a new file", file.display())));
+                ensure!(!file.exists(), Failure::bad_input(format!("{} exists; name a new file", file.display())));
                 let secret = Secret { secret_key: SigningKey::generate() };
                 write_toml(&file, &secret)?;
                 println!("{}", secret.secret_key.public());
@@ -44,7 +44,7 @@ impl Profile {
                 let (old, new): (_, Signed<Roster>) = (lanternfold_trust::Profile::load(&file)?, read_binary(&roster)?);
                 let had = old.roster.open(&old.library)?.version;
                 let is_newer = new.open(&old.library).is_ok_and(|new| new.version >= had);
-                ensure!(is_newer, Failure(2, format!("{} is older, or another library's", roster.display())));
+                ensure!(is_newer, Failure::bad_input(format!("{} is older, or another library's", roster.display())));
                 write(&file, lanternfold_trust::Profile { roster: new, ..old }.to_toml().as_bytes())?;
             }
         }

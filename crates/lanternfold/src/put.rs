@@ -7,7 +7,7 @@ use futures::StreamExt;
 use lanternfold_client::{Client, Error, Name, Options};
 use walkdir::WalkDir;
 
-use crate::exit::{self, Failure};
+use crate::exit::{self, Code, Failure};
 use crate::session::{Session, online};
 use crate::terminal::bar;
 
@@ -69,7 +69,7 @@ impl Put {
     }
 
     /// What can be uploaded, and the exit code of each file that cannot.
-    fn list(&self, limit: u64) -> (Vec<Upload>, Vec<u8>) {
+    fn list(&self, limit: u64) -> (Vec<Upload>, Vec<Code>) {
         let (mut uploads, mut codes, mut names) = (Vec::new(), Vec::new(), BTreeSet::new());
         for root in &self.paths {
             for found in WalkDir::new(root).follow_links(true).sort_by_file_name() {
@@ -124,7 +124,7 @@ impl Upload {
     }
 }
 
-fn complain(path: &Path, error: &anyhow::Error) -> u8 {
+fn complain(path: &Path, error: &anyhow::Error) -> Code {
     eprintln!("lanternfold: {}: {error:#}", path.display());
     exit::code(error)
 }

@@ -6,7 +6,7 @@ use lanternfold_deploy::settings::NodeSettings;
 use lanternfold_librarian::{Recovered, RecoveryError, recover_register};
 use lanternfold_trust::Role;
 
-use crate::exit::Failure;
+use crate::exit::{Code, Failure};
 use crate::session::online;
 
 #[derive(clap::Args)]
@@ -22,11 +22,13 @@ impl RecoverRegister {
         let membership = membership(&settings, &keys)?;
         ensure!(
             membership.fleet().role_of(&keys.signing.public()) == Some(Role::Librarian),
-            Failure(2, format!("{} is not a librarian's settings", self.settings.display()))
+            Failure::bad_input(format!("{} is not a librarian's settings", self.settings.display()))
         );
         let register = settings.register()?;
-        let Recovered { was, is, unheard } = online(recover_register(&membership, &*register))?
-            .map_err(|error| Failure(if matches!(error, RecoveryError::Fork(_)) { 5 } else { 4 }, error.to_string()))?;
+        let Recovered { was, is, unheard } = online(recover_register(&membership, &*register))?.map_err(|error| {
+            let code = if matches!(error, RecoveryError::Fork(_)) { Code::Verification } else { Code::Refused };
+            Failure(code, error.to_string())
+        })?;
         let number = is.number;
         match was {
             Some(was) if was == is => println!("The register is not behind: it holds snapshot {number}, as before."),

@@ -125,7 +125,7 @@ impl Issue {
     fn run(self, tenant: &Tenant) -> Result<()> {
         let Self { holder, role, key, lifetime, rate, output } = self;
         let shown = output.display();
-        ensure!(!output.exists(), Failure(2, format!("{shown} exists; name a new file")));
+        ensure!(!output.exists(), Failure::bad_input(format!("{shown} exists; name a new file")));
         let terms = Terms { holder: holder.clone(), role, lifetime, retrievals_per_second: rate };
         if let Some(key) = key {
             write_toml(&output, &tenant.issue(key, terms)?)?;

@@ -2,7 +2,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use indicatif::ProgressBar;
-use lanternfold_deploy::generated::Sizes;
+use lanternfold_deploy::generated::{Generated, Sizes};
 use lanternfold_deploy::local::{EtcdSettings, Library, Plan, supervise};
 use lanternfold_deploy::node::stop_signal;
 use lanternfold_scheme::{Scheme, Settings};
@@ -31,7 +31,7 @@ pub struct Up {
 pub struct Shape {
     /// Fill a new library with this many generated documents, named doc-000000 and so on
     #[arg(long, default_value_t = 0, value_name = "N")]
-    pub documents: usize,
+    documents: usize,
     /// Split every piece over this many cells of 40 servers
     #[arg(long, default_value_t = 1, value_name = "S")]
     slices: usize,
@@ -43,10 +43,10 @@ pub struct Shape {
     etcd: Option<Vec<String>>,
     /// The generated documents' sizes: mixed, or full for the most work
     #[arg(long, default_value_t, help_heading = "For tests")]
-    pub sizes: Sizes,
+    sizes: Sizes,
     /// Name the generated documents like real cases
     #[arg(long, help_heading = "For tests")]
-    pub case_names: bool,
+    case_names: bool,
     #[arg(long, default_value_t = Settings::default().slot_bytes, help_heading = "For tests")]
     slot_bytes: usize,
     #[arg(long, default_value_t = Settings::default().lanes, help_heading = "For tests")]
@@ -56,6 +56,11 @@ pub struct Shape {
 }
 
 impl Shape {
+    pub fn generated(&self, seed: u32) -> Generated {
+        let &Self { documents, sizes, case_names, .. } = self;
+        Generated { documents, sizes, seed: seed.into(), case_names }
+    }
+
     pub fn etcd(&self) -> Option<EtcdSettings> {
         self.etcd.clone().map(|endpoints| EtcdSettings { endpoints, ..EtcdSettings::default() })
     }
@@ -72,17 +77,17 @@ pub fn generating() -> ProgressBar {
 
 impl Up {
     pub fn run(self) -> Result<()> {
-        let mut plan = Plan {
+        let plan = Plan {
+            dir: self.dir.map_or_else(default_library, Ok)?,
             port: self.port,
+            generated: self.shape.generated(rand::random()),
             scheme: self.shape.scheme()?,
             replicas: self.shape.replicas.into(),
             relays: self.relays.into(),
             librarians: self.librarians.into(),
             etcd: self.shape.etcd(),
-            ..Plan::new(self.dir.map_or_else(default_library, Ok)?, self.shape.documents)
+            distinct_addresses: false,
         };
-        plan.generated.sizes = self.shape.sizes;
-        plan.generated.case_names = self.shape.case_names;
         online(run(plan))?
     }
 }

@@ -113,7 +113,7 @@ async function remove(name) {
 
 byId("change-query").addEventListener("input", findChangeable);
 
-/** As `lanternfold put` names them: a file by its name, a folder's files by their paths below it. */
+/** As `lanternfold put` names them: a file by its name, a folder's files by their paths below it. Hidden ones stay out. */
 async function* filesIn(entry, prefix) {
   if (entry.isFile) {
     yield { name: (prefix ?? "") + entry.name, file: await new Promise((found, failed) => entry.file(found, failed)) };

@@ -10,8 +10,9 @@ use lanternfold_protocol::Membership;
 use lanternfold_trust::{Role, Roster, Signed};
 
 use super::{Part, Planned, part_file};
+use crate::BadInput;
 use crate::genesis::{Founders, Genesis, has_moved_on};
-use crate::local::{BadPlan, Process};
+use crate::local::Process;
 use crate::node::cores;
 use crate::settings::{NodeSettings, read_binary, read_toml, write, write_binary};
 
@@ -34,7 +35,7 @@ impl Host {
         progress: &ProgressBar,
     ) -> Result<Self> {
         let part: Part = read_toml(&part_file(plan, host))
-            .map_err(|error| BadPlan(format!("the plan has nothing for {host}: {error:#}")))?;
+            .map_err(|error| BadInput(format!("the plan has nothing for {host}: {error:#}")))?;
         create_private_folder(dir).and_then(|()| std::fs::create_dir_all(logs))?;
         let claim = claim(dir).with_context(|| format!("cannot use {}", dir.display()))?;
         let process = |node: &Planned| Process::new(node.role, node.index, node.settings.listen, dir, logs, program);
@@ -45,7 +46,7 @@ impl Host {
             settle(plan, part, &nodes, progress).await?;
             write(&dir.join(SETTLED), library.as_bytes())?;
         } else if std::fs::read_to_string(dir.join(SETTLED))? != library {
-            return Err(BadPlan(format!("{} belongs to another plan; choose another --data", dir.display())).into());
+            return Err(BadInput(format!("{} belongs to another plan; choose another --data", dir.display())).into());
         }
         nodes.iter_mut().try_for_each(Process::start)?;
         crate::local::list(&nodes, dir)?;

@@ -18,9 +18,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::generated::Generated;
 use crate::genesis::Genesis;
-use crate::local::{BadPlan, EtcdSettings};
+use crate::local::EtcdSettings;
 use crate::settings::{NodeKeys, NodeSettings, write_binary, write_toml};
-use crate::testing::{enlist, hand_out};
+use crate::test_library::{enlist, hand_out};
+use crate::{BadInput, require};
 
 pub struct Plan {
     pub scheme: Scheme,
@@ -57,7 +58,7 @@ impl Plan {
     pub fn write(&self, dir: &Path, progress: &ProgressBar) -> Result<()> {
         let places = self.places()?;
         if dir.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
-            return Err(BadPlan(format!("{} is not empty; name a new folder", dir.display())).into());
+            return Err(BadInput(format!("{} is not empty; name a new folder", dir.display())).into());
         }
         let addresses: Vec<_> = places.iter().map(|(role, _, host, port)| (*role, format!("{host}:{port}"))).collect();
         let (tenant, (roster, keys)) = (SigningKey::generate(), enlist("Test cluster", self.scheme, &addresses));
@@ -82,8 +83,7 @@ impl Plan {
     }
 
     /// Each node's role, index, host and port, in the roster's order.
-    fn places(&self) -> Result<Vec<(Role, usize, &str, u16)>, BadPlan> {
-        let require = |holds: bool, why: String| if holds { Ok(()) } else { Err(BadPlan(why)) };
+    fn places(&self) -> Result<Vec<(Role, usize, &str, u16)>, BadInput> {
         let (shares, cells) = (self.scheme.servers, self.scheme.slices * self.replicas);
         let (servers, hosts) = (shares * cells, self.servers.len());
         require((1..=servers).contains(&hosts), format!("{servers} servers cannot be spread over {hosts} hosts"))?;
@@ -105,7 +105,7 @@ impl Plan {
                 let is_plain = host.starts_with(char::is_alphanumeric) && !host.contains(['/', ':', ' ']);
                 require(is_plain, format!("`{host}` is not a host's name or IPv4 address"))?;
                 let port = next_port.entry(host).or_insert(self.port..=u16::MAX).next();
-                let port = port.ok_or_else(|| BadPlan(format!("{host} runs out of ports; choose a lower --port")))?;
+                let port = port.ok_or_else(|| BadInput(format!("{host} runs out of ports; choose a lower --port")))?;
                 places.push((role, index, host.as_str(), port));
             }
         }

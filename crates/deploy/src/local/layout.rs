@@ -9,11 +9,11 @@ use indicatif::ProgressBar;
 use lanternfold_disk::{claim, create_private_folder};
 use lanternfold_trust::{Role, Roster, SigningKey};
 
-use super::{BadPlan, DEFAULT_PORT, Plan, Process};
+use super::{DEFAULT_PORT, Plan, Process};
 use crate::genesis::{Founders, Genesis};
 use crate::node::cores;
 use crate::settings::{NodeKeys, NodeSettings, read_secret_toml, read_toml, write, write_binary, write_toml};
-use crate::testing;
+use crate::{BadInput, test_library};
 
 /// Written last, so a folder with it holds a whole library.
 const PLAN: &str = "library.toml";
@@ -28,7 +28,7 @@ pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> 
     let dir = std::path::absolute(&plan.dir)?;
     let take = || {
         claim(&dir).map_err(|error| {
-            BadPlan(format!("cannot use {}: {error}; stop that, or choose another --dir", dir.display()))
+            BadInput(format!("cannot use {}: {error}; stop that, or choose another --dir", dir.display()))
         })
     };
     let early_claim = dir.exists().then(take).transpose()?;
@@ -38,7 +38,7 @@ pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> 
     check_ports(&plan)?;
 
     create_private_folder(&dir)
-        .map_err(|error| BadPlan(format!("cannot create {}: {error}; choose another --dir", dir.display())))?;
+        .map_err(|error| BadInput(format!("cannot create {}: {error}; choose another --dir", dir.display())))?;
     let claim = early_claim.map_or_else(take, Ok)?;
     let nodes = nodes(&plan, program);
     match &old {
@@ -58,14 +58,14 @@ pub fn node_count(plan: &Plan) -> usize {
     nodes(plan, Path::new("")).len()
 }
 
-pub fn check_ports(plan: &Plan) -> Result<(), BadPlan> {
+pub fn check_ports(plan: &Plan) -> Result<(), BadInput> {
     let (nodes, first) = (nodes(plan, Path::new("")), plan.port.unwrap_or(DEFAULT_PORT));
     if first == 0 || usize::from(first) + nodes.len() > 1 << 16 {
-        return Err(BadPlan(format!("{} ports from {first} upward do not exist; choose another --port", nodes.len())));
+        return Err(BadInput(format!("{} ports from {first} upward do not exist; choose another --port", nodes.len())));
     }
     nodes.iter().try_for_each(|Process { address, .. }| match std::net::TcpListener::bind(address) {
         Ok(_) => Ok(()),
-        Err(error) => Err(BadPlan(format!(
+        Err(error) => Err(BadInput(format!(
             "cannot use port {} ({error}); choose {} free ones with --port",
             address.port(),
             nodes.len()
@@ -92,7 +92,7 @@ fn nodes(plan: &Plan, program: &Path) -> Vec<Process> {
 
 async fn create(plan: &Plan, nodes: &[Process], progress: &ProgressBar) -> Result<()> {
     for own in OWN.map(|name| plan.dir.join(name)).iter().filter(|own| own.exists()) {
-        let in_the_way = BadPlan(format!("{} is in the way; choose another --dir", own.display()));
+        let in_the_way = BadInput(format!("{} is in the way; choose another --dir", own.display()));
         ensure!(plan.dir.join(UNFINISHED).exists(), in_the_way);
         if own.is_dir() {
             fs::remove_dir_all(own)?;
@@ -104,7 +104,7 @@ async fn create(plan: &Plan, nodes: &[Process], progress: &ProgressBar) -> Resul
 
     let (scheme, servers) = (plan.scheme, nodes.iter().filter(|node| node.role == Role::Server).count());
     let addresses: Vec<_> = nodes.iter().map(|node| (node.role, node.address.to_string())).collect();
-    let (roster, keys) = testing::enlist("Local library", scheme, &addresses);
+    let (roster, keys) = test_library::enlist("Local library", scheme, &addresses);
     let furnish = |(node, keys): (&Process, &NodeKeys)| {
         let is_server = node.role == Role::Server;
         let settings = NodeSettings {
@@ -145,6 +145,6 @@ fn move_ports(plan: &Plan, nodes: &[Process]) -> Result<()> {
 
 /// Signs the roster, and writes it for each node and into a profile for each role.
 fn hand_out(plan: &Plan, nodes: &[Process], tenant: &SigningKey, roster: &Roster) -> Result<()> {
-    let signed = testing::hand_out(&plan.dir, tenant, roster, plan.generated)?;
+    let signed = test_library::hand_out(&plan.dir, tenant, roster, plan.generated)?;
     nodes.iter().try_for_each(|node| write_binary(&node.settings.with_file_name("roster"), &signed))
 }

@@ -54,10 +54,6 @@ pub struct Library {
     _claim: File,
 }
 
-/// The plan cannot be carried out as given, and nothing was changed.
-#[derive(Debug)]
-pub struct BadPlan(pub String);
-
 impl Plan {
     pub fn new(dir: impl Into<PathBuf>, documents: usize) -> Self {
         Self {
@@ -170,11 +166,3 @@ impl Library {
         }
     }
 }
-
-impl std::fmt::Display for BadPlan {
-    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        f.write_str(&self.0)
-    }
-}
-
-impl std::error::Error for BadPlan {}

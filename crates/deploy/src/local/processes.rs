@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::node::TIED_TO_INPUT;
 use crate::settings::{NodeKeys, NodeSettings, write, write_toml};
-use crate::testing::data_folder;
+use crate::test_library::data_folder;
 
 /// One node of a local library, as `nodes.json` lists it. Dropping it kills the process.
 #[derive(Debug, Serialize)]

@@ -8,7 +8,7 @@ use lanternfold_trust::{Credential, Profile, PublicKey, Role, Roster, Signed, Si
 use serde::{Deserialize, Serialize};
 
 use super::Tenant;
-use crate::local::BadPlan;
+use crate::BadInput;
 use crate::settings::{read_toml, write_toml};
 
 const ISSUED: &str = "issued.toml";
@@ -44,9 +44,12 @@ impl Tenant {
         Terms { holder, role, lifetime, retrievals_per_second }: Terms,
     ) -> Result<Grant> {
         let (signed, roster) = self.in_force()?;
-        ensure!(role.is_person(), BadPlan(format!("a {role} is listed in the roster, and needs no credential")));
-        ensure!(!roster.revoked.contains(&key), BadPlan("this key was revoked; its holder must make a new one".into()));
-        ensure!(roster.nodes().all(|(_, node)| node.key != key), BadPlan("this key is a node's".into()));
+        ensure!(role.is_person(), BadInput(format!("a {role} is listed in the roster, and needs no credential")));
+        ensure!(
+            !roster.revoked.contains(&key),
+            BadInput("this key was revoked; its holder must make a new one".into())
+        );
+        ensure!(roster.nodes().all(|(_, node)| node.key != key), BadInput("this key is a node's".into()));
         let expires_unix_seconds = unix_seconds().saturating_add(lifetime.as_secs()).min(i64::MAX as u64);
         let credential = Credential { holder, key, role, expires_unix_seconds, retrievals_per_second };
         let mut issued = self.issued()?;
@@ -62,7 +65,7 @@ impl Tenant {
         let named = issued.iter().filter(|credential| credential.holder == who).map(|credential| credential.key);
         let keys: Vec<PublicKey> = named.chain(who.parse().ok()).collect();
         let record = self.dir.join(ISSUED);
-        ensure!(!keys.is_empty(), BadPlan(format!("nothing was issued to {who:?}; see {}", record.display())));
+        ensure!(!keys.is_empty(), BadInput(format!("nothing was issued to {who:?}; see {}", record.display())));
         let mut roster = Roster { version: self.next_version()?, ..self.in_force()?.1 };
         roster.revoked.extend(keys);
         self.seal(&roster).map(drop)
@@ -75,9 +78,9 @@ impl Tenant {
 }
 
 impl Grant {
-    pub fn into_profile(self, secret_key: SigningKey) -> Result<Profile, BadPlan> {
+    pub fn into_profile(self, secret_key: SigningKey) -> Result<Profile, BadInput> {
         let Self { library, credential, roster } = self;
         let profile = Profile { library, secret_key, generated: None, credential, roster };
-        Profile::parse(profile.to_toml().as_bytes()).map_err(|why| BadPlan(format!("the grant is of no use: {why}")))
+        Profile::parse(profile.to_toml().as_bytes()).map_err(|why| BadInput(format!("the grant is of no use: {why}")))
     }
 }

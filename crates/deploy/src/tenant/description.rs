@@ -10,7 +10,7 @@ use lanternfold_trust::{Cell, Node, Role, Roster, Share};
 use serde::Deserialize;
 
 use super::files_in;
-use crate::local::BadPlan;
+use crate::BadInput;
 use crate::operator::Card;
 use crate::settings::{port_of, read_toml, write};
 
@@ -59,12 +59,12 @@ impl Description {
     }
 
     pub fn load(dir: &Path) -> Result<Self> {
-        Ok(read_toml(&dir.join(FILE)).map_err(|error| BadPlan(format!("{error:#}")))?)
+        Ok(read_toml(&dir.join(FILE)).map_err(|error| BadInput(format!("{error:#}")))?)
     }
 
     /// The roster as it would be if it were the library's first.
     pub fn roster(self, dir: &Path) -> Result<Roster> {
-        Ok(self.assemble(dir).map_err(|error| BadPlan(format!("{error:#}")))?)
+        Ok(self.assemble(dir).map_err(|error| BadInput(format!("{error:#}")))?)
     }
 
     fn assemble(self, dir: &Path) -> Result<Roster> {

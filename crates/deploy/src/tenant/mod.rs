@@ -20,9 +20,9 @@ use lanternfold_trust::{PublicKey, Roster, Signed, SigningKey};
 pub use publish::Published;
 
 use self::description::Description;
+use crate::BadInput;
 use crate::generated::{Generated, Sizes};
 use crate::genesis::Genesis;
-use crate::local::BadPlan;
 use crate::settings::{NodeKeys, read_binary, read_secret_toml, write_binary, write_toml};
 
 const KEYS: &str = "tenant.toml";
@@ -41,7 +41,7 @@ pub struct Tenant {
 impl Tenant {
     /// Makes the tenant's key, and a description to fill in.
     pub fn create(dir: &Path, name: &str, slices: usize) -> Result<Self> {
-        ensure!(!dir.join(KEYS).exists(), BadPlan(format!("{} already holds a tenant's key", dir.display())));
+        ensure!(!dir.join(KEYS).exists(), BadInput(format!("{} already holds a tenant's key", dir.display())));
         create_private_folder(&dir.join(PUBLISHED)).with_context(|| format!("cannot create {}", dir.display()))?;
         Description::begin(dir, name, slices)?;
         write_toml(&dir.join(KEYS), &NodeKeys { signing: SigningKey::generate(), opening: None })?;
@@ -51,7 +51,7 @@ impl Tenant {
     pub fn open(dir: &Path) -> Result<Self> {
         ensure!(
             dir.join(KEYS).exists(),
-            BadPlan(format!("{} is not a tenant's folder; make one with `lanternfold tenant init`", dir.display()))
+            BadInput(format!("{} is not a tenant's folder; make one with `lanternfold tenant init`", dir.display()))
         );
         let keys: NodeKeys = read_secret_toml(&dir.join(KEYS))?;
         Ok(Self { dir: dir.into(), key: keys.signing, _turn: take_turn(dir)? })
@@ -110,7 +110,7 @@ impl Tenant {
         Ok(self
             .published()?
             .pop()
-            .ok_or_else(|| BadPlan("there is no roster yet; run `lanternfold tenant sign`".into()))?)
+            .ok_or_else(|| BadInput("there is no roster yet; run `lanternfold tenant sign`".into()))?)
     }
 
     /// Oldest first.

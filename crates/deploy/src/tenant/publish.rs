@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::succession::{cell_of, departed};
 use super::{PUBLISHED, Tenant};
-use crate::local::BadPlan;
+use crate::BadInput;
 
 const NODES_AT_ONCE: usize = 128;
 const CALL_LIMIT: Duration = Duration::from_secs(10);
@@ -101,7 +101,7 @@ impl Tenant {
         };
         let replies = ask(network, nodes, compare).await;
         if let Some(address) = replies.values().find_map(|(_, rival)| rival.as_ref()) {
-            return Err(BadPlan(format!(
+            return Err(BadInput(format!(
                 "the node at {address} holds a roster that this folder does not know of; \
                  copy that node's `roster` file into {}, and sign or revoke again",
                 self.dir.join(PUBLISHED).display()

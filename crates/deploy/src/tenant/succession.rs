@@ -4,11 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternfold_trust::{Cell, Node, Roster};
 
-use crate::local::BadPlan;
+use crate::{BadInput, require};
 
 /// Makes `described` the roster of this version that follows the published ones, of which the last is in force.
-pub fn follow(published: &[&Roster], mut described: Roster, version: u64) -> Result<Roster, BadPlan> {
-    let require = |holds: bool, why: String| if holds { Ok(()) } else { Err(BadPlan(why)) };
+pub fn follow(published: &[&Roster], mut described: Roster, version: u64) -> Result<Roster, BadInput> {
     let old = *published.last().expect("a first roster follows none");
     require(described.scheme == old.scheme, "the scheme cannot change; export the library into a new one".into())?;
     for cell in &mut described.cells {
@@ -90,7 +89,7 @@ mod tests {
     fn with_cells() -> impl Fn(&[u32]) -> Roster {
         let roles = std::iter::repeat_n(Role::Server, 120).chain([Role::Librarian]);
         let nodes: Vec<_> = roles.map(|role| (role, "host:1".into())).collect();
-        let all = crate::testing::enlist("Test", Default::default(), &nodes).0;
+        let all = crate::test_library::enlist("Test", Default::default(), &nodes).0;
         move |ids| Roster { cells: all.cells.iter().filter(|c| ids.contains(&c.id)).cloned().collect(), ..all.clone() }
     }
 

@@ -49,7 +49,7 @@ async fn retire_when_the_commit_comes_after(wait: Duration) -> (Result<Published
     let tenant = Tenant::create(dir.path(), "Test", 1).unwrap();
     let roles = std::iter::repeat_n(Role::Server, 80).chain([Role::Librarian]);
     let nodes: Vec<_> = roles.map(|role| (role, "host:1".into())).collect();
-    let mut both = Roster { version: 2, ..crate::testing::enlist("Test", Default::default(), &nodes).0 };
+    let mut both = Roster { version: 2, ..crate::test_library::enlist("Test", Default::default(), &nodes).0 };
     both.cells[1].since = 2;
     tenant.record(&tenant.seal(&both).unwrap(), 2).unwrap();
     tenant.seal(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both }).unwrap();
