@@ -85,7 +85,10 @@ The relay now also counts itself as cut off if it was so when the request came. 
 611 had a partition begin just before the pin, when no link looked silent yet, and heal during it. The relay now looks
 every 100 ms while it works, and a story tries 360 such partitions.
 
-It also confirmed that a server which takes a head that lost, as only a register that was set back allows, stays on it,
+The threads of that search had been waiting for one lock ([shard format](shard-format.md)). Without it, seeds 0 to 999
+take 72 s on 24 threads of the busy Xeon, and 19 minutes of processor time.
+
+The review also confirmed that a server which takes a head that lost, as only a register that was set back allows, stays on it,
 and that it called itself ready until the next commit. It now says that it is blocked and must be restarted, which heals
 it. It does not drop its history by itself: if it is the others that were restored from old copies, its own is the true one.
 

@@ -142,7 +142,12 @@ impl Operation {
         self.action == Action::Get
     }
 
-    pub(crate) fn is_acknowledged(&self) -> bool {
+    /// Whether it brought a result: a read, found or not, or an acknowledgment.
+    pub fn is_answered(&self) -> bool {
+        self.snapshot().is_some()
+    }
+
+    pub fn is_acknowledged(&self) -> bool {
         matches!(self.outcome, Outcome::Acknowledged { .. })
     }
 

@@ -53,7 +53,7 @@ impl Summary {
     pub fn new(histories: &[History], verdict: &Verdict) -> Self {
         let all = operations(histories);
         let (gets, writes): (Vec<&Operation>, Vec<_>) = all.iter().partition(|op| op.is_get());
-        let refused: Vec<_> = all.iter().filter(|op| !is_answered(op)).collect();
+        let refused: Vec<_> = all.iter().filter(|op| !op.is_answered()).collect();
         let gets_refused = refused.iter().filter(|op| op.is_get()).count();
         let answered = gets.len() - gets_refused;
         let not_found = gets.iter().filter(|op| matches!(op.outcome, Outcome::Read { value: None, .. })).count();
@@ -63,7 +63,7 @@ impl Summary {
         let refusal_waits = Waits::new(refused.iter().map(|op| op.returned - op.at));
         let start = start(histories);
         let since_start = |time: Option<Micros>| (time.unwrap_or(start) - start) as f64 / SECOND as f64;
-        let last_answer = gets.iter().filter(|op| is_answered(op)).map(|op| op.returned).max();
+        let last_answer = gets.iter().filter(|op| op.is_answered()).map(|op| op.returned).max();
 
         let per_get = |total: f64| ratio(total, answered as f64);
         let costs = || histories.iter().map(|history| &history.costs);
@@ -93,7 +93,7 @@ impl Summary {
             violations_by: totals(verdict.violations.iter().map(|violation| (violation.promise, 1))),
             seconds: since_start(all.last().map(|op| op.at)),
             answered_per_s: ratio(answered as f64, since_start(last_answer)),
-            answered_p99_ms: Waits::of(gets.iter().copied().filter(|op| is_answered(op))).percentile_ms(99),
+            answered_p99_ms: Waits::of(gets.iter().copied().filter(|op| op.is_answered())).percentile_ms(99),
             max_ms: waits.percentile_ms(100),
             put_p50_ms: put_waits.percentile_ms(50),
             refusal_p99_ms: refusal_waits.percentile_ms(99),
@@ -127,7 +127,7 @@ pub fn timeline(histories: &[History]) -> Vec<Second> {
     let second = |op: &Operation| (op.at - start) / SECOND;
     let row = |due: &[&Operation]| {
         let (gets, writes): (Vec<&Operation>, Vec<_>) = due.iter().partition(|op| op.is_get());
-        let refused = |operations: &[&Operation]| operations.iter().filter(|op| !is_answered(op)).count();
+        let refused = |operations: &[&Operation]| operations.iter().filter(|op| !op.is_answered()).count();
         let waits = Waits::of(gets.iter().copied());
         Second {
             second: second(due[0]),
@@ -152,10 +152,6 @@ fn operations(histories: &[History]) -> Vec<&Operation> {
 
 fn start(histories: &[History]) -> Micros {
     histories.iter().map(|history| history.header.start).min().unwrap_or(0)
-}
-
-fn is_answered(operation: &Operation) -> bool {
-    operation.snapshot().is_some()
 }
 
 fn reason(outcome: &Outcome) -> &'static str {
@@ -201,7 +197,7 @@ impl Waits {
     }
 
     fn of<'a>(operations: impl Iterator<Item = &'a Operation>) -> Self {
-        Self::new(operations.map(|op| if is_answered(op) { op.returned - op.at } else { Self::ENDLESS }))
+        Self::new(operations.map(|op| if op.is_answered() { op.returned - op.at } else { Self::ENDLESS }))
     }
 
     /// By nearest rank.

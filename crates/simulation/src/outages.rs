@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use lanternfold_history::{Action, Fault, FaultKind, Layout, Micros, Node, Operation, Outcome, SECOND};
+use lanternfold_history::{Fault, FaultKind, Layout, Micros, Node, Operation, SECOND};
 use lanternfold_protocol::messages::State;
 use lanternfold_trust::Roster;
 
@@ -113,8 +113,8 @@ fn is_out(machine: &Machine) -> Option<Out> {
 impl Outages {
     /// `roster` is the version that the client knew when it began.
     pub fn check(&self, operation: &Operation, roster: u64) {
-        let Operation { client, name, action, called, returned, outcome, .. } = operation;
-        let is_get = *action == Action::Get;
+        let Operation { client, name, called, returned, outcome, .. } = operation;
+        let is_get = operation.is_get();
         let what = || {
             let verb = if is_get { "get" } else { "write" };
             format!("client {client}'s {verb} of {name:?} from {} to {}", seconds(*called), seconds(*returned))
@@ -131,7 +131,7 @@ impl Outages {
         let is_excused = during.any(|(_, then)| {
             if is_get { then.readable_with.is_none_or(|needed| roster < needed) } else { then.may_refuse_writes }
         });
-        if !is_excused && !matches!(outcome, Outcome::Read { .. } | Outcome::Acknowledged { .. }) {
+        if !is_excused && !operation.is_answered() {
             report::violation(format!("Completion: {} failed with no outage to excuse it: {outcome:?}", what()));
         }
     }

@@ -3,6 +3,8 @@
 use std::io;
 
 use bytes::{BufMut, Bytes};
+use lanternfold_protocol::Refusal;
+use lanternfold_trust::encoding::encode;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +38,13 @@ pub struct Header {
 impl Frame {
     pub fn new(kind: Kind, call: u64, body: impl Into<Bytes>) -> Self {
         Self { kind, call, body: body.into() }
+    }
+
+    pub fn reply(call: u64, outcome: Result<Bytes, Refusal>) -> Self {
+        match outcome {
+            Ok(body) => Self::new(Kind::Reply, call, body),
+            Err(refusal) => Self::new(Kind::Refusal, call, encode(&refusal)),
+        }
     }
 
     /// Reads a frame with a body of at most `limit` bytes.

@@ -154,7 +154,7 @@ impl Session {
         };
         if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::TimedOut) {
             let why = if error.kind() == io::ErrorKind::TimedOut { Refusal::Broken } else { Refusal::Malformed };
-            _ = replies.try_send((reply(0, Err(why)), None));
+            _ = replies.try_send((Frame::reply(0, Err(why)), None));
             linger(&mut reader).await;
         }
         Err(error)
@@ -179,7 +179,7 @@ impl Session {
                         self.start(call, body, reservation, guest.clone(), replies.clone());
                     }
                     Err(refusal) => {
-                        _ = replies.send((reply(call, Err(refusal)), None)).await;
+                        _ = replies.send((Frame::reply(call, Err(refusal)), None)).await;
                         timeout(BODY_LIMIT, header.skip_body(reader)).await??;
                     }
                 },
@@ -201,7 +201,7 @@ impl Session {
         // Held across the spawn, so that a quick task cannot take itself off the list before it is on it.
         let mut running = self.running.lock();
         let task = tokio::spawn(async move {
-            _ = replies.send((reply(call, guest.call(body).await), Some(reservation))).await;
+            _ = replies.send((Frame::reply(call, guest.call(body).await), Some(reservation))).await;
             session.running.lock().remove(&call);
         });
         running.insert(call, task.abort_handle());
@@ -242,13 +242,6 @@ impl Session {
 /// Closing with calls unread would reset the connection, and lose whatever of ours is still on its way.
 async fn linger(reader: &mut (impl AsyncRead + Unpin)) {
     _ = timeout(LINGER, tokio::io::copy(reader, &mut tokio::io::sink())).await;
-}
-
-fn reply(call: u64, outcome: Result<Bytes, Refusal>) -> Frame {
-    outcome.map_or_else(
-        |refusal| Frame::new(Kind::Refusal, call, encode(&refusal)),
-        |body| Frame::new(Kind::Reply, call, body),
-    )
 }
 
 impl Observer for Arc<Session> {

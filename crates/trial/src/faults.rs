@@ -122,10 +122,16 @@ async fn until_ready(node: Node, peer: Arc<Peer>, clock: Clock) -> Fault {
 }
 
 fn process(library: &mut Library, node: Node) -> Result<&mut Process> {
+    let (role, index) = place(node);
+    library.node(role, index)
+}
+
+/// How the library knows a node of the history.
+pub fn place(node: Node) -> (Role, usize) {
     match node {
-        Node::Server(index) => library.node(Role::Server, index),
-        Node::Relay(index) => library.node(Role::Relay, index),
-        Node::Librarian(index) => library.node(Role::Librarian, index),
+        Node::Server(index) => (Role::Server, index),
+        Node::Relay(index) => (Role::Relay, index),
+        Node::Librarian(index) => (Role::Librarian, index),
     }
 }
 

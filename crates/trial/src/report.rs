@@ -37,8 +37,9 @@ pub fn check_files(arguments: Check) -> Result<bool> {
 }
 
 /// Returns whether every promise was kept.
-pub fn judge(histories: &[History], clock_error: Micros, with_timeline: bool) -> Result<bool> {
-    show(histories, &check(histories, clock_error), with_timeline)
+pub fn judge(history: &History, with_timeline: bool) -> Result<bool> {
+    let histories = std::slice::from_ref(history);
+    show(histories, &check(histories, 0), with_timeline)
 }
 
 fn show(histories: &[History], verdict: &Verdict, with_timeline: bool) -> Result<bool> {

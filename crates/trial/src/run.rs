@@ -48,7 +48,7 @@ pub fn run(run: Run) -> Result<bool> {
     if let Some(file) = file {
         history.write(BufWriter::new(file)).context("cannot write the history")?;
     }
-    judge(&[history], 0, run.timeline)
+    judge(&history, run.timeline)
 }
 
 fn read_trace(run: &Run) -> Result<Trace> {

@@ -164,13 +164,13 @@ impl Tap {
                 _ => match self.decide(caller, body)? {
                     (_, Move::HangUp) => return Err(io::ErrorKind::ConnectionAborted.into()),
                     (_, Move::FallSilent) => silent.store(true, Relaxed),
-                    (_, Move::Refuse(refusal)) => _ = replies.send(reply(call, Err(refusal))).await,
+                    (_, Move::Refuse(refusal)) => _ = replies.send(Frame::reply(call, Err(refusal))).await,
                     (concerns_reader, Move::Forward(request, edit)) => {
                         let (tap, replies) = (self.clone(), replies.clone());
                         calls.spawn(async move {
                             let outcome = tap.node.call(*request).await.map(edit);
                             tap.note(caller, concerns_reader, What::Replied);
-                            _ = replies.send(reply(call, outcome)).await;
+                            _ = replies.send(Frame::reply(call, outcome)).await;
                         });
                     }
                 },
@@ -229,12 +229,5 @@ async fn send(
             writer.write_all(&bytes).await?;
             writer.flush().await?;
         }
-    }
-}
-
-fn reply(call: u64, outcome: Result<Bytes, Refusal>) -> Frame {
-    match outcome {
-        Ok(body) => Frame::new(Kind::Reply, call, body),
-        Err(refusal) => Frame::new(Kind::Refusal, call, encode(&refusal)),
     }
 }

@@ -10,8 +10,7 @@ type Value = Option<Digest>;
 
 pub(super) fn check(case: &Case, verdict: &mut Verdict) {
     for (name, operations) in &case.names {
-        let mut reads: Vec<_> =
-            operations.iter().copied().filter(|op| op.is_get() && op.snapshot().is_some()).collect();
+        let mut reads: Vec<_> = operations.iter().copied().filter(|op| op.is_get() && op.is_answered()).collect();
         reads.sort_by_key(|read| (read.snapshot(), read.returned));
         let mut replay = Replay::new(case, case.generated(name), operations);
         for read in reads {

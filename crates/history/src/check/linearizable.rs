@@ -77,7 +77,7 @@ fn steps(case: &Case, name: &str, operations: &[&Operation]) -> Vec<porcupine_rs
     let mut reads = BTreeMap::<_, Vec<&Operation>>::new();
     let mut commits: Vec<_> = operations.iter().filter(|op| op.is_acknowledged()).map(|op| op.snapshot()).collect();
     commits.sort();
-    for read in operations.iter().filter(|op| op.is_get() && op.snapshot().is_some()) {
+    for read in operations.iter().filter(|op| op.is_get() && op.is_answered()) {
         let era = commits.partition_point(|commit| *commit <= read.snapshot());
         reads.entry((read.value(), era)).or_default().push(read);
     }

@@ -14,7 +14,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-use crate::{Digest, History, Micros, Operation, SECOND};
+use crate::{Action, Digest, History, Micros, Operation, SECOND};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -120,9 +120,9 @@ impl<'a> Case<'a> {
     fn describe(&self, operation: &Operation) -> String {
         let Operation { client, name, action, called, returned, .. } = operation;
         let verb = match action {
-            crate::Action::Get => "get",
-            crate::Action::Put(_) => "put",
-            crate::Action::Delete => "delete",
+            Action::Get => "get",
+            Action::Put(_) => "put",
+            Action::Delete => "delete",
         };
         let [from, until] = [called, returned].map(|time| (time - self.start) as f64 / SECOND as f64);
         format!("client {client}'s {verb} of {name:?} from {from:.4} s to {until:.4} s")

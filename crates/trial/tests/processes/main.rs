@@ -11,7 +11,7 @@ use std::path::Path;
 use std::process::{Command, Output};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use lanternfold_history::{FaultKind, History, Micros, Operation, Outcome, SECOND};
+use lanternfold_history::{FaultKind, History, Micros, Operation, SECOND};
 use serde_json::Value;
 
 const TRIAL: &str = env!("CARGO_BIN_EXE_lanternfold-trial");
@@ -83,7 +83,7 @@ impl Trial {
         let undone = done.last().unwrap().done;
         let back = ready.iter().map(|fault| fault.done).filter(|at| *at > undone).min().unwrap_or(undone);
         for operation in self.begun_between(back + 5 * SECOND, Micros::MAX) {
-            assert!(succeeded(operation), "{operation:?}");
+            assert!(operation.is_answered(), "{operation:?}");
         }
     }
 
@@ -94,8 +94,4 @@ impl Trial {
         assert!(0 < reads && reads < begun.len(), "only {reads} reads among {} operations", begun.len());
         begun
     }
-}
-
-fn succeeded(operation: &Operation) -> bool {
-    matches!(operation.outcome, Outcome::Read { .. } | Outcome::Acknowledged { .. })
 }

@@ -19,7 +19,7 @@ fn a_seventh(fault: &str, undo: &str) {
     let trial = Trial::run("--seconds 22", &faults);
     let [.., struck, undone] = &trial.history.faults[..5] else { unreachable!() };
     for operation in trial.begun_between(struck.done, undone.began - 5 * SECOND) {
-        assert!(!succeeded(operation) && operation.returned - operation.called <= 5 * SECOND, "{operation:?}");
+        assert!(!operation.is_answered() && operation.returned - operation.called <= 5 * SECOND, "{operation:?}");
     }
     trial.assert_service_resumed();
 }

@@ -216,7 +216,7 @@ async fn a_server_that_cannot_sync_counts_for_no_commit_and_status_shows_how_far
     scene.strike(Kill, &servers(7..13)).await;
     writer.puts("on-34-disks").await;
     let history = scene.judge().await;
-    let failed = |op: &&Operation| !matches!(op.outcome, Outcome::Read { .. } | Outcome::Acknowledged { .. });
+    let failed = |op: &&Operation| !op.is_answered();
     assert_eq!(history.operations.iter().filter(failed).find(|op| op.returned < began || op.called > done), None);
 }
 

@@ -37,10 +37,6 @@ fn servers(indices: impl IntoIterator<Item = usize>) -> Vec<Node> {
     indices.into_iter().map(Node::Server).collect()
 }
 
-fn is_acknowledged(operation: &Operation) -> bool {
-    matches!(operation.outcome, Outcome::Acknowledged { .. })
-}
-
 fn assert_no_retrieval_failed(history: &History) {
     for get in history.operations.iter().filter(|operation| operation.is_get()) {
         assert!(matches!(get.outcome, Outcome::Read { .. }), "{get:?}");
@@ -50,7 +46,7 @@ fn assert_no_retrieval_failed(history: &History) {
 fn assert_nothing_failed(history: &History) {
     assert_no_retrieval_failed(history);
     for write in history.operations.iter().filter(|operation| !operation.is_get()) {
-        assert!(is_acknowledged(write), "{write:?}");
+        assert!(write.is_acknowledged(), "{write:?}");
     }
 }
 

@@ -10,13 +10,12 @@ use lanternfold_history::{Costs, Fault, FaultKind, Header};
 use lanternfold_scheme::Settings;
 use lanternfold_trial::clock::Clock;
 use lanternfold_trial::cpu::Meter;
-use lanternfold_trial::faults::Saboteur;
+use lanternfold_trial::faults::{Saboteur, place};
 use lanternfold_trial::load::Clients;
 use lanternfold_trial::report::judge;
 use lanternfold_trial::run::{GENESIS, describe, first_contents};
 use lanternfold_trial::trace::{PlannedFault, Request};
 use lanternfold_trial::workload::Workload;
-use lanternfold_trust::Role;
 use tempfile::TempDir;
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::task::JoinHandle;
@@ -101,7 +100,7 @@ impl Scene {
     pub async fn judge(&mut self) -> History {
         self.load_is_over.store(true, Relaxed);
         let mut operations = self.load.take().expect("a scene is judged once").await.unwrap();
-        assert!(operations.iter().any(Operation::is_get) && operations.iter().any(is_acknowledged));
+        assert!(operations.iter().any(Operation::is_get) && operations.iter().any(Operation::is_acknowledged));
         operations.append(&mut self.by_hand.lock().unwrap());
         let Plan { generated, scheme, .. } = &self.library.plan;
         let (layout, setup) = describe(&self.operator, Some(*generated), false);
@@ -119,7 +118,7 @@ impl Scene {
         };
         let (generated, faults) = (first_contents(*generated, scheme, &operations), self.faults.clone());
         let history = History { header, generated, operations, faults, costs: Costs::default() };
-        assert!(judge(std::slice::from_ref(&history), 0, false).unwrap(), "a promise was broken");
+        assert!(judge(&history, false).unwrap(), "a promise was broken");
         history
     }
 
@@ -217,14 +216,6 @@ impl Visitor {
             Outcome::Acknowledged { existed, .. } => existed,
             other => panic!("the put of {name} ended as {other:?}"),
         }
-    }
-}
-
-fn place(node: Node) -> (Role, usize) {
-    match node {
-        Node::Server(index) => (Role::Server, index),
-        Node::Relay(index) => (Role::Relay, index),
-        Node::Librarian(index) => (Role::Librarian, index),
     }
 }
 
