@@ -36,6 +36,8 @@ It also found three of the first round's own checks too lenient, and tightened t
 | A stopping node's last replies could be lost to a reset | `0a05e4c` |
 | A failed download of the catalog went on showing as under way | `a8775a1` |
 | A revoked librarian's key could still move servers to a forged head | `36770ff` |
+| Given several names, `get` and the reading room looked the later ones up where that could be timed | `89b090a` |
+| `up` in a folder that held somebody's `reader.toml` or `tenant.toml` replaced it, and its secret key | `b897c24` |
 
 ## Tests that had been loosened
 
