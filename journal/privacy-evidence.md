@@ -38,6 +38,7 @@ dishonest librarian could.
 | Everything, slots of 4,000 bytes | 9,792 | 135 s | 7.2 × 10⁻⁴ | 4.9 × 10⁻¹⁰ | 23 ms, 4.8 ms |
 | The same, at a load of 140 | 9,792 | 240 s with the other five tests | 1.3 × 10⁻³ | 1.5 × 10⁻¹⁰ | 22 ms, 11 ms |
 | The same, at a load of 80 to 190 | 9,792 | 182 s with the other five tests | 2.2 × 10⁻⁴ | 1.5 × 10⁻¹⁰ | 11 ms, 8.0 ms |
+| The same, later, at a load of 60 to 80 | 9,792 | not timed apart | no alarm | 1.5 × 10⁻¹⁰ | 12 ms, 2.4 ms |
 | The real `get`, slots of 256 KiB, healthy, 300 rounds | 7,200 | 201 s | 1.3 × 10⁻² | 4.6 × 10⁻⁹ | 3.5 ms |
 
 The delays are medians over the comparisons; the best was 0.5 ms, and the worst 252 ms. That is weak, and is the price

@@ -72,10 +72,15 @@ libraries of 40 servers, with more cells and relays. It also narrowed the excuse
 seeds of 1,000 had a write, never in doubt, wait over 5 s for its refusal (5.05 to 5.7 s). One librarian had turned it
 down just inside the writer's 2 s of patience, and the next was silent or waited 3 s for the register. After a refusal
 no try now begins later than 1.5 s. That exposed a librarian which refused writes for want of the newest roster, and
-whose writers had got through by retrying: it now sends them on. By the arithmetic 5 s can still be passed, in an outage of servers, if the first
-librarian is silent and so is a second or the register. The check does not excuse that.
+whose writers had got through by retrying: it now sends them on.
 
-After that seeds 0 to 999 passed: 295 of the [40, 24] code, 55,091 commits, 65,938 retrievals and 462,605 acknowledged
+Seeds 1,000 to about 2,300 later had four more such refusals, of 5.02 to 5.9 s, each in an outage of servers while the
+register was slow. In three, staging failed after 2 s, and the librarian then waited 3 s for the register only to learn
+whether its number had been taken: it now waits 1 s. In the fourth a writer spent 2 s on a silent librarian first, and now
+spends 1.5. By the arithmetic 5 s can still be passed, in an outage of servers, if two librarians are silent, or if the
+register answers just inside its 3 s before staging begins. The check does not excuse that.
+
+After the review, seeds 0 to 999 passed: 295 of the [40, 24] code, 55,091 commits, 65,938 retrievals and 462,605 acknowledged
 writes, in 24 minutes of processor time, and 216 s on 12 threads of the same busy Xeon.
 
 A search from seed 1,000 on, which was cut short, found one more. In seed 1051 a relay's partition

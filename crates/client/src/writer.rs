@@ -13,8 +13,9 @@ use crate::{Client, Error};
 
 /// No new try begins after this long, unless an earlier one may have been applied: that is worth finding out.
 const PATIENCE: Duration = Duration::from_millis(2000);
-/// Once a librarian has turned a write down. The next may wait 3 s for the register, and a refusal is due within 5.
-const PATIENCE_WHEN_REFUSED: Duration = Duration::from_millis(1500);
+/// For a librarian that is silent, or in all once one has turned the write down. The next may wait 3 s for the register,
+/// and a refusal is due within 5.
+const SHORT_PATIENCE: Duration = Duration::from_millis(1500);
 const PATIENCE_WHEN_IN_DOUBT: Duration = Duration::from_secs(12);
 /// For a librarian that shows signs of life but does not finish.
 const CALL_LIMIT: Duration = Duration::from_secs(60);
@@ -49,7 +50,7 @@ impl Client {
             let librarian = &fleet.librarians[turn % fleet.librarians.len()];
             let base = match turned_down.as_ref().filter(|_| !maybe_applied) {
                 None => self.base(librarian).await,
-                Some(refusal) => match timeout_at(started + PATIENCE_WHEN_REFUSED, self.base(librarian)).await {
+                Some(refusal) => match timeout_at(started + SHORT_PATIENCE, self.base(librarian)).await {
                     Ok(base) => base,
                     Err(_) => return Err(refusal.clone().into()),
                 },
@@ -115,7 +116,8 @@ impl Client {
         if let Some((snapshot, _)) = known.filter(|(_, at)| at.elapsed() < Duration::from_secs(1)) {
             return Ok(snapshot);
         }
-        let snapshot = timeout(PATIENCE, librarian.call(GetStatus)).await.unwrap_or(Err(Refusal::Unreachable))?.applied;
+        let status = timeout(SHORT_PATIENCE, librarian.call(GetStatus)).await;
+        let snapshot = status.unwrap_or(Err(Refusal::Unreachable))?.applied;
         *self.shared().write_base.lock() = Some((snapshot, Instant::now()));
         Ok(snapshot)
     }

@@ -23,6 +23,8 @@ use crate::{Librarian, Pending, QUEUE, delivery};
 const TICK: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const REGISTER_LIMIT: Duration = Duration::from_secs(3);
+/// After staging has failed, which takes 2 s in an outage. The writers are owed a refusal within 5.
+const REGISTER_GLANCE: Duration = Duration::from_secs(1);
 /// Bounds a commit's memory, and the wait of the writes behind it.
 const STRIPES_IN_A_COMMIT: usize = 24;
 const MOST_FRUITLESS_TURNS: usize = 3;
@@ -264,9 +266,13 @@ impl Committer {
         match delivery::stage(&self.librarian, fleet, &manifest, &encoded, self.is_due(stops::HALF_STAGED)).await {
             Ok(()) => Ok(Some((manifest, tidied))),
             // Servers turn down a number that is taken. That is no outage: the writes go into the next commit.
-            Err(_) if in_time(self.register.read()).await.is_ok_and(|held| held != Some(parent.id())) => Ok(None),
+            Err(_) if self.has_moved_on_from(parent.id()).await => Ok(None),
             Err(refusal) => Err(refusal),
         }
+    }
+
+    async fn has_moved_on_from(&self, parent: SnapshotId) -> bool {
+        matches!(timeout(REGISTER_GLANCE, self.register.read()).await, Ok(Ok(held)) if held != Some(parent))
     }
 
     fn is_due(&self, stop: &'static str) -> bool {

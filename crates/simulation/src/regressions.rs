@@ -12,7 +12,6 @@ use lanternfold_protocol::messages::{Publish, Request, State};
 use lanternfold_trust::{Role, Roster};
 use tokio::time::sleep;
 
-use crate::dice;
 use crate::disk::{Ailment, Files};
 use crate::ending::heal;
 use crate::faults::{Blow, publish, restore, strike};
@@ -20,6 +19,7 @@ use crate::load::{Load, NAMES, Person};
 use crate::machine::{Machine, Step};
 use crate::run::run;
 use crate::shape::Shape;
+use crate::{dice, register};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -320,4 +320,27 @@ fn a_write_that_one_librarian_refused_is_not_kept_waiting_by_another_that_is_sil
         };
         tokio::join!(biased; load.write(&early, load.name(0), true), follow);
     });
+}
+
+#[test]
+fn a_slow_register_does_not_hold_up_the_refusal_of_a_write_that_too_few_servers_can_store() {
+    for first_librarian_is_silent in [false, true] {
+        holds(Shape::small(), async |load| {
+            let (library, cells) = (&load.library, load.library.cells());
+            let mut victims = cells[0][..=library.shape.scheme.silent].to_vec();
+            victims.extend(first_librarian_is_silent.then(|| library.machine("librarian-0")));
+            for _ in 0..6 {
+                let writer = load.person(Role::Writer);
+                victims.iter().for_each(|machine| strike(library, machine, Blow::Pause));
+                let slow_down = async {
+                    sleep(SECOND * 19 / 10).await;
+                    library.register.lock().ailment = Some(register::Ailment::LandingLate);
+                };
+                tokio::join!(biased; slow_down, load.write(&writer, load.name(0), true));
+                library.register.lock().ailment = None;
+                victims.iter().for_each(|machine| restore(library, machine));
+                sleep(10 * SECOND).await;
+            }
+        });
+    }
 }
