@@ -1,5 +1,6 @@
 //! Getting something to enough servers of every cell, and going on trying with the rest.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,8 +8,9 @@ use futures::future::{join_all, try_join_all};
 use lanternfold_catalog::{Head, Manifest};
 use lanternfold_gather::quorum::of_cell;
 use lanternfold_planted::stops;
-use lanternfold_protocol::messages::{Call, Publish, Stage};
+use lanternfold_protocol::messages::{Call, Publish, Stage, StageCopy};
 use lanternfold_protocol::{Fleet, Peer, Refusal};
+use lanternfold_trust::PublicKey;
 use tokio::time::timeout;
 
 use crate::Librarian;
@@ -16,6 +18,8 @@ use crate::stripes::Encoded;
 
 /// For a server that shows signs of life but does not finish.
 const CALL_LIMIT: Duration = Duration::from_secs(20);
+/// How many siblings one server passes its pieces on to. Two such steps reach 21 replicas.
+const FAN_OUT: usize = 4;
 
 /// Returns once a write quorum of every cell has the manifest and its pieces on disk.
 pub async fn stage(
@@ -25,11 +29,13 @@ pub async fn stage(
     stripes: &[Encoded],
     stop_halfway: bool,
 ) -> Result<(), Refusal> {
+    let sources = sources(fleet, manifest.number);
     let send = |peer: Arc<Peer>, slice: usize, share: usize| {
         let pieces: Vec<_> =
             stripes.iter().filter_map(|stripe| Some(stripe.pieces.get(slice)?[share].clone())).collect();
         let (librarian, stage) =
             (librarian.clone(), Stage { manifest: manifest.bytes().clone(), pieces: pieces.clone() });
+        let sibling = sources.get(&peer.node.key).copied();
         let keep = move || {
             for piece in pieces {
                 let bytes = piece.data.len() + 256;
@@ -45,7 +51,7 @@ pub async fn stage(
             } else {
                 Some(keep)
             };
-            let outcome = call(peer, stage, CALL_LIMIT).await;
+            let outcome = stage_one(peer, stage, sibling).await;
             outcome.inspect_err(|_| keep.into_iter().for_each(|keep| keep()))
         }
     };
@@ -53,6 +59,36 @@ pub async fn stage(
         freeze_after_half(fleet, send).await;
     }
     to_every_cell(fleet, CALL_LIMIT, send).await
+}
+
+/// The sibling that each server is to copy its pieces from. Each share's replicas form a tree, and its root is sent them.
+fn sources(fleet: &Fleet, commit: u64) -> BTreeMap<PublicKey, PublicKey> {
+    let (scheme, mut sources) = (fleet.roster.scheme, BTreeMap::new());
+    for replicas in (0..scheme.slices).map(|slice| fleet.replicas(slice)) {
+        for share in 0..scheme.servers {
+            let mut tree: Vec<_> = replicas.iter().map(|&cell| &fleet.cells[cell][share]).collect();
+            // Every server takes its turn at forwarding, and no cell is at the far end of all the trees.
+            tree.rotate_left((commit as usize + share) % replicas.len());
+            tree.sort_by_cached_key(|peer| peer.health().is_doubtful());
+            let families = tree.iter().take_while(|peer| !peer.health().is_doubtful()).zip(tree[1..].chunks(FAN_OUT));
+            for (source, children) in families {
+                sources.extend(children.iter().map(|child| (child.node.key, source.node.key)));
+            }
+        }
+    }
+    sources
+}
+
+/// A sibling only ever saves us the sending: a server that gets nothing good from it is sent the pieces after all.
+async fn stage_one(peer: Arc<Peer>, stage: Stage, sibling: Option<PublicKey>) -> Result<(), Refusal> {
+    if let Some(sibling) = sibling {
+        let copied = call(peer.clone(), StageCopy { manifest: stage.manifest.clone(), sibling }, CALL_LIMIT).await;
+        // Sending them would not help a server whose disk has failed, or that knows the number to be taken.
+        if matches!(copied, Ok(()) | Err(Refusal::Unavailable(_))) {
+            return copied;
+        }
+    }
+    call(peer, stage, CALL_LIMIT).await
 }
 
 /// Returns once a write quorum of every cell has `head` on disk and applied.

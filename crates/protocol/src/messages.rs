@@ -68,6 +68,8 @@ requests! {
     Write -> Receipt, from Writer,
     Pin -> PinRound, from Reader | Writer | Admin,
     Retrieve -> Folds, from Reader | Writer | Admin,
+    StageCopy -> (), from Librarian,
+    AwaitPiece -> Piece, from Server,
 }
 
 /// To any node.
@@ -232,6 +234,17 @@ pub struct Stage {
     #[serde(deserialize_with = "at_most::<4096, _, _>")]
     pub pieces: Vec<Piece>,
 }
+
+/// As [`Stage`], but the server gets the pieces from a sibling: its share's server in another replica of its slice.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct StageCopy {
+    pub manifest: Bytes,
+    pub sibling: PublicKey,
+}
+
+/// To a sibling: its piece under this root, as soon as that arrives.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AwaitPiece(pub Digest);
 
 /// To a server, which replies once this head or a later one is on its disk and applied.
 #[derive(Clone, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use lanternfold_catalog::{Head, Name, SnapshotId, WriteId};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::*;
 use lanternfold_trust::encoding::{decode, encode};
-use lanternfold_trust::{Digest, Role};
+use lanternfold_trust::{Digest, PublicKey, Role};
 
 /// Bytes in hexadecimal, where `aa*32` is one repeated.
 fn bytes(text: &str) -> Vec<u8> {
@@ -25,7 +25,7 @@ fn requests_keep_their_bytes() {
     let newest = SnapshotId { number: 300, manifest: digest };
     assert_eq!((head.id, head.roster), (newest, 1));
     let write = |document| Write { id: WriteId([0xdd; 16]), after: 9, name: Name::new("é").unwrap(), document };
-    let known: [(Request, &str); 11] = [
+    let known: [(Request, &str); 13] = [
         (GetStatus.into(), "00"),
         (GetRoster { newer_than: 2 }.into(), "01 02"),
         (GetManifests { newest, above: 5 }.into(), "03 ac02 aa*32 05"),
@@ -37,6 +37,8 @@ fn requests_keep_their_bytes() {
         (Publish(head).into(), &format!("09 {HEAD}")),
         (write(Some("abc".into())).into(), "0b dd*16 09 02 c3a9 01 03 616263"),
         (write(None).into(), "0b dd*16 09 02 c3a9 00"),
+        (StageCopy { manifest: "m".into(), sibling: PublicKey([0xbb; 32]) }.into(), "0e 01 6d bb*32"),
+        (AwaitPiece(digest).into(), "0f aa*32"),
     ];
     for (request, expected) in known {
         assert_eq!(encode(&request), bytes(expected), "{}", request.name());

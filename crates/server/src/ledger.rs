@@ -232,7 +232,7 @@ impl Ledger {
 
     fn seat(&mut self, view: &mut View<Holding>, number: usize, stripe: &Option<Stripe>) {
         let holding = self.root_of(stripe).map(|root| self.place_for(root));
-        if let Some(holding) = holding.as_ref().filter(|holding| holding.piece.get().is_none()) {
+        if let Some(holding) = holding.as_ref().filter(|holding| !holding.has_come()) {
             let noticed = Instant::now();
             self.gaps.entry(holding.root).or_insert(Gap {
                 stripe: number,
@@ -268,6 +268,10 @@ impl Ledger {
 }
 
 impl Holding {
+    pub fn has_come(&self) -> bool {
+        self.piece.get().is_some()
+    }
+
     /// A copy of the piece, if it has come.
     pub fn piece(&self) -> Option<Piece> {
         self.piece.get().map(|(label, bytes)| Piece { label: label.clone(), data: bytes.to_vec().into() })

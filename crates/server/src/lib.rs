@@ -7,6 +7,7 @@ mod catch_up;
 mod ledger;
 mod repair;
 mod requests;
+mod staging;
 pub mod store;
 mod upkeep;
 

@@ -10,11 +10,11 @@ use lanternfold_gather::history;
 use lanternfold_planted as planted;
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::{Refusal, Service, offload};
-use lanternfold_scan::Resident;
 use lanternfold_trust::Digest;
 
 use crate::Server;
-use crate::store::{File, piece_file};
+use crate::staging::Supply;
+use crate::store::File;
 
 /// A server that keeps up is this far behind for a moment at every commit.
 const USUAL_LAG: u64 = 2;
@@ -34,9 +34,12 @@ impl Service for Server {
                 GetBlob::reply(self.store.read(File::Blob(checkpoint, digest)).await.ok_or(Refusal::Missing))
             }
             Request::GetPiece(wanted) => GetPiece::reply(self.own_piece(wanted).await.ok_or(Refusal::Missing)),
-            // In a task of its own: having the pieces is worth it even if the librarian no longer waits.
-            Request::Stage(stage) => {
-                Stage::reply(tokio::spawn(self.stage(stage)).await.unwrap_or(Err(Refusal::Broken)))
+            Request::AwaitPiece(AwaitPiece(root)) => AwaitPiece::reply(self.await_piece(root).await),
+            Request::Stage(Stage { manifest, pieces }) => {
+                Stage::reply(self.stage(manifest, Supply::Sent(pieces)).await)
+            }
+            Request::StageCopy(StageCopy { manifest, sibling }) => {
+                StageCopy::reply(self.stage(manifest, Supply::Sibling(sibling)).await)
             }
             Request::Publish(Publish(head)) => Publish::reply(self.publish(head).await),
             Request::Compact(compact) => Compact::reply(self.compact(compact).await),
@@ -124,33 +127,6 @@ impl Server {
             None if loading => self.store.read_piece(root, share).await?.ok(),
             holding => holding?.piece(),
         }
-    }
-
-    async fn stage(self: Arc<Self>, Stage { manifest, pieces }: Stage) -> Result<(), Refusal> {
-        let manifest = Arc::new(Manifest::parse(manifest)?);
-        let stripes = manifest.stripes.iter().filter_map(|(_, stripe)| stripe.as_ref());
-        let roots: Option<Vec<Digest>> = stripes.map(|stripe| stripe.roots.get(self.slice).copied()).collect();
-        let roots = roots.filter(|roots| roots.len() == pieces.len()).ok_or(Refusal::Malformed)?;
-        self.change(|ledger| ledger.stage(manifest.clone()))?;
-
-        let (server, mut files) = (self.clone(), vec![(File::Manifest(manifest.id()), manifest.bytes().clone())]);
-        let (files, _holdings) = offload(move || {
-            let mut holdings = Vec::new();
-            for (root, piece) in roots.into_iter().zip(pieces) {
-                if !piece.is(&root, server.share) {
-                    return Err(Refusal::Malformed);
-                }
-                files.push((File::Piece(root), piece_file(&piece)));
-                let bytes = Resident::new(&piece.data);
-                holdings.push(server.change(|ledger| ledger.hold(piece.label, bytes)));
-            }
-            Ok((files, holdings))
-        })
-        .await?;
-        let names: Vec<File> = files.iter().map(|&(file, _)| file).collect();
-        let outcome = self.store.write(files).await.inspect_err(|_| self.ledger.lock().unsaved.extend(names));
-        self.ledger.lock().note_written(manifest.id());
-        outcome
     }
 
     async fn publish(self: &Arc<Self>, head: Head) -> Result<(), Refusal> {

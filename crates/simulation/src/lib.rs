@@ -28,6 +28,7 @@ mod outages;
 mod register;
 mod regressions;
 mod relays;
+mod replicas;
 mod report;
 mod run;
 mod seeds;

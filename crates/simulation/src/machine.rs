@@ -39,6 +39,7 @@ pub struct State {
     /// The newest that the node has stored.
     pub roster: Option<Signed<Roster>>,
     pub cable: Cable,
+    pub bytes_sent: usize,
     /// Started, and not yet seen serving.
     pub recovering: bool,
     /// Pauses the process when it has passed this step so many more times.

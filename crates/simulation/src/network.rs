@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::abortable;
 use futures::stream::FuturesUnordered;
-use lanternfold_protocol::messages::Request;
+use lanternfold_protocol::messages::{Request, Stage, StageCopy};
 use lanternfold_protocol::{Calls, Door, Health, Link, Network, Outgoing, Refusal};
 use lanternfold_trust::encoding::decode;
 use lanternfold_trust::{Credential, Node, Role, Signed};
@@ -64,14 +64,17 @@ impl Link for Connection {
         process.awake().await;
         if process.machine.role == Role::Librarian {
             match decode(&request) {
-                Ok(Request::Stage(stage)) => {
-                    line.dialer.library.truth.lock().note_staged(stage.manifest);
+                Ok(Request::Stage(Stage { manifest, .. }) | Request::StageCopy(StageCopy { manifest, .. })) => {
+                    line.dialer.library.truth.lock().note_staged(manifest);
                     process.pass(Step::Staging).await;
                 }
                 Ok(Request::Publish(_)) => process.pass(Step::Publishing).await,
                 Ok(Request::Compact(_)) => process.pass(Step::Compacting).await,
                 _ => {}
             }
+        }
+        if process.machine.role == Role::Server && matches!(decode(&request), Ok(Request::AwaitPiece(_))) {
+            report::count("pieces asked of a sibling");
         }
         line.calls.call(request).await
     }
@@ -204,6 +207,9 @@ impl End {
     }
 
     fn send(&self, frame: Frame) {
+        if let Frame::Caller(Outgoing::Call(_, bytes)) | Frame::Reply(_, Ok(bytes)) = &frame {
+            self.here.state.lock().bytes_sent += bytes.len();
+        }
         _ = self.outgoing.send((Instant::now() + delay(&self.here, &self.there), frame));
     }
 

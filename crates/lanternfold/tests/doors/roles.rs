@@ -27,6 +27,8 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (Retrieve { head, sealed: Vec::new() }.into(), &[Reader, Writer, Admin]),
         (GetPiece { root: digest, share: 0 }.into(), &[Server, Librarian, Admin]),
         (Stage { manifest: "".into(), pieces: Vec::new() }.into(), &[Librarian]),
+        (StageCopy { manifest: "".into(), sibling: SigningKey::generate().public() }.into(), &[Librarian]),
+        (AwaitPiece(digest).into(), &[Server]),
         (Publish(head).into(), &[Librarian]),
         (Compact { snapshot: head.id, checkpoint: Default::default() }.into(), &[Librarian]),
         (Write { id: WriteId([0; 16]), after: 0, name, document: None }.into(), &[Writer]),

@@ -22,3 +22,10 @@ fn a_whole_replica_cut_off_stops_writes_but_no_retrieval() {
     assert_ne!(trial.summary["writes_refused"], 0);
     trial.assert_service_resumed();
 }
+
+/// Each of these servers is, for some writes, the one that its siblings would copy from.
+#[test]
+fn six_different_losses_in_each_replica_fail_no_write() {
+    let faults = "1:kill:0-2,46-48,92-94 1:pause:3-5,49-51,95-97";
+    Trial::run("--seconds 6 --replicas 3", faults).assert_nothing_failed();
+}
