@@ -164,7 +164,12 @@ impl<'a> Route<'a> {
                 return Err(Setback::Afresh);
             }
         }
-        let head = verify_pin(&fleet, &pinned, challenge)?;
+        // A relay that is itself about to learn of our roster may have asked servers that it has replaced.
+        let is_dated = pinned.attestations.iter().any(|(_, attestation)| attestation.roster < fleet.roster.version);
+        let head = match verify_pin(&fleet, &pinned, challenge) {
+            Err(Refusal::Malformed) if is_dated => return Err(Setback::Afresh),
+            verified => verified?,
+        };
         self.shared.relays.note_pin(started.elapsed());
         Ok(head)
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lanternfold_catalog::{Head, Manifest};
-use lanternfold_client::Options;
+use lanternfold_client::{Client, Options};
 use lanternfold_history::Outcome;
 use lanternfold_protocol::Service;
 use lanternfold_protocol::messages::{Publish, Request, State};
@@ -343,4 +343,25 @@ fn a_slow_register_does_not_hold_up_the_refusal_of_a_write_that_too_few_servers_
             }
         });
     }
+}
+
+#[test]
+fn a_relay_that_pins_under_an_older_roster_than_its_readers_raises_no_alarm() {
+    holds(Shape { relays: 1, ..Shape::small() }, async |load| {
+        let (library, relay) = (&load.library, load.library.machine("relay-0"));
+        strike(library, &relay, Blow::CutFrom(&[Role::Admin, Role::Server]));
+        strike(library, &library.machine("server-0.0"), Blow::CutFrom(&[Role::Admin, Role::Server]));
+        let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
+        roster.cells[0].servers[0] = library.add_machine("successor".into(), Role::Server).node();
+        publish(library, roster).await;
+        sleep(3 * SECOND).await;
+        let (mut profile, network) = library.network_of(Role::Reader);
+        profile.roster = library.machine("successor").state.lock().roster.clone().unwrap();
+        let reader = Person { number: 100, client: Client::open_over(&profile, Options::default(), network).unwrap() };
+        let reconnect = async {
+            sleep(SECOND / 20).await;
+            restore(library, &relay);
+        };
+        tokio::join!(biased; load.get(&reader, load.name(0)), reconnect);
+    });
 }
