@@ -125,7 +125,8 @@ impl Device {
 
         let started = Instant::now();
         let is_near = mirror.id().is_some_and(|have| head.number() <= have.number + SHORT_CATCH_UP);
-        deadline.allow(is_near, mirror.advance(&route.history(), head.id)).await?;
+        let patience = if is_near { self.shared.relays.patience() } else { LONGEST_CATCH_UP };
+        deadline.allow(is_near, mirror.advance(&route.history(), head.id, patience)).await?;
         let Some(lookup) = lookup else { return Ok((head.number(), None)) };
         let lookup = lookup.filter(|_| started.elapsed() < LONG_CATCH_UP).ok_or(Setback::Afresh)?;
         let resolved = mirror.resolve(&lookup, head.id).map_err(Refusal::from)?.ok_or(Setback::Afresh)?;

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::hint::select_unpredictable;
 use std::sync::Arc;
+use std::time::Duration;
 
 use lanternfold_catalog::{Catalog, Entry, Fork, Name, SnapshotId};
 use lanternfold_gather::history::{self, Progress, Source, Update};
@@ -13,6 +14,7 @@ use lanternfold_planted as planted;
 use lanternfold_protocol::{Refusal, offload};
 use lanternfold_trust::Digest;
 use parking_lot::{Mutex, RwLock};
+use tokio::time::timeout;
 
 use crate::state::State;
 
@@ -24,9 +26,11 @@ const LONGEST_LOG: usize = 4096;
 pub struct Mirror {
     local: Arc<RwLock<Option<Local>>>,
     state: Option<Arc<State>>,
-    /// Held while the copy is brought forward. Counts the changes since its checkpoint.
+    /// Held by whoever fetches for all.
+    fetching: tokio::sync::Mutex<()>,
+    /// Held while the copy changes. Counts the changes since its checkpoint.
     updating: Arc<tokio::sync::Mutex<usize>>,
-    /// The newest snapshot that those who wait for `updating` need. Were each to fetch only its own, they would queue
+    /// The newest snapshot that those who wait for `fetching` need. Were each to fetch only its own, they would queue
     /// without end whenever commits come faster than round trips.
     awaited: Mutex<SnapshotId>,
     pub progress: Progress,
@@ -71,6 +75,7 @@ impl Mirror {
         Self {
             local: Arc::new(RwLock::new(catalog.map(Local::new))),
             state,
+            fetching: Default::default(),
             updating,
             awaited: Mutex::default(),
             progress: Progress::default(),
@@ -87,7 +92,7 @@ impl Mirror {
 
     pub fn look_up(&self, name: &Name) -> Option<Lookup> {
         if planted::on(planted::SLOW_LOOKUP) {
-            std::thread::sleep(std::time::Duration::from_secs(2));
+            std::thread::sleep(Duration::from_secs(2));
         }
         let local = self.local.read();
         local.as_ref().map(|Local { catalog, .. }| Lookup {
@@ -123,8 +128,9 @@ impl Mirror {
         Ok(Some(Resolved { entry: *entry, stripes: steps[to].stripes }))
     }
 
-    /// Brings the copy up to `target`, unless it is already there or beyond.
-    pub async fn advance(&self, source: &dyn Source, target: SnapshotId) -> Result<(), Refusal> {
+    /// Brings the copy up to `target`, unless it is already there or beyond. Others who need the same wait for this
+    /// fetch, but no longer than `patience`: their sources may be quicker.
+    pub async fn advance(&self, source: &dyn Source, target: SnapshotId, patience: Duration) -> Result<(), Refusal> {
         let is_current = || self.id().is_some_and(|have| have.number >= target.number);
         if is_current() {
             return Ok(());
@@ -133,12 +139,29 @@ impl Mirror {
             let mut awaited = self.awaited.lock();
             *awaited = target.max(*awaited);
         }
-        let mut changes = self.updating.clone().lock_owned().await;
+        let turn = self.fetching.lock().await;
         if is_current() {
             return Ok(());
         }
         let target = target.max(std::mem::take(&mut self.awaited.lock()));
-        let update = history::fetch(source, self.id(), target, &self.progress).await?;
+        let mut fetch = std::pin::pin!(history::fetch(source, self.id(), target, &self.progress));
+        let update = match timeout(patience, &mut fetch).await {
+            Ok(update) => update,
+            Err(_) => {
+                drop(turn);
+                fetch.await
+            }
+        };
+        self.apply(update?).await
+    }
+
+    /// Applies as much of `update` as is still new.
+    async fn apply(&self, mut update: Update) -> Result<(), Refusal> {
+        let mut changes = self.updating.clone().lock_owned().await;
+        if let Some(have) = self.id() {
+            update.checkpoint.take_if(|checkpoint| checkpoint.id().number <= have.number);
+            update.manifests.retain(|manifest| manifest.number > have.number);
+        }
         let (local, state) = (self.local.clone(), self.state.clone());
         offload(move || {
             Local::apply(&mut local.write(), &update)?;
@@ -211,8 +234,11 @@ mod tests {
 
     use super::*;
 
+    const SECOND: Duration = Duration::from_secs(1);
+
     struct Counting {
         chain: Vec<Arc<Manifest>>,
+        delay: Duration,
         round_trips: AtomicUsize,
     }
 
@@ -220,7 +246,7 @@ mod tests {
     impl Source for Counting {
         async fn manifests(&self, wanted: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
             self.round_trips.fetch_add(1, Relaxed);
-            tokio::task::yield_now().await;
+            tokio::time::sleep(self.delay).await;
             history::page(&wanted, |id| self.chain.iter().find(|manifest| manifest.id() == id).cloned())
         }
 
@@ -229,19 +255,41 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn retrievals_that_queue_behind_an_update_share_the_next() {
+    fn new_mirror() -> Mirror {
         let mirror = Mirror::new(None);
         *mirror.local.write() = Some(Local::new(Catalog::new(Catalog::founding(Default::default(), Vec::new()))));
+        mirror
+    }
+
+    fn twenty_commits(delay: Duration) -> Counting {
         let mut parent = Digest::default();
         let commit = |number| {
             let manifest = Manifest::new(Commit { number, parent, ..Commit::default() });
             parent = manifest.id().manifest;
             Arc::new(manifest)
         };
-        let source = Counting { chain: (1..=20).map(commit).collect(), round_trips: AtomicUsize::new(0) };
-        let advances = source.chain.iter().map(|manifest| mirror.advance(&source, manifest.id()));
+        Counting { chain: (1..=20).map(commit).collect(), delay, round_trips: AtomicUsize::new(0) }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn retrievals_that_queue_behind_an_update_share_the_next() {
+        let (mirror, source) = (new_mirror(), twenty_commits(SECOND / 2));
+        let advances = source.chain.iter().map(|manifest| mirror.advance(&source, manifest.id(), SECOND));
         futures::future::try_join_all(advances).await.unwrap();
         assert_eq!(source.round_trips.load(Relaxed), 2);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_update_from_a_stalled_relay_holds_nobody_up_and_applies_only_what_is_still_new() {
+        for (stalled_target, quick_target) in [(19, 9), (9, 19)] {
+            let (mirror, stalled, quick) = (new_mirror(), twenty_commits(60 * SECOND), twenty_commits(Duration::ZERO));
+            let (first, second) = tokio::join!(
+                biased;
+                mirror.advance(&stalled, stalled.chain[stalled_target].id(), SECOND),
+                timeout(2 * SECOND, mirror.advance(&quick, quick.chain[quick_target].id(), SECOND)),
+            );
+            assert!(first.is_ok() && matches!(second, Ok(Ok(()))));
+            assert_eq!(mirror.id(), Some(quick.chain[19].id()));
+        }
     }
 }
