@@ -90,6 +90,11 @@ The relay now also counts itself as cut off if it was so when the request came. 
 611 had a partition begin just before the pin, when no link looked silent yet, and heal during it. The relay now looks
 every 100 ms while it works, and a story tries 360 such partitions.
 
+In seed 2128 one relay was cut off from the servers and the other fell silent. The reader left the first for being late,
+before it had said that it was cut off, and so took it for overloaded and would not go around it. A story showed that
+every retrieval failed for as long as both faults lasted. A late pin is now left only for a relay that is not in doubt,
+and a relay that is late because it is silent no longer passes for overloaded.
+
 The threads of that search had been waiting for one lock ([shard format](shard-format.md)). Without it, seeds 0 to 999
 take 72 s on 24 threads of the busy Xeon, and 19 minutes of processor time.
 

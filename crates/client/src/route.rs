@@ -38,6 +38,12 @@ pub struct Route<'a> {
     was_turned_away: bool,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Step {
+    Pin,
+    Query,
+}
+
 impl<'a> Route<'a> {
     pub fn first(shared: &'a Shared) -> Self {
         let (relay, left, any_heard, passed_over, was_turned_away) = Default::default();
@@ -148,7 +154,7 @@ impl<'a> Route<'a> {
 
     async fn pin_here(&self, deadline: Instant) -> Result<Head, Setback> {
         let (fleet, started) = (self.shared.membership.fleet(), Instant::now());
-        let (pinned, challenge) = self.in_time(deadline, 0.3, self.attestations(&fleet)).await?;
+        let (pinned, challenge) = self.in_time(deadline, Step::Pin, self.attestations(&fleet)).await?;
         let ahead = pinned.shares_ahead_of(fleet.roster.version);
         if !ahead.is_empty() {
             let share = ahead[self.shared.informant.fetch_add(1, Relaxed) % ahead.len()];
@@ -201,7 +207,7 @@ impl<'a> Route<'a> {
         let (fleet, head) = (self.shared.membership.fleet(), target.head());
         let Some(relay) = self.peer() else { return self.retrieve_directly(&fleet, target, deadline).await };
         let (sealed, opener) = target.seal(&fleet)?;
-        let folds = self.in_time(deadline, 0.55, relay.call(Retrieve { head, sealed })).await?;
+        let folds = self.in_time(deadline, Step::Query, relay.call(Retrieve { head, sealed })).await?;
         Ok(Delivery::of_folds(opener, folds.0))
     }
 
@@ -220,7 +226,7 @@ impl<'a> Route<'a> {
             )
         };
         let mut slices: Vec<_> = (0..fleet.roster.scheme.slices).map(gather).collect();
-        let first = self.in_time(deadline, 1.0, try_join_all(slices.iter_mut().map(Gathering::enough))).await?;
+        let first = self.in_time(deadline, Step::Query, try_join_all(slices.iter_mut().map(Gathering::enough))).await?;
 
         // The spares are collected whether or not they turn out to be needed, so the servers cannot tell if they were.
         let (sender, spares) = oneshot::channel();
@@ -234,18 +240,21 @@ impl<'a> Route<'a> {
         Ok(Delivery::of_answers(opener, first, spares))
     }
 
-    /// While there is another relay to try, one that is alive but stalls gets only a `part` of the time allowed.
+    /// While there is another relay to try, one that is alive but stalls gets only a part of the time allowed.
     async fn in_time<T>(
         &self,
         deadline: Instant,
-        part: f32,
+        step: Step,
         work: impl Future<Output = Result<T, Refusal>>,
     ) -> Result<T, Refusal> {
+        let part = if step == Step::Pin { 0.3 } else { 0.55 };
         let its_part = Instant::now() + self.shared.options.deadline.mul_f32(part);
         let mut work = std::pin::pin!(work);
         match timeout_at(deadline.min(its_part), &mut work).await {
             Ok(outcome) => outcome,
-            Err(_) if self.has_another() => Err(Refusal::Behind),
+            // Only a relay that can be heard may be overloaded, and so keep its readers from the servers.
+            Err(_) if self.has_another() && self.peer().is_some_and(|relay| !is_heard(relay)) => Err(Refusal::Broken),
+            Err(_) if self.has_a_better(step) => Err(Refusal::Behind),
             Err(_) => timeout_at(deadline, work).await.unwrap_or(Err(Refusal::Behind)),
         }
     }
@@ -253,6 +262,12 @@ impl<'a> Route<'a> {
     fn has_another(&self) -> bool {
         let is_any_back = || self.passed_over.iter().any(|relay| is_heard(&relay.peer));
         self.relay.is_some() && (self.rival().is_some() || is_any_back())
+    }
+
+    /// A late pin has just tried the rival too. If that is silent, this relay's word on its trouble is worth the wait.
+    fn has_a_better(&self, step: Step) -> bool {
+        let is_futile = step == Step::Pin && self.rival().is_some_and(|rival| rival.peer.health().is_doubtful());
+        self.has_another() && !is_futile
     }
 
     fn home_first(&self, mut cells: Vec<usize>) -> Vec<usize> {

@@ -54,3 +54,20 @@ fn what_a_full_relay_turns_away_another_takes() {
         join_all((0..80).map(|_| load.get(&reader, load.name(0)))).await;
     });
 }
+
+#[test]
+fn readers_go_around_a_relay_that_is_cut_off_from_the_servers_although_the_other_is_silent() {
+    holds(Shape { relays: 2, ..Shape::small() }, async |load| {
+        let (library, reader) = (&load.library, connected_reader(load).await);
+        let relays = library.machines_of(&library.roster().relays);
+        for (cut_off, silent) in [(&relays[0], &relays[1]), (&relays[1], &relays[0])] {
+            strike(library, cut_off, Blow::CutFrom(&[Role::Server]));
+            strike(library, silent, Blow::Mute);
+            for _ in 0..3 {
+                load.get(&reader, load.name(0)).await;
+            }
+            relays.iter().for_each(|relay| restore(library, relay));
+            sleep(Duration::from_secs(3)).await;
+        }
+    });
+}
