@@ -27,6 +27,7 @@ what we guessed wrongly. Where a loser was built, its commit is named.
 | [scan-schedule](scan-schedule.md) | A circular scan, against back-to-back passes |
 | [relay](relay.md) | Whom to ask, and hedges that fed on themselves |
 | [overload](overload.md) | Shedding whole retrievals |
+| [replica-writes](replica-writes.md) | Replicas copy a write from each other, so the librarian sends it once |
 | [one-cell-run](one-cell-run.md) | 600 a second on 40 machines, with faults and power loss |
 | [full-size-run](full-size-run.md) | 100 GB on 480 cores |
 | [wide-run](wide-run.md) | Up to 8 replica cells |

@@ -11,7 +11,7 @@ Measured at commit `9a2b5c0`, with 20,000 documents that all fill their 256 KiB,
 virtual machines with GFNI. For each cell there were 10 machines with four one-core servers each, 7 relays and 2 load
 generators, and each library had a librarian: 8 cells are 320 servers on 80 machines, and 153 machines in all. Traffic
 went through tunnels that use the machines' own cores, and such machines can differ by a factor of two. There was only one
-write a second, because the librarian sends each to every replica: 84 MB for 8 cells. Each run was made once.
+write a second, because the librarian [then](replica-writes.md) sent each to every replica: 84 MB for 8 cells. Each run was made once.
 The figures are in `bench/results/wide-*`.
 
 ## Healthy, in steps
