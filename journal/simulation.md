@@ -94,6 +94,7 @@ In seed 2128 one relay was cut off from the servers and the other fell silent. T
 before it had said that it was cut off, and so took it for overloaded and would not go around it. A story showed that
 every retrieval failed for as long as both faults lasted. A late pin is now left only for a relay that is not in doubt,
 and a relay that is late because it is silent no longer passes for overloaded.
+With these fixes, and those for slow refusals, seeds 0 to 2,999 passed.
 
 The threads of that search had been waiting for one lock ([shard format](shard-format.md)). Without it, seeds 0 to 999
 take 72 s on 24 threads of the busy Xeon, and 19 minutes of processor time.
