@@ -26,6 +26,7 @@ what we guessed wrongly. Where a loser was built, its commit is named.
 | [scan-kernel](scan-kernel.md) | Strassen's and Winograd's tricks on the field's multiplier |
 | [scan-schedule](scan-schedule.md) | A circular scan, against back-to-back passes |
 | [relay](relay.md) | Whom to ask, and hedges that fed on themselves |
+| [choosing-a-relay](choosing-a-relay.md) | A late pin goes to a second relay |
 | [overload](overload.md) | Shedding whole retrievals |
 | [replica-writes](replica-writes.md) | Replicas copy a write from each other, so the librarian sends it once |
 | [one-cell-run](one-cell-run.md) | 600 a second on 40 machines, with faults and power loss |

@@ -54,6 +54,5 @@ With 24 relays the readers' p99 fell to 137-149 ms. So the [capacity guide](../d
   mixed sizes. But they need 3 more scans in 34, which is the bottleneck with full sizes and at 100 GB, and with 6
   servers down, the case that a library must be sized for, they save nothing. It is the next thing to try where
   bandwidth is dear.
-- **Moving readers off a slow relay.** They move only when it dies or stalls. A caseworker makes one retrieval every
-  100 s, so would learn too slowly, and a new connection costs more than the slow relay does. That was reasoned, not
-  measured, and the [wide run](wide-run.md) speaks against it: one crowded relay caused all of its healthy refusals.
+
+How a reader gets around a slow relay has [an entry of its own](choosing-a-relay.md).
