@@ -144,3 +144,38 @@ pub fn cores() -> usize {
 pub(crate) fn message_threads_of_server(cores: usize) -> usize {
     cores.div_ceil(4).min(4)
 }
+
+#[cfg(test)]
+mod tests {
+    use lanternfold_protocol::messages::GetStatus;
+    use lanternfold_scheme::Settings;
+    use lanternfold_trust::{Roster, Signed, SigningKey};
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::settings::write_binary;
+    use crate::test_library::enlist;
+
+    #[tokio::test]
+    async fn only_a_test_librarys_node_dials_from_its_loopback_address() {
+        for test in [true, false] {
+            let (folder, relay) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+            let mut nodes: Vec<_> = (0..40).map(|share| (Role::Server, format!("server-{share}:1"))).collect();
+            nodes.extend([
+                (Role::Relay, relay.local_addr().unwrap().to_string()),
+                (Role::Librarian, "librarian:1".into()),
+            ]);
+            let (mut roster, keys) = enlist("Dialling", Settings::default().try_into().unwrap(), &nodes);
+            roster.shares.iter_mut().enumerate().for_each(|(at, share)| share.operator = format!("operator {at}"));
+            let tenant = SigningKey::generate();
+            let own = NodeSettings::new(tenant.public(), "127.0.0.2:1".parse().unwrap());
+            let settings = NodeSettings { roster: folder.path().join("roster"), ..own };
+            write_binary(&settings.roster, &Signed::new(&Roster { test, ..roster }, &tenant)).unwrap();
+
+            let fleet = membership(&settings, &keys[0]).unwrap().fleet();
+            tokio::spawn(async move { fleet.relays[0].call(GetStatus).await });
+            let source = relay.accept().await.unwrap().1;
+            assert_eq!(source.ip() == settings.listen.ip(), test);
+        }
+    }
+}
