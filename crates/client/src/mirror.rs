@@ -131,8 +131,8 @@ impl Mirror {
     /// Brings the copy up to `target`, unless it is already there or beyond. Others who need the same wait for this
     /// fetch, but no longer than `patience`: their sources may be quicker.
     pub async fn advance(&self, source: &dyn Source, target: SnapshotId, patience: Duration) -> Result<(), Refusal> {
-        let is_current = || self.id().is_some_and(|have| have.number >= target.number);
-        if is_current() {
+        let is_current = |have: Option<SnapshotId>| have.is_some_and(|have| have.number >= target.number);
+        if is_current(self.id()) {
             return Ok(());
         }
         {
@@ -140,11 +140,13 @@ impl Mirror {
             *awaited = target.max(*awaited);
         }
         let turn = self.fetching.lock().await;
-        if is_current() {
+        // Read once: a fetch that has given up its turn may move the copy on at any moment, even past the target.
+        let have = self.id();
+        if is_current(have) {
             return Ok(());
         }
         let target = target.max(std::mem::take(&mut self.awaited.lock()));
-        let mut fetch = std::pin::pin!(history::fetch(source, self.id(), target, &self.progress));
+        let mut fetch = std::pin::pin!(history::fetch(source, have, target, &self.progress));
         let update = match timeout(patience, &mut fetch).await {
             Ok(update) => update,
             Err(_) => {
@@ -291,5 +293,26 @@ mod tests {
             assert!(first.is_ok() && matches!(second, Ok(Ok(()))));
             assert_eq!(mirror.id(), Some(quick.chain[19].id()));
         }
+    }
+
+    #[test]
+    fn an_update_that_lands_just_as_another_begins_does_not_fail_that_one() {
+        let (mirror, source) = (new_mirror(), twenty_commits(Duration::ZERO));
+        let pause = || std::thread::sleep(SECOND / 10);
+        let runtime = || tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        std::thread::scope(|scope| {
+            // The locks stop it after it has found the copy behind, and before it asks for anything.
+            let turn = mirror.fetching.blocking_lock();
+            let advance = scope.spawn(|| runtime().block_on(mirror.advance(&source, source.chain[9].id(), SECOND)));
+            while mirror.awaited.lock().number == 0 {
+                pause();
+            }
+            let awaited = mirror.awaited.lock();
+            drop(turn);
+            pause();
+            runtime().block_on(mirror.apply(Update { checkpoint: None, manifests: source.chain.clone() })).unwrap();
+            drop(awaited);
+            assert_eq!(advance.join().unwrap(), Ok(()));
+        });
     }
 }
