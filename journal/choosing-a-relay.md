@@ -22,7 +22,7 @@ every hiccup would end up spread unevenly. If a relay says that it is full, one 
 
 Each reader has its own second choice. Before, all the readers of a dead relay moved to its neighbour.
 
-None of this depends on the name. A second relay may learn that the reader asked, and no more.
+None of this depends on the name. A second relay may learn that the reader asked, and may get a fresh set of queries.
 
 ## Measured
 
@@ -45,6 +45,13 @@ since retrievals that share a catalog share its updates. Now they wait no longer
 that; the table was not made again.
 
 A retrieval whose queries are already with a relay when it stops still waits 800 ms.
+
+## Found by review
+
+- Once updates of the catalog could overlap, a late one could land between another's two looks at the copy. That one then
+  asked for an empty stretch of history, and its retrieval was refused. It now looks once.
+- `ace6692` pinned afresh whenever a pin that did not verify spoke of an older roster. A relay that kept doing so, in
+  error or on purpose, held its readers until every deadline. It now gets a second, and is then left like a silent one.
 
 ## Wrong guesses
 

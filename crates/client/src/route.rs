@@ -22,12 +22,15 @@ use crate::{Delivery, Shared};
 
 /// A relay that owes a reply and sends nothing at all for this long is left for another.
 const SILENCE: Duration = Duration::from_millis(800);
+/// How long a retrieval waits for a relay to learn of the reader's roster.
+const ROSTER_PATIENCE: Duration = Duration::from_secs(1);
 /// One retrieval tries no more relays than this.
 const MOST_RELAYS: usize = 3;
 
 #[derive(Clone)]
 pub struct Route<'a> {
     shared: &'a Shared,
+    began: Instant,
     relay: Option<Choice>,
     /// Relays that this retrieval has left, and whether any of them could be heard.
     left: Vec<PublicKey>,
@@ -47,7 +50,7 @@ enum Step {
 impl<'a> Route<'a> {
     pub fn first(shared: &'a Shared) -> Self {
         let (relay, left, any_heard, passed_over, was_turned_away) = Default::default();
-        let direct = Self { shared, relay, left, any_heard, passed_over, was_turned_away };
+        let direct = Self { shared, began: Instant::now(), relay, left, any_heard, passed_over, was_turned_away };
         if shared.options.direct { direct } else { direct.onwards().expect("the servers can always be asked") }
     }
 
@@ -173,7 +176,10 @@ impl<'a> Route<'a> {
         // A relay that is itself about to learn of our roster may have asked servers that it has replaced.
         let is_dated = pinned.attestations.iter().any(|(_, attestation)| attestation.roster < fleet.roster.version);
         let head = match verify_pin(&fleet, &pinned, challenge) {
-            Err(Refusal::Malformed) if is_dated => return Err(Setback::Afresh),
+            Err(Refusal::Malformed) if is_dated && self.began.elapsed() < ROSTER_PATIENCE => {
+                return Err(Setback::Afresh);
+            }
+            Err(Refusal::Malformed) if is_dated => return Err(Refusal::Broken.into()),
             verified => verified?,
         };
         self.shared.relays.note_pin(started.elapsed());
