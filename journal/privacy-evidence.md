@@ -88,6 +88,10 @@ A lookup of constant cost would have to read the whole catalog each time. Instea
 longer repeats a lookup that can still be carried. The price falls on a reader without a catalog, for which each later name
 costs one more pin. The test makes each lookup take 2 s and times the real command on the wire.
 
+A test of the reading room's path, with decoding made slow, then found that without a relay it decoded while its spare
+queries were still out. A server that held its answer back could time the cancellation. The room now waits for the spares,
+as the command does, which costs 300 ms or more when a server stalls. Through a relay there are none.
+
 ## Not done
 
 The wiretap uses one cell, one coalition and the default two axes. It sees frames, not TCP segments. Nothing measures

@@ -1,6 +1,9 @@
 //! What came back for a retrieval, still unread. It holds no link to anyone, so nothing can be sent because of what it
 //! turns out to contain.
 
+use std::pin::Pin;
+
+use futures::future::{MaybeDone, maybe_done};
 use lanternfold_protocol::messages::{Answer, Fold};
 use tokio::sync::oneshot;
 
@@ -16,7 +19,7 @@ pub struct Delivery {
 enum Replies {
     Folds(Vec<Fold>),
     /// Each slice's first answers, and later all of them.
-    Answers(Vec<Answers>, oneshot::Receiver<Vec<Witnessed>>),
+    Answers(Vec<Answers>, MaybeDone<oneshot::Receiver<Vec<Witnessed>>>),
 }
 
 type Answers = Vec<(usize, Answer)>;
@@ -29,15 +32,24 @@ impl Delivery {
     }
 
     pub(crate) fn of_answers(opener: Opener, first: Vec<Answers>, all: oneshot::Receiver<Vec<Witnessed>>) -> Self {
-        Self { opener, replies: Replies::Answers(first, all) }
+        Self { opener, replies: Replies::Answers(first, maybe_done(all)) }
+    }
+
+    /// Waits until each of its queries has been answered or cancelled.
+    pub(crate) async fn settled(mut self) -> Self {
+        if let Replies::Answers(_, all) = &mut self.replies {
+            all.await;
+        }
+        self
     }
 
     /// Decodes and verifies, correcting wrong answers if there are spares. After
     /// [`Client::settle`](crate::Client::settle) it never waits.
     pub async fn open(self) -> Result<Retrieved, Error> {
         let (outcome, Self { opener, replies }) = (self.open_uncorrected(), self);
-        let (Err(_), Replies::Answers(_, all)) = (&outcome, replies) else { return outcome };
-        let Ok(all) = all.await else { return outcome };
+        let (Err(_), Replies::Answers(_, mut all)) = (&outcome, replies) else { return outcome };
+        (&mut all).await;
+        let Some(Ok(all)) = Pin::new(&mut all).take_output() else { return outcome };
         let (mut honest, mut liars) = (Vec::new(), Vec::new());
         for (slice, (mut answers, servers)) in all.into_iter().enumerate() {
             // With too many wrong answers to tell which, the check below fails as the first one did.

@@ -145,9 +145,10 @@ impl Client {
         self.device.get(name).await
     }
 
-    /// Several at once. All are looked up before the first is fetched, and fetched before the first is opened.
+    /// Several at once. All are looked up before the first message, and none is opened before the last.
     pub async fn get_all(&self, names: &[Name]) -> Vec<Result<Retrieved, Error>> {
-        let deliveries = join_all(self.look_up(names).into_iter().map(|wanted| self.fetch(wanted))).await;
+        let fetch = async |wanted| Ok::<_, Error>(self.fetch(wanted).await?.settled().await);
+        let deliveries = join_all(self.look_up(names).into_iter().map(fetch)).await;
         join_all(deliveries.into_iter().map(async |delivery| delivery?.open().await)).await
     }
 

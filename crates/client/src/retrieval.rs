@@ -100,6 +100,9 @@ impl Opener {
     fn verify(&self, slices: &[Vec<u8>]) -> Result<Retrieved, Error> {
         let Target { head, entry, exists, .. } = self.target;
         let mut padded = self.scheme.assemble(slices, entry.length as usize);
+        if planted::on(planted::SLOW_DECODING) {
+            std::thread::sleep(std::time::Duration::from_millis(500));
+        }
         if planted::on(planted::UNCHECKED_FILLER) {
             padded[self.scheme.slot_bytes..].fill(0);
         }

@@ -40,6 +40,8 @@ pub const NO_QUERY_IF_MISSING: &str = "no-query-if-missing";
 pub const DELAY_BY_NAME: &str = "delay-by-name";
 /// A reader takes 2 s to look a name up, which shows on the wire if it does so after sending anything.
 pub const SLOW_LOOKUP: &str = "slow-lookup";
+/// A reader takes half a second to decode, which shows on the wire if it has anything left to send.
+pub const SLOW_DECODING: &str = "slow-decoding";
 /// A reader asks again when a document does not verify.
 pub const RETRY_AFTER_FAILED_HASH: &str = "retry-after-failed-hash";
 /// A reader does not verify the bytes that round a slot up to whole lanes.

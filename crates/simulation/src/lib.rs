@@ -25,6 +25,7 @@ mod load;
 mod machine;
 mod network;
 mod outages;
+mod readers;
 mod register;
 mod regressions;
 mod relays;
