@@ -144,6 +144,9 @@ def check_progress(ops, outages, slices, replicas, figures):
     def readable(nodes):  # cell = replica * slices + slice
         return all(min(down(nodes)[part::slices]) <= 6 for part in range(slices))
 
+    def covered(nodes):  # a pin needs 21 of one cell, and then any replica may answer for a share
+        return max(down(nodes)) <= 19 and not hopeless(nodes)
+
     def hopeless(nodes):  # a share may be answered from any cell of the slice
         lost = Counter((i // 40 % slices, i % 40) for role, i in nodes if role == "servers")
         return max(Counter(part for (part, _), cells in lost.items() if cells == replicas).values(), default=0) > 6
@@ -166,6 +169,8 @@ def check_progress(ops, outages, slices, replicas, figures):
             figures["writes acknowledged with 6 down"] += op["outcome"] == "ok" and max(down(surely)) == 6
             able = max(down(may)) <= 6 and all(role in ("servers", "relays") for role, _ in may)
             figures["writes that failed with a librarian and 34 up"] += able and not answered
+            if able and not answered and replicas > 2 and op["outcome"] != "closed":
+                yield "writes reach the replicas with 34 up in each", op
         elif hopeless(surely):
             figures["reads refused with 7 or more down"] += not answered
             figures["their longest wait, s"] = max(figures["their longest wait, s"], round(wait, 1))
@@ -177,6 +182,8 @@ def check_progress(ops, outages, slices, replicas, figures):
             figures["reads refused in overload"] += 1
         elif op["outcome"] != "closed" and readable(may):
             yield "3: completes with up to 6 down", op
+        elif op["outcome"] != "closed" and covered(may):
+            yield "any replica answers for its share", op
         elif op["outcome"] != "closed" and readable(outages.may(op, grace=0)):
             figures["reads refused within the grace"] += 1
 
@@ -223,6 +230,7 @@ def check(lines, slack=0):
     if not (figures["get ok"] and figures["put ok"]):
         broken.append(("the record shows some work", {}))
     figures.update({"visits": len(visits), "uploads traced to disk": len(counted), "other claims": len(claims)})
+    figures["reads among several"] = sum("among" in op for op in ops)
     figures["longest wait, s"] = round(max((op["end"] - op["start"] for op in ops), default=0), 1)
     figures["longest stall of the recorder, s"] = round(max(line.get("machine_stall", 0) for line in lines), 1)
     return broken, {name: figure for name, figure in sorted(figures.items()) if figure}

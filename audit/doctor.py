@@ -38,6 +38,9 @@ def doctorings(lines):
     yield "a write applies at most once", [open_ended, {**open_ended, "sha256": "b"}, *again]
     absent = {**failed, "outcome": "not_found", "start": end + 5, "end": end + 6}
     yield "one name's operations are linearizable", [{**put, "end": end + 9}, get, absent]
+    three = {"slices": 1, "replicas": 3}
+    yield "any replica answers for its share", [three, {**seven, "servers": [*range(7), *range(47, 54), *range(94, 101)]}, failed]
+    yield "writes reach the replicas with 34 up in each", [three, {**open_ended, "outcome": "refused"}]
 
 
 def leaks(lines):
@@ -53,7 +56,7 @@ def noticed(loaded, wire):
     end = max(line["end"] for line in loaded if "op" in line)
     # Without the closing kill of every node, or the doctored outages would be of 40 servers and not of 7.
     loaded = [line for line in loaded if "fault" not in line or line["at"] < end]
-    cases = [(promise, loaded, loaded + extra) for promise, extra in doctorings(loaded)]
+    cases = [(promise, loaded, extra + loaded) for promise, extra in doctorings(loaded)]
     cases.append(("1: the wire is the same for every target", wire, leaks(wire)))
 
     def count(promise, lines):

@@ -59,6 +59,18 @@ def seventh(record, folder):
             sleep(SETTLE)
 
 
+def several_names(record, folder):
+    with loaded(record, folder) as (library, load):
+        load.add_readers_of_several()
+        order = shuffled()
+        library.kill(servers=order[:3])
+        library.cut(servers=order[3:6])
+        sleep(6)
+        library.pause(servers=order[6:7])
+        sleep(12)
+        library.resume(servers=order[6:7])
+
+
 def moving_outage(record, folder):
     """The 6 that missed the writes return, and at once 6 that have them go."""
     with loaded(record, folder) as (library, _):

@@ -124,6 +124,24 @@ class Library:
                 self.cuts.append((node["port"], f"out meta skgid {node['group']} tcp dport {{ {ports} }}"))
             self.firewall()
 
+    @contextlib.contextmanager
+    def dropping(self, rules):
+        """Drops packets for a while. No node counts as down for it, so it excuses nothing."""
+        self.cuts += [(None, rule) for rule in rules]
+        self.firewall()
+        yield
+        self.cuts = [cut for cut in self.cuts if cut[0]]
+        self.firewall()
+
+    def apart(self, sides):
+        """Servers on different sides cannot reach each other, but everyone else reaches them all."""
+        def listed(key, servers):
+            return "{ " + ",".join(str(node[key]) for node in self.pick(servers=servers)) + " }"
+
+        everyone = set(self.everyone["servers"])
+        rules = [f"out meta skgid {listed('group', side)} tcp dport {listed('port', everyone - set(side))}" for side in sides]
+        return self.dropping(rules * GROUPS)
+
     def heal(self, kind="heal", **who):
         with self.fault(kind, who) as nodes:
             self.cuts = [cut for cut in self.cuts if cut[0] not in {node["port"] for node in nodes}]

@@ -16,14 +16,15 @@ from record import PROGRAM, SLOT, Command, Room, now
 CALL = re.compile(r"^(\w+)\(\d+<TCP:\[[\d.]+:(\d+)->[\d.]+:(\d+)\]>.* = (\d+)$", re.M)
 
 
-def visit(device, name, coalition):
+def visit(device, names, coalition):
     """What crosses the sockets of one run of `get`, as the kernel reports it."""
     with tempfile.TemporaryDirectory(dir=device.folder) as scratch:
         words = ["strace", "-ff", "--seccomp-bpf", "-yy", "-s0", "-o", f"{scratch}/trace"]
-        words += ["-e", "trace=write,writev,sendto,sendmsg,read,readv,recvfrom,recvmsg", PROGRAM, "get", name]
+        words += ["-e", "trace=write,writev,sendto,sendmsg,read,readv,recvfrom,recvmsg", PROGRAM, "get", *names]
+        words += ["-o", f"{scratch}/documents"] * (len(names) > 1)
         words += ["--profile", device.profile, "--state", device.folder / "state"] + ["--direct"] * device.direct
         subprocess.run(words, capture_output=True)
-        calls = [call for file in Path(scratch).iterdir() for call in CALL.findall(file.read_text())]
+        calls = [call for file in Path(scratch).glob("trace.*") for call in CALL.findall(file.read_text())]
     seen = Counter(dict.fromkeys(["sent", "received", "sends", "sent to 4", "received from 4", "sends to 4"], 0))
     for call, _, port, length in calls:
         sending = call.startswith(("write", "send"))
@@ -50,9 +51,31 @@ def wire(record, folder):
         for device.direct in False, True:
             targets = random.sample(["empty", "full", "missing"] * 10, 30)
             with ThreadPoolExecutor(3) as pool:
-                for target, seen in zip(targets, pool.map(lambda name: visit(device, name, coalition), targets)):
+                for target, seen in zip(targets, pool.map(lambda name: visit(device, [name], coalition), targets)):
                     record.add(condition=f"{condition}, direct: {device.direct}", target=target, seen=seen)
     record.claim("the trace shows traffic", seen["sent"] and seen["sent to 4"], seen)
+
+
+def wire_of_several(record, folder):
+    """Three names at once, through three relays. Neither a missing name nor a repeated one may change what is sent."""
+    library = Library(record, folder, options=["--relays", "3"])
+    device = Command("visitor", library.profile, folder)
+    for name, length in ("empty", 0), ("full", SLOT):
+        record.call(device, "put", name, os.urandom(length))
+    record.call(device, "get", "full")
+    lists = {"present": ["empty", "full", "doc-000007"], "repeated": ["full"] * 3, "missing": ["no", "none", "empty"]}
+    order = random.sample(range(40), 40)
+    coalition = {node["port"] for node in library.pick(servers=order[:4])}
+    conditions = ("all up", {}, [False, True]), ("6 and a relay down", {"servers": order[4:10], "relays": [0]}, [False])
+    for condition, paused, ways in conditions:
+        if paused:
+            library.pause(**paused)
+        for device.direct in ways:
+            targets = random.sample(list(lists) * 10, 30)
+            with ThreadPoolExecutor(3) as pool:
+                for target, seen in zip(targets, pool.map(lambda target: visit(device, lists[target], coalition), targets)):
+                    record.add(condition=f"{condition}, direct: {device.direct}", target=target, seen=seen)
+    record.claim("the trace shows three retrievals", seen["received"] > 3 * SLOT, seen)
 
 
 def full_disk(node):
@@ -88,43 +111,52 @@ def durable_pieces(trace):
             yield path, float(at) + float(took)
 
 
-def acknowledgments(record, folder):
-    """Counts the servers that had a new piece, and had synced one, when each upload was acknowledged."""
-    library = Library(record, folder)
-    order = random.sample(range(40), 40)
-    library.kill(servers=order[:7])
-    fillers = [full_disk(node) for node in library.pick(servers=order[:7])]
-    library.start(servers=order[:7])
-    room, servers = Room("writer", library.profile, folder), library.pick(servers=range(40))
+def acknowledgments(record, folder, replicas=1):
+    """Counts the servers that had a new piece, and had synced one, when each upload was acknowledged: in the worst cell."""
+    library = Library(record, folder, replicas=replicas)
+    orders = [random.sample(range(40 * cell, 40 * cell + 40), 40) for cell in range(replicas)]
+    far, six = ([server for order in orders for server in order[part]] for part in (slice(34, 40), slice(6)))
+    seven = six + [orders[-1][6]]
+    library.kill(servers=seven)
+    fillers = [full_disk(node) for node in library.pick(servers=seven)]
+    library.start(servers=seven)
+    room, servers = Room("writer", library.profile, folder), library.pick(servers=range(40 * replicas))
     words = ["strace", "-ff", "-ttt", "-T", "-y", "-e", "trace=/sync$,/^rename", "-o", f"{folder}/syncs"]
     tracer = subprocess.Popen(words + [f"-p{node['process'].pid}" for node in servers], stderr=subprocess.PIPE)
     for _ in servers:
         tracer.stderr.readline()
     uploads = []
 
+    def fewest(held):
+        return min(sum(held[40 * cell:40 * cell + 40]) for cell in range(replicas))
+
     def upload():
         before = [set(node["data"].glob("piece-*")) for node in servers]
         line = record.call(room, "put", f"audit/{now()}", os.urandom(200_000))
         if line["outcome"] == "ok":
             fresh = [set(node["data"].glob("piece-*")) - old for node, old in zip(servers, before)]
-            uploads.append((line, sum(any(size(file) >= 200_000 for file in new) for new in fresh)))
+            uploads.append((line, fewest([any(size(file) >= 200_000 for file in new) for new in fresh])))
         time.sleep(0.3)
         record.call(room, "get", line["name"])
         return line
 
     for _ in range(8):
         upload()
-    library.cut(servers=order[34:])
+    if replicas > 1:
+        with library.apart(orders):
+            for _ in range(4):
+                upload()
+    library.cut(servers=far)
     for _ in range(8):
         upload()
-    library.heal(servers=order[34:])
+    library.heal(servers=far)
     time.sleep(6)
-    with library.fault("spoil", {"servers": order[:6]}):
-        for fill in fillers[:6]:
+    with library.fault("spoil", {"servers": six}):
+        for fill in fillers[:-1]:
             fill()
     record.claim("uploads work with 6 full disks", all([upload()["outcome"] == "ok" for _ in range(4)]))
     for _ in range(3):
-        with library.fault("spoil", {"servers": order[:7]}):
+        with library.fault("spoil", {"servers": seven}):
             for fill in fillers:  # again, since servers free what is old
                 fill()
         upload()  # the count below judges any that is acknowledged
@@ -133,7 +165,11 @@ def acknowledgments(record, folder):
     durable = list(durable_pieces("".join(file.read_text() for file in Path(folder).glob("syncs.*"))))
     for line, disks in uploads:
         synced = {disk for disk, at in durable if line["start"] < at < line["end"]}
-        record.add(name=line["name"], disks=disks, synced=len(synced))
+        record.add(name=line["name"], disks=disks, synced=fewest([node["data"].resolve() in synced for node in servers]))
+
+
+def replica_acknowledgments(record, folder):
+    acknowledgments(record, folder, replicas=3)
 
 
 def commands(record, folder):

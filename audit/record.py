@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Loads a running library through its command and its reading room, and records what every client sent and got."""
 import argparse
+import base64
 import hashlib
 import http.client
 import itertools
@@ -53,6 +54,12 @@ class Record:
         line.update(client.call(op, name, body))
         return self.add(**line, end=now())
 
+    def several(self, client, names):
+        """One request for several names is a line for each."""
+        start, results = now(), client.several(names)
+        line = {"op": "get", "client": client.name, "start": start, "end": now(), "among": len(names)}
+        return [self.add(**line, name=name, **result) for name, result in zip(names, results)]
+
 
 class Command:
     """A device that runs the command once for each operation. A forgetful one is a new device every time."""
@@ -91,18 +98,39 @@ class Command:
                 got.update(snapshot=json.loads(ran.stdout)["snapshot"], sha256=digest(file.read_bytes()))
             return got
 
+    def several(self, names):
+        with tempfile.TemporaryDirectory(dir=self.folder) as scratch:
+            try:
+                ran = self.run("get", *names, "-o", scratch, "--json", *["--direct"] * self.direct)
+            except subprocess.TimeoutExpired:
+                return [{"outcome": "stalled"}] * len(names)
+            told = {line["name"]: line["snapshot"] for line in map(json.loads, ran.stdout.splitlines())}
+
+            def result(name):
+                file = Path(scratch) / name
+                if name in told:
+                    return {"outcome": "ok", "snapshot": told[name], "sha256": digest(file.read_bytes())}
+                if file.exists() or not ran.returncode:
+                    return {"outcome": "a failure left a file, or passed for success"}
+                if f"{name}: no such document" in ran.stderr:
+                    return {"outcome": "not_found"}
+                code = 4 if ran.returncode == 3 else ran.returncode  # the code tells of one failure only
+                return {"outcome": EXITS.get(code, f"exit {code}"), "message": ran.stderr.strip()[-300:]}
+
+            return [result(name) for name in names]
+
 
 class Room:
     """A device that keeps a reading room open."""
 
-    def __init__(self, name, profile, folder, direct=False):
-        self.name, self.life = name, 0
+    def __init__(self, name, profile, folder, direct=False, group=None):
+        self.name, self.life, self.group = name, 0, group
         self.words = [PROGRAM, "open", "--no-browser", "--profile", profile, "--state", Path(folder) / name]
         self.words += ["--direct"] * direct
         self.open()
 
     def open(self):
-        self.process = subprocess.Popen(self.words, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
+        self.process = subprocess.Popen(self.words, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True, group=self.group)
         self.address = urlsplit(self.process.stdout.readline().strip())
         deadline = now() + PATIENCE
         while self.request("POST", "refresh")[0] != 200 and now() < deadline:
@@ -117,8 +145,9 @@ class Room:
     def request(self, method, path, body=None):
         address = self.address
         connection = http.client.HTTPConnection(address.netloc, timeout=PATIENCE)
+        headers = {"Content-Type": "application/json"} if path == "retrievals" else {}
         try:
-            connection.request(method, f"{address.path}v1/{path}", body)
+            connection.request(method, f"{address.path}v1/{path}", body, headers)
             reply = connection.getresponse()
             return reply.status, reply.headers, reply.read()
         finally:
@@ -139,6 +168,18 @@ class Room:
         if op == "get":
             return {"outcome": "ok", "snapshot": int(headers["Lanternfold-Snapshot"]), "sha256": digest(data)}
         return {"outcome": "ok", "snapshot": json.loads(data)["snapshot"]}
+
+    def several(self, names):
+        try:
+            status, _, data = self.request("POST", "retrievals", json.dumps({"names": names}))
+        except TimeoutError:
+            return [{"outcome": "stalled"}] * len(names)
+        reply = json.loads(data)
+        return [
+            {"outcome": one["error"], "message": one["message"]} if "error" in one
+            else {"outcome": "ok", "snapshot": one["snapshot"], "sha256": digest(base64.b64decode(one["base64"]))}
+            for one in (reply["documents"] if status == 200 else [reply] * len(names))
+        ]
 
 
 class Load:
@@ -187,6 +228,17 @@ class Load:
         names.append(random.choice(list(self.written) or self.hot))
         self.record.call(device, "get", random.choices(names, [10, 3, 1, 6])[0])
 
+    def read_several(self, device):
+        names = random.sample(self.hot, 3) + [f"doc-{random.randrange(self.documents):06}", self.prefix + "never"]
+        lines = self.record.several(device, random.sample(names, 5))
+        snapshots = [line["snapshot"] for line in lines if "snapshot" in line]
+        if isinstance(device, Command) and snapshots != sorted(snapshots):
+            self.record.claim("the snapshots of one `get` never go back", False, snapshots)
+
+    def add_readers_of_several(self):
+        for device in self.rooms[0], self.rooms[3], self.devices[-4], self.devices[-2]:
+            self.repeat(self.read_several, device, 1)
+
     def write(self, device):
         lot = random.random()
         name = f"{self.prefix}new-{next(self.serial)}" if lot < 0.35 else random.choice(self.hot)
@@ -206,6 +258,11 @@ class Load:
             thread.join()
         last = self.record.call(self.rooms[0], "put", self.prefix + "last", os.urandom(99))
         self.record.claim("writes work after the faults", last["outcome"] == "ok", last.get("message"))
+        self.read_all()
+        for room in self.rooms:
+            room.close()
+
+    def read_all(self):
         names = sorted(self.written)
 
         def sweep(part):
@@ -217,8 +274,6 @@ class Load:
             thread.start()
         for thread in sweepers:
             thread.join()
-        for room in self.rooms:
-            room.close()
 
 
 def main():
@@ -236,6 +291,7 @@ def main():
     record, folder = Record(given.record), tempfile.mkdtemp(prefix="lanternfold-audit.")
     record.add(slices=given.slices, replicas=given.replicas, at=now())
     load = Load(record, given.profile, folder, given.documents, given.readers, given.writers, given.pause)
+    load.add_readers_of_several()
     print(f"loading from {now():.1f}", flush=True)
     time.sleep(given.seconds)
     load.finish()
