@@ -2,7 +2,7 @@ use std::io::Write;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result};
-use lanternfold_client::{Client, Delivery, Error, Name, Retrieved};
+use lanternfold_client::{Cause, Client, Delivery, Error, Name, Retrieved};
 
 use crate::exit::{self, Failure};
 use crate::session::{Session, online};
@@ -29,13 +29,33 @@ struct Fetched {
     received_bytes: u64,
 }
 
+/// Whether the next name is worth its wait. This follows from refusals alone, which come before any decoding, so where
+/// a list is given up says nothing of its names.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Prospects {
+    Good,
+    /// Overload and rate limits often pass in a moment.
+    TurnedAwayOnce,
+    Hopeless,
+}
+
+impl Prospects {
+    fn after(self, failure: Option<&Error>) -> Self {
+        match failure {
+            Some(Error::Refused(Cause::Overload | Cause::Throttled)) if self == Self::Good => Self::TurnedAwayOnce,
+            Some(Error::Refused(_)) => Self::Hopeless,
+            _ => Self::Good,
+        }
+    }
+}
+
 impl Get {
     pub fn run(self, session: &Session) -> Result<()> {
         let names = self.names.iter().map(|name| Name::new(name)).collect::<Result<Vec<_>, _>>()?;
         let paths = self.names.iter().map(|name| self.path_for(name)).collect::<Result<Vec<_>>>()?;
         let client = session.reader(self.direct)?;
-        // Every name is fetched whatever became of the others, and nothing is decoded or written until the
-        // connections are closed: how long that takes would tell a document's size, or whether liars had spoiled it.
+        // Nothing is decoded or written until the connections are closed: how long that takes would tell a document's
+        // size, or whether liars had spoiled it.
         let fetched = online(with_catalog_bar(&client, fetch_all(&client, &names)))?;
 
         let mut outcomes: Vec<_> = names
@@ -95,9 +115,14 @@ impl Get {
 
 async fn fetch_all(client: &Client, names: &[Name]) -> Vec<Fetched> {
     let (mut fetched, traffic) = (Vec::new(), client.traffic());
+    let mut prospects = Prospects::Good;
     for wanted in client.look_up(names) {
         let (sent, received) = (traffic.sent_bytes(), traffic.received_bytes());
-        let outcome = client.fetch(wanted).await;
+        let outcome = match prospects {
+            Prospects::Hopeless => Err(Error::unavailable("not asked for, as the one before was refused")),
+            _ => client.fetch(wanted).await,
+        };
+        prospects = prospects.after(outcome.as_ref().err());
         client.settle().await;
         fetched.push(Fetched {
             outcome,
@@ -130,4 +155,23 @@ pub fn save(path: &Path, bytes: &[u8], with_folders: bool) -> Result<()> {
         }
     };
     write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_outage_or_being_turned_away_twice_running_ends_a_list() {
+        let ends = |failures: &[Option<Error>]| {
+            let last = failures.iter().fold(Prospects::Good, |prospects, failure| prospects.after(failure.as_ref()));
+            last == Prospects::Hopeless
+        };
+        let refused = |cause| Some(Error::Refused(cause));
+        assert!(ends(&[None, refused(Cause::Deadline)]));
+        assert!(ends(&[Some(Error::unavailable("7 servers are down"))]));
+        assert!(ends(&[refused(Cause::Overload), refused(Cause::Throttled)]));
+        assert!(!ends(&[refused(Cause::Overload), None, refused(Cause::Throttled)]));
+        assert!(!ends(&[Some(Error::Verification("a pin".into())), Some(Error::Verification("another".into()))]));
+    }
 }

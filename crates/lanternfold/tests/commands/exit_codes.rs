@@ -18,6 +18,8 @@ fn wrong_answers_exit_5_and_leave_the_output_file_as_it_was() {
     user.run(&["get", "doc-000000", "-o", "out"]).fails(5, &["verification failed"]);
     user.run(&["get", "absent"]).fails(5, &["verification failed"]);
     assert_eq!(user.read("out"), b"as it was");
+    // Were the second not fetched, the liars would learn that they had spoiled the first.
+    user.run(&["get", "doc-000000", "absent", "-o", "folder"]).fails(5, &["absent: verification failed"]);
 }
 
 #[test]
@@ -59,4 +61,12 @@ fn a_write_exits_7_if_its_librarian_dies_with_it_and_4_if_it_was_never_sent() {
 fn an_output_that_cannot_be_written_exits_1() {
     let user = User::with_library(1);
     user.run(&["get", "doc-000000", "-o", "no/such/folder"]).fails(1, &["cannot write no/such/folder"]);
+}
+
+#[test]
+fn an_outage_refuses_several_names_after_one_try() {
+    let user = User::with_library(2);
+    user.nodes().iter().filter(|node| node.role == "server").take(7).for_each(|node| node.kill());
+    let ran = user.run(&["get", "doc-000000", "absent", "doc-000001", "-o", "folder"]);
+    ran.fails(4, &["absent: refused: not asked for", "doc-000001: refused: not asked for", "3 of 3 failed"]);
 }
