@@ -7,7 +7,9 @@ use anyhow::{Context, Result, bail};
 use indicatif::ProgressBar;
 use lanternfold_disk::{claim, create_private_folder};
 use lanternfold_protocol::Membership;
+use lanternfold_register::{Register, RegisterError};
 use lanternfold_trust::{Role, Roster, Signed};
+use tokio::time::{Instant, sleep};
 
 use super::{Part, Planned, part_file};
 use crate::BadInput;
@@ -18,6 +20,7 @@ use crate::settings::{NodeSettings, read_binary, read_toml, write, write_binary}
 
 /// Names the library, and is written before any node starts. Once it is there, nothing is ever founded again.
 const SETTLED: &str = "settled";
+const ETCD_PATIENCE: Duration = Duration::from_secs(300);
 
 /// One machine's running nodes. Dropping it kills them.
 pub struct Host {
@@ -55,7 +58,7 @@ impl Host {
                 if !node.is_running() {
                     bail!("{} {} did not start: {}", node.role, node.index, node.last_words());
                 }
-                tokio::time::sleep(Duration::from_millis(20)).await;
+                sleep(Duration::from_millis(20)).await;
             }
         }
         Ok(Self { nodes, _claim: claim })
@@ -88,8 +91,56 @@ async fn settle(plan: &Path, part: Part, nodes: &[Process], progress: &ProgressB
         return Ok(());
     }
     let genesis: Genesis = read_binary(&plan.join("genesis"))?;
-    let (founders, generated, progress) = (Founders::open(&all_settings).await?, genesis.generated, progress.clone());
+    let (founders, generated, bar) = (Founders::open(&all_settings).await?, genesis.generated, progress.clone());
     progress.set_length(generated.documents as u64);
-    let generate = move || founders.generate(&generated, &progress).map(|()| founders);
-    tokio::task::spawn_blocking(generate).await??.install(&genesis).await
+    let generate = move || founders.generate(&generated, &bar).map(|()| founders);
+    let founders = tokio::task::spawn_blocking(generate).await??;
+    if let Some((librarian, etcd)) = all_settings.iter().find_map(|node| Some((node, node.etcd.as_ref()?))) {
+        let notice = format!("Waiting up to {} s for etcd at {}", ETCD_PATIENCE.as_secs(), etcd.endpoints.join(", "));
+        let answered = until_it_answers(&*librarian.register()?, || progress.suspend(|| eprintln!("{notice}"))).await;
+        answered.context("etcd did not come up; start it, and run this again")?;
+    }
+    founders.install(&genesis).await
+}
+
+/// Hosts start in no particular order, and etcd's are among them.
+async fn until_it_answers(register: &dyn Register, on_waiting: impl FnOnce()) -> Result<(), RegisterError> {
+    let (deadline, mut on_waiting) = (Instant::now() + ETCD_PATIENCE, Some(on_waiting));
+    while let Err(error) = register.read().await {
+        if Instant::now() >= deadline {
+            return Err(error);
+        }
+        if let Some(say) = on_waiting.take() {
+            say();
+        }
+        sleep(Duration::from_millis(200)).await;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternfold_catalog::SnapshotId;
+
+    use super::*;
+
+    struct Absent;
+
+    #[async_trait::async_trait]
+    impl Register for Absent {
+        async fn read(&self) -> Result<Option<SnapshotId>, RegisterError> {
+            Err(RegisterError("connection refused".into()))
+        }
+
+        async fn swap(&self, _: Option<SnapshotId>, _: SnapshotId) -> Result<bool, RegisterError> {
+            unreachable!("waiting changes nothing")
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_wait_for_an_etcd_that_never_comes_ends() {
+        let started = Instant::now();
+        assert!(tokio::time::timeout(2 * ETCD_PATIENCE, until_it_answers(&Absent, || {})).await.unwrap().is_err());
+        assert!(started.elapsed() >= ETCD_PATIENCE);
+    }
 }

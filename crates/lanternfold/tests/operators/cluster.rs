@@ -20,3 +20,16 @@ fn a_host_builds_its_servers_once_and_never_founds_them_again() {
     shell.run("kill $HOST; wait $HOST");
     shell.refuses("cluster run other localhost --data data", 2, "belongs to another plan");
 }
+
+#[test]
+fn a_librarians_host_that_starts_before_etcd_waits_for_it() {
+    Shell::new().run(
+        r#"ETCD=http://127.0.0.1:$((PORT + 1)) PEER=http://127.0.0.1:$((PORT + 2))
+        lanternfold cluster plan plan --servers 127.0.0.2 --librarians localhost --port $PORT --etcd $ETCD
+        lanternfold cluster run plan localhost --data data >out 2>&1 & HOST=$!
+        says() { until grep -qs "$1" out; do kill -0 $HOST || { cat out; false; }; sleep 0.1; done; }
+        says "Waiting .* for etcd at $ETCD"
+        etcd --data-dir etcd --listen-client-urls $ETCD --advertise-client-urls $ETCD --listen-peer-urls $PEER 2>log &
+        says started; kill $HOST; wait $HOST"#,
+    );
+}
