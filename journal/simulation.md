@@ -96,7 +96,10 @@ every retrieval failed for as long as both faults lasted. A late pin is now left
 and a relay that is late because it is silent no longer passes for overloaded.
 With these fixes, and those for slow refusals, seeds 0 to 2,999 passed.
 
-The threads of that search had been waiting for one lock ([shard format](shard-format.md)). Without it, seeds 0 to 999
+Those seeds draw at most 2 relays, so no reader in them ever tries a third. 100 further seeds have 3 to 5, and lose up to
+two at once (`seeds_with_many_relays`). They passed at the first try.
+
+The threads of the main search had been waiting for one lock ([shard format](shard-format.md)). Without it, seeds 0 to 999
 take 72 s on 24 threads of the busy Xeon, and 19 minutes of processor time.
 
 The review also confirmed that a server which takes a head that lost, as only a register that was set back allows, stays on it,

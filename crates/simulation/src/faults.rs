@@ -263,13 +263,15 @@ impl Faults {
 
     async fn relays(&self) {
         let relays = self.library.machines_of(&self.library.roster().relays);
-        for victim in dice::some(1, relays) {
+        let at_once = if relays.len() > 2 { dice::within(1..=2) } else { 1 };
+        let lose = async |victim: Arc<Machine>| {
             report::count("relays lost");
             let blows = [&TO_ANY_NODE[..], &[CutFrom(&[Role::Server])]].concat();
             strike(&self.library, &victim, dice::pick(&blows));
             sleep(dice::millis(100..=8000)).await;
             restore(&self.library, &victim);
-        }
+        };
+        join_all(dice::some(at_once, relays).into_iter().map(lose)).await;
     }
 
     async fn register(&self) {

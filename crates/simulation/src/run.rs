@@ -15,7 +15,16 @@ use crate::{dice, ending};
 
 /// A library, its load and its faults, all drawn from `seed`.
 pub fn at_random(seed: u64) -> Report {
-    run(seed, Shape::draw, async |load| {
+    shaped_at_random(seed, Shape::draw)
+}
+
+/// As [`at_random`], with relays enough that a reader who has left two still has one to try.
+pub fn with_many_relays(seed: u64) -> Report {
+    shaped_at_random(seed, || Shape { relays: dice::within(3..=5), ..Shape::draw() })
+}
+
+fn shaped_at_random(seed: u64, shape: fn() -> Shape) -> Report {
+    run(seed, shape, async |load| {
         let end = Instant::now() + dice::millis(12_000..=30_000);
         tokio::join!(biased; load.run(end), Faults::run(load.library.clone(), end));
         ending::heal(load).await;

@@ -10,39 +10,23 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 
 use crate::report::{self, Report};
-use crate::run::at_random;
+use crate::run::{at_random, with_many_relays};
 
 const USUAL_SEEDS: Range<u64> = 0..1000;
+const SEEDS_WITH_MANY_RELAYS: Range<u64> = 0..100;
+
+type Run = fn(u64) -> Report;
 
 /// The seed that found it. A change to any timing makes it a different run, and then it is merely one more.
 #[test]
 fn a_relay_whose_partition_heals_during_a_pin_does_not_blame_the_servers() {
-    assert!(on_all_cores(1051..1052)[&1051].violations.is_empty());
+    assert!(on_all_cores(1051..1052, at_random)[&1051].violations.is_empty());
 }
 
 #[test]
 fn every_seed_keeps_the_promises() {
-    let seeds = std::env::var("SEEDS").map_or(USUAL_SEEDS, |text| {
-        let number = |text: &str| text.parse().expect("SEEDS is a number, or a range such as 0..5000");
-        text.split_once("..").map_or_else(|| number(&text)..number(&text) + 1, |(from, to)| number(from)..number(to))
-    });
-    let reports = if seeds.start + 1 == seeds.end { logged(seeds.start) } else { on_all_cores(seeds.clone()) };
-
-    let mut counts = BTreeMap::<_, u64>::new();
-    reports
-        .values()
-        .flat_map(|report| &report.counts)
-        .for_each(|(what, count)| *counts.entry(*what).or_default() += count);
-    counts.iter().for_each(|(what, count)| println!("{count:>9} {what}"));
-    let failed: Vec<_> = reports.iter().filter(|(_, report)| !report.violations.is_empty()).collect();
-    if let Some((seed, _)) = failed.first() {
-        panic!(
-            "{} of {} seeds failed; replay one with\n\
-             SEEDS={seed} cargo test -p lanternfold-simulation every_seed -- --nocapture",
-            failed.len(),
-            reports.len()
-        );
-    }
+    let seeds = chosen_or(USUAL_SEEDS);
+    let counts = search(seeds.clone(), at_random, "every_seed");
     if seeds == USUAL_SEEDS {
         // These depend on a fault's meeting the code at the right moment, so a change to either could lose them.
         for what in [
@@ -69,8 +53,13 @@ fn every_seed_keeps_the_promises() {
 }
 
 #[test]
+fn seeds_with_many_relays_keep_the_promises() {
+    search(chosen_or(SEEDS_WITH_MANY_RELAYS), with_many_relays, "seeds_with_many_relays");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
-    let fingerprints = || on_all_cores(0..24).values().map(Report::fingerprint).collect::<Vec<_>>();
+    let fingerprints = || on_all_cores(0..24, at_random).values().map(Report::fingerprint).collect::<Vec<_>>();
     let first = fingerprints();
     assert_eq!(first, fingerprints());
     assert_ne!(first[0], first[1]);
@@ -98,13 +87,42 @@ fn planted_bugs_are_caught() {
     }
 }
 
-fn on_all_cores(seeds: Range<u64>) -> BTreeMap<u64, Report> {
+fn chosen_or(usual: Range<u64>) -> Range<u64> {
+    std::env::var("SEEDS").map_or(usual, |text| {
+        let number = |text: &str| text.parse().expect("SEEDS is a number, or a range such as 0..5000");
+        text.split_once("..").map_or_else(|| number(&text)..number(&text) + 1, |(from, to)| number(from)..number(to))
+    })
+}
+
+/// Fails unless every seed keeps the promises. Returns how often each thing happened.
+fn search(seeds: Range<u64>, run: Run, test: &str) -> BTreeMap<&'static str, u64> {
+    let reports = if seeds.start + 1 == seeds.end { logged(seeds.start, run) } else { on_all_cores(seeds, run) };
+
+    let mut counts = BTreeMap::<_, u64>::new();
+    reports
+        .values()
+        .flat_map(|report| &report.counts)
+        .for_each(|(what, count)| *counts.entry(*what).or_default() += count);
+    counts.iter().for_each(|(what, count)| println!("{count:>9} {what}"));
+    let failed: Vec<_> = reports.iter().filter(|(_, report)| !report.violations.is_empty()).collect();
+    if let Some((seed, _)) = failed.first() {
+        panic!(
+            "{} of {} seeds failed; replay one with\n\
+             SEEDS={seed} cargo test -p lanternfold-simulation {test} -- --nocapture",
+            failed.len(),
+            reports.len()
+        );
+    }
+    counts
+}
+
+fn on_all_cores(seeds: Range<u64>, run: Run) -> BTreeMap<u64, Report> {
     let (next, reports) = (AtomicU64::new(seeds.start), Mutex::new(BTreeMap::new()));
     std::thread::scope(|scope| {
         for _ in 0..lanternfold_deploy::node::cores() {
             scope.spawn(|| {
                 for seed in std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&seed| seed < seeds.end) {
-                    let report = at_random(seed);
+                    let report = run(seed);
                     if let Some(first) = report.violations.first() {
                         println!("seed {seed}, first of {}: {first}", report.violations.len());
                     }
@@ -116,9 +134,9 @@ fn on_all_cores(seeds: Range<u64>) -> BTreeMap<u64, Report> {
     reports.into_inner()
 }
 
-fn logged(seed: u64) -> BTreeMap<u64, Report> {
+fn logged(seed: u64, run: Run) -> BTreeMap<u64, Report> {
     let clock: fn(&mut Writer<'_>) -> std::fmt::Result = |line| write!(line, "{:>9}", report::seconds(report::now()));
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into());
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_timer(clock).with_target(false).with_ansi(false);
-    tracing::subscriber::with_default(log.with_test_writer().finish(), || [(seed, at_random(seed))].into())
+    tracing::subscriber::with_default(log.with_test_writer().finish(), || [(seed, run(seed))].into())
 }
