@@ -28,6 +28,22 @@ clock now does (`a_cell_can_be_retired_right_after_its_successor_became_ready`).
 
 It also found three of the first round's own checks too lenient, and tightened them (`254af9a`).
 
+## The third round
+
+It was made on one machine, with 29 scenarios: 49,800 reads and 6,984 writes at `67e5e49`, then 59,923 and 8,886 at
+`d117e95`. 28 scenarios kept their promises, and the checker noticed 20 of 20 doctored records. It found two things.
+
+**`get` with several names broke "refused within 5 s"** (`several_names`). With 7 servers down each name waited 1.4 s for
+a refusal of its own, so 20 names took 28 s. Now an outage or a deadline ends the list: what was fetched is saved, and the
+other names are reported as refused. Overload and a rate limit often pass in a moment, so it takes two of those in a row.
+A missing document or a failed verification never ends it, since where the list stopped would then tell of its names.
+In one run of the scenario before and one after, the longest wait with 7 down fell from 7.7 s to 2.0 s. The test is
+`an_outage_refuses_several_names_after_one_try`.
+
+**The first `cluster run` on a librarian's host exited with 1 unless etcd was up within 3 s,** though hosts start in no
+particular order. It now waits up to 5 minutes and says what for
+(`a_librarians_host_that_starts_before_etcd_waits_for_it`).
+
 ## The reading
 
 | Finding | Commit, with its test |
