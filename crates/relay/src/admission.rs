@@ -31,9 +31,6 @@ struct State {
     allowance: f64,
     /// A moving average.
     wait: Duration,
-    /// A moving average of how many retrievals a new one finds under way.
-    company: f64,
-    least_wait: Duration,
 }
 
 /// One admitted retrieval.
@@ -41,8 +38,6 @@ pub struct Pass<'a> {
     admission: &'a Admission,
     since: Instant,
     usual_wait: Duration,
-    company: f64,
-    least_wait: Duration,
 }
 
 impl Admission {
@@ -55,8 +50,6 @@ impl Admission {
                 finished: VecDeque::new(),
                 allowance: burst,
                 wait: Duration::ZERO,
-                company: 0.0,
-                least_wait: TARGET,
             }),
         }
     }
@@ -70,33 +63,20 @@ impl Admission {
         let span = state.finished.front().map_or(WINDOW, Instant::elapsed).max(TARGET);
         let sustainable = state.finished.len() as f64 * TARGET.div_duration_f64(span);
         (state.under_way < sustainable.max(state.allowance) as usize).then(|| {
-            state.company += (state.under_way as f64 - state.company) / 16.0;
             state.under_way += 1;
-            let (company, least_wait) = (state.company, state.least_wait);
-            Pass { admission: self, since: Instant::now(), usual_wait: state.wait, company, least_wait }
+            Pass { admission: self, since: Instant::now(), usual_wait: state.wait }
         })
     }
 }
 
 impl Pass<'_> {
     /// Spare queries cut the slowest answers out of the wait, but each costs a scan, which busy servers cannot afford.
-    pub fn spare_queries(&self, relays_per_replica: f64) -> usize {
-        use std::io::Write;
-        let (rule, batch) = (std::env::var("TRY_SPARES").unwrap_or_default(), self.company * relays_per_replica);
-        let spares = match self.usual_wait.as_millis() {
-            _ if rule == "all" => 6,
+    pub fn spare_queries(&self) -> usize {
+        match self.usual_wait.as_millis() {
             ..100 => 2,
-            100..600 if rule == "batch" && batch < 32.0 => 6,
-            100..600 if rule == "floor" && self.usual_wait < 3 * self.least_wait => 6,
             100..250 => 1,
             _ => 0,
-        };
-        if let Some(path) = std::env::var_os("TRY_SPARES_LOG")
-            && let Ok(mut log) = std::fs::File::options().append(true).open(path)
-        {
-            _ = log.write_all(format!("{spares} {batch}\n").as_bytes());
         }
-        spares
     }
 
     pub fn finish(self, refusal: Option<&Refusal>) {
@@ -105,7 +85,6 @@ impl Pass<'_> {
             None => {
                 state.finished.push_back(Instant::now());
                 state.wait = (state.wait * 15 + waited) / 16;
-                state.least_wait = state.least_wait.min(waited);
                 if waited < TARGET {
                     state.allowance = (state.allowance + 1.0).min(self.admission.burst);
                 }

@@ -79,11 +79,9 @@ impl Relay {
         }
         self.retrievals.fetch_add(1, Relaxed);
         let pass = self.admission.admit().ok_or(Refusal::Busy)?;
-        let ticket = rand::random();
+        let (breadth, ticket) = (Breadth::Spare(pass.spare_queries()), rand::random());
         let fold = async |slice| {
             let cells = self.cells(&fleet, slice);
-            let relays_per_replica = fleet.relays.len() as f64 / fleet.replicas(slice).len() as f64;
-            let breadth = Breadth::Spare(pass.spare_queries(relays_per_replica));
             let mut answers =
                 Gathering::new(&fleet, &cells, &self.standings, breadth, head, &sealed, ticket).enough().await?;
             answers.sort_by_key(|&(share, _)| share);
