@@ -18,6 +18,8 @@ const WINDOW: Duration = Duration::from_secs(3);
 const BURST: f64 = 384.0;
 const SMALLEST_BURST: f64 = 48.0;
 const FLOOR: f64 = 4.0;
+/// With fewer queries than this a server's turn is mostly the reading of its shard, and one more rides almost free.
+const SMALL_BATCH: f64 = 16.0;
 
 pub struct Admission {
     burst: f64,
@@ -31,6 +33,8 @@ struct State {
     allowance: f64,
     /// A moving average.
     wait: Duration,
+    /// A moving average of how many retrievals a new one finds under way.
+    company: f64,
 }
 
 /// One admitted retrieval.
@@ -38,6 +42,8 @@ pub struct Pass<'a> {
     admission: &'a Admission,
     since: Instant,
     usual_wait: Duration,
+    usual_company: f64,
+    company: f64,
 }
 
 impl Admission {
@@ -50,6 +56,7 @@ impl Admission {
                 finished: VecDeque::new(),
                 allowance: burst,
                 wait: Duration::ZERO,
+                company: 0.0,
             }),
         }
     }
@@ -63,17 +70,30 @@ impl Admission {
         let span = state.finished.front().map_or(WINDOW, Instant::elapsed).max(TARGET);
         let sustainable = state.finished.len() as f64 * TARGET.div_duration_f64(span);
         (state.under_way < sustainable.max(state.allowance) as usize).then(|| {
+            let company = state.under_way as f64;
+            state.company = (state.company * 15.0 + company) / 16.0;
             state.under_way += 1;
-            Pass { admission: self, since: Instant::now(), usual_wait: state.wait }
+            Pass {
+                admission: self,
+                since: Instant::now(),
+                usual_wait: state.wait,
+                usual_company: state.company,
+                company,
+            }
         })
     }
 }
 
 impl Pass<'_> {
     /// Spare queries cut the slowest answers out of the wait, but each costs a scan, which busy servers cannot afford.
-    pub fn spare_queries(&self) -> usize {
+    /// A long wait in a small batch shows a large shard or a slow processor, not a busy server.
+    pub fn spare_queries(&self, all: usize, relays_per_replica: f64) -> usize {
+        // The other relays are taken to be as busy as this one usually is. A burst of our own counts at once.
+        let batch = (self.usual_company * relays_per_replica).max(self.company);
         match self.usual_wait.as_millis() {
             ..100 => 2,
+            // Nearer to `TARGET`, even a small batch is all that the servers can carry.
+            100..600 if batch < SMALL_BATCH => all,
             100..250 => 1,
             _ => 0,
         }

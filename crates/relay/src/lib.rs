@@ -79,9 +79,12 @@ impl Relay {
         }
         self.retrievals.fetch_add(1, Relaxed);
         let pass = self.admission.admit().ok_or(Refusal::Busy)?;
-        let (breadth, ticket) = (Breadth::Spare(pass.spare_queries()), rand::random());
+        let ticket = rand::random();
         let fold = async |slice| {
             let cells = self.cells(&fleet, slice);
+            let relays_per_replica = fleet.relays.len() as f64 / fleet.replicas(slice).len() as f64;
+            let spares = pass.spare_queries(scheme.servers - scheme.answers_needed(), relays_per_replica);
+            let breadth = Breadth::Spare(spares);
             let mut answers =
                 Gathering::new(&fleet, &cells, &self.standings, breadth, head, &sealed, ticket).enough().await?;
             answers.sort_by_key(|&(share, _)| share);

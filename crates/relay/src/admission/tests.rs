@@ -91,3 +91,35 @@ async fn readers_who_give_up_free_their_places() {
     drop(passes);
     assert_eq!(std::iter::from_fn(|| admission.admit()).collect::<Vec<_>>().len(), BURST as usize);
 }
+
+/// The spares of each retrieval in the first 5 s of a library that always takes this long.
+async fn spares(ticks_apart: usize, wait_ms: u64, relays: usize) -> Vec<usize> {
+    let admission = Admission::new(relays);
+    let (mut queue, mut spares) = (VecDeque::<Pass>::new(), Vec::new());
+    for tick in 0..500 {
+        while let Some(pass) = queue.pop_front_if(|pass| pass.since.elapsed() >= Duration::from_millis(wait_ms)) {
+            pass.finish(None);
+        }
+        if tick % ticks_apart == 0 {
+            let pass = admission.admit().unwrap();
+            spares.push(pass.spare_queries(6, relays as f64));
+            queue.push_back(pass);
+        }
+        tokio::time::advance(TICK).await;
+    }
+    spares
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_share_is_asked_only_while_waits_are_long_and_batches_small() {
+    assert_eq!(spares(5, 300, 1).await.last(), Some(&6));
+    assert_eq!(spares(5, 50, 1).await.last(), Some(&2), "the wait is short anyway");
+    assert_eq!(spares(5, 300, 8).await.last(), Some(&0), "other relays fill the batch");
+    assert_eq!(spares(5, 700, 1).await.last(), Some(&0), "the library is near its limit");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_library_that_is_busy_from_the_first_request_is_never_asked_for_every_share() {
+    let spares = spares(1, 300, 1).await;
+    assert_eq!((spares.iter().max(), spares.last()), (Some(&2), Some(&0)));
+}
