@@ -32,8 +32,8 @@ retrieval is 32 cores divided by the rate, about 94% of it in the servers. Nothi
 - We expected asking exactly 34 to let 6 servers idle. It saved nothing: 34 still fill 32 cores.
 - We expected more threads to even out servers that share a core. Two and four were worse, and yielding was erratic.
 - Asking all 40 was the surprise, and the best in the table. While a turn is bound by memory a spare query rides almost
-  free, and it cuts off the slowest servers. But a relay asks fewer spares as the wait grows, to save capacity near the
-  multiplier's limit, where this was not measured. Choosing by the servers' batch size instead is the next thing to try.
+  free, and it cuts off the slowest servers. Longer runs confirmed that at 20/s but not at 55/s, so a relay now asks all
+  40 [while the servers' batches are small](relay.md#a-long-wait-is-not-a-busy-server).
 
 ## 300 a second on one machine: missed
 
