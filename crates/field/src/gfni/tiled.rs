@@ -69,7 +69,9 @@ fn add_tile<const N: usize>(factors: &[Factors], (block, at): Tile, outputs: &mu
             }
         }
     }
-    for o in 0..N {
-        add(outputs[o], at, sums[o]);
+    // Spelled out: a loop would index `sums`, and the compiler would then store all of them at every step above.
+    macro_rules! add_each {
+        ($($o:literal)*) => { $(if $o < N { add(outputs[$o], at, sums[$o]); })* };
     }
+    add_each!(0 1 2 3);
 }
