@@ -6,10 +6,9 @@
 //! - **Winograd.** `a·x + b·y = (a + y)(b + x) + a·b + x·y`, where `a·b` is the same for every output and `x·y` for
 //!   every column. Only half the rows are paired this way: with more, additions would become the limit.
 //!
-//! Half an operand, 12 rows by 128 columns, stays in registers while the outputs stream past it. With 24 rows by 64,
-//! every register would need a coefficient loaded for it alone, which is more than a Zen 5 core can load.
+//! An operand, 24 rows by 64 columns, stays in registers while the outputs stream past it.
 
-use std::{arch::x86_64::*, array, cell::Cell, mem, ops::Range};
+use std::{arch::x86_64::*, cell::Cell, mem, ops::Range};
 
 use super::row::{add, load, prefetch, upcoming, xor3};
 
@@ -19,16 +18,13 @@ const PAIRS: usize = 6;
 /// Inputs in a tile: the first half are `B11` and `B12`, the second `B21` and `B22`.
 const BLOCK: usize = 2 * ROWS;
 /// Columns in a tile: the first half are `B11` and `B21`, the second `B12` and `B22`.
-const TILE: usize = 2 * WIDE * 64;
-/// Registers side by side in an operand's row.
-const WIDE: usize = 2;
+const TILE: usize = 2 * 64;
 const PRODUCTS: usize = 7;
 /// Half the L2 cache of a Zen 5 core, or of one of two threads on a Xeon core.
 const SUMS_BYTES: usize = 512 << 10;
-const PREFETCH_BYTES: usize = TILE;
+const PREFETCH_BYTES: usize = 2 * TILE;
 
-type Row = [__m512i; WIDE];
-type Operand = [Row; ROWS];
+type Operand = [__m512i; ROWS];
 
 /// What one pair of outputs multiplies an operand by. Each coefficient fills a 32-bit word, because a word is
 /// broadcast as it is loaded and a byte would need a shuffle too.
@@ -58,23 +54,23 @@ fn combine_products([m1, m2, m3, m4, m5, m6, m7]: [__m512i; PRODUCTS]) -> [[__m5
 
 /// Whether a product is large enough to repay the additions before and after the multiplications.
 pub fn pays(inputs: usize, outputs: usize, width: usize) -> bool {
-    inputs >= 2 * BLOCK && outputs >= 16 && width >= 2 * TILE
+    inputs >= 2 * BLOCK && outputs >= 16 && width >= 4 * TILE
 }
 
 #[target_feature(enable = "avx512f,avx512bw,gfni")]
 pub fn product(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
     // Kept so that a call costs no page faults. All zero between calls.
-    thread_local!(static SUMS: Cell<Vec<Row>> = const { Cell::new(Vec::new()) });
+    thread_local!(static SUMS: Cell<Vec<__m512i>> = const { Cell::new(Vec::new()) });
 
     let (width, twos) = (outputs[0].len(), outputs.len().div_ceil(2));
     // By tile, then by product: one sum for every two outputs, and last the sum of `a·b`.
     let sums_a_tile = PRODUCTS * (twos + 1);
-    let bands = width.div_ceil(TILE).div_ceil((SUMS_BYTES / size_of::<Row>() / sums_a_tile).max(1));
+    let bands = width.div_ceil(TILE).div_ceil((SUMS_BYTES / 64 / sums_a_tile).max(1));
     let band = width.div_ceil(bands).next_multiple_of(TILE);
     let mut sums = SUMS.take();
-    sums.resize(sums.len().max(band / TILE * sums_a_tile), [_mm512_setzero_si512(); WIDE]);
+    sums.resize(sums.len().max(band / TILE * sums_a_tile), _mm512_setzero_si512());
     let mut factors = vec![Factors([0; ROWS]); PRODUCTS * twos];
-    let mut quarters = [[[_mm512_setzero_si512(); WIDE]; ROWS]; 4];
+    let mut quarters = [[_mm512_setzero_si512(); ROWS]; 4];
 
     for start in (0..width).step_by(band) {
         let columns = start..width.next_multiple_of(TILE).min(start + band);
@@ -132,7 +128,7 @@ fn prepare_factors(
 fn cut_tile(inputs: &[&[u8]], at: usize, quarters: &mut [Operand; 4]) {
     for ([left, right], rows) in quarters.as_chunks_mut().0.iter_mut().zip(inputs.chunks(ROWS)) {
         for ((left, right), row) in left.iter_mut().zip(right).zip(rows) {
-            (*left, *right) = (load(row, at), load(row, at + TILE / 2));
+            [*left, *right] = load(row, at);
         }
     }
 }
@@ -140,43 +136,35 @@ fn cut_tile(inputs: &[&[u8]], at: usize, quarters: &mut [Operand; 4]) {
 /// Adds a tile's seven products to its sums, and meanwhile prefetches a later tile.
 #[inline(never)]
 #[target_feature(enable = "avx512f,gfni")]
-fn multiply_tile(quarters: &[Operand; 4], factors: &[Factors], sums: &mut [Row], (ahead, at): (&[&[u8]], usize)) {
-    const LINES: usize = TILE / 64;
+fn multiply_tile(quarters: &[Operand; 4], factors: &[Factors], sums: &mut [__m512i], (ahead, at): (&[&[u8]], usize)) {
     let (xor, mul) = (_mm512_xor_si512, _mm512_gf2p8mul_epi8);
     let twos = factors.len() / PRODUCTS;
-    let fetch = |line: usize| prefetch::<1>(ahead[line / LINES], at + line % LINES * 64);
-    for pass in 0..2 * PRODUCTS {
-        let (product, half) = (pass / 2, pass % 2);
-        let (first, second) = OPERANDS[product];
-        // Half of the paired rows, and then half of the plain ones.
-        let place = |i: usize| half * PAIRS + i + i / PAIRS * PAIRS;
-        let mut rows: [Row; ROWS / 2] = array::from_fn(|i| quarters[first][place(i)]);
+    let fetch = |line: usize| prefetch::<1>(ahead[line / 2], at + line % 2 * 64);
+    for (product, &(first, second)) in OPERANDS.iter().enumerate() {
+        let mut rows = quarters[first];
         if let Some(second) = second {
-            for (i, row) in rows.iter_mut().enumerate() {
-                let other = quarters[second][place(i)];
-                *row = [xor(row[0], other[0]), xor(row[1], other[1])];
+            for (row, other) in rows.iter_mut().zip(&quarters[second]) {
+                *row = xor(*row, *other);
             }
         }
         let sums = &mut sums[product * (twos + 1)..][..=twos];
-        for v in 0..WIDE {
-            let ab = |i: usize| mul(rows[2 * i][v], rows[2 * i + 1][v]);
-            sums[twos][v] = xor(xor3(ab(0), ab(1), ab(2)), sums[twos][v]);
+        for i in (0..2 * PAIRS).step_by(4) {
+            sums[twos] = xor3(sums[twos], mul(rows[i], rows[i + 1]), mul(rows[i + 2], rows[i + 3]));
         }
         // A core has room for few misses, so they are asked for one at a time.
-        let share = (LINES * BLOCK).div_ceil(2 * PRODUCTS);
-        let mut lines = pass * share..(LINES * ahead.len()).min((pass + 1) * share);
+        let share = (2 * BLOCK).div_ceil(PRODUCTS);
+        let mut lines = product * share..(2 * ahead.len()).min((product + 1) * share);
         for (sum, Factors(factors)) in sums.iter_mut().zip(&factors[product * twos..][..twos]) {
             if let Some(line) = lines.next() {
                 fetch(line);
             }
-            let factor = |i: usize| _mm512_set1_epi32(factors[place(i)]);
-            for v in 0..WIDE {
-                let paired = |i: usize| mul(xor(rows[i][v], factor(i + 1)), xor(rows[i + 1][v], factor(i)));
-                let plain = |i: usize| mul(rows[i][v], factor(i));
-                let four_rows = |i: usize| xor3(paired(2 * i), plain(PAIRS + 2 * i), plain(PAIRS + 2 * i + 1));
-                // A tree with the old sum last, so that little waits for it to arrive from L2.
-                sum[v] = xor3(xor(four_rows(0), four_rows(1)), four_rows(2), sum[v]);
-            }
+            let factor = |i: usize| _mm512_set1_epi32(factors[i]);
+            let paired = |i: usize| mul(xor(rows[i], factor(i + 1)), xor(rows[i + 1], factor(i)));
+            let plain = |i: usize| mul(rows[i], factor(i));
+            let four_rows = |i: usize| xor3(paired(2 * i), plain(2 * (PAIRS + i)), plain(2 * (PAIRS + i) + 1));
+            // A tree with the old sum last, so that little waits for it to arrive from L2.
+            let total = xor3(four_rows(0), four_rows(1), four_rows(2));
+            *sum = xor3(xor3(total, four_rows(3), four_rows(4)), four_rows(5), *sum);
         }
         for line in lines {
             fetch(line);
@@ -187,27 +175,22 @@ fn multiply_tile(quarters: &[Operand; 4], factors: &[Factors], sums: &mut [Row],
 /// Adds the finished products to the outputs, and leaves `sums` zero.
 #[inline(never)]
 #[target_feature(enable = "avx512f,avx512bw")]
-fn drain(sums: &mut [Row], sums_of_xy: &[[__m128i; PRODUCTS]], outputs: &mut [&mut [u8]], columns: Range<usize>) {
+fn drain(sums: &mut [__m512i], sums_of_xy: &[[__m128i; PRODUCTS]], outputs: &mut [&mut [u8]], columns: Range<usize>) {
     let twos = sums_of_xy.len();
     let xy: Vec<[i32; PRODUCTS]> = sums_of_xy.iter().map(|sums| sums.map(total_of_pairs)).collect();
     for (at, sums) in columns.step_by(TILE).zip(sums.chunks_exact_mut(PRODUCTS * (twos + 1))) {
         let mut products = [_mm512_setzero_si512(); PRODUCTS];
         for (two, (outputs, xy)) in outputs.chunks_mut(2).zip(&xy).enumerate() {
-            let mut side_by_side = [[[_mm512_setzero_si512(); 2]; 2]; WIDE];
-            for (v, quarters) in side_by_side.iter_mut().enumerate() {
-                for (p, product) in products.iter_mut().enumerate() {
-                    let sums = &sums[p * (twos + 1)..][..=twos];
-                    *product = xor3(sums[two][v], sums[twos][v], _mm512_set1_epi32(xy[p]));
-                }
-                *quarters = combine_products(products);
+            for (p, product) in products.iter_mut().enumerate() {
+                let sums = &sums[p * (twos + 1)..][..=twos];
+                *product = xor3(sums[two], sums[twos], _mm512_set1_epi32(xy[p]));
             }
-            let [first, second] = side_by_side;
-            for (o, output) in outputs.iter_mut().enumerate() {
-                prefetch::<4>(output, at + TILE);
-                add(output, at, [first[o][0], second[o][0], first[o][1], second[o][1]]);
+            for (output, halves) in outputs.iter_mut().zip(combine_products(products)) {
+                prefetch::<2>(output, at + 2 * TILE);
+                add(output, at, halves);
             }
         }
-        sums.fill([_mm512_setzero_si512(); WIDE]);
+        sums.fill(_mm512_setzero_si512());
     }
 }
 
