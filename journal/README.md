@@ -30,8 +30,8 @@ what we guessed wrongly. Where a loser was built, its commit is named.
 | [overload](overload.md) | Shedding whole retrievals |
 | [replica-writes](replica-writes.md) | Replicas copy a write from each other, so the librarian sends it once |
 | [one-cell-run](one-cell-run.md) | 600 a second on 40 machines, with faults and power loss |
-| [full-size-run](full-size-run.md) | 100 GB on 480 cores |
-| [wide-run](wide-run.md) | Up to 8 replica cells |
+| [full-size-run](full-size-run.md) | 100 GB on 480 to 960 cores; slices against replicas |
+| [wide-run](wide-run.md) | Up to 16 replica cells, on 254 machines |
 
 ## Evidence
 

@@ -33,19 +33,32 @@ The wait is a half to a third of the baseline's. Capacity on this machine moved 
 same multiplications with the same kernel. We expected the CPU time of a retrieval to fall too. Below capacity it does
 not: both scan whenever anyone waits, so it is just 32 cores divided by the rate ([scan-schedule.md](scan-schedule.md)).
 
-## Again, with the final code
+## The final code
+
+`4b024ca` against the baseline, alternately, three times each on the same arrivals and on the same kind of machine: 12 s at
+each rate, full sizes, every run. No promise was broken.
+
+    lanternfold-trial run --documents 20000 --sizes full --dir lib --rate R --writes 10 --seconds 12 --seed 4R
+
+| Rate | Baseline p50 | Final p50 | Baseline p99 | Final p99 | Baseline CPU ms a get | Final CPU ms a get |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20 | 474, 306, 355 | 265, 190, 229 | 625, 512, 503 | 425, 359, 344 | 1619, 1584, 1605 | 1527, 1474, 1523 |
+| 50 | 1092, 888, 895 | 430, 340, 428 | 1528, 1468, 1424 | 616, 544, 842 | 613, 609, 613 | 601, 601, 603 |
+| 75 | 2375, 1271, 1876 | 656, 548, 628 | ✗, 1706, 3165 | 1168, 945, 1509 | 453, 436, 441 | 430, 432, 430 |
+
+The baseline refused 13 of 1,015 in its first run at 75/s, and the final version nothing.
+
+## In between
 
 `2985623` against the baseline, alternately, on the same kind of machine: 12 s at each rate, full sizes, every run. The
 host was crowded during the first pair.
 
-    lanternfold-trial run --documents 20000 --sizes full --dir lib --rate R --writes 10 --seconds 12
-
-| Rate | Baseline p50 | Final p50 | Baseline p99 | Final p99 | Baseline CPU ms a get | Final CPU ms a get |
+| Rate | Baseline p50 | Its p50 | Baseline p99 | Its p99 | Baseline CPU ms a get | Its CPU ms a get |
 | --- | --- | --- | --- | --- | --- | --- |
 | 50 | 1126, 722, 592 | 503, 373, 350 | 1656, 1195, 870 | 961, 565, 484 | 610, 675, 692 | 630, 601, 618 |
 | 75 | 2581, 1491, 1745 | 971, 625, 520 | 3730, 2672, 2301 | ✗, 884, 1010 | 441, 448, 440 | 406, 419, 431 |
 
-In the crowded run at 75/s the final version refused 18 of 1,082 requests, where the baseline refused none and let its
+In the crowded run at 75/s it refused 18 of 1,082 requests, where the baseline refused none and let its
 readers wait 3.7 s.
 
 Not measured: this comparison on an idle machine with GFNI.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A reader kept to its relay until that died or fell silent for 800 ms. In the first [wide run](wide-run.md) one relay of 56
+A reader kept to its relay until that died or fell silent for 800 ms. In the first sitting of the [wide run](wide-run.md) one relay of 56
 lost half its time to its host, and caused every refusal and the whole slowest 1%. With fewer than 100 relays, one bad
 machine is always more than 1% of the readers.
 

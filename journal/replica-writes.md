@@ -1,7 +1,7 @@
 # Writes to many replicas
 
 **The problem.** The librarian sent every write's pieces to every replica: 10.5 MB each. For 19 replicas and 10 writes a
-second that is 2 GB/s from one machine, so the [wide run](wide-run.md) had to make do with one write a second.
+second that is 2 GB/s from one machine, so the first [wide run](wide-run.md) had to make do with one write a second.
 
 ## The design
 
@@ -46,6 +46,9 @@ writes that shared a commit shared their bytes. Nothing was refused, and no prom
 worst of it was in the first 10 s, and later seconds had retrievals of up to 290 ms against 90 before. Our guesses, untested: the first
 turns of the trees each open hundreds of connections; and 760 servers now all work at once on 32 threads, where the
 librarian used to pace them. Loopback also makes the old way's 200 MB look cheap.
+
+**On separate machines**, 16 replicas took 10 writes/s beside 4,800 retrievals/s, and the librarian sent 86 MB a second.
+Writes waited longer than in one cell: a median of 220 to 350 ms against 70, and 1.2 s at the peak with 6 shares down.
 
 **What still grows with the replicas** is two small calls to each server for each commit, one with the manifest. And a parent
 that is slow but alive now delays its share in several replicas, for as long as its children wait.

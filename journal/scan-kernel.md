@@ -33,8 +33,29 @@ At a batch of 32 one thread does 97–99% of the register-only rate of the same 
 it passes it. Up to 16 the scan waits for memory, and there is no gain above the noise. With 32 threads the
 register-only rate itself wandered from 115 to 176 a thread, so those rows show a trend and no more.
 
-Not measured: this kernel on Zen 5. There it would be bound by loading coefficients, so on paper the tricks gain under
-10% before their overhead. Batches under 16, the usual case on a two-core server, keep the plain product.
+## On Zen 5
+
+On paper the tricks gain under 10% there. When we at last measured them, on 160 four-core virtual machines that all ran
+four threads at once, they gained 70%: a median of 196 at a batch of 64, against 115 for the plain product. That was too good,
+and it was the plain product that was wrong. Its last loop indexed the sums, so the compiler stored all sixteen of them to
+the stack at every step. The Xeon hides that. `a804c4c` spells the loop out.
+
+Medians of 10 such machines, two runs each, with four threads and bands of 5,632 bytes:
+
+| Batch | 8 | 12 | 16 | 32 | 64 | 128 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Plain, before | 57 | 74 | 94 | 110 | 108 | 112 |
+| Plain, after | 59 | 88 | 114 | 161 | 178 | 176 |
+| With the tricks |  |  | 110 | 160 | 195 | 208 |
+
+So the plain product, which serves batches under 16, gains about a tenth at 12, and nothing where it waits for memory.
+Readers could not tell: on 40 servers at 380/s the p99 was 387, 323 and 343 ms before, and 366, 369 and 430 after, with
+the [new rule for spares](relay.md) too. Batches there are over 16, so we take the difference for noise.
+
+Two more ideas lost. Strassen's product from a batch of 2 was no quicker below 16. And since it loads a coefficient for every
+register that it multiplies, we thought it bound by loads, and held 12 rows of two registers in place of 24 of one (`5e1ed3a`).
+That was about a quarter slower at a batch of 32 and a tenth at 128, on both processors: operands take twice the setting up, and the
+compiler spilled them.
 
 ## Fewer multiplications
 

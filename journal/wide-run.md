@@ -1,23 +1,73 @@
 # Do more machines give more retrievals?
 
-**Target:** the 5 GB library on nearly 1,000 small machines at 6,000 retrievals/s, with a p99 of at most 500 ms and 80% of
-one cell's rate per server. **Not met.** We planned 19 cells on 997 machines. After a request for 177 had failed we
-asked for only 159, and ran up to 8 cells. Those reached 4,000/s in a short step, 71-83% of one cell's rate per server. A longer run at that rate
-missed the p99 for one slow relay, and with 6 shares dead it was overloaded. No answer was wrong.
+**Target:** the 5 GB library on as near 1,000 small machines as can be had, at 6,000 retrievals/s with a p99 of at most 500 ms,
+and with 80% of one cell's rate per server. **Missed.** We had 254 machines, which ran 16 cells. They held **4,800/s** with a p99 of
+372 ms, and **4,400/s with 6 shares dead**. That is 70% and 92% of one cell's rate per server. No answer was wrong.
+
+Requests for 177 and for 229 machines at once failed for want of machines. We got 179, and later 77 more; two
+of these 256 were faulty. At 2 to 3 s for each machine to start, 1,000 would have used up the run's allowance before the first
+retrieval, so we did not ask.
 
 ![Retrievals a second against replica cells, and wait against load](../docs/images/scaling.png)
 
-Measured at commit `9a2b5c0`, with 20,000 documents that all fill their 256 KiB, generated in place, on four-core AMD EPYC
-virtual machines with GFNI. For each cell there were 10 machines with four one-core servers each, 7 relays and 2 load
-generators, and each library had a librarian: 8 cells are 320 servers on 80 machines, and 153 machines in all. Traffic
-went through tunnels that use the machines' own cores, and such machines can differ by a factor of two. There was only one
-write a second, because the librarian [then](replica-writes.md) sent each to every replica: 84 MB for 8 cells. Each run was made once.
-The figures are in `bench/results/wide-*`.
+All figures are measured, with 20,000 documents that all fill their 256 KiB, generated in place, on four-core AMD EPYC (Zen 5)
+virtual machines. A cell was 10 machines with four one-core servers each. Traffic went through tunnels that use the
+machines' own cores, and such machines differ by a factor of two. Each run was made once. The figures are in `bench/results/wide-*`.
 
-## Healthy, in steps
+## 16 cells
 
-Steps of 6 s, made with `bench/steps`. The four smaller libraries ran at the same time on separate machines, and then
-the 8 cells on all of those. A cell of the table is the p99, or the share refused where that is over 1%.
+Commit `ad58298`: 632 servers (8 of the 640 were on the faulty machines), 75 relays, 20 load generators and a librarian, with
+10 writes/s. One cell with 5 relays ran the same commit just afterwards, on other machines. Steps lasted 8 to 10 s, and were
+made with `bench/steps`. A cell of the table is the p99, or the share refused where that is over 1%.
+
+| Offered a second, for each cell | 190 | 285 | 356 | 430 | 500 | Highest within 500 ms | Answered when overloaded |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 cell | 174 ms | 207 ms | 246 ms | 483 ms | 4% | 430 | 466-485 |
+| 16 cells | 260 ms | 368 ms | 780 ms, 5 refused | 12% | 22% | **4,800** (below) | 6,000-6,800 |
+
+| The same with 6 shares dead | 200 | 250 | 275 | 300 | 350 | Highest within 500 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 cell | 292 ms | 300 ms | | 447 ms | 2% | 300 |
+| 16 cells | 304 ms | 384 ms | 497 ms | 602 ms (below) | | **4,400** |
+
+The healthy steps were meant to be 5% higher, but one generator missed the start. The steps are coarse: healthy, the
+limit lies between 4,800 and 5,700/s, or 70 to 83% of one cell's rate per server. By what is answered under overload it is 80 to 88%.
+
+**The peak** was 4,800/s for 65 s. At 25 s the servers of shares 0-5 were killed in every cell. Four cells already lacked
+another share, and there we killed five.
+
+| | Refused | p50 | p99 | Writes: p50 / p99 |
+| --- | --- | --- | --- | --- |
+| Healthy | 0 of 115,356 | 203 ms | **372 ms** | 352 / 726 ms |
+| 6 down | 0 of 191,677 | 307 ms | **602 ms** | 1,167 / 3,423 ms |
+
+With 6 down a write waits for every one of 544 servers, twice, and [copies pass through](replica-writes.md) busy
+siblings. No write was refused. At 4,400/s, with writes that only added documents, their p99 was 650 ms.
+
+All 774,244 operations on the 16 cells were checked as one history, corrected by measured clock offsets with 5 ms
+allowed. Every read was explained and no promise broken. Refusals came only in the steps from 5,700/s up. Linearizability
+is not promised with replicas, and was not checked there. A reader sent 12 KB, counting second tries, and received 269 KB a retrieval.
+
+## The bottleneck: the servers' CPU
+
+| 16 cells at 5,700/s, a machine's mean | Cores busy, of 4 | Stolen | Scanning | MB/s in / out |
+| --- | --- | --- | --- | --- |
+| Four servers | 3.5 | 0.4 | 2.2 | 6 / 115 |
+| Relay | 2.1 | 0.3 | | 233 / 22 |
+| Librarian | 1.5 | 0 | | 3 / 60 |
+| Generator | 2.1 | 0.2 | | 78 / 3 |
+
+A little over half of a server's machine goes to the scan, and the rest to sending 87 KB for each query. At 356/s for each
+cell, one cell's machines had 2.4 cores left for the scan and these had 2.2, as their hosts took more and the tunnels cost more.
+Near the limit so small a difference doubles the wait. The relays lost more too: 6% of their time against under 1%, and one lost 45%.
+Nothing on the read path grew with the number of cells.
+
+**One-core machines are a poor buy here.** One cell on 40 of them (servers of `6ceeed7`) held 318/s, against 430 on ten four-core
+machines, and with 6 dead it had a p99 of 527 ms at 227/s. Half of each core was left for the scan. Our own messages took 12%.
+
+## The first sitting: 8 cells
+
+Commit `9a2b5c0`, on 153 machines that were about half as quick again, with 7 relays for each cell, one write a second and steps of 6 s.
 
 | Offered a second, for each cell | 400 | 500 | 600 | 700 | Highest within 500 ms | Most answered a second |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -25,50 +75,17 @@ the 8 cells on all of those. A cell of the table is the p99, or the share refuse
 | 1 other cell | 126 ms | 199 ms | 242 ms | 506 ms | 600 | 790 |
 | 2 cells | 107 ms | 188 ms | 335 ms | 10% | 1,200 | 1,390 |
 | 4 cells | 116 ms | 189 ms | 288 ms | 4% | 2,400 | 2,900 |
-| 8 cells | 162 ms | 260 ms | 531 ms, 2 refused | 6% | **4,000** | 5,450 |
+| 8 cells | 162 ms | 260 ms | 531 ms, 2 refused | 6% | 4,000 | 5,450 |
 
-The steps are coarse: the limit of 8 cells lies a little under 4,800/s, and that of one cell at 700/s or more. By the
-most answered, 8 cells keep 86% of one cell's rate per server. Offered 6,000/s they refused 9%. A reader sent 10 KB and
-received 267 KB a retrieval at every size.
+A run of 50 s at 4,000/s then missed: healthy it refused 311 of 96,055 with a p99 of 756 ms, and with 6 shares dead it refused 1,535
+of 95,817. No promise was broken. That sitting showed two faults of design, both since repaired:
 
-## 4,000/s for 50 s, with 6 shares killed halfway
-
-All 8 replicas of shares 0-5 were killed, 48 servers.
-
-| | Refused | p50 | p99 |
-| --- | --- | --- | --- |
-| Healthy | 311 of 96,055 | 141 ms | **756 ms** |
-| 6 shares down | 1,535 of 95,817 | 420 ms | **a refusal** |
-
-**The healthy half missed because of one relay.** One of the 56 lost 47% of its time to its host. Each generator's clients
-share one connection to each relay, and all 311 refusals came on one connection of each; over the other 55 the p99 was
-236 ms. Readers [do not leave a relay that is only slow](relay.md), so with fewer than 100 relays one bad machine owns
-the p99. That decision should be looked at again.
-
-**With 6 down the servers were full.** The remaining 34 shares must each answer all 4,000, as many as each answered at
-4,800/s when healthy. We did not find the rate that holds; by the [capacity guide](../docs/capacity.md) it is about 3,800/s.
-
-All 377,614 operations on the 8 cells were checked as one history, corrected by measured clock offsets with 5 ms
-allowed, and so were those of each smaller library. Every read was explained, no promise was broken, every refusal was
-for overload, and no write was refused. Linearizability is not promised with replicas, and was not checked there.
-
-## The bottleneck: the servers' CPU
-
-| 8 cells at 4,800/s, a machine's mean | Cores busy, of 4 | Stolen | Scanning | MB/s in / out |
-| --- | --- | --- | --- | --- |
-| Four servers | 3.5 | 0.4 | 2.1 | 2.5 / 183 |
-| Relay | 1.9 | 0 | | 262 / 24 |
-| Librarian | 0.3 | 0 | | 0.4 / 85 |
-| Generator | 1.4 | 0 | | 77 / 3 |
-
-A server made about 210 G multiply-adds in a second of scanning, and spent 0.65 ms on each query's messages, tunnel
-included. Those costs, and a relay's, are nearly the same for 1 cell as for 8: nothing on the read path grew with the
-library. What does grow is the librarian's traffic and the wait for a write, 50 ms for one cell and 170 ms for 8.
-
-Most of the loss against one cell is there at 2 cells already. Our guess, untested, is the packing: replicas of one share
-sat on the same machine, so a relay's choice between them could not avoid a slow one.
+- All the healthy refusals came from one relay of 56, which lost 47% of its time to its host. Now [readers get around
+  it](choosing-a-relay.md). The second sitting had such a relay too, and no refusal at its peak.
+- The librarian sent every write to every replica, 84 MB in all. Now [replicas copy from each other](replica-writes.md),
+  and for 16 cells at 10 writes/s it sent 86 MB a second.
 
 ## Not shown
 
-Anything over 153 machines or 320 servers. In proportion, 6,000/s takes 12 such cells while healthy, and 13 or more with 6
-shares down.
+Anything over 254 machines or 632 servers. In proportion, 6,000/s takes 20 of the second sitting's cells while healthy and
+22 with 6 shares down, which with their relays is about 320 machines.
