@@ -48,7 +48,7 @@ Medians of 10 such machines, two runs each, with four threads and bands of 5,632
 | Plain, after | 59 | 88 | 114 | 161 | 178 | 176 |
 | With the tricks |  |  | 110 | 160 | 195 | 208 |
 
-So the plain product, which serves batches under 16, gains about a tenth at 12, and nothing where it waits for memory.
+So the plain product, which serves batches under 16, gains a fifth at 12, and nothing where it waits for memory.
 Readers could not tell: on 40 servers at 380/s the p99 was 387, 323 and 343 ms before, and 366, 369 and 430 after, with
 the [new rule for spares](relay.md) too. Batches there are over 16, so we take the difference for noise.
 
