@@ -3,7 +3,7 @@
 ## The problem
 
 A reader kept to its relay until that died or fell silent for 800 ms. In the first sitting of the [wide run](wide-run.md) one relay of 56
-lost half its time to its host, and caused every refusal and the whole slowest 1%. With fewer than 100 relays, one bad
+lost half its time to its host, and while the servers were healthy caused every refusal and the whole slowest 1%. With fewer than 100 relays, one bad
 machine is always more than 1% of the readers.
 
 ## Options
@@ -51,7 +51,7 @@ A retrieval whose queries are already with a relay when it stops still waits 800
 - Once updates of the catalog could overlap, a late one could land between another's two looks at the copy. That one then
   asked for an empty stretch of history, and its retrieval was refused. It now looks once.
 - `ace6692` pinned afresh whenever a pin that did not verify spoke of an older roster. A relay that kept doing so, in
-  error or on purpose, held its readers until every deadline. It now gets a second, and is then left like a silent one.
+  error or on purpose, held its readers until every deadline. It now gets 1 s, and is then left like a silent one.
 
 ## Wrong guesses
 

@@ -19,7 +19,7 @@ lanternfold-trial run --profile plan/writer.toml --rate 600 --writes 10 --second
 
 ## Four layouts at 600/s
 
-Partway through each run the servers of shares 0-5 were killed in every cell.
+Partway through each run the servers of shares 0-5 were killed in every cell (the last run's two exceptions are below).
 
 | Sitting | Server cores | Slices × replicas | Healthy: p50 / p99 | 6 down: p50 / p99 | 6 down: refused |
 | --- | --- | --- | --- | --- | --- |
@@ -40,7 +40,7 @@ only five more, since with 7 down a cell rightly refuses writes. So every cell h
 slices had 35 shares, two of them with one replica. Three machines had eight cores and two servers each.
 
 Each library's operations were checked as one history, corrected by the generators' measured clock offsets with 5 ms allowed.
-Every read was explained and no promise broken. Refusals were for overload, but for 27 in the 4 × 1 run that met their
+Every read was explained and no promise broken. Refusals were for overload, but for 27 in the 4 × 1 run that missed their
 deadline. That they count as overload does not excuse them: the peak is what the library is for.
 
 ## The bottleneck: the scan of the slowest servers

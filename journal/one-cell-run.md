@@ -40,7 +40,8 @@ very load, picking one at random for each unit of the scan, on four servers (med
 | The plain product | 60-68 |
 
 We had guessed that the tricks would gain nothing on Zen 5, whose multiplier is twice as wide. At these batches (60-190)
-they are the difference between holding the load and not. With mixed sizes the bottleneck is the slowest relay instead.
+they seemed the difference between holding the load and not. Most of that was [a fault in the plain product](scan-kernel.md#on-zen-5),
+found later; beside the repaired one they gain 10 to 18% at batches of 64 and 128. With mixed sizes the bottleneck is the slowest relay instead.
 
 ## With faults
 

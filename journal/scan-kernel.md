@@ -35,7 +35,7 @@ register-only rate itself wandered from 115 to 176 a thread, so those rows show 
 
 ## On Zen 5
 
-On paper the tricks gain under 10% there. When we at last measured them, on 160 four-core virtual machines that all ran
+On paper the tricks gain under 10% there. When we measured them alone, on 160 four-core virtual machines that all ran
 four threads at once, they gained 70%: a median of 196 at a batch of 64, against 115 for the plain product. That was too good,
 and it was the plain product that was wrong. Its last loop indexed the sums, so the compiler stored all sixteen of them to
 the stack at every step. The Xeon hides that. `a804c4c` spells the loop out.

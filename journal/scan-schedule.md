@@ -26,7 +26,7 @@ and save no processor time.
 ## Cores for each retrieval
 
 At these rates some query is always riding, so every server scans without pause and the machine is full: the time of a
-retrieval is 32 cores divided by the rate, about 94% of it in the servers. Nothing above changed that, and none was kept.
+retrieval is 32 cores divided by the rate, about 94% of it in the servers. Nothing above changed that.
 
 - Gathering lengthens the wait, and saves nothing, because queries have nearly always waited that long when a pass ends.
 - We expected asking exactly 34 to let 6 servers idle. It saved nothing: 34 still fill 32 cores.

@@ -7,7 +7,7 @@ each fault, and a failure that depends on a millisecond does not come back when 
 production servers, librarians, relays and clients in one thread on a stopped clock, with faults drawn from a seed.
 
 ```
-cargo test -p lanternfold-simulation                                        # 1,000 seeds, and the stories below
+cargo test -p lanternfold-simulation                                        # 1,100 seeds, and the stories below
 SEEDS=417 cargo test -p lanternfold-simulation every_seed -- --nocapture    # one seed, with its log
 ```
 
@@ -138,7 +138,7 @@ put in by hand, once, and run against seeds 0 to 19:
 
 ## What it does not cover
 
-Overload, since computing takes no simulated time. Servers that lie, but for the planted bug. etcd and
+Overload, since computing takes no simulated time. Servers that lie, but for the planted bug and a replica's parent. etcd and
 `recover-register`: the register is a model, and its operator knows the right value. Loss of data on more shares than
 may be silent. Skewed clocks: all nodes share one, and only a credential's expiry reads the time of day.
 

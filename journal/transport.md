@@ -2,7 +2,7 @@
 
 ## The problem
 
-One retrieval is 34 to 40 calls from a relay, each with an 87 KB reply, and a share of a round of 40 tiny ones for its
+One retrieval is 34 to 40 calls from a relay, each with an 87 KB reply, and a share of a round of 25 to 40 tiny ones for its
 pin. At 600 retrievals a second that is over 20,000 calls. The calls need many at once on one connection,
 cancellation that reaches the scan, both ends known by their keys, and a way to tell a slow server from a dead one
 within a few hundred milliseconds. HTTP/2 has the first two, and a well-kept implementation in hyper.

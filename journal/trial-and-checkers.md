@@ -106,4 +106,5 @@ The first guess was a convoy: retrievals that share a catalog each fetched only 
 another. That was real (20 round trips where 2 do) and 353d312 mends it, but the slow refusals stayed. The last two rows
 point elsewhere: manifests wait behind other clients' folds on a shared connection, and the time spent fetching them
 does not count against the deadline. That is inferred, not traced. A reader with a connection to itself has no such
-queue, so measure overload with `--readers 32` as well.
+queue, so measure overload with `--readers 32` as well. Since `ac07eb6` a short catch-up counts against the deadline, and
+readers stay with a relay that is only overloaded.

@@ -33,6 +33,9 @@ made with `bench/steps`. A cell of the table is the p99, or the share refused wh
 The healthy steps were meant to be 5% higher, but one generator missed the start. The steps are coarse: healthy, the
 limit lies between 4,800 and 5,700/s, or 70 to 83% of one cell's rate per server. By what is answered under overload it is 80 to 88%.
 
+One cell with 6 dead had a last step of 400/s, which is in the recorded verdict but not among the recorded steps. It refused 529 of 4,173
+retrievals. The servers of 8 of its 10 machines stopped together in its last second, which accounts for 149 of those and one refused write.
+
 **The peak** was 4,800/s for 65 s. At 25 s the servers of shares 0-5 were killed in every cell. Four cells already lacked
 another share, and there we killed five.
 
@@ -57,8 +60,8 @@ is not promised with replicas, and was not checked there. A reader sent 12 KB, c
 | Librarian | 1.5 | 0 | | 3 / 60 |
 | Generator | 2.1 | 0.2 | | 78 / 3 |
 
-A little over half of a server's machine goes to the scan, and the rest to sending 87 KB for each query. At 356/s for each
-cell, one cell's machines had 2.4 cores left for the scan and these had 2.2, as their hosts took more and the tunnels cost more.
+A little over half of a server's machine goes to the scan, and the rest to sending 87 KB for each query. At 430/s for each
+cell, one cell's machines had 2.3 cores left for the scan and these had 2.1, as their hosts took more and the tunnels cost more.
 Near the limit so small a difference doubles the wait. The relays lost more too: 6% of their time against under 1%, and one lost 45%.
 Nothing on the read path grew with the number of cells.
 
@@ -82,8 +85,8 @@ of 95,817. No promise was broken. That sitting showed two faults of design, both
 
 - All the healthy refusals came from one relay of 56, which lost 47% of its time to its host. Now [readers get around
   it](choosing-a-relay.md). The second sitting had such a relay too, and no refusal at its peak.
-- The librarian sent every write to every replica, 84 MB in all. Now [replicas copy from each other](replica-writes.md),
-  and for 16 cells at 10 writes/s it sent 86 MB a second.
+- The librarian sent every write to every replica, 84 MB a write. Now [replicas copy from each other](replica-writes.md),
+  and for 16 cells at 10 writes/s it sent 60 to 86 MB a second.
 
 ## Not shown
 
