@@ -33,8 +33,8 @@ made with `bench/steps`. A cell of the table is the p99, or the share refused wh
 The healthy steps were meant to be 5% higher, but one generator missed the start. The steps are coarse: healthy, the
 limit lies between 4,800 and 5,700/s, or 70 to 83% of one cell's rate per server. By what is answered under overload it is 80 to 88%.
 
-One cell with 6 dead had a last step of 400/s, which is in the recorded verdict but not among the recorded steps. It refused 529 of 4,173
-retrievals. The servers of 8 of its 10 machines stopped together in its last second, which accounts for 149 of those and one refused write.
+One cell with 6 dead had a last step of 400/s, and refused 529 of 4,173 retrievals. Our script stopped most servers a moment
+before that step ended, which accounts for 149 of those refusals and for one refused write.
 
 **The peak** was 4,800/s for 65 s. At 25 s the servers of shares 0-5 were killed in every cell. Four cells already lacked
 another share, and there we killed five.
