@@ -114,8 +114,9 @@ class Command:
                     return {"outcome": "a failure left a file, or passed for success"}
                 if f"{name}: no such document" in ran.stderr:
                     return {"outcome": "not_found"}
-                code = 4 if ran.returncode == 3 else ran.returncode  # the code tells of one failure only
-                return {"outcome": EXITS.get(code, f"exit {code}"), "message": ran.stderr.strip()[-300:]}
+                # Code 3 says that the names which failed do not exist, so it is no honest report of this one.
+                outcome = "unfetched, with exit 3" if ran.returncode == 3 else EXITS.get(ran.returncode, f"exit {ran.returncode}")
+                return {"outcome": outcome, "message": ran.stderr.strip()[-300:]}
 
             return [result(name) for name in names]
 
