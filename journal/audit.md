@@ -44,6 +44,24 @@ In one run of the scenario before and one after, the longest wait with 7 down fe
 particular order. It now waits up to 5 minutes and says what for
 (`a_librarians_host_that_starts_before_etcd_waits_for_it`).
 
+## The fourth round
+
+It came after the last fix, at `4b024ca`, and found no broken promise. First it tightened one check of the third round's: after a
+`get` of several names, exit code 3 had passed for the refusal of a name that was neither delivered nor missing.
+
+| Where | Reads | Writes |
+| --- | --- | --- |
+| The 29 scenarios, on one machine; the checker noticed 20 of 20 doctored records | 61,297 | 9,065 |
+| 3 replicas of 5 GB on 40 two-core machines, under partitions and real power loss | 32,754 | 2,837 |
+| One cell on the same machines | 34,317 | 3,060 |
+
+Each was run once. With 7 servers down, a list of names was now refused within 2.1 s. `scripts/demo` and `scripts/test` passed on
+a clean clone, and the operators' rehearsal in 3 runs of 3.
+
+The replicas were to have 120 machines, which could not be had, so each of 40 held a different share of each cell. With one cell,
+7 writes were refused just after a partition had healed: the returning member of etcd forced an election, which took about 4 s.
+That breaks no promise, and is listed among the limits.
+
 ## The reading
 
 | Finding | Commit, with its test |
