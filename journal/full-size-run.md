@@ -63,7 +63,8 @@ were slower, probably from sharing their cores with each other. We could not run
 
 **Replicas or slices.** On the same 640 cores with 6 down, four slices answered 467/s. Two slices of two replicas answered
 547/s, because a relay leans on the quicker replica, and it is the slowest pair that sets the pace. But each server has
-twice as much to read, so the healthy wait was longer. Near the limit, replicas are the better buy.
+twice as much to read, so the healthy wait was longer. Near the limit, replicas look the better buy. That rests on one run of each,
+and after the run with four slices some tunnels to two of its servers were reported silent, one of them a relay's.
 
 **Why 546 ms.** From the 547/s, 960 cores can answer about 800/s. A turn grows as 1 / (1 - load), so at three quarters of that it is
 about four times as long as with no load, and more on the slowest pair.

@@ -73,8 +73,8 @@ runs, and its median in all three. With batches of about 80 both rules ask the s
 were not counted in this sitting. With 6 down there is nobody spare to ask.
 
 So this takes about a quarter off the p99 of a lightly loaded, slow library, and **nothing off the peak**. Processor time
-for a retrieval rose by up to 5% at 20/s. On separate machines with 5 relays, [three pairs of runs](scan-kernel.md#on-zen-5) at 380/s showed no gain, as expected, and
-those at lower rates were spoilt by a load generator that missed its start. There 40 answers in place
+for a retrieval rose by up to 5% at 20/s. On separate machines with 5 relays, three of [four pairs of runs](scan-kernel.md#on-zen-5) at 250 and 380/s were worse, for a
+reason that we have not found. Those at lower rates were spoilt by a load generator that missed its start. There 40 answers in place
 of 34 are a sixth more bytes at the relay, though only at under 160 retrievals/s for each replica.
 
 ## Hedges that fed on themselves

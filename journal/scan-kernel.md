@@ -49,8 +49,10 @@ Medians of 10 such machines, two runs each, with four threads and bands of 5,632
 | With the tricks |  |  | 110 | 160 | 195 | 208 |
 
 So the plain product, which serves batches under 16, gains a fifth at 12, and nothing where it waits for memory.
-Readers could not tell: on 40 servers at 380/s the p99 was 387, 323 and 343 ms before, and 366, 369 and 430 after, with
-the [new rule for spares](relay.md) too. Batches there are over 16, so we take the difference for noise.
+Readers gained nothing, and **three of four pairs of runs were worse**. With this and the [new rule for spares](relay.md),
+on 40 servers at 380/s, the p99 went from 387, 323 and 343 ms to 366, 369 and 430. At 250/s it went from 174 to 291, and that
+run's slow retrievals all began within two seconds. In five more pairs, at 120 and 250/s, a load generator missed its start.
+The runs lasted 9 s, and batches were over 16, where neither change should matter. We suspect the hosts, but have not shown it.
 
 Two more ideas lost. Strassen's product from a batch of 2 was no quicker below 16. And since it loads a coefficient for every
 register that it multiplies, we thought it bound by loads, and held 12 rows of two registers in place of 24 of one (`5e1ed3a`).
