@@ -4,7 +4,7 @@ The target: offered three times its capacity, a library completes 80% of capacit
 back to normal within 5 s. A retrieval needs 34 of 40 servers, so servers that each shed different queries complete
 almost nothing. There are two controls. A relay admits whole retrievals, as many as have lately been finishing in 750 ms
 (`crates/relay/src/admission.rs`). Servers rank queries by a random ticket that is the same for all 40, and give out a
-limited number of places in the scan (`crates/scan/src/places.rs`). Direct readers meet only the second. Since these runs, a reader
+limited number of places in the scan (`places.rs` in the scan crate, at 88e7430). Direct readers meet only the second. Since these runs, a reader
 that a relay turns away [tries one other](choosing-a-relay.md).
 
 **Relayed, refusal and recovery meet the target, and throughput did where capacity was measured beside it. Direct, the

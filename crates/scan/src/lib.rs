@@ -4,11 +4,10 @@
 //! Queries are grouped by arrival alone, and the work is the same for any coefficients.
 
 mod memory;
-mod places;
 mod scanner;
 mod unit;
 mod view;
 
 pub use memory::Resident;
-pub use scanner::{Busy, Scanner, Totals};
+pub use scanner::{Scanner, Totals};
 pub use view::{Scannable, View};

@@ -3,28 +3,23 @@
 //! The scan goes round and round the shard. A query boards at whichever unit is next and leaves one turn later, so it
 //! never waits for a pass to begin. Threads take the next unit as they come free, so a slow one holds up little.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
-use crate::places::Places;
 use crate::unit::{Job, Scratch, Shape};
 use crate::{Scannable, View};
 
-/// A query that has waited this long and still finds no place is refused. Other servers work on it meanwhile, in vain.
-const LONGEST_WAIT: Duration = Duration::from_millis(250);
+const LARGEST_BATCH: usize = 256;
+/// A pass for fewer queries takes as long as for this many, because it waits for memory.
+const SMALLEST_BATCH: usize = 12;
 
 pub struct Scanner<P> {
     shared: Arc<Shared<P>>,
     threads: usize,
 }
-
-/// The scan is full of queries that rank higher.
-#[derive(Debug)]
-pub struct Busy;
 
 /// Running totals, from which rates and the mean batch follow.
 #[derive(Clone, Copy, Debug, Default)]
@@ -41,11 +36,9 @@ struct Shared<P> {
 }
 
 struct Schedule<P> {
-    /// By ticket, then arrival.
-    waiting: BTreeMap<(u32, u64), Passenger<P>>,
-    arrivals: u64,
     riding: Vec<Passenger<P>>,
-    places: Places,
+    /// Of late, the seconds that a turn took for each query in its batch.
+    seconds_a_query: f64,
     next_unit: usize,
     totals: Totals,
     stopped: bool,
@@ -53,23 +46,20 @@ struct Schedule<P> {
 
 struct Passenger<P> {
     job: Arc<Job<P>>,
-    /// When it arrived, and then when it boarded.
     since: Instant,
     to_start: usize,
     to_finish: usize,
     /// The sizes of the batches that it has been in, summed.
     company: usize,
-    reply: oneshot::Sender<Result<Vec<u8>, Busy>>,
+    reply: oneshot::Sender<Vec<u8>>,
 }
 
 impl<P: Scannable> Scanner<P> {
     /// With no threads, each query is answered on its caller's, as a deterministic simulation needs.
     pub fn new(threads: usize, lanes: usize, answer_bytes: usize) -> Self {
         let schedule = Schedule {
-            waiting: BTreeMap::new(),
-            arrivals: 0,
             riding: Vec::new(),
-            places: Places::new(),
+            seconds_a_query: 0.0,
             next_unit: 0,
             totals: Totals::default(),
             stopped: false,
@@ -83,25 +73,33 @@ impl<P: Scannable> Scanner<P> {
         Self { shared, threads }
     }
 
-    /// The sum of `view`'s pieces, each lane times `coefficients[lane][stripe]`. Dropping the future ends the work.
-    pub async fn answer(&self, view: Arc<View<P>>, coefficients: Vec<Vec<u8>>, ticket: u32) -> Result<Vec<u8>, Busy> {
+    /// For each lane, the sum of that lane of `view`'s pieces, each times `coefficients[lane][stripe]`: `lanes` sums of
+    /// `answer_bytes`, end to end. Every query is taken at once, so the caller must limit how many there are. Dropping
+    /// the future ends the work.
+    pub async fn answer(&self, view: Arc<View<P>>, coefficients: Vec<Vec<u8>>) -> Vec<u8> {
         let shape = self.shared.shape;
-        let job = Arc::new(Job::new(shape, view, &{ coefficients }));
+        let job = Arc::new(Job::new(shape, view, coefficients));
         let units = job.units(shape);
         if self.threads == 0 || units == 0 {
             (0..units).for_each(|unit| _ = shape.scan(unit, std::slice::from_ref(&job), &mut Scratch::default()));
-            return Ok(std::mem::take(&mut *job.answer.lock()));
+            return std::mem::take(&mut *job.answer.lock());
         }
         let (reply, answer) = oneshot::channel();
-        {
-            let schedule = &mut *self.shared.schedule.lock();
-            schedule.arrivals += 1;
-            let passenger =
-                Passenger { job, since: Instant::now(), to_start: units, to_finish: units, company: 0, reply };
-            schedule.waiting.insert((ticket, schedule.arrivals), passenger);
-        }
+        let passenger = Passenger { job, since: Instant::now(), to_start: units, to_finish: units, company: 0, reply };
+        self.shared.schedule.lock().riding.push(passenger);
         self.shared.work.notify_all();
-        answer.await.unwrap_or(Err(Busy))
+        answer.await.expect("the scan's threads outlive the scanner")
+    }
+
+    /// How long a query that boarded now would take, given the present riders and the speed of late.
+    pub fn expected_turn(&self) -> Duration {
+        let schedule = self.shared.schedule.lock();
+        Duration::from_secs_f64(schedule.seconds_a_query * (schedule.riding.len() + 1).max(SMALLEST_BATCH) as f64)
+    }
+
+    /// With more riders than this, the scan answers no more queries a second.
+    pub fn largest_batch(&self) -> usize {
+        LARGEST_BATCH
     }
 
     pub fn totals(&self) -> Totals {
@@ -141,17 +139,7 @@ impl<P: Scannable> Shared<P> {
 
 impl<P: Scannable> Schedule<P> {
     fn next(&mut self, shape: Shape) -> Option<(usize, Vec<Arc<Job<P>>>)> {
-        for passenger in self.riding.extract_if(.., |passenger| passenger.reply.is_closed()) {
-            self.places.learn_from_cancelled(passenger.since.elapsed(), passenger.answers_seen(shape));
-        }
-        if self.riding.iter().all(|passenger| passenger.to_start == 0) {
-            self.places.release(1.0);
-        }
-        self.waiting.retain(|_, passenger| !passenger.reply.is_closed());
-        let places = self.places.take(self.waiting.len());
-        let boarding = std::iter::from_fn(|| self.waiting.pop_first()).take(places);
-        self.riding.extend(boarding.map(|(_, passenger)| Passenger { since: Instant::now(), ..passenger }));
-        self.waiting.retain(|_, passenger| passenger.since.elapsed() < LONGEST_WAIT);
+        self.riding.retain(|passenger| !passenger.reply.is_closed());
 
         // Snapshots differ in length. A turn is as long as the longest, so each passenger meets each of its units once.
         let turn = self.riding.iter().filter(|p| p.to_start > 0).map(|passenger| passenger.job.units(shape)).max()?;
@@ -162,7 +150,6 @@ impl<P: Scannable> Schedule<P> {
             batch.push(passenger.job.clone());
         }
         self.next_unit = unit + 1;
-        self.places.release(1.0 / turn as f64);
         Some((unit, batch))
     }
 
@@ -178,8 +165,9 @@ impl<P: Scannable> Schedule<P> {
             passenger.to_finish == 0
         });
         for passenger in done {
-            self.places.learn(passenger.since.elapsed(), passenger.answers_seen(shape));
-            _ = passenger.reply.send(Ok(std::mem::take(&mut *passenger.job.answer.lock())));
+            let batch = passenger.answers_seen(shape).max(SMALLEST_BATCH as f64);
+            self.seconds_a_query += (passenger.since.elapsed().as_secs_f64() / batch - self.seconds_a_query) / 8.0;
+            _ = passenger.reply.send(std::mem::take(&mut *passenger.job.answer.lock()));
         }
     }
 }

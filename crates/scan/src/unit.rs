@@ -1,4 +1,4 @@
-//! The step of a scan: one block of stripes and one band of columns, for a batch of queries.
+//! The step of a scan: one block of stripes, one lane and one band of columns, for a batch of queries.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,8 +16,8 @@ const BAND: usize = 5632;
 /// One query on its way through the scan.
 pub(crate) struct Job<P> {
     view: Arc<View<P>>,
-    /// For each stripe, one for each lane.
-    coefficients: Vec<u8>,
+    /// For each lane, one for each stripe.
+    coefficients: Vec<Vec<u8>>,
     pub answer: Mutex<Vec<u8>>,
 }
 
@@ -43,18 +43,15 @@ pub(crate) struct Scratch {
 }
 
 impl<P: Scannable> Job<P> {
-    pub fn new(shape: Shape, view: Arc<View<P>>, lanes: &[Vec<u8>]) -> Self {
-        let mut coefficients = vec![0; view.blocks.len() * BLOCK * shape.lanes];
-        for (lane, of_lane) in lanes.iter().enumerate() {
-            let places = coefficients.iter_mut().skip(lane).step_by(shape.lanes);
-            places.zip(of_lane).for_each(|(place, &coefficient)| *place = coefficient);
-        }
-        Self { view, coefficients, answer: Mutex::new(vec![0; shape.answer_bytes]) }
+    pub fn new(shape: Shape, view: Arc<View<P>>, mut coefficients: Vec<Vec<u8>>) -> Self {
+        coefficients.resize(shape.lanes, Vec::new());
+        coefficients.iter_mut().for_each(|lane| lane.resize(view.blocks.len() * BLOCK, 0));
+        Self { view, coefficients, answer: Mutex::new(vec![0; shape.lanes * shape.answer_bytes]) }
     }
 
     /// The job takes part in the units below this number.
     pub fn units(&self, shape: Shape) -> usize {
-        self.view.blocks.len() * shape.bands()
+        self.view.blocks.len() * shape.lanes * shape.bands()
     }
 }
 
@@ -65,16 +62,17 @@ impl Shape {
 
     /// Adds one unit's part to the answer of every job. Returns the bytes of the shard that it read.
     pub fn scan<P: Scannable>(self, unit: usize, batch: &[Arc<Job<P>>], scratch: &mut Scratch) -> usize {
-        let (block, start) = (unit / self.bands(), unit % self.bands() * BAND);
+        let (block, lane) = (unit / self.bands() / self.lanes, unit / self.bands() % self.lanes);
+        let start = unit % self.bands() * BAND;
         let mut versions: Vec<&Block<P>> = Vec::new();
         let version_of: Vec<usize> =
             batch.iter().map(|job| position_or_push(&mut versions, &job.view.blocks[block])).collect();
-        let (rows, picks) = self.rows(&versions, start..start + BAND);
+        let (rows, picks) = self.rows(&versions, lane, start..start + BAND);
         let Some(width) = rows.iter().map(|row| row.len()).max() else { return 0 };
 
         scratch.coefficients.clear();
         for (job, &version) in batch.iter().zip(&version_of) {
-            let own = &job.coefficients[block * BLOCK * self.lanes..][..BLOCK * self.lanes];
+            let own = &job.coefficients[lane][block * BLOCK..][..BLOCK];
             for run in &picks[version] {
                 match run.first {
                     Some(first) => scratch.coefficients.extend_from_slice(&own[first..][..run.rows]),
@@ -89,7 +87,10 @@ impl Shape {
         multiply_add(&scratch.coefficients, &rows, &mut sums);
 
         for (job, sum) in batch.iter().zip(sums) {
-            job.answer.lock()[start..].iter_mut().zip(&*sum).for_each(|(total, part)| *total ^= part);
+            job.answer.lock()[lane * self.answer_bytes + start..]
+                .iter_mut()
+                .zip(&*sum)
+                .for_each(|(total, part)| *total ^= part);
         }
         rows.iter().map(|row| row.len()).sum()
     }
@@ -99,9 +100,10 @@ impl Shape {
     fn rows<'a, P: Scannable>(
         self,
         versions: &[&'a Block<P>],
+        lane: usize,
         columns: Range<usize>,
     ) -> (Vec<&'a [u8]>, Vec<Vec<Run>>) {
-        let mut rows = Vec::with_capacity(BLOCK * self.lanes);
+        let mut rows = Vec::with_capacity(BLOCK);
         let mut picks: Vec<Vec<Run>> = vec![Vec::new(); versions.len()];
         let mut distinct: Vec<&P> = Vec::new();
         for stripe in 0..BLOCK {
@@ -114,15 +116,13 @@ impl Shape {
                 if width <= columns.start {
                     continue;
                 }
-                rows.extend(
-                    lanes.chunks_exact(width).take(self.lanes).map(|lane| &lane[columns.start..columns.end.min(width)]),
-                );
+                rows.push(&lanes[lane * width..][columns.start..columns.end.min(width)]);
                 for (version, picks) in versions.iter().zip(&mut picks) {
                     let sees = version[stripe].as_deref().is_some_and(|own| std::ptr::eq(own, piece));
-                    let first = sees.then_some(stripe * self.lanes);
+                    let first = sees.then_some(stripe);
                     match picks.last_mut() {
-                        Some(run) if run.first.map(|first| first + run.rows) == first => run.rows += self.lanes,
-                        _ => picks.push(Run { first, rows: self.lanes }),
+                        Some(run) if run.first.map(|first| first + run.rows) == first => run.rows += 1,
+                        _ => picks.push(Run { first, rows: 1 }),
                     }
                 }
             }

@@ -29,7 +29,6 @@ struct Shard {
 struct Question {
     view: Arc<View<Piece>>,
     coefficients: Vec<Vec<u8>>,
-    ticket: u32,
     expected: Vec<u8>,
 }
 
@@ -60,13 +59,14 @@ impl Shard {
             let view = self.views[self.rng.random_range(0..self.views.len())].clone();
             let coefficients: Vec<Vec<u8>> =
                 (0..self.lanes).map(|_| (0..=view.stripes()).map(|_| self.rng.random()).collect()).collect();
-            let mut expected = vec![0; self.answer_bytes];
+            let mut expected = vec![0; self.lanes * self.answer_bytes];
             for (stripe, piece) in (0..view.stripes()).filter_map(|stripe| Some((stripe, view.get(stripe)?))) {
-                for (lane, bytes) in coefficients.iter().zip(piece.0.chunks(piece.0.len() / self.lanes)) {
+                let lanes = coefficients.iter().zip(piece.0.chunks(piece.0.len() / self.lanes));
+                for ((lane, bytes), expected) in lanes.zip(expected.chunks_mut(self.answer_bytes)) {
                     expected.iter_mut().zip(bytes).for_each(|(sum, &byte)| *sum ^= mul(lane[stripe], byte));
                 }
             }
-            Question { view, coefficients, ticket: self.rng.random(), expected }
+            Question { view, coefficients, expected }
         };
         (0..count).map(question).collect()
     }
@@ -74,12 +74,8 @@ impl Shard {
 
 impl Question {
     async fn check(&self, scanner: &Scanner<Piece>) {
-        loop {
-            // Being turned away is right on a machine that is busy enough. Only a wrong sum is not.
-            if let Ok(answer) = scanner.answer(self.view.clone(), self.coefficients.clone(), self.ticket).await {
-                return assert!(answer == self.expected, "a wrong sum");
-            }
-        }
+        let answer = scanner.answer(self.view.clone(), self.coefficients.clone()).await;
+        assert!(answer == self.expected, "a wrong sum");
     }
 }
 
@@ -144,8 +140,8 @@ async fn a_piece_whose_length_fits_no_lanes_does_not_stop_the_scan() {
     for (stripe, length) in [0, 2, 5, 1000].into_iter().enumerate() {
         view.set(stripe, Some(Arc::new(Piece(Resident::new(&vec![1; length])))));
     }
-    let answer = Scanner::new(0, 3, 64).answer(Arc::new(view), vec![vec![1; 5]; 3], 0).await;
-    assert_eq!(answer.unwrap().len(), 64);
+    let answer = Scanner::new(0, 3, 64).answer(Arc::new(view), vec![vec![1; 5]; 3]).await;
+    assert_eq!(answer.len(), 3 * 64);
 }
 
 #[test]

@@ -22,7 +22,7 @@ use lanternfold_scan::Scanner;
 use lanternfold_scheme::Scheme;
 use lanternfold_trust::{OpeningKey, SigningKey};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::ledger::{Holding, Ledger};
 use crate::store::Store;
@@ -39,6 +39,7 @@ pub struct Server {
     /// Signals each change to the ledger that anyone waits for.
     changed: Notify,
     scanner: Scanner<Holding>,
+    scanning: Semaphore,
     queries: AtomicU64,
 }
 
@@ -70,6 +71,7 @@ impl Server {
             ledger: Mutex::new(Ledger::new(cell.slice, head, manifests)),
             changed: Notify::new(),
             scanner: Scanner::new(scan_threads, scheme.lanes, scheme.answer_bytes()),
+            scanning: Semaphore::new(256),
             queries: AtomicU64::new(0),
         }))
     }

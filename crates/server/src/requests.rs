@@ -90,7 +90,7 @@ impl Server {
         Ok(Attestation { head, roster, signature })
     }
 
-    async fn answer(self: &Arc<Self>, Ask { head, sealed, ticket }: Ask) -> Result<Answer, Refusal> {
+    async fn answer(self: &Arc<Self>, Ask { head, sealed, .. }: Ask) -> Result<Answer, Refusal> {
         self.queries.fetch_add(1, Relaxed);
         let context = Ask::context(&self.fleet().library, self.share, head.id);
         let (query, mask) = self.opening_key.open(&context, &sealed)?;
@@ -102,7 +102,12 @@ impl Server {
         let view = self.soon(|ledger| ledger.view(head.id)).await??;
         let coefficients = self.scheme.expand(&query, Ask::stripes(view.stripes()));
         let coefficients = coefficients.map_err(|error| Refusal::Invalid(error.to_string()))?;
-        let mut answer = self.scanner.answer(view, coefficients, ticket).await.map_err(|_| Refusal::Busy)?;
+        let _permit = self.scanning.try_acquire().map_err(|_| Refusal::Busy)?;
+        let lanes = self.scanner.answer(view, coefficients).await;
+        let mut answer = vec![0; self.scheme.answer_bytes()];
+        for lane in lanes.chunks(answer.len()) {
+            answer.iter_mut().zip(lane).for_each(|(sum, byte)| *sum ^= byte);
+        }
         if planted::on(planted::LYING_SERVER) {
             answer[0] ^= rand::random_range(1..=255);
         }
