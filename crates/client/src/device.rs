@@ -6,10 +6,9 @@ use std::time::Duration;
 
 use lanternfold_catalog::{Fork, Head, Name};
 use lanternfold_gather::quorum::any_of;
-use lanternfold_planted as planted;
 use lanternfold_protocol::{Health, Refusal, offload};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::mirror::Lookup;
 use crate::retrieval::Target;
@@ -131,16 +130,7 @@ impl Device {
         let lookup = lookup.filter(|_| started.elapsed() < LONG_CATCH_UP).ok_or(Setback::Afresh)?;
         let resolved = mirror.resolve(&lookup, head.id).map_err(Refusal::from)?.ok_or(Setback::Afresh)?;
 
-        if planted::on(planted::DELAY_BY_NAME) && resolved.entry.is_some() {
-            sleep(Duration::from_millis(200)).await;
-        }
-        if planted::on(planted::NO_QUERY_IF_MISSING) && resolved.entry.is_none() {
-            return Ok((head.number(), None));
-        }
         let delivery = route.retrieve(Target::new(&self.shared, head, resolved), deadline.at()).await?;
-        if planted::on(planted::RETRY_AFTER_FAILED_HASH) && delivery.open_uncorrected().is_err() {
-            return Err(Setback::Afresh);
-        }
         Ok((head.number(), Some(delivery)))
     }
 
@@ -162,8 +152,7 @@ impl Device {
             None => pinned,
         };
         let mut newest = self.newest.lock();
-        let stale = newest.filter(|_| planted::on(planted::STALE_PIN));
-        let head = newest.filter(|newest| newest.number() >= stored.number()).or(stale).unwrap_or(stored);
+        let head = newest.filter(|newest| newest.number() >= stored.number()).unwrap_or(stored);
         if head.number() == pinned.number() && head.id != pinned.id {
             return Err(Error::Verification(Fork(head.number()).to_string()));
         }

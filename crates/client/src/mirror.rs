@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use lanternfold_catalog::{Catalog, Entry, Fork, Name, SnapshotId};
 use lanternfold_gather::history::{self, Progress, Source, Update};
-use lanternfold_planted as planted;
 use lanternfold_protocol::{Refusal, offload};
 use lanternfold_trust::Digest;
 use parking_lot::{Mutex, RwLock};
@@ -91,9 +90,6 @@ impl Mirror {
     }
 
     pub fn look_up(&self, name: &Name) -> Option<Lookup> {
-        if planted::on(planted::SLOW_LOOKUP) {
-            std::thread::sleep(Duration::from_secs(2));
-        }
         let local = self.local.read();
         local.as_ref().map(|Local { catalog, .. }| Lookup {
             key: key(name),

@@ -2,13 +2,10 @@
 
 use bytes::Bytes;
 use lanternfold_catalog::{Entry, Head};
-use lanternfold_planted as planted;
 use lanternfold_protocol::messages::{Answer, Ask, Fold};
 use lanternfold_protocol::{Fleet, Refusal};
 use lanternfold_scheme::Scheme;
 use lanternfold_trust::{Digest, Mask};
-use rand::SeedableRng;
-use rand::rngs::StdRng;
 
 use crate::mirror::Resolved;
 use crate::{Error, Retrieved, Shared};
@@ -46,10 +43,7 @@ impl Target {
     /// One sealed query for each share, from fresh randomness.
     pub fn seal(self, fleet: &Fleet) -> Result<(Vec<Bytes>, Opener), Refusal> {
         let scheme = fleet.roster.scheme;
-        let queries = match planted::on(planted::REUSED_RANDOMNESS) {
-            false => scheme.query(self.entry.slot, self.stripes, &mut rand::rng()),
-            true => scheme.query(self.entry.slot, self.stripes, &mut StdRng::from_seed(fleet.library.0)),
-        };
+        let queries = scheme.query(self.entry.slot, self.stripes, &mut rand::rng());
         let (sealed, masks) = Ask::seal(fleet, self.head.id, queries)?;
         Ok((sealed, Opener { scheme, target: self, masks }))
     }
@@ -100,13 +94,7 @@ impl Opener {
     fn verify(&self, slices: &[Vec<u8>]) -> Result<Retrieved, Error> {
         let Target { head, entry, exists, .. } = self.target;
         let mut padded = self.scheme.assemble(slices, entry.length as usize);
-        if planted::on(planted::SLOW_DECODING) {
-            std::thread::sleep(std::time::Duration::from_millis(500));
-        }
-        if planted::on(planted::UNCHECKED_FILLER) {
-            padded[self.scheme.slot_bytes..].fill(0);
-        }
-        if Digest::of(&padded) != entry.digest && !planted::on(planted::WRONG_SNAPSHOT) {
+        if Digest::of(&padded) != entry.digest {
             return Err(Error::Verification(
                 "the answers do not add up to the document; a server or relay is at fault".into(),
             ));

@@ -41,13 +41,13 @@ fn the_moment_at_which_get_disconnects_does_not_tell_the_seat() {
         readers: Some(2),
         get_with: Some(LANTERNFOLD.into()),
     };
-    let report = experiment.run(&stage, None, |_| {}).unwrap();
+    let report = experiment.run(&stage, |_| {}).unwrap();
     assert!(report.is_conclusive() && report.alarms().is_empty() && report.comparisons[0].failures > 200, "{report}");
 }
 
 /// With lookups made slow, a visit that had one inside it could not be over in less time than one takes.
 #[test]
-#[cfg(debug_assertions)]
+#[ignore = "needs the planted build"]
 fn get_looks_up_all_its_names_before_it_sends_anything() {
     use std::time::{Duration, Instant};
 

@@ -7,7 +7,6 @@ use std::time::Duration;
 use lanternfold_catalog::{Attempt, Catalog, Commit, Head, MAX_STRIPES, Manifest, SnapshotId};
 use lanternfold_gather::history::{self, Peers, Progress};
 use lanternfold_gather::newest_head;
-use lanternfold_planted::{self as planted, stops};
 use lanternfold_protocol::messages::State;
 use lanternfold_protocol::{Fleet, Refusal, offload};
 use lanternfold_register::{Register, RegisterError};
@@ -110,9 +109,7 @@ impl Committer {
         let proposed: BTreeSet<_> = manifest.writes.iter().map(|&(id, _)| id).collect();
         self.pending.iter_mut().for_each(|pending| pending.in_doubt |= proposed.contains(&pending.write.id));
         self.undecided = Some((manifest.parent_id(), manifest.id()));
-        self.stop_at(stops::STAGED);
         if self.settle().await? {
-            self.stop_at(stops::SWAPPED);
             self.fruitless_turns = 0;
             self.apply(Arc::new(manifest))?;
             self.publish(&fleet).await?;
@@ -206,18 +203,11 @@ impl Committer {
             return Err(Refusal::Unavailable("this librarian has yet to learn the newest roster".into()));
         }
         let head = self.published.unwrap_or_else(|| Head::sign(&fleet.library, manifest, &self.librarian.key));
-        if planted::on(planted::EARLY_ACKNOWLEDGMENT) && self.published.is_none() {
-            acknowledge(&mut self.pending, &seating.catalog, head);
-            sleep(Duration::from_millis(300)).await;
-        }
         if self.published.is_none() {
             // From here on the head may be anywhere, which whoever recovers a register must be able to find out.
             self.librarian.status.lock().head = Some(head);
-            let applied = self.pending.iter().filter(|one| seating.catalog.receipt(one.write.id).is_some());
-            let names = || applied.clone().map(|one| one.write.name.as_str());
-            delivery::publish(fleet, head, stops::is_due(stops::HALF_PUBLISHED, names())).await?;
+            delivery::publish(fleet, head).await?;
             self.published = Some(head);
-            stops::is_due(stops::BEFORE_THE_REPLY, names()).then(stops::freeze);
         }
         acknowledge(&mut self.pending, &seating.catalog, head);
         let mut status = self.librarian.status.lock();
@@ -262,8 +252,7 @@ impl Committer {
             stripes: encoded.iter().map(|stripe| (stripe.number, stripe.stripe.clone())).collect(),
             writes,
         });
-        self.stop_at(stops::BEFORE_STAGING);
-        match delivery::stage(&self.librarian, fleet, &manifest, &encoded, self.is_due(stops::HALF_STAGED)).await {
+        match delivery::stage(&self.librarian, fleet, &manifest, &encoded).await {
             Ok(()) => Ok(Some((manifest, tidied))),
             // Servers turn down a number that is taken. That is no outage: the writes go into the next commit.
             Err(_) if self.has_moved_on_from(parent.id()).await => Ok(None),
@@ -273,14 +262,6 @@ impl Committer {
 
     async fn has_moved_on_from(&self, parent: SnapshotId) -> bool {
         matches!(timeout(REGISTER_GLANCE, self.register.read()).await, Ok(Ok(held)) if held != Some(parent))
-    }
-
-    fn is_due(&self, stop: &'static str) -> bool {
-        stops::is_due(stop, self.pending.iter().map(|one| one.write.name.as_str()))
-    }
-
-    fn stop_at(&self, stop: &'static str) {
-        self.is_due(stop).then(stops::freeze);
     }
 
     fn refuse_all(&mut self, refusal: &Refusal) {

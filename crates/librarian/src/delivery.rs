@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use lanternfold_catalog::{Head, Manifest};
 use lanternfold_gather::quorum::of_cell;
-use lanternfold_planted::stops;
 use lanternfold_protocol::messages::{Call, Publish, Stage, StageCopy};
 use lanternfold_protocol::{Fleet, Peer, Refusal};
 use lanternfold_trust::PublicKey;
@@ -27,7 +26,6 @@ pub async fn stage(
     fleet: &Fleet,
     manifest: &Manifest,
     stripes: &[Encoded],
-    stop_halfway: bool,
 ) -> Result<(), Refusal> {
     let sources = sources(fleet, manifest.number);
     let send = |peer: Arc<Peer>, slice: usize, share: usize| {
@@ -55,9 +53,6 @@ pub async fn stage(
             outcome.inspect_err(|_| keep.into_iter().for_each(|keep| keep()))
         }
     };
-    if stop_halfway {
-        freeze_after_half(fleet, send).await;
-    }
     to_every_cell(fleet, CALL_LIMIT, send).await
 }
 
@@ -92,20 +87,10 @@ async fn stage_one(peer: Arc<Peer>, stage: Stage, sibling: Option<PublicKey>) ->
 }
 
 /// Returns once a write quorum of every cell has `head` on disk and applied.
-pub async fn publish(fleet: &Fleet, head: Head, stop_halfway: bool) -> Result<(), Refusal> {
+pub async fn publish(fleet: &Fleet, head: Head) -> Result<(), Refusal> {
     let limit = Duration::from_millis(3500);
     let send = |peer, _, _| call(peer, Publish(head), limit);
-    if stop_halfway {
-        freeze_after_half(fleet, send).await;
-    }
     to_every_cell(fleet, limit, send).await
-}
-
-/// For a planted [stop](stops): reaches half a quorum of the first cell, and no further.
-async fn freeze_after_half<F: Future>(fleet: &Fleet, send: impl Fn(Arc<Peer>, usize, usize) -> F) {
-    let (half, slice) = (fleet.roster.scheme.write_quorum() / 2, fleet.roster.cells[0].slice);
-    join_all((0..half).map(|share| send(fleet.cells[0][share].clone(), slice, share))).await;
-    stops::freeze();
 }
 
 /// `send` takes a server, its slice and its share. Calls run in tasks of their own, which outlast the quorum.

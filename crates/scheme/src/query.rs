@@ -3,7 +3,6 @@
 use std::fmt;
 
 use lanternfold_field::{inv, mul, multiply_add, pow};
-use lanternfold_planted as planted;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -54,9 +53,6 @@ impl Scheme {
             let digit = stripe / side.pow((self.axes - 1 - axis) as u32) % side;
             let unit: Zeroizing<Vec<u8>> = Zeroizing::new((0..side).map(|at| u8::from(at == digit)).collect());
             rng.fill_bytes(&mut noise);
-            if planted::on(planted::LOW_DEGREE) {
-                noise[(self.colluders - 1) * side..].fill(0);
-            }
 
             // q(x) = e + (x − β)·r(x). The first axis is divided by (x − β) here, not while decoding: there, liars
             // could craft errors that cancel for one seat and watch who fails.

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use lanternfold_catalog::{Head, Label, Manifest, Piece, SnapshotId, Stripe};
 use lanternfold_gather::history::Update;
-use lanternfold_planted as planted;
 use lanternfold_protocol::Refusal;
 use lanternfold_scan::{Resident, Scannable, View};
 use lanternfold_trust::Digest;
@@ -173,7 +172,6 @@ impl Ledger {
         }
         let is_wanted = |snapshot: &&Snapshot| snapshot.id.number == id.number;
         let view = match self.snapshots.iter().find(is_wanted) {
-            _ if planted::on(planted::WRONG_SNAPSHOT) => &self.snapshots[0].view,
             None => return Some(Err(Refusal::Expired(Box::new(self.head?)))),
             Some(snapshot) if snapshot.id != id => return Some(Err(Refusal::Fork(id.number))),
             Some(snapshot) => &snapshot.view,

@@ -7,7 +7,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use lanternfold_catalog::{Head, Manifest, Piece};
 use lanternfold_gather::history;
-use lanternfold_planted as planted;
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::{Refusal, Service, offload};
 use lanternfold_trust::Digest;
@@ -107,9 +106,6 @@ impl Server {
         let mut answer = vec![0; self.scheme.answer_bytes()];
         for lane in lanes.chunks(answer.len()) {
             answer.iter_mut().zip(lane).for_each(|(sum, byte)| *sum ^= byte);
-        }
-        if planted::on(planted::LYING_SERVER) {
-            answer[0] ^= rand::random_range(1..=255);
         }
         let nonce = rand::random();
         mask.apply(self.slice, &nonce, &mut answer);

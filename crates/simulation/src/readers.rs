@@ -50,14 +50,14 @@ fn several_names_all_start_before_any_is_answered() {
 // These two go by the real clock, which a busy machine can only push further past their limits.
 
 #[test]
-#[cfg(debug_assertions)]
+#[ignore = "needs the planted build"]
 fn several_names_are_all_looked_up_before_the_first_message() {
     let visit = get_all(2, false, Some(planted::SLOW_LOOKUP));
     assert!(visit.calls[0].at - visit.began >= 2 * 2 * SECOND);
 }
 
 #[test]
-#[cfg(debug_assertions)]
+#[ignore = "needs the planted build"]
 fn none_of_several_names_is_decoded_before_the_last_message() {
     for direct in [false, true] {
         let visit = get_all(2, direct, Some(planted::SLOW_DECODING));
@@ -110,11 +110,11 @@ fn get_all(count: usize, direct: bool, plant: Option<&'static str>) -> Visit {
         client.refresh().await.unwrap();
         calls.lock().clear();
 
-        planted::on_this_thread(plant);
+        let bug = plant.map(planted::plant);
         let began = std::time::Instant::now();
         assert!(client.get_all(&vec![load.name(0); count]).await.iter().all(Result::is_ok));
         let ended = std::time::Instant::now();
-        planted::on_this_thread(None);
+        drop(bug);
         client.settle().await;
         visit = Some(Visit { began, calls: std::mem::take(&mut calls.lock()), ended });
     };

@@ -66,17 +66,15 @@ fn a_seed_replays_exactly() {
 }
 
 #[test]
+#[ignore = "needs the planted build"]
 fn planted_bugs_are_caught() {
-    if !cfg!(debug_assertions) {
-        return;
-    }
     for (bug, checks) in [
         (planted::EARLY_ACKNOWLEDGMENT, &["Durability", "Visibility"][..]),
         (planted::STALE_PIN, &["Visibility"]),
         (planted::WRONG_SNAPSHOT, &["ExactBytes"]),
         (planted::LYING_SERVER, &["Alarm"]),
     ] {
-        planted::on_this_thread(Some(bug));
+        let _bug = planted::plant(bug);
         let mut silent = checks.to_vec();
         let caught = (0..10).any(|seed| {
             let violations = at_random(seed).violations;

@@ -21,7 +21,7 @@ impl Privacy {
     /// Whether the targets could not be told apart.
     pub fn run(self) -> Result<bool> {
         let stage = Stage::start(&self.program.map_or_else(std::env::current_exe, Ok)?, self.slot_bytes)?;
-        let report = self.experiment.run(&stage, None, |comparison| eprintln!("{comparison}"))?;
+        let report = self.experiment.run(&stage, |comparison| eprintln!("{comparison}"))?;
         println!("{report}");
         let is_private = report.alarms().is_empty();
         ensure!(!is_private || report.is_conclusive(), "too few rounds to find any leak; give more --rounds");

@@ -84,7 +84,7 @@ impl<'a> Bench<'a> {
     }
 
     /// Runs a reader as `lanternfold get` does: it starts from its state on disk, connects, fetches each name and
-    /// disconnects. All of it runs on this thread, so a bug planted on the thread is this reader's alone.
+    /// disconnects.
     pub fn visit(&self, names: &[Name], script: Script) -> Result<Visit> {
         *self.pool.notes.lock() = Notes::starting_with(script);
         let options = Options {

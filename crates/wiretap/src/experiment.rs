@@ -70,8 +70,8 @@ impl Pair {
 }
 
 impl Experiment {
-    /// `bug` is planted in the readers. `progress` hears of each comparison as it ends.
-    pub fn run(&self, stage: &Stage, bug: Option<&'static str>, progress: impl Fn(&Comparison)) -> Result<Report> {
+    /// `progress` hears of each comparison as it ends.
+    pub fn run(&self, stage: &Stage, progress: impl Fn(&Comparison)) -> Result<Report> {
         let mut comparisons = Vec::new();
         let scenes = or_all(&self.routes).iter().cartesian_product(or_all(&self.conditions));
         for (&route, &condition) in scenes.filter(|(route, condition)| condition.applies_to(**route)) {
@@ -82,7 +82,6 @@ impl Experiment {
             for &pair in or_all(&self.pairs) {
                 let (mut comparison, begun) = (Comparison::new(route, condition, pair), AtomicUsize::new(0));
                 let play = |bench| {
-                    lanternfold_planted::on_this_thread(bug);
                     let rounds = (0..).take_while(|_| begun.fetch_add(1, Relaxed) < self.rounds);
                     rounds.map(|_| self.round(stage, bench, &comparison)).collect::<Result<Vec<_>>>()
                 };

@@ -9,6 +9,7 @@ use lanternfold_trust::{Credential, Profile, Signed};
 use crate::{Ran, Running, User, eventually, free_ports};
 
 #[test]
+#[ignore = "needs the planted build"]
 fn wrong_answers_exit_5_and_leave_the_output_file_as_it_was() {
     let user = User::new();
     // Without a relay, whose probes would find the liars and refuse instead.
@@ -41,6 +42,7 @@ fn a_reader_who_writes_or_an_expired_credential_exits_6() {
 }
 
 #[test]
+#[ignore = "needs the planted build"]
 fn a_write_exits_7_if_its_librarian_dies_with_it_and_4_if_it_was_never_sent() {
     let user = User::new();
     let mut up = user.command(&["up", "--documents", "1", "--port", &free_ports()]);

@@ -4,6 +4,7 @@ mod bad_input;
 mod documents;
 mod exit_codes;
 mod running;
+mod unplanted;
 
 use std::fs;
 use std::io::{BufRead, BufReader};

@@ -39,9 +39,9 @@ fn five_servers_recover_the_target() {
 }
 
 #[test]
-#[cfg(debug_assertions)]
+#[ignore = "needs the planted build"]
 fn noise_of_too_low_a_degree_is_caught() {
-    lanternfold_planted::on_this_thread(Some(lanternfold_planted::LOW_DEGREE));
+    let _bug = lanternfold_planted::plant(lanternfold_planted::LOW_DEGREE);
     for scheme in schemes() {
         let slot = scheme.slot(3, 17);
         assert!(sharings(&scheme, slot).iter().all(|sharing| coalitions_with_uniform_views(sharing) == 0));

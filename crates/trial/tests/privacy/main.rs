@@ -1,6 +1,5 @@
 //! Promise 1 on the wire, with real readers, nodes and sockets.
 
-#[cfg(debug_assertions)]
 mod planted;
 mod relay;
 
@@ -27,7 +26,7 @@ fn with_stage(test: impl FnOnce(&Stage)) {
 fn four_servers_and_the_relay_cannot_tell_any_two_targets_apart() {
     with_stage(|stage| {
         let everything = Experiment { rounds: 48, ..Experiment::default() };
-        let report = everything.run(stage, None, |comparison| println!("{comparison}")).unwrap();
+        let report = everything.run(stage, |comparison| println!("{comparison}")).unwrap();
         println!("{report}");
         assert!(report.is_conclusive() && report.alarms().is_empty());
         report.comparisons.iter().for_each(assert_condition_had_its_effect);
@@ -50,6 +49,7 @@ fn assert_condition_had_its_effect(comparison: &Comparison) {
 }
 
 #[test]
+#[ignore = "needs the planted build"]
 fn the_command_exits_with_1_for_a_leak_and_with_2_if_it_could_not_have_found_one() {
     let _turn = turn();
     let exit_code = |rounds: &str, bug: &str| {
@@ -58,6 +58,5 @@ fn the_command_exits_with_1_for_a_leak_and_with_2_if_it_could_not_have_found_one
         command.arg(rounds).env("LANTERNFOLD_PLANT", bug).status().unwrap().code()
     };
     assert_eq!(exit_code("10", ""), Some(2));
-    // A release build ignores the bug, and so finds no leak.
-    assert_eq!(exit_code("64", lanternfold_planted::LOW_DEGREE), Some(i32::from(cfg!(debug_assertions))));
+    assert_eq!(exit_code("64", lanternfold_planted::LOW_DEGREE), Some(1));
 }

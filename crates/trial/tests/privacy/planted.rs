@@ -9,6 +9,7 @@ use lanternfold_wiretap::{Experiment, Stage};
 use crate::with_stage;
 
 #[test]
+#[ignore = "needs the planted build"]
 fn every_planted_leak_is_caught() {
     with_stage(|stage| {
         for route in [Direct, Relayed] {
@@ -26,9 +27,9 @@ fn every_planted_leak_is_caught() {
 }
 
 fn assert_caught(stage: &Stage, bug: &'static str, route: Route, pair: Pair, condition: Condition, feature: &str) {
+    let _bug = plant(bug);
     let (pairs, conditions, routes) = (vec![pair], vec![condition], vec![route]);
-    let report =
-        Experiment { rounds: 64, pairs, conditions, routes, ..Experiment::default() }.run(stage, Some(bug), |_| {});
+    let report = Experiment { rounds: 64, pairs, conditions, routes, ..Experiment::default() }.run(stage, |_| {});
     let report = report.unwrap();
     println!("{bug}: {report}");
     assert!(report.alarms().iter().any(|alarm| alarm.feature == feature), "{bug} went unnoticed");

@@ -1,5 +1,4 @@
-//! A librarian that dies or freezes in the middle of a commit. Release builds have no places to stop at.
-#![cfg(debug_assertions)]
+//! A librarian that dies or freezes in the middle of a commit.
 
 use lanternfold_deploy::local::Process;
 use lanternfold_deploy::node::membership;
@@ -56,16 +55,19 @@ async fn at_each_step_of_a_commit(fault: FaultKind, undo: FaultKind) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs the planted build"]
 async fn a_write_applies_once_when_its_librarian_is_killed_at_any_step() {
     at_each_step_of_a_commit(Kill, Start).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs the planted build"]
 async fn a_write_applies_once_when_its_librarian_freezes_at_any_step_and_wakes_after_another_took_over() {
     at_each_step_of_a_commit(Pause, Resume).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs the planted build"]
 async fn an_outcome_that_nobody_can_tell_is_reported_as_unknown() {
     let mut scene = Scene::start_with(|_| {}, plant_stops).await;
     scene.go_on_for(2).await;
@@ -88,6 +90,7 @@ async fn an_outcome_that_nobody_can_tell_is_reported_as_unknown() {
 
 /// The one way to win a swap for a number that is taken.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs the planted build"]
 async fn a_librarian_that_wakes_to_a_restored_register_acknowledges_nothing_that_is_lost() {
     let mut scene = Scene::start_with(|plan| plan.librarians = 2, plant_stops).await;
     scene.go_on_for(2).await;

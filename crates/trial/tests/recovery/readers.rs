@@ -53,8 +53,8 @@ async fn a_reader_never_accepts_an_older_snapshot_even_after_every_server_was_ro
     assert_eq!(scene.command("reader", &["get", "ruling"]).await.stdout, b"second");
 }
 
-#[cfg(debug_assertions)]
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs the planted build"]
 async fn a_direct_reader_corrects_three_liars_and_names_them() {
     const LIARS: [usize; 3] = [2, 19, 39];
     let mut scene = Scene::start_with(

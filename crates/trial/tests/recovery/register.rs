@@ -122,8 +122,8 @@ async fn a_damaged_register_is_recovered_only_from_a_write_quorum() {
 }
 
 /// As after a librarian's death between its swap and its first publication.
-#[cfg(debug_assertions)]
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs the planted build"]
 async fn recovery_never_lowers_a_register_that_is_ahead_of_the_servers() {
     let mut scene = Scene::start_with(|_| {}, librarians::plant_stops).await;
     scene.go_on_for(3).await;

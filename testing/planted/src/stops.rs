@@ -16,12 +16,24 @@ pub const BEFORE_THE_REPLY: &str = "stop/before-the-reply";
 
 pub const ALL: [&str; 6] = [BEFORE_STAGING, HALF_STAGED, STAGED, SWAPPED, HALF_PUBLISHED, BEFORE_THE_REPLY];
 
+static WRITES: Mutex<Vec<String>> = Mutex::new(Vec::new());
 static PASSED: Mutex<Vec<&str>> = Mutex::new(Vec::new());
 
-/// Whether a commit of writes with these names should now [`freeze`] at `stop`.
-#[inline(always)]
-pub fn is_due<'a>(stop: &'static str, mut names: impl Iterator<Item = &'a str>) -> bool {
-    crate::on(PLANT) && names.any(|name| name == stop) && is_first_time(stop)
+/// Takes note of the names of the writes that the librarian is about to stage or publish.
+pub fn note_writes<'a>(names: impl Iterator<Item = &'a str>) {
+    *WRITES.lock().expect("nothing here panics") = names.map(String::from).collect();
+}
+
+/// Whether the librarian should now [`freeze`] at `stop`.
+pub fn is_due(stop: &'static str) -> bool {
+    crate::on(PLANT)
+        && WRITES.lock().expect("nothing here panics").iter().any(|name| name == stop)
+        && is_first_time(stop)
+}
+
+/// Freezes if that is due.
+pub fn reach(stop: &'static str) {
+    is_due(stop).then(freeze);
 }
 
 /// Stops the whole process, until someone sends it SIGCONT.

@@ -1,0 +1,74 @@
+//! The names of the deliberate bugs, and their switch. A checker's silence means something only if it catches these.
+//!
+//! Only tests depend on this crate. The bugs themselves are in `edits.toml`, and exist only in the copy of the tree that
+//! `scripts/planted` builds.
+
+pub mod stops;
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::{LazyLock, Mutex};
+
+/// The environment variable that switches bugs on in a program of the planted build. It holds names joined by commas.
+pub const VARIABLE: &str = "LANTERNFOLD_PLANT";
+
+/// One of the edits makes this true.
+const IS_PLANTED_BUILD: bool = false;
+
+static FROM_ENVIRONMENT: LazyLock<String> = LazyLock::new(|| std::env::var(VARIABLE).unwrap_or_default());
+static IN_THIS_PROCESS: Mutex<Option<&str>> = Mutex::new(None);
+
+/// Whether `bug` is switched on, by [`VARIABLE`] or by [`plant`].
+pub fn on(bug: &str) -> bool {
+    FROM_ENVIRONMENT.split(',').any(|name| name == bug) || *IN_THIS_PROCESS.lock().expect("nothing panics") == Some(bug)
+}
+
+/// Switches `bug` on until the result is dropped. That holds for the whole process, and nextest gives each test its own.
+pub fn plant(bug: &'static str) -> Planted {
+    if !IS_PLANTED_BUILD {
+        panic!("this build has no bug to switch on; run the test with `scripts/planted test`");
+    }
+    *IN_THIS_PROCESS.lock().expect("nothing panics") = Some(bug);
+    Planted(())
+}
+
+/// A bug that is switched on.
+#[must_use]
+pub struct Planted(());
+
+impl Drop for Planted {
+    fn drop(&mut self) {
+        *IN_THIS_PROCESS.lock().expect("nothing panics") = None;
+    }
+}
+
+/// For [`REUSED_RANDOMNESS`]: bytes that look random, and depend on nothing but `seed`.
+pub fn fill_the_same_each_time(bytes: &mut [u8], seed: usize) {
+    for (at, byte) in bytes.iter_mut().enumerate() {
+        *byte = BuildHasherDefault::<DefaultHasher>::new().hash_one((seed, at)) as u8;
+    }
+}
+
+/// The librarian acknowledges a write well before its head is published.
+pub const EARLY_ACKNOWLEDGMENT: &str = "early-acknowledgment";
+/// The reader keeps the first head it pinned.
+pub const STALE_PIN: &str = "stale-pin";
+/// Servers answer from their oldest snapshot, and the reader does not verify.
+pub const WRONG_SNAPSHOT: &str = "wrong-snapshot";
+/// A server damages every answer it gives.
+pub const LYING_SERVER: &str = "lying-server";
+/// A query's noise has one degree too few, so 4 servers can interpolate the target.
+pub const LOW_DEGREE: &str = "low-degree";
+/// A reader draws the same noise at every attempt, so a retry repeats it.
+pub const REUSED_RANDOMNESS: &str = "reused-randomness";
+/// A reader sends no query for a name that the catalog lacks.
+pub const NO_QUERY_IF_MISSING: &str = "no-query-if-missing";
+/// Between its pin and its query, a reader takes longer over a name that exists.
+pub const DELAY_BY_NAME: &str = "delay-by-name";
+/// A reader takes 2 s to look a name up, which shows on the wire if it does so after sending anything.
+pub const SLOW_LOOKUP: &str = "slow-lookup";
+/// A reader takes half a second to decode, which shows on the wire if it has anything left to send.
+pub const SLOW_DECODING: &str = "slow-decoding";
+/// A reader asks again when a document does not verify.
+pub const RETRY_AFTER_FAILED_HASH: &str = "retry-after-failed-hash";
+/// A reader does not verify the bytes that round a slot up to whole lanes.
+pub const UNCHECKED_FILLER: &str = "unchecked-filler";
