@@ -48,7 +48,7 @@ enum Command {
     Search(browse::Search),
     /// Search, read and add documents in your browser
     Open(open::Open),
-    /// Draw a PDF for the reading room, which starts this itself
+    /// Parse a PDF for the reading room or for `put`, which start this themselves
     #[command(hide = true)]
     DrawPdf,
     /// Show every node's state, and how many more failures the library can take
@@ -85,7 +85,7 @@ fn main() -> ExitCode {
         Command::Ls(ls) => ls.run(&session),
         Command::Search(search) => search.run(&session),
         Command::Open(open) => open.run(&session),
-        Command::DrawPdf => lanternfold_room::draw_pdf().map_err(Into::into),
+        Command::DrawPdf => lanternfold_room::pdf::run_job().map_err(Into::into),
         Command::Status(status) => status.run(&session),
         Command::Serve(serve) => serve.run(),
         Command::Cluster(cluster) => cluster.run(),

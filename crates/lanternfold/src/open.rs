@@ -39,7 +39,7 @@ impl Open {
             port: self.port.unwrap_or(0),
             token: token.map_err(Failure::bad_input)?,
             refresh_period: Duration::from_secs(self.refresh_seconds.into()),
-            draw_command: vec![std::env::current_exe()?.into(), "draw-pdf".into()],
+            draw_command: pdf_command()?,
         };
         let client = Arc::new(session.reader(self.direct)?);
         online(async {
@@ -54,6 +54,11 @@ impl Open {
             }
         })?
     }
+}
+
+/// What starts the process of a [`lanternfold_room::pdf::Sandbox`].
+pub fn pdf_command() -> Result<Vec<std::ffi::OsString>> {
+    Ok(vec![std::env::current_exe()?.into(), "draw-pdf".into()])
 }
 
 /// Starts the browser on a file that only this user can read and that leads to the address, which would otherwise be

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::desk::Desk;
-use crate::pdf::{Drawer, Job};
+use crate::pdf::{Job, Sandbox};
 use crate::problem::{Kind, Problem};
 
 pub const OPENAPI: &str = include_str!("../../../docs/openapi.yaml");
@@ -30,7 +30,7 @@ const NAMES_LIMIT_BYTES: usize = 64 << 10;
 #[derive(Clone)]
 pub struct Services {
     pub desk: Arc<Desk>,
-    pub drawer: Arc<Drawer>,
+    pub pdfs: Arc<Sandbox>,
 }
 
 impl FromRef<Services> for Arc<Desk> {
@@ -164,17 +164,17 @@ struct Picture {
 }
 
 async fn pdf_text(State(services): State<Services>, pdf: Body) -> Reply {
-    draw(&services.drawer, Job::Text, pdf?, "application/json").await
+    draw(&services.pdfs, Job::Text, pdf?, "application/json").await
 }
 
 async fn pdf_picture(State(services): State<Services>, picture: Parameters<Picture>, pdf: Body) -> Reply {
     let Picture { page, width } = picture?.0;
-    draw(&services.drawer, Job::Picture { page, width }, pdf?, "image/png").await
+    draw(&services.pdfs, Job::Picture { page, width }, pdf?, "image/png").await
 }
 
-async fn draw(drawer: &Drawer, job: Job, pdf: Bytes, content_type: &'static str) -> Reply {
+async fn draw(pdfs: &Sandbox, job: Job, pdf: Bytes, content_type: &'static str) -> Reply {
     let unreadable = |_| Problem::new(Kind::Unreadable, "This PDF is damaged, locked or too complex to draw.");
-    Ok(([(CONTENT_TYPE, content_type)], drawer.run(&job, pdf).await.map_err(unreadable)?).into_response())
+    Ok(([(CONTENT_TYPE, content_type)], pdfs.run(&job, pdf).await.map_err(unreadable)?).into_response())
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ mod desk;
 mod door;
 mod library;
 mod page;
-mod pdf;
+pub mod pdf;
 mod problem;
 mod shelf;
 
@@ -27,7 +27,9 @@ use tokio::net::TcpListener;
 
 pub use door::{Token, WeakToken};
 pub use library::{Library, Status};
-pub use pdf::draw_pdf;
+
+/// PDFs that the room parses at a time.
+const PDFS_AT_ONCE: usize = 2;
 
 pub struct Settings {
     /// 0 takes any free one.
@@ -35,7 +37,7 @@ pub struct Settings {
     pub token: Token,
     /// The wait between refreshes of the catalog and the status.
     pub refresh_period: Duration,
-    /// A program and its arguments that calls [`draw_pdf`].
+    /// A program and its arguments that calls [`pdf::run_job`].
     pub draw_command: Vec<OsString>,
 }
 
@@ -54,7 +56,8 @@ impl Room {
         let local = listener.local_addr()?;
         let root = format!("/{}", token.as_str());
         let (slot_bytes, desk) = (library.slot_bytes(), desk::Desk::new(library));
-        let services = api::Services { desk: desk.clone(), drawer: Arc::new(pdf::Drawer::new(draw_command)) };
+        let services =
+            api::Services { desk: desk.clone(), pdfs: Arc::new(pdf::Sandbox::new(draw_command, PDFS_AT_ONCE)) };
         let door = Arc::new(door::Door { port: local.port(), token });
         let routes = api::router(&root, services, slot_bytes).merge(page::router(&root));
         // The door stands before the routing, whose answers would otherwise tell a right token from a wrong one.

@@ -80,3 +80,16 @@ async fn an_edited_pdf_is_drawn_or_called_unreadable_and_the_room_goes_on() {
     assert!((all / 2..all).contains(&count), "the edits must reach both the drawing and its failure");
     assert_eq!(text_and_picture(SEED.into()).await.unwrap().0[0]["lines"][0]["text"], "We reverse.");
 }
+
+#[tokio::test]
+async fn inspecting_gives_a_pdfs_metadata_and_text_and_nothing_of_a_damaged_one() {
+    let sandbox = lanternfold_room::pdf::Sandbox::new(vec![PROGRAM.into(), "draw-pdf".into()], 1);
+    let info =
+        "7 0 obj << /Title (Lafler v. Cooper) /CreationDate (D:20120321100000Z) >> endobj trailer << /Info 7 0 R";
+    let pdf = SEED.replace("trailer <<", info);
+    let inspection = sandbox.inspect(pdf.clone().into(), 2).await.unwrap();
+    assert_eq!((inspection.title.as_deref(), inspection.created), (Some("Lafler v. Cooper"), Some((2012, 3, 21))));
+    assert!(inspection.text().unwrap().starts_with("We reverse.\n"));
+    assert_eq!(sandbox.inspect(pdf.into(), 0).await.unwrap().text(), None);
+    assert_eq!(sandbox.inspect("%PDF-1.7 and no more".into(), 2).await, None);
+}

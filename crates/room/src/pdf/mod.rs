@@ -1,9 +1,11 @@
-//! Turns a PDF into pictures and plain text, so that the browser never has to interpret one.
+//! Turns a PDF into pictures, plain text and metadata, so that no browser and no process with a key has to parse one.
 //!
 //! A browser's own viewer runs the scripts in a PDF and follows its links. This one has no script engine and opens
 //! nothing. It runs in a process of its own, with limits, so that a hostile document can neither end the reading room
-//! nor stall it: servers would see either, and learn what had been opened.
+//! nor stall it: servers would see either, and learn what had been opened. That process is given no key and no
+//! environment, and gives up opening files and sockets before it reads the document.
 
+mod inspection;
 mod text;
 
 use std::ffi::OsString;
@@ -21,7 +23,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::Command;
 use tokio::sync::Semaphore;
 
-const AT_ONCE: usize = 2;
+pub use self::inspection::Inspection;
+
 const TIME_LIMIT: Duration = Duration::from_secs(20);
 const MEMORY_LIMIT_BYTES: u64 = 1 << 30;
 const OUTPUT_LIMIT_BYTES: u64 = 32 << 20;
@@ -30,29 +33,42 @@ const MAX_SIDE_PIXELS: f32 = 4096.0;
 
 /// What to make of a PDF.
 #[derive(Serialize, Deserialize)]
-pub enum Job {
+pub(crate) enum Job {
     /// The size and the lines of text of every page, as JSON.
     Text,
     /// One page, counted from 1, as a PNG.
     Picture { page: usize, width: u16 },
+    /// An [`Inspection`] of up to this many pages, as JSON.
+    Inspect { most_pages: usize },
 }
 
-/// Starts a process for each job.
-pub struct Drawer {
+/// Parses PDFs, each in a process of its own.
+pub struct Sandbox {
     command: Vec<OsString>,
     turns: Semaphore,
 }
 
-impl Drawer {
-    pub fn new(command: Vec<OsString>) -> Self {
-        Self { command, turns: Semaphore::new(AT_ONCE) }
+impl Sandbox {
+    /// `command` is a program and its arguments that calls [`run_job`]. No more than `at_once` run at a time.
+    pub fn new(command: Vec<OsString>, at_once: usize) -> Self {
+        Self { command, turns: Semaphore::new(at_once) }
     }
 
-    pub async fn run(&self, job: &Job, pdf: Bytes) -> io::Result<Vec<u8>> {
+    /// The metadata of a PDF, and the text of up to `most_pages` from its start.
+    /// `None` if the document is no PDF, or is damaged, locked, or beyond the limits on time and memory.
+    pub async fn inspect(&self, document: Bytes, most_pages: usize) -> Option<Inspection> {
+        if !document[..document.len().min(1024)].windows(5).any(|window| window == b"%PDF-") {
+            return None;
+        }
+        serde_json::from_slice(&self.run(&Job::Inspect { most_pages }, document).await.ok()?).ok()
+    }
+
+    pub(crate) async fn run(&self, job: &Job, pdf: Bytes) -> io::Result<Vec<u8>> {
         let _turn = self.turns.acquire().await.map_err(io::Error::other)?;
         let (program, arguments) = self.command.split_first().ok_or(io::ErrorKind::NotFound)?;
         let mut child = Command::new(program)
             .args(arguments)
+            .env_clear()
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .stderr(Stdio::null())
@@ -71,10 +87,15 @@ impl Drawer {
     }
 }
 
-/// The whole work of the process that [`crate::Settings::draw_command`] starts: one job from standard input.
-pub fn draw_pdf() -> io::Result<()> {
+/// The whole work of the process that a [`Sandbox`] starts: one job from standard input.
+pub fn run_job() -> io::Result<()> {
     // No core file: it would leave the document on disk. Not every system limits memory, so failure is no error.
-    let limits = [(Resource::Core, 0), (Resource::Data, MEMORY_LIMIT_BYTES), (Resource::Cpu, TIME_LIMIT.as_secs())];
+    let limits = [
+        (Resource::Core, 0),
+        (Resource::Data, MEMORY_LIMIT_BYTES),
+        (Resource::Cpu, TIME_LIMIT.as_secs()),
+        (Resource::Nofile, 0),
+    ];
     for (resource, limit) in limits {
         let _ = rustix::process::setrlimit(resource, Rlimit { current: Some(limit), maximum: Some(limit) });
     }
@@ -88,6 +109,7 @@ pub fn draw_pdf() -> io::Result<()> {
     }
     let output = match serde_json::from_str(&job)? {
         Job::Text => serde_json::to_vec(&text::of(pages))?,
+        Job::Inspect { most_pages } => serde_json::to_vec(&Inspection::of(&pdf, most_pages))?,
         Job::Picture { page, width } => {
             picture(pages.get(page.wrapping_sub(1)).ok_or(io::ErrorKind::NotFound)?, width)?
         }

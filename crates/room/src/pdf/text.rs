@@ -47,6 +47,14 @@ pub fn of<'pdf>(pages: &'pdf [Page<'pdf>]) -> Vec<PageText> {
 }
 
 impl PageText {
+    /// The lines alone. A soft hyphen that was drawn is a hyphen.
+    pub fn plain(&self) -> String {
+        let shown = |character| if character == '\u{ad}' { '-' } else { character };
+        let line =
+            |line: &Line| line.text.trim().chars().filter(|c| !c.is_control()).map(shown).collect::<String>() + "\n";
+        self.lines.iter().map(line).collect()
+    }
+
     /// Adds one glyph to the line it goes on from, or starts a line with it.
     fn add(&mut self, glyph: Line) {
         let goes_on = |line: &&mut Line| {
