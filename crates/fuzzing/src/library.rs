@@ -52,6 +52,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         name: "Fuzzed".into(),
         version: 1,
         test: true,
+        long_documents: false,
         scheme,
         shares: (0..SERVERS).map(share).collect(),
         cells: vec![Cell { id: 0, slice: 0, since: 1, servers: (0..SERVERS).map(node).collect() }],

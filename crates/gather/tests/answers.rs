@@ -52,6 +52,7 @@ async fn last_of(retrievals: usize, script: Script) -> Result<(usize, Duration),
         name: "Scripted".into(),
         version: 1,
         test: true,
+        long_documents: false,
         scheme: Scheme::default(),
         shares: (0..40)
             .map(|_| Share { operator: "one".into(), sealing_key: OpeningKey::generate().public() })

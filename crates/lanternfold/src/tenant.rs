@@ -29,6 +29,8 @@ enum Action {
         #[arg(long, default_value_t = 1, value_name = "S")]
         slices: usize,
     },
+    /// Let writers store documents of up to 16 slots, from the next roster on. It cannot be undone
+    AllowLongDocuments,
     /// Sign a roster from the description and the operators' cards, and show what it changes
     Sign,
     /// Put the signed roster in force on the running nodes
@@ -82,6 +84,12 @@ impl TenantArgs {
                     "Tell the operators this key, and put their cards under {}.",
                     self.dir.join("cards").display()
                 );
+                Ok(())
+            }
+            Action::AllowLongDocuments => {
+                tenant()?.allow_long_documents()?;
+                println!("The next roster will allow long documents: `lanternfold tenant sign`, and then `publish`.");
+                eprintln!("warning: servers can tell `get --long` from a plain `get`, though not what it was for");
                 Ok(())
             }
             Action::Sign => sign(&tenant()?, &self.dir),

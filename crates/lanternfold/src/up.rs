@@ -32,6 +32,9 @@ pub struct Shape {
     /// Fill a new library with this many generated documents, named doc-000000 and so on
     #[arg(long, default_value_t = 0, value_name = "N")]
     documents: usize,
+    /// Take documents of up to 16 slots, which `get --long` retrieves
+    #[arg(long)]
+    pub long_documents: bool,
     /// Split every piece over this many cells of 40 servers
     #[arg(long, default_value_t = 1, value_name = "S")]
     slices: usize,
@@ -82,6 +85,7 @@ impl Up {
             port: self.port,
             generated: self.shape.generated(rand::random()),
             scheme: self.shape.scheme()?,
+            long_documents: self.shape.long_documents,
             replicas: self.shape.replicas.into(),
             relays: self.relays.into(),
             librarians: self.librarians.into(),

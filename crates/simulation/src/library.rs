@@ -62,6 +62,7 @@ impl Library {
             name: "simulated".into(),
             version: 1,
             test: true,
+            long_documents: false,
             scheme,
             shares: library.opening_keys.iter().map(share).collect(),
             cells: (0..scheme.slices * shape.replicas).map(|id| library.new_cell(id, id % scheme.slices, 1)).collect(),

@@ -80,6 +80,7 @@ impl Running {
             name: String::new(),
             version: 1,
             test: true,
+            long_documents: false,
             scheme: Scheme::default(),
             shares: (0..40).map(share).collect(),
             cells: vec![Cell { id: 0, slice: 0, since: 1, servers: (0..40).map(node).collect() }],

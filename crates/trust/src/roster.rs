@@ -15,6 +15,8 @@ pub struct Roster {
     /// Marks a library that makes no claim to privacy, such as one whose shares are all on one machine.
     pub test: bool,
     pub scheme: Scheme,
+    /// Whether writers may store documents that are longer than a slot. Once it is on, it stays on.
+    pub long_documents: bool,
     pub shares: Vec<Share>,
     pub cells: Vec<Cell>,
     pub relays: Vec<Node>,

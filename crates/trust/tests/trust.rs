@@ -18,6 +18,7 @@ fn roster() -> Roster {
         name: "Quillmarsh".into(),
         version: 1,
         test: false,
+        long_documents: false,
         scheme: Scheme::default(),
         shares: (0..40).map(share).collect(),
         cells: vec![Cell { id: 0, slice: 0, since: 1, servers: (0..40).map(node).collect() }],

@@ -25,6 +25,7 @@ use crate::{BadInput, require};
 
 pub struct Plan {
     pub scheme: Scheme,
+    pub long_documents: bool,
     pub replicas: usize,
     pub generated: Generated,
     /// Each host's nodes take the ports from this one upward.
@@ -61,7 +62,8 @@ impl Plan {
             return Err(BadInput(format!("{} is not empty; name a new folder", dir.display())).into());
         }
         let addresses: Vec<_> = places.iter().map(|(role, _, host, port)| (*role, format!("{host}:{port}"))).collect();
-        let (tenant, (roster, keys)) = (SigningKey::generate(), enlist("Test cluster", self.scheme, &addresses));
+        let (tenant, (mut roster, keys)) = (SigningKey::generate(), enlist("Test cluster", self.scheme, &addresses));
+        roster.long_documents = self.long_documents;
         create_private_folder(dir)?;
         write_toml(&dir.join("tenant.toml"), &NodeKeys { signing: tenant.clone(), opening: None })?;
         write_binary(&dir.join("roster"), &hand_out(dir, &tenant, &roster, self.generated)?)?;
@@ -127,6 +129,7 @@ mod tests {
     fn losing_a_host_costs_each_cell_as_few_shares_as_can_be() {
         for (replicas, hosts) in [(1, 40), (1, 7), (4, 40), (6, 100), (25, 1000), (25, 333), (3, 8)] {
             let plan = Plan {
+                long_documents: false,
                 scheme: Scheme::default(),
                 replicas,
                 generated: "0:full:0".parse().unwrap(),

@@ -34,7 +34,8 @@ pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> 
     let early_claim = dir.exists().then(take).transpose()?;
     let old: Option<Plan> = dir.join(PLAN).exists().then(|| read_toml(&dir.join(PLAN))).transpose()?;
     let port = plan.port.or(old.as_ref().and_then(|old| old.port)).or(Some(DEFAULT_PORT));
-    plan = Plan { dir: dir.clone(), port, ..old.clone().unwrap_or(plan) };
+    let long_documents = plan.long_documents || old.as_ref().is_some_and(|old| old.long_documents);
+    plan = Plan { dir: dir.clone(), port, long_documents, ..old.clone().unwrap_or(plan) };
     check_ports(&plan)?;
 
     create_private_folder(&dir)
@@ -43,7 +44,7 @@ pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> 
     let nodes = nodes(&plan, program);
     match &old {
         None => create(&plan, &nodes, progress).await?,
-        Some(old) if old.port != plan.port => move_ports(&plan, &nodes)?,
+        Some(old) if (old.port, old.long_documents) != (plan.port, plan.long_documents) => amend_roster(&plan, &nodes)?,
         Some(_) => {}
     }
     create_private_folder(&dir.join("logs"))?;
@@ -104,7 +105,8 @@ async fn create(plan: &Plan, nodes: &[Process], progress: &ProgressBar) -> Resul
 
     let (scheme, servers) = (plan.scheme, nodes.iter().filter(|node| node.role == Role::Server).count());
     let addresses: Vec<_> = nodes.iter().map(|node| (node.role, node.address.to_string())).collect();
-    let (roster, keys) = test_library::enlist("Local library", scheme, &addresses);
+    let (mut roster, keys) = test_library::enlist("Local library", scheme, &addresses);
+    roster.long_documents = plan.long_documents;
     let furnish = |(node, keys): (&Process, &NodeKeys)| {
         let is_server = node.role == Role::Server;
         let settings = NodeSettings {
@@ -131,7 +133,8 @@ async fn create(plan: &Plan, nodes: &[Process], progress: &ProgressBar) -> Resul
     founders.install(&genesis?).await
 }
 
-fn move_ports(plan: &Plan, nodes: &[Process]) -> Result<()> {
+/// Signs the next roster, with the ports and the setting for long documents that the plan now has.
+fn amend_roster(plan: &Plan, nodes: &[Process]) -> Result<()> {
     let tenant: NodeKeys = read_secret_toml(&plan.dir.join(TENANT_KEYS))?;
     let (_, mut roster) = NodeSettings::load(&nodes[0].settings)?.load_roster()?;
     let servers = roster.cells.iter_mut().flat_map(|cell| &mut cell.servers);
@@ -140,6 +143,7 @@ fn move_ports(plan: &Plan, nodes: &[Process]) -> Result<()> {
         write_toml(&node.settings, &NodeSettings { listen: node.address, ..read_toml(&node.settings)? })?;
     }
     roster.version += 1;
+    roster.long_documents |= plan.long_documents;
     hand_out(plan, nodes, &tenant.signing, &roster)
 }
 

@@ -28,7 +28,7 @@ pub const DEFAULT_PORT: u16 = 7400;
 /// With enough servers ready, how long the others are waited for.
 const STRAGGLER_PATIENCE: Duration = Duration::from_secs(20);
 
-/// What to start. For a folder that already holds a library, only `dir` and `port` count.
+/// What to start. For a folder that already holds a library, only `dir`, `port` and turning on `long_documents` count.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Plan {
     #[serde(skip)]
@@ -37,6 +37,7 @@ pub struct Plan {
     pub port: Option<u16>,
     pub generated: Generated,
     pub scheme: Scheme,
+    pub long_documents: bool,
     pub replicas: usize,
     pub relays: usize,
     pub librarians: usize,
@@ -66,6 +67,7 @@ impl Plan {
                 case_names: false,
             },
             scheme: Scheme::default(),
+            long_documents: false,
             replicas: 1,
             relays: 1,
             librarians: 1,

@@ -21,6 +21,8 @@ const FILE: &str = "library.toml";
 pub struct Description {
     name: String,
     test: bool,
+    #[serde(default)]
+    long_documents: bool,
     relays: PathBuf,
     librarians: PathBuf,
     scheme: Scheme,
@@ -43,7 +45,9 @@ impl Description {
         let text = format!(
             "name = {name}\n\
              # A test library lets one operator run enough shares to tell what is read.\n\
-             test = false\n\n\
+             test = false\n\
+             # Take documents of up to 16 slots. Servers can tell that a reader fetches one. It cannot be turned off again.\n\
+             long_documents = false\n\n\
              # Folders of the operators' cards. Writers try the librarians in the order of the cards' names.\n\
              relays = \"cards/relays\"\n\
              librarians = \"cards/librarians\"\n\n\
@@ -60,6 +64,18 @@ impl Description {
 
     pub fn load(dir: &Path) -> Result<Self> {
         Ok(read_toml(&dir.join(FILE)).map_err(|error| BadInput(format!("{error:#}")))?)
+    }
+
+    /// Turns long documents on, and leaves the rest of the file as the tenant wrote it.
+    pub fn allow_long_documents(dir: &Path) -> Result<()> {
+        Self::load(dir)?;
+        let text = std::fs::read_to_string(dir.join(FILE))?;
+        let (mut lines, setting): (Vec<_>, _) = (text.lines().collect(), "long_documents = true");
+        match lines.iter().position(|line| line.trim_start().starts_with("long_documents")) {
+            Some(at) => lines[at] = setting,
+            None => lines.insert(0, setting),
+        }
+        write(&dir.join(FILE), (lines.join("\n") + "\n").as_bytes())
     }
 
     /// The roster as it would be if it were the library's first.
@@ -82,9 +98,10 @@ impl Description {
         }
         let nodes = |folder, role| cards(&dir.join(folder), role).map(|cards| cards.iter().map(node).collect());
         let (relays, librarians) = (nodes(self.relays, Role::Relay)?, nodes(self.librarians, Role::Librarian)?);
-        let Self { name, test, scheme, .. } = self;
+        let Self { name, test, scheme, long_documents, .. } = self;
         let revoked = Default::default();
-        let roster = Roster { name, version: 1, test, scheme, shares, cells, relays, librarians, revoked };
+        let roster =
+            Roster { name, version: 1, test, scheme, long_documents, shares, cells, relays, librarians, revoked };
         roster.validate()?;
         Ok(roster)
     }

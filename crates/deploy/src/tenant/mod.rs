@@ -87,6 +87,11 @@ impl Tenant {
         Ok((roster, changes))
     }
 
+    /// Has the next roster that is signed allow long documents.
+    pub fn allow_long_documents(&self) -> Result<()> {
+        Description::allow_long_documents(&self.dir)
+    }
+
     /// Signing is deterministic, so the same roster comes out the same again.
     fn seal(&self, roster: &Roster) -> Result<Signed<Roster>> {
         let signed = Signed::new(roster, &self.key);

@@ -10,6 +10,8 @@ use crate::{BadInput, require};
 pub fn follow(published: &[&Roster], mut described: Roster, version: u64) -> Result<Roster, BadInput> {
     let old = *published.last().expect("a first roster follows none");
     require(described.scheme == old.scheme, "the scheme cannot change; export the library into a new one".into())?;
+    // Readers allow for the time that expanding a long document takes only where the roster has them.
+    require(described.long_documents >= old.long_documents, "long documents cannot be turned off again".into())?;
     for cell in &mut described.cells {
         let id = cell.id;
         let Some(before) = cell_of(old, id) else {
@@ -66,6 +68,7 @@ pub fn changes(old: &Roster, new: &Roster) -> Vec<String> {
 fn lines(roster: &Roster, other: &Roster) -> BTreeSet<String> {
     let node = |what: &str, Node { address, key }: &Node| format!("{what} at {address}, key {key:.12}");
     let mut lines = BTreeSet::from([format!("name {:?}", roster.name), format!("test = {}", roster.test)]);
+    lines.insert(format!("long_documents = {}", roster.long_documents));
     for (index, share) in roster.shares.iter().enumerate() {
         lines.insert(format!("share {index} run by {}, sealing key {:.12}", share.operator, share.sealing_key));
     }
@@ -138,6 +141,14 @@ mod tests {
         };
         assert!(follow(&[&roster(&[0])], replacing(6), 2).is_ok());
         assert!(refusal(&[&roster(&[0])], replacing(7)).contains("replace 6 at a time"));
+    }
+
+    #[test]
+    fn long_documents_can_be_turned_on_but_not_off() {
+        let short = with_cells()(&[0]);
+        let long = follow(&[&short], Roster { long_documents: true, ..short.clone() }, 2).unwrap();
+        assert_eq!(changes(&short, &long), ["- long_documents = false", "+ long_documents = true"]);
+        assert!(refusal(&[&short, &long], short.clone()).contains("cannot be turned off"));
     }
 
     #[test]
