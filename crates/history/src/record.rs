@@ -99,7 +99,11 @@ pub struct Operation {
 #[serde(rename_all = "snake_case")]
 pub enum Action {
     Get,
+    /// A long retrieval, of as many slots as any document can have.
+    GetLong,
     Put(Digest),
+    /// A put of a document that does not fit one slot.
+    PutLong(Digest),
     Delete,
 }
 
@@ -108,6 +112,8 @@ pub enum Action {
 pub enum Outcome {
     /// No `value` means that there was no such document.
     Read { snapshot: u64, value: Option<Digest> },
+    /// The name held a long document, of which a plain retrieval brings no bytes.
+    Long { snapshot: u64 },
     /// `existed` says whether the name was there just before.
     Acknowledged { snapshot: u64, existed: bool },
     /// Turned down: a write that ends so must never show.
@@ -133,13 +139,15 @@ impl Operation {
     /// The snapshot that it read or was committed in.
     pub(crate) fn snapshot(&self) -> Option<u64> {
         match self.outcome {
-            Outcome::Read { snapshot, .. } | Outcome::Acknowledged { snapshot, .. } => Some(snapshot),
+            Outcome::Read { snapshot, .. } | Outcome::Long { snapshot } | Outcome::Acknowledged { snapshot, .. } => {
+                Some(snapshot)
+            }
             _ => None,
         }
     }
 
     pub fn is_get(&self) -> bool {
-        self.action == Action::Get
+        matches!(self.action, Action::Get | Action::GetLong)
     }
 
     /// Whether it brought a result: a read, found or not, or an acknowledgment.
@@ -159,7 +167,7 @@ impl Operation {
     /// What it read or tried to write. `None` is an absent document.
     pub(crate) fn value(&self) -> Option<Digest> {
         match (self.action, &self.outcome) {
-            (Action::Put(digest), _) => Some(digest),
+            (Action::Put(digest) | Action::PutLong(digest), _) => Some(digest),
             (_, Outcome::Read { value, .. }) => *value,
             _ => None,
         }

@@ -59,7 +59,8 @@ impl Summary {
         let not_found = gets.iter().filter(|op| matches!(op.outcome, Outcome::Read { value: None, .. })).count();
 
         let waits = Waits::of(gets.iter().copied());
-        let put_waits = Waits::of(writes.iter().copied().filter(|op| matches!(op.action, Action::Put(_))));
+        let put_waits =
+            Waits::of(writes.iter().copied().filter(|op| matches!(op.action, Action::Put(_) | Action::PutLong(_))));
         let refusal_waits = Waits::new(refused.iter().map(|op| op.returned - op.at));
         let start = start(histories);
         let since_start = |time: Option<Micros>| (time.unwrap_or(start) - start) as f64 / SECOND as f64;

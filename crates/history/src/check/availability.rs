@@ -36,7 +36,7 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
             Outcome::Acknowledged { .. } if throughout => {
                 (Promise::Quorum, "was acknowledged while too many servers were down to hold it".into())
             }
-            Outcome::Read { .. } if throughout => {
+            Outcome::Read { .. } | Outcome::Long { .. } if throughout => {
                 (Promise::PromptRefusal, "completed while too many servers were down to answer it".into())
             }
             // A write that ends in a refusal was never in doubt, so it has no such excuse.

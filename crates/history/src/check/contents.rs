@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use super::{Case, Promise, Strangers, Verdict};
-use crate::{Digest, Operation};
+use crate::{Action, Digest, Operation, Outcome};
 
 type Value = Option<Digest>;
 
@@ -14,6 +14,13 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
         reads.sort_by_key(|read| (read.snapshot(), read.returned));
         let mut replay = Replay::new(case, case.generated(name), operations);
         for read in reads {
+            if let Outcome::Long { snapshot } = read.outcome {
+                if let Err(why) = replay.judge_long(read, snapshot) {
+                    let what = format!("was told that the document is too long at snapshot {snapshot}, {why}");
+                    verdict.violations.push(case.violation(Promise::ExactBytes, read, what));
+                }
+                continue;
+            }
             match replay.judge(read) {
                 Ok(()) => verdict.unexplained_reads += usize::from(replay.is_foreign(read.value())),
                 Err((promise, why)) => {
@@ -78,6 +85,33 @@ impl<'a> Replay<'a> {
         }
         self.replaced.extend(self.settled.and_then(|(_, before)| before).filter(|before| Some(*before) != value));
         (self.possible, self.settled, self.untouched) = (vec![value], Some((snapshot, value)), false);
+        Ok(())
+    }
+
+    /// A plain retrieval of a long document shows that the name holds one, though not which.
+    fn judge_long(&mut self, read: &Operation, snapshot: u64) -> Result<(), &'static str> {
+        self.pass_writes(snapshot);
+        if read.action == Action::GetLong {
+            return Err("though a long retrieval has room for any");
+        }
+        let is_long = |write: &&&Operation| matches!(write.action, Action::PutLong(_));
+        let long: Vec<Value> = self.writes.iter().filter(is_long).map(|write| write.value()).collect();
+        let may_be_long = |value: &Value| long.contains(value) || self.is_foreign(*value);
+        if self.settled.is_some_and(|(at, value)| at == snapshot && !may_be_long(&value)) {
+            return Err("where another read found something else");
+        }
+        let mut possible: Vec<Value> = self.possible.iter().copied().filter(may_be_long).collect();
+        if possible.is_empty() {
+            let began = |write: &&&Operation| write.called <= read.returned + self.case.clock_error;
+            possible = self.in_doubt.iter().filter(is_long).filter(began).map(|write| write.value()).collect();
+            if let [only] = possible[..] {
+                self.in_doubt.retain(|write| write.value() != only);
+            }
+        }
+        if possible.is_empty() {
+            return if self.may_be_a_strangers(None) { Ok(()) } else { Err("which holds no long one of that name") };
+        }
+        self.possible = possible;
         Ok(())
     }
 

@@ -77,7 +77,8 @@ fn steps(case: &Case, name: &str, operations: &[&Operation]) -> Vec<porcupine_rs
     let mut reads = BTreeMap::<_, Vec<&Operation>>::new();
     let mut commits: Vec<_> = operations.iter().filter(|op| op.is_acknowledged()).map(|op| op.snapshot()).collect();
     commits.sort();
-    for read in operations.iter().filter(|op| op.is_get() && op.is_answered()) {
+    // One that only learned that the document is long names no write. It is judged by its snapshot alone.
+    for read in operations.iter().filter(|op| matches!(op.outcome, Outcome::Read { .. })) {
         let era = commits.partition_point(|commit| *commit <= read.snapshot());
         reads.entry((read.value(), era)).or_default().push(read);
     }

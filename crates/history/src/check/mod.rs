@@ -121,7 +121,8 @@ impl<'a> Case<'a> {
         let Operation { client, name, action, called, returned, .. } = operation;
         let verb = match action {
             Action::Get => "get",
-            Action::Put(_) => "put",
+            Action::GetLong => "long get",
+            Action::Put(_) | Action::PutLong(_) => "put",
             Action::Delete => "delete",
         };
         let [from, until] = [called, returned].map(|time| (time - self.start) as f64 / SECOND as f64);

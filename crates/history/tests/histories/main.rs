@@ -3,6 +3,7 @@
 
 mod availability;
 mod figures;
+mod long;
 mod safety;
 
 use std::collections::BTreeSet;
