@@ -8,6 +8,7 @@ mod checkpoint;
 mod head;
 mod manifest;
 mod name;
+mod packing;
 mod piece;
 
 pub use catalog::{Catalog, Fork};
@@ -15,4 +16,5 @@ pub use checkpoint::{Blob, Checkpoint, CheckpointId};
 pub use head::{Head, SnapshotId};
 pub use manifest::{Attempt, Commit, Entry, MAX_STRIPES, Manifest, Receipt, WriteId};
 pub use name::{Name, NameError};
+pub use packing::{BadPacking, Limits, MAX_EXPANSION, MAX_PARTS, Packed, Packing, Unfit};
 pub use piece::{Label, Piece, Stripe};

@@ -1,0 +1,211 @@
+//! From a document to the contents of one slot or several, and back.
+//!
+//! The writer compresses and cuts. The librarian checks the sizes and never expands anything. The reader expands only
+//! what it has verified, and never past the declared length, which is bounded by the number of slots that it fetched.
+
+use bytes::Bytes;
+use lanternfold_trust::encoding::at_most;
+use serde::{Deserialize, Serialize};
+
+/// The most slots that one document may lie in.
+pub const MAX_PARTS: usize = 16;
+
+/// One slot expands to at most this many slots' worth. It bounds the time that a reader must allow for expanding.
+pub const MAX_EXPANSION: usize = 4;
+
+/// journal/long-documents.md compares the levels.
+const LEVEL: i32 = 9;
+
+/// A document as it is stored.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Packed {
+    /// The length of the document itself.
+    length: u32,
+    compressed: bool,
+    #[serde(deserialize_with = "at_most::<MAX_PARTS, _, _>")]
+    parts: Vec<Bytes>,
+}
+
+/// How to get a document back from its parts. Each part's slot carries it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Packing {
+    /// The length of the document itself.
+    pub length: u32,
+    pub compressed: bool,
+    /// The slots that it lies in. With more than one it is a *long document*.
+    pub parts: u8,
+}
+
+/// Why a library does not take a document.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unfit {
+    #[error("the document has {bytes} bytes, and the limit is {limit}")]
+    TooLarge { bytes: u64, limit: u64 },
+    #[error("the document's parts do not agree with its declared length")]
+    Inconsistent,
+}
+
+/// What was stored and verified does not expand to the declared length. Only its writer can have caused that.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the document does not expand to its declared length; its writer is at fault")]
+pub struct BadPacking;
+
+/// The sizes of the documents that a library takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    pub slot_bytes: usize,
+    /// 1, or with long documents [`MAX_PARTS`].
+    pub parts: usize,
+}
+
+impl Limits {
+    pub fn of(roster: &lanternfold_trust::Roster) -> Self {
+        Self { slot_bytes: roster.scheme.slot_bytes, parts: if roster.long_documents { MAX_PARTS } else { 1 } }
+    }
+
+    /// The longest document. It is judged before compression, so that a person can tell beforehand what will fit.
+    pub fn document_bytes(self) -> usize {
+        self.slot_bytes * self.parts
+    }
+
+    /// The longest document that a retrieval of this many slots can bring.
+    pub fn expanded_bytes(self, slots: usize) -> usize {
+        (slots * MAX_EXPANSION * self.slot_bytes).min(self.document_bytes())
+    }
+
+    /// Whether a document of this length may be stored.
+    pub fn admit(self, bytes: u64) -> Result<(), Unfit> {
+        let limit = self.document_bytes() as u64;
+        if bytes <= limit { Ok(()) } else { Err(Unfit::TooLarge { bytes, limit }) }
+    }
+}
+
+impl Packed {
+    /// Compresses the document if that makes it shorter, and cuts it into parts. Takes up to 7 ms for each slot.
+    pub fn new(limits: Limits, document: Bytes) -> Result<Self, Unfit> {
+        limits.admit(document.len() as u64)?;
+        let (length, shorter) = (document.len(), compress(&document));
+        let (compressed, stored) = (shorter.is_some(), shorter.unwrap_or(document));
+        let count = stored.len().max(length.div_ceil(MAX_EXPANSION)).div_ceil(limits.slot_bytes).max(1);
+        // Parts of one length are seated in one stripe, so that writing them rewrites one and not several.
+        let part = |at: usize| stored.slice(stored.len() * at / count..stored.len() * (at + 1) / count);
+        Ok(Self { length: length as u32, compressed, parts: (0..count).map(part).collect() })
+    }
+
+    /// Parts as they came, which [`Self::check`] has yet to judge.
+    pub fn from_parts(length: u32, compressed: bool, parts: Vec<Bytes>) -> Self {
+        Self { length, compressed, parts }
+    }
+
+    pub fn packing(&self) -> Packing {
+        Packing { length: self.length, compressed: self.compressed, parts: self.parts.len() as u8 }
+    }
+
+    pub fn parts(&self) -> &[Bytes] {
+        &self.parts
+    }
+
+    /// All that can be told of a writer's work without expanding it.
+    pub fn check(&self, limits: Limits) -> Result<(), Unfit> {
+        let (length, stored) = (self.length as usize, self.parts.iter().map(Bytes::len).sum::<usize>());
+        limits.admit(length as u64)?;
+        let is_sound = (1..=limits.parts).contains(&self.parts.len())
+            && self.parts.iter().all(|part| part.len() <= limits.slot_bytes)
+            && length <= limits.expanded_bytes(self.parts.len())
+            && if self.compressed { stored < length } else { stored == length };
+        if is_sound { Ok(()) } else { Err(Unfit::Inconsistent) }
+    }
+}
+
+impl Packing {
+    /// The document, from its verified parts joined in order. The time this takes tells of the document.
+    pub fn unpack(self, slot_bytes: usize, stored: Vec<u8>) -> Result<Vec<u8>, BadPacking> {
+        let length = self.length as usize;
+        // The widest limits, since a reader's roster may be older than the document.
+        if length > (Limits { slot_bytes, parts: MAX_PARTS }).expanded_bytes(self.parts.into()) {
+            return Err(BadPacking);
+        }
+        let document = if self.compressed { zstd::bulk::decompress(&stored, length).ok() } else { Some(stored) };
+        document.filter(|document| document.len() == length).ok_or(BadPacking)
+    }
+}
+
+/// A length tells the document as well as its name does.
+impl std::fmt::Debug for Packing {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("Packing(..)")
+    }
+}
+
+/// `None` if it would be no shorter. The quickest level finds that out first, at a small part of the cost.
+fn compress(document: &[u8]) -> Option<Bytes> {
+    let at_level = |level| zstd::bulk::compress(document, level).ok().filter(|shorter| shorter.len() < document.len());
+    at_level(1).and_then(|_| at_level(LEVEL)).map(Bytes::from)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    const SLOT: usize = 1000;
+    const SHORT: Limits = Limits { slot_bytes: SLOT, parts: 1 };
+    const LONG: Limits = Limits { slot_bytes: SLOT, parts: MAX_PARTS };
+
+    fn noise(length: usize) -> Vec<u8> {
+        let mut bytes = vec![0; length];
+        rand::rngs::StdRng::seed_from_u64(1).fill_bytes(&mut bytes);
+        bytes
+    }
+
+    fn parts_after_round_trip(document: Vec<u8>) -> u8 {
+        let packed = Packed::new(LONG, document.clone().into()).unwrap();
+        assert_eq!(packed.check(LONG), Ok(()));
+        assert_eq!(packed.packing().unpack(SLOT, packed.parts().concat()), Ok(document));
+        packed.packing().parts
+    }
+
+    #[test]
+    fn bytes_that_do_not_compress_fill_every_slot_and_come_back() {
+        for length in (0..MAX_PARTS).flat_map(|slots| [slots * SLOT, slots * SLOT + 1, slots * SLOT + SLOT]) {
+            assert_eq!(usize::from(parts_after_round_trip(noise(length))), length.div_ceil(SLOT).max(1));
+        }
+    }
+
+    #[test]
+    fn however_well_a_document_compresses_no_slot_expands_more_than_fourfold() {
+        let parts = [1, 4 * SLOT, 4 * SLOT + 1, 16 * SLOT].map(|length| parts_after_round_trip(vec![7; length]));
+        assert_eq!(parts, [1, 1, 2, 4]);
+    }
+
+    #[test]
+    fn a_document_over_the_limit_is_refused_with_its_size_even_if_it_would_compress() {
+        let refusal = |limits, length| Packed::new(limits, vec![0; length].into()).err().unwrap().to_string();
+        assert_eq!(refusal(SHORT, 1001), "the document has 1001 bytes, and the limit is 1000");
+        assert_eq!(refusal(LONG, 16_001), "the document has 16001 bytes, and the limit is 16000");
+    }
+
+    #[test]
+    fn data_that_expands_to_another_length_than_declared_is_an_error() {
+        let bomb = zstd::bulk::compress(&vec![0; 16 << 20], 1).unwrap();
+        let honest = zstd::bulk::compress(&[0; 900], 1).unwrap();
+        for (length, stored) in [(4000, &bomb), (16 << 20, &bomb), (899, &honest), (901, &honest), (900, &noise(99))] {
+            assert_eq!(Packing { length, compressed: true, parts: 1 }.unpack(SLOT, stored.clone()), Err(BadPacking));
+        }
+    }
+
+    #[test]
+    fn parts_that_break_a_limit_are_found_out_without_expanding_them() {
+        let check = |limits, length, compressed, parts: &[usize]| {
+            Packed::from_parts(length, compressed, parts.iter().map(|&part| noise(part).into()).collect()).check(limits)
+        };
+        assert_eq!(check(LONG, 2000, false, &[1000, 1000]), Ok(()));
+        assert!(check(SHORT, 1000, false, &[500, 500]).is_err());
+        assert!(check(SHORT, 1001, true, &[10]).is_err());
+        assert!(check(LONG, 2000, false, &[1001, 999]).is_err());
+        assert!(check(LONG, 4001, true, &[10]).is_err());
+        assert!(check(LONG, 11, false, &[10]).is_err());
+        assert!(check(LONG, 0, false, &[]).is_err());
+    }
+}
