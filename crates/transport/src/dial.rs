@@ -10,12 +10,12 @@ use bytes::Bytes;
 use lanternfold_protocol::{Calls, Health, Link, Network, Outgoing, Refusal};
 use lanternfold_trust::encoding::{decode, encode};
 use lanternfold_trust::{Credential, Node, Signed, SigningKey};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::timeout;
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
-use crate::frame::{Frame, Kind};
+use crate::frame::{Batch, Frame, Kind};
 use crate::socket::{Observer, Socket, TLS_BUFFER_BYTES};
 use crate::{Traffic, tls};
 
@@ -98,8 +98,8 @@ impl Line {
         }
     }
 
-    async fn connect(self: &Arc<Self>) -> io::Result<TlsStream<BufReader<Socket<Arc<Self>>>>> {
-        let socket = Socket::buffered(self.open_socket().await?, self.clone())?;
+    async fn connect(self: &Arc<Self>) -> io::Result<TlsStream<Socket<Arc<Self>>>> {
+        let socket = Socket::new(self.open_socket().await?, self.clone())?;
         let connector = TlsConnector::from(tls::client_config(&self.dialer.key, self.node.key));
         let name = "lanternfold".try_into().expect("a valid name");
         let mut stream = timeout(Health::PATIENCE, connector.connect(name, socket)).await??;
@@ -130,23 +130,25 @@ impl Line {
         let (mut reader, writer) = tokio::io::split(stream);
         tokio::select! {
             verdict = self.receive(&mut reader) => verdict,
-            _ = self.send(BufWriter::with_capacity(16 << 10, writer)) => None,
+            _ = self.send(writer) => None,
             () = self.calls.until_silent() => None,
         }
     }
 
     async fn send(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
-        Frame::new(Kind::Hello, 0, self.dialer.hello.clone()).write(&mut writer).await?;
+        let mut batch = Batch::default();
+        batch.push(Frame::new(Kind::Hello, 0, self.dialer.hello.clone()));
         loop {
             // Whatever gathered while the last write was under way leaves together.
-            while let Some(next) = self.calls.next_to_send() {
-                let frame = match next {
+            while batch.has_room()
+                && let Some(next) = self.calls.next_to_send()
+            {
+                batch.push(match next {
                     Outgoing::Call(call, request) => Frame::new(Kind::Call, call, request),
                     Outgoing::Cancel(call) => Frame::new(Kind::Cancel, call, Bytes::new()),
-                };
-                frame.write(&mut writer).await?;
+                });
             }
-            writer.flush().await?;
+            std::mem::take(&mut batch).write(&mut writer).await?;
             self.calls.until_queued().await;
         }
     }

@@ -1,11 +1,13 @@
 //! A frame is a kind (1 byte), a call's number (8), the body's length (4) and the body. Numbers are little-endian.
 
-use std::io;
+use std::io::{self, IoSlice};
 
 use bytes::{BufMut, Bytes};
 use lanternfold_protocol::Refusal;
 use lanternfold_trust::encoding::encode;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+const HEADER_BYTES: usize = 13;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -53,19 +55,57 @@ impl Frame {
         Ok(Self::new(header.kind, header.call, header.read_body(from).await?))
     }
 
+    /// Writes this frame alone, and flushes.
     pub async fn write(&self, to: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
-        let mut header = [self.kind as u8; 13];
-        header[1..9].copy_from_slice(&self.call.to_le_bytes());
-        header[9..].copy_from_slice(&(self.body.len() as u32).to_le_bytes());
-        to.write_all(&header).await?;
-        to.write_all(&self.body).await
+        let mut batch = Batch::default();
+        batch.push(Self::new(self.kind, self.call, self.body.clone()));
+        batch.write(to).await
+    }
+}
+
+/// Frames that leave in one write. Written apart, each header would be a TLS record, a system call and a packet of its
+/// own, and would wake the other end for nothing.
+#[derive(Default)]
+pub(crate) struct Batch {
+    frames: Vec<([u8; HEADER_BYTES], Bytes)>,
+    bytes: usize,
+}
+
+impl Batch {
+    /// Past this, sharing a system call saves less than it costs to encrypt more than the cache holds.
+    const ENOUGH_BYTES: usize = 128 << 10;
+
+    pub fn has_room(&self) -> bool {
+        self.bytes < Self::ENOUGH_BYTES
+    }
+
+    pub fn push(&mut self, Frame { kind, call, body }: Frame) {
+        let mut header = [kind as u8; HEADER_BYTES];
+        header[1..9].copy_from_slice(&call.to_le_bytes());
+        header[9..].copy_from_slice(&(body.len() as u32).to_le_bytes());
+        self.bytes += HEADER_BYTES + body.len();
+        self.frames.push((header, body));
+    }
+
+    /// Writes and flushes.
+    pub async fn write(self, to: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        let mut slices: Vec<_> =
+            self.frames.iter().flat_map(|(header, body)| [IoSlice::new(header), IoSlice::new(body)]).collect();
+        let mut unwritten = &mut slices[..];
+        while !unwritten.is_empty() {
+            match to.write_vectored(unwritten).await? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                written => IoSlice::advance_slices(&mut unwritten, written),
+            }
+        }
+        to.flush().await
     }
 }
 
 impl Header {
     /// Fails with [`io::ErrorKind::InvalidData`] for an unknown kind, or a body of more than `limit` bytes.
     pub async fn read(from: &mut (impl AsyncRead + Unpin), limit: usize) -> io::Result<Self> {
-        let mut header = [0; 13];
+        let mut header = [0; HEADER_BYTES];
         from.read_exact(&mut header).await?;
         let [kind, call @ .., a, b, c, d] = header;
         let kinds = [Kind::Hello, Kind::Call, Kind::Cancel, Kind::Reply, Kind::Refusal, Kind::Beat];

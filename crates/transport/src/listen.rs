@@ -13,14 +13,14 @@ use lanternfold_protocol::{Door, Guest, Health, Refusal, Reservation};
 use lanternfold_trust::SigningKey;
 use lanternfold_trust::encoding::{decode, encode};
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
-use crate::frame::{Frame, Header, Kind};
+use crate::frame::{Batch, Frame, Header, Kind};
 use crate::socket::{Observer, Socket, TLS_BUFFER_BYTES};
 use crate::tls;
 
@@ -29,7 +29,7 @@ use crate::tls;
 const UNKNOWN_LIMIT: usize = 512;
 const GREETING_LIMIT: Duration = Duration::from_secs(5);
 const HELLO_BYTES: usize = 4096;
-/// How long one frame may take to leave.
+/// How long one batch of frames may take to leave.
 const WRITE_LIMIT: Duration = Duration::from_secs(30);
 /// How long a connection may go without a frame beginning.
 const IDLE_LIMIT: Duration = Duration::from_secs(300);
@@ -88,7 +88,7 @@ pub async fn serve(listener: TcpListener, key: &SigningKey, door: Arc<Door>, sto
     _ = timeout(DRAIN_LIMIT, stopping.closed()).await;
 }
 
-type Stream = TlsStream<BufReader<Socket<Arc<Session>>>>;
+type Stream = TlsStream<Socket<Arc<Session>>>;
 
 async fn greet(
     stream: TcpStream,
@@ -96,7 +96,7 @@ async fn greet(
     door: &Arc<Door>,
     session: Arc<Session>,
 ) -> io::Result<(Stream, Guest)> {
-    let mut stream = acceptor.accept(Socket::buffered(stream, session)?).await?;
+    let mut stream = acceptor.accept(Socket::new(stream, session)?).await?;
     stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES));
     let key = stream.get_ref().1.peer_certificates().and_then(|keys| tls::key_of(keys.first()?));
     let hello = Frame::read(&mut stream, HELLO_BYTES).await?;
@@ -108,7 +108,6 @@ async fn greet(
         Ok(guest) => Ok((stream, guest)),
         Err(refusal) => {
             Frame::new(Kind::Refusal, 0, encode(&refusal)).write(&mut stream).await?;
-            stream.flush().await?;
             // Closing with calls unread would reset the connection, and the reason could be lost with it.
             tokio::io::copy(&mut stream, &mut tokio::io::sink()).await?;
             Err(io::ErrorKind::PermissionDenied.into())
@@ -133,7 +132,7 @@ impl Session {
         let (replies, outgoing) = mpsc::channel(64);
         let stopped = tokio::try_join!(
             self.receive(&mut reader, Arc::new(guest), replies, stopping.clone()),
-            self.send(BufWriter::with_capacity(16 << 10, writer), outgoing)
+            self.send(writer, outgoing)
         );
         self.running.lock().drain().for_each(|(_, task)| task.abort());
         if stopped.is_ok() {
@@ -215,7 +214,7 @@ impl Session {
         mut outgoing: mpsc::Receiver<Outgoing>,
     ) -> io::Result<()> {
         loop {
-            let (frame, _reservation) = tokio::select! {
+            let first = tokio::select! {
                 biased;
                 next = outgoing.recv() => match next {
                     Some(next) => next,
@@ -223,11 +222,14 @@ impl Session {
                 },
                 () = self.until_beat_is_due() => (Frame::new(Kind::Beat, 0, Bytes::new()), None),
             };
-            self.owes_beat.store(false, Relaxed);
-            timeout(WRITE_LIMIT, frame.write(&mut writer)).await??;
-            if outgoing.is_empty() {
-                timeout(WRITE_LIMIT, writer.flush()).await??;
+            let (mut batch, mut reservations, mut next) = (Batch::default(), Vec::new(), Some(first));
+            while let Some((frame, reservation)) = next {
+                batch.push(frame);
+                reservations.push(reservation);
+                next = batch.has_room().then(|| outgoing.try_recv().ok()).flatten();
             }
+            self.owes_beat.store(false, Relaxed);
+            timeout(WRITE_LIMIT, batch.write(&mut writer)).await??;
         }
     }
 

@@ -1,15 +1,26 @@
-//! A TCP socket that tells what passes through it.
+//! A TCP socket that reads ahead of TLS, and tells what passes through it.
 
+use std::cell::Cell;
 use std::io::{self, IoSlice};
+use std::ops::Range;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
-use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 /// Enough for a whole answer or fold to leave in one system call.
 pub(crate) const TLS_BUFFER_BYTES: usize = 320 << 10;
+
+/// TLS would read 4 KiB at a time, which is 22 system calls for an answer of 87 KB.
+const READ_BYTES: usize = 96 << 10;
+
+thread_local! {
+    /// Sockets borrow their read buffer only until TLS has taken its bytes. So a thread's sockets mostly share one,
+    /// which stays in the processor's cache, and an idle connection holds none.
+    static SPARE_BUFFER: Cell<Option<Box<[u8]>>> = const { Cell::new(None) };
+}
 
 /// Bytes counted at the sockets, TLS included.
 #[derive(Debug, Default)]
@@ -33,25 +44,49 @@ pub(crate) trait Observer: Unpin {
     fn sent(&self, _bytes: usize) {}
 }
 
+/// A buffer, and the part of it that TLS has yet to take.
+type ReadAhead = (Box<[u8]>, Range<usize>);
+
 pub(crate) struct Socket<O> {
     stream: TcpStream,
     observer: O,
+    read_ahead: Option<ReadAhead>,
 }
 
 impl<O: Observer> Socket<O> {
-    /// TLS would read 4 KiB at a time, which is 22 system calls for one answer.
-    pub fn buffered(stream: TcpStream, observer: O) -> io::Result<BufReader<Self>> {
+    pub fn new(stream: TcpStream, observer: O) -> io::Result<Self> {
         stream.set_nodelay(true)?;
-        Ok(BufReader::with_capacity(96 << 10, Self { stream, observer }))
+        Ok(Self { stream, observer, read_ahead: None })
+    }
+
+    /// The next bytes from the system, or none at the end of the stream.
+    fn poll_receive(&mut self, cx: &mut Context) -> Poll<io::Result<ReadAhead>> {
+        let mut buffer = SPARE_BUFFER.take().unwrap_or_else(|| vec![0; READ_BYTES].into());
+        let mut space = ReadBuf::new(&mut buffer);
+        let outcome = Pin::new(&mut self.stream).poll_read(cx, &mut space);
+        let length = space.filled().len();
+        if length == 0 {
+            SPARE_BUFFER.set(Some(buffer));
+            return outcome.map_ok(|()| Default::default());
+        }
+        self.observer.received(length);
+        Poll::Ready(Ok((buffer, 0..length)))
     }
 }
 
 impl<O: Observer> AsyncRead for Socket<O> {
-    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
-        if buffer.filled().len() > before {
-            self.observer.received(buffer.filled().len() - before);
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, wanted: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let (buffer, mut unread) = match self.read_ahead.take() {
+            Some(read_ahead) => read_ahead,
+            None => ready!(self.poll_receive(cx))?,
+        };
+        let length = unread.len().min(wanted.remaining());
+        wanted.put_slice(&buffer[unread.start..][..length]);
+        unread.start += length;
+        if !unread.is_empty() {
+            self.read_ahead = Some((buffer, unread));
+        } else if !buffer.is_empty() {
+            SPARE_BUFFER.set(Some(buffer));
         }
         Poll::Ready(Ok(()))
     }
