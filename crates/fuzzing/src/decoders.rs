@@ -55,7 +55,7 @@ pub fn message(input: &[u8]) {
     round_trip::<Refusal>(input);
     round_trip::<Request>(input);
     round_trip::<Option<Signed<Credential>>>(input);
-    _ = Request::decode_from(Role::Reader, input);
+    _ = Request::decode_from(Role::Reader, &input.to_vec().into());
 }
 
 pub fn files() -> Vec<Vec<u8>> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanternfold_trust::Node;
-use lanternfold_trust::encoding::{decode, encode};
+use lanternfold_trust::encoding::{decode_sharing, encode};
 
 use crate::Refusal;
 use crate::messages::Call;
@@ -65,7 +65,7 @@ impl Peer {
     pub async fn call<C: Call>(&self, call: C) -> Result<C::Reply, Refusal> {
         let request = encode(&call.into());
         let reply = self.link.get_or_init(|| self.network.link(&self.node)).call(request.into()).await?;
-        Ok(decode(&reply)?)
+        Ok(decode_sharing(&reply)?)
     }
 
     pub fn health(&self) -> Health {

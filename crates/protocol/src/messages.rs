@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use lanternfold_catalog::{CheckpointId, Head, Name, Piece, Receipt, SnapshotId, WriteId};
 use lanternfold_scheme::Query;
-use lanternfold_trust::encoding::{at_most, decode, decode_start, encode};
+use lanternfold_trust::encoding::{at_most, decode_sharing, decode_start, encode, shared, shared_list};
 use lanternfold_trust::{Digest, Mask, MaskNonce, PublicKey, Role, Roster, Signature, Signed, Statement};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -26,7 +26,7 @@ macro_rules! requests {
 
         impl Request {
             /// Decodes a request that `role` may send. Of any other, only the kind is read.
-            pub fn decode_from(role: Role, bytes: &[u8]) -> Result<Self, Refusal> {
+            pub fn decode_from(role: Role, bytes: &Bytes) -> Result<Self, Refusal> {
                 use Role::*;
                 #[derive(Debug, Deserialize)]
                 enum Kind { $($name,)* }
@@ -34,7 +34,7 @@ macro_rules! requests {
                 if !match kind { $(Kind::$name => matches!(role, $roles),)* } {
                     return Err(Refusal::Denied(format!("a {role} may not send {kind:?}")));
                 }
-                Ok(decode(bytes)?)
+                Ok(decode_sharing(bytes)?)
             }
 
             pub fn name(&self) -> &'static str {
@@ -205,6 +205,7 @@ impl Ask {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Answer {
     pub nonce: MaskNonce,
+    #[serde(deserialize_with = "shared")]
     pub masked: Bytes,
 }
 
@@ -307,7 +308,7 @@ impl Pinned {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Retrieve {
     pub head: Head,
-    #[serde(deserialize_with = "at_most::<256, _, _>")]
+    #[serde(deserialize_with = "shared_list::<256, _>")]
     pub sealed: Vec<Bytes>,
 }
 
@@ -319,5 +320,6 @@ pub struct Folds(#[serde(deserialize_with = "at_most::<64, _, _>")] pub Vec<Fold
 pub struct Fold {
     #[serde(deserialize_with = "at_most::<256, _, _>")]
     pub answered: Vec<(usize, MaskNonce)>,
+    #[serde(deserialize_with = "shared")]
     pub masked: Bytes,
 }

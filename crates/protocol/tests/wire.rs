@@ -57,17 +57,17 @@ fn replies_and_refusals_keep_their_bytes() {
 
 #[test]
 fn a_request_that_the_role_may_not_send_is_refused_unread() {
-    assert!(matches!(Request::decode_from(Role::Reader, &bytes("08 ff*9")), Err(Refusal::Denied(_))));
+    assert!(matches!(Request::decode_from(Role::Reader, &bytes("08 ff*9").into()), Err(Refusal::Denied(_))));
     // The same kind, spelled with a needless second byte.
-    assert!(matches!(Request::decode_from(Role::Reader, &bytes("8800 00 00")), Err(Refusal::Denied(_))));
-    assert!(matches!(Request::decode_from(Role::Librarian, &bytes("08 ff*9")), Err(Refusal::Malformed)));
+    assert!(matches!(Request::decode_from(Role::Reader, &bytes("8800 00 00").into()), Err(Refusal::Denied(_))));
+    assert!(matches!(Request::decode_from(Role::Librarian, &bytes("08 ff*9").into()), Err(Refusal::Malformed)));
 }
 
 #[test]
 fn a_list_of_a_million_empty_items_is_refused() {
     assert!(decode::<Page>(&encode(&vec![Bytes::new(); 1_000_000])).is_err());
-    assert!(Request::decode_from(Role::Librarian, &bytes("08 00 01 00*6")).is_ok());
-    assert!(Request::decode_from(Role::Librarian, &bytes("08 00 c0843d 00*6000000")).is_err());
+    assert!(Request::decode_from(Role::Librarian, &bytes("08 00 01 00*6").into()).is_ok());
+    assert!(Request::decode_from(Role::Librarian, &bytes("08 00 c0843d 00*6000000").into()).is_err());
 }
 
 #[test]

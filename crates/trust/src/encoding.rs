@@ -1,7 +1,9 @@
 //! The one binary encoding of everything that is signed, hashed, stored or sent.
 
+use std::cell::RefCell;
 use std::marker::PhantomData;
 
+use bytes::Bytes;
 use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -26,6 +28,37 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
         Ok((value, [])) => Ok(value),
         _ => Err(Malformed),
     }
+}
+
+thread_local! {
+    /// The message that [`decode_sharing`] is decoding. Serde has no way to hand it to a field.
+    static MESSAGE: RefCell<Bytes> = const { RefCell::new(Bytes::new()) };
+}
+
+/// As [`decode`], but fields marked [`shared`] point into `message` rather than copy from it.
+pub fn decode_sharing<T: DeserializeOwned>(message: &Bytes) -> Result<T, Malformed> {
+    let outer = MESSAGE.replace(message.clone());
+    let value = decode(message);
+    MESSAGE.set(outer);
+    value
+}
+
+/// Serde for bytes that are the bulk of their message. They keep all of the message in memory for as long as they
+/// live, so this is not for anything that is cached.
+pub fn shared<'de, D: Deserializer<'de>>(from: D) -> Result<Bytes, D::Error> {
+    let field = <&[u8]>::deserialize(from)?;
+    MESSAGE.with_borrow(|message| match message.as_ptr_range().contains(&field.as_ptr()) {
+        true => Ok(message.slice_ref(field)),
+        false => Ok(Bytes::copy_from_slice(field)),
+    })
+}
+
+/// Serde for a list of [`at_most`] `N` strings of [`shared`] bytes.
+pub fn shared_list<'de, const N: usize, D: Deserializer<'de>>(from: D) -> Result<Vec<Bytes>, D::Error> {
+    #[derive(Deserialize)]
+    struct Item(#[serde(deserialize_with = "shared")] Bytes);
+
+    Ok(at_most::<N, Item, D>(from)?.into_iter().map(|Item(bytes)| bytes).collect())
 }
 
 /// Decodes the value that `bytes` begin with.

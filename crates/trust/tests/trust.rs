@@ -1,5 +1,6 @@
+use bytes::Bytes;
 use lanternfold_scheme::{Query, Scheme};
-use lanternfold_trust::encoding::{decode, encode};
+use lanternfold_trust::encoding::{decode, decode_sharing, encode, shared_list};
 use lanternfold_trust::*;
 use serde::{Deserialize, Serialize};
 
@@ -157,4 +158,26 @@ fn the_format_of_a_credential_stays_as_it_is() {
     assert_eq!(statement, fields);
     let verifier = aws_lc_rs::signature::UnparsedPublicKey::new(&aws_lc_rs::signature::ED25519, tenant().public().0);
     verifier.verify(&[&[24][..], b"lanternfold credential 1", &fields].concat(), signature).unwrap();
+}
+
+#[test]
+fn shared_fields_point_into_their_message_and_are_copied_from_anything_else() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Message {
+        #[serde(deserialize_with = "shared_list::<3, _>")]
+        bulk: Vec<Bytes>,
+        kept: Bytes,
+    }
+    let message = Message { bulk: vec!["one".into(), Bytes::new(), "three".into()], kept: "four".into() };
+    let bytes = Bytes::from(encode(&message));
+    let is_inside = |field: &Bytes| bytes.as_ptr_range().contains(&field.as_ptr());
+    let (sharing, copied): (Message, Message) = (decode_sharing(&bytes).unwrap(), decode(&bytes).unwrap());
+    assert!(sharing == message && copied == message);
+    assert!(is_inside(&sharing.bulk[0]) && is_inside(&sharing.bulk[2]));
+    assert!(!is_inside(&sharing.kept) && !is_inside(&copied.bulk[0]));
+    drop(sharing);
+    assert!(bytes.is_unique());
+
+    let too_many = Message { bulk: vec![Bytes::new(); 4], ..message };
+    assert!(decode_sharing::<Message>(&encode(&too_many).into()).is_err());
 }
