@@ -4,7 +4,7 @@ use bytes::Bytes;
 use lanternfold_catalog::{CheckpointId, Head, Name, Piece, Receipt, SnapshotId, WriteId};
 use lanternfold_scheme::Query;
 use lanternfold_trust::encoding::{at_most, decode_sharing, decode_start, encode, shared, shared_list};
-use lanternfold_trust::{Digest, Mask, MaskNonce, PublicKey, Role, Roster, Signature, Signed, Statement};
+use lanternfold_trust::{Digest, Mask, MaskNonce, PublicKey, Role, Roster, Sealer, Signature, Signed, Statement};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -189,8 +189,13 @@ impl Ask {
 
     /// Seals each share's query, and returns the masks that their answers will wear.
     pub fn seal(fleet: &Fleet, snapshot: SnapshotId, queries: Vec<Query>) -> Result<(Vec<Bytes>, Vec<Mask>), Refusal> {
+        let mut sealer = Sealer::generate();
         let seal = |(share, query): (usize, Query)| {
-            Ok(fleet.roster.shares[share].sealing_key.seal(&Self::context(&fleet.library, share, snapshot), query)?)
+            Ok(sealer.seal(
+                &fleet.roster.shares[share].sealing_key,
+                &Self::context(&fleet.library, share, snapshot),
+                query,
+            )?)
         };
         queries.into_iter().enumerate().map(seal).collect()
     }

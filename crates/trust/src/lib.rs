@@ -4,6 +4,7 @@
 mod credential;
 mod digest;
 pub mod encoding;
+mod hpke;
 mod keys;
 mod roster;
 mod sealing;
@@ -12,4 +13,4 @@ pub use credential::{Credential, Profile, ProfileError, Role, unix_seconds};
 pub use digest::Digest;
 pub use keys::{Forged, PublicKey, Signature, Signed, SigningKey, Statement};
 pub use roster::{Cell, Node, Roster, RosterError, Share};
-pub use sealing::{Mask, MaskNonce, OpeningKey, SealingKey};
+pub use sealing::{Mask, MaskNonce, OpeningKey, Sealer, SealingKey};
