@@ -6,10 +6,16 @@
 //! reader, who knows the seat, can [unfold](Scheme::unfold) that.
 
 mod code;
+mod correct;
 mod decode;
 mod linear;
+mod locate;
+mod probe;
 mod query;
 mod settings;
 
+pub use correct::{Corrected, OfWidth};
+pub use locate::{Fingerprint, Fingerprinter};
+pub use probe::Fingerprints;
 pub use query::{Query, QueryLengthError, Slot};
 pub use settings::{Scheme, Settings, SettingsError};

@@ -31,7 +31,9 @@ impl Scheme {
     }
 
     pub fn stripe_and_seat(&self, slot: Slot) -> (usize, usize) {
-        (slot.0 as usize / self.seats, slot.0 as usize % self.seats)
+        // In 64 bits, the compiler would skip the division for the slots of the first stripe.
+        let seats = self.seats as u32;
+        ((slot.0 / seats) as usize, (slot.0 % seats) as usize)
     }
 
     /// The length of one share's query over `stripes` stripes.

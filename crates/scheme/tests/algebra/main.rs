@@ -1,6 +1,7 @@
 //! The scheme against known answers, and against what it promises for any library, target and set of servers.
 
 mod known_answers;
+mod probes;
 mod properties;
 mod settings;
 

@@ -11,7 +11,7 @@ use crate::{STRIPES, alpha, beta, schemes, vanishing};
 const LIARS: [usize; 4] = [3, 11, 20, 31];
 
 /// What each liar adds to the last byte of its answer, which for these documents is filler in the last lanes.
-type Damage = [u8; 4];
+pub type Damage = [u8; 4];
 
 #[test]
 fn damage_crafted_for_one_seat_spoils_every_seat_or_none() {
@@ -67,7 +67,7 @@ fn crafted(scheme: &Scheme, seat: usize, answering: usize) -> [Damage; 5] {
 }
 
 /// Damage under which the first `fooled` answers look consistent to a reader of `seat`.
-fn disguised_as_poles(seat: usize, lanes: usize, fooled: usize) -> Damage {
+pub fn disguised_as_poles(seat: usize, lanes: usize, fooled: usize) -> Damage {
     LIARS.map(|liar| mul(zero_at_honest(liar, fooled), inv(vanishing(alpha(liar), (0..lanes).map(|l| beta(seat, l))))))
 }
 
@@ -75,15 +75,15 @@ fn zero_at_honest(liar: usize, among: usize) -> u8 {
     vanishing(alpha(liar), (0..among).filter(|share| !LIARS.contains(share)).map(alpha))
 }
 
-struct Retrieval {
+pub struct Retrieval {
     scheme: Scheme,
-    slot: Slot,
+    pub slot: Slot,
     document: Vec<u8>,
     answers: Vec<Vec<u8>>,
 }
 
 impl Retrieval {
-    fn of_every_seat(scheme: &Scheme) -> Vec<Self> {
+    pub fn of_every_seat(scheme: &Scheme) -> Vec<Self> {
         let (mut rng, width) = (StdRng::seed_from_u64(0), scheme.answer_bytes());
         let documents: Vec<Vec<u8>> =
             (0..STRIPES * scheme.seats).map(|_| (0..scheme.slot_bytes).map(|_| rng.random()).collect()).collect();
@@ -106,7 +106,7 @@ impl Retrieval {
         (0..scheme.seats).map(retrieval).collect()
     }
 
-    fn damaged(&self, answering: usize, damage: Damage) -> Vec<(usize, Vec<u8>)> {
+    pub fn damaged(&self, answering: usize, damage: Damage) -> Vec<(usize, Vec<u8>)> {
         let mut answers: Vec<_> = self.answers[..answering].iter().cloned().enumerate().collect();
         for (liar, error) in LIARS.into_iter().zip(damage) {
             *answers[liar].1.last_mut().unwrap() ^= error;

@@ -2,6 +2,7 @@
 
 mod coalitions;
 mod liars;
+mod work;
 
 use lanternfold_field::mul;
 use lanternfold_scheme::{Scheme, Settings};
