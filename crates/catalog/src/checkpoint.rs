@@ -1,7 +1,7 @@
 //! A whole snapshot in one run of bytes that is searched where it lies, never parsed whole.
 //!
 //! After a format byte and the length of the [`Summary`] comes that, and then the entries in name order, as columns
-//! (which compress better than rows): slots, lengths, the ends of the names, hashes, names.
+//! (which compress better than rows): slots, lengths, the ends of the names, names.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Entry, Receipt, SnapshotId, Stripe, WriteId};
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 /// A checkpoint's snapshot number, and the hash of the blob that lists its other blobs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -52,17 +52,16 @@ pub struct Blob {
 
 impl Checkpoint {
     pub(crate) fn build<'a>(summary: &Summary, entries: impl Iterator<Item = (&'a str, Entry)>) -> Self {
-        let [mut slots, mut lengths, mut ends, mut digests, mut names] = [const { Vec::new() }; 5];
+        let [mut slots, mut lengths, mut ends, mut names] = [const { Vec::new() }; 4];
         for (name, entry) in entries {
             names.extend_from_slice(name.as_bytes());
             slots.extend(entry.slot.0.to_le_bytes());
             lengths.extend(entry.length.to_le_bytes());
             ends.extend((names.len() as u32).to_le_bytes());
-            digests.extend(entry.digest.0);
         }
         let header = encode(&(summary, slots.len() as u32 / 4));
-        let parts: [&[u8]; 8] =
-            [&[FORMAT], &(header.len() as u32).to_le_bytes(), &header, &slots, &lengths, &ends, &digests, &names];
+        let parts: [&[u8]; 7] =
+            [&[FORMAT], &(header.len() as u32).to_le_bytes(), &header, &slots, &lengths, &ends, &names];
         Self::parse(parts.concat().into()).expect("a checkpoint just built parses")
     }
 
@@ -70,7 +69,7 @@ impl Checkpoint {
         let (length, rest) = bytes.strip_prefix(&[FORMAT]).and_then(<[u8]>::split_first_chunk).ok_or(Malformed)?;
         let (header, columns) = rest.split_at_checked(u32::from_le_bytes(*length) as usize).ok_or(Malformed)?;
         let (summary, count): (Summary, u32) = decode(header)?;
-        if columns.len() / 44 < count as usize {
+        if columns.len() / 12 < count as usize {
             return Err(Malformed);
         }
         Ok(Self { summary: Arc::new(summary), count: count as usize, columns: bytes.len() - columns.len(), bytes })
@@ -118,13 +117,12 @@ impl Checkpoint {
 
     pub(crate) fn name(&self, at: usize) -> &str {
         let start = at.checked_sub(1).map_or(0, |before| self.number(2, before));
-        let name = self.bytes[self.columns + 44 * self.count..].get(start as usize..self.number(2, at) as usize);
+        let name = self.bytes[self.columns + 12 * self.count..].get(start as usize..self.number(2, at) as usize);
         name.and_then(|name| str::from_utf8(name).ok()).unwrap_or_default()
     }
 
     pub(crate) fn entry(&self, at: usize) -> Entry {
-        let digest = Digest(self.bytes[self.columns + 12 * self.count..].as_chunks().0[at]);
-        Entry { slot: Slot(self.number(0, at)), length: self.number(1, at), digest }
+        Entry { slot: Slot(self.number(0, at)), length: self.number(1, at) }
     }
 
     fn number(&self, column: usize, at: usize) -> u32 {

@@ -1,20 +1,24 @@
 //! What a library holds at each snapshot, and the chain of hashes that proves it.
 //!
 //! A [`Head`] is a signature on a [`Manifest`], which holds one commit's changes and names its parent and a
-//! [`Checkpoint`]. Those give the [`Catalog`], whose entries verify documents and whose stripes verify [`Piece`]s.
+//! [`Checkpoint`]. Those give the [`Catalog`], whose stripes verify [`Piece`]s and [`Seated`] documents.
 
 mod catalog;
 mod checkpoint;
 mod head;
+mod index;
 mod manifest;
 mod name;
 mod packing;
 mod piece;
+mod seat;
 
 pub use catalog::{Catalog, Fork};
 pub use checkpoint::{Blob, Checkpoint, CheckpointId};
 pub use head::{Head, SnapshotId};
+pub use index::{Found, Index};
 pub use manifest::{Attempt, Commit, Entry, MAX_STRIPES, Manifest, Receipt, WriteId};
-pub use name::{Name, NameError};
+pub use name::{Name, NameError, NameKey};
 pub use packing::{BadPacking, Limits, MAX_EXPANSION, MAX_PARTS, Packed, Packing, Unfit};
 pub use piece::{Label, Piece, Stripe};
+pub use seat::{Place, Seated};

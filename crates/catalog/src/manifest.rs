@@ -1,7 +1,7 @@
 //! One commit's changes.
 
 use bytes::Bytes;
-use lanternfold_scheme::{Scheme, Slot};
+use lanternfold_scheme::Slot;
 use lanternfold_trust::Digest;
 use lanternfold_trust::encoding::{Malformed, decode, encode_after};
 use serde::{Deserialize, Serialize};
@@ -11,7 +11,7 @@ use crate::{CheckpointId, Name, SnapshotId, Stripe};
 /// 25 million documents at 24 to a stripe.
 pub const MAX_STRIPES: u32 = 1 << 20;
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 /// A [`Commit`] with the bytes that its hash is of.
 #[derive(Debug)]
@@ -35,6 +35,8 @@ pub struct Commit {
     pub stripe_count: u32,
     /// `None` deletes.
     pub names: Vec<(Name, Option<Entry>)>,
+    /// Where those names lay before, which a reader cannot quickly tell from its index.
+    pub vacated: Vec<Slot>,
     /// `None` is a stripe with no documents left.
     pub stripes: Vec<(u32, Option<Stripe>)>,
     /// The writes that this commit applies, and whether each one's name existed before it.
@@ -49,13 +51,11 @@ pub struct Attempt {
     pub count: u64,
 }
 
-/// Where a document lies, and how to recognise it.
+/// Where a document lies.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub slot: Slot,
     pub length: u32,
-    /// Of the document and its zero padding, so that one check covers every decoded byte in the same time.
-    pub digest: Digest,
 }
 
 /// Drawn at random by a writer, and the same in every retry.
@@ -120,16 +120,7 @@ impl std::ops::Deref for Manifest {
     }
 }
 
-impl Entry {
-    pub fn new(scheme: &Scheme, slot: Slot, document: &[u8]) -> Self {
-        static ZEROS: [u8; 4096] = [0; 4096];
-        let padding = scheme.padded_bytes() - document.len();
-        let zeros = (0..padding).step_by(ZEROS.len()).map(|at| &ZEROS[..ZEROS.len().min(padding - at)]);
-        Self { slot, length: document.len() as u32, digest: Digest::of_parts([document].into_iter().chain(zeros)) }
-    }
-}
-
-/// A length or a hash tells the document as well as its name does.
+/// A slot or a length tells the document as well as its name does.
 impl std::fmt::Debug for Entry {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         f.write_str("Entry(..)")

@@ -1,6 +1,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+use lanternfold_trust::Digest;
 use serde::{Deserialize, Serialize};
 
 /// A document's name: 1 to 1,024 bytes of Unicode with no control characters. It is not a path.
@@ -9,6 +10,10 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Name(Arc<str>);
+
+/// The SHA-256 of a name, which stands for it in work that must take the same time for every name. It is as secret.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct NameKey(pub(crate) Digest);
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NameError {
@@ -34,6 +39,22 @@ impl Name {
 
     pub fn as_str(&self) -> &str {
         &self.0
+    }
+
+    pub fn key(&self) -> NameKey {
+        NameKey::of(&self.0)
+    }
+}
+
+impl NameKey {
+    pub fn of(name: &str) -> Self {
+        Self(Digest::of(name.as_bytes()))
+    }
+
+    /// What the index holds of it: the first 8 bytes, little-endian, with the lowest bit set so that it is never 0.
+    /// No two documents of a snapshot share one.
+    pub fn short(&self) -> u64 {
+        u64::from_le_bytes(*self.0.0.first_chunk().expect("a digest has 32 bytes")) | 1
     }
 }
 

@@ -15,6 +15,8 @@ use crate::Attempt;
 pub struct Stripe {
     /// Bytes in each lane of each piece.
     pub width: u32,
+    /// The root of the hash tree over its seats, against which readers verify documents.
+    pub digest: Digest,
     /// For each slice, the hash of the label on its pieces.
     pub roots: Arc<[Digest]>,
 }
@@ -46,16 +48,17 @@ impl Label {
 }
 
 impl Piece {
-    /// Every share's piece of one slice of a new version of stripe `number`.
+    /// Every share's piece of one slice of a new version of stripe `number`, from its seats as they are
+    /// [laid out](crate::Seated::lay_out).
     pub fn encode(
         scheme: &Scheme,
         attempt: Attempt,
         number: u32,
         slice: usize,
         width: u32,
-        documents: &[&[u8]],
+        seats: &[Vec<u8>],
     ) -> Vec<Self> {
-        let coded = scheme.encode(documents, slice, width as usize);
+        let coded = scheme.encode(&seats.iter().map(Vec::as_slice).collect::<Vec<_>>(), slice, width as usize);
         let pieces = coded.iter().map(|data| Digest::of_piece(data)).collect();
         let label = Label { attempt, stripe: number, slice: slice as u32, pieces };
         coded.into_iter().map(|data| Self { label: label.clone(), data: data.into() }).collect()

@@ -15,11 +15,11 @@ fn name(text: &str) -> Name {
 }
 
 fn entry(number: u32) -> Entry {
-    Entry { slot: Slot(number), length: number / 2, digest: Digest([number as u8; 32]) }
+    Entry { slot: Slot(number), length: number / 2 }
 }
 
 fn stripe(number: u32) -> Stripe {
-    Stripe { width: number, roots: [Digest([number as u8; 32])].into() }
+    Stripe { width: number, digest: Digest([0xee; 32]), roots: [Digest([number as u8; 32])].into() }
 }
 
 fn after(catalog: &Catalog, commit: Commit) -> Manifest {
@@ -115,7 +115,7 @@ fn a_catalog_never_claims_to_remember_a_write_that_it_has_forgotten() {
 
 #[test]
 fn a_large_checkpoint_comes_back_from_its_blobs_and_a_damaged_blob_does_not_open() {
-    let entries = (0..50_000).map(|at| (name(&format!("doc-{at}")), entry(at))).collect();
+    let entries = (0..100_000).map(|at| (name(&format!("doc-{at}")), entry(at))).collect();
     let checkpoint = Catalog::founding(entries, vec![stripe(1)]);
     let (id, blobs) = checkpoint.to_blobs();
     let open = |digest| blobs.iter().find(|blob| blob.digest == digest).unwrap().open().unwrap();
@@ -142,23 +142,15 @@ fn a_blob_that_is_padded_past_the_limit_does_not_open() {
 
 #[test]
 fn a_piece_proves_its_share_and_its_stripe() {
-    let (scheme, documents) = (Scheme::default(), [[&b"a ruling"[..], b"a brief"]; 12].concat());
+    let (scheme, documents) = (
+        Scheme::default(),
+        [b"a ruling".to_vec(), b"a brief".to_vec()].into_iter().cycle().take(24).collect::<Vec<_>>(),
+    );
     let encode = |number| Piece::encode(&scheme, Attempt::default(), number, 0, 64, &documents);
     let (pieces, root) = (encode(0), encode(0)[0].label.root());
     assert!(pieces.iter().enumerate().all(|(share, piece)| piece.is(&root, share)));
     assert!(!pieces[0].is(&root, 7) && !pieces[0].is(&root, usize::MAX) && !encode(1)[0].is(&root, 0));
     assert!(!Piece { data: pieces[0].data.slice(1..), ..pieces[0].clone() }.is(&root, 0));
-}
-
-#[test]
-fn an_entry_hashes_the_document_with_all_of_its_padding() {
-    let scheme = Scheme::default();
-    for length in [0, 1, 4096, 100_001, scheme.slot_bytes] {
-        let mut padded = vec![7; length];
-        let entry = Entry::new(&scheme, Slot(0), &padded);
-        padded.resize(scheme.padded_bytes(), 0);
-        assert_eq!(entry.digest, Digest::of(&padded));
-    }
 }
 
 #[test]
@@ -178,6 +170,7 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         roster: 7,
         stripe_count: 1,
         names: vec![(name("a"), Some(entry(0xee))), (name("b"), None)],
+        vacated: vec![Slot(9)],
         stripes: vec![(0, Some(stripe(0x55)))],
         writes: vec![(WriteId([0xdd; 16]), true)],
         ..Commit::default()
@@ -186,23 +179,24 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
     let write = "dd".repeat(16);
     let bytes = |fields: &[&str]| Bytes::from(hex::decode(fields.concat().replace(' ', "")).unwrap());
     assert_eq!(manifest.bytes(), &bytes(&[
-        "01",                                  // format
+        "02",                                  // format
         "01", &zeros,                          // number and parent
         "05 06 07",                            // attempt and roster
         "00", &zeros, "00 00 00",              // checkpoint, and those before it
         "01",                                  // stripe count
-        "02 01 61 01 ee01 77", &digest,        // two names: "a" with its slot, length and hash,
+        "02 01 61 01 ee01 77",                 // two names: "a" with its slot and length,
         "01 62 00",                            // and "b" deleted
-        "01 00 01 55 01", &root,               // one stripe: its number, width and one root
+        "01 09",                               // one slot vacated
+        "01 00 01 55", &digest, "01", &root,   // one stripe: its number, width, digest and one root
         "01", &write, "01",                    // one write, whose name existed
     ]));
     catalog.apply(&manifest).unwrap();
     assert_eq!(catalog.to_checkpoint().bytes(), &bytes(&[
-        "01 5a000000",                                // format, and the summary's length
+        "02 7a000000",                                // format, and the summary's length
         "01", &manifest.id().manifest.to_string(),    // snapshot
-        "01 01 55 01", &root,                         // stripes
+        "01 01 55", &digest, "01", &root,             // stripes
         "01", &write, "01 01 00",                     // receipts, and none forgotten
         "01",                                         // one name
-        "ee000000 77000000 01000000", &digest, "61",  // slots, lengths, ends, hashes, names
+        "ee000000 77000000 01000000 61",              // slots, lengths, ends, names
     ]));
 }

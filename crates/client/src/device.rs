@@ -4,13 +4,12 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternfold_catalog::{Fork, Head, Name};
+use lanternfold_catalog::{Fork, Head, Name, NameKey};
 use lanternfold_gather::quorum::any_of;
 use lanternfold_protocol::{Health, Refusal, offload};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::mirror::Lookup;
 use crate::retrieval::Target;
 use crate::route::Route;
 use crate::state::State;
@@ -18,8 +17,6 @@ use crate::{Delivery, Error, Shared};
 
 /// After catching up for longer than this, the pin is old enough to be worth making again.
 const LONG_CATCH_UP: Duration = Duration::from_secs(2);
-/// A lookup that had to wait for the catalog hides in a pause at least this long, whose end was set before it began.
-const LOOKUP_COVER: Duration = Duration::from_millis(2);
 /// Fetching up to this many commits is part of any retrieval. More is a download, which the deadline waits for.
 const SHORT_CATCH_UP: u64 = 32;
 const LONGEST_CATCH_UP: Duration = Duration::from_secs(600);
@@ -32,13 +29,9 @@ pub struct Device {
     state: Option<Arc<State>>,
 }
 
-/// A name that has been looked up, in a time that depends on it. Fetching it takes none that does.
+/// A name that has been hashed, in a time that depends on its length. Fetching it takes none that depends on it.
 #[derive(Clone, Copy)]
-pub struct Wanted<'a> {
-    name: &'a Name,
-    /// `None` if there was no catalog yet.
-    lookup: Option<Lookup>,
-}
+pub struct Wanted(NameKey);
 
 /// The verified outcome of a retrieval.
 pub struct Retrieved {
@@ -69,11 +62,11 @@ impl Device {
         self.fetch(self.look_up(name)).await?.open().await
     }
 
-    pub(crate) fn look_up<'a>(&self, name: &'a Name) -> Wanted<'a> {
-        Wanted { name, lookup: self.shared.mirror.look_up(name) }
+    pub(crate) fn look_up(&self, name: &Name) -> Wanted {
+        Wanted(name.key())
     }
 
-    pub(crate) async fn fetch(&self, wanted: Wanted<'_>) -> Result<Delivery, Error> {
+    pub(crate) async fn fetch(&self, wanted: Wanted) -> Result<Delivery, Error> {
         self.persist(Some(wanted)).await?.1.ok_or_else(|| Error::Input("no query was sent".into()))
     }
 
@@ -81,13 +74,12 @@ impl Device {
         Ok(self.persist(None).await?.0)
     }
 
-    async fn persist(&self, mut wanted: Option<Wanted<'_>>) -> Result<(u64, Option<Delivery>), Error> {
+    async fn persist(&self, wanted: Option<Wanted>) -> Result<(u64, Option<Delivery>), Error> {
         let deadline = Deadline::after(self.shared.options.deadline);
         let mut route = Route::first(&self.shared);
         for tries in 0u32.. {
-            let lookup = wanted.map(|wanted| wanted.lookup);
             let outcome = match route.pin(deadline.at()).await {
-                Ok(pinned) => route.while_heard(self.attempt(&route, pinned, lookup, &deadline)).await,
+                Ok(pinned) => route.while_heard(self.attempt(&route, pinned, wanted, &deadline)).await,
                 Err(setback) => Err(setback),
             };
             let pause = match outcome {
@@ -101,10 +93,7 @@ impl Device {
                     Duration::ZERO
                 }
             };
-            let resume = Instant::now() + pause.max(LOOKUP_COVER);
-            let can_carry = |wanted: &Wanted| wanted.lookup.is_some_and(|lookup| self.shared.mirror.can_carry(&lookup));
-            wanted = wanted.map(|wanted| if can_carry(&wanted) { wanted } else { self.look_up(wanted.name) });
-            sleep_until(resume).await;
+            sleep(pause.max(Duration::from_millis(2))).await;
             if Instant::now() >= deadline.at() {
                 break;
             }
@@ -116,7 +105,7 @@ impl Device {
         &self,
         route: &Route<'_>,
         pinned: Head,
-        lookup: Option<Option<Lookup>>,
+        wanted: Option<Wanted>,
         deadline: &Deadline,
     ) -> Result<(u64, Option<Delivery>), Setback> {
         let mirror = &self.shared.mirror;
@@ -126,11 +115,11 @@ impl Device {
         let is_near = mirror.id().is_some_and(|have| head.number() <= have.number + SHORT_CATCH_UP);
         let patience = if is_near { self.shared.relays.patience() } else { LONGEST_CATCH_UP };
         deadline.allow(is_near, mirror.advance(&route.history(), head.id, patience)).await?;
-        let Some(lookup) = lookup else { return Ok((head.number(), None)) };
-        let lookup = lookup.filter(|_| started.elapsed() < LONG_CATCH_UP).ok_or(Setback::Afresh)?;
-        let resolved = mirror.resolve(&lookup, head.id).map_err(Refusal::from)?.ok_or(Setback::Afresh)?;
-
-        let delivery = route.retrieve(Target::new(&self.shared, head, resolved), deadline.at()).await?;
+        let Some(Wanted(name)) = wanted else { return Ok((head.number(), None)) };
+        let scheme = self.shared.membership.fleet().roster.scheme;
+        let found = mirror.find(&scheme, &name, head.id).map_err(Refusal::from)?;
+        let found = found.filter(|_| started.elapsed() < LONG_CATCH_UP).ok_or(Setback::Afresh)?;
+        let delivery = route.retrieve(Target::new(head, found), deadline.at()).await?;
         Ok((head.number(), Some(delivery)))
     }
 

@@ -33,13 +33,13 @@ pub use delivery::Delivery;
 pub use device::{Device, Retrieved, Wanted};
 pub use error::{Cause, Error};
 use futures::future::join_all;
-pub use lanternfold_catalog::{Catalog, Entry, Name, NameError, Receipt};
+pub use lanternfold_catalog::{Catalog, Entry, Name, NameError, NameKey, Receipt};
 use lanternfold_gather::Standings;
 use lanternfold_protocol::{Fleet, Membership, Network};
 use lanternfold_scheme::Scheme;
 use lanternfold_transport::Dialer;
 pub use lanternfold_transport::Traffic;
-use lanternfold_trust::{Digest, Role};
+use lanternfold_trust::Role;
 pub use lanternfold_trust::{Profile, ProfileError};
 pub use status::{LibraryStatus, NodeStatus};
 
@@ -77,8 +77,6 @@ struct Shared {
     options: Options,
     role: Role,
     mirror: Mirror,
-    /// The hash of an empty slot.
-    empty: Digest,
     traffic: Arc<Traffic>,
     /// Readers hold it while queries of theirs are still out.
     unsettled: Arc<tokio::sync::RwLock<()>>,
@@ -126,7 +124,6 @@ impl Client {
         let shared = Shared {
             role: profile.credential.open(&profile.library).map_err(|_| damaged())?.role,
             mirror: Mirror::new(state.clone()),
-            empty: Entry::new(&membership.fleet().roster.scheme, lanternfold_scheme::Slot(0), &[]).digest,
             standings: Standings::default(),
             relays: Relays::new(options.home),
             informant: AtomicUsize::new(options.home),
@@ -153,13 +150,13 @@ impl Client {
     }
 
     /// Sends nothing. Give it every name before fetching any, or the gaps between retrievals would tell of them.
-    pub fn look_up<'a>(&self, names: &'a [Name]) -> Vec<Wanted<'a>> {
+    pub fn look_up(&self, names: &[Name]) -> Vec<Wanted> {
         names.iter().map(|name| self.device.look_up(name)).collect()
     }
 
     /// All of [`Self::get`] that the network sees. How long opening takes depends on the document and on what liars
     /// did to it, so a program that is about to fetch another or to disconnect does that first, and opens afterwards.
-    pub async fn fetch(&self, wanted: Wanted<'_>) -> Result<Delivery, Error> {
+    pub async fn fetch(&self, wanted: Wanted) -> Result<Delivery, Error> {
         self.device.fetch(wanted).await
     }
 

@@ -1,24 +1,17 @@
-//! The reader's copy of the catalog, and looking a name up in it without showing which.
-//!
-//! A search takes longer for some names than for others, so it happens before anything is sent. Between the pin and
-//! the query there is only a walk through every change since, which is the same work for any name.
+//! The reader's copy of the catalog.
 
-use std::collections::VecDeque;
-use std::hint::select_unpredictable;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternfold_catalog::{Catalog, Entry, Fork, Name, SnapshotId};
+use lanternfold_catalog::{Catalog, Fork, Found, Index, NameKey, SnapshotId};
 use lanternfold_gather::history::{self, Progress, Source, Update};
 use lanternfold_protocol::{Refusal, offload};
-use lanternfold_trust::Digest;
+use lanternfold_scheme::Scheme;
 use parking_lot::{Mutex, RwLock};
 use tokio::time::timeout;
 
 use crate::state::State;
 
-/// Snapshots kept behind the newest, for retrievals that looked their name up before it came.
-const STEPS_KEPT: usize = 1024;
 /// Changes in the stored log, which each start of a process must read, before they are merged into the stored catalog.
 const LONGEST_LOG: usize = 4096;
 
@@ -37,34 +30,7 @@ pub struct Mirror {
 
 struct Local {
     catalog: Catalog,
-    /// Consecutive snapshots, ending with the catalog's. The first one's changes are never used.
-    steps: VecDeque<Step>,
-}
-
-struct Step {
-    id: SnapshotId,
-    stripes: usize,
-    changes: Vec<Change>,
-}
-
-struct Change {
-    key: u128,
-    before: Option<Entry>,
-    after: Option<Entry>,
-}
-
-/// What a name had at one snapshot.
-#[derive(Clone, Copy)]
-pub struct Lookup {
-    key: u128,
-    snapshot: u64,
-    entry: Option<Entry>,
-}
-
-/// What a name has at the pinned snapshot, and how many stripes that has.
-pub struct Resolved {
-    pub entry: Option<Entry>,
-    pub stripes: usize,
+    index: Index,
 }
 
 impl Mirror {
@@ -89,39 +55,9 @@ impl Mirror {
         self.local.read().as_ref().map(|local| local.catalog.clone())
     }
 
-    pub fn look_up(&self, name: &Name) -> Option<Lookup> {
-        let local = self.local.read();
-        local.as_ref().map(|Local { catalog, .. }| Lookup {
-            key: key(name),
-            snapshot: catalog.snapshot(),
-            entry: catalog.get(name),
-        })
-    }
-
-    /// Whether the changes since `lookup` are still at hand, which does not depend on its name.
-    pub fn can_carry(&self, lookup: &Lookup) -> bool {
-        self.local.read().as_ref().is_some_and(|local| local.steps[0].id.number <= lookup.snapshot)
-    }
-
-    /// Carries a lookup over to `pinned`. `None` if the changes between the two are not at hand.
-    pub fn resolve(&self, lookup: &Lookup, pinned: SnapshotId) -> Result<Option<Resolved>, Fork> {
-        let local = self.local.read();
-        let Some(Local { steps, .. }) = local.as_ref() else { return Ok(None) };
-        let position =
-            |number: u64| number.checked_sub(steps[0].id.number).map(|at| at as usize).filter(|&at| at < steps.len());
-        let Some((from, to)) = position(lookup.snapshot).zip(position(pinned.number)) else { return Ok(None) };
-        if steps[to].id != pinned {
-            return Err(Fork(pinned.number));
-        }
-        let mut entry = &lookup.entry;
-        // Backwards, when another device that shares this copy has pinned a later snapshot than this one did.
-        for change in steps.range(from.min(to) + 1..from + 1).flat_map(|step| &step.changes).rev() {
-            entry = select_unpredictable(change.key == lookup.key, &change.before, entry);
-        }
-        for change in steps.range(from.min(to) + 1..to + 1).flat_map(|step| &step.changes) {
-            entry = select_unpredictable(change.key == lookup.key, &change.after, entry);
-        }
-        Ok(Some(Resolved { entry: *entry, stripes: steps[to].stripes }))
+    /// Where a name lies at `pinned`, in the same time for every name. `None` if that snapshot is not at hand.
+    pub fn find(&self, scheme: &Scheme, name: &NameKey, pinned: SnapshotId) -> Result<Option<Found>, Fork> {
+        self.local.read().as_ref().map_or(Ok(None), |local| local.index.find(scheme, name, pinned))
     }
 
     /// Brings the copy up to `target`, unless it is already there or beyond. Others who need the same wait for this
@@ -192,35 +128,16 @@ impl Mirror {
 
 impl Local {
     fn new(catalog: Catalog) -> Self {
-        Self {
-            steps: [Step { id: catalog.id(), stripes: catalog.stripes().len(), changes: Vec::new() }].into(),
-            catalog,
-        }
+        Self { index: Index::of(&catalog), catalog }
     }
 
     fn apply(local: &mut Option<Self>, update: &Update) -> Result<(), Fork> {
         if let Some(checkpoint) = &update.checkpoint {
             *local = Some(Self::new(Catalog::new(checkpoint.clone())));
         }
-        let Self { catalog, steps } = local.as_mut().expect("who has nothing gets a checkpoint");
-        steps.drain(..steps.len().saturating_sub(STEPS_KEPT));
-        for manifest in &update.manifests {
-            let changes = manifest.names.iter().map(|(name, after)| Change {
-                key: key(name),
-                before: catalog.get(name),
-                after: *after,
-            });
-            let step = Step { id: manifest.id(), stripes: manifest.stripe_count as usize, changes: changes.collect() };
-            catalog.apply(manifest)?;
-            steps.push_back(step);
-        }
-        Ok(())
+        let Self { catalog, index } = local.as_mut().expect("who has nothing gets a checkpoint");
+        update.manifests.iter().try_for_each(|manifest| catalog.apply(manifest).and_then(|()| index.apply(manifest)))
     }
-}
-
-/// Stands for a name in comparisons that take the same time whether or not they match.
-fn key(name: &Name) -> u128 {
-    u128::from_le_bytes(*Digest::of(name.as_str().as_bytes()).0.first_chunk().expect("a digest has 32 bytes"))
 }
 
 #[cfg(test)]
@@ -229,6 +146,7 @@ mod tests {
 
     use lanternfold_catalog::{Commit, Manifest};
     use lanternfold_protocol::messages::{GetBlob, GetManifests};
+    use lanternfold_trust::Digest;
 
     use super::*;
 

@@ -1,21 +1,19 @@
 //! The only code that holds the wanted slot: it makes the sealed queries, and turns what comes back into a document.
 
 use bytes::Bytes;
-use lanternfold_catalog::{Entry, Head};
+use lanternfold_catalog::{Found, Head, Place};
 use lanternfold_protocol::messages::{Answer, Ask, Fold};
 use lanternfold_protocol::{Fleet, Refusal};
 use lanternfold_scheme::Scheme;
-use lanternfold_trust::{Digest, Mask};
+use lanternfold_trust::Mask;
 
-use crate::mirror::Resolved;
-use crate::{Error, Retrieved, Shared};
+use crate::{Error, Retrieved};
 
 /// What to fetch. Sealing consumes it, so an attempt's queries cannot be sent in another.
 pub struct Target {
     head: Head,
     stripes: usize,
-    entry: Entry,
-    exists: bool,
+    place: Place,
 }
 
 /// What it takes to read the answers to one set of queries.
@@ -27,13 +25,8 @@ pub struct Opener {
 }
 
 impl Target {
-    pub fn new(shared: &Shared, head: Head, Resolved { entry, stripes }: Resolved) -> Self {
-        let slot = shared.membership.fleet().roster.scheme.slot(stripes, 0);
-        let empty = Entry { slot, length: 0, digest: shared.empty };
-        let (exists, mut entry) = (entry.is_some(), entry.unwrap_or(empty));
-        // Only a rogue librarian seats a document outside the library. That must fail after the query, not instead.
-        entry.slot.0 = entry.slot.0.min(slot.0);
-        Self { head, stripes: Ask::stripes(stripes), entry, exists }
+    pub fn new(head: Head, Found { place, stripes }: Found) -> Self {
+        Self { head, stripes: Ask::stripes(stripes), place }
     }
 
     pub fn head(&self) -> Head {
@@ -43,7 +36,7 @@ impl Target {
     /// One sealed query for each share, from fresh randomness.
     pub fn seal(self, fleet: &Fleet) -> Result<(Vec<Bytes>, Opener), Refusal> {
         let scheme = fleet.roster.scheme;
-        let queries = scheme.query(self.entry.slot, self.stripes, &mut rand::rng());
+        let queries = scheme.query(self.place.slot, self.stripes, &mut rand::rng());
         let (sealed, masks) = Ask::seal(fleet, self.head.id, queries)?;
         Ok((sealed, Opener { scheme, target: self, masks }))
     }
@@ -56,7 +49,7 @@ impl Opener {
             let answers = Answer::unmask_all(&self.masks, slice, &answers[..self.scheme.answers_needed()]);
             let answers: Vec<_> = answers.iter().map(|(share, answer)| (*share, &answer[..])).collect();
             let shares: Vec<usize> = answers.iter().map(|&(share, _)| share).collect();
-            self.scheme.unfold(&shares, &self.scheme.fold(&answers), self.target.entry.slot)
+            self.scheme.unfold(&shares, &self.scheme.fold(&answers), self.target.place.slot)
         };
         self.verify(&slices.iter().enumerate().map(unfold).collect::<Vec<_>>())
     }
@@ -75,7 +68,7 @@ impl Opener {
                 scheme.add_fold(&mut fold, &shares, |at, keystream| {
                     masks[shares[at]].apply(slice, &answered[at].1, keystream)
                 });
-                scheme.unfold(&shares, &fold, target.entry.slot)
+                scheme.unfold(&shares, &fold, target.place.slot)
             })
         };
         let slices: Option<Vec<_>> = folds.iter().enumerate().take(scheme.slices).map(unfold).collect();
@@ -86,20 +79,14 @@ impl Opener {
     pub fn liars(&self, slice: usize, answers: &[(usize, Answer)]) -> Option<Vec<usize>> {
         let answers = Answer::unmask_all(&self.masks, slice, answers);
         let answers: Vec<_> = answers.iter().map(|(share, answer)| (*share, &answer[..])).collect();
-        self.scheme.locate_liars(&answers, Some(self.target.entry.slot))
+        self.scheme.locate_liars(&answers, Some(self.target.place.slot))
     }
 
-    /// The one way to a [`Retrieved`]. The hash covers every decoded byte, padding and filler too: damage aimed at
-    /// bytes that went unchecked would reveal the document's length or seat by passing.
+    /// The one way to a [`Retrieved`].
     fn verify(&self, slices: &[Vec<u8>]) -> Result<Retrieved, Error> {
-        let Target { head, entry, exists, .. } = self.target;
-        let mut padded = self.scheme.assemble(slices, entry.length as usize);
-        if Digest::of(&padded) != entry.digest {
-            return Err(Error::Verification(
-                "the answers do not add up to the document; a server or relay is at fault".into(),
-            ));
-        }
-        padded.truncate(entry.length as usize);
-        Ok(Retrieved { snapshot: head.number(), bytes: exists.then_some(padded), liars: Vec::new() })
+        let bytes = self.target.place.open(&self.scheme, slices).map_err(|_| {
+            Error::Verification("the answers do not add up to the document; a server or relay is at fault".into())
+        })?;
+        Ok(Retrieved { snapshot: self.target.head.number(), bytes, liars: Vec::new() })
     }
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::future::join_all;
 use indicatif::ProgressBar;
-use lanternfold_catalog::{Attempt, Catalog, Commit, Entry, Head, Manifest, Piece, Stripe};
+use lanternfold_catalog::{Attempt, Catalog, Commit, Entry, Head, Manifest, Piece, Seated, Stripe};
 use lanternfold_disk::{Disk, Folder};
 use lanternfold_protocol::messages::GetStatus;
 use lanternfold_protocol::{Fleet, Health};
@@ -46,9 +46,10 @@ impl Genesis {
     ) -> Result<Self> {
         let slices: Vec<usize> = (0..scheme.slices).collect();
         let stripe = |(number, seated): (usize, &Vec<usize>)| {
-            let (stripe, documents) = encode(scheme, &generated, number, seated, &slices, sink)?;
+            let stripe = encode(scheme, &generated, number, seated, &slices, sink)?;
             let entry = |(seat, &index)| {
-                (generated.name(index), Entry::new(scheme, scheme.slot(number, seat), &documents[seat]))
+                let length = generated.length(scheme, index) as u32;
+                (generated.name(index), Entry { slot: scheme.slot(number, seat), length })
             };
             progress.inc(seated.len() as u64);
             Ok((stripe, seated.iter().enumerate().map(entry).collect::<Vec<_>>()))
@@ -162,15 +163,14 @@ fn encode(
     seated: &[usize],
     slices: &[usize],
     sink: &Sink,
-) -> Result<(Stripe, Vec<Vec<u8>>)> {
-    let documents: Vec<_> = (0..scheme.seats)
-        .map(|seat| seated.get(seat).map_or(Vec::new(), |&index| generated.document(scheme, index)))
-        .collect();
-    let (width, borrowed) =
-        (scheme.stripe_width(documents[0].len()) as u32, documents.iter().map(Vec::as_slice).collect::<Vec<_>>());
+) -> Result<Stripe> {
+    let document = |&index| Seated::new(scheme, generated.name(index).key(), generated.document(scheme, index).into());
+    let documents: Vec<_> = (0..scheme.seats).map(|seat| seated.get(seat).map(document)).collect();
+    let width = scheme.stripe_width(generated.length(scheme, seated[0])) as u32;
+    let (digest, seats) = Seated::lay_out(scheme, width, &documents);
     let root = |&slice: &usize| {
-        let pieces = Piece::encode(scheme, Attempt::default(), number as u32, slice, width, &borrowed);
+        let pieces = Piece::encode(scheme, Attempt::default(), number as u32, slice, width, &seats);
         sink(slice, &pieces).map(|()| pieces[0].label.root())
     };
-    Ok((Stripe { width, roots: slices.iter().map(root).collect::<Result<_>>()? }, documents))
+    Ok(Stripe { width, digest, roots: slices.iter().map(root).collect::<Result<_>>()? })
 }

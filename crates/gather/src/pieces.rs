@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use lanternfold_catalog::{Piece, Stripe};
+use lanternfold_catalog::{Piece, Seated, Stripe};
 use lanternfold_protocol::messages::GetPiece;
 use lanternfold_protocol::{Fleet, Health, Peer, Refusal, offload};
 use lanternfold_trust::Digest;
@@ -44,13 +44,15 @@ pub async fn stripe_pieces(fleet: &Fleet, cells: &[usize], root: Digest) -> Resu
     Ok(first_of(cells.len(), 1, |_, waited| waited > CELL_PATIENCE, from_cell).await?.remove(0))
 }
 
-/// The document in each seat of a stripe, given their lengths.
-pub async fn read_stripe(fleet: &Fleet, stripe: &Stripe, lengths: Vec<usize>) -> Result<Vec<Vec<u8>>, Refusal> {
+/// The document in each seat of a stripe, verified.
+pub async fn read_stripe(fleet: &Fleet, stripe: &Stripe) -> Result<Vec<Option<Seated>>, Refusal> {
     let of_slice = async |slice: usize| stripe_pieces(fleet, &fleet.replicas(slice), stripe.roots[slice]).await;
     let (scheme, slices) = (fleet.roster.scheme, try_join_all((0..stripe.roots.len()).map(of_slice)).await?);
-    Ok(offload(move || {
+    let stripe = stripe.clone();
+    offload(move || {
         let known = slices.iter().map(|pieces| pieces.iter().map(|(share, piece)| (*share, &piece.data[..])).collect());
-        scheme.extract(&known.collect::<Vec<_>>(), &lengths)
+        let seats = scheme.extract(&known.collect::<Vec<_>>(), &vec![scheme.capacity(stripe.width); scheme.seats]);
+        Seated::read_back(&scheme, &stripe, seats).map_err(|_| Refusal::Malformed)
     })
-    .await)
+    .await
 }

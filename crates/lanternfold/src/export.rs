@@ -10,7 +10,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use indicatif::ProgressBar;
-use lanternfold_client::{Catalog, Client, Entry, Error};
+
+use lanternfold_client::{Catalog, Client, Entry, Error, NameKey};
 use lanternfold_disk::create_private_folder;
 use lanternfold_gather::read_stripe;
 use lanternfold_trust::{Digest, Role};
@@ -33,8 +34,15 @@ pub struct Export {
 /// The export so far.
 struct Copy<'a> {
     dir: &'a Path,
-    /// Each name's entry, and its file within `dir`.
-    saved: BTreeMap<String, (Entry, PathBuf)>,
+    saved: BTreeMap<String, Saved>,
+}
+
+struct Saved {
+    /// The digest of the stripe that it was read from. While that stays, so does the document.
+    stripe: Digest,
+    bytes: usize,
+    /// Within the export's folder.
+    file: PathBuf,
 }
 
 impl Export {
@@ -54,7 +62,7 @@ impl Export {
         let snapshot = online(copy.fill(&session.reader(true)?))??;
         copy.write_index(snapshot).with_context(|| format!("cannot write the index in {shown}"))?;
         println!("Exported and verified snapshot {snapshot}: {} documents, in {shown}.", copy.saved.len());
-        match copy.saved.values().filter(|(_, file)| file.starts_with("other")).count() {
+        match copy.saved.values().filter(|saved| saved.file.starts_with("other")).count() {
             0 => {}
             odd => println!("{odd} have names that cannot be paths. They are in other/, and index.jsonl names them."),
         }
@@ -70,7 +78,7 @@ impl Copy<'_> {
         loop {
             with_catalog_bar(client, client.refresh()).await?;
             let catalog = client.catalog().expect("the catalog was just refreshed");
-            self.drop_outdated(&catalog)?;
+            self.drop_outdated(client, &catalog)?;
             let before = self.saved.len();
             let Some(failure) = self.fetch_missing(client, &catalog).await? else { return Ok(catalog.snapshot()) };
             fruitless = if self.saved.len() > before { 0 } else { fruitless + 1 };
@@ -83,15 +91,13 @@ impl Copy<'_> {
         }
     }
 
-    fn drop_outdated(&mut self, catalog: &Catalog) -> Result<()> {
-        let current: BTreeMap<&str, Entry> = catalog.iter().collect();
-        let is_outdated = |name: &String, (old, _): &mut (Entry, PathBuf)| {
-            current.get(name.as_str()).is_none_or(|new| (new.digest, new.length) != (old.digest, old.length))
-        };
-        Ok(self
-            .saved
-            .extract_if(.., is_outdated)
-            .try_for_each(|(_, (_, file))| fs::remove_file(self.dir.join(file)))?)
+    fn drop_outdated(&mut self, client: &Client, catalog: &Catalog) -> Result<()> {
+        let digest =
+            |entry: Entry| Some(catalog.stripes()[client.scheme().stripe_and_seat(entry.slot).0].as_ref()?.digest);
+        let current: BTreeMap<&str, Option<Digest>> =
+            catalog.iter().map(|(name, entry)| (name, digest(entry))).collect();
+        let is_outdated = |name: &String, old: &mut Saved| current.get(name.as_str()) != Some(&Some(old.stripe));
+        Ok(self.saved.extract_if(.., is_outdated).try_for_each(|(_, old)| fs::remove_file(self.dir.join(old.file)))?)
     }
 
     /// Returns why a stripe could not be read, if any could not.
@@ -104,22 +110,24 @@ impl Copy<'_> {
         by_stripe.retain(|_, seated| seated.iter().any(|(name, _)| !self.saved.contains_key(*name)));
         let progress: ProgressBar = bar("Exporting", "{percent}%", by_stripe.len() as u64);
         let read = async |(number, seated): (usize, Vec<(_, Entry)>)| {
-            let mut lengths = vec![0; scheme.seats];
-            seated.iter().for_each(|(_, entry)| lengths[scheme.stripe_and_seat(entry.slot).1] = entry.length as usize);
             let stripe = catalog.stripes()[number].as_ref().expect("a stripe with a document has a version");
-            read_stripe(&fleet, stripe, lengths).await.map(|documents| (seated, documents))
+            read_stripe(&fleet, stripe).await.map(|documents| (stripe.digest, seated, documents))
         };
         let (mut stripes, mut failure) =
             (futures::stream::iter(by_stripe).map(read).buffer_unordered(STRIPES_AT_ONCE), None);
         while let Some(outcome) = stripes.next().await {
             progress.inc(1);
-            let Ok((seated, documents)) = outcome.map_err(|refusal| failure = Some(refusal.into())) else { continue };
+            let Ok((stripe, seated, documents)) = outcome.map_err(|refusal| failure = Some(refusal.into())) else {
+                continue;
+            };
             for (name, entry) in seated {
-                let document = &documents[scheme.stripe_and_seat(entry.slot).1];
-                let differs = || Error::Verification(format!("{name:?} differs from its hash in the catalog"));
-                ensure!(Entry::new(&scheme, entry.slot, document) == entry, differs());
+                let document = documents[scheme.stripe_and_seat(entry.slot).1].as_ref();
+                let Some(document) = document.filter(|document| document.name == NameKey::of(name)) else {
+                    return Err(Error::Verification(format!("{name:?} is not where the catalog has it")).into());
+                };
                 if !self.saved.contains_key(name) {
-                    self.saved.insert(name.into(), (entry, save(self.dir, name, document)?));
+                    let file = save(self.dir, name, &document.bytes)?;
+                    self.saved.insert(name.into(), Saved { stripe, bytes: document.bytes.len(), file });
                 }
             }
         }
@@ -129,11 +137,8 @@ impl Copy<'_> {
     /// Written once everything else is durable, so a folder with an index is a whole export.
     fn write_index(&self, snapshot: u64) -> std::io::Result<()> {
         rustix::fs::syncfs(File::open(self.dir)?)?;
-        let line = |(name, (entry, file)): (&String, &(Entry, PathBuf))| {
-            format!(
-                "{}\n",
-                serde_json::json!({"name": name, "file": file, "bytes": entry.length, "snapshot": snapshot})
-            )
+        let line = |(name, Saved { bytes, file, .. }): (&String, &Saved)| {
+            format!("{}\n", serde_json::json!({"name": name, "file": file, "bytes": bytes, "snapshot": snapshot}))
         };
         lanternfold_disk::replace(
             &self.dir.join("index.jsonl"),

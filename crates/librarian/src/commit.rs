@@ -220,10 +220,18 @@ impl Committer {
         let Current { seating, manifest: parent } = self.current.as_ref().expect("the register was followed");
         let mut plan = seating.plan();
         let mut writes = Vec::new();
-        for Pending { write, entry, .. } in &self.pending {
-            if plan.rows.len() < STRIPES_IN_A_COMMIT && writes.iter().all(|&(id, _)| id != write.id) {
-                writes.push((write.id, plan.write(&write.name, entry.zip(write.document.clone()))));
+        let clashing = self.pending.extract_if(.., |Pending { write, document, .. }| {
+            if plan.rows.len() >= STRIPES_IN_A_COMMIT || writes.iter().any(|&(id, _)| id == write.id) {
+                return false;
             }
+            if document.is_some() && plan.clashes(&write.name) {
+                return true;
+            }
+            writes.push((write.id, plan.write(&write.name, document.clone())));
+            false
+        });
+        for Pending { reply, .. } in clashing {
+            _ = reply.send(Err(Refusal::Invalid("another name has too similar a hash; change this one".into())));
         }
         let tidied = housekeeping && plan.tidy();
         let checkpoint = self.checkpoints.ready();
@@ -248,6 +256,7 @@ impl Committer {
             earlier_checkpoints: checkpoint
                 .map_or(parent.earlier_checkpoints, |_| [parent.checkpoint.number, first, second]),
             stripe_count,
+            vacated: plan.vacated(),
             names: plan.names.into_iter().collect(),
             stripes: encoded.iter().map(|stripe| (stripe.number, stripe.stripe.clone())).collect(),
             writes,

@@ -13,11 +13,10 @@ mod stripes;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternfold_catalog::{Entry, Piece, Receipt};
+use lanternfold_catalog::{Piece, Receipt, Seated};
 use lanternfold_protocol::messages::{Call, GetPiece, GetStatus, Request, Status, Write};
 use lanternfold_protocol::{Membership, Recent, Refusal, Service, offload};
 use lanternfold_register::Register;
-use lanternfold_scheme::Slot;
 use lanternfold_trust::{Digest, SigningKey};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
@@ -42,8 +41,8 @@ pub struct Librarian {
 /// A write and its waiting writer.
 struct Pending {
     write: Write,
-    /// For a put, its entry but for the slot.
-    entry: Option<Entry>,
+    /// For a put, its document, hashed.
+    document: Option<Seated>,
     /// Whether it was in a manifest that we tried to put in the register.
     in_doubt: bool,
     reply: oneshot::Sender<Result<Receipt, Refusal>>,
@@ -79,10 +78,10 @@ impl Librarian {
             )));
         }
         let place = self.queue.try_reserve().map_err(|_| Refusal::Busy)?;
-        let document = write.document.clone();
-        let entry = offload(move || document.map(|document| Entry::new(&scheme, Slot(0), &document))).await;
+        let (name, bytes) = (write.name.key(), write.document.clone());
+        let document = offload(move || bytes.map(|bytes| Seated::new(&scheme, name, bytes))).await;
         let (reply, outcome) = oneshot::channel();
-        place.send(Pending { write, entry, in_doubt: false, reply });
+        place.send(Pending { write, document, in_doubt: false, reply });
         outcome.await.unwrap_or(Err(Refusal::Broken))
     }
 }

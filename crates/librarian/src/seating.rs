@@ -2,11 +2,10 @@
 //!
 //! A stripe seats only documents of its own width, so that servers neither store nor scan padding.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
-use lanternfold_catalog::{Catalog, Entry, Fork, Manifest, Name};
-use lanternfold_scheme::Scheme;
+use lanternfold_catalog::{Catalog, Entry, Fork, Manifest, Name, Seated};
+use lanternfold_scheme::{Scheme, Slot};
 
 /// A catalog that can also be asked who is in a slot.
 pub struct Seating {
@@ -14,6 +13,8 @@ pub struct Seating {
     pub catalog: Catalog,
     /// For each stripe, the taken seats.
     names: Vec<BTreeMap<usize, Name>>,
+    /// What the readers' index holds of each name.
+    keys: BTreeSet<u64>,
 }
 
 /// A commit in the making.
@@ -22,6 +23,8 @@ pub struct Plan<'a> {
     /// The stripes to write anew.
     pub rows: BTreeMap<usize, Row>,
     pub names: BTreeMap<Name, Option<Entry>>,
+    /// The names that it puts, by their keys in the index.
+    keys: BTreeMap<u64, Name>,
 }
 
 #[derive(Default)]
@@ -35,8 +38,8 @@ pub struct Occupant {
     name: Name,
     /// Its entry before this commit, if it is not new.
     pub entry: Entry,
-    /// Its bytes, if it is new.
-    pub document: Option<Bytes>,
+    /// The document, if it is new.
+    pub document: Option<Seated>,
 }
 
 impl Seating {
@@ -46,19 +49,22 @@ impl Seating {
             let (stripe, seat) = scheme.stripe_and_seat(entry.slot);
             names[stripe].insert(seat, Name::new(name).expect("a committed name is valid"));
         }
-        Self { scheme, catalog, names }
+        let keys = names.iter().flat_map(BTreeMap::values).map(|name| name.key().short()).collect();
+        Self { scheme, catalog, names, keys }
     }
 
     pub fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
-        let left: Vec<Entry> = manifest.names.iter().filter_map(|(name, _)| self.catalog.get(name)).collect();
         self.catalog.apply(manifest)?;
-        for (stripe, seat) in left.iter().map(|entry| self.scheme.stripe_and_seat(entry.slot)) {
-            self.names[stripe].remove(&seat);
+        for (stripe, seat) in manifest.vacated.iter().map(|&slot| self.scheme.stripe_and_seat(slot)) {
+            if let Some(name) = self.names[stripe].remove(&seat) {
+                self.keys.remove(&name.key().short());
+            }
         }
         self.names.resize(manifest.stripe_count as usize, BTreeMap::new());
         for (name, entry) in manifest.names.iter().filter_map(|(name, entry)| Some((name, (*entry)?))) {
             let (stripe, seat) = self.scheme.stripe_and_seat(entry.slot);
             self.names[stripe].insert(seat, name.clone());
+            self.keys.insert(name.key().short());
         }
         Ok(())
     }
@@ -67,16 +73,8 @@ impl Seating {
         self.names.iter().map(BTreeMap::len).sum()
     }
 
-    /// The length of the document in each seat of a stripe.
-    pub fn lengths(&self, stripe: usize) -> Vec<usize> {
-        let row = self.row(stripe);
-        (0..self.scheme.seats)
-            .map(|seat| row.seats.get(&seat).map_or(0, |occupant| occupant.entry.length as usize))
-            .collect()
-    }
-
     pub fn plan(&self) -> Plan<'_> {
-        Plan { seating: self, rows: BTreeMap::new(), names: BTreeMap::new() }
+        Plan { seating: self, rows: BTreeMap::new(), names: BTreeMap::new(), keys: BTreeMap::new() }
     }
 
     fn row(&self, stripe: usize) -> Row {
@@ -102,16 +100,30 @@ struct Bench {
 
 impl Plan<'_> {
     /// Puts a document, or with `None` deletes one. Returns whether the name existed.
-    pub fn write(&mut self, name: &Name, new: Option<(Entry, Bytes)>) -> bool {
+    pub fn write(&mut self, name: &Name, new: Option<Seated>) -> bool {
         let old = self.names.get(name).copied().unwrap_or_else(|| self.seating.catalog.get(name));
         if let Some((stripe, seat)) = old.map(|old| self.seating.scheme.stripe_and_seat(old.slot)) {
             self.row(stripe).seats.remove(&seat);
             self.names.insert(name.clone(), None);
         }
-        if let Some((entry, document)) = new {
+        if let Some(document) = new {
+            self.keys.insert(document.name.short(), name.clone());
+            let entry = Entry { slot: Slot(0), length: document.bytes.len() as u32 };
             self.seat(Occupant { name: name.clone(), entry, document: Some(document) }, None);
         }
         old.is_some()
+    }
+
+    /// Whether readers could not tell a new name from another, whose hash begins alike. It takes a search to find two.
+    pub fn clashes(&self, name: &Name) -> bool {
+        let key = name.key().short();
+        self.seating.keys.contains(&key) && self.seating.catalog.get(name).is_none()
+            || self.keys.get(&key).is_some_and(|other| other != name)
+    }
+
+    /// Where the names that the plan changes lay before it.
+    pub fn vacated(&self) -> Vec<Slot> {
+        self.names.keys().filter_map(|name| Some(self.seating.catalog.get(name)?.slot)).collect()
     }
 
     /// Empties one stripe into others, if deletions have left many seats of some width free. Returns whether it did.

@@ -3,9 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use lanternfold_catalog::{Attempt, Piece, Stripe};
+use lanternfold_catalog::{Attempt, Piece, Seated, Stripe};
 use lanternfold_gather::read_stripe;
 use lanternfold_protocol::{Fleet, Recent, Refusal, offload};
 use lanternfold_trust::Digest;
@@ -13,7 +12,7 @@ use lanternfold_trust::Digest;
 use crate::seating::{Occupant, Row, Seating};
 
 /// The documents of stripes written lately, by first root. The next upload of a width goes where the last one went.
-pub type Shelf = Recent<Digest, Arc<[Bytes]>>;
+pub type Shelf = Recent<Digest, Arc<[Option<Seated>]>>;
 
 pub const SHELF_BYTES: usize = 256 << 20;
 
@@ -39,46 +38,40 @@ pub async fn encode(
         let stripe = seating.catalog.stripes()[number].as_ref().expect("a stripe with a document has a version");
         let documents = match shelf.get(&stripe.roots[0]) {
             Some(documents) => documents,
-            None => read_stripe(fleet, stripe, seating.lengths(number)).await?.into_iter().map(Bytes::from).collect(),
+            None => read_stripe(fleet, stripe).await?.into(),
         };
         Ok::<_, Refusal>((number, documents))
     };
-    let old: BTreeMap<usize, Arc<[Bytes]>> = try_join_all(sources.into_iter().map(read)).await?.into_iter().collect();
+    let old: BTreeMap<usize, Arc<[Option<Seated>]>> =
+        try_join_all(sources.into_iter().map(read)).await?.into_iter().collect();
 
-    let bytes_of = |occupant: &Occupant| {
+    let document_of = |occupant: &Occupant| {
         let (stripe, seat) = scheme.stripe_and_seat(occupant.entry.slot);
-        occupant.document.clone().unwrap_or_else(|| old[&stripe][seat].clone())
+        occupant.document.clone().or_else(|| old[&stripe][seat].clone())
     };
     let mut encodings = Vec::new();
     for (&number, row) in rows {
-        let documents: Arc<[Bytes]> =
-            (0..scheme.seats).map(|seat| row.seats.get(&seat).map(bytes_of).unwrap_or_default()).collect();
+        let documents: Arc<[Option<Seated>]> =
+            (0..scheme.seats).map(|seat| row.seats.get(&seat).and_then(document_of)).collect();
         let (number, width, slices) =
             (number as u32, row.width as u32, if row.seats.is_empty() { 0 } else { scheme.slices });
-        let encode_slice = |slice| {
-            let documents = documents.clone();
-            offload(move || {
-                Piece::encode(
-                    &scheme,
-                    attempt,
-                    number,
-                    slice,
-                    width,
-                    &documents.iter().map(|d| &d[..]).collect::<Vec<_>>(),
-                )
-            })
-        };
-        let pieces = join_all((0..slices).map(encode_slice));
         encodings.push(async move {
-            let pieces = pieces.await;
-            let stripe = (slices > 0)
-                .then(|| Stripe { width, roots: pieces.iter().map(|of_slice| of_slice[0].label.root()).collect() });
+            let seated = documents.clone();
+            let (digest, seats) = offload(move || Seated::lay_out(&scheme, width, &seated)).await;
+            let seats = Arc::new(seats);
+            let encode_slice = |slice| {
+                let seats = seats.clone();
+                offload(move || Piece::encode(&scheme, attempt, number, slice, width, &seats))
+            };
+            let pieces = join_all((0..slices).map(encode_slice)).await;
+            let roots = pieces.iter().map(|of_slice| of_slice[0].label.root()).collect();
+            let stripe = (slices > 0).then_some(Stripe { width, digest, roots });
             (Encoded { number, stripe, pieces }, documents)
         });
     }
-    let shelve = |(encoded, documents): (Encoded, Arc<[Bytes]>)| {
+    let shelve = |(encoded, documents): (Encoded, Arc<[Option<Seated>]>)| {
         if let Some(stripe) = &encoded.stripe {
-            let bytes = documents.iter().map(|document| document.len() + 64).sum();
+            let bytes = documents.iter().flatten().map(|document| document.bytes.len() + 512).sum();
             shelf.insert(stripe.roots[0], documents, bytes);
         }
         encoded

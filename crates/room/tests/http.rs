@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use lanternfold_client::{Catalog, Entry, Error, LibraryStatus, Name, Receipt, Retrieved};
 use lanternfold_room::{Library, Room, Settings, Status};
-use lanternfold_scheme::{Scheme, Slot};
+use lanternfold_scheme::Slot;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -36,7 +36,8 @@ impl Library for Recorder {
         self.has_catalog.then_some(0)
     }
     fn catalog(&self) -> Option<Catalog> {
-        let entry = |(name, bytes)| (Name::new(name).unwrap(), Entry::new(&Scheme::default(), Slot(0), bytes));
+        let entry =
+            |(name, bytes): (_, &[u8])| (Name::new(name).unwrap(), Entry { slot: Slot(0), length: bytes.len() as u32 });
         self.has_catalog.then(|| Catalog::new(Catalog::founding(CATALOG.map(entry).into(), Vec::new())))
     }
     fn progress(&self) -> Option<(u64, u64)> {

@@ -83,6 +83,8 @@ impl std::ops::Deref for Scheme {
 impl Scheme {
     /// Stripes come in this many widths, so that short documents do not cost a scan of their padding.
     const WIDTHS: usize = 16;
+    /// A seat has this much room beyond the largest document, for saying how the document is stored.
+    pub const HEADER_BYTES: usize = 8;
 
     /// Answers that decode: the interference, and one more for each lane.
     pub fn answers_needed(&self) -> usize {
@@ -103,10 +105,30 @@ impl Scheme {
 
     /// The length of every answer, and the width of the widest stripe.
     pub fn answer_bytes(&self) -> usize {
-        self.part_bytes(self.slot_bytes)
+        self.part_bytes(self.seat_bytes())
     }
 
-    /// What a retrieval decodes and verifies: a slot, and the filler that rounds its parts up.
+    /// The largest document, with all that is stored beside it.
+    pub fn seat_bytes(&self) -> usize {
+        self.binding_bytes() + Self::HEADER_BYTES + self.slot_bytes
+    }
+
+    /// What each seat spends on binding its document to a snapshot: a path of hashes, the name's hash and a length.
+    pub fn binding_bytes(&self) -> usize {
+        32 * self.path_levels() + 32 + 4
+    }
+
+    /// The height of a binary tree over a stripe's seats.
+    pub fn path_levels(&self) -> usize {
+        self.seats.next_power_of_two().ilog2() as usize
+    }
+
+    /// The bytes in each seat of a stripe of this width.
+    pub fn capacity(&self, width: u32) -> usize {
+        width as usize * self.lanes * self.slices
+    }
+
+    /// What a retrieval decodes and verifies: a seat, and the filler that rounds its parts up.
     pub fn padded_bytes(&self) -> usize {
         self.answer_bytes() * self.lanes * self.slices
     }
@@ -114,7 +136,7 @@ impl Scheme {
     /// The bytes in each lane of a stripe that seats documents of this length. The rest would be zeros.
     pub fn stripe_width(&self, document_bytes: usize) -> usize {
         let step = self.answer_bytes().div_ceil(Self::WIDTHS).next_multiple_of(256);
-        self.part_bytes(document_bytes).max(1).next_multiple_of(step).min(self.answer_bytes())
+        self.part_bytes(self.binding_bytes() + document_bytes).next_multiple_of(step).min(self.answer_bytes())
     }
 
     /// A document is cut evenly, into one part for each slice and lane.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternfold_catalog::{Blob, Catalog, Checkpoint, Manifest};
+use lanternfold_catalog::{Blob, Catalog, Checkpoint, Manifest, Seated};
 use lanternfold_client::{Name, Options};
 use lanternfold_history::{Digest, Outcome};
 use lanternfold_protocol::messages::State;
@@ -138,9 +138,7 @@ async fn read_back(load: &Load, catalog: &Catalog) {
     for (number, stripe) in catalog.stripes().iter().enumerate().filter_map(|(at, stripe)| Some((at, stripe.as_ref()?)))
     {
         let seated = catalog.iter().filter(|(_, entry)| scheme.stripe_and_seat(entry.slot).0 == number);
-        let seated: Vec<_> = seated.map(|(name, entry)| (name, scheme.stripe_and_seat(entry.slot).1, entry)).collect();
-        let mut lengths = vec![0; scheme.seats];
-        seated.iter().for_each(|&(_, seat, entry)| lengths[seat] = entry.length as usize);
+        let seated: Vec<_> = seated.map(|(name, entry)| (name, scheme.stripe_and_seat(entry.slot).1)).collect();
         let piece = |root, (share, files): &(usize, Files)| {
             Some((*share, parse_piece(files.get(&File::Piece(root).to_string())?, &root, *share)?.data))
         };
@@ -148,8 +146,14 @@ async fn read_back(load: &Load, catalog: &Catalog) {
             disks.iter().zip(&*stripe.roots).map(|(disks, &root)| disks.iter().map(|disk| piece(root, disk)).collect());
         let pieces: Vec<Vec<_>> = pieces.collect::<Option<_>>().expect("the disks were just checked");
         let known = pieces.iter().map(|pieces| pieces.iter().map(|(share, data)| (*share, &data[..])).collect());
-        let documents = scheme.extract(&known.collect::<Vec<_>>(), &lengths);
-        found.extend(seated.iter().map(|&(name, seat, _)| (name, Digest::of(&documents[seat]))));
+        let seats = scheme.extract(&known.collect::<Vec<_>>(), &vec![scheme.capacity(stripe.width); scheme.seats]);
+        let documents = Seated::read_back(&scheme, stripe, seats).unwrap_or_else(|_| {
+            report::violation(format!("Healing: stripe {number} does not match its digest"));
+            vec![None; scheme.seats]
+        });
+        found.extend(
+            seated.iter().filter_map(|&(name, seat)| Some((name, Digest::of(&documents[seat].as_ref()?.bytes)))),
+        );
     }
     for name in (0..crate::load::NAMES).map(|index| load.name(index)) {
         let outcome = Outcome::Read { snapshot: catalog.snapshot(), value: found.get(name.as_str()).copied() };

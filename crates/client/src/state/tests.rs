@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use lanternfold_catalog::{Commit, Entry, Name};
 use lanternfold_scheme::Slot;
-use lanternfold_trust::{Digest, SigningKey};
+use lanternfold_trust::SigningKey;
 use tempfile::{TempDir, tempdir};
 
 use super::*;
@@ -20,7 +20,7 @@ impl Fixture {
     fn new(snapshots: u64) -> Self {
         let mut manifests: Vec<Arc<Manifest>> = Vec::new();
         for number in 1..=snapshots {
-            let entry = Entry { slot: Slot(number as u32), length: 0, digest: Digest::default() };
+            let entry = Entry { slot: Slot(number as u32), length: 0 };
             let names = vec![(Name::new(&number.to_string()).unwrap(), Some(entry))];
             let parent = manifests.last().map(|parent| parent.id().manifest).unwrap_or_default();
             manifests.push(Arc::new(Manifest::new(Commit { number, parent, names, ..Commit::default() })));

@@ -1,7 +1,8 @@
 //! Seating against a plain map of names, and a model of the servers that keeps whatever the plans say to write.
 
+use bytes::Bytes;
 use lanternfold_catalog::{Commit, Stripe};
-use lanternfold_scheme::{Settings, Slot};
+use lanternfold_scheme::Settings;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -29,7 +30,7 @@ impl Model {
             self.versions += 1;
             let name = Name::new(&number.to_string()).unwrap();
             let bytes = length.map(|length| self.versions.to_le_bytes().into_iter().cycle().take(length).collect());
-            let new = bytes.clone().map(|bytes: Bytes| (Entry::new(&scheme, Slot(0), &bytes), bytes));
+            let new = bytes.clone().map(|bytes: Bytes| Seated::new(&scheme, name.key(), bytes));
             assert_eq!(plan.write(&name, new), self.documents.remove(&name).is_some());
             self.documents.extend(bytes.map(|bytes| (name, bytes)));
         }
@@ -41,13 +42,14 @@ impl Model {
         for (&number, row) in &plan.rows {
             for (&seat, Occupant { entry, document, .. }) in &row.seats {
                 let old = || before[&scheme.stripe_and_seat(entry.slot)].clone();
-                self.stored.insert((number, seat), document.clone().unwrap_or_else(old));
+                self.stored.insert((number, seat), document.clone().map_or_else(old, |new| new.bytes));
             }
-            let stripe = Stripe { width: row.width as u32, roots: [].into() };
+            let stripe = Stripe { width: row.width as u32, digest: Default::default(), roots: [].into() };
             stripes.push((number as u32, Some(stripe).filter(|_| !row.seats.is_empty())));
         }
         let (parent, stripe_count) = (self.seating.catalog.id(), plan.stripe_count() as u32);
-        let commit = Commit { stripe_count, stripes, names: plan.names.into_iter().collect(), ..Commit::default() };
+        let (vacated, names) = (plan.vacated(), plan.names.into_iter().collect());
+        let commit = Commit { stripe_count, stripes, names, vacated, ..Commit::default() };
         self.seating
             .apply(&Manifest::new(Commit { number: parent.number + 1, parent: parent.manifest, ..commit }))
             .unwrap();
@@ -56,18 +58,18 @@ impl Model {
     }
 
     fn check(&self) {
-        let Seating { scheme, catalog, names } = &self.seating;
+        let Seating { scheme, catalog, names, keys } = &self.seating;
         assert!(catalog.iter().map(|(name, _)| name).eq(self.documents.keys().map(Name::as_str)));
         assert_eq!(self.stored.len(), self.documents.len(), "a deleted document's bytes are gone");
         for (name, bytes) in &self.documents {
             let entry = catalog.get(name).unwrap();
             let (stripe, seat) = scheme.stripe_and_seat(entry.slot);
-            assert_eq!((entry, &self.stored[&(stripe, seat)]), (Entry::new(scheme, entry.slot, bytes), bytes));
+            assert_eq!((entry.length as usize, &self.stored[&(stripe, seat)]), (bytes.len(), bytes));
             assert_eq!(self.seating.width(stripe), scheme.stripe_width(bytes.len()));
-            assert_eq!(self.seating.lengths(stripe)[seat], bytes.len());
         }
         assert!(names.last().is_none_or(|last| !last.is_empty()), "queries span no stripes beyond the last used");
-        assert_eq!(*names, Seating::new(*scheme, catalog.clone()).names, "a librarian that takes over sees the same");
+        let successor = Seating::new(*scheme, catalog.clone());
+        assert_eq!((names, keys), (&successor.names, &successor.keys), "a librarian that takes over sees the same");
     }
 
     /// Stripes in use and their free seats, by width.
@@ -128,6 +130,7 @@ fn replacing_a_document_with_one_of_its_size_rewrites_one_stripe() {
     let mut model = Model::new();
     model.commit(&(0..20).map(|number| (number, Some(100))).collect::<Vec<_>>(), false);
     let (scheme, mut plan) = (model.seating.scheme, model.seating.plan());
-    plan.write(&Name::new("7").unwrap(), Some((Entry::new(&scheme, Slot(0), &[1; 99]), vec![1; 99].into())));
+    let name = Name::new("7").unwrap();
+    plan.write(&name, Some(Seated::new(&scheme, name.key(), vec![1; 99].into())));
     assert_eq!(plan.rows.len(), 1);
 }

@@ -34,7 +34,7 @@ fn a_factored_query_gives_the_known_answers() {
 fn check(json: &str) {
     let known: Vector = serde_json::from_str(json).unwrap();
     let (scheme, slot) = (known.settings, Slot(known.slot));
-    let documents: Vec<_> = (0..known.stripes * scheme.seats).map(|slot| document(slot, scheme.slot_bytes)).collect();
+    let documents: Vec<_> = (0..known.stripes * scheme.seats).map(|slot| document(slot, scheme.seat_bytes())).collect();
     let stripes: Vec<_> = documents
         .chunks(scheme.seats)
         .map(|stripe| scheme.encode(&borrowed(stripe), 0, scheme.answer_bytes()))
@@ -58,10 +58,10 @@ fn check(json: &str) {
     assert!(scheme.assemble(&[unfolded], wanted.len()).starts_with(wanted));
 }
 
-fn document(slot: usize, slot_bytes: usize) -> Vec<u8> {
+fn document(slot: usize, seat_bytes: usize) -> Vec<u8> {
     let next = |state: &u32| Some(state.wrapping_mul(1_664_525).wrapping_add(1_013_904_223));
     let states = std::iter::successors(Some(slot as u32 + 1), next).skip(1);
-    states.map(|state| (state >> 24) as u8).take(slot * 89 % (slot_bytes + 1)).collect()
+    states.map(|state| (state >> 24) as u8).take(slot * 89 % (seat_bytes + 1)).collect()
 }
 
 /// Passes recorded bytes off as random ones.

@@ -16,12 +16,13 @@ reference = sys.modules["reference"] = importlib.util.module_from_spec(spec)
 spec.loader.exec_module(reference)
 
 STRIPES, WIDTH = 5, 128
+BESIDE_A_DOCUMENT = 204  # the bytes of a seat that bind and describe its document
 
 
-def document(slot, slot_bytes):
+def document(slot, seat_bytes):
     """Each slot's length and bytes follow from its number, so that the vectors need not hold the library."""
     state, out = slot + 1, []
-    for _ in range(slot * 89 % (slot_bytes + 1)):
+    for _ in range(slot * 89 % (seat_bytes + 1)):
         state = (state * 1664525 + 1013904223) % 2**32
         out.append(state >> 24)
     return np.array(out, np.uint8)
@@ -42,8 +43,8 @@ def text(array):
 
 
 for lanes, axes, slot in [(7, 1, 70), (3, 2, 95)]:
-    rng, scheme, slot_bytes = random.Random(slot), reference.Scheme(lanes=lanes, axes=axes), lanes * WIDTH
-    library = np.array([laid_out(document(s, slot_bytes), lanes) for s in range(STRIPES * scheme.k)])
+    rng, scheme, seat_bytes = random.Random(slot), reference.Scheme(lanes=lanes, axes=axes), lanes * WIDTH
+    library = np.array([laid_out(document(s, seat_bytes), lanes) for s in range(STRIPES * scheme.k)])
     shards = np.stack([scheme.encode(stripe) for stripe in library.reshape(STRIPES, scheme.k, -1)], axis=1)
     shape = (lanes, axes, scheme.t, scheme.side(STRIPES))
     noise = np.frombuffer(rng.randbytes(int(np.prod(shape))), np.uint8).reshape(shape)
@@ -52,7 +53,7 @@ for lanes, axes, slot in [(7, 1, 70), (3, 2, 95)]:
     shares = rng.sample(range(scheme.n), scheme.needed)
     fold = scheme.fold(shares, answers[shares])
     vector = {
-        "settings": {"lanes": lanes, "axes": axes, "slot_bytes": slot_bytes},
+        "settings": {"lanes": lanes, "axes": axes, "slot_bytes": seat_bytes - BESIDE_A_DOCUMENT},
         "stripes": STRIPES,
         "slot": slot,
         "noise": text(noise),

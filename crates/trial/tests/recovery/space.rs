@@ -37,15 +37,15 @@ async fn is_in_no_memory(scene: &Scene, root: Digest) -> bool {
     replies.iter().all(|reply| matches!(reply, Err(Refusal::Missing)))
 }
 
-/// Decodes every seat of every stripe, taken or not.
+/// Decodes every seat of every stripe, taken or not. One that is neither a document nor all zeros fails.
 async fn can_be_decoded(scene: &Scene, document: &[u8]) -> bool {
     let (fleet, catalog) = (scene.operator.fleet(), catalog(scene).await);
     let scheme = fleet.roster.scheme;
     let of_its_width =
         |stripe: &&lanternfold_catalog::Stripe| stripe.width as usize == scheme.stripe_width(document.len());
     let stripes = catalog.stripes().iter().flatten().filter(of_its_width);
-    let seats = join_all(stripes.map(|stripe| read_stripe(&fleet, stripe, vec![document.len(); scheme.seats]))).await;
-    seats.into_iter().flat_map(Result::unwrap).any(|seat| seat == document)
+    let seats = join_all(stripes.map(|stripe| read_stripe(&fleet, stripe))).await;
+    seats.into_iter().flat_map(Result::unwrap).flatten().any(|seat| seat.bytes == document)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

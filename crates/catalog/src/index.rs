@@ -1,0 +1,133 @@
+//! All that a retrieval needs of the catalog: a short hash of the name in each slot, and a digest for each stripe.
+//!
+//! Finding a name reads all of it and branches on none of it, so it takes the same time for every name, present or not.
+
+use std::collections::VecDeque;
+use std::hint::select_unpredictable;
+use std::sync::{Arc, OnceLock};
+
+use lanternfold_scheme::{Scheme, Slot};
+use lanternfold_trust::Digest;
+
+use crate::seat::empty_digest;
+use crate::{Catalog, Fork, Manifest, NameKey, Place, SnapshotId, Stripe};
+
+/// Snapshots that can still be searched behind the newest, for devices that share an index and pinned earlier.
+const STEPS_KEPT: usize = 1024;
+/// The key of a slot with no document.
+const FREE: u64 = 0;
+
+/// The index at one snapshot, and at the few before it.
+#[derive(Clone, Default)]
+pub struct Index {
+    id: SnapshotId,
+    /// By slot.
+    keys: Vec<u64>,
+    stripes: Vec<Bound>,
+    /// Oldest first.
+    steps: VecDeque<Arc<Step>>,
+    empty: OnceLock<Digest>,
+}
+
+/// What verifying needs of a stripe. The default stands for one with no documents.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Bound {
+    width: u32,
+    digest: Digest,
+}
+
+/// The way back over one commit.
+struct Step {
+    /// The snapshot before the commit, and how many stripes it had.
+    from: (SnapshotId, usize),
+    /// The slots that changed, with their keys before and after.
+    slots: Vec<(u32, u64, u64)>,
+    /// The stripes that changed, as they were.
+    stripes: Vec<(u32, Bound)>,
+}
+
+/// The outcome of looking for a name.
+pub struct Found {
+    /// For a name that is absent, a slot of the empty stripe that follows the last.
+    pub place: Place,
+    /// How many stripes the snapshot has.
+    pub stripes: usize,
+}
+
+impl Index {
+    pub fn of(catalog: &Catalog) -> Self {
+        let stripes = catalog.stripes().iter().map(Bound::of).collect();
+        let mut index = Self { id: catalog.id(), stripes, ..Self::default() };
+        catalog.iter().for_each(|(name, entry)| _ = index.set(entry.slot, NameKey::of(name).short()));
+        index
+    }
+
+    pub fn id(&self) -> SnapshotId {
+        self.id
+    }
+
+    /// Moves on to the next snapshot.
+    pub fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
+        if manifest.parent_id() != self.id {
+            return Err(Fork(self.id.number));
+        }
+        let (from, count) = ((self.id, self.stripes.len()), manifest.stripe_count as usize);
+        let mut stripes = Vec::new();
+        self.stripes.resize(count.max(from.1), Bound::default());
+        for (number, version) in &manifest.stripes {
+            if let Some(bound) = self.stripes.get_mut(*number as usize) {
+                stripes.push((*number, std::mem::replace(bound, Bound::of(version))));
+            }
+        }
+        let taken = manifest.names.iter().filter_map(|(name, entry)| Some((entry.as_ref()?.slot, name.key().short())));
+        let changes = manifest.vacated.iter().map(|&slot| (slot, FREE)).chain(taken);
+        let slots = changes.filter_map(|(slot, key)| Some((slot.0, self.set(slot, key)?, key))).collect();
+        self.stripes.truncate(count);
+        self.id = manifest.id();
+        self.steps.push_back(Arc::new(Step { from, slots, stripes }));
+        self.steps.drain(..self.steps.len().saturating_sub(STEPS_KEPT));
+        Ok(())
+    }
+
+    /// Where `name` lies at the snapshot `pinned`. `None` if the index is behind that, or too far ahead of it.
+    pub fn find(&self, scheme: &Scheme, name: &NameKey, pinned: SnapshotId) -> Result<Option<Found>, Fork> {
+        let ahead = self.id.number.checked_sub(pinned.number);
+        let Some(first) = ahead.and_then(|ahead| self.steps.len().checked_sub(ahead as usize)) else { return Ok(None) };
+        let (id, stripes) = self.steps.get(first).map_or((self.id, self.stripes.len()), |step| step.from);
+        if id != pinned {
+            return Err(Fork(pinned.number));
+        }
+        let (key, back) = (name.short(), || self.steps.range(first..).rev());
+
+        // One more than the slot, or 0.
+        let here = |(at, &other): (usize, &u64)| (at as u32 + 1) & u32::from(other == key).wrapping_neg();
+        let mut found = self.keys.iter().enumerate().map(here).fold(0, |found, here| found | here);
+        for &(slot, before, after) in back().flat_map(|step| step.slots.iter().rev()) {
+            found = select_unpredictable(after == key, 0, found);
+            found = select_unpredictable(before == key, slot + 1, found);
+        }
+        // Only a rogue librarian seats a document outside the library. It then counts as absent.
+        let slot = Slot(found.wrapping_sub(1).min(scheme.slot(stripes, 0).0));
+
+        let number = scheme.stripe_and_seat(slot).0 as u32;
+        let then = back().flat_map(|step| step.stripes.iter().rev().copied());
+        let empty = Bound { width: 0, digest: *self.empty.get_or_init(|| empty_digest(scheme)) };
+        let versions = (0..).zip(self.stripes.iter().copied()).chain(then).chain([(stripes as u32, empty)]);
+        let Bound { width, digest } =
+            versions.fold(Bound::default(), |bound, (at, other)| select_unpredictable(at == number, other, bound));
+        Ok(Some(Found { place: Place { slot, name: *name, width, digest }, stripes }))
+    }
+
+    /// Returns the key that the slot had, or `None` if no stripe could have such a slot.
+    fn set(&mut self, slot: Slot, key: u64) -> Option<u64> {
+        let slot = Some(slot.0 as usize).filter(|slot| slot / 256 < self.stripes.len())?;
+        self.keys.resize(self.keys.len().max(slot + 1), FREE);
+        Some(std::mem::replace(&mut self.keys[slot], key))
+    }
+}
+
+impl Bound {
+    fn of(stripe: &Option<Stripe>) -> Self {
+        stripe.as_ref().map_or(Self::default(), |stripe| Self { width: stripe.width, digest: stripe.digest })
+    }
+}
