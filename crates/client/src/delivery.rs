@@ -4,7 +4,8 @@
 use std::pin::Pin;
 
 use futures::future::{MaybeDone, maybe_done};
-use lanternfold_protocol::messages::{Answer, Fold};
+use lanternfold_gather::Gathered;
+use lanternfold_protocol::messages::Fold;
 use tokio::sync::oneshot;
 
 use crate::retrieval::Opener;
@@ -19,19 +20,18 @@ pub struct Delivery {
 enum Replies {
     Folds(Vec<Fold>),
     /// Each slice's first answers, and later all of them.
-    Answers(Vec<Answers>, MaybeDone<oneshot::Receiver<Vec<Witnessed>>>),
+    Answers(Vec<Gathered>, MaybeDone<oneshot::Receiver<Vec<Witnessed>>>),
 }
 
-type Answers = Vec<(usize, Answer)>;
 /// One slice's answers, and the address of each one's server.
-type Witnessed = (Answers, Vec<String>);
+type Witnessed = (Gathered, Vec<(usize, String)>);
 
 impl Delivery {
     pub(crate) fn of_folds(opener: Opener, folds: Vec<Fold>) -> Self {
         Self { opener, replies: Replies::Folds(folds) }
     }
 
-    pub(crate) fn of_answers(opener: Opener, first: Vec<Answers>, all: oneshot::Receiver<Vec<Witnessed>>) -> Self {
+    pub(crate) fn of_answers(opener: Opener, first: Vec<Gathered>, all: oneshot::Receiver<Vec<Witnessed>>) -> Self {
         Self { opener, replies: Replies::Answers(first, maybe_done(all)) }
     }
 
@@ -54,9 +54,9 @@ impl Delivery {
         for (slice, (mut answers, servers)) in all.into_iter().enumerate() {
             // With too many wrong answers to tell which, the check below fails as the first one did.
             let wrong = opener.liars(slice, &answers).unwrap_or_default();
-            let guilty = answers.iter().zip(servers).filter(|((share, _), _)| wrong.contains(share));
+            let guilty = servers.into_iter().filter(|(share, _)| wrong.contains(share));
             liars.extend(guilty.map(|(_, address)| address));
-            answers.retain(|(share, _)| !wrong.contains(share));
+            answers.leave_out(&wrong);
             honest.push(answers);
         }
         opener.open_answers(&honest).map(|retrieved| Retrieved { liars, ..retrieved })

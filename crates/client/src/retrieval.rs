@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use lanternfold_catalog::{Found, Head, Place};
-use lanternfold_protocol::messages::{Answer, Ask, Fold};
+use lanternfold_gather::Gathered;
+use lanternfold_protocol::messages::{Ask, Fold, Sum};
 use lanternfold_protocol::{Fleet, Refusal};
 use lanternfold_scheme::Scheme;
 use lanternfold_trust::Mask;
@@ -43,30 +44,21 @@ impl Target {
 }
 
 impl Opener {
-    /// From each slice's answers, of which it takes the first that are needed.
-    pub fn open_answers(&self, slices: &[Vec<(usize, Answer)>]) -> Result<Retrieved, Error> {
-        let unfold = |(slice, answers): (usize, &Vec<_>)| {
-            let answers = Answer::unmask_all(&self.masks, slice, &answers[..self.scheme.answers_needed()]);
-            let answers: Vec<_> = answers.iter().map(|(share, answer)| (*share, &answer[..])).collect();
-            let shares: Vec<usize> = answers.iter().map(|&(share, _)| share).collect();
-            self.scheme.unfold(&shares, &self.scheme.fold(&answers), self.target.place.slot)
-        };
-        self.verify(&slices.iter().enumerate().map(unfold).collect::<Vec<_>>())
+    /// From each slice's sums, of which it takes those that are needed.
+    pub fn open_answers(&self, slices: &[Gathered]) -> Result<Retrieved, Error> {
+        self.open_folds(&slices.iter().filter_map(|sums| sums.fold(&self.scheme)).collect::<Vec<_>>())
     }
 
     /// From a relay's fold of each slice's masked answers.
     pub fn open_folds(&self, folds: &[Fold]) -> Result<Retrieved, Error> {
         let Self { scheme, masks, target } = self;
-        let unfold = |(slice, Fold { answered, masked }): (usize, &Fold)| {
-            let shares: Vec<usize> = answered.iter().map(|&(share, _)| share).collect();
-            let is_sound = shares.len() == scheme.answers_needed()
-                && shares.is_sorted_by(|one, next| one < next)
-                && shares.iter().all(|&share| share < scheme.servers)
-                && masked.len() == scheme.lanes * scheme.answer_bytes();
-            is_sound.then(|| {
+        let unfold = |(slice, fold): (usize, &Fold)| {
+            let (shares, Fold { steps, masked }) = (fold.shares(), fold);
+            (scheme.are_steps(&shares) && masked.len() == scheme.lanes * scheme.answer_bytes()).then(|| {
                 let mut fold = masked.to_vec();
-                scheme.add_fold(&mut fold, &shares, |at, keystream| {
-                    masks[shares[at]].apply(slice, &answered[at].1, keystream)
+                scheme.add_fold(&mut fold, &shares, |step, at, keystream| {
+                    let (share, nonce) = &steps[step].0[at];
+                    masks[*share].apply(slice, nonce, keystream)
                 });
                 scheme.unfold(&shares, &fold, target.place.slot)
             })
@@ -76,10 +68,11 @@ impl Opener {
     }
 
     /// The shares among one slice's answers that are wrong, if there are few enough to tell.
-    pub fn liars(&self, slice: usize, answers: &[(usize, Answer)]) -> Option<Vec<usize>> {
-        let answers = Answer::unmask_all(&self.masks, slice, answers);
-        let answers: Vec<_> = answers.iter().map(|(share, answer)| (*share, &answer[..])).collect();
-        self.scheme.locate_liars(&answers, Some(self.target.place.slot))
+    pub fn liars(&self, slice: usize, sums: &Gathered) -> Option<Vec<usize>> {
+        let width = sums.widths().max_by_key(|&width| sums.of_width(width).len().saturating_sub(width))?;
+        let sums = Sum::unmask_all(&self.masks, slice, &sums.of_width(width));
+        let sums: Vec<_> = sums.iter().map(|(share, sum)| (*share, &sum[..])).collect();
+        self.scheme.locate_liars(&sums, width, Some(self.target.place.slot))
     }
 
     /// The one way to a [`Retrieved`].

@@ -6,11 +6,13 @@
 mod answers;
 mod heads;
 pub mod history;
+mod outage;
 mod pieces;
 pub mod quorum;
 mod standing;
 
-pub use answers::{Breadth, Gathering};
+pub use answers::{Breadth, Gathered, Gathering};
 pub use heads::{attestations, newest_head, verify_pin};
+pub use outage::{outage, until_enough_are_up};
 pub use pieces::{fetch_piece, read_stripe, stripe_pieces};
 pub use standing::Standings;

@@ -13,7 +13,7 @@ pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A link that was lost long ago gets this long to show that its node is back. If it is in the middle of connecting,
 /// its next SYN may be a whole second away.
 pub(crate) const SECOND_CHANCE: Duration = Duration::from_millis(1400);
-const TICK: Duration = Duration::from_millis(25);
+pub(crate) const TICK: Duration = Duration::from_millis(25);
 
 /// Asks every server of a cell, and again after a passing refusal, until `needed` have replied or too many are out.
 /// Replies come with their shares.
@@ -111,7 +111,9 @@ pub(crate) fn verdict(refusals: Vec<Refusal>, possible: usize, servers: usize, n
     // as many as would have stopped us by themselves.
     let harmless = refusals.iter().find(|refusal| matches!(refusal, Refusal::Expired(_) | Refusal::Busy));
     let agreed = refusals.iter().find(|refusal| agreeing(refusal) > servers - needed);
-    agreed.or(harmless).cloned().unwrap_or_else(|| {
-        Refusal::Unavailable(format!("only {possible} of {servers} servers are available, and {needed} are needed"))
-    })
+    agreed.or(harmless).cloned().unwrap_or_else(|| too_few(possible, servers, needed))
+}
+
+pub(crate) fn too_few(available: usize, servers: usize, needed: usize) -> Refusal {
+    Refusal::Unavailable(format!("only {available} of {servers} servers are available, and {needed} are needed"))
 }

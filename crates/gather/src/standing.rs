@@ -5,44 +5,65 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanternfold_protocol::Peer;
+use lanternfold_protocol::messages::{AnswerId, Ask, Load};
 use lanternfold_trust::PublicKey;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// A server that answered wrongly stays out for this long, and after that until it answers a probe rightly.
 const SENTENCE: Duration = Duration::from_secs(30);
-/// After this long without an answer, a server's wait counts for half.
+/// After this long without news, a wait counts for half.
 const FADING: Duration = Duration::from_secs(1);
+/// A server's word that it is crowded holds for this long.
+const CROWDED_FOR: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub struct Standings {
     servers: Mutex<BTreeMap<PublicKey, Arc<Mutex<Standing>>>>,
+    /// A moving average of the time that fetching further sums takes, and when it last moved.
+    narrowing: Arc<Mutex<Option<(Duration, Instant)>>>,
 }
 
+/// A server's wait is foretold by what it says of its load, which is fresh but may be false, plus how much longer than
+/// that it has lately taken, which is true but a whole scan old.
 #[derive(Default)]
 pub(crate) struct Standing {
-    /// A moving average of the time to answer, and when it last moved.
-    wait: Option<(Duration, Instant)>,
+    load: Load,
+    /// A moving average, in seconds. It takes in the round trip, stalls and lies.
+    excess: f32,
+    /// When either of those last moved.
+    news: Option<Instant>,
+    /// When it was last asked in spite of having no queries out. One such trial at a time is enough.
+    tried: Option<Instant>,
     queries_out: u32,
+    /// Answers whose other sums it may drop. It is told with the next query.
+    finished: Vec<AnswerId>,
     unready: bool,
     convicted: Option<Instant>,
 }
 
 /// Lower is better.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Rank {
     /// A server that seems to be down or behind is asked only when the others will not do.
     pub troubled: bool,
     pub wait: Duration,
     pub queries_out: u32,
+    pub crowded: bool,
 }
 
 /// A query that is out. However it ends, the standing learns from it.
 pub(crate) struct Outstanding {
     standing: Arc<Mutex<Standing>>,
     since: Instant,
-    answered: bool,
+    /// What the server had last said of its load when it was asked, and what it said when it answered.
+    promised: Option<Load>,
+    answered: Option<Load>,
 }
+
+/// What fetching further sums costs in time, as one gatherer has found.
+#[derive(Clone)]
+pub(crate) struct NarrowingCost(Arc<Mutex<Option<(Duration, Instant)>>>);
 
 impl Standings {
     pub fn set_ready(&self, peer: &Peer, ready: bool) {
@@ -70,6 +91,10 @@ impl Standings {
         order
     }
 
+    pub(crate) fn narrowing_cost(&self) -> NarrowingCost {
+        NarrowingCost(self.narrowing.clone())
+    }
+
     pub(crate) fn of(&self, peer: &Peer) -> Arc<Mutex<Standing>> {
         self.servers.lock().entry(peer.node.key).or_default().clone()
     }
@@ -80,47 +105,88 @@ impl Standing {
         self.convicted.is_some()
     }
 
-    pub fn usual_wait(&self) -> Duration {
-        self.wait.map_or(Duration::ZERO, |(wait, _)| wait)
+    pub fn expected_wait(&self) -> Duration {
+        Duration::from_secs_f32((seconds(self.load) + self.excess).max(0.0))
     }
 
     pub fn rank(&self, peer: &Peer) -> Rank {
-        // Old news fades, so that a server that was left out for being slow gets to show whether it still is.
-        let wait =
-            self.wait.map_or(Duration::ZERO, |(wait, at)| wait.div_f32(1.0 + at.elapsed().div_duration_f32(FADING)));
         let health = peer.health();
-        // A server that has just stopped looks as quick as ever, but for its silence.
+        // Old news fades, so that a server that was left out for being slow gets to show whether it still is.
+        let age = self.news.max(self.tried).map_or(Duration::ZERO, |at| at.elapsed());
         Rank {
             troubled: self.unready || health.is_doubtful(),
-            wait: wait.max(health.silence),
+            // A server that has just stopped looks as quick as ever, but for its silence.
+            wait: faded(self.expected_wait(), age).max(health.silence),
             queries_out: self.queries_out,
+            crowded: self.load.crowded && age < CROWDED_FOR,
         }
+    }
+
+    pub fn finish(&mut self, answer: AnswerId) {
+        // Any more are dropped by the server in time.
+        if self.finished.len() < Ask::MOST_FINISHED {
+            self.finished.push(answer);
+        }
+    }
+
+    pub fn take_finished(&mut self) -> Vec<AnswerId> {
+        std::mem::take(&mut self.finished)
     }
 }
 
 impl Outstanding {
     pub fn new(standing: Arc<Mutex<Standing>>) -> Self {
-        standing.lock().queries_out += 1;
-        Self { standing, since: Instant::now(), answered: false }
+        let (since, mut known) = (Instant::now(), standing.lock());
+        if known.queries_out == 0 {
+            known.tried = Some(since);
+        }
+        known.queries_out += 1;
+        let promised = known.news.map(|_| known.load);
+        drop(known);
+        Self { standing, since, promised, answered: None }
     }
 
-    pub fn answered(mut self) {
-        self.answered = true;
+    pub fn answered(mut self, load: Load) {
+        self.answered = Some(load);
     }
 }
 
 impl Drop for Outstanding {
     fn drop(&mut self) {
-        let (standing, waited) = (&mut *self.standing.lock(), self.since.elapsed());
+        let (standing, waited) = (&mut *self.standing.lock(), self.since.elapsed().as_secs_f32());
         standing.queries_out -= 1;
         // Of a query that went unanswered we know only that it would have taken longer.
-        let sample = if self.answered { waited } else { waited.mul_f32(1.25) };
-        let wait = match standing.wait {
-            Some((wait, _)) if !self.answered && sample < wait => return,
-            Some((wait, at)) if at.elapsed() < Duration::from_secs(1) => (wait * 3 + sample) / 4,
-            Some((wait, _)) => (wait + sample) / 2,
-            None => sample,
+        let waited = if self.answered.is_some() { waited } else { waited * 1.25 };
+        let excess = waited - seconds(self.promised.or(self.answered).unwrap_or_default());
+        if self.answered.is_none() && excess < standing.excess {
+            return;
+        }
+        let weight = match standing.news.map(|at| at.elapsed()) {
+            None => 1.0,
+            Some(age) if age > FADING / 4 => 0.5,
+            Some(_) => 0.125,
         };
-        standing.wait = Some((wait, Instant::now()));
+        standing.excess += (excess - standing.excess) * weight;
+        standing.load = self.answered.unwrap_or(standing.load);
+        standing.news = Some(Instant::now());
     }
+}
+
+impl NarrowingCost {
+    pub fn get(&self) -> Duration {
+        self.0.lock().map_or(Duration::ZERO, |(cost, at)| faded(cost, at.elapsed() / 4))
+    }
+
+    pub fn note(&self, took: Duration) {
+        let average = (self.get() * 3 + took) / 4;
+        *self.0.lock() = Some((average, Instant::now()));
+    }
+}
+
+fn seconds(load: Load) -> f32 {
+    f32::from(load.wait_ms) / 1000.0
+}
+
+fn faded(wait: Duration, age: Duration) -> Duration {
+    wait.div_f32(1.0 + age.div_duration_f32(FADING))
 }

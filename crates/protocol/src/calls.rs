@@ -32,6 +32,7 @@ struct State {
     waiting: BTreeMap<u64, oneshot::Sender<Result<Bytes, Refusal>>>,
     unsent: VecDeque<Outgoing>,
     silent_since: Option<Instant>,
+    heard_at: Option<Instant>,
     down: bool,
 }
 
@@ -54,7 +55,12 @@ impl Calls {
 
     pub fn health(&self) -> Health {
         let state = self.state.lock();
-        Health { down: state.down, silence: state.silent_since.map(|since| since.elapsed()).unwrap_or_default() }
+        let now = Instant::now();
+        Health {
+            down: state.down,
+            silence: state.silent_since.map_or(Duration::ZERO, |since| now - since),
+            unheard: state.heard_at.map_or(Duration::MAX, |at| now - at),
+        }
     }
 
     /// Waits until there is something to send, or in other words a reason to connect.
@@ -80,7 +86,8 @@ impl Calls {
 
     /// Anything at all has come from the node.
     pub fn note_heard(&self) {
-        self.state.lock().silent_since = None;
+        let mut state = self.state.lock();
+        (state.silent_since, state.heard_at) = (None, Some(Instant::now()));
     }
 
     pub fn note_reply(&self, call: u64, outcome: Result<Bytes, Refusal>) {

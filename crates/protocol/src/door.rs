@@ -10,10 +10,10 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
-use crate::messages::{Call, GetManifests, GetRoster, OfferRoster, Request};
+use crate::messages::{Ask, Call, GetManifests, GetRoster, OfferRoster, Request};
 use crate::{Membership, Refusal};
 
-/// A server, relay or librarian. It sees only requests that their sender's role permits, and never who sent them.
+/// A server, relay or librarian. It sees only requests that their sender's role permits, and never which person sent them.
 #[async_trait::async_trait]
 pub trait Service: Send + Sync {
     /// The future is dropped if the caller cancels or goes away.
@@ -158,6 +158,9 @@ impl Guest {
                 let reservation = self.reserve(GetManifests::PAGE_BYTES)?;
                 let reply = self.door.service.clone().handle(request).await?;
                 Ok(Bytes::from_owner(Reserved { reply, _reservation: reservation }))
+            }
+            Request::Ask(ask) if self.role == Role::Relay => {
+                self.door.service.clone().handle(Ask { relay: Some(self.key), ..ask }.into()).await
             }
             request => self.door.service.clone().handle(request).await,
         }

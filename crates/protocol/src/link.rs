@@ -31,6 +31,8 @@ pub struct Health {
     pub down: bool,
     /// How long ago the oldest request was made that nothing at all has been heard since.
     pub silence: Duration,
+    /// How long ago anything was last heard from the node, asked for or not.
+    pub unheard: Duration,
 }
 
 impl Health {
@@ -42,6 +44,11 @@ impl Health {
     /// Whether it is time to ask someone else as well.
     pub fn is_doubtful(&self) -> bool {
         self.down || self.silence > 3 * Self::BEAT
+    }
+
+    /// Whether the node is known to have been there a moment ago.
+    pub fn is_up(&self) -> bool {
+        !self.down && self.unheard < Self::PATIENCE * 3 / 4
     }
 
     /// Whether the node has been gone for so long that waiting for it is futile.
@@ -69,6 +76,6 @@ impl Peer {
     }
 
     pub fn health(&self) -> Health {
-        self.link.get().map(|link| link.health()).unwrap_or_default()
+        self.link.get().map_or(Health { unheard: Duration::MAX, ..Health::default() }, |link| link.health())
     }
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use lanternfold_catalog::{CheckpointId, Head, Name, Piece, Receipt, SnapshotId, WriteId};
-use lanternfold_scheme::Query;
+use lanternfold_scheme::{Query, Widths};
 use lanternfold_trust::encoding::{at_most, decode_sharing, decode_start, encode, shared, shared_list};
 use lanternfold_trust::{Digest, Mask, MaskNonce, PublicKey, Role, Roster, Sealer, Signature, Signed, Statement};
 use serde::de::DeserializeOwned;
@@ -70,6 +70,7 @@ requests! {
     Retrieve -> Folds, from Reader | Writer | Admin,
     StageCopy -> (), from Librarian,
     AwaitPiece -> Piece, from Server,
+    GetSums -> Sums, from Reader | Writer | Admin | Relay,
 }
 
 /// To any node.
@@ -176,12 +177,26 @@ impl Statement for Attested {
 pub struct Ask {
     pub head: Head,
     pub sealed: Bytes,
-    /// Random, and the same for all servers of one retrieval. Overloaded servers all serve low tickets first, so they
-    /// shed the same retrievals instead of each spoiling different ones.
+    /// Random, and the same for all servers of one retrieval. Overloaded servers all turn the highest tickets away, so
+    /// they shed the same retrievals instead of each spoiling different ones.
     pub ticket: u32,
+    /// The sums to send at once. The server keeps the others for a moment, for [`GetSums`].
+    pub widths: Widths,
+    /// Earlier answers whose other sums will not be asked for.
+    #[serde(deserialize_with = "at_most::<{ Ask::MOST_FINISHED }, _, _>")]
+    pub finished: Vec<AnswerId>,
+    /// The relay that sent it, if one did. It is not on the wire: the server notes it from the connection.
+    #[serde(skip)]
+    pub relay: Option<PublicKey>,
 }
 
 impl Ask {
+    pub const MOST_FINISHED: usize = 256;
+
+    pub fn new(head: Head, sealed: Bytes, ticket: u32, widths: Widths) -> Self {
+        Self { head, sealed, ticket, widths, finished: Vec::new(), relay: None }
+    }
+
     /// What a query is bound to. Sent to another library, share or snapshot, it does not open.
     pub fn context(library: &PublicKey, share: usize, snapshot: SnapshotId) -> Vec<u8> {
         encode(&(library, share, snapshot))
@@ -209,21 +224,52 @@ impl Ask {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Answer {
+    pub sums: Sums,
+    pub id: AnswerId,
+    pub load: Load,
+}
+
+/// Drawn by the server, so that only who asked can fetch or release an answer's other sums.
+pub type AnswerId = [u8; 16];
+
+/// The sums of the widths that were asked for, the widest first.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Sums(#[serde(deserialize_with = "at_most::<{ Widths::MOST }, _, _>")] pub Vec<Sum>);
+
+/// Each has a mask of its own: under one mask, a relay could cancel it between two widths and see a lane's sum.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Sum {
     pub nonce: MaskNonce,
     #[serde(deserialize_with = "shared")]
     pub masked: Bytes,
 }
 
-impl Answer {
-    /// The plain bytes of some shares' answers, given every share's mask.
-    pub fn unmask_all(masks: &[Mask], slice: usize, answers: &[(usize, Self)]) -> Vec<(usize, Vec<u8>)> {
-        let unmask = |(share, answer): &(usize, Self)| {
-            let mut bytes = answer.masked.to_vec();
-            masks[*share].apply(slice, &answer.nonce, &mut bytes);
+impl Sum {
+    /// The plain bytes of some shares' sums, given every share's mask.
+    pub fn unmask_all(masks: &[Mask], slice: usize, sums: &[(usize, Self)]) -> Vec<(usize, Vec<u8>)> {
+        let unmask = |(share, sum): &(usize, Self)| {
+            let mut bytes = sum.masked.to_vec();
+            masks[*share].apply(slice, &sum.nonce, &mut bytes);
             (*share, bytes)
         };
-        answers.iter().map(unmask).collect()
+        sums.iter().map(unmask).collect()
     }
+}
+
+/// How busy a server says that it is as it answers. Callers hold it against the waits that they see.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Load {
+    /// How long a query that came now would take.
+    pub wait_ms: u16,
+    /// Whether the server is so near its limit that it should be spared the queries that are not needed.
+    pub crowded: bool,
+}
+
+/// To a server: further sums of an answer, each of which it gives once. They cost no second scan.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetSums {
+    pub answer: AnswerId,
+    pub widths: Widths,
 }
 
 /// To a server: its piece under this root, committed or only staged. To a librarian: a piece that it could not deliver.
@@ -320,11 +366,22 @@ pub struct Retrieve {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Folds(#[serde(deserialize_with = "at_most::<64, _, _>")] pub Vec<Fold>);
 
-/// The fold of masked answers, and whose they were, so that the reader can fold the same masks and take them off.
+/// The fold of masked sums, and whose they were, so that the reader can fold the same masks and take them off.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Fold {
-    #[serde(deserialize_with = "at_most::<256, _, _>")]
-    pub answered: Vec<(usize, MaskNonce)>,
+    #[serde(deserialize_with = "at_most::<{ Widths::MOST }, _, _>")]
+    pub steps: Vec<Folded>,
     #[serde(deserialize_with = "shared")]
     pub masked: Bytes,
+}
+
+/// The sums in one step of a fold: each one's share, in rising order, and its mask's nonce.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Folded(#[serde(deserialize_with = "at_most::<256, _, _>")] pub Vec<(usize, MaskNonce)>);
+
+impl Fold {
+    /// The shares of each step.
+    pub fn shares(&self) -> Vec<Vec<usize>> {
+        self.steps.iter().map(|Folded(sums)| sums.iter().map(|&(share, _)| share).collect()).collect()
+    }
 }

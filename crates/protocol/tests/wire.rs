@@ -25,13 +25,16 @@ fn requests_keep_their_bytes() {
     let newest = SnapshotId { number: 300, manifest: digest };
     assert_eq!((head.id, head.roster), (newest, 1));
     let write = |document| Write { id: WriteId([0xdd; 16]), after: 9, name: Name::new("é").unwrap(), document };
-    let known: [(Request, &str); 13] = [
+    let widths = [6, 3].into_iter().collect();
+    let ask = Ask { finished: vec![[0xee; 16]], ..Ask::new(head, "abc".into(), 128, widths) };
+    let known: [(Request, &str); 14] = [
         (GetStatus.into(), "00"),
         (GetRoster { newer_than: 2 }.into(), "01 02"),
         (GetManifests { newest, above: 5 }.into(), "03 ac02 aa*32 05"),
         (GetBlob { checkpoint: 5, digest }.into(), "04 05 aa*32"),
         (Attest(digest).into(), "05 aa*32"),
-        (Ask { head, sealed: "abc".into(), ticket: 128 }.into(), &format!("06 {HEAD} 03 616263 8001")),
+        (ask.into(), &format!("06 {HEAD} 03 616263 8001 24 01 ee*16")),
+        (GetSums { answer: [0xee; 16], widths }.into(), "10 ee*16 24"),
         (GetPiece { root: digest, share: 39 }.into(), "07 aa*32 27"),
         (Stage { manifest: "m".into(), pieces: Vec::new() }.into(), "08 01 6d 00"),
         (Publish(head).into(), &format!("09 {HEAD}")),
@@ -47,7 +50,9 @@ fn requests_keep_their_bytes() {
 
 #[test]
 fn replies_and_refusals_keep_their_bytes() {
-    assert_eq!(encode(&Answer { nonce: [0xee; 12], masked: "abc".into() }), bytes("ee*12 03 616263"));
+    let sums = Sums(vec![Sum { nonce: [0xee; 12], masked: "abc".into() }]);
+    let answer = Answer { sums, id: [0xdd; 16], load: Load { wait_ms: 300, crowded: true } };
+    assert_eq!(encode(&answer), bytes("01 ee*12 03 616263 dd*16 ac02 01"));
     assert_eq!(encode(&Page(vec!["a".into(), "bc".into()])), bytes("02 01 61 02 6263"));
     assert_eq!(encode(&Refusal::Denied("no".into())), bytes("03 02 6e6f"));
     assert_eq!(encode(&Refusal::Busy), bytes("05"));

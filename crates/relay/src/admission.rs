@@ -1,117 +1,101 @@
-//! Overload control. A retrieval needs nearly all of the servers, so it is let in whole or refused at once.
+//! Overload control. A retrieval needs nearly all of the servers, so it is let in whole, made to wait here, or refused.
 //!
-//! By Little's law, retrievals under way divided by retrievals finished each second is their wait. So the limit is
-//! what has lately been finishing in [`TARGET`]: no more can be let in without the wait passing that.
+//! By Little's law, retrievals under way divided by retrievals finished each second is their wait. So as many are let
+//! in as have lately been finishing in [`TARGET`], which keeps the servers busy whichever part is the bottleneck. The
+//! rest wait in the order they came, where they cost nothing, and are refused only if that would take too long.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use lanternfold_protocol::Refusal;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
 
-/// The wait at which overload settles.
+/// The time with the servers at which overload settles.
 const TARGET: Duration = Duration::from_millis(750);
+/// A retrieval is refused if it is likely to wait here for longer. A burst of twice the capacity for 2 s waits less.
+pub const LONGEST_WAIT: Duration = Duration::from_millis(2400);
+/// How much longer than was likely it may wait after all. With [`TARGET`], that is still within a reader's deadline.
+const MISJUDGED: Duration = Duration::from_millis(600);
 /// Over this long, finished retrievals are counted.
 const WINDOW: Duration = Duration::from_secs(3);
 /// What all relays together let in before they know how quick the library is.
 const BURST: f64 = 384.0;
 const SMALLEST_BURST: f64 = 48.0;
 const FLOOR: f64 = 4.0;
-/// With fewer queries than this a server's turn is mostly the reading of its shard, and one more rides almost free.
-const SMALL_BATCH: f64 = 16.0;
 
 pub struct Admission {
     burst: f64,
     state: Mutex<State>,
 }
 
+#[derive(Default)]
 struct State {
     under_way: usize,
+    arrivals: u64,
+    waiting: BTreeMap<u64, oneshot::Sender<()>>,
     finished: VecDeque<Instant>,
     /// Let in whatever the recent rate, which says little after a lull. Slow retrievals shrink it, quick ones restore it.
     allowance: f64,
-    /// A moving average.
+    /// A moving average of the time with the servers.
     wait: Duration,
-    /// A moving average of how many retrievals a new one finds under way.
-    company: f64,
 }
 
-/// One admitted retrieval.
+/// A retrieval's place in the queue, and then with the servers.
 pub struct Pass<'a> {
     admission: &'a Admission,
-    since: Instant,
-    usual_wait: Duration,
-    usual_company: f64,
-    company: f64,
+    arrival: u64,
+    admitted: Option<Instant>,
 }
 
 impl Admission {
     pub fn new(relays: usize) -> Self {
-        let burst = (BURST / relays.max(1) as f64).max(SMALLEST_BURST);
-        Self {
-            burst,
-            state: Mutex::new(State {
-                under_way: 0,
-                finished: VecDeque::new(),
-                allowance: burst,
-                wait: Duration::ZERO,
-                company: 0.0,
-            }),
-        }
+        Self { burst: (BURST / relays.max(1) as f64).max(SMALLEST_BURST), state: Mutex::default() }
     }
 
-    pub fn admit(&self) -> Option<Pass<'_>> {
-        let state = &mut *self.state.lock();
-        while state.finished.pop_front_if(|at| at.elapsed() > WINDOW).is_some() {}
-        if state.finished.is_empty() && state.under_way == 0 {
-            state.allowance = self.burst;
-        }
-        let span = state.finished.front().map_or(WINDOW, Instant::elapsed).max(TARGET);
-        let sustainable = state.finished.len() as f64 * TARGET.div_duration_f64(span);
-        (state.under_way < sustainable.max(state.allowance) as usize).then(|| {
-            let company = state.under_way as f64;
-            state.company = (state.company * 15.0 + company) / 16.0;
-            state.under_way += 1;
-            Pass {
-                admission: self,
-                since: Instant::now(),
-                usual_wait: state.wait,
-                usual_company: state.company,
-                company,
+    /// Waits for the retrieval's turn, unless that is likely to take longer than `patience`.
+    pub async fn admit(&self, patience: Duration) -> Result<Pass<'_>, Refusal> {
+        let (sender, go_ahead) = oneshot::channel();
+        let mut pass = {
+            let state = &mut *self.state.lock();
+            state.forget_old();
+            if state.finished.is_empty() && state.under_way == 0 {
+                (state.allowance, state.wait) = (self.burst, Duration::ZERO);
             }
-        })
+            if state.likely_wait() > patience {
+                return Err(Refusal::Busy);
+            }
+            state.arrivals += 1;
+            state.waiting.insert(state.arrivals, sender);
+            state.let_in();
+            Pass { admission: self, arrival: state.arrivals, admitted: None }
+        };
+        timeout(patience + MISJUDGED, go_ahead).await.ok().and_then(Result::ok).ok_or(Refusal::Busy)?;
+        pass.admitted = Some(Instant::now());
+        Ok(pass)
     }
 }
 
 impl Pass<'_> {
-    /// Spare queries cut the slowest answers out of the wait, but each costs a scan, which busy servers cannot afford.
-    /// A long wait in a small batch shows a large shard or a slow processor, not a busy server.
-    pub fn spare_queries(&self, all: usize, relays_per_replica: f64) -> usize {
-        // The other relays are taken to be as busy as this one usually is. A burst of our own counts at once.
-        let batch = (self.usual_company * relays_per_replica).max(self.company);
-        match self.usual_wait.as_millis() {
-            ..100 => 2,
-            // Nearer to `TARGET`, even a small batch is all that the servers can carry.
-            100..600 if batch < SMALL_BATCH => all,
-            100..250 => 1,
-            _ => 0,
-        }
-    }
-
     pub fn finish(self, refusal: Option<&Refusal>) {
-        let (state, waited) = (&mut *self.admission.state.lock(), self.since.elapsed());
+        let (state, waited) = (&mut *self.admission.state.lock(), self.waited());
         match refusal {
             None => {
                 state.finished.push_back(Instant::now());
-                state.wait = (state.wait * 15 + waited) / 16;
+                state.wait = if state.wait.is_zero() { waited } else { (state.wait * 15 + waited) / 16 };
                 if waited < TARGET {
                     state.allowance = (state.allowance + 1.0).min(self.admission.burst);
                 }
             }
             Some(Refusal::Busy) => state.shrink(),
-            Some(_) => {}
+            // An outage says nothing of what the library carries once it is over.
+            Some(_) => state.allowance = (state.allowance + 0.5).min(self.admission.burst),
         }
+    }
+
+    fn waited(&self) -> Duration {
+        self.admitted.map_or(Duration::ZERO, |at| at.elapsed())
     }
 }
 
@@ -119,14 +103,42 @@ impl Pass<'_> {
 impl Drop for Pass<'_> {
     fn drop(&mut self) {
         let state = &mut *self.admission.state.lock();
-        state.under_way -= 1;
-        if self.since.elapsed() >= TARGET {
-            state.shrink();
+        if state.waiting.remove(&self.arrival).is_none() {
+            state.under_way -= 1;
+            if self.waited() >= TARGET {
+                state.shrink();
+            }
+            state.forget_old();
+            state.let_in();
         }
     }
 }
 
 impl State {
+    fn forget_old(&mut self) {
+        while self.finished.pop_front_if(|at| at.elapsed() > WINDOW).is_some() {}
+    }
+
+    /// Retrievals finished each second.
+    fn rate(&self) -> f64 {
+        self.finished.len() as f64 / self.finished.front().map_or(WINDOW, Instant::elapsed).max(TARGET).as_secs_f64()
+    }
+
+    fn let_in(&mut self) {
+        while self.under_way < (self.rate() * TARGET.as_secs_f64()).max(self.allowance) as usize
+            && let Some((_, go_ahead)) = self.waiting.pop_first()
+        {
+            self.under_way += 1;
+            _ = go_ahead.send(());
+        }
+    }
+
+    /// The recent rate is too low when a burst begins, and the one from Little's law when the limit has just shrunk.
+    fn likely_wait(&self) -> Duration {
+        let by_littles_law = self.under_way as f64 / self.wait.as_secs_f64().max(1e-3);
+        Duration::from_secs_f64(self.waiting.len() as f64 / self.rate().max(by_littles_law).max(1.0))
+    }
+
     fn shrink(&mut self) {
         self.allowance = (self.allowance - 0.5).max(FLOOR);
     }

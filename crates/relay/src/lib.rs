@@ -8,6 +8,7 @@ mod cache;
 mod pins;
 mod watch;
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -15,14 +16,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use lanternfold_gather::{Breadth, Gathering, Standings};
+use lanternfold_catalog::Head;
+use lanternfold_gather::{Breadth, Gathered, Gathering, Standings, outage, until_enough_are_up};
 use lanternfold_protocol::messages::*;
-use lanternfold_protocol::{Fleet, Health, Membership, Refusal, Service};
+use lanternfold_protocol::{Fleet, Health, Membership, Peer, Refusal, Service};
 use lanternfold_trust::PublicKey;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use crate::admission::Admission;
+use crate::admission::{Admission, LONGEST_WAIT};
 use crate::cache::Cache;
 use crate::pins::Pins;
 
@@ -78,24 +80,33 @@ impl Relay {
             return Err(Refusal::Invalid(format!("a retrieval has {} queries, one for each share", scheme.servers)));
         }
         self.retrievals.fetch_add(1, Relaxed);
-        let pass = self.admission.admit().ok_or(Refusal::Busy)?;
+        let slices = self.gather(&fleet, head, &sealed, LONGEST_WAIT).await?;
+        Ok(slices.iter().map(|(sums, _)| sums.fold(&scheme).expect("enough sums were gathered")).collect())
+    }
+
+    /// For each slice, sums that decode and who gave them. It waits for its turn, if that is due within `patience`.
+    async fn gather(
+        &self,
+        fleet: &Arc<Fleet>,
+        head: Head,
+        sealed: &[Bytes],
+        patience: Duration,
+    ) -> Result<Vec<(Gathered, BTreeMap<usize, Arc<Peer>>)>, Refusal> {
+        let slices: Vec<_> = (0..fleet.roster.scheme.slices).map(|slice| self.cells(fleet, slice)).collect();
+        // First, so that an outage costs the servers no scans, and is not taken for the overload that it would cause.
+        try_join_all(slices.iter().map(|cells| until_enough_are_up(fleet, cells))).await?;
+        let pass = self.admission.admit(patience).await;
+        let pass = pass.map_err(|busy| slices.iter().find_map(|cells| outage(fleet, cells)).unwrap_or(busy))?;
         let ticket = rand::random();
-        let fold = async |slice| {
-            let cells = self.cells(&fleet, slice);
-            let relays_per_replica = fleet.relays.len() as f64 / fleet.replicas(slice).len() as f64;
-            let spares = pass.spare_queries(scheme.servers - scheme.answers_needed(), relays_per_replica);
-            let breadth = Breadth::Spare(spares);
-            let mut answers =
-                Gathering::new(&fleet, &cells, &self.standings, breadth, head, &sealed, ticket).enough().await?;
-            answers.sort_by_key(|&(share, _)| share);
-            let masked: Vec<_> = answers.iter().map(|(share, answer)| (*share, &answer.masked[..])).collect();
-            let answered = answers.iter().map(|(share, answer)| (*share, answer.nonce)).collect();
-            Ok(Fold { answered, masked: scheme.fold(&masked).into() })
+        let gather = async |slice: usize| {
+            let mut gathering =
+                Gathering::new(fleet, &slices[slice], &self.standings, Breadth::Fitted, head, sealed, ticket);
+            Ok((gathering.enough().await?, gathering.servers().clone()))
         };
-        let folds =
-            timeout(RETRIEVAL_LIMIT, try_join_all((0..scheme.slices).map(fold))).await.unwrap_or(Err(Refusal::Behind));
-        pass.finish(folds.as_ref().err());
-        folds
+        let gathered = timeout(RETRIEVAL_LIMIT, try_join_all((0..slices.len()).map(gather))).await;
+        let gathered = gathered.unwrap_or(Err(Refusal::Behind));
+        pass.finish(gathered.as_ref().err());
+        gathered
     }
 
     /// The replicas of a slice that this relay uses: its own few, and others only in place of those that are out.
@@ -105,7 +116,7 @@ impl Relay {
         if cells.len() > own {
             let is_out = |cell: usize| {
                 let sound = fleet.cells[cell].iter().filter(|peer| !peer.health().is_doubtful());
-                sound.count() < fleet.roster.scheme.answers_needed()
+                sound.count() < fleet.roster.scheme.write_quorum()
             };
             let mut stand_ins = cells.split_off(own).into_iter().filter(|&cell| !is_out(cell));
             for place in 0..own {

@@ -1,11 +1,12 @@
 //! Keeping an eye on the servers: which are ready, and which answer wrongly.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use lanternfold_catalog::Head;
 use lanternfold_gather::{Breadth, Gathering};
-use lanternfold_protocol::messages::{Answer, Ask, GetManifests, GetStatus, State};
+use lanternfold_protocol::messages::{Ask, GetManifests, GetStatus, State, Sum};
 use lanternfold_protocol::{Fleet, Peer, Refusal, offload};
 use tokio::time::{sleep, timeout};
 
@@ -44,7 +45,7 @@ impl Relay {
             let head = heads.get(heads.len() / 2).copied().filter(|head| fleet.verify(head).is_ok());
             let mut status = self.status.lock();
             status.trouble =
-                (ready < scheme.answers_needed()).then(|| format!("only {ready} shares are ready, as seen from here"));
+                (ready < scheme.write_quorum()).then(|| format!("only {ready} shares are ready, as seen from here"));
             status.state = if status.trouble.is_none() { State::Ready } else { State::Blocked };
             status.head = head.or(status.head);
             status.applied = status.head.map_or(0, |head| head.number());
@@ -69,7 +70,7 @@ impl Relay {
 
     /// To as few servers as can lie, a probe is like any retrieval, and it touches every byte of their shards. It asks for
     /// the stripe that is always empty: knowing the outcome leaves enough spare answers to name all of them.
-    async fn probe(&self, fleet: &Fleet, cell: usize, head: Head) -> Result<(), Refusal> {
+    async fn probe(&self, fleet: &Arc<Fleet>, cell: usize, head: Head) -> Result<(), Refusal> {
         let (scheme, slice) = (fleet.roster.scheme, fleet.roster.cells[cell].slice);
         let manifest = self.manifests(GetManifests { newest: head.id, above: head.number() - 1 }).await?;
         let stripes = manifest[0].stripe_count as usize;
@@ -80,16 +81,16 @@ impl Relay {
         gathering.enough().await?;
         let (answers, servers) = gathering.with_spares().await;
 
-        let shares: Vec<usize> = answers.iter().map(|&(share, _)| share).collect();
         let wrong = offload(move || {
-            let answers = Answer::unmask_all(&masks, slice, &answers);
-            scheme.locate_liars(&answers.iter().map(|(share, answer)| (*share, &answer[..])).collect::<Vec<_>>(), None)
+            let width = answers.widths().next()?;
+            let sums = Sum::unmask_all(&masks, slice, &answers.of_width(width));
+            scheme.locate_liars(&sums.iter().map(|(share, sum)| (*share, &sum[..])).collect::<Vec<_>>(), width, None)
         });
         let Some(wrong) = wrong.await else {
             tracing::error!(cell = fleet.roster.cells[cell].id, "too many servers answer wrongly to tell which");
             return Ok(());
         };
-        for (share, server) in shares.into_iter().zip(servers) {
+        for (share, server) in servers {
             if self.standings.judge(&server, !wrong.contains(&share)) {
                 tracing::error!(share, address = server.node.address, "a server answers wrongly, and is left out");
             }

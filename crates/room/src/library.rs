@@ -80,7 +80,7 @@ impl Library for Client {
             ready.map(|node| node.share).collect::<BTreeSet<_>>().len()
         };
         let shares_up = (0..scheme.slices).map(up_in).min().unwrap_or(0);
-        Ok(Status { shares: scheme.servers, shares_needed: scheme.answers_needed(), shares_up, library })
+        Ok(Status { shares: scheme.servers, shares_needed: scheme.write_quorum(), shares_up, library })
     }
 
     async fn get_all(&self, names: &[Name]) -> Vec<Result<Retrieved, Error>> {

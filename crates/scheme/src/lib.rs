@@ -2,7 +2,7 @@
 //!
 //! The papers' n, k, T, R, L and A are [`Settings`]' `servers`, `seats`, `colluders`, `silent`, `lanes` and `axes`.
 //! A reader makes one [query](Scheme::query) for each share. A server [expands](Scheme::expand) its query into one
-//! coefficient for each piece of its shard. Anyone can [fold](Scheme::fold) enough answers into one, and only the
+//! coefficient for each piece of its shard. Anyone can [fold](Scheme::fold) enough servers' sums into one, and only the
 //! reader, who knows the seat, can [unfold](Scheme::unfold) that.
 
 mod code;
@@ -13,9 +13,11 @@ mod locate;
 mod probe;
 mod query;
 mod settings;
+mod sums;
 
 pub use correct::{Corrected, OfWidth};
 pub use locate::{Fingerprint, Fingerprinter};
 pub use probe::Fingerprints;
 pub use query::{Query, QueryLengthError, Slot};
 pub use settings::{Scheme, Settings, SettingsError};
+pub use sums::{Step, Widths};

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Widths;
+
 /// The parameters as a person writes them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -26,7 +28,7 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { servers: 40, seats: 24, colluders: 4, silent: 6, lanes: 3, axes: 2, slices: 1, slot_bytes: 256 << 10 }
+        Self { servers: 40, seats: 24, colluders: 4, silent: 6, lanes: 6, axes: 2, slices: 1, slot_bytes: 256 << 10 }
     }
 }
 
@@ -53,12 +55,13 @@ impl TryFrom<Settings> for Scheme {
         require(s.silent < s.servers, "some servers must answer")?;
         require((1..=2).contains(&s.axes), "a query has one or two axes")?;
         require(s.lanes <= s.seats, "each lane of a document needs a seat's point of its own")?;
+        require(s.lanes <= Widths::MOST, "a document has at most 32 lanes")?;
         require((1..=64).contains(&s.slices), "a library has 1 to 64 slices")?;
         require((1..=1 << 20).contains(&s.slot_bytes), "a slot holds 1 byte to 1 MiB")?;
         let scheme = Self(s);
         require(
-            scheme.answers_needed() <= scheme.write_quorum(),
-            "seats + axes × colluders − 1 + lanes answers are needed, more than the servers that are not silent",
+            scheme.fewest_answers() <= scheme.write_quorum(),
+            "seats + axes × colluders answers are needed, more than the servers that are not silent",
         )?;
         require(s.seats + 2 * s.silent <= s.servers, "too few servers could rebuild a stripe when an outage moves")?;
         require(scheme.pin_quorum() < scheme.write_quorum(), "too few servers to outvote the lagging and the lying")?;
@@ -86,12 +89,13 @@ impl Scheme {
     /// A seat has this much room beyond the largest document, for saying how the document is stored.
     pub const HEADER_BYTES: usize = 8;
 
-    /// Answers that decode: the interference, and one more for each lane.
-    pub fn answers_needed(&self) -> usize {
-        self.interference() + self.lanes
+    /// The fewest servers whose sums decode: the interference, and one more.
+    pub fn fewest_answers(&self) -> usize {
+        self.interference() + 1
     }
 
-    /// Servers of every cell that must hold a write before it is acknowledged.
+    /// Servers of every cell that must hold a write before it is acknowledged. With fewer shares up, retrievals are
+    /// refused too.
     pub fn write_quorum(&self) -> usize {
         self.servers - self.silent
     }
@@ -99,11 +103,11 @@ impl Scheme {
     /// Replies of one cell among which some honest server knows the newest head that anyone has acted on.
     /// The least that would do is raised to a majority, for slack.
     pub fn pin_quorum(&self) -> usize {
-        let lagging = self.servers - self.answers_needed();
+        let lagging = self.servers - self.fewest_answers();
         (lagging + self.colluders + 1).max(self.servers / 2 + 1)
     }
 
-    /// The length of every answer, and the width of the widest stripe.
+    /// The length of every sum that a server answers with, and the width of the widest stripe.
     pub fn answer_bytes(&self) -> usize {
         self.part_bytes(self.seat_bytes())
     }

@@ -4,7 +4,9 @@
 //! [catching up](catch_up), [repair] and [upkeep] change those two, and otherwise do not know of each other.
 
 mod catch_up;
+mod kept;
 mod ledger;
+mod queue;
 mod repair;
 mod requests;
 mod staging;
@@ -22,9 +24,11 @@ use lanternfold_scan::Scanner;
 use lanternfold_scheme::Scheme;
 use lanternfold_trust::{OpeningKey, SigningKey};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 
+use crate::kept::Kept;
 use crate::ledger::{Holding, Ledger};
+use crate::queue::Queue;
 use crate::store::Store;
 
 pub struct Server {
@@ -38,8 +42,9 @@ pub struct Server {
     ledger: Mutex<Ledger>,
     /// Signals each change to the ledger that anyone waits for.
     changed: Notify,
-    scanner: Scanner<Holding>,
-    scanning: Semaphore,
+    scanner: Arc<Scanner<Holding>>,
+    queue: Queue,
+    kept: Mutex<Kept>,
     queries: AtomicU64,
 }
 
@@ -60,6 +65,7 @@ impl Server {
         }
         let (store, head, manifests) = Store::open(disk).await?;
         let scheme = fleet.roster.scheme;
+        let scanner = Arc::new(Scanner::new(scan_threads, scheme.lanes, scheme.answer_bytes()));
         Ok(Arc::new(Self {
             key,
             opening_key,
@@ -70,8 +76,9 @@ impl Server {
             store,
             ledger: Mutex::new(Ledger::new(cell.slice, head, manifests)),
             changed: Notify::new(),
-            scanner: Scanner::new(scan_threads, scheme.lanes, scheme.answer_bytes()),
-            scanning: Semaphore::new(256),
+            scanner: scanner.clone(),
+            queue: Queue::new(scanner.largest_batch(), move || scanner.expected_turn()),
+            kept: Mutex::default(),
             queries: AtomicU64::new(0),
         }))
     }

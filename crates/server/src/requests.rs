@@ -12,6 +12,7 @@ use lanternfold_protocol::{Refusal, Service, offload};
 use lanternfold_trust::Digest;
 
 use crate::Server;
+use crate::kept::Unsent;
 use crate::staging::Supply;
 use crate::store::File;
 
@@ -26,6 +27,7 @@ impl Service for Server {
             Request::GetStatus(_) => GetStatus::reply(Ok(self.status())),
             Request::Attest(Attest(challenge)) => Attest::reply(self.attest(challenge)),
             Request::Ask(ask) => Ask::reply(self.answer(ask).await),
+            Request::GetSums(GetSums { answer, widths }) => GetSums::reply(self.kept.lock().take(&answer, widths)),
             Request::GetManifests(wanted) => GetManifests::reply(
                 self.own_manifests(&wanted).map(|page| page.iter().map(|m| m.bytes().clone()).collect()),
             ),
@@ -89,8 +91,13 @@ impl Server {
         Ok(Attestation { head, roster, signature })
     }
 
-    async fn answer(self: &Arc<Self>, Ask { head, sealed, .. }: Ask) -> Result<Answer, Refusal> {
+    async fn answer(self: &Arc<Self>, ask: Ask) -> Result<Answer, Refusal> {
+        let Ask { head, sealed, ticket, widths, finished, relay } = ask;
         self.queries.fetch_add(1, Relaxed);
+        self.kept.lock().release(&finished);
+        if widths.iter().any(|width| width > self.scheme.lanes) {
+            return Err(Refusal::Invalid(format!("no sum is wider than the {} lanes", self.scheme.lanes)));
+        }
         let context = Ask::context(&self.fleet().library, self.share, head.id);
         let (query, mask) = self.opening_key.open(&context, &sealed)?;
         // Once enough servers have answered from a snapshot, no later pin may fall below it.
@@ -99,17 +106,15 @@ impl Server {
             return Err(Refusal::Unavailable("this server's memory is damaged".into()));
         }
         let view = self.soon(|ledger| ledger.view(head.id)).await??;
-        let coefficients = self.scheme.expand(&query, Ask::stripes(view.stripes()));
+        let (place, stripes) = (self.queue.enter(relay, ticket).await?, view.stripes());
+        let coefficients = self.scheme.expand(&query, Ask::stripes(stripes));
         let coefficients = coefficients.map_err(|error| Refusal::Invalid(error.to_string()))?;
-        let _permit = self.scanning.try_acquire().map_err(|_| Refusal::Busy)?;
         let lanes = self.scanner.answer(view, coefficients).await;
-        let mut answer = vec![0; self.scheme.answer_bytes()];
-        for lane in lanes.chunks(answer.len()) {
-            answer.iter_mut().zip(lane).for_each(|(sum, byte)| *sum ^= byte);
-        }
-        let nonce = rand::random();
-        mask.apply(self.slice, &nonce, &mut answer);
-        Ok(Answer { nonce, masked: answer.into() })
+        drop(place);
+        let (bytes, mut unsent) = (lanes.len(), Unsent::new(&self.scheme, self.slice, mask, lanes));
+        let sums = unsent.take(widths)?;
+        let id = self.kept.lock().keep(unsent, bytes, stripes);
+        Ok(Answer { sums, id, load: self.queue.load() })
     }
 
     pub(crate) fn own_manifests(&self, wanted: &GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {

@@ -22,6 +22,7 @@ impl Server {
     pub(crate) async fn keep_disk(&self) {
         let mut held = None;
         loop {
+            self.kept.lock().expire();
             let unwanted = self.ledger.lock().sweep();
             self.store.remove(unwanted).await;
             let next_sweep = Instant::now() + SWEEP_PAUSE;

@@ -87,15 +87,15 @@ impl Condition {
                 let mut answer: Answer = decode(reply).expect("the real server is honest");
                 let honest = (0..scheme.servers - self.servers_down()).filter(|share| !COALITION.contains(share));
                 let honest: Vec<u8> = honest.map(|share| alpha(scheme, share)).collect();
-                add(&mut answer.masked, self.damage(scheme, share, &honest));
+                answer.sums.0.iter_mut().for_each(|sum| add(&mut sum.masked, self.damage(scheme, share, &honest)));
                 encode(&answer).into()
             }
             Post::Relay => {
                 let mut folds: Vec<Fold> = decode(reply).expect("the real relay is honest");
-                let Fold { answered, masked } = &mut folds[0];
-                let damage: Vec<_> =
-                    answered.iter().map(|&(share, _)| (share, self.damage(scheme, share, &[]))).collect();
-                add(masked, scheme.fold(&damage.iter().map(|(share, bytes)| (*share, &bytes[..])).collect::<Vec<_>>()));
+                let damage: Vec<_> = (0..scheme.servers).map(|share| self.damage(scheme, share, &[])).collect();
+                let of_step = |shares: &Vec<usize>| shares.iter().map(|&share| (share, &damage[share][..])).collect();
+                let steps: Vec<Vec<_>> = folds[0].shares().iter().map(of_step).collect();
+                add(&mut folds[0].masked, scheme.fold(&steps));
                 encode(&folds).into()
             }
         }

@@ -1,5 +1,6 @@
 //! Sending one set of queries, and collecting what comes back unread.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
@@ -24,7 +25,12 @@ impl Route<'_> {
         Ok(Delivery::of_folds(opener, folds.0))
     }
 
-    async fn retrieve_directly(&self, fleet: &Fleet, target: Target, deadline: Instant) -> Result<Delivery, Setback> {
+    async fn retrieve_directly(
+        &self,
+        fleet: &Arc<Fleet>,
+        target: Target,
+        deadline: Instant,
+    ) -> Result<Delivery, Setback> {
         let (head, ticket, standings) = (target.head(), rand::random(), &self.shared.standings);
         let (sealed, opener) = target.seal(fleet)?;
         let gather = |slice| {
@@ -46,7 +52,9 @@ impl Route<'_> {
         let unsettled = self.shared.unsettled.clone().read_owned().await;
         tokio::spawn(async move {
             let all = join_all(slices.into_iter().map(Gathering::with_spares)).await;
-            let addresses = |servers: Vec<Arc<Peer>>| servers.iter().map(|peer| peer.node.address.clone()).collect();
+            let addresses = |servers: BTreeMap<usize, Arc<Peer>>| {
+                servers.iter().map(|(&share, peer)| (share, peer.node.address.clone())).collect()
+            };
             _ = sender.send(all.into_iter().map(|(answers, servers)| (answers, addresses(servers))).collect());
             drop(unsettled);
         });

@@ -22,7 +22,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (GetManifests { newest: head.id, above: 0 }.into(), EVERYONE),
         (GetBlob { checkpoint: 0, digest }.into(), EVERYONE),
         (Attest(digest).into(), &[Reader, Writer, Admin, Relay]),
-        (Ask { head, sealed: "".into(), ticket: 0 }.into(), &[Reader, Writer, Admin, Relay]),
+        (Ask::new(head, "".into(), 0, [1].into_iter().collect()).into(), &[Reader, Writer, Admin, Relay]),
         (Pin([0; 16]).into(), &[Reader, Writer, Admin]),
         (Retrieve { head, sealed: Vec::new() }.into(), &[Reader, Writer, Admin]),
         (GetPiece { root: digest, share: 0 }.into(), &[Server, Librarian, Admin]),
@@ -92,7 +92,7 @@ async fn no_server_relay_or_person_can_forge_a_snapshot_or_a_roster() {
         let forged = Head::sign(&library, &next, &forger);
         let context = Ask::context(&library, 0, forged.id);
         let sealed = tenancy.roster.shares[0].sealing_key.seal(&context, vec![0; 8].into()).unwrap().0;
-        let asked = reader.peer(target).call(Ask { head: forged, sealed, ticket: 0 }).await;
+        let asked = reader.peer(target).call(Ask::new(forged, sealed, 0, [1].into_iter().collect())).await;
         assert_eq!(asked.err(), Some(Refusal::Malformed));
         assert_eq!(tenancy.caller(Librarian).peer(target).call(Publish(forged)).await, Err(Refusal::Malformed));
 
@@ -117,7 +117,7 @@ async fn a_revoked_librarians_key_moves_no_server_to_a_new_head() {
         Head::sign(&library, &Manifest::new(Commit { number: head.number() + 9, ..Commit::default() }), &stolen);
     let context = Ask::context(&library, 0, forged.id);
     let sealed = tenancy.roster.shares[0].sealing_key.seal(&context, vec![0; 8].into()).unwrap().0;
-    assert!(server.call(Ask { head: forged, sealed, ticket: 0 }).await.is_err());
+    assert!(server.call(Ask::new(forged, sealed, 0, [1].into_iter().collect())).await.is_err());
     assert!(server.call(GetStatus).await.unwrap().head.unwrap().number() < forged.number());
 }
 
@@ -179,7 +179,7 @@ async fn a_credential_over_its_rate_is_held_to_it_and_starves_nobody() {
     let flood = async |_| {
         let (server, relay) = (greedy.peer(&server), greedy.peer(&relay));
         loop {
-            let asked = server.call(Ask { head, sealed: "".into(), ticket: 0 }).await.err();
+            let asked = server.call(Ask::new(head, "".into(), 0, [1].into_iter().collect())).await.err();
             let retrieved = relay.call(Retrieve { head, sealed: Vec::new() }).await.err();
             for (taken, refusal) in taken.iter().zip([asked, retrieved]) {
                 taken.update(|count| count + u32::from(refusal != Some(Refusal::Throttled)));

@@ -30,7 +30,7 @@ fn at_sigterm_a_server_answers_every_query_that_it_has_taken() {
         for _ in 0..50 {
             let before = server.call(GetStatus).await.unwrap().retrievals;
             let ask = |_| {
-                let (server, ask) = (server.clone(), Ask { head, sealed: sealed.clone(), ticket: 0 });
+                let (server, ask) = (server.clone(), Ask::new(head, sealed.clone(), 0, [1].into_iter().collect()));
                 tokio::spawn(async move { server.call(ask).await })
             };
             let mut answers: FuturesUnordered<_> = (0..QUERIES).map(ask).collect();
@@ -45,7 +45,7 @@ fn at_sigterm_a_server_answers_every_query_that_it_has_taken() {
             }
             node.signal(Signal::CONT).unwrap();
             while let Some(answer) = answers.next().await {
-                assert_eq!(answer.unwrap().unwrap().masked.len(), scheme.answer_bytes());
+                assert_eq!(answer.unwrap().unwrap().sums.0[0].masked.len(), scheme.answer_bytes());
             }
             if is_busy {
                 while node.is_running() {

@@ -1,12 +1,19 @@
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+
 use super::*;
 
 const TICK: Duration = Duration::from_millis(10);
 
 /// Finishes retrievals in the order they came, so many each tick.
-struct Library<'a> {
-    admission: &'a Admission,
-    per_tick: usize,
-    queue: VecDeque<Pass<'a>>,
+struct Library {
+    admission: Admission,
+    per_tick: AtomicUsize,
+    finishing: Semaphore,
+    tally: Mutex<Tally>,
 }
 
 #[derive(Debug, Default)]
@@ -14,70 +21,82 @@ struct Tally {
     finished: usize,
     refused: usize,
     longest_wait: Duration,
+    longest_with_servers: Duration,
 }
 
-impl<'a> Library<'a> {
-    fn new(admission: &'a Admission, capacity: usize) -> Self {
-        Self { admission, per_tick: capacity / 100, queue: VecDeque::new() }
+impl Library {
+    fn new(capacity: usize) -> Arc<Self> {
+        let (admission, per_tick) = (Admission::new(1), (capacity / 100).into());
+        Arc::new(Self { admission, per_tick, finishing: Semaphore::new(0), tally: Mutex::default() })
     }
 
-    async fn offer(&mut self, rate: usize, seconds: usize) -> Tally {
-        let mut tally = Tally::default();
+    async fn offer(self: &Arc<Self>, rate: usize, seconds: usize) -> Tally {
         for _ in 0..seconds * 100 {
-            for _ in 0..rate / 100 {
-                match self.admission.admit() {
-                    Some(pass) => self.queue.push_back(pass),
-                    None => tally.refused += 1,
-                }
-            }
-            tokio::time::advance(TICK).await;
-            for pass in self.queue.drain(..self.per_tick.min(self.queue.len())) {
-                tally.finished += 1;
-                tally.longest_wait = tally.longest_wait.max(pass.since.elapsed());
-                pass.finish(None);
-            }
+            (0..rate / 100).for_each(|_| drop(tokio::spawn(self.clone().retrieve())));
+            sleep(TICK / 2).await;
+            self.finishing.add_permits(self.per_tick.load(Relaxed));
+            self.finishing.forget_permits(usize::MAX);
+            sleep(TICK / 2).await;
         }
-        tally
+        std::mem::take(&mut self.tally.lock())
+    }
+
+    async fn retrieve(self: Arc<Self>) {
+        let started = Instant::now();
+        let Ok(pass) = self.admission.admit(LONGEST_WAIT).await else { return self.tally.lock().refused += 1 };
+        self.finishing.acquire().await.unwrap().forget();
+        let tally = &mut *self.tally.lock();
+        tally.finished += 1;
+        tally.longest_wait = tally.longest_wait.max(started.elapsed());
+        tally.longest_with_servers = tally.longest_with_servers.max(pass.waited());
+        pass.finish(None);
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_load_within_capacity_is_never_refused() {
-    let admission = Admission::new(1);
-    assert_eq!(Library::new(&admission, 6000).offer(6000, 5).await.refused, 0);
+    assert_eq!(Library::new(6000).offer(6000, 5).await.refused, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_of_twice_the_capacity_for_two_seconds_is_refused_nothing() {
+    for (capacity, before) in [200, 600, 6000].into_iter().flat_map(|c| [(c, 0), (c, c / 2), (c, c)]) {
+        let library = Library::new(capacity);
+        library.offer(before, 5).await;
+        let (burst, after) = (library.offer(2 * capacity, 2).await, library.offer(before, 6).await);
+        assert_eq!(burst.refused + after.refused, 0, "{capacity} after {before}: {burst:?} {after:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn at_three_times_capacity_the_library_stays_busy_and_the_wait_settles() {
     for capacity in [200, 600, 6000] {
-        let admission = Admission::new(1);
-        let mut library = Library::new(&admission, capacity);
+        let library = Library::new(capacity);
         library.offer(3 * capacity, 5).await;
         let tally = library.offer(3 * capacity, 5).await;
         assert!(tally.finished >= capacity * 5 * 95 / 100, "{capacity}: {tally:?}");
-        assert!(tally.longest_wait < Duration::from_secs(1), "{capacity}: {tally:?}");
+        assert!(tally.longest_with_servers < Duration::from_secs(1), "{capacity}: {tally:?}");
+        assert!(tally.longest_wait < Duration::from_secs(4), "{capacity}: {tally:?}");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn two_seconds_after_an_overload_nothing_is_refused_or_kept_waiting() {
-    let admission = Admission::new(1);
-    let mut library = Library::new(&admission, 600);
+async fn two_seconds_after_an_overload_nothing_is_refused_and_the_queue_drains() {
+    let library = Library::new(600);
     assert!(library.offer(1800, 10).await.refused > 0);
     library.offer(300, 2).await;
-    let tally = library.offer(300, 5).await;
-    assert_eq!((tally.refused, tally.longest_wait), (0, TICK));
+    assert_eq!(library.offer(300, 5).await.refused, 0);
+    assert_eq!(library.offer(300, 5).await.longest_wait, TICK / 2);
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_limit_follows_a_library_that_slows_down_and_recovers() {
-    let admission = Admission::new(1);
-    let mut library = Library::new(&admission, 1200);
+    let library = Library::new(1200);
     library.offer(900, 5).await;
-    library.per_tick /= 4;
+    library.per_tick.store(3, Relaxed);
     library.offer(900, 8).await;
-    assert!(library.offer(900, 3).await.longest_wait < Duration::from_secs(1));
-    library.per_tick *= 4;
+    assert!(library.offer(900, 3).await.longest_with_servers < Duration::from_secs(1));
+    library.per_tick.store(12, Relaxed);
     library.offer(900, 2).await;
     assert_eq!(library.offer(900, 3).await.refused, 0);
 }
@@ -85,41 +104,12 @@ async fn the_limit_follows_a_library_that_slows_down_and_recovers() {
 #[tokio::test(start_paused = true)]
 async fn readers_who_give_up_free_their_places() {
     let admission = Admission::new(1);
-    let passes: Vec<_> = std::iter::from_fn(|| admission.admit()).collect();
-    assert_eq!(passes.len(), BURST as usize);
-    tokio::time::advance(WINDOW).await;
-    drop(passes);
-    assert_eq!(std::iter::from_fn(|| admission.admit()).collect::<Vec<_>>().len(), BURST as usize);
-}
-
-/// The spares of each retrieval in the first 5 s of a library that always takes this long.
-async fn spares(ticks_apart: usize, wait_ms: u64, relays: usize) -> Vec<usize> {
-    let admission = Admission::new(relays);
-    let (mut queue, mut spares) = (VecDeque::<Pass>::new(), Vec::new());
-    for tick in 0..500 {
-        while let Some(pass) = queue.pop_front_if(|pass| pass.since.elapsed() >= Duration::from_millis(wait_ms)) {
-            pass.finish(None);
+    for _ in 0..2 {
+        let mut passes = Vec::new();
+        while let Ok(pass) = admission.admit(Duration::ZERO).await {
+            passes.push(pass);
         }
-        if tick % ticks_apart == 0 {
-            let pass = admission.admit().unwrap();
-            spares.push(pass.spare_queries(6, relays as f64));
-            queue.push_back(pass);
-        }
-        tokio::time::advance(TICK).await;
+        assert_eq!(passes.len(), BURST as usize);
+        sleep(WINDOW).await;
     }
-    spares
-}
-
-#[tokio::test(start_paused = true)]
-async fn every_share_is_asked_only_while_waits_are_long_and_batches_small() {
-    assert_eq!(spares(5, 300, 1).await.last(), Some(&6));
-    assert_eq!(spares(5, 50, 1).await.last(), Some(&2), "the wait is short anyway");
-    assert_eq!(spares(5, 300, 8).await.last(), Some(&0), "other relays fill the batch");
-    assert_eq!(spares(5, 700, 1).await.last(), Some(&0), "the library is near its limit");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_library_that_is_busy_from_the_first_request_is_never_asked_for_every_share() {
-    let spares = spares(1, 300, 1).await;
-    assert_eq!((spares.iter().max(), spares.last()), (Some(&2), Some(&0)));
 }

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use lanternfold_scheme::{Scheme, Slot};
 use serde::Deserialize;
 
-use crate::{answer, borrowed, of_shares};
+use crate::{borrowed, of_shares, sums};
 
 #[derive(Deserialize)]
 struct Vector {
@@ -47,13 +47,14 @@ fn check(json: &str) {
     assert!(noise.0.is_empty(), "every byte of noise is used");
     assert_eq!(queries.iter().map(|query| hex::encode(query.as_bytes())).collect::<Vec<_>>(), known.queries);
 
-    let answers: Vec<_> = queries.iter().enumerate().map(|(share, q)| answer(&scheme, q, shard(share))).collect();
+    let answers: Vec<_> =
+        queries.iter().enumerate().map(|(share, q)| sums(&scheme, q, shard(share)).pop().unwrap()).collect();
     assert_eq!(answers.iter().map(hex::encode).collect::<Vec<_>>(), known.answers);
 
-    let fold = scheme.fold(&of_shares(&known.folded_shares, &answers));
+    let fold = scheme.fold(&[of_shares(&known.folded_shares, &answers)]);
     assert_eq!(hex::encode(&fold), known.fold);
 
-    let (unfolded, wanted) = (scheme.unfold(&known.folded_shares, &fold, slot), &documents[slot.0 as usize]);
+    let (unfolded, wanted) = (scheme.unfold(&[known.folded_shares], &fold, slot), &documents[slot.0 as usize]);
     assert_eq!(hex::encode(&unfolded), known.unfolded);
     assert!(scheme.assemble(&[unfolded], wanted.len()).starts_with(wanted));
 }

@@ -8,16 +8,18 @@ mod settings;
 use lanternfold_field::mul;
 use lanternfold_scheme::{Query, Scheme};
 
-/// What a server holding `shard` replies, worked out a byte at a time.
-fn answer<'a>(scheme: &Scheme, query: &Query, shard: impl ExactSizeIterator<Item = &'a Vec<u8>>) -> Vec<u8> {
+/// The sum of each width that a server holding `shard` can reply with, the narrowest first, worked out a byte at a time.
+fn sums<'a>(scheme: &Scheme, query: &Query, shard: impl ExactSizeIterator<Item = &'a Vec<u8>>) -> Vec<Vec<u8>> {
     let coefficients = scheme.expand(query, shard.len()).unwrap();
-    let mut answer = vec![0; scheme.answer_bytes()];
+    let mut lanes = vec![vec![0; scheme.answer_bytes()]; scheme.lanes];
     for (stripe, piece) in shard.enumerate() {
         for (lane, bytes) in piece.chunks_exact(piece.len() / scheme.lanes).enumerate() {
-            answer.iter_mut().zip(bytes).for_each(|(sum, &byte)| *sum ^= mul(coefficients[lane][stripe], byte));
+            lanes[lane].iter_mut().zip(bytes).for_each(|(sum, &byte)| *sum ^= mul(coefficients[lane][stripe], byte));
         }
     }
-    answer
+    let mut lanes = lanes.concat();
+    scheme.accumulate(&mut lanes);
+    lanes.chunks(scheme.answer_bytes()).map(<[u8]>::to_vec).collect()
 }
 
 fn borrowed(documents: &[Vec<u8>]) -> Vec<&[u8]> {

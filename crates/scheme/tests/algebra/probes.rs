@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
-use crate::{answer, borrowed};
+use crate::{borrowed, sums};
 
 const STRIPES: usize = 6;
 
@@ -56,7 +56,8 @@ impl Cell {
     fn answers(&mut self, query_of: impl Fn(usize) -> usize, lying: &[usize], dimension: usize) -> Fingerprints {
         let column = self.rng.random_range(0..self.scheme.answer_bytes());
         let reply = |&share: &usize| {
-            let mut bytes = answer(&self.scheme, &self.probe[query_of(share)], self.pieces.iter().map(|p| &p[share]));
+            let mut bytes =
+                sums(&self.scheme, &self.probe[query_of(share)], self.pieces.iter().map(|p| &p[share])).pop().unwrap();
             if lying.contains(&share) {
                 let gaps = self.honest.iter().take(dimension - 1).map(|&h| (24 + share as u8) ^ (24 + h as u8));
                 bytes[column] ^= gaps.fold(1, mul);

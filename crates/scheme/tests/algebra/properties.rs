@@ -4,7 +4,10 @@ use rand::rngs::StdRng;
 use rand::seq::index::sample;
 use rand::{RngExt, SeedableRng};
 
-use crate::{answer, borrowed, of_shares};
+use crate::{borrowed, of_shares, sums};
+
+/// By width, the narrowest first, and by share.
+type Answers = Vec<Vec<Vec<u8>>>;
 
 /// A small library of random settings, whose stripes have random widths and whose last stripe is empty.
 struct Library {
@@ -21,7 +24,8 @@ impl Library {
         let mut rng = StdRng::seed_from_u64(seed);
         let usual = |lanes, axes| Settings { lanes, axes, ..Settings::default() };
         let small = Settings { servers: 9, seats: 3, colluders: 2, silent: 1, ..usual(2, 2) };
-        let shape = [usual(7, 1), usual(3, 2), usual(3, 2), usual(1, 1), usual(2, 2), small][rng.random_range(0..6)];
+        let shape = [usual(7, 1), usual(3, 2), usual(6, 2), usual(9, 2), usual(1, 1), usual(2, 2), small]
+            [rng.random_range(0..7)];
         let settings = Settings { slices: rng.random_range(1..=3), slot_bytes: rng.random_range(1..6000), ..shape };
         let scheme = Scheme::try_from(settings).unwrap();
         let mut documents: Vec<Vec<Vec<u8>>> = Vec::new();
@@ -49,18 +53,43 @@ impl Library {
         sample(&mut self.rng, self.scheme.servers, count).into_vec()
     }
 
-    /// By slice and share.
-    fn answers(&mut self, slot: Slot) -> Vec<Vec<Vec<u8>>> {
+    /// Steps of any lengths, each over servers of its own.
+    fn any_steps(&mut self) -> Vec<Vec<usize>> {
+        let (scheme, mut steps, mut width) = (self.scheme, Vec::new(), self.scheme.lanes);
+        while width > 0 {
+            let more = self.rng.random_range(0..width.min(scheme.servers - scheme.fewest_answers() + 1));
+            let mut shares = self.any_shares(scheme.fewest_answers() + more);
+            shares.sort();
+            steps.push(shares);
+            width -= 1 + more;
+        }
+        assert!(scheme.are_steps(&steps));
+        steps
+    }
+
+    /// For each slice.
+    fn answers(&mut self, slot: Slot) -> Vec<Answers> {
         let queries = self.scheme.query(slot, self.documents.len(), &mut self.rng);
         let of_slice = |stripes: &Vec<Vec<Vec<u8>>>| {
-            let of_share = |(share, query)| answer(&self.scheme, query, stripes.iter().map(|pieces| &pieces[share]));
-            queries.iter().enumerate().map(of_share).collect::<Vec<Vec<u8>>>()
+            let of_share = |(share, query)| sums(&self.scheme, query, stripes.iter().map(|pieces| &pieces[share]));
+            let shares: Vec<_> = queries.iter().enumerate().map(of_share).collect();
+            (0..self.scheme.lanes).map(|lane| shares.iter().map(|sums| sums[lane].clone()).collect()).collect()
         };
         self.pieces.iter().map(of_slice).collect()
     }
 
-    fn decode(&self, shares: &[usize], answers: &[Vec<u8>], slot: Slot) -> Vec<u8> {
-        self.scheme.unfold(shares, &self.scheme.fold(&of_shares(shares, answers)), slot)
+    fn fold(&self, steps: &[Vec<usize>], answers: &Answers) -> Vec<u8> {
+        let mut width = self.scheme.lanes;
+        let step = |shares: &Vec<usize>| {
+            let sums = of_shares(shares, &answers[width - 1]);
+            width -= shares.len() + 1 - self.scheme.fewest_answers();
+            sums
+        };
+        self.scheme.fold(&steps.iter().map(step).collect::<Vec<_>>())
+    }
+
+    fn decode(&self, steps: &[Vec<usize>], answers: &Answers, slot: Slot) -> Vec<u8> {
+        self.scheme.unfold(steps, &self.fold(steps, answers), slot)
     }
 
     /// Damages these shares' answers: in one byte that they agree on, in a byte of each one's own, or all over.
@@ -79,12 +108,12 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(200))]
 
     #[test]
-    fn any_large_enough_set_of_answers_decodes_to_the_document_and_zeros(seed in any::<u64>()) {
+    fn any_mix_of_sums_decodes_to_the_document_and_zeros(seed in any::<u64>()) {
         let mut library = Library::new(seed);
         let (scheme, slot) = (library.scheme, library.any_slot());
         let mut slices = Vec::new();
         for answers in library.answers(slot) {
-            let shares = library.any_shares(scheme.answers_needed());
+            let shares = library.any_steps();
             slices.push(library.decode(&shares, &answers, slot));
         }
         let (stripe, seat) = scheme.stripe_and_seat(slot);
@@ -98,22 +127,33 @@ proptest! {
     fn masks_can_be_removed_after_folding(seed in any::<u64>()) {
         let mut library = Library::new(seed);
         let (scheme, slot) = (library.scheme, library.any_slot());
-        let (answers, shares) = (library.answers(slot).remove(0), library.any_shares(scheme.answers_needed()));
-        let masks: Vec<Vec<u8>> = answers.iter().map(|a| a.iter().map(|_| library.rng.random()).collect()).collect();
-        let sum = |a: &Vec<u8>, b: &Vec<u8>| a.iter().zip(b).map(|(a, b)| a ^ b).collect::<Vec<u8>>();
-        let masked: Vec<_> = answers.iter().zip(&masks).map(|(answer, mask)| sum(answer, mask)).collect();
-        let fold = |all| scheme.fold(&of_shares(&shares, all));
-        prop_assert!(sum(&fold(&masked), &fold(&masks)) == fold(&answers));
+        let (answers, shares) = (library.answers(slot).remove(0), library.any_steps());
+        let mask = |step: usize, share: usize| {
+            let mut rng = StdRng::seed_from_u64(seed ^ (step << 8 | share) as u64);
+            (0..scheme.answer_bytes()).map(move |_| rng.random::<u8>())
+        };
+        let (mut masked, mut width) = (answers.clone(), scheme.lanes);
+        for (step, shares) in shares.iter().enumerate() {
+            for &share in shares {
+                masked[width - 1][share].iter_mut().zip(mask(step, share)).for_each(|(byte, mask)| *byte ^= mask);
+            }
+            width -= shares.len() + 1 - scheme.fewest_answers();
+        }
+        let mut fold = library.fold(&shares, &masked);
+        scheme.add_fold(&mut fold, &shares, |step, at, bytes| {
+            bytes.iter_mut().zip(mask(step, shares[step][at])).for_each(|(byte, mask)| *byte = mask)
+        });
+        prop_assert!(fold == library.fold(&shares, &answers));
     }
 
     #[test]
     fn damage_to_any_byte_of_one_answer_reaches_the_bytes_that_are_verified(seed in any::<u64>()) {
         let mut library = Library::new(seed);
         let (scheme, slot) = (library.scheme, library.any_slot());
-        let (mut answers, shares) = (library.answers(slot).remove(0), library.any_shares(scheme.answers_needed()));
+        let (mut answers, shares) = (library.answers(slot).remove(0), library.any_steps());
         let length = library.rng.random_range(0..=scheme.slot_bytes);
         let honest = scheme.assemble(&[library.decode(&shares, &answers, slot)], length);
-        library.damage(&mut answers, &shares[..1]);
+        library.damage(&mut answers[scheme.lanes - 1], &shares[0][..1]);
         prop_assert!(scheme.assemble(&[library.decode(&shares, &answers, slot)], length) != honest);
     }
 
@@ -134,12 +174,14 @@ proptest! {
         let mut library = Library::new(seed);
         let scheme = library.scheme;
         let slot = if empty { scheme.slot(library.documents.len() - 1, 0) } else { library.any_slot() };
-        let heard = library.rng.random_range(scheme.answers_needed()..=scheme.servers);
-        let (mut answers, shares) = (library.answers(slot).remove(0), library.any_shares(heard));
-        let spare = shares.len() - scheme.answers_needed() + if empty { scheme.lanes } else { 0 };
+        let width = library.rng.random_range(1..=scheme.lanes.min(scheme.servers + 1 - scheme.fewest_answers()));
+        let needed = scheme.fewest_answers() - 1 + width;
+        let heard = library.rng.random_range(needed..=scheme.servers);
+        let (mut answers, shares) = (library.answers(slot).remove(0).remove(width - 1), library.any_shares(heard));
+        let spare = shares.len() - needed + if empty { width } else { 0 };
         let liars = &shares[..library.rng.random_range(0..=spare / 2)];
         library.damage(&mut answers, liars);
-        let named = scheme.locate_liars(&of_shares(&shares, &answers), Some(slot).filter(|_| !empty));
+        let named = scheme.locate_liars(&of_shares(&shares, &answers), width, Some(slot).filter(|_| !empty));
         prop_assert_eq!(named, Some(liars.to_vec()).filter(|_| spare > 0));
     }
 
@@ -147,11 +189,11 @@ proptest! {
     fn more_liars_than_that_never_cost_more_answers_than_are_spare(seed in any::<u64>()) {
         let mut library = Library::new(seed);
         let (scheme, slot) = (library.scheme, library.any_slot());
-        let (mut answers, shares) = (library.answers(slot).remove(0), library.any_shares(scheme.servers));
+        let (mut answers, shares) = (library.answers(slot).remove(0).remove(0), library.any_shares(scheme.servers));
         let liars = library.rng.random_range(1..=scheme.servers);
         library.damage(&mut answers, &shares[..liars]);
-        let named = scheme.locate_liars(&of_shares(&shares, &answers), Some(slot)).unwrap_or_default();
-        prop_assert!(named.len() <= (scheme.servers - scheme.answers_needed()) / 2);
+        let named = scheme.locate_liars(&of_shares(&shares, &answers), 1, Some(slot)).unwrap_or_default();
+        prop_assert!(named.len() <= (scheme.servers - scheme.fewest_answers()) / 2);
     }
 
     #[test]

@@ -6,9 +6,20 @@ fn with(lanes: usize, axes: usize) -> Settings {
 }
 
 #[test]
-fn both_layouts_decode_from_34_and_write_to_34_of_40() {
-    for scheme in [with(7, 1), with(3, 2)].map(|settings| Scheme::try_from(settings).unwrap()) {
-        assert_eq!((scheme.answers_needed(), scheme.write_quorum(), scheme.pin_quorum()), (34, 34, 21));
+fn more_servers_decode_in_fewer_sums() {
+    for (lanes, sums) in [(3, [96, 65, 34, 34, 34]), (6, [192, 99, 68, 37, 37]), (9, [288, 164, 102, 71, 40])] {
+        let scheme = Scheme::try_from(with(lanes, 2)).unwrap();
+        let count = |servers| scheme.steps_for(servers).unwrap().iter().map(|step| step.servers).sum::<usize>();
+        assert_eq!([32, 33, 34, 37, 40].map(count), sums);
+        assert_eq!(scheme.steps_for(31), None);
+    }
+}
+
+#[test]
+fn every_layout_writes_to_34_of_40_and_decodes_from_fewer() {
+    for (settings, fewest) in [(with(7, 1), 28), (with(3, 2), 32), (with(6, 2), 32)] {
+        let scheme = Scheme::try_from(settings).unwrap();
+        assert_eq!((scheme.fewest_answers(), scheme.write_quorum(), scheme.pin_quorum()), (fewest, 34, 21));
     }
     assert_eq!(Scheme::try_from(Settings::default()).unwrap(), Scheme::default());
 }
@@ -22,10 +33,9 @@ fn a_factored_query_for_400_000_documents_takes_780_bytes_a_share() {
 fn settings_that_would_break_a_promise_are_refused_with_the_reason() {
     let good = with(3, 2);
     for (bad, reason) in [
-        (with(8, 1), "answers are needed"),
-        (with(4, 2), "answers are needed"),
-        (Settings { colluders: 5, ..good }, "answers are needed"),
-        (Settings { silent: 7, ..good }, "answers are needed"),
+        (Settings { colluders: 6, ..good }, "answers are needed"),
+        (Settings { seats: 27, ..good }, "answers are needed"),
+        (Settings { silent: 9, ..good }, "answers are needed"),
         (Settings { silent: 9, ..with(1, 1) }, "rebuild"),
         (Settings { silent: usize::MAX, ..good }, "must answer"),
         (Settings { colluders: 0, ..good }, "1 to 255"),
@@ -58,7 +68,7 @@ proptest! {
     ) {
         let settings = Settings { servers, seats, colluders, silent, lanes, axes, slices, slot_bytes };
         let Ok(scheme) = Scheme::try_from(settings) else { return Ok(()) };
-        prop_assert!(scheme.answers_needed() + silent <= servers);
+        prop_assert!(scheme.fewest_answers() + silent <= servers);
         prop_assert!(scheme.pin_quorum() + scheme.write_quorum() > servers + colluders, "a pin hears an honest holder");
         prop_assert!(scheme.write_quorum() >= seats + silent, "a write can be rebuilt when the outage moves");
         let length = length.index(slot_bytes + 1);

@@ -46,7 +46,8 @@ fn four_liars_can_frame_three_honest_servers_for_one_seat_but_that_seat_fails_to
     for scheme in schemes() {
         let damage = disguised_as_poles(5, scheme.lanes, 37);
         for (seat, retrieval) in Retrieval::of_every_seat(&scheme).iter().enumerate() {
-            let accused = scheme.locate_liars(&borrowed(&retrieval.damaged(40, damage)), Some(retrieval.slot));
+            let accused =
+                scheme.locate_liars(&borrowed(&retrieval.damaged(40, damage)), scheme.lanes, Some(retrieval.slot));
             assert_eq!(accused == Some(vec![37, 38, 39]), seat == 5);
             assert!(!retrieval.survives(40, damage));
         }
@@ -118,16 +119,17 @@ impl Retrieval {
     fn survives(&self, answering: usize, damage: Damage) -> bool {
         let mut answers = self.damaged(answering, damage);
         self.verifies(&answers) || {
-            let liars = self.scheme.locate_liars(&borrowed(&answers), Some(self.slot)).unwrap_or_default();
+            let liars =
+                self.scheme.locate_liars(&borrowed(&answers), self.scheme.lanes, Some(self.slot)).unwrap_or_default();
             answers.retain(|(share, _)| !liars.contains(share));
             self.verifies(&answers)
         }
     }
 
     fn verifies(&self, answers: &[(usize, Vec<u8>)]) -> bool {
-        let answers = borrowed(&answers[..self.scheme.answers_needed()]);
+        let answers = borrowed(&answers[..self.scheme.write_quorum()]);
         let shares: Vec<usize> = answers.iter().map(|&(share, _)| share).collect();
-        let lanes = self.scheme.unfold(&shares, &self.scheme.fold(&answers), self.slot);
+        let lanes = self.scheme.unfold(&[shares], &self.scheme.fold(&[answers]), self.slot);
         let padded = self.scheme.assemble(&[lanes], self.document.len());
         let (document, rest) = padded.split_at(self.document.len());
         document == self.document && rest.iter().all(|&byte| byte == 0)

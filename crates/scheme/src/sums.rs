@@ -1,0 +1,113 @@
+//! Which sums to ask of how many servers.
+//!
+//! A server scans once and keeps each lane's sum apart. The *sum of width w* is the XOR of its first w lanes. That sum
+//! from `interference + e` servers gives e equations, which settle lanes w − e to w − 1 once the lanes below are known.
+//! So a fold is a series of *steps* that begins at the full width and narrows until no lane is left. More servers mean
+//! longer steps and fewer bytes; the fewest that can do it take one step for each lane.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Scheme;
+
+/// The sum of one width from this many servers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Step {
+    pub width: usize,
+    pub servers: usize,
+}
+
+/// A set of widths. Bit w − 1 stands for width w.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Widths(u32);
+
+impl Scheme {
+    /// Turns each lane's sum, end to end, into the sum of each width, the narrowest first.
+    pub fn accumulate(&self, lanes: &mut [u8]) {
+        let mut lanes = lanes.chunks_exact_mut(self.answer_bytes());
+        let Some(mut narrower) = lanes.next() else { return };
+        for lane in lanes {
+            lane.iter_mut().zip(&*narrower).for_each(|(byte, below)| *byte ^= below);
+            narrower = lane;
+        }
+    }
+
+    /// The steps that decode from this many servers in the fewest bytes, or `None` if they are too few.
+    pub fn steps_for(&self, servers: usize) -> Option<Vec<Step>> {
+        self.cheapest_steps(|_| 0, |_| servers)
+    }
+
+    /// The steps that need the fewest sums beyond those `held`, given how many of each width are `obtainable` in all.
+    /// Of equal ones it takes those that rest on the fewest servers.
+    pub fn cheapest_steps(
+        &self,
+        held: impl Fn(usize) -> usize,
+        obtainable: impl Fn(usize) -> usize,
+    ) -> Option<Vec<Step>> {
+        // For each width, the best way down from it: sums to fetch, sums to fold, servers, and its first step.
+        let mut best = vec![Some((0, 0, 0, 0))];
+        for width in 1..=self.lanes {
+            let (held, longest) = (held(width), obtainable(width).saturating_sub(self.interference()).min(width));
+            let ways = (1..=longest).filter_map(|lanes| {
+                let (servers, (fetched, folded, most, _)) = (self.interference() + lanes, best[width - lanes]?);
+                Some((fetched + servers.saturating_sub(held), folded + servers, servers.max(most), lanes))
+            });
+            best.push(ways.min());
+        }
+        let (mut steps, mut width) = (Vec::new(), self.lanes);
+        while width > 0 {
+            let (.., lanes) = best[width]?;
+            steps.push(Step { width, servers: self.interference() + lanes });
+            width -= lanes;
+        }
+        Some(steps)
+    }
+
+    /// Whether a fold of these shares' sums, step by step, settles every lane exactly once.
+    pub fn are_steps(&self, shares: &[Vec<usize>]) -> bool {
+        let is_step = |shares: &Vec<usize>| {
+            shares.len() > self.interference()
+                && shares.is_sorted_by(|one, next| one < next)
+                && shares.iter().all(|&share| share < self.servers)
+        };
+        shares.iter().all(is_step) && shares.iter().map(|step| self.equations(step.len())).sum::<usize>() == self.lanes
+    }
+
+    /// The lanes that a step over this many servers settles.
+    pub(crate) fn equations(&self, servers: usize) -> usize {
+        servers - self.interference()
+    }
+}
+
+impl Widths {
+    /// The most lanes that a library can have.
+    pub const MOST: usize = 32;
+
+    pub fn contains(self, width: usize) -> bool {
+        (1..=Self::MOST).contains(&width) && self.0 >> (width - 1) & 1 == 1
+    }
+
+    pub fn insert(&mut self, width: usize) {
+        self.0 |= 1 << (width - 1);
+    }
+
+    /// The widest first.
+    pub fn iter(self) -> impl Iterator<Item = usize> {
+        (1..=Self::MOST).rev().filter(move |&width| self.contains(width))
+    }
+
+    pub fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+}
+
+impl FromIterator<usize> for Widths {
+    fn from_iter<I: IntoIterator<Item = usize>>(widths: I) -> Self {
+        let mut set = Self::default();
+        widths.into_iter().for_each(|width| set.insert(width));
+        set
+    }
+}

@@ -1,0 +1,127 @@
+//! Which queries go on the scan, which wait, and which are turned away.
+//!
+//! Queries are served in the order they came, so a burst costs time and no refusal. A retrieval needs nearly all of the
+//! servers, so when their queues are full they must all turn away the same queries: each drops its highest ticket.
+//!
+//! Each relay has a line of its own, and readers without one share another. The lines take equal parts of a full scan,
+//! and the longest gives way, so a relay that floods the servers or picks low tickets delays only its own readers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use lanternfold_protocol::Refusal;
+use lanternfold_protocol::messages::Load;
+use lanternfold_trust::PublicKey;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+/// The longest that a query is made to wait, its turn on the scan included. A reader's deadline is a second more.
+const LONGEST_WAIT: Duration = Duration::from_millis(3200);
+/// On a slow machine the batch is kept small enough for a turn to take no longer than this.
+const LONGEST_TURN: Duration = Duration::from_millis(1200);
+const SMALLEST_BATCH: usize = 16;
+
+pub struct Queue {
+    largest_batch: usize,
+    /// How long a turn of the scan takes with those that are on it now.
+    turn: Box<dyn Fn() -> Duration + Send + Sync>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    arrivals: u64,
+    /// By relay. Only the roster's relays get here, so there are few.
+    lines: BTreeMap<Option<PublicKey>, Line>,
+}
+
+#[derive(Default)]
+struct Line {
+    /// By arrival: each one's ticket, and how to tell it to go ahead.
+    waiting: BTreeMap<u64, (u32, oneshot::Sender<()>)>,
+    scanning: BTreeSet<u64>,
+}
+
+/// A query's place in the queue, and then on the scan.
+pub struct Place<'a> {
+    queue: &'a Queue,
+    relay: Option<PublicKey>,
+    arrival: u64,
+}
+
+impl Queue {
+    pub fn new(largest_batch: usize, turn: impl Fn() -> Duration + Send + Sync + 'static) -> Self {
+        Self { largest_batch, turn: Box::new(turn), state: Mutex::default() }
+    }
+
+    /// Waits until the query may go on the scan.
+    pub async fn enter(&self, relay: Option<PublicKey>, ticket: u32) -> Result<Place<'_>, Refusal> {
+        let (sender, go_ahead) = oneshot::channel();
+        let place = {
+            let (turn, state) = ((self.turn)(), &mut *self.state.lock());
+            state.arrivals += 1;
+            state.lines.entry(relay).or_default().waiting.insert(state.arrivals, (ticket, sender));
+            self.board(state, turn);
+            if state.wait(turn) > LONGEST_WAIT {
+                state.shed();
+            }
+            Place { queue: self, relay, arrival: state.arrivals }
+        };
+        go_ahead.await.map(|()| place).map_err(|_| Refusal::Busy)
+    }
+
+    pub fn load(&self) -> Load {
+        let (turn, state) = ((self.turn)(), self.state.lock());
+        Load {
+            wait_ms: state.wait(turn).as_millis().try_into().unwrap_or(u16::MAX),
+            // From here on a larger batch is hardly more efficient, so more queries only make the wait grow.
+            crowded: state.waiting() > 0 || state.scanning() > self.largest_batch / 2,
+        }
+    }
+
+    fn board(&self, state: &mut State, turn: Duration) {
+        let fitting = state.scanning() as f64 * LONGEST_TURN.div_duration_f64(turn.max(Duration::from_micros(1)));
+        for _ in state.scanning()..(fitting as usize).max(SMALLEST_BATCH).min(self.largest_batch) {
+            let lines = state.lines.values_mut().filter(|line| !line.waiting.is_empty());
+            let Some(line) = lines.min_by_key(|line| (line.scanning.len(), line.waiting.keys().next().copied())) else {
+                return;
+            };
+            let (arrival, (_, go_ahead)) = line.waiting.pop_first().expect("the line is not empty");
+            line.scanning.insert(arrival);
+            _ = go_ahead.send(());
+        }
+    }
+}
+
+impl State {
+    fn scanning(&self) -> usize {
+        self.lines.values().map(|line| line.scanning.len()).sum()
+    }
+
+    fn waiting(&self) -> usize {
+        self.lines.values().map(|line| line.waiting.len()).sum()
+    }
+
+    /// How long a query that came now would take.
+    fn wait(&self, turn: Duration) -> Duration {
+        turn.mul_f64(1.0 + self.waiting() as f64 / self.scanning().max(1) as f64)
+    }
+
+    fn shed(&mut self) {
+        if let Some(Line { waiting, .. }) = self.lines.values_mut().max_by_key(|line| line.waiting.len())
+            && let Some((&highest, _)) = waiting.iter().max_by_key(|(_, (ticket, _))| *ticket)
+        {
+            waiting.remove(&highest);
+        }
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        let (turn, state) = ((self.queue.turn)(), &mut *self.queue.state.lock());
+        let line = state.lines.entry(self.relay).or_default();
+        line.waiting.remove(&self.arrival);
+        line.scanning.remove(&self.arrival);
+        self.queue.board(state, turn);
+    }
+}
