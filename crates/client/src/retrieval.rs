@@ -38,7 +38,7 @@ impl Target {
     pub fn seal(self, fleet: &Fleet) -> Result<(Vec<Bytes>, Opener), Refusal> {
         let scheme = fleet.roster.scheme;
         let queries = scheme.query(self.place.slot, self.stripes, &mut rand::rng());
-        let (sealed, masks) = Ask::seal(fleet, self.head.id, queries)?;
+        let (sealed, masks) = Ask::seal(fleet, self.head.id, queries);
         Ok((sealed, Opener { scheme, target: self, masks }))
     }
 }

@@ -9,10 +9,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lanternfold_catalog::{Catalog, Checkpoint, Head, Manifest};
 use lanternfold_disk::{create_private_folder, replace, replace_with, take_turn};
-use lanternfold_trust::encoding::{decode, encode};
+use lanternfold_trust::encoding::{FORMAT, OtherFormat, decode, encode};
 use lanternfold_trust::{PublicKey, Roster, Signed};
 
 use crate::Error;
+
+/// The end of the log from its first damaged record on, until sound changes have taken its place.
+const SET_ASIDE: &str = "changes.damaged";
 
 pub(crate) struct State {
     folder: PathBuf,
@@ -21,8 +24,25 @@ pub(crate) struct State {
 impl State {
     pub fn open(parent: &Path, library: &PublicKey) -> Result<Self, Error> {
         let state = Self { folder: parent.join(format!("{library:.16}")) };
-        create_private_folder(&state.folder).map_err(|error| state.error(error))?;
+        create_private_folder(&state.folder).and_then(|()| state.claim_format()).map_err(|error| state.error(error))?;
         Ok(state)
+    }
+
+    /// Marks a new folder with our format, and refuses one that is in another. The mark is a file's name, so no flipped
+    /// bit in a file can change it.
+    fn claim_format(&self) -> io::Result<()> {
+        let _turn = take_turn(&self.folder)?;
+        let names = fs::read_dir(&self.folder)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+        let names: Vec<_> = names.collect::<io::Result<_>>()?;
+        let marked = names.iter().filter_map(|name| name.strip_prefix("format-")?.parse().ok()).max();
+        // The first format had no mark.
+        match marked.or(names.iter().any(|name| !name.starts_with('.')).then_some(1)) {
+            None => {
+                replace(&self.folder.join(format!("format-{FORMAT}")), b"This file's name is the folder's format.\n")
+            }
+            Some(FORMAT) => Ok(()),
+            Some(other) => Err(io::Error::other(format!("{}, or move the folder away", OtherFormat(other)))),
+        }
     }
 
     /// Stores `head` durably unless a later one is there. Returns the one that is there afterwards.
@@ -70,6 +90,7 @@ impl State {
             rest = after;
         }
         if !rest.is_empty() {
+            replace(&self.folder.join(SET_ASIDE), rest).ok()?;
             File::options()
                 .write(true)
                 .open(self.folder.join("changes"))
@@ -83,14 +104,18 @@ impl State {
     pub fn keep_checkpoint(&self, checkpoint: &Checkpoint) -> io::Result<()> {
         let _turn = take_turn(&self.folder)?;
         replace_with(&self.folder.join("catalog"), &[&header(checkpoint.bytes()), checkpoint.bytes()], 0o600)?;
-        replace(&self.folder.join("changes"), &[])
+        replace(&self.folder.join("changes"), &[])?;
+        _ = fs::remove_file(self.folder.join(SET_ASIDE));
+        Ok(())
     }
 
     /// Not synced: a lost change is only fetched again.
     pub fn keep_manifests(&self, manifests: &[Arc<Manifest>]) -> io::Result<()> {
         let _turn = take_turn(&self.folder)?;
         let records: Vec<u8> = manifests.iter().flat_map(|manifest| record(manifest.bytes())).collect();
-        File::options().append(true).open(self.folder.join("changes"))?.write_all(&records)
+        File::options().append(true).open(self.folder.join("changes"))?.write_all(&records)?;
+        _ = fs::remove_file(self.folder.join(SET_ASIDE));
+        Ok(())
     }
 
     fn error(&self, error: io::Error) -> Error {

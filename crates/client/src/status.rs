@@ -88,6 +88,7 @@ impl Client {
                 operator: place.map(|(_, share)| roster.shares[share].operator.clone()),
                 state: match status.map(|status| status.state) {
                     None => "down",
+                    _ if place.is_some_and(|(_, share)| !roster.shares[share].sealing_key.is_sound()) => "blocked",
                     _ if relays.iter().flatten().any(|relay| relay.liars.contains(&node.key)) => "lying",
                     Some(State::Starting) => "starting",
                     Some(State::CatchingUp) => "catching-up",

@@ -3,12 +3,14 @@
 use std::net::{IpAddr, Ipv4Addr};
 use std::num::NonZero;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use lanternfold_disk::Folder;
 use lanternfold_librarian::Librarian;
 use lanternfold_monitor::{Monitor, Scan};
 use lanternfold_protocol::{Door, Membership, Service};
+use lanternfold_register::RegisterError;
 use lanternfold_relay::Relay;
 use lanternfold_server::Server;
 use lanternfold_transport::Dialer;
@@ -16,11 +18,13 @@ use lanternfold_trust::Role;
 use lanternfold_trust::encoding::encode;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::timeout;
 
 use crate::settings::{NodeKeys, NodeSettings};
 
 /// If this is set, the node ends when its standard input does: when whoever started it is gone, however that went.
 pub(crate) const TIED_TO_INPUT: &str = "LANTERNFOLD_TIED_TO_INPUT";
+const REGISTER_GLANCE: Duration = Duration::from_millis(500);
 
 /// Runs until SIGTERM or Ctrl-C, and then lets the requests under way finish.
 pub fn run(settings: &NodeSettings) -> Result<()> {
@@ -103,11 +107,17 @@ async fn start(
                 Arc::new(disk),
                 settings.scan_threads.unwrap_or_else(cores).max(1),
             )
-            .await?;
+            .await
+            .with_context(|| format!("cannot use {}", settings.data.display()))?;
             (server.clone(), tokio::spawn(server.clone().run()), Some(Box::new(move || server.scan_totals())))
         }
         Role::Librarian => {
-            let (librarian, work) = Librarian::new(key, membership, settings.register()?, rand::random());
+            // A register that is merely away is waited for later.
+            let register = settings.register()?;
+            if let Ok(Err(error @ RegisterError::Format(_))) = timeout(REGISTER_GLANCE, register.read()).await {
+                return Err(error.into());
+            }
+            let (librarian, work) = Librarian::new(key, membership, register, rand::random());
             (librarian, tokio::spawn(work), None)
         }
         Role::Relay => {

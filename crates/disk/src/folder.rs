@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rustix::fs::{Advice, fadvise};
 
-use crate::{DRAFT_PREFIX, Disk, Draft};
+use crate::{Disk, Draft};
 
 /// A real folder, held by this process alone.
 pub struct Folder(Arc<Held>);
@@ -18,13 +18,10 @@ struct Held {
 }
 
 impl Folder {
-    /// Opens or creates the folder, and clears away what a crash left half written.
+    /// Opens or creates the folder. It removes nothing, not even drafts: the folder may be another version's.
     pub fn open(path: &Path) -> io::Result<Self> {
         crate::create_private_folder(path)?;
         let handle = crate::claim(path)?;
-        for name in names(path)?.iter().filter(|name| name.starts_with(DRAFT_PREFIX)) {
-            fs::remove_file(path.join(name))?;
-        }
         // A process that was killed may have renamed files without syncing the folder, and we will vouch for them.
         handle.sync_all()?;
         Ok(Self(Arc::new(Held { path: path.into(), handle })))

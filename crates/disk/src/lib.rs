@@ -72,7 +72,8 @@ pub fn take_turn(folder: &Path) -> io::Result<File> {
     Ok(handle)
 }
 
-const DRAFT_PREFIX: &str = ".draft-";
+/// Begins the name of a file that is being written, or that a crash left half written.
+pub const DRAFT_PREFIX: &str = ".draft-";
 
 /// A file under a temporary name, removed unless it is finished.
 struct Draft {

@@ -97,7 +97,7 @@ pub fn texts() -> Vec<Vec<u8>> {
     let Profile { library, secret_key, .. } = FOUNDING.profile.clone();
     let settings = format!("library = '{library}'\nlisten = '[::1]:1'\nkeys = 'k'\nroster = 'r'\ndata = 'd'");
     let keys = toml::to_string(&NodeKeys { signing: secret_key, opening: Some(OpeningKey::from_seed([0; 32])) });
-    let value = format!("lanternfold-register-1 7 {}", Digest::default());
+    let value = format!("lanternfold-register-2 7 {}", Digest::default());
     let register = format!("{value} {:.16}\n", Digest::of(value.as_bytes()));
     let texts = [FOUNDING.profile.to_toml(), settings, keys.unwrap(), register, DOCUMENTS.to_string()];
     texts.into_iter().chain(FOUNDING.disks[0].keys().cloned()).map(String::into_bytes).collect()
@@ -107,7 +107,7 @@ pub fn text(input: &[u8]) {
     _ = Profile::parse(input);
     _ = toml::from_slice::<NodeSettings>(input);
     _ = toml::from_slice::<NodeKeys>(input);
-    black_box(lanternfold_register::from_text(input));
+    black_box(lanternfold_register::from_text(input).ok());
     let text = String::from_utf8_lossy(input);
     _ = black_box((File::parse(&text), Name::new(&text), text.parse::<Generated>()));
 }

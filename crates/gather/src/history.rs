@@ -2,17 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use lanternfold_catalog::{Blob, Catalog, Checkpoint, CheckpointId, Fork, Manifest, SnapshotId};
-use lanternfold_protocol::messages::{Call, GetBlob, GetManifests};
-use lanternfold_protocol::{Peer, Refusal, offload};
+use lanternfold_protocol::messages::{GetBlob, GetManifests};
+use lanternfold_protocol::{Refusal, offload};
 
-use crate::quorum::any_of;
+pub use crate::peers::Peers;
 
-/// A megabyte's worth, on the slowest link that we expect.
-const CALL_LIMIT: Duration = Duration::from_secs(30);
 const BLOBS_AT_ONCE: usize = 6;
 
 /// Where history comes from. What it returns is already checked.
@@ -142,57 +139,6 @@ impl Progress {
     pub fn get(&self) -> Option<(u64, u64)> {
         Some((self.done.load(Relaxed), self.total.load(Relaxed))).filter(|(done, total)| done < total)
     }
-}
-
-/// Servers, or a relay, as a source.
-pub struct Peers {
-    peers: Vec<Arc<Peer>>,
-}
-
-impl Peers {
-    /// Callers with different `turn`s begin with different peers.
-    pub fn new<'a>(peers: impl IntoIterator<Item = &'a Arc<Peer>>, turn: usize) -> Self {
-        let mut peers: Vec<_> = peers.into_iter().cloned().collect();
-        let first = turn % peers.len().max(1);
-        peers.rotate_left(first);
-        Self { peers }
-    }
-
-    /// A blob as it was sent, and its plain bytes.
-    pub async fn fetch_blob(&self, wanted: GetBlob) -> Result<(Blob, Vec<u8>), Refusal> {
-        any_of(&self.peers, Duration::from_secs(3), async |peer| {
-            let blob = Blob { digest: wanted.digest, compressed: call_in_time(peer, wanted.clone()).await? };
-            offload(move || Ok(blob.open().map(|plain| (blob, plain))?)).await
-        })
-        .await
-    }
-}
-
-#[async_trait::async_trait]
-impl Source for Peers {
-    async fn manifests(&self, wanted: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
-        // A few manifests are quick to fetch twice, and a retrieval is waiting for them.
-        let few = wanted.newest.number.saturating_sub(wanted.above) < 100;
-        any_of(&self.peers, Duration::from_millis(if few { 30 } else { 1000 }), async |peer| {
-            let mut next = wanted.newest;
-            let link = |bytes| {
-                let manifest = Manifest::parse_as(next, bytes).ok().filter(|m| m.number > wanted.above)?;
-                next = manifest.parent_id();
-                Some(Arc::new(manifest))
-            };
-            let chain: Option<Vec<_>> = call_in_time(peer, wanted.clone()).await?.0.into_iter().map(link).collect();
-            chain.filter(|chain| !chain.is_empty()).ok_or(Refusal::Malformed)
-        })
-        .await
-    }
-
-    async fn blob(&self, wanted: GetBlob) -> Result<Vec<u8>, Refusal> {
-        Ok(self.fetch_blob(wanted).await?.1)
-    }
-}
-
-pub(crate) async fn call_in_time<C: Call>(peer: &Peer, call: C) -> Result<C::Reply, Refusal> {
-    tokio::time::timeout(CALL_LIMIT, peer.call(call)).await.unwrap_or(Err(Refusal::Broken))
 }
 
 #[cfg(test)]

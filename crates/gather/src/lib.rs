@@ -7,6 +7,7 @@ mod answers;
 mod heads;
 pub mod history;
 mod outage;
+mod peers;
 mod pieces;
 pub mod quorum;
 mod standing;

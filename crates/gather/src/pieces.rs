@@ -9,7 +9,7 @@ use lanternfold_protocol::{Fleet, Health, Peer, Refusal, offload};
 use lanternfold_trust::Digest;
 use tokio::time::{Instant, sleep};
 
-use crate::history::call_in_time;
+use crate::peers::call_in_time;
 use crate::quorum::first_of;
 
 const SERVER_PATIENCE: Duration = Duration::from_millis(250);

@@ -55,6 +55,7 @@ where
 }
 
 /// Asks the first `needed` of `count` candidates, and one more for each that refuses or is `late` after so long.
+/// If too many refuse, the reason is the one that most of them gave, so that no one of them chooses it.
 pub async fn first_of<T, F>(
     count: usize,
     needed: usize,
@@ -66,7 +67,7 @@ where
 {
     let mut calls = FuturesUnordered::new();
     let mut counted_on: Vec<(usize, Instant)> = Vec::new();
-    let (mut replies, mut unasked, mut refusal) = (Vec::new(), 0..count, None);
+    let (mut replies, mut unasked, mut refusals) = (Vec::new(), 0..count, Vec::new());
     while replies.len() < needed {
         counted_on.retain(|&(candidate, since)| !late(candidate, since.elapsed()));
         for candidate in unasked.by_ref().take(needed.saturating_sub(replies.len() + counted_on.len())) {
@@ -75,14 +76,14 @@ where
             calls.push(async move { (candidate, call.await) });
         }
         if replies.len() + calls.len() + unasked.len() < needed {
-            return Err(refusal.unwrap_or(Refusal::Missing));
+            let commonest = refusals.iter().max_by_key(|one| (agreeing(&refusals, one), !one.is_passing()));
+            return Err(commonest.cloned().unwrap_or(Refusal::Missing));
         }
         if let Ok(Some((candidate, outcome))) = tokio::time::timeout(TICK, calls.next()).await {
             counted_on.retain(|&(other, _)| other != candidate);
             match outcome {
                 Ok(reply) => replies.push(reply),
-                Err(new) if refusal.is_none() || !new.is_passing() => refusal = Some(new),
-                Err(_) => {}
+                Err(refusal) => refusals.push(refusal),
             }
         }
     }
@@ -106,14 +107,17 @@ where
 
 /// The one reason to give when too few of `servers` can reply.
 pub(crate) fn verdict(refusals: Vec<Refusal>, possible: usize, servers: usize, needed: usize) -> Refusal {
-    let agreeing = |one: &Refusal| refusals.iter().filter(|other| discriminant(*other) == discriminant(one)).count();
     // These two only ever make a caller try again, so one server's word will do. The rest are believed only from
     // as many as would have stopped us by themselves.
     let harmless = refusals.iter().find(|refusal| matches!(refusal, Refusal::Expired(_) | Refusal::Busy));
-    let agreed = refusals.iter().find(|refusal| agreeing(refusal) > servers - needed);
+    let agreed = refusals.iter().find(|refusal| agreeing(&refusals, refusal) > servers - needed);
     agreed.or(harmless).cloned().unwrap_or_else(|| too_few(possible, servers, needed))
 }
 
 pub(crate) fn too_few(available: usize, servers: usize, needed: usize) -> Refusal {
     Refusal::Unavailable(format!("only {available} of {servers} servers are available, and {needed} are needed"))
+}
+
+fn agreeing(refusals: &[Refusal], one: &Refusal) -> usize {
+    refusals.iter().filter(|other| discriminant(*other) == discriminant(one)).count()
 }

@@ -313,7 +313,8 @@ fn acknowledge(pending: &mut Vec<Pending>, catalog: &Catalog, head: Head) {
 }
 
 async fn in_time<T>(operation: impl Future<Output = Result<T, RegisterError>>) -> Result<T, Refusal> {
-    let outcome =
-        timeout(REGISTER_LIMIT, operation).await.unwrap_or_else(|_| Err(RegisterError("no reply in time".into())));
+    let outcome = timeout(REGISTER_LIMIT, operation)
+        .await
+        .unwrap_or_else(|_| Err(RegisterError::Unavailable("no reply in time".into())));
     outcome.map_err(|error| Refusal::Unavailable(error.to_string()))
 }

@@ -11,6 +11,7 @@ mod seating;
 mod stripes;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use lanternfold_catalog::{Piece, Receipt, Seated};
@@ -20,12 +21,14 @@ use lanternfold_register::Register;
 use lanternfold_trust::{Digest, SigningKey};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
 
 use crate::commit::Committer;
 pub use crate::recovery::{Recovered, RecoveryError, recover_register};
 
 /// Writes that may wait for a commit, which is also the most in one.
 const QUEUE: usize = 512;
+const QUEUE_PATIENCE: Duration = Duration::from_secs(1);
 const UNDELIVERED_BYTES: usize = 1 << 30;
 
 pub struct Librarian {
@@ -77,7 +80,9 @@ impl Librarian {
                 scheme.slot_bytes
             )));
         }
-        let place = self.queue.try_reserve().map_err(|_| Refusal::Busy)?;
+        // Waiting in line, or a writer that sends writes and takes them back at once could seize each place as it frees.
+        let place =
+            timeout(QUEUE_PATIENCE, self.queue.reserve()).await.ok().and_then(Result::ok).ok_or(Refusal::Busy)?;
         let (name, bytes) = (write.name.key(), write.document.clone());
         let document = offload(move || bytes.map(|bytes| Seated::new(&scheme, name, bytes))).await;
         let (reply, outcome) = oneshot::channel();

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
+use crate::account::{Account, LARGEST_ACCOUNT_MIB};
 use crate::messages::{Ask, Call, GetManifests, GetRoster, OfferRoster, Request};
 use crate::{Membership, Refusal};
 
@@ -18,6 +19,11 @@ use crate::{Membership, Refusal};
 pub trait Service: Send + Sync {
     /// The future is dropped if the caller cancels or goes away.
     async fn handle(self: Arc<Self>, request: Request) -> Result<Bytes, Refusal>;
+
+    /// For a server, the share that it holds.
+    fn share(&self) -> Option<usize> {
+        None
+    }
 }
 
 /// Told how each request went, by its kind, and never who sent it.
@@ -57,19 +63,6 @@ struct Reserved {
     _reservation: Reservation,
 }
 
-/// What one key may take, over all of its connections.
-struct Account {
-    connections: Arc<Semaphore>,
-    kibibytes: Arc<Semaphore>,
-    /// Retrievals that may be made at once, and when that was worked out.
-    allowance: Mutex<(f64, Instant)>,
-}
-
-/// Seconds of its rate that a credential may use in one burst.
-const BURST_SECONDS: f64 = 5.0;
-/// The most that one key may have set aside. All people together, of whom there are thousands, may have twice that.
-const LARGEST_ACCOUNT_MIB: usize = 2048;
-
 /// Stands for the kind of a request that is refused before that is known.
 const UNREAD: &str = "Unread";
 
@@ -99,7 +92,8 @@ impl Door {
         let credential = credential.filter(|credential| credential.key == key && credential.role.is_person());
         let role = credential.as_ref().map(|credential| credential.role).or_else(|| fleet.role_of(&key));
         let role = role.ok_or_else(|| Refusal::Denied("this key is not known to the library".into()))?;
-        let open = || Arc::new(Account::new(role, credential.as_ref()));
+        let is_sibling = || fleet.roster.place_of(&key).is_some_and(|(_, share)| Some(share) == self.service.share());
+        let open = || Arc::new(Account::new(role, credential.as_ref(), is_sibling()));
         let account = self.accounts.lock().entry(key).or_insert_with(open).clone();
         let connection = account.connections.clone().try_acquire_owned().map_err(|_| Refusal::Throttled)?;
         let guest = Guest { door: self.clone(), key, role, credential, account, _connection: connection };
@@ -137,7 +131,9 @@ impl Guest {
         let read = self.still_welcome().and_then(|()| Request::decode_from(self.role, &{ request }));
         let request = read.inspect_err(|refusal| self.door.note(UNREAD, refusal))?;
         let (name, started) = (request.name(), Instant::now());
+        self.account.pace(effort(&request)).await;
         let reply = self.serve(request).await.inspect_err(|refusal| self.door.note(name, refusal))?;
+        self.account.pace(reply.len()).await;
         self.door.observer.get().inspect(|observer| observer.served(name, started.elapsed()));
         Ok(reply)
     }
@@ -161,6 +157,10 @@ impl Guest {
             }
             Request::Ask(ask) if self.role == Role::Relay => {
                 self.door.service.clone().handle(Ask { relay: Some(self.key), ..ask }.into()).await
+            }
+            request @ Request::Write(_) => {
+                let _under_way = self.account.writes.try_acquire().map_err(|_| Refusal::Throttled)?;
+                self.door.service.clone().handle(request).await
             }
             request => self.door.service.clone().handle(request).await,
         }
@@ -188,36 +188,13 @@ fn cost(request: &Request) -> f64 {
     }
 }
 
+/// What a server's request costs before its reply is sent, in bytes that could have been sent instead.
+fn effort(request: &Request) -> usize {
+    if matches!(request, Request::OfferRoster(_)) { 1 << 20 } else { 4 << 10 }
+}
+
 impl AsRef<[u8]> for Reserved {
     fn as_ref(&self) -> &[u8] {
         &self.reply
-    }
-}
-
-impl Account {
-    fn new(role: Role, credential: Option<&Credential>) -> Self {
-        let (connections, mebibytes) = match credential.map(|credential| credential.retrievals_per_second as usize) {
-            Some(rate) => (rate.saturating_mul(4).clamp(32, 1 << 16), rate.clamp(32, LARGEST_ACCOUNT_MIB)),
-            // Some servers may be hostile, and an honest one asks its peers for little at a time.
-            None if role == Role::Server => (64, 64),
-            None => (256, LARGEST_ACCOUNT_MIB),
-        };
-        Self {
-            connections: Arc::new(Semaphore::new(connections)),
-            kibibytes: Arc::new(Semaphore::new(mebibytes * 1024)),
-            allowance: Mutex::new((f64::INFINITY, Instant::now())),
-        }
-    }
-
-    fn charge(&self, cost: f64, rate: f64) -> Result<(), Refusal> {
-        let (left, at) = &mut *self.allowance.lock();
-        let now = Instant::now();
-        *left = (*left + rate * (now - *at).as_secs_f64()).min(rate * BURST_SECONDS);
-        *at = now;
-        if *left < cost {
-            return Err(Refusal::Throttled);
-        }
-        *left -= cost;
-        Ok(())
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Nothing here opens a socket. The transport crate supplies a real [`Network`], and the simulation an unreal one.
 
+mod account;
 mod calls;
 mod door;
 mod fleet;

@@ -203,14 +203,10 @@ impl Ask {
     }
 
     /// Seals each share's query, and returns the masks that their answers will wear.
-    pub fn seal(fleet: &Fleet, snapshot: SnapshotId, queries: Vec<Query>) -> Result<(Vec<Bytes>, Vec<Mask>), Refusal> {
+    pub fn seal(fleet: &Fleet, snapshot: SnapshotId, queries: Vec<Query>) -> (Vec<Bytes>, Vec<Mask>) {
         let mut sealer = Sealer::generate();
         let seal = |(share, query): (usize, Query)| {
-            Ok(sealer.seal(
-                &fleet.roster.shares[share].sealing_key,
-                &Self::context(&fleet.library, share, snapshot),
-                query,
-            )?)
+            sealer.seal(&fleet.roster.shares[share].sealing_key, &Self::context(&fleet.library, share, snapshot), query)
         };
         queries.into_iter().enumerate().map(seal).collect()
     }

@@ -31,6 +31,7 @@ pub struct EtcdRegister {
     preferred: AtomicUsize,
     /// In base64, like all bytes that pass the gateway.
     key: String,
+    key_for_damage: String,
 }
 
 /// How to reach etcd.
@@ -82,6 +83,7 @@ impl EtcdRegister {
             members,
             preferred: AtomicUsize::new(0),
             key: BASE64.encode(format!("lanternfold/{library}/register")),
+            key_for_damage: BASE64.encode(format!("lanternfold/{library}/register.damaged")),
         })
     }
 
@@ -110,7 +112,7 @@ impl EtcdRegister {
                 _ => {}
             }
         }
-        Err(RegisterError(trouble))
+        Err(RegisterError::Unavailable(trouble))
     }
 
     async fn post(&self, member: usize, method: &str, request: &Value) -> Result<Value, String> {
@@ -127,17 +129,21 @@ impl EtcdRegister {
 #[async_trait::async_trait]
 impl Register for EtcdRegister {
     async fn read(&self) -> Result<Option<SnapshotId>, RegisterError> {
-        Ok(value_of(&self.stored().await?))
+        value_of(&self.stored().await?)
     }
 
     async fn swap(&self, from: Option<SnapshotId>, to: SnapshotId) -> Result<bool, RegisterError> {
         let key = &self.key;
+        let mut puts = vec![json!({ "request_put": { "key": key, "value": BASE64.encode(to_text(to)) } })];
         let compare = match from {
             Some(from) => json!({ "key": key, "target": "VALUE", "value": BASE64.encode(to_text(from)) }),
             None => {
                 let stored = self.stored().await?;
-                if value_of(&stored).is_some() {
+                if value_of(&stored)?.is_some() {
                     return Ok(false);
+                }
+                if let Some(damaged) = stored["value"].as_str() {
+                    puts.push(json!({ "request_put": { "key": self.key_for_damage, "value": damaged } }));
                 }
                 // Damage has no value to compare with. An absent key's revision is 0.
                 json!({ "key": key, "target": "MOD", "mod_revision": stored["mod_revision"].as_str().unwrap_or("0") })
@@ -145,17 +151,17 @@ impl Register for EtcdRegister {
         };
         let transaction = json!({
             "compare": [compare],
-            "success": [{ "request_put": { "key": key, "value": BASE64.encode(to_text(to)) } }],
+            "success": puts,
             "failure": [{ "request_range": { "key": key } }],
         });
         let reply = self.call("txn", transaction).await?;
         // The same transaction may have won a moment ago through another member.
-        Ok(reply["succeeded"] == true || value_of(&reply["responses"][0]["response_range"]["kvs"][0]) == Some(to))
+        Ok(reply["succeeded"] == true || value_of(&reply["responses"][0]["response_range"]["kvs"][0])? == Some(to))
     }
 }
 
-fn value_of(stored: &Value) -> Option<SnapshotId> {
-    from_text(&BASE64.decode(stored["value"].as_str()?).ok()?)
+fn value_of(stored: &Value) -> Result<Option<SnapshotId>, RegisterError> {
+    stored["value"].as_str().and_then(|value| BASE64.decode(value).ok()).map_or(Ok(None), |bytes| from_text(&bytes))
 }
 
 fn read_pem<T>(path: &Path, parse: impl Fn(&[u8]) -> reqwest::Result<T>) -> Result<T, EtcdSettingsError> {

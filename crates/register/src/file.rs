@@ -31,12 +31,16 @@ impl FileRegister {
             claim.sync_all()?;
             let path = folder.join("register");
             match std::fs::read(&path) {
-                Ok(bytes) => work(&path, from_text(&bytes)),
-                Err(error) if error.kind() == ErrorKind::NotFound => work(&path, None),
+                Ok(bytes) => match from_text(&bytes) {
+                    Ok(value) => work(&path, value).map(Ok),
+                    Err(other_format) => Ok(Err(other_format)),
+                },
+                Err(error) if error.kind() == ErrorKind::NotFound => work(&path, None).map(Ok),
                 Err(error) => Err(error),
             }
         });
-        outcome.await.unwrap_or_else(|error| Err(error.into())).map_err(|error| RegisterError(error.to_string()))
+        let outcome = outcome.await.unwrap_or_else(|error| Err(error.into()));
+        outcome.map_err(|error| RegisterError::Unavailable(error.to_string()))?
     }
 }
 
@@ -49,6 +53,9 @@ impl Register for FileRegister {
     async fn swap(&self, from: Option<SnapshotId>, to: SnapshotId) -> Result<bool, RegisterError> {
         self.alone(move |path, value| {
             if value == from {
+                if value.is_none() && path.exists() {
+                    lanternfold_disk::replace(&path.with_extension("damaged"), &std::fs::read(path)?)?;
+                }
                 lanternfold_disk::replace(path, to_text(to).as_bytes())?;
             }
             Ok(value == from)

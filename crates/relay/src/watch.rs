@@ -75,7 +75,7 @@ impl Relay {
         let manifest = self.manifests(GetManifests { newest: head.id, above: head.number() - 1 }).await?;
         let stripes = manifest[0].stripe_count as usize;
         let queries = scheme.query(scheme.slot(stripes, 0), Ask::stripes(stripes), &mut rand::rng());
-        let (sealed, masks) = Ask::seal(fleet, head.id, queries)?;
+        let (sealed, masks) = Ask::seal(fleet, head.id, queries);
         let mut gathering =
             Gathering::new(fleet, &[cell], &self.standings, Breadth::Everyone, head, &sealed, rand::random());
         gathering.enough().await?;

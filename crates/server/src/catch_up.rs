@@ -121,7 +121,7 @@ impl Server {
         let files = self.store.list().await.unwrap_or_default();
         let roots = files.into_iter().filter_map(|file| if let File::Piece(root) = file { Some(root) } else { None });
         let load = async |root| {
-            if let Some(piece) = self.store.load_piece(root, self.share).await {
+            if let Some(piece) = self.store.read_piece(root, self.share).await {
                 let (label, bytes) = offload(move || (piece.label, Resident::new(&piece.data))).await;
                 self.ledger.lock().hold(label, bytes);
             }
@@ -141,7 +141,7 @@ impl Server {
                 .await;
             // A query can bring a head a moment before the librarian's manifest arrives.
             _ = timeout(Duration::from_millis(10), self.until(|ledger| ledger.manifest(head.id))).await;
-            match history::fetch(self, have, head.id, &Progress::default()).await {
+            match history::fetch(&self.history(), have, head.id, &Progress::default()).await {
                 Ok(update) => self.change(|ledger| ledger.apply(&update)),
                 Err(refusal) => {
                     tracing::debug!(%refusal, snapshot = head.number(), "cannot fetch manifests yet");
@@ -153,35 +153,41 @@ impl Server {
         }
     }
 
-    fn peers(&self) -> Peers {
+    /// The source for one download.
+    pub(crate) fn history(&self) -> OwnFirst<'_> {
         let fleet = self.fleet();
         let me = fleet.servers().position(|peer| peer.node.key == self.key.public());
-        Peers::new(fleet.servers(), me.unwrap_or(0) + 1)
+        OwnFirst { server: self, peers: Peers::new(fleet.servers(), me.unwrap_or(0) + 1) }
     }
 }
 
 /// Our own copy if it is intact, or else a peer's, which we keep.
+pub(crate) struct OwnFirst<'a> {
+    server: &'a Server,
+    peers: Peers,
+}
+
 #[async_trait::async_trait]
-impl Source for Server {
+impl Source for OwnFirst<'_> {
     async fn manifests(&self, wanted: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
-        if let Ok(page) = self.own_manifests(&wanted) {
+        if let Ok(page) = self.server.own_manifests(&wanted) {
             return Ok(page);
         }
-        let page = self.peers().manifests(wanted).await?;
-        self.ledger.lock().adopt(&page);
+        let page = self.peers.manifests(wanted).await?;
+        self.server.ledger.lock().adopt(&page);
         Ok(page)
     }
 
     async fn blob(&self, wanted: GetBlob) -> Result<Vec<u8>, Refusal> {
         let (file, digest) = (File::Blob(wanted.checkpoint, wanted.digest), wanted.digest);
         // Uncached, since this is also how the scrub reads a checkpoint.
-        if let Some(compressed) = self.store.read_uncached(file).await
+        if let Some(compressed) = self.server.store.read_uncached(file).await
             && let Ok(plain) = offload(move || Blob { digest, compressed }.open()).await
         {
             return Ok(plain);
         }
-        let (blob, plain) = self.peers().fetch_blob(wanted).await?;
-        _ = self.store.write(vec![(file, blob.compressed)]).await;
+        let (blob, plain) = self.peers.fetch_blob(wanted).await?;
+        _ = self.server.store.write(vec![(file, blob.compressed)]).await;
         Ok(plain)
     }
 }

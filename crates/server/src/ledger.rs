@@ -194,6 +194,22 @@ impl Ledger {
         self.gaps.iter().filter(|(root, gap)| self.snapshots.back().is_some_and(|newest| gap.is_in(root, &newest.view)))
     }
 
+    /// Whether the newest snapshot is on disk in full, and neither it nor a commit yet to come can need `file`.
+    pub fn is_whole_without(&self, file: &File) -> bool {
+        let Some(head) = self.head.filter(|head| self.informed && self.applied() == Some(head.id)) else {
+            return false;
+        };
+        let is_needed = match file {
+            File::Manifest(id) => id.number > head.number() || self.manifests.contains_key(id),
+            File::Piece(root) => {
+                let mut staged = self.numbered(head.number() + 1..u64::MAX).flat_map(|staged| &staged.stripes);
+                self.holdings.contains_key(root) || staged.any(|(_, stripe)| self.root_of(stripe) == Some(*root))
+            }
+            File::Head(_) | File::Blob(..) => true,
+        };
+        !is_needed && self.current_gaps().next().is_none() && self.unsaved.is_empty()
+    }
+
     /// Forgets what nobody can need any more, and returns the files to remove.
     ///
     /// Staged data never goes on a timer, since its commit may have happened without our hearing of it. It goes when

@@ -47,6 +47,10 @@ impl Service for Server {
             other => Err(Refusal::Invalid(format!("a server does not take {}", other.name()))),
         }
     }
+
+    fn share(&self) -> Option<usize> {
+        Some(self.share)
+    }
 }
 
 impl Server {
@@ -130,7 +134,7 @@ impl Server {
         };
         match holding {
             _ if share != self.share => None,
-            None if loading => self.store.read_piece(root, share).await?.ok(),
+            None if loading => self.store.read_piece(root, share).await,
             holding => holding?.piece(),
         }
     }
@@ -146,7 +150,7 @@ impl Server {
     async fn compact(&self, Compact { snapshot, checkpoint }: Compact) -> Result<(), Refusal> {
         // Fetching history that we have not applied would take a staged manifest for a committed one.
         self.soon(|ledger| ledger.applied().filter(|applied| (1..=applied.number).contains(&snapshot.number))).await?;
-        let catalog = history::fetch_catalog(self, snapshot).await?;
+        let catalog = history::fetch_catalog(&self.history(), snapshot).await?;
         let (built, blobs) = offload(move || catalog.to_checkpoint().to_blobs()).await;
         if built != checkpoint {
             return Err(Refusal::Invalid("the checkpoint came out differently here".into()));

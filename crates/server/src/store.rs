@@ -1,5 +1,12 @@
 //! A server's files. Each but the heads is named by a hash of its contents and never changes, so a file that is torn or
-//! damaged is simply one that is missing, and is fetched again.
+//! damaged counts as missing, and is fetched again.
+//!
+//! A file that cannot be read is never removed for that reason: the same trouble may have struck every server, and then
+//! these bytes are all that is left of the library. It is set aside under its own name, where a checked copy replaces
+//! it and where a repaired program would find it again. One that no snapshot needs goes once the shard is whole.
+//!
+//! The heads say which [format](FORMAT) the folder is in. A version that changes it must write a head first, and keep
+//! the beginning of that file as it is: the format, and then a checksum of the format and of all that follows.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,14 +16,15 @@ use std::{fmt, io};
 use bytes::Bytes;
 use futures::StreamExt;
 use lanternfold_catalog::{Head, Manifest, Piece, SnapshotId};
-use lanternfold_disk::Disk;
+use lanternfold_disk::{DRAFT_PREFIX, Disk};
 use lanternfold_protocol::{Refusal, offload};
 use lanternfold_trust::Digest;
-use lanternfold_trust::encoding::{Malformed, decode, encode, encode_after};
+use lanternfold_trust::encoding::{FORMAT, OtherFormat, decode, encode, encode_after};
 use parking_lot::Mutex;
 
-const FORMAT: u8 = 1;
 const HEAD_FILE_BYTES: usize = 256;
+/// Damage does not give this many pieces the same first byte.
+const PIECES_SAMPLED: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum File {
@@ -36,21 +44,31 @@ pub(crate) struct Store {
     /// Whether the last try at writing that file did not succeed, so that even its name may not be durable.
     head_in_doubt: AtomicBool,
     blobs: Mutex<BTreeSet<File>>,
+    /// Found damaged, and not yet replaced.
+    set_aside: Mutex<BTreeSet<File>>,
     /// Why the last write failed, if it did.
     trouble: Mutex<Option<String>>,
 }
 
 impl Store {
-    /// Returns the store, and the head and the manifests that are intact in it.
+    /// Returns the store, and the head and the manifests that are intact in it. A folder in another format is
+    /// refused untouched.
     pub async fn open(disk: Arc<dyn Disk>) -> io::Result<(Self, Option<Head>, Vec<Manifest>)> {
         let mut store = Self {
             disk,
             next_head: false.into(),
             head_in_doubt: false.into(),
             blobs: Mutex::default(),
+            set_aside: Mutex::default(),
             trouble: Mutex::default(),
         };
         let files = store.list().await?;
+        store.check_format(&files).await?;
+        let drafts: Vec<_> =
+            store.disk.list().await?.into_iter().filter(|name| name.starts_with(DRAFT_PREFIX)).collect();
+        if !drafts.is_empty() {
+            store.disk.remove(drafts).await?;
+        }
         let mut newest = None;
         for which in [false, true] {
             let head = store.read(File::Head(which)).await.and_then(|bytes| parse_head(&bytes));
@@ -64,6 +82,23 @@ impl Store {
         let manifests = reads.filter_map(std::future::ready).collect().await;
         store.blobs.lock().extend(files.into_iter().filter(|file| matches!(file, File::Blob(..))));
         Ok((store, newest, manifests))
+    }
+
+    async fn check_format(&self, files: &[File]) -> Result<(), OtherFormat> {
+        let mut claims = Vec::new();
+        for which in [false, true] {
+            claims.extend(self.read(File::Head(which)).await.and_then(|file| format_of_head(&file)));
+        }
+        // The heads may be lost, or have been put back from a copy.
+        let mut first_bytes = Vec::new();
+        for &piece in files.iter().filter(|file| matches!(file, File::Piece(_))).take(PIECES_SAMPLED) {
+            first_bytes.extend(self.read(piece).await.and_then(|file| file.first().copied()));
+        }
+        // Disks also fail by filling blocks with zeros or ones, and those are no formats.
+        claims.extend(
+            first_bytes.first().filter(|&&first| (1..64).contains(&first) && first_bytes == [first; PIECES_SAMPLED]),
+        );
+        claims.into_iter().find(|&format| format != FORMAT).map_or(Ok(()), |format| Err(OtherFormat(format)))
     }
 
     pub async fn list(&self) -> io::Result<Vec<File>> {
@@ -81,37 +116,31 @@ impl Store {
     }
 
     async fn read_manifest(&self, id: SnapshotId) -> Option<Manifest> {
-        let manifest = Manifest::parse_as(id, self.read(File::Manifest(id)).await?).ok();
-        if manifest.is_none() {
-            self.discard(File::Manifest(id)).await;
+        let file = File::Manifest(id);
+        Manifest::parse_as(id, self.read(file).await?).ok().or_else(|| self.set_aside(file))
+    }
+
+    /// The piece, if it can be read and is intact.
+    pub async fn read_piece(&self, root: Digest, share: usize) -> Option<Piece> {
+        let bytes = self.read(File::Piece(root)).await?;
+        offload(move || parse_piece(&bytes, &root, share)).await.or_else(|| self.set_aside(File::Piece(root)))
+    }
+
+    fn set_aside<T>(&self, file: File) -> Option<T> {
+        if self.set_aside.lock().insert(file) {
+            tracing::warn!(%file, "found a damaged file, which stays until there is a sound copy");
         }
-        manifest
+        None
     }
 
-    /// `None` if the file cannot be read.
-    pub async fn read_piece(&self, root: Digest, share: usize) -> Option<Result<Piece, Malformed>> {
-        let file = self.read(File::Piece(root)).await?;
-        Some(offload(move || parse_piece(&file, &root, share)).await.ok_or(Malformed))
-    }
-
-    /// As [`Self::read_piece`], and removes the file if it is damaged.
-    pub async fn load_piece(&self, root: Digest, share: usize) -> Option<Piece> {
-        let piece = self.read_piece(root, share).await?;
-        if piece.is_err() {
-            self.discard(File::Piece(root)).await;
-        }
-        piece.ok()
-    }
-
-    /// Removes a file that was read and found damaged. One that could not be read may be sound, and the same trouble
-    /// (a wrong owner after a restore, say) may have struck every server.
-    async fn discard(&self, file: File) {
-        tracing::warn!(%file, "found a damaged file");
-        self.remove(vec![file]).await;
+    /// Takes those of the files set aside that `may_go`, for the caller to remove.
+    pub fn take_set_aside(&self, may_go: impl Fn(&File) -> bool) -> Vec<File> {
+        self.set_aside.lock().extract_if(.., may_go).collect()
     }
 
     pub async fn write(&self, files: Vec<(File, Bytes)>) -> Result<(), Refusal> {
         let blobs: Vec<_> = files.iter().map(|&(file, _)| file).filter(|file| matches!(file, File::Blob(..))).collect();
+        files.iter().for_each(|(file, _)| _ = self.set_aside.lock().remove(file));
         // Before, in case our caller leaves, and after, in case they were removed meanwhile.
         self.blobs.lock().extend(&blobs);
         let outcome = self.disk.write(files.into_iter().map(|(file, bytes)| (file.to_string(), bytes)).collect()).await;
@@ -169,15 +198,27 @@ pub fn parse_piece(file: &[u8], root: &Digest, share: usize) -> Option<Piece> {
 /// The format, a checksum and the head, padded so that writing over the last never changes the file's size.
 pub fn head_file(head: &Head) -> Bytes {
     let head = encode(head);
-    let mut file = [&[FORMAT][..], &Digest::of(&head).0, &[head.len() as u8], &head].concat();
-    file.resize(HEAD_FILE_BYTES, 0);
-    file.into()
+    let mut body = [&[head.len() as u8][..], &head].concat();
+    body.resize(HEAD_FILE_BYTES - 1 - size_of::<Digest>(), 0);
+    [&[FORMAT][..], &Digest::of_parts([&[FORMAT][..], &body]).0, &body].concat().into()
 }
 
 pub fn parse_head(file: &[u8]) -> Option<Head> {
-    let (checksum, rest) = file.strip_prefix(&[FORMAT])?.split_first_chunk()?;
-    let (&length, rest) = rest.split_first()?;
-    decode(rest.get(..length.into()).filter(|head| Digest::of(head).0 == *checksum)?).ok()
+    (format_of_head(file)? == FORMAT).then(|| decode(unpadded(&file[1 + size_of::<Digest>()..])?).ok())?
+}
+
+/// The format of a head's file, unless that is damaged. The checksum tells a flipped bit from another format.
+fn format_of_head(file: &[u8]) -> Option<u8> {
+    let (&format, rest) = file.split_first()?;
+    let (checksum, body) = rest.split_first_chunk()?;
+    // The first format's checksum covered the head alone.
+    let expected = if format == 1 { Digest::of(unpadded(body)?) } else { Digest::of_parts([&[format][..], body]) };
+    (expected.0 == *checksum).then_some(format)
+}
+
+fn unpadded(body: &[u8]) -> Option<&[u8]> {
+    let (&length, rest) = body.split_first()?;
+    rest.get(..length.into())
 }
 
 impl File {
@@ -201,51 +242,6 @@ impl fmt::Display for File {
             Self::Manifest(id) => write!(f, "manifest-{}-{}", id.number, id.manifest),
             Self::Blob(checkpoint, digest) => write!(f, "checkpoint-{checkpoint}-{digest}"),
             Self::Piece(root) => write!(f, "piece-{root}"),
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Every file is damaged or else cannot be read. It notes what is removed.
-    struct Poorly {
-        is_readable: bool,
-        removed: Mutex<Vec<String>>,
-    }
-
-    #[async_trait::async_trait]
-    impl Disk for Poorly {
-        async fn list(&self) -> io::Result<Vec<String>> {
-            Ok(Vec::new())
-        }
-
-        async fn read(&self, _: &str) -> io::Result<Vec<u8>> {
-            self.is_readable.then(Vec::new).ok_or(io::ErrorKind::PermissionDenied.into())
-        }
-
-        async fn write(&self, _: Vec<(String, Bytes)>) -> io::Result<()> {
-            Ok(())
-        }
-
-        async fn overwrite(&self, _: &str, _: Bytes) -> io::Result<()> {
-            Ok(())
-        }
-
-        async fn remove(&self, names: Vec<String>) -> io::Result<()> {
-            self.removed.lock().extend(names);
-            Ok(())
-        }
-    }
-
-    #[tokio::test]
-    async fn a_damaged_piece_is_removed_but_not_one_that_merely_cannot_be_read() {
-        for is_readable in [true, false] {
-            let disk = Arc::new(Poorly { is_readable, removed: Mutex::default() });
-            let (store, ..) = Store::open(disk.clone()).await.unwrap();
-            assert!(store.load_piece(Digest::default(), 0).await.is_none());
-            assert_eq!(disk.removed.lock().len(), usize::from(is_readable));
         }
     }
 }

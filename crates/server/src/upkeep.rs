@@ -23,12 +23,16 @@ impl Server {
         let mut held = None;
         loop {
             self.kept.lock().expire();
-            let unwanted = self.ledger.lock().sweep();
+            let unwanted = {
+                let mut ledger = self.ledger.lock();
+                [ledger.sweep(), self.store.take_set_aside(|file| ledger.is_whole_without(file))].concat()
+            };
             self.store.remove(unwanted).await;
             let next_sweep = Instant::now() + SWEEP_PAUSE;
             while Instant::now() < next_sweep && self.save_some().await {}
             if let Some((checkpoint, previous)) = self.checkpoints()
-                && (held == Some(checkpoint) || fetch_checkpoint(self, checkpoint, &Progress::default()).await.is_ok())
+                && (held == Some(checkpoint)
+                    || fetch_checkpoint(&self.history(), checkpoint, &Progress::default()).await.is_ok())
             {
                 held = Some(checkpoint);
                 // The one before stays for newcomers who are in the middle of downloading it. Older ones can come back,
@@ -82,7 +86,7 @@ impl Server {
             }
             self.scrub_head().await;
             if let Some((checkpoint, _)) = self.checkpoints() {
-                _ = fetch_checkpoint(self, checkpoint, &Progress::default()).await;
+                _ = fetch_checkpoint(&self.history(), checkpoint, &Progress::default()).await;
             }
         }
     }

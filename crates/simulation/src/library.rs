@@ -20,6 +20,7 @@ use lanternfold_trust::{Cell, Credential, Node, OpeningKey, Role, Roster, Share,
 use parking_lot::Mutex;
 
 use crate::dice;
+use crate::hostile::Fronted;
 use crate::machine::{Machine, Process, Step};
 use crate::network::Dialer;
 use crate::outages::Outages;
@@ -156,14 +157,20 @@ impl Library {
             Ok(())
         };
         let membership = Membership::new(self.tenant.public(), roster, Arc::new(dialer), keep).expect("a valid roster");
-        let open = |service| machine.state.lock().door = Some(Door::new(membership.clone(), service));
+        let open = |honest| {
+            let service = Arc::new(Fronted { machine: machine.clone(), honest });
+            machine.state.lock().door = Some(Door::new(membership.clone(), service));
+        };
         match machine.role {
             Role::Server => {
                 let Some(share) = membership.fleet().roster.place_of(&key.public()).map(|(_, share)| share) else {
                     return;
                 };
                 let (opening_key, disk) = (self.opening_keys[share].clone(), machine.drive.mount(process));
-                let server = Server::open(key, opening_key, membership.clone(), disk, 0).await.expect("a server opens");
+                let server = match Server::open(key, opening_key, membership.clone(), disk, 0).await {
+                    Ok(server) => server,
+                    Err(error) => return machine.state.lock().last_words = Some(error.to_string()),
+                };
                 machine.state.lock().server = Some(server.clone());
                 open(server.clone());
                 server.run().await;

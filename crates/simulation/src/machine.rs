@@ -18,6 +18,7 @@ use tracing::Instrument;
 
 use crate::dice;
 use crate::disk::Drive;
+use crate::hostile::Conduct;
 
 pub struct Machine {
     pub name: String,
@@ -39,6 +40,10 @@ pub struct State {
     /// The newest that the node has stored.
     pub roster: Option<Signed<Roster>>,
     pub cable: Cable,
+    /// `None` for an honest node.
+    pub conduct: Option<Conduct>,
+    /// Why a server would not start.
+    pub last_words: Option<String>,
     pub bytes_sent: usize,
     /// Started, and not yet seen serving.
     pub recovering: bool,

@@ -59,7 +59,7 @@ impl Remote {
             sleep(dice::millis(1..=5)).await;
             Some(outcome).filter(|_| ailment != Some(Ailment::LosingReplies))
         });
-        landing.await.ok().flatten().ok_or(RegisterError("the connection broke".into()))
+        landing.await.ok().flatten().ok_or(RegisterError::Unavailable("the connection broke".into()))
     }
 }
 

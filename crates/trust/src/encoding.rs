@@ -11,6 +11,25 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 #[error("the bytes are damaged, or in a format that this version does not know")]
 pub struct Malformed;
 
+/// The format of all that is stored: a server's folder, the register and a reader's state. Raise it with any change
+/// that the version before could not read.
+pub const FORMAT: u8 = 2;
+
+/// Stored data that is intact, but is in this other format. Whoever meets it must stop and change nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "it is in format {0}, and this version of Lanternfold reads only format {FORMAT}; nothing was changed. \
+     Run the {age} version that wrote it",
+    age = if *.0 > FORMAT { "later" } else { "earlier" }
+)]
+pub struct OtherFormat(pub u8);
+
+impl From<OtherFormat> for std::io::Error {
+    fn from(other: OtherFormat) -> Self {
+        Self::new(std::io::ErrorKind::InvalidData, other)
+    }
+}
+
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     encode_after(Vec::new(), value)
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use bytes::Bytes;
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use zeroize::Zeroizing;
@@ -72,6 +73,12 @@ impl SigningKey {
 }
 
 impl PublicKey {
+    /// Whether some secret key has this public half. Under a point of low order, anyone can sign.
+    pub fn is_sound(&self) -> bool {
+        let point = CompressedEdwardsY(self.0).decompress();
+        point.is_some_and(|point| point.compress().0 == self.0 && point.is_torsion_free() && !point.is_small_order())
+    }
+
     pub fn verify<T: Statement>(&self, statement: &T, signature: &Signature) -> Result<(), Forged> {
         self.verify_encoded::<T>(&encode(statement), signature)
     }

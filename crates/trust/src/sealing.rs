@@ -6,6 +6,7 @@ use std::sync::Arc;
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::hmac;
 use bytes::Bytes;
+use curve25519_dalek::MontgomeryPoint;
 use lanternfold_scheme::Query;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use zeroize::Zeroizing;
@@ -47,29 +48,39 @@ impl Sealer {
         Self { ephemeral: KeyPair::from_seed(&Zeroizing::new(rand::random())), contexts: Vec::new() }
     }
 
-    /// Seals `query` so that it opens only with the same `context`. Fails only for a key that is no valid point.
+    /// Seals `query` so that it opens only with the same `context`. For a key of low order the result is empty: that
+    /// share cannot answer, and so counts as silent without stopping the queries to the others.
     ///
     /// # Panics
     /// If it has been given this context before. The context goes into the cipher's key, and is all that keeps two
     /// queries from one keystream if an operator has copied another's sealing key.
-    pub fn seal(&mut self, to: &SealingKey, context: &[u8], query: Query) -> Result<(Bytes, Mask), Malformed> {
+    pub fn seal(&mut self, to: &SealingKey, context: &[u8], query: Query) -> (Bytes, Mask) {
         assert!(self.contexts.iter().all(|used| used != context), "each query has a context of its own");
         self.contexts.push(context.to_vec());
-        let (key, nonce) = self.ephemeral.sealing(&to.0, &[PURPOSE, context].concat())?;
         let mask = Mask(Zeroizing::new(rand::random()));
+        let Ok((key, nonce)) = self.ephemeral.sealing(&to.0, &[PURPOSE, context].concat()) else {
+            return (Bytes::new(), mask);
+        };
         let sender = &self.ephemeral.public[..];
         let mut sealed =
             Vec::with_capacity(sender.len() + mask.0.len() + query.as_bytes().len() + AES_128_GCM.tag_len());
         [sender, &mask.0[..], query.as_bytes()].iter().for_each(|part| sealed.extend_from_slice(part));
         let tag = key.seal_in_place_separate_tag(nonce, Aad::empty(), &mut sealed[sender.len()..]);
         sealed.extend_from_slice(tag.expect("AES-GCM takes 64 GiB").as_ref());
-        Ok((sealed.into(), mask))
+        (sealed.into(), mask)
     }
 }
 
 impl SealingKey {
+    /// Whether some secret key has this public half. Nothing can be sealed to a point of low order, and any other that
+    /// fails here may be a sound key in disguise.
+    pub fn is_sound(&self) -> bool {
+        let point = MontgomeryPoint(self.0).to_edwards(0);
+        point.is_some_and(|point| point.to_montgomery().0 == self.0 && point.is_torsion_free())
+    }
+
     /// As [`Sealer::seal`], for one query alone.
-    pub fn seal(&self, context: &[u8], query: Query) -> Result<(Bytes, Mask), Malformed> {
+    pub fn seal(&self, context: &[u8], query: Query) -> (Bytes, Mask) {
         Sealer::generate().seal(self, context, query)
     }
 }
@@ -145,7 +156,7 @@ mod tests {
         let mut sealer = Sealer::generate();
         for share in 0..4 {
             let (key, info) = (OpeningKey::generate(), [PURPOSE, &[share]].concat());
-            let (sealed, mask) = sealer.seal(&key.public(), &[share], vec![7; 50].into()).unwrap();
+            let (sealed, mask) = sealer.seal(&key.public(), &[share], vec![7; 50].into());
             let plain = [&mask.0[..], &[7; 50]].concat();
             let (sender, secret) = (EncapsulatedSecret(sealed[..32].into()), key.seed.to_vec().into());
             assert_eq!(HPKE.open(&sender, &info, b"", &sealed[32..], &secret).unwrap(), plain);
@@ -159,7 +170,7 @@ mod tests {
     #[test]
     fn two_shares_with_one_sealing_key_get_different_keystreams() {
         let (mut sealer, key) = (Sealer::generate(), OpeningKey::generate().public());
-        let [one, other] = [b"0", b"1"].map(|share| sealer.seal(&key, share, vec![0; 16].into()).unwrap().0);
+        let [one, other] = [b"0", b"1"].map(|share| sealer.seal(&key, share, vec![0; 16].into()).0);
         assert_eq!(one[..32], other[..32]);
         assert_ne!(one[48..64], other[48..64]);
     }
@@ -174,7 +185,7 @@ mod tests {
     #[test]
     fn a_key_of_low_order_agrees_on_nothing() {
         let low: SealingKey = "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800".parse().unwrap();
-        assert!([low, SealingKey([0; 32])].iter().all(|key| key.seal(b"", vec![0].into()).is_err()));
+        assert!([low, SealingKey([0; 32])].iter().all(|key| key.seal(b"", vec![0].into()).0.is_empty()));
     }
 
     #[test]

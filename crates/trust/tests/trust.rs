@@ -71,7 +71,7 @@ fn a_signature_for_one_purpose_does_not_pass_for_another() {
 
 #[test]
 fn a_query_opens_only_for_its_share_in_its_context_and_undamaged() {
-    let seal = || opening_key(1).public().seal(b"context", Query::from(vec![7; 50])).unwrap().0;
+    let seal = || opening_key(1).public().seal(b"context", Query::from(vec![7; 50])).0;
     let sealed = seal();
     assert_eq!(opening_key(1).open(b"context", &sealed).unwrap().0.as_bytes(), [7; 50]);
     assert_ne!(sealed, seal());
@@ -85,8 +85,20 @@ fn a_query_opens_only_for_its_share_in_its_context_and_undamaged() {
 }
 
 #[test]
+fn every_made_key_is_sound_but_not_the_same_key_written_another_way() {
+    for seed in 0..50 {
+        let sealing = opening_key(seed).public();
+        assert!(key(seed).public().is_sound() && sealing.is_sound());
+        let mut alias = encode(&sealing);
+        alias[31] ^= 0x80;
+        assert!(!decode::<lanternfold_trust::SealingKey>(&alias).unwrap().is_sound());
+    }
+    assert!(!decode::<lanternfold_trust::SealingKey>(&[0; 32]).unwrap().is_sound());
+}
+
+#[test]
 fn both_ends_derive_one_keystream_and_no_other_answer_meets_it() {
-    let seal = || opening_key(1).public().seal(b"", Query::from(vec![7])).unwrap();
+    let seal = || opening_key(1).public().seal(b"", Query::from(vec![7]));
     let stream = |mask: &Mask, slice, nonce| {
         let mut bytes = [0; 100];
         mask.apply(slice, &[nonce; 12], &mut bytes);

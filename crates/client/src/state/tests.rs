@@ -152,3 +152,31 @@ fn libraries_keep_their_states_apart() {
 fn the_format_of_a_record_stays_as_it_is() {
     assert_eq!(record(b"123456789"), b"\x09\0\0\0\x26\x39\xf4\xcb123456789");
 }
+
+#[test]
+fn a_folder_in_another_format_is_refused_untouched_and_both_formats_are_named() {
+    // The first format had no mark.
+    for (mark, found) in [(Some("format-9"), "format 9"), (None, "format 1")] {
+        let fixture = Fixture::new(3);
+        let folder = fixture.stored("head").0.with_file_name("");
+        _ = fs::remove_file(folder.join("format-2"));
+        mark.inspect(|mark| fs::write(folder.join(mark), "").unwrap());
+        let names = || fs::read_dir(&folder).unwrap().map(|entry| entry.unwrap().file_name()).collect::<Vec<_>>();
+        let before = names();
+        let error = State::open(fixture.folder.path(), &fixture.key.public()).err().expect("it was opened").to_string();
+        assert!(error.contains(found) && error.contains("format 2"), "{error}");
+        assert_eq!(names(), before);
+    }
+}
+
+#[test]
+fn the_unreadable_end_of_a_log_is_set_aside_until_it_has_been_fetched_again() {
+    let fixture = Fixture::new(5);
+    let (path, mut file) = fixture.stored("changes");
+    file[4] ^= 1;
+    fs::write(&path, &file).unwrap();
+    assert_eq!(fixture.found(), Some(2));
+    assert_eq!(fs::read(path.with_extension("damaged")).unwrap(), file);
+    fixture.open().keep_manifests(&fixture.manifests[2..]).unwrap();
+    assert!(!path.with_extension("damaged").exists());
+}

@@ -129,7 +129,7 @@ mod tests {
     #[async_trait::async_trait]
     impl Register for Absent {
         async fn read(&self) -> Result<Option<SnapshotId>, RegisterError> {
-            Err(RegisterError("connection refused".into()))
+            Err(RegisterError::Unavailable("connection refused".into()))
         }
 
         async fn swap(&self, _: Option<SnapshotId>, _: SnapshotId) -> Result<bool, RegisterError> {

@@ -133,6 +133,9 @@ fn cards(folder: &Path, role: Role) -> Result<Vec<Card>> {
         let is_plain = |text: &str| (1..=255).contains(&text.trim().len()) && !text.contains(char::is_control);
         ensure!(is_plain(&card.operator), "{shown} lacks a plain name for its operator");
         ensure!(is_plain(&card.address) && port_of(&card.address).is_some(), "{shown} lacks an address, as HOST:PORT");
+        ensure!(card.key.is_sound(), "{shown} has a key that `node init` did not make");
+        let can_be_sealed_to = card.sealing_key.is_none_or(|key| key.is_sound());
+        ensure!(can_be_sealed_to, "{shown} has a sealing key that `node init` did not make");
         Ok(card)
     };
     files_in(folder)?.iter().map(read).collect()

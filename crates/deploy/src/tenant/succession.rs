@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternfold_trust::{Cell, Node, Roster};
+use lanternfold_trust::{Cell, Node, Roster, Share};
 
 use crate::{BadInput, require};
 
@@ -30,11 +30,18 @@ pub fn follow(published: &[&Roster], mut described: Roster, version: u64) -> Res
         let is_kept = described.cells.iter().any(|cell| cell.slice == slice && cell_of(old, cell.id).is_some());
         require(is_kept, format!("no cell would hold slice {slice}; add the new one first, and retire the old later"))?;
     }
-    let mut places = BTreeMap::new();
+    // Whoever has held a secret key may have kept it. With a share's, they could open its queries for ever.
+    let (mut sealers, mut servers) = (BTreeMap::new(), BTreeMap::new());
     for roster in published.iter().copied().chain([&described]) {
+        for (share, Share { operator, sealing_key }) in roster.shares.iter().enumerate() {
+            let stays = *sealers.entry(sealing_key).or_insert((share, operator)) == (share, operator);
+            let why = format!("the sealing key of share {share} has been another's; {operator} must make a new one");
+            require(stays, why)?;
+        }
         for cell in &roster.cells {
             for (share, Node { key, address }) in cell.servers.iter().enumerate() {
-                let stays = *places.entry(key).or_insert((cell.id, share)) == (cell.id, share);
+                let post = (cell.id, share, &roster.shares[share].operator);
+                let stays = *servers.entry(key).or_insert(post) == post;
                 require(stays, format!("the server at {address} has served elsewhere; make it new keys"))?;
             }
         }
@@ -84,7 +91,7 @@ fn lines(roster: &Roster, other: &Roster) -> BTreeSet<String> {
 
 #[cfg(test)]
 mod tests {
-    use lanternfold_trust::{Role, SigningKey};
+    use lanternfold_trust::{OpeningKey, Role, SigningKey};
 
     use super::*;
 
@@ -149,6 +156,23 @@ mod tests {
         let long = follow(&[&short], Roster { long_documents: true, ..short.clone() }, 2).unwrap();
         assert_eq!(changes(&short, &long), ["- long_documents = false", "+ long_documents = true"]);
         assert!(refusal(&[&short, &long], short.clone()).contains("cannot be turned off"));
+    }
+
+    #[test]
+    fn a_share_that_passes_to_another_operator_gets_new_keys() {
+        let roster = with_cells();
+        let (first, mut new) = (roster(&[0]), roster(&[0]));
+        new.shares[3].operator = "heir".into();
+        assert!(refusal(&[&first], new.clone()).contains("sealing key of share 3"));
+        new.shares[3].sealing_key = OpeningKey::generate().public();
+        assert!(refusal(&[&first], new.clone()).contains("has served elsewhere"));
+        new.cells[0].servers[3].key = SigningKey::generate().public();
+        let mut third = follow(&[&first], new, 2).unwrap();
+
+        // Nor may the old key come back later, whether to this share or to another.
+        let second = third.clone();
+        third.shares[4].sealing_key = first.shares[3].sealing_key;
+        assert!(refusal(&[&first, &second], third).contains("sealing key of share 4"));
     }
 
     #[test]

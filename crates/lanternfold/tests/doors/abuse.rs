@@ -127,7 +127,7 @@ async fn a_query_of_the_wrong_length_is_refused_with_the_right_one() {
     let (head, server) = (tenancy.head().await, tenancy.caller(Role::Reader).peer(tenancy.node(Role::Server)));
     let context = Ask::context(&tenancy.tenant.public(), 0, head.id);
     for length in [0, 7, 1_000_000] {
-        let sealed = tenancy.roster.shares[0].sealing_key.seal(&context, vec![1; length].into()).unwrap().0;
+        let sealed = tenancy.roster.shares[0].sealing_key.seal(&context, vec![1; length].into()).0;
         let refusal = server.call(Ask::new(head, sealed, 0, [1].into_iter().collect())).await.err().unwrap();
         assert_eq!(
             refusal,

@@ -91,7 +91,7 @@ async fn no_server_relay_or_person_can_forge_a_snapshot_or_a_roster() {
         // A query carries a head, which is the one way in that needs no librarian's role.
         let forged = Head::sign(&library, &next, &forger);
         let context = Ask::context(&library, 0, forged.id);
-        let sealed = tenancy.roster.shares[0].sealing_key.seal(&context, vec![0; 8].into()).unwrap().0;
+        let sealed = tenancy.roster.shares[0].sealing_key.seal(&context, vec![0; 8].into()).0;
         let asked = reader.peer(target).call(Ask::new(forged, sealed, 0, [1].into_iter().collect())).await;
         assert_eq!(asked.err(), Some(Refusal::Malformed));
         assert_eq!(tenancy.caller(Librarian).peer(target).call(Publish(forged)).await, Err(Refusal::Malformed));
@@ -116,7 +116,7 @@ async fn a_revoked_librarians_key_moves_no_server_to_a_new_head() {
     let forged =
         Head::sign(&library, &Manifest::new(Commit { number: head.number() + 9, ..Commit::default() }), &stolen);
     let context = Ask::context(&library, 0, forged.id);
-    let sealed = tenancy.roster.shares[0].sealing_key.seal(&context, vec![0; 8].into()).unwrap().0;
+    let sealed = tenancy.roster.shares[0].sealing_key.seal(&context, vec![0; 8].into()).0;
     assert!(server.call(Ask::new(forged, sealed, 0, [1].into_iter().collect())).await.is_err());
     assert!(server.call(GetStatus).await.unwrap().head.unwrap().number() < forged.number());
 }

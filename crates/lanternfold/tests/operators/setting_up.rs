@@ -36,6 +36,22 @@ fn an_operator_of_several_shares_draws_a_warning_and_of_five_is_refused_unless_i
 }
 
 #[test]
+fn a_card_with_a_key_that_no_secret_key_has_is_refused_by_name() {
+    let (mut shell, commands) = (Shell::new(), Shell::commands("Set up across operators"));
+    shell.run(commands.split_once("lanternfold tenant sign").unwrap().0);
+    let card = "tenant/cards/cell-0/17.toml";
+    shell.run(&format!("cp {card} sound"));
+    for (field, key) in [
+        ("sealing_key", "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800"),
+        ("key", "0100000000000000000000000000000000000000000000000000000000000000"),
+        ("key", "0200000000000000000000000000000000000000000000000000000000000000"),
+    ] {
+        shell.run(&format!("sed 's/^{field} = .*/{field} = \"{key}\"/' sound > {card}"));
+        shell.refuses("tenant sign", 2, "17.toml has a");
+    }
+}
+
+#[test]
 fn expiry_and_revocation_reach_open_connections_and_outlast_a_restart() {
     let mut shell = Shell::with_library();
     shell.run("cp -a tenant backup; cp tenant/roster first; stop server-5");

@@ -24,7 +24,7 @@ fn at_sigterm_a_server_answers_every_query_that_it_has_taken() {
         let (server, scheme) = (&fleet.cells[0][0], fleet.roster.scheme);
         let head = server.call(GetStatus).await.unwrap().head.unwrap();
         let queries = scheme.query(scheme.slot(0, 0), Ask::stripes(40), &mut rand::rng());
-        let sealed = Ask::seal(&fleet, head.id, queries).unwrap().0.remove(0);
+        let sealed = Ask::seal(&fleet, head.id, queries).0.remove(0);
 
         // The signal has to find queries under way. A round in which nearly all were answered first shows nothing.
         for _ in 0..50 {

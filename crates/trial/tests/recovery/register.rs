@@ -132,7 +132,7 @@ async fn recovery_never_lowers_a_register_that_is_ahead_of_the_servers() {
         librarians::until_frozen(&mut scene).await;
         scene.strike(Kill, &LIBRARIANS[..1]).await;
         let ahead = fs::read(&register).unwrap();
-        assert_eq!(lanternfold_register::from_text(&ahead).unwrap().number, scene.status().await.snapshot + 1);
+        assert_eq!(lanternfold_register::from_text(&ahead).unwrap().unwrap().number, scene.status().await.snapshot + 1);
         let ended = recover(&mut scene).await;
         assert!(ended.code == 0 && ended.text.contains("not behind"), "{ended:?}");
         assert_eq!(fs::read(&register).unwrap(), ahead);
