@@ -89,14 +89,22 @@ impl Index {
         Ok(())
     }
 
-    /// Where `name` lies at the snapshot `pinned`. `None` if the index is behind that, or too far ahead of it.
-    pub fn find(&self, scheme: &Scheme, name: &NameKey, pinned: SnapshotId) -> Result<Option<Found>, Fork> {
+    /// Whether [`Self::find`] can search the snapshot `pinned`.
+    pub fn covers(&self, pinned: SnapshotId) -> Result<bool, Fork> {
+        Ok(self.way_back(pinned)?.is_some())
+    }
+
+    /// The first step after `pinned`, and how many stripes that snapshot has.
+    fn way_back(&self, pinned: SnapshotId) -> Result<Option<(usize, usize)>, Fork> {
         let ahead = self.id.number.checked_sub(pinned.number);
         let Some(first) = ahead.and_then(|ahead| self.steps.len().checked_sub(ahead as usize)) else { return Ok(None) };
         let (id, stripes) = self.steps.get(first).map_or((self.id, self.stripes.len()), |step| step.from);
-        if id != pinned {
-            return Err(Fork(pinned.number));
-        }
+        if id == pinned { Ok(Some((first, stripes))) } else { Err(Fork(pinned.number)) }
+    }
+
+    /// Where `name` lies at the snapshot `pinned`. `None` if the index is behind that, or too far ahead of it.
+    pub fn find(&self, scheme: &Scheme, name: &NameKey, pinned: SnapshotId) -> Result<Option<Found>, Fork> {
+        let Some((first, stripes)) = self.way_back(pinned)? else { return Ok(None) };
         let (key, back) = (name.short(), || self.steps.range(first..).rev());
 
         // One more than the slot, or 0.

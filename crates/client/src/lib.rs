@@ -12,40 +12,41 @@
 //!
 //! The rule for all of this crate: whatever leaves the machine (bytes, sizes, counts, order, timing) may depend on the
 //! snapshot, on fresh randomness and on what the network did, and never on the name asked for or on how decoding went.
+//!
+//! The rule holds by structure. The `secret` half knows the name and has no I/O. The `network` half holds the
+//! connections, and never sees a name, a slot or a decoded byte. `handover` is all that passes between them, and
+//! `threads` keeps them off each other's threads and off the caller's. To follow a retrieval, read [`Device::get_all`]
+//! and then `network/retrieval.rs`.
 
-mod delivery;
 mod device;
 mod error;
-mod mirror;
-mod relays;
-mod retrieval;
-mod route;
+mod handover;
+mod network;
+mod secret;
 pub mod state;
-mod status;
-mod writer;
+mod threads;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
-pub use delivery::Delivery;
-pub use device::{Device, Retrieved, Wanted};
+use bytes::Bytes;
+pub use device::Device;
 pub use error::{Cause, Error};
-use futures::future::join_all;
+use lanternfold_catalog::WriteId;
 pub use lanternfold_catalog::{Catalog, Entry, Name, NameError, NameKey, Receipt};
-use lanternfold_gather::Standings;
-use lanternfold_protocol::{Fleet, Membership, Network};
+use lanternfold_protocol::{Fleet, Network};
 use lanternfold_scheme::Scheme;
 use lanternfold_transport::Dialer;
 pub use lanternfold_transport::Traffic;
 use lanternfold_trust::Role;
 pub use lanternfold_trust::{Profile, ProfileError};
-pub use status::{LibraryStatus, NodeStatus};
+pub use network::{LibraryStatus, NodeStatus};
+pub use secret::{Delivery, Retrieved, Wanted};
 
-use crate::mirror::Mirror;
-use crate::relays::Relays;
+use crate::network::{NetworkHalf, NewestHead};
 use crate::state::State;
+use crate::threads::Threads;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -57,11 +58,14 @@ pub struct Options {
     pub home: usize,
     /// When to refuse a retrieval, not counting the time that it spends downloading the catalog.
     pub deadline: Duration,
+    /// How many threads carry messages, and how many others make queries. One of each is enough for a person.
+    pub threads: usize,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { state: None, direct: false, home: rand::random::<u16>().into(), deadline: Duration::from_millis(4400) }
+        let (home, deadline) = (rand::random::<u16>().into(), Duration::from_millis(4400));
+        Self { state: None, direct: false, home, deadline, threads: 2 }
     }
 }
 
@@ -69,72 +73,40 @@ impl Default for Options {
 #[derive(Clone)]
 pub struct Client {
     device: Device,
-}
-
-/// What the devices of one client have in common.
-struct Shared {
-    membership: Arc<Membership>,
-    options: Options,
     role: Role,
-    mirror: Mirror,
     traffic: Arc<Traffic>,
-    /// Readers hold it while queries of theirs are still out.
-    unsettled: Arc<tokio::sync::RwLock<()>>,
-    standings: Standings,
-    relays: Relays,
-    /// Servers that claim a newer roster are asked for it in turn, so that a liar among them is not always the one.
-    informant: AtomicUsize,
-    /// The librarian to try first.
-    librarian: AtomicUsize,
-    /// A snapshot that a librarian told us of, and when.
-    write_base: parking_lot::Mutex<Option<(u64, tokio::time::Instant)>>,
 }
 
 impl Client {
-    /// Sends nothing yet: a connection that opened now would show how long looking up the name takes.
+    /// Starts the client's threads, which end with its last clone. Sends nothing yet.
     pub fn open(profile: &Profile, options: Options) -> Result<Self, Error> {
         let dialer = Dialer::new(profile.secret_key.clone(), Some(profile.credential.clone()));
-        Self::build(profile, options, dialer.traffic(), Arc::new(dialer))
+        let traffic = dialer.traffic();
+        let (threads, network) = Threads::start(options.threads, dialer)
+            .map_err(|error| Error::unavailable(format!("cannot start a thread: {error}")))?;
+        Self::build(profile, options, threads, network, traffic)
     }
 
-    /// As [`Self::open`], over a network of the caller's.
+    /// For simulations alone: as [`Self::open`], over a network of the caller's and all on the caller's runtime. The
+    /// halves then share threads, so a peer with a real clock could time the decoding.
     pub fn open_over(profile: &Profile, options: Options, network: Arc<dyn Network>) -> Result<Self, Error> {
-        Self::build(profile, options, Arc::default(), network)
+        Self::build(profile, options, Threads::Simulated, network, Arc::default())
     }
 
     fn build(
         profile: &Profile,
         options: Options,
-        traffic: Arc<Traffic>,
+        threads: Threads,
         network: Arc<dyn Network>,
+        traffic: Arc<Traffic>,
     ) -> Result<Self, Error> {
         let damaged = || Error::Input("the profile is damaged; ask the library's tenant for a new one".into());
+        let role = profile.credential.open(&profile.library).map_err(|_| damaged())?.role;
         let state =
             options.state.as_deref().map(|folder| State::open(folder, &profile.library)).transpose()?.map(Arc::new);
-        let keeper = state.clone();
-        let keep = move |roster: &_| keeper.as_ref().map_or(Ok(()), |state| state.keep_roster(roster));
-        let version = |roster: &lanternfold_trust::Signed<lanternfold_trust::Roster>| {
-            roster.open(&profile.library).ok().map(|roster| roster.version)
-        };
-        let stored =
-            state.as_ref().and_then(|state| state.roster()).filter(|stored| version(stored) > version(&profile.roster));
-        let membership =
-            Membership::new(profile.library, stored.unwrap_or_else(|| profile.roster.clone()), network, keep)
-                .map_err(|_| damaged())?;
-        let shared = Shared {
-            role: profile.credential.open(&profile.library).map_err(|_| damaged())?.role,
-            mirror: Mirror::new(state.clone()),
-            standings: Standings::default(),
-            relays: Relays::new(options.home),
-            informant: AtomicUsize::new(options.home),
-            membership,
-            options,
-            traffic,
-            unsettled: Arc::default(),
-            librarian: AtomicUsize::new(0),
-            write_base: parking_lot::Mutex::default(),
-        };
-        Ok(Self { device: Device::new(Arc::new(shared), state) })
+        let network = NetworkHalf::new(profile, options, state.clone(), network).map_err(|_| damaged())?;
+        let device = Device { network: network.into(), threads: threads.into(), newest: NewestHead::new(state).into() };
+        Ok(Self { device, role, traffic })
     }
 
     /// See [`Device::get`].
@@ -142,22 +114,25 @@ impl Client {
         self.device.get(name).await
     }
 
-    /// Several at once. All are looked up before the first message, and none is opened before the last.
+    /// See [`Device::get_all`].
     pub async fn get_all(&self, names: &[Name]) -> Vec<Result<Retrieved, Error>> {
-        let fetch = async |wanted| Ok::<_, Error>(self.fetch(wanted).await?.settled().await);
-        let deliveries = join_all(self.look_up(names).into_iter().map(fetch)).await;
-        join_all(deliveries.into_iter().map(async |delivery| delivery?.open().await)).await
+        self.device.get_all(names).await
     }
 
-    /// Sends nothing. Give it every name before fetching any, or the gaps between retrievals would tell of them.
+    /// Prepares names for [`Self::fetch`]. Sends nothing.
     pub fn look_up(&self, names: &[Name]) -> Vec<Wanted> {
-        names.iter().map(|name| self.device.look_up(name)).collect()
+        names.iter().map(Wanted::new).collect()
     }
 
-    /// All of [`Self::get`] that the network sees. How long opening takes depends on the document and on what liars
-    /// did to it, so a program that is about to fetch another or to disconnect does that first, and opens afterwards.
+    /// All of [`Self::get`] that the network sees. It is for a program whose own work on the documents should not show
+    /// either: that fetches them all, calls [`Self::disconnect`], and only then opens them.
     pub async fn fetch(&self, wanted: Wanted) -> Result<Delivery, Error> {
         self.device.fetch(wanted).await
+    }
+
+    /// Closes every connection, for all clones and for good. Blocks until they are closed.
+    pub fn disconnect(&self) {
+        self.device.threads.disconnect();
     }
 
     /// Brings the local catalog up to the newest snapshot, and returns that one's number.
@@ -167,37 +142,58 @@ impl Client {
 
     /// The local catalog, once there is one. Asking sends nothing.
     pub fn catalog(&self) -> Option<Catalog> {
-        self.shared().mirror.catalog()
+        self.device.network.mirror.view().map(|view| view.catalog.clone())
     }
 
     /// The local catalog's snapshot, which is cheaper to ask for than the catalog.
     pub fn snapshot(&self) -> Option<u64> {
-        self.shared().mirror.id().map(|id| id.number)
+        self.device.network.mirror.id().map(|id| id.number)
     }
 
     /// Parts done and parts in all, while the whole catalog is being downloaded.
     pub fn progress(&self) -> Option<(u64, u64)> {
-        self.shared().mirror.progress.get()
-    }
-
-    /// Waits for the spare answers of direct retrievals. Call it before exiting, whatever the outcome, so that the
-    /// moment at which the connections close does not tell how decoding went.
-    pub async fn settle(&self) {
-        drop(self.shared().unsettled.write().await);
+        self.device.network.mirror.progress.get()
     }
 
     /// Merges the catalog's changes into it, if there are enough to slow the next start. Sends nothing.
     pub async fn tidy(&self) {
-        self.shared().mirror.tidy().await;
+        _ = self.device.ask(|network| async move { network.mirror.tidy().await }).await;
+    }
+
+    /// Every node's state. A relay answers for them all, unless [`Options::direct`] is set or no relay will.
+    pub async fn status(&self) -> Result<LibraryStatus, Error> {
+        self.device.ask(|network| async move { network.status().await }).await?
+    }
+
+    /// Stores or replaces a document. Every retrieval that starts after this returns sees it.
+    pub async fn put(&self, name: Name, document: impl Into<Bytes>) -> Result<Receipt, Error> {
+        let (document, limit) = (document.into(), self.scheme().slot_bytes);
+        if document.len() > limit {
+            return Err(Error::Input(format!("the document has {} bytes, and the limit is {limit}", document.len())));
+        }
+        self.write(WriteId(rand::random()), name, Some(document)).await
+    }
+
+    pub async fn delete(&self, name: Name) -> Result<Receipt, Error> {
+        self.write(WriteId(rand::random()), name, None).await
+    }
+
+    /// A put, or without a document a delete, under an id of the caller's that no other write may ever have.
+    pub async fn write(&self, id: WriteId, name: Name, document: Option<Bytes>) -> Result<Receipt, Error> {
+        if !self.can_write() {
+            return Err(Error::NotAuthorised(format!("this is a {}'s profile; writing takes a writer's", self.role)));
+        }
+        let written = self.device.ask(|network| async move { network.write(id, name, document).await }).await;
+        written.map_err(|disconnected| Error::UnknownOutcome(disconnected.to_string()))?
     }
 
     /// Another reader with a pinned head of its own, kept in memory, that shares our catalog and connections.
     pub fn device(&self) -> Device {
-        Device::new(self.device.shared.clone(), None)
+        Device { newest: NewestHead::new(None).into(), ..self.device.clone() }
     }
 
     pub fn can_write(&self) -> bool {
-        self.shared().role == Role::Writer
+        self.role == Role::Writer
     }
 
     pub fn scheme(&self) -> Scheme {
@@ -206,14 +202,10 @@ impl Client {
 
     /// The roster, and a link to each node.
     pub fn fleet(&self) -> Arc<Fleet> {
-        self.shared().membership.fleet()
+        self.device.network.fleet()
     }
 
     pub fn traffic(&self) -> &Traffic {
-        &self.shared().traffic
-    }
-
-    fn shared(&self) -> &Shared {
-        &self.device.shared
+        &self.traffic
     }
 }

@@ -11,9 +11,11 @@ mod peers;
 mod pieces;
 pub mod quorum;
 mod standing;
+mod survey;
 
 pub use answers::{Breadth, Gathered, Gathering};
 pub use heads::{attestations, newest_head, verify_pin};
 pub use outage::{outage, until_enough_are_up};
 pub use pieces::{fetch_piece, read_stripe, stripe_pieces};
 pub use standing::Standings;
+pub use survey::survey;

@@ -43,6 +43,8 @@ fn catalog(session: &Session) -> Result<Catalog> {
     let client = session.reader(false)?;
     let refreshed = online(with_catalog_bar(&client, client.refresh()))?;
     online(client.tidy())?;
+    // How long a search takes would tell of its words.
+    client.disconnect();
     match (refreshed, client.catalog()) {
         (Err(error @ Error::Refused(_)), Some(catalog)) => {
             eprintln!("lanternfold: {error}; showing this device's catalog, of snapshot {}", catalog.snapshot());

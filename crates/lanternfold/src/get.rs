@@ -57,6 +57,8 @@ impl Get {
         // Nothing is decoded or written until the connections are closed: how long that takes would tell a document's
         // size, or whether liars had spoiled it.
         let fetched = online(with_catalog_bar(&client, fetch_all(&client, &names)))?;
+        online(client.tidy())?;
+        client.disconnect();
 
         let mut outcomes: Vec<_> = names
             .iter()
@@ -64,7 +66,6 @@ impl Get {
             .zip(fetched)
             .map(|((name, path), fetched)| self.deliver(name, path, fetched))
             .collect();
-        online(client.tidy())?;
         if outcomes.len() == 1 {
             return outcomes.remove(0);
         }
@@ -90,7 +91,7 @@ impl Get {
         path: Option<PathBuf>,
         Fetched { outcome, sent_bytes, received_bytes }: Fetched,
     ) -> Result<()> {
-        let Retrieved { snapshot, bytes, liars } = futures::executor::block_on(outcome?.open())?;
+        let Retrieved { snapshot, bytes, liars } = outcome?.open()?;
         if !liars.is_empty() {
             eprintln!(
                 "lanternfold: corrected wrong answers from the servers at {}; tell the library's tenant",
@@ -123,7 +124,6 @@ async fn fetch_all(client: &Client, names: &[Name]) -> Vec<Fetched> {
             _ => client.fetch(wanted).await,
         };
         prospects = prospects.after(outcome.as_ref().err());
-        client.settle().await;
         fetched.push(Fetched {
             outcome,
             sent_bytes: traffic.sent_bytes() - sent,

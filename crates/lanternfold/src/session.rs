@@ -51,11 +51,10 @@ fn data_folder() -> Result<PathBuf> {
     Ok(dirs::data_dir().context("cannot find your data folder; set HOME")?.join("lanternfold"))
 }
 
-/// Runs `work`, and closes every connection that it opened before returning.
+/// Runs `work` on a runtime of its own. A [`Client`] keeps its connections until it is disconnected or dropped.
 pub fn online<T>(work: impl Future<Output = T>) -> Result<T> {
     let runtime = runtime()?;
     let outcome = runtime.block_on(work);
-    // Waiting matters: what follows takes a time that depends on the document, and must not race with the closing.
     runtime.shutdown_timeout(CLOSING_LIMIT);
     Ok(outcome)
 }

@@ -10,11 +10,14 @@ pub struct Status {
     /// Print one JSON object
     #[arg(long)]
     json: bool,
+    /// Ask every node yourself instead of taking a relay's word. The servers then see who asked
+    #[arg(long)]
+    direct: bool,
 }
 
 impl Status {
     pub fn run(self, session: &Session) -> Result<()> {
-        let status = online(session.reader(false)?.status())??;
+        let status = online(session.reader(self.direct)?.status())??;
         let mut out = std::io::stdout().lock();
         if self.json {
             return Ok(writeln!(out, "{}", serde_json::to_string(&status)?)?);

@@ -9,7 +9,6 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Arc, Mutex};
 
-use futures::executor::block_on;
 use lanternfold_client::{Client, Name, Options};
 use lanternfold_scheme::{Query, Scheme};
 use lanternfold_wiretap::{Bench, Condition, Experiment, Move, Pair, Route, Stage, Visit};
@@ -111,7 +110,7 @@ fn no_log_status_or_debug_string_holds_a_name_slot_or_query(stage: &Stage) {
             let Visit { events, deliveries } =
                 bench.visit(&[wanted.clone(), missing.clone()], Arc::new(script)).unwrap();
             queries.extend(stage.opened_queries(&events).into_values().flatten());
-            for outcome in deliveries.into_iter().map(|delivery| block_on(delivery?.open())) {
+            for outcome in deliveries.into_iter().map(|delivery| delivery?.open()) {
                 tracing::trace!(?outcome, error = outcome.as_ref().err().map(ToString::to_string));
             }
         }

@@ -67,6 +67,11 @@ impl Fleet {
         self.cells.iter().flatten()
     }
 
+    /// Every node: the servers, the relays and the librarians.
+    pub fn peers(&self) -> impl Iterator<Item = &Arc<Peer>> {
+        self.servers().chain(&self.relays).chain(&self.librarians)
+    }
+
     pub fn verify(&self, head: &Head) -> Result<(), Forged> {
         head.verify(&self.library, &self.roster)
     }

@@ -71,6 +71,7 @@ requests! {
     StageCopy -> (), from Librarian,
     AwaitPiece -> Piece, from Server,
     GetSums -> Sums, from Reader | Writer | Admin | Relay,
+    GetSurvey -> Survey, from Reader | Writer | Admin,
 }
 
 /// To any node.
@@ -107,6 +108,14 @@ pub enum State {
     /// Needs its operator: see the trouble.
     Blocked,
 }
+
+/// To a relay: ask every node for its status.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetSurvey;
+
+/// The status of each node that replied.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Survey(#[serde(deserialize_with = "at_most::<16384, _, _>")] pub Vec<(PublicKey, Status)>);
 
 /// To any node: its roster, if that is newer.
 #[derive(Clone, Serialize, Deserialize)]

@@ -6,6 +6,7 @@
 mod admission;
 mod cache;
 mod pins;
+mod surveys;
 mod watch;
 
 use std::collections::BTreeMap;
@@ -27,6 +28,7 @@ use tokio::time::timeout;
 use crate::admission::{Admission, LONGEST_WAIT};
 use crate::cache::Cache;
 use crate::pins::Pins;
+use crate::surveys::Surveys;
 
 /// Readers give up, and so cancel, at about this time themselves.
 const RETRIEVAL_LIMIT: Duration = Duration::from_secs(5);
@@ -37,6 +39,7 @@ pub struct Relay {
     admission: Admission,
     pins: Pins,
     cache: Cache,
+    surveys: Surveys,
     standings: Standings,
     /// What the last look at the servers showed.
     status: Mutex<Status>,
@@ -46,8 +49,8 @@ pub struct Relay {
 impl Relay {
     pub fn new(key: PublicKey, membership: Arc<Membership>) -> Arc<Self> {
         let admission = Admission::new(membership.fleet().relays.len());
-        let (pins, cache, standings, status, retrievals) = Default::default();
-        Arc::new(Self { key, membership, admission, pins, cache, standings, status, retrievals })
+        let (pins, cache, surveys, standings, status, retrievals) = Default::default();
+        Arc::new(Self { key, membership, admission, pins, cache, surveys, standings, status, retrievals })
     }
 
     /// Serves pins and keeps an eye on the servers, for ever.
@@ -63,6 +66,7 @@ impl Relay {
     async fn reply(&self, request: Request) -> Result<Bytes, Refusal> {
         match request {
             Request::GetStatus(_) => GetStatus::reply(Ok(self.status())),
+            Request::GetSurvey(_) => GetSurvey::reply(self.survey().await),
             Request::Pin(Pin(nonce)) => Pin::reply(self.pins.join(nonce).await),
             Request::Retrieve(retrieve) => Retrieve::reply(self.retrieve(retrieve).await.map(Folds)),
             Request::GetManifests(wanted) => GetManifests::reply(

@@ -115,7 +115,6 @@ fn get_all(count: usize, direct: bool, plant: Option<&'static str>) -> Visit {
         assert!(client.get_all(&vec![load.name(0); count]).await.iter().all(Result::is_ok));
         let ended = std::time::Instant::now();
         drop(bug);
-        client.settle().await;
         visit = Some(Visit { began, calls: std::mem::take(&mut calls.lock()), ended });
     };
     let report = run(0, || Shape { relays: 1, ..Shape::small() }, story);

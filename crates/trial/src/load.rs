@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use futures::future::try_join_all;
 use lanternfold_client::{Cause, Client, Device, Error, Options, Profile};
+use lanternfold_deploy::node::cores;
 use lanternfold_history::{Action, Digest, Operation, Outcome, Refusal};
 use rand::Rng;
 use tokio::runtime::Handle;
@@ -29,8 +30,10 @@ impl Clients {
     pub async fn open(profile: &Profile, direct: bool, readers: Option<u16>) -> anyhow::Result<(Self, u64)> {
         let writer = Client::open(profile, Options::default())?;
         let count = readers.map_or(4usize.next_multiple_of(writer.fleet().relays.len().max(1)), usize::from);
-        let first_home = Options::default().home;
-        let open = |index| Client::open(profile, Options { direct, home: first_home + index, ..Options::default() });
+        // From a multiple of their number, so that their second and third relays are spread as evenly as their first.
+        let (first_home, threads) = (Options::default().home * count, cores().div_ceil(count).clamp(2, 8));
+        let options = |index| Options { direct, home: first_home + index, threads, ..Options::default() };
+        let open = |index| Client::open(profile, options(index));
         let readers: Vec<_> = (0..count).map(open).collect::<Result<_, _>>()?;
         let snapshots = try_join_all(readers.iter().map(Client::refresh)).await.context("cannot fetch the catalog")?;
         Ok((Self { readers, writer }, snapshots.into_iter().max().unwrap_or_default()))

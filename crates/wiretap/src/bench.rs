@@ -97,10 +97,10 @@ impl<'a> Bench<'a> {
             let mut deliveries = Vec::new();
             for wanted in client.look_up(names) {
                 deliveries.push(client.fetch(wanted).await);
-                client.settle().await;
             }
             deliveries
         });
+        client.disconnect();
 
         Ok(Visit { events: self.events()?, deliveries })
     }

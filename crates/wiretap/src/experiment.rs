@@ -120,7 +120,7 @@ fn in_random_order<T>(visit: impl Fn(usize) -> Result<T>) -> Result<[T; 2]> {
 fn open(stage: &Stage, Visit { events, deliveries }: Visit, names: &[Name]) -> Result<View> {
     let mut failures = 0;
     for (delivery, name) in deliveries.into_iter().zip(names) {
-        match delivery.and_then(|delivery| futures::executor::block_on(delivery.open())) {
+        match delivery.and_then(|delivery| delivery.open()) {
             Ok(found) => ensure!(found.bytes.as_deref() == stage.document(name), "a retrieval returned wrong bytes"),
             Err(_) => failures += 1,
         }

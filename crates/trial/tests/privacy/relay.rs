@@ -4,7 +4,6 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::executor::block_on;
 use lanternfold_client::{Error, Retrieved};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::{Fold, GetRoster, Pin, PinRound, Request, Retrieve};
@@ -173,7 +172,7 @@ fn visit(
     let script = move |post, request, _| if post == Post::Relay { relay(request) } else { Move::pass(request) };
     let visit = bench.visit(std::slice::from_ref(&stage.names.first), Arc::new(script));
     let Visit { events, mut deliveries } = visit.unwrap();
-    (events, deliveries.remove(0).and_then(|delivery| block_on(delivery.open())))
+    (events, deliveries.remove(0).and_then(|delivery| delivery.open()))
 }
 
 fn is_right(stage: &Stage, retrieved: &Retrieved, newest: u64) -> bool {

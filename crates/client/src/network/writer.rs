@@ -9,7 +9,8 @@ use lanternfold_protocol::messages::{GetStatus, Write};
 use lanternfold_protocol::{Peer, Refusal};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::{Client, Error};
+use super::NetworkHalf;
+use crate::Error;
 
 /// No new try begins after this long, unless an earlier one may have been applied: that is worth finding out.
 const PATIENCE: Duration = Duration::from_millis(2000);
@@ -21,32 +22,15 @@ const PATIENCE_WHEN_IN_DOUBT: Duration = Duration::from_secs(12);
 const CALL_LIMIT: Duration = Duration::from_secs(60);
 const PAUSE: Duration = Duration::from_millis(100);
 
-impl Client {
-    /// Stores or replaces a document. Every retrieval that starts after this returns sees it.
-    pub async fn put(&self, name: Name, document: impl Into<Bytes>) -> Result<Receipt, Error> {
-        let (document, limit) = (document.into(), self.scheme().slot_bytes);
-        if document.len() > limit {
-            return Err(Error::Input(format!("the document has {} bytes, and the limit is {limit}", document.len())));
-        }
-        self.write(WriteId(rand::random()), name, Some(document)).await
-    }
-
-    pub async fn delete(&self, name: Name) -> Result<Receipt, Error> {
-        self.write(WriteId(rand::random()), name, None).await
-    }
-
-    /// A put, or without a document a delete, under an id of the caller's that no other write may ever have.
+impl NetworkHalf {
     pub async fn write(&self, id: WriteId, name: Name, document: Option<Bytes>) -> Result<Receipt, Error> {
-        let (shared, started) = (self.shared(), Instant::now());
-        if !self.can_write() {
-            return Err(Error::NotAuthorised(format!("this is a {}'s profile; writing takes a writer's", shared.role)));
-        }
+        let started = Instant::now();
         let mut write = Write { id, after: 0, name, document };
         let (mut maybe_applied, mut tries) = (false, 0);
         let mut turned_down: Option<Refusal> = None;
         loop {
             let fleet = self.fleet();
-            let turn = shared.librarian.load(Relaxed);
+            let turn = self.librarian.load(Relaxed);
             let librarian = &fleet.librarians[turn % fleet.librarians.len()];
             let base = match turned_down.as_ref().filter(|_| !maybe_applied) {
                 None => self.base(librarian).await,
@@ -63,7 +47,7 @@ impl Client {
                     }
                     match timeout(CALL_LIMIT, librarian.call(write.clone())).await.unwrap_or(Err(Refusal::Broken)) {
                         Ok(receipt) => {
-                            *shared.write_base.lock() = Some((receipt.snapshot, Instant::now()));
+                            *self.write_base.lock() = Some((receipt.snapshot, Instant::now()));
                             return Ok(receipt);
                         }
                         Err(refusal) => {
@@ -76,11 +60,11 @@ impl Client {
             };
             let silent = matches!(refusal, Refusal::Broken | Refusal::Unreachable);
             match &refusal {
-                Refusal::Expired(head) => *shared.write_base.lock() = Some((head.number(), Instant::now())),
+                Refusal::Expired(head) => *self.write_base.lock() = Some((head.number(), Instant::now())),
                 Refusal::Busy | Refusal::Throttled | Refusal::Denied(_) | Refusal::Invalid(_) => {}
                 _ => {
-                    *shared.write_base.lock() = None;
-                    _ = shared.librarian.compare_exchange(turn, turn + 1, Relaxed, Relaxed);
+                    *self.write_base.lock() = None;
+                    _ = self.librarian.compare_exchange(turn, turn + 1, Relaxed, Relaxed);
                 }
             }
             tries += 1;
@@ -112,13 +96,13 @@ impl Client {
 
     /// A recent snapshot. Asking for it also finds out that a librarian is gone before a write is put in doubt by that.
     async fn base(&self, librarian: &Peer) -> Result<u64, Refusal> {
-        let known = *self.shared().write_base.lock();
+        let known = *self.write_base.lock();
         if let Some((snapshot, _)) = known.filter(|(_, at)| at.elapsed() < Duration::from_secs(1)) {
             return Ok(snapshot);
         }
         let status = timeout(SHORT_PATIENCE, librarian.call(GetStatus)).await;
         let snapshot = status.unwrap_or(Err(Refusal::Unreachable))?.applied;
-        *self.shared().write_base.lock() = Some((snapshot, Instant::now()));
+        *self.write_base.lock() = Some((snapshot, Instant::now()));
         Ok(snapshot)
     }
 }

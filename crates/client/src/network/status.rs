@@ -1,15 +1,20 @@
-//! The state of every node, as each one tells it.
+//! The state of every node, as each one tells it to a relay or to us. Nothing here is signed but the heads.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use futures::future::join_all;
-use lanternfold_protocol::Refusal;
-use lanternfold_protocol::messages::{GetStatus, State, Status};
-use lanternfold_trust::Role;
+use lanternfold_gather::survey;
+use lanternfold_protocol::Fleet;
+use lanternfold_protocol::messages::{GetSurvey, State, Status, Survey};
+use lanternfold_trust::{PublicKey, Role};
 use serde::Serialize;
 use tokio::time::timeout;
 
-use crate::{Client, Error};
+use super::NetworkHalf;
+use super::plan::Stage;
+use super::race::{Attempt, Race, Setback};
+use super::relays::Relays;
+use crate::Error;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct LibraryStatus {
@@ -43,41 +48,42 @@ pub struct NodeStatus {
     pub trouble: Option<String>,
 }
 
-impl Client {
+impl NetworkHalf {
+    /// Asks a relay, which asks the nodes. So the servers see no more of a reader than when it retrieves.
     pub async fn status(&self) -> Result<LibraryStatus, Error> {
-        let (fleet, replies) = loop {
-            let fleet = self.fleet();
-            let peers: Vec<_> = fleet.servers().chain(&fleet.relays).chain(&fleet.librarians).cloned().collect();
-            let calls: Vec<_> =
-                peers.iter().map(|peer| timeout(Duration::from_millis(1500), peer.call(GetStatus))).collect();
-            let replies: Vec<_> =
-                join_all(calls).await.into_iter().map(|reply| reply.unwrap_or(Err(Refusal::Broken))).collect();
-            if let Some(at) =
-                replies.iter().position(|reply| reply.as_ref().is_ok_and(|status| status.roster > fleet.roster.version))
-            {
-                _ = self.shared().membership.learn_from(&peers[at]).await;
-            }
-            if self.fleet().roster.version == fleet.roster.version {
-                break (fleet, replies);
-            }
-        };
-        let denials: Vec<_> = replies
-            .iter()
-            .filter_map(|reply| reply.as_ref().err())
-            .filter(|r| matches!(r, Refusal::Denied(_)))
-            .collect();
-        if denials.len() * 2 > replies.len() {
-            return Err(denials[0].clone().into());
-        }
+        let (fleet, Survey(statuses)) = Race::new(self).run(|attempt| self.survey(attempt)).await?;
+        Ok(LibraryStatus::new(&fleet, &statuses.into_iter().collect()))
+    }
 
-        let (roster, heard) = (&fleet.roster, || replies.iter().flatten());
+    async fn survey(&self, attempt: Attempt<'_>) -> Result<(Arc<Fleet>, Survey), Setback> {
+        attempt.reach(Stage::Working);
+        let fleet = self.fleet();
+        let survey = match attempt.route.relay() {
+            Some(relay) => relay.call(GetSurvey).await?,
+            None => survey(&fleet).await?,
+        };
+        let ahead = survey.0.iter().find(|(_, status)| status.roster > fleet.roster.version);
+        let witness = ahead.and_then(|(key, _)| fleet.peers().find(|peer| peer.node.key == *key));
+        if let Some(witness) = witness {
+            _ = timeout(Relays::SILENCE, self.membership.learn_from(attempt.route.relay().unwrap_or(witness))).await;
+        }
+        if self.fleet().roster.version > fleet.roster.version {
+            return Err(Setback::Afresh);
+        }
+        Ok((fleet, survey))
+    }
+}
+
+impl LibraryStatus {
+    fn new(fleet: &Fleet, statuses: &BTreeMap<PublicKey, Status>) -> Self {
+        let (roster, heard) = (&fleet.roster, || statuses.values());
         let mut heads: Vec<_> = heard().filter_map(|status| status.head).collect();
         heads.sort_by_key(|head| head.number());
         let snapshot = heads.iter().rfind(|head| fleet.verify(head).is_ok()).map_or(0, |head| head.number());
-        let relays = &replies[fleet.servers().count()..][..fleet.relays.len()];
+        let relays: Vec<_> = roster.relays.iter().filter_map(|relay| statuses.get(&relay.key)).collect();
         let mut nodes: Vec<NodeStatus> = Vec::new();
-        for ((role, node), reply) in roster.nodes().zip(&replies) {
-            let (place, status) = (roster.place_of(&node.key), reply.as_ref().ok());
+        for (role, node) in roster.nodes() {
+            let (place, status) = (roster.place_of(&node.key), statuses.get(&node.key));
             let Status { applied, missing_pieces, retrievals, trouble, .. } = status.cloned().unwrap_or_default();
             nodes.push(NodeStatus {
                 role,
@@ -89,7 +95,7 @@ impl Client {
                 state: match status.map(|status| status.state) {
                     None => "down",
                     _ if place.is_some_and(|(_, share)| !roster.shares[share].sealing_key.is_sound()) => "blocked",
-                    _ if relays.iter().flatten().any(|relay| relay.liars.contains(&node.key)) => "lying",
+                    _ if relays.iter().any(|relay| relay.liars.contains(&node.key)) => "lying",
                     Some(State::Starting) => "starting",
                     Some(State::CatchingUp) => "catching-up",
                     Some(State::Ready) => "ready",
@@ -106,6 +112,6 @@ impl Client {
         let ready = |id| nodes.iter().filter(|node| node.cell == Some(id) && node.state == "ready").count();
         let fewest = roster.cells.iter().map(|cell| ready(cell.id)).min().unwrap_or(0);
         let spare_failures = fewest as i64 - roster.scheme.write_quorum() as i64;
-        Ok(LibraryStatus { name: roster.name.clone(), snapshot, spare_failures, nodes })
+        Self { name: roster.name.clone(), snapshot, spare_failures, nodes }
     }
 }

@@ -1,13 +1,12 @@
-//! The reader's copy of the catalog.
+//! Keeping the reader's copy of the catalog up to date. Every reader fetches all of it, whatever it reads.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternfold_catalog::{Catalog, Fork, Found, Index, NameKey, SnapshotId};
+use lanternfold_catalog::{Catalog, Fork, Index, SnapshotId};
 use lanternfold_gather::history::{self, Progress, Source, Update};
 use lanternfold_protocol::{Refusal, offload};
-use lanternfold_scheme::Scheme;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::state::State;
@@ -16,7 +15,8 @@ use crate::state::State;
 const LONGEST_LOG: usize = 4096;
 
 pub struct Mirror {
-    local: Arc<RwLock<Option<Local>>>,
+    /// Replaced whole, and locked only to copy or swap the pointer. Nobody searches under this lock.
+    current: Arc<Mutex<Option<Arc<View>>>>,
     state: Option<Arc<State>>,
     /// Held by whoever fetches for all.
     fetching: tokio::sync::Mutex<()>,
@@ -28,9 +28,11 @@ pub struct Mirror {
     pub progress: Progress,
 }
 
-struct Local {
-    catalog: Catalog,
-    index: Index,
+/// The copy at one moment.
+#[derive(Clone)]
+pub struct View {
+    pub catalog: Catalog,
+    pub index: Arc<Index>,
 }
 
 impl Mirror {
@@ -38,7 +40,7 @@ impl Mirror {
         let (catalog, changes) = state.as_ref().and_then(|state| state.catalog()).unzip();
         let updating = Arc::new(changes.unwrap_or(0).into());
         Self {
-            local: Arc::new(RwLock::new(catalog.map(Local::new))),
+            current: Arc::new(Mutex::new(catalog.map(View::new).map(Arc::new))),
             state,
             fetching: Default::default(),
             updating,
@@ -47,17 +49,12 @@ impl Mirror {
         }
     }
 
+    pub fn view(&self) -> Option<Arc<View>> {
+        self.current.lock().clone()
+    }
+
     pub fn id(&self) -> Option<SnapshotId> {
-        self.local.read().as_ref().map(|local| local.catalog.id())
-    }
-
-    pub fn catalog(&self) -> Option<Catalog> {
-        self.local.read().as_ref().map(|local| local.catalog.clone())
-    }
-
-    /// Where a name lies at `pinned`, in the same time for every name. `None` if that snapshot is not at hand.
-    pub fn find(&self, scheme: &Scheme, name: &NameKey, pinned: SnapshotId) -> Result<Option<Found>, Fork> {
-        self.local.read().as_ref().map_or(Ok(None), |local| local.index.find(scheme, name, pinned))
+        self.view().map(|view| view.catalog.id())
     }
 
     /// Brings the copy up to `target`, unless it is already there or beyond. Others who need the same wait for this
@@ -96,9 +93,11 @@ impl Mirror {
             update.checkpoint.take_if(|checkpoint| checkpoint.id().number <= have.number);
             update.manifests.retain(|manifest| manifest.number > have.number);
         }
-        let (local, state) = (self.local.clone(), self.state.clone());
+        let (current, state) = (self.current.clone(), self.state.clone());
         offload(move || {
-            Local::apply(&mut local.write(), &update)?;
+            let old = current.lock().clone();
+            let view = Arc::new(View::updated(old.as_deref(), &update)?);
+            *current.lock() = Some(view);
             let new: usize = update.manifests.iter().map(|manifest| manifest.names.len().max(1)).sum();
             *changes = if update.checkpoint.is_some() { new } else { *changes + new };
             // A catalog that cannot be stored costs the next start a download, and this retrieval nothing.
@@ -114,29 +113,35 @@ impl Mirror {
     /// Merges a long log into the checkpoint.
     pub async fn tidy(&self) {
         let mut changes = self.updating.clone().lock_owned().await;
-        let Some(catalog) = (*changes > LONGEST_LOG).then(|| self.catalog()).flatten() else { return };
-        let (local, state) = (self.local.clone(), self.state.clone());
+        let Some(old) = self.view().filter(|_| *changes > LONGEST_LOG) else { return };
+        let (current, state) = (self.current.clone(), self.state.clone());
         offload(move || {
-            let checkpoint = catalog.to_checkpoint();
+            let checkpoint = old.catalog.to_checkpoint();
             _ = state.map(|state| state.keep_checkpoint(&checkpoint));
-            local.write().as_mut().expect("a copy never goes away").catalog = Catalog::new(checkpoint);
+            let view = Arc::new(View { catalog: Catalog::new(checkpoint), index: old.index.clone() });
+            *current.lock() = Some(view);
             *changes = 0;
         })
         .await;
     }
 }
 
-impl Local {
+impl View {
     fn new(catalog: Catalog) -> Self {
-        Self { index: Index::of(&catalog), catalog }
+        Self { index: Index::of(&catalog).into(), catalog }
     }
 
-    fn apply(local: &mut Option<Self>, update: &Update) -> Result<(), Fork> {
-        if let Some(checkpoint) = &update.checkpoint {
-            *local = Some(Self::new(Catalog::new(checkpoint.clone())));
+    /// What `old` becomes with `update`. It is copied, since the secret half may be reading it.
+    fn updated(old: Option<&Self>, update: &Update) -> Result<Self, Fork> {
+        let Self { mut catalog, mut index } = match &update.checkpoint {
+            Some(checkpoint) => Self::new(Catalog::new(checkpoint.clone())),
+            None => old.expect("who has nothing gets a checkpoint").clone(),
+        };
+        for manifest in &update.manifests {
+            catalog.apply(manifest)?;
+            Arc::make_mut(&mut index).apply(manifest)?;
         }
-        let Self { catalog, index } = local.as_mut().expect("who has nothing gets a checkpoint");
-        update.manifests.iter().try_for_each(|manifest| catalog.apply(manifest).and_then(|()| index.apply(manifest)))
+        Ok(Self { catalog, index })
     }
 }
 
@@ -173,7 +178,8 @@ mod tests {
 
     fn new_mirror() -> Mirror {
         let mirror = Mirror::new(None);
-        *mirror.local.write() = Some(Local::new(Catalog::new(Catalog::founding(Default::default(), Vec::new()))));
+        *mirror.current.lock() =
+            Some(View::new(Catalog::new(Catalog::founding(Default::default(), Vec::new()))).into());
         mirror
     }
 

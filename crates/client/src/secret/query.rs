@@ -1,17 +1,23 @@
 //! The only code that holds the wanted slot: it makes the sealed queries, and turns what comes back into a document.
 
 use bytes::Bytes;
-use lanternfold_catalog::{Found, Head, Place};
+use lanternfold_catalog::{Found, Head, Name, NameKey, Place};
 use lanternfold_gather::Gathered;
+use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::{Ask, Fold, Sum};
-use lanternfold_protocol::{Fleet, Refusal};
 use lanternfold_scheme::Scheme;
 use lanternfold_trust::Mask;
 
-use crate::{Error, Retrieved};
+use super::Retrieved;
+use crate::Error;
+use crate::handover::{Order, Orders, Sealed, SealingKeys};
+
+/// A name that has been hashed, in a time that depends on its length. Fetching it takes none that depends on it.
+#[derive(Clone, Copy)]
+pub struct Wanted(NameKey);
 
 /// What to fetch. Sealing consumes it, so an attempt's queries cannot be sent in another.
-pub struct Target {
+struct Target {
     head: Head,
     stripes: usize,
     place: Place,
@@ -19,27 +25,44 @@ pub struct Target {
 
 /// What it takes to read the answers to one set of queries.
 pub struct Opener {
-    scheme: Scheme,
+    pub scheme: Scheme,
     target: Target,
     /// One for each share.
     masks: Vec<Mask>,
 }
 
+impl Wanted {
+    pub(crate) fn new(name: &Name) -> Self {
+        Self(name.key())
+    }
+
+    /// Makes fresh queries for each order until the network half is done. Returns every attempt's openers.
+    pub(crate) async fn seal_on_order(self, mut orders: Orders) -> Vec<Vec<Opener>> {
+        let mut attempts = Vec::new();
+        while let Some((order, reply)) = orders.recv().await {
+            let targets = self.targets(&order);
+            let (sets, openers) = targets.into_iter().map(|target| target.seal(&order.keys)).unzip();
+            _ = reply.send(Sealed { attempt: attempts.len(), sets });
+            attempts.push(openers);
+        }
+        attempts
+    }
+
+    /// The slots to fetch, found in the same time for every name. One that does not exist gets an empty slot.
+    fn targets(&self, Order { head, index, keys }: &Order) -> Vec<Target> {
+        let found = index.find(&keys.scheme(), &self.0, head.id).ok().flatten();
+        let Found { place, stripes } = found.expect("an order's index covers its head");
+        vec![Target { head: *head, stripes: Ask::stripes(stripes), place }]
+    }
+}
+
 impl Target {
-    pub fn new(head: Head, Found { place, stripes }: Found) -> Self {
-        Self { head, stripes: Ask::stripes(stripes), place }
-    }
-
-    pub fn head(&self) -> Head {
-        self.head
-    }
-
     /// One sealed query for each share, from fresh randomness.
-    pub fn seal(self, fleet: &Fleet) -> Result<(Vec<Bytes>, Opener), Refusal> {
-        let scheme = fleet.roster.scheme;
+    fn seal(self, keys: &SealingKeys) -> (Vec<Bytes>, Opener) {
+        let scheme = keys.scheme();
         let queries = scheme.query(self.place.slot, self.stripes, &mut rand::rng());
-        let (sealed, masks) = Ask::seal(fleet, self.head.id, queries);
-        Ok((sealed, Opener { scheme, target: self, masks }))
+        let (sealed, masks) = keys.seal(self.head.id, queries);
+        (sealed, Opener { scheme, target: self, masks })
     }
 }
 

@@ -1,0 +1,89 @@
+//! The half of a reader that holds the connections. It never sees a name that is read, a slot or a decoded byte, and
+//! never learns whether a retrieval verified. So whatever it does follows from timeouts and refusals alone.
+//!
+//! [`retrieval`] has the steps of the protocol. A [`route`] is the way that they take, through a relay or straight to
+//! the servers. A [`race`] tries them by one route after another as its [`plan`] says, and [`relays`] remembers how
+//! each relay did.
+
+mod mirror;
+mod newest;
+mod pin;
+mod plan;
+mod race;
+mod relays;
+mod retrieval;
+mod route;
+mod second_opinion;
+mod status;
+mod writer;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use lanternfold_gather::Standings;
+use lanternfold_protocol::{Fleet, Membership, Network, Refusal};
+use lanternfold_trust::{Profile, Roster, Signed};
+pub use newest::NewestHead;
+use parking_lot::Mutex;
+pub use status::{LibraryStatus, NodeStatus};
+use tokio::time::Instant;
+
+use self::mirror::Mirror;
+use self::relays::Relays;
+use crate::Options;
+use crate::state::State;
+
+/// What the devices of one client have in common.
+pub struct NetworkHalf {
+    pub mirror: Mirror,
+    membership: Arc<Membership>,
+    options: Options,
+    standings: Standings,
+    relays: Relays,
+    /// Servers that claim a newer roster are asked for it in turn, so that a liar among them is not always the one.
+    informant: AtomicUsize,
+    /// When the servers were last asked for the roster because no relay would pin.
+    roster_checked: Mutex<Option<Instant>>,
+    /// The librarian to try first.
+    librarian: AtomicUsize,
+    /// A snapshot that a librarian told us of, and when.
+    write_base: Mutex<Option<(u64, Instant)>>,
+}
+
+impl NetworkHalf {
+    /// Fails if the profile's roster is not sound.
+    pub fn new(
+        profile: &Profile,
+        options: Options,
+        state: Option<Arc<State>>,
+        network: Arc<dyn Network>,
+    ) -> Result<Self, Refusal> {
+        let version = |roster: &Signed<Roster>| roster.open(&profile.library).ok().map(|roster| roster.version);
+        let stored = state.as_ref().and_then(|state| state.roster());
+        let roster = stored.filter(|stored| version(stored) > version(&profile.roster));
+        let keeper = state.clone();
+        let keep = move |roster: &_| keeper.as_ref().map_or(Ok(()), |state| state.keep_roster(roster));
+        let membership = Membership::new(profile.library, roster.unwrap_or(profile.roster.clone()), network, keep)?;
+        Ok(Self {
+            mirror: Mirror::new(state),
+            standings: Standings::default(),
+            relays: Relays::new(options.home),
+            informant: AtomicUsize::new(options.home),
+            roster_checked: Mutex::default(),
+            librarian: AtomicUsize::new(0),
+            write_base: Mutex::default(),
+            membership,
+            options,
+        })
+    }
+
+    pub fn fleet(&self) -> Arc<Fleet> {
+        self.membership.fleet()
+    }
+
+    fn home_first(&self, mut cells: Vec<usize>) -> Vec<usize> {
+        let first = self.options.home % cells.len();
+        cells.rotate_left(first);
+        cells
+    }
+}

@@ -1,0 +1,35 @@
+//! The newest head that one reader has seen, which never goes down.
+
+use std::sync::Arc;
+
+use lanternfold_catalog::{Fork, Head};
+use lanternfold_protocol::offload;
+use parking_lot::Mutex;
+
+use crate::Error;
+use crate::state::State;
+
+pub struct NewestHead {
+    in_memory: Mutex<Option<Head>>,
+    state: Option<Arc<State>>,
+}
+
+impl NewestHead {
+    pub fn new(state: Option<Arc<State>>) -> Self {
+        Self { in_memory: Mutex::default(), state }
+    }
+
+    /// The later of `pinned` and the newest head seen before, which it stores before anything is done with it.
+    pub async fn raise(&self, pinned: Head) -> Result<Head, Error> {
+        let stored = match self.state.clone() {
+            Some(state) => offload(move || state.raise_head(pinned)).await?,
+            None => pinned,
+        };
+        let mut newest = self.in_memory.lock();
+        let head = newest.filter(|newest| newest.number() >= stored.number()).unwrap_or(stored);
+        if head.number() == pinned.number() && head.id != pinned.id {
+            return Err(Error::Verification(Fork(head.number()).to_string()));
+        }
+        Ok(*newest.insert(head))
+    }
+}

@@ -1,0 +1,190 @@
+//! Runs the attempts that a [`Plan`] calls for, side by side, until one succeeds or the deadline passes.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use lanternfold_protocol::Refusal;
+use lanternfold_trust::Role;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::NetworkHalf;
+use super::plan::{Next, Plan, Progress, Stage};
+use super::route::Route;
+use crate::Error;
+
+/// Downloading the catalog does not count against the deadline, up to this long.
+pub const LONGEST_DOWNLOAD: Duration = Duration::from_secs(600);
+/// How long a relay may go on sending an attempt back to its start.
+const AFRESH_LIMIT: Duration = Duration::from_secs(1);
+/// How often the plan is consulted while a pin is out, and otherwise.
+const PIN_TICK: Duration = Duration::from_millis(10);
+const TICK: Duration = Duration::from_millis(50);
+
+pub struct Race<'a> {
+    half: &'a NetworkHalf,
+    plan: Mutex<Plan>,
+}
+
+/// One route's try at the operation, and its way to tell the plan how far it has come.
+#[derive(Clone)]
+pub struct Attempt<'a> {
+    pub route: Route,
+    race: &'a Race<'a>,
+    number: usize,
+}
+
+/// Why an attempt ended without an outcome.
+pub enum Setback {
+    /// Start again by the same route, with a new pin and new randomness.
+    Afresh,
+    Overtaken,
+    Refused(Refusal),
+    /// No other route would do better.
+    Final(Error),
+}
+
+impl<'a> Race<'a> {
+    pub fn new(half: &'a NetworkHalf) -> Self {
+        Self { half, plan: Mutex::new(Plan::new(half.relays.next_turn(), half.options.direct)) }
+    }
+
+    pub async fn run<T, F>(&'a self, steps: impl Fn(Attempt<'a>) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Setback>>,
+    {
+        let outcome = self.until_one_succeeds(&steps).await;
+        let (plan, relays) = (self.plan.lock(), &self.half.relays);
+        let winner = outcome.as_ref().ok().map(|&(winner, _)| winner);
+        let losers = plan.attempts.iter().enumerate().filter(|&(number, _)| Some(number) != winner);
+        for (loser, relay) in losers.filter_map(|(_, loser)| Some((loser, loser.route.relay()?))) {
+            if loser.is_running() && !loser.is_heard() {
+                relays.note_fault(relay);
+            } else if loser.is_running() && loser.is_overdue() {
+                relays.note_wait(relay, loser.since.elapsed());
+                relays.note_unserved(relay);
+            }
+        }
+        outcome.map(|(_, value)| value)
+    }
+
+    async fn until_one_succeeds<T, F>(&'a self, steps: &impl Fn(Attempt<'a>) -> F) -> Result<(usize, T), Error>
+    where
+        F: Future<Output = Result<T, Setback>>,
+    {
+        let mut deadline = Instant::now() + self.half.options.deadline;
+        let (at_the_latest, mut running) = (deadline + LONGEST_DOWNLOAD, FuturesUnordered::new());
+        while Instant::now() < deadline {
+            let next = self.plan.lock().next(&self.half.fleet(), &self.half.relays);
+            match next {
+                Next::Try(route) => running.push(self.begin(route).persist(steps)),
+                Next::GiveUp(refusal) => return Err(refusal.into()),
+                Next::CheckRoster => {
+                    _ = timeout_at(deadline, self.half.check_roster()).await;
+                    self.plan.lock().knows_roster = true;
+                }
+                Next::Wait => {
+                    let (from, tick) = (Instant::now(), if self.is_any(Stage::Pinning) { PIN_TICK } else { TICK });
+                    if let Ok(Some(Some(outcome))) = timeout_at(deadline.min(from + tick), running.next()).await {
+                        return outcome;
+                    }
+                    if self.is_any(Stage::Downloading) {
+                        deadline = at_the_latest.min(deadline + from.elapsed());
+                    }
+                }
+            }
+        }
+        Err(self.plan.lock().reason_at_the_deadline().into())
+    }
+
+    fn begin(&'a self, route: Route) -> Attempt<'a> {
+        let attempts = &mut self.plan.lock().attempts;
+        attempts.push(Progress { route: route.clone(), stage: Stage::Pinning, since: Instant::now() });
+        Attempt { route, race: self, number: attempts.len() - 1 }
+    }
+
+    fn is_any(&self, stage: Stage) -> bool {
+        self.plan.lock().attempts.iter().any(|attempt| attempt.stage == stage)
+    }
+}
+
+impl Attempt<'_> {
+    /// The first attempt to pin carries the operation, and the others stand back unless it is late.
+    pub fn note_pinned(&self) -> Result<(), Setback> {
+        {
+            let mut plan = self.race.plan.lock();
+            plan.knows_roster = true;
+            if plan.attempts[self.number].stage == Stage::Pinning && plan.has_a_leader() {
+                return Err(Setback::Overtaken);
+            }
+        }
+        self.reach(Stage::Working);
+        Ok(())
+    }
+
+    pub fn note_served(&self) {
+        self.route.relay().inspect(|relay| self.race.half.relays.note_served(relay, self.elapsed()));
+    }
+
+    /// Starting afresh within a stage does not restart its clock, or a relay could keep an attempt from being late.
+    pub fn reach(&self, stage: Stage) {
+        let progress = &mut self.race.plan.lock().attempts[self.number];
+        if progress.stage != stage {
+            (progress.stage, progress.since) = (stage, Instant::now());
+        }
+    }
+
+    fn elapsed(&self) -> Duration {
+        self.race.plan.lock().attempts[self.number].since.elapsed()
+    }
+
+    /// Takes the steps, and again while that is worth it. Returns the operation's outcome if this route settles it.
+    async fn persist<T, F>(self, steps: &impl Fn(Self) -> F) -> Option<Result<(usize, T), Error>>
+    where
+        F: Future<Output = Result<T, Setback>>,
+    {
+        let (half, relay) = (self.race.half, self.route.relay());
+        let is_listed = || relay.is_none_or(|relay| half.fleet().role_of(&relay.node.key) == Some(Role::Relay));
+        let mut tries = 0;
+        let refusal = loop {
+            let pause = match steps(self.clone()).await {
+                Ok(value) => return Some(Ok((self.number, value))),
+                Err(Setback::Final(error)) => return Some(Err(error)),
+                Err(Setback::Overtaken) => {
+                    self.reach(Stage::Overtaken);
+                    return None;
+                }
+                Err(Setback::Afresh | Setback::Refused(Refusal::Expired(_))) => {
+                    if relay.is_some() && tries > 0 && self.elapsed() > AFRESH_LIMIT {
+                        break Refusal::Broken;
+                    }
+                    Duration::from_millis(10) * tries
+                }
+                Err(Setback::Refused(Refusal::Throttled)) if tries < 4 => Duration::from_millis(150),
+                Err(Setback::Refused(Refusal::Retired)) if half.learn_successors(&self.route).await => Duration::ZERO,
+                Err(Setback::Refused(refusal)) => break refusal,
+            };
+            sleep(pause).await;
+            tries += 1;
+            if !is_listed() {
+                break Refusal::Retired;
+            }
+        };
+        if let (Some(relay), Refusal::Unavailable(_)) = (relay, &refusal)
+            && half.confirms_outage(relay).await
+        {
+            return Some(Err(refusal.into()));
+        }
+        self.reach(Stage::Refused(refusal));
+        let is_full = self.race.plan.lock().attempts[self.number].is_full();
+        relay.inspect(|relay| if is_full { half.relays.note_unserved(relay) } else { half.relays.note_fault(relay) });
+        None
+    }
+}
+
+impl From<Refusal> for Setback {
+    fn from(refusal: Refusal) -> Self {
+        Self::Refused(refusal)
+    }
+}

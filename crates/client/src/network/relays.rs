@@ -1,0 +1,188 @@
+//! Which relays a client uses, and what it remembers of each.
+//!
+//! A relay that returns well-formed rubbish cannot be told from an honest one here, since this half never learns how
+//! decoding went. So a client takes a few relays in turn: one of them can spoil only its own turns, and a person who
+//! tries again gets another.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use lanternfold_protocol::{Fleet, Peer};
+use lanternfold_trust::PublicKey;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// So many are taken in turn. With more, a reader would seldom find a connection open.
+const IN_TURN: usize = 3;
+/// A pin is late after twice as long as quick ones take, and this more.
+const LATENESS: Duration = Duration::from_millis(25);
+/// The first pin has a connection to open, over a link that we know nothing of.
+const FIRST_PATIENCE: Duration = Duration::from_millis(250);
+/// A relay that fails is passed over for the first of these, and each further time in a row for the next.
+const PASSED_OVER_SECONDS: [u64; 4] = [2, 8, 30, 120];
+/// A relay is slow if it takes this long, and three times as long as every other. Were a shorter wait enough, a relay
+/// that answers at once with rubbish could make the honest ones look slow.
+const SLOW: Duration = Duration::from_secs(1);
+/// An overloaded relay still serves some. One that has served none of so many, for so long, is not taken for overloaded.
+const STONEWALLING: (u32, Duration) = (5, Duration::from_secs(10));
+
+pub struct Relays {
+    home: usize,
+    turns: AtomicUsize,
+    /// Falls to a quicker pin at once and rises slowly, so it follows the reader's link rather than a relay's queue.
+    quick_pin: Mutex<Option<Duration>>,
+    records: Mutex<BTreeMap<PublicKey, Record>>,
+}
+
+#[derive(Default)]
+struct Record {
+    /// How long its last retrieval took, or had taken when it was dropped.
+    wait: Option<Duration>,
+    /// Until when, and how many times in a row.
+    passed_over: Option<(Instant, usize)>,
+    /// Retrievals in a row that it turned away or held to the end, and when the first was.
+    unserved: Option<(u32, Instant)>,
+}
+
+impl Relays {
+    /// A relay that owes a reply and sends nothing at all for this long is taken to be in trouble.
+    pub const SILENCE: Duration = Duration::from_millis(800);
+
+    pub fn new(home: usize) -> Self {
+        Self { home, turns: AtomicUsize::new(0), quick_pin: Mutex::default(), records: Mutex::default() }
+    }
+
+    pub fn next_turn(&self) -> usize {
+        self.turns.fetch_add(1, Relaxed)
+    }
+
+    /// Every relay, in the order in which to try them at this turn.
+    pub fn in_order(&self, fleet: &Fleet, turn: usize) -> Vec<Arc<Peer>> {
+        let (records, count) = (self.records.lock(), fleet.relays.len());
+        let all = (0..count).map(|rank| fleet.relays[self.position(rank, count)].clone());
+        let (passed_over, mut order): (Vec<_>, Vec<_>) =
+            all.partition(|relay| records.get(&relay.node.key).is_some_and(Record::is_passed_over));
+        let in_turn = IN_TURN.min(order.len());
+        order[..in_turn].rotate_left(turn % in_turn.max(1));
+        order.extend(passed_over);
+        order
+    }
+
+    /// The best two besides `relay`.
+    pub fn others(&self, fleet: &Fleet, relay: &Peer) -> Vec<Arc<Peer>> {
+        self.in_order(fleet, 0).into_iter().filter(|other| other.node.key != relay.node.key).take(IN_TURN - 1).collect()
+    }
+
+    /// The rest of `home` decides which comes second, so the readers of a failing relay do not all go to its neighbour.
+    fn position(&self, rank: usize, count: usize) -> usize {
+        let step = if rank == 0 { 0 } else { 1 + (self.home / count + rank) % (count - 1) };
+        (self.home + step) % count
+    }
+
+    /// How long a pin may take before another relay is asked too.
+    pub fn patience(&self) -> Duration {
+        self.quick_pin.lock().map_or(FIRST_PATIENCE, |quick| 2 * quick + LATENESS)
+    }
+
+    pub fn note_pin(&self, took: Duration) {
+        let mut quick = self.quick_pin.lock();
+        *quick = Some(quick.map_or(took, |quick| took.min((quick * 15 + took) / 16)));
+    }
+
+    /// The relay returned something of the right shape.
+    pub fn note_served(&self, relay: &Peer, took: Duration) {
+        let is_slow = self.note_wait(relay, took);
+        self.change(relay, |record| {
+            record.unserved = None;
+            record.passed_over = record.passed_over.filter(|_| is_slow);
+        });
+    }
+
+    /// The relay said that it was full, or had not finished when the retrieval ended.
+    pub fn note_unserved(&self, relay: &Peer) {
+        self.change(relay, |record| {
+            record.unserved.get_or_insert((0, Instant::now())).0 += 1;
+            if record.is_stonewalling() {
+                record.pass_over();
+            }
+        });
+    }
+
+    /// The relay broke, fell silent, or said something that an honest relay in good order does not.
+    pub fn note_fault(&self, relay: &Peer) {
+        self.change(relay, Record::pass_over);
+    }
+
+    /// Passes the relay over if a wait of at least this long makes it slow, and returns whether it does.
+    pub fn note_wait(&self, relay: &Peer, wait: Duration) -> bool {
+        let mut records = self.records.lock();
+        let others = records.iter().filter(|(key, other)| **key != relay.node.key && !other.is_passed_over());
+        let is_slow =
+            wait > SLOW && others.filter_map(|(_, other)| other.wait).max().is_some_and(|most| wait > 3 * most);
+        let record = records.entry(relay.node.key).or_default();
+        record.wait = Some(wait);
+        if is_slow {
+            record.pass_over();
+        }
+        is_slow
+    }
+
+    pub fn is_stonewalling(&self, relay: &Peer) -> bool {
+        self.records.lock().get(&relay.node.key).is_some_and(Record::is_stonewalling)
+    }
+
+    fn change(&self, relay: &Peer, change: impl FnOnce(&mut Record)) {
+        change(self.records.lock().entry(relay.node.key).or_default());
+    }
+}
+
+impl Record {
+    fn is_passed_over(&self) -> bool {
+        self.passed_over.is_some_and(|(until, _)| Instant::now() < until)
+    }
+
+    fn is_stonewalling(&self) -> bool {
+        self.unserved.is_some_and(|(count, since)| count >= STONEWALLING.0 && since.elapsed() >= STONEWALLING.1)
+    }
+
+    fn pass_over(&mut self) {
+        if !self.is_passed_over() {
+            let times = self.passed_over.map_or(0, |(_, times)| (times + 1).min(PASSED_OVER_SECONDS.len() - 1));
+            self.passed_over = Some((Instant::now() + Duration::from_secs(PASSED_OVER_SECONDS[times]), times));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn every_relay_has_one_rank() {
+        for count in 1..12 {
+            for home in 0..count * count {
+                let positions: BTreeSet<_> = (0..count).map(|rank| Relays::new(home).position(rank, count)).collect();
+                assert_eq!(positions, (0..count).collect());
+            }
+        }
+    }
+
+    #[test]
+    fn the_readers_of_one_relay_scatter_over_all_the_others() {
+        let seconds: BTreeSet<_> = (0..9).map(|tens| Relays::new(10 * tens + 3).position(1, 10)).collect();
+        assert_eq!(seconds, (0..10).filter(|&position| position != 3).collect());
+    }
+
+    #[test]
+    fn patience_follows_a_slower_link_but_not_one_slow_pin() {
+        let (relays, ms) = (Relays::new(0), Duration::from_millis);
+        [10, 400, 10].into_iter().for_each(|took| relays.note_pin(ms(took)));
+        assert_eq!(relays.patience(), ms(45));
+        (0..20).for_each(|_| relays.note_pin(ms(200)));
+        assert!(relays.patience() > ms(250));
+    }
+}

@@ -1,0 +1,76 @@
+//! The steps of a retrieval: pin, catch up, have the queries made, and send them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use lanternfold_catalog::{Head, Index};
+use lanternfold_protocol::Refusal;
+use tokio::time::Instant;
+
+use super::plan::Stage;
+use super::race::{Attempt, LONGEST_DOWNLOAD, Race, Setback};
+use super::route::Answered;
+use super::{NetworkHalf, NewestHead};
+use crate::Error;
+use crate::handover::{Order, Received, Sealed, Sealer, SealingKeys};
+
+/// Fetching up to this many commits is part of any retrieval. More is a download, which the deadline waits for.
+const SHORT_CATCH_UP: u64 = 32;
+/// After catching up for longer than this, the pin is old enough to be worth making again.
+const LONG_CATCH_UP: Duration = Duration::from_secs(2);
+
+impl NetworkHalf {
+    /// Fetches the replies to whatever queries `sealer` supplies.
+    pub async fn retrieve(&self, newest: &NewestHead, sealer: Sealer) -> Result<Received, Error> {
+        let (attempt, answered) = Race::new(self).run(|attempt| self.attempt(attempt, newest, &sealer)).await?;
+        let replies = join_all(answered.into_iter().map(Answered::with_spares)).await;
+        Ok(Received { attempt, replies, at: Instant::now() })
+    }
+
+    /// The first two steps alone. Returns the newest snapshot's number.
+    pub async fn refresh(&self, newest: &NewestHead) -> Result<u64, Error> {
+        Race::new(self).run(|attempt| self.refresh_by(attempt, newest)).await
+    }
+
+    async fn attempt(
+        &self,
+        attempt: Attempt<'_>,
+        newest: &NewestHead,
+        sealer: &Sealer,
+    ) -> Result<(usize, Vec<Answered>), Setback> {
+        let head = self.pin(&attempt, newest).await?;
+
+        let pinned_at = Instant::now();
+        let index = self.catch_up(&attempt, head).await?;
+        if pinned_at.elapsed() > LONG_CATCH_UP || !index.covers(head.id).map_err(Refusal::from)? {
+            return Err(Setback::Afresh);
+        }
+
+        let fleet = self.fleet();
+        let order = Order { head, index, keys: SealingKeys::of(fleet.clone()) };
+        let Sealed { attempt: number, sets } = sealer.seal(order).await?;
+
+        let answered = try_join_all(sets.into_iter().map(|set| self.query(&attempt.route, &fleet, head, set))).await?;
+        attempt.note_served();
+        Ok((number, answered))
+    }
+
+    async fn refresh_by(&self, attempt: Attempt<'_>, newest: &NewestHead) -> Result<u64, Setback> {
+        let head = self.pin(&attempt, newest).await?;
+        self.catch_up(&attempt, head).await?;
+        Ok(head.number())
+    }
+
+    /// Brings the catalog up to `head`, or finds it there or beyond.
+    async fn catch_up(&self, attempt: &Attempt<'_>, head: Head) -> Result<Arc<Index>, Refusal> {
+        if self.mirror.id().is_some_and(|have| head.number() <= have.number + SHORT_CATCH_UP) {
+            self.mirror.advance(&self.history(&attempt.route, false), head.id, self.relays.patience()).await?;
+        } else {
+            attempt.reach(Stage::Downloading);
+            self.mirror.advance(&self.history(&attempt.route, true), head.id, LONGEST_DOWNLOAD).await?;
+            attempt.reach(Stage::Working);
+        }
+        Ok(self.mirror.view().expect("catching up leaves a catalog").index.clone())
+    }
+}

@@ -1,0 +1,88 @@
+//! Checking a relay's word with someone else, in less time and at less cost than a second attempt would take.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use lanternfold_gather::quorum::{any_of, first_of};
+use lanternfold_protocol::messages::{GetStatus, State};
+use lanternfold_protocol::{Fleet, Health, Peer, Refusal};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::NetworkHalf;
+use super::route::Route;
+
+/// A relay needs about 1.4 s to find an outage, and the reader should hear of it within 2 s.
+const OUTAGE_CHECK_LIMIT: Duration = Duration::from_millis(400);
+const ROSTER_LIMIT: Duration = Duration::from_millis(500);
+/// Under overload many readers find no relay that will pin, so each asks the servers for the roster only so often.
+const ROSTER_CHECK_SPACING: Duration = Duration::from_secs(10);
+
+impl NetworkHalf {
+    /// Whether someone besides `accuser` also finds too few servers: another relay, or if none replies we ourselves.
+    pub(super) async fn confirms_outage(&self, accuser: &Peer) -> bool {
+        let (fleet, until) = (self.fleet(), Instant::now() + OUTAGE_CHECK_LIMIT);
+        let others = self.relays.others(&fleet, accuser);
+        let mut opinions: FuturesUnordered<_> = others.iter().map(|relay| relay.call(GetStatus)).collect();
+        let mut any_disagrees = false;
+        while let Ok(Some(opinion)) = timeout_at(until, opinions.next()).await {
+            match opinion.map(|status| status.state) {
+                Ok(State::Blocked) => return true,
+                opinion => any_disagrees |= opinion.is_ok(),
+            }
+        }
+        !any_disagrees && sees_outage(&fleet).await
+    }
+
+    /// Takes the newest roster that more servers than can lie will give. A relay that has been removed cannot pin, but
+    /// it can stall or say that it is full, and its readers may know no other.
+    pub(super) async fn check_roster(&self) {
+        {
+            let mut checked = self.roster_checked.lock();
+            if checked.is_some_and(|at| at.elapsed() < ROSTER_CHECK_SPACING) {
+                return;
+            }
+            *checked = Some(Instant::now());
+        }
+        let fleet = self.fleet();
+        let servers: Vec<_> = fleet.servers().collect();
+        let learn = |at: usize| self.membership.learn_from(servers[(self.options.home + at) % servers.len()]);
+        let needed = fleet.roster.scheme.colluders + 1;
+        _ = timeout(ROSTER_LIMIT, first_of(servers.len(), needed, |_, waited| waited > 2 * Health::BEAT, learn)).await;
+    }
+
+    /// Asks for the roster that replaced some servers which have retired. Returns whether one came.
+    pub(super) async fn learn_successors(&self, route: &Route) -> bool {
+        let old = self.fleet();
+        let learn = async |peer| {
+            self.membership.learn_from(peer).await?;
+            if self.fleet().roster.version > old.roster.version { Ok(()) } else { Err(Refusal::Missing) }
+        };
+        let sources = route.relay().map_or_else(|| old.servers().collect(), |relay| vec![relay]);
+        timeout(ROSTER_LIMIT, any_of(sources, Health::BEAT, learn)).await.is_ok_and(|learned| learned.is_ok())
+    }
+}
+
+/// Whether a slice has too few shares that reply in time. If most do not, that may be our own link, and settles nothing.
+async fn sees_outage(fleet: &Fleet) -> bool {
+    let (scheme, until) = (fleet.roster.scheme, Instant::now() + OUTAGE_CHECK_LIMIT);
+    let needed = scheme.servers - scheme.silent;
+    let is_out = async |slice| {
+        let cells = fleet.replicas(slice);
+        let ask = |share: usize| {
+            let replicas: Vec<_> = cells.iter().map(|&cell| &fleet.cells[cell][share]).collect();
+            any_of(replicas, Health::BEAT, async |server| {
+                let state = server.call(GetStatus).await?.state;
+                if matches!(state, State::Ready | State::CatchingUp) { Ok(()) } else { Err(Refusal::Behind) }
+            })
+        };
+        let (mut replies, mut up): (FuturesUnordered<_>, _) = ((0..scheme.servers).map(ask).collect(), 0);
+        while up < needed
+            && let Ok(Some(reply)) = timeout_at(until, replies.next()).await
+        {
+            up += usize::from(reply.is_ok());
+        }
+        (scheme.servers / 2..needed).contains(&up)
+    };
+    futures::future::join_all((0..scheme.slices).map(is_out)).await.contains(&true)
+}

@@ -1,0 +1,56 @@
+//! Opening takes a time that depends on the document, so it hides in a pause whose end was set before it began.
+
+use std::time::Duration;
+
+use lanternfold_scheme::Scheme;
+use tokio::time::Instant;
+
+use super::Delivery;
+
+/// For a slot of [`USUAL_SLOT_BYTES`], and several times what one core needs. Without a relay there are 12 times the
+/// bytes, and perhaps liars to find.
+const OPENING_A_FOLD: Duration = Duration::from_millis(5);
+const OPENING_ANSWERS: Duration = Duration::from_millis(50);
+const USUAL_SLOT_BYTES: usize = 256 << 10;
+
+/// When the caller may have what was opened. What it does next, a peer can time.
+pub struct Cover {
+    from: Instant,
+    length: Duration,
+}
+
+impl Cover {
+    /// Counts from the last arrival, as the network half saw it. The caller's own thread may have been busy.
+    pub fn for_opening<'a>(deliveries: impl Iterator<Item = &'a Delivery> + Clone) -> Self {
+        let length = |(scheme, is_direct): (Scheme, bool)| {
+            let size = (scheme.slot_bytes as f64 / USUAL_SLOT_BYTES as f64).max(0.5);
+            if is_direct { OPENING_ANSWERS } else { OPENING_A_FOLD }.mul_f64(size)
+        };
+        let from = deliveries.clone().map(Delivery::arrived).max().unwrap_or_else(Instant::now);
+        Self { from, length: deliveries.flat_map(Delivery::sizes).map(length).sum() }
+    }
+
+    /// The end of the pause. On a machine that was too slow for it, it is doubled until it is long enough, so that no
+    /// more shows than the number of doublings.
+    pub fn end(&self) -> Instant {
+        let (mut length, needed) = (self.length, self.from.elapsed());
+        while length < needed && !length.is_zero() {
+            length *= 2;
+        }
+        self.from + length
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_cover_ends_at_one_of_few_moments_however_long_the_work_took() {
+        let (ms, cover) = (Duration::from_millis, Cover { from: Instant::now(), length: Duration::from_millis(5) });
+        for (worked, expected) in [(0, 5), (1, 5), (4, 5), (6, 10), (9, 10), (11, 20), (70, 80)] {
+            tokio::time::sleep_until(cover.from + ms(worked)).await;
+            assert_eq!(cover.end() - cover.from, ms(expected));
+        }
+    }
+}

@@ -1,0 +1,24 @@
+//! Asking every node how it is.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use lanternfold_protocol::messages::{GetStatus, Survey};
+use lanternfold_protocol::{Fleet, Refusal};
+use tokio::time::timeout;
+
+/// A node that takes longer is left out, and so shown as down.
+const LIMIT: Duration = Duration::from_millis(1200);
+
+/// What each node says of itself. Fails only if most of them turn the caller away.
+pub async fn survey(fleet: &Fleet) -> Result<Survey, Refusal> {
+    let calls: Vec<_> = fleet.peers().map(|peer| timeout(LIMIT, peer.call(GetStatus))).collect();
+    let replies: Vec<_> =
+        join_all(calls).await.into_iter().map(|reply| reply.unwrap_or(Err(Refusal::Broken))).collect();
+    let mut denials =
+        replies.iter().filter_map(|reply| reply.as_ref().err()).filter(|r| matches!(r, Refusal::Denied(_)));
+    if let Some(denial) = denials.nth(replies.len() / 2) {
+        return Err(denial.clone());
+    }
+    Ok(Survey(fleet.peers().zip(replies).filter_map(|(peer, reply)| Some((peer.node.key, reply.ok()?))).collect()))
+}
