@@ -16,6 +16,7 @@ what we guessed wrongly. Where a loser was built, its commit is named.
 | [healing](healing.md) | Catching up, rebuilding, scrubbing and bounded space |
 | [roster-and-credentials](roster-and-credentials.md) | Keys that operators make themselves; changes without a restart |
 | [doors](doors.md) | Who gets in, and how much they may take |
+| [one-hostile-party](one-hostile-party.md) | Keeping what cannot be read; formats; bad keys; dripping peers; floods |
 | [reading-room](reading-room.md), [search](search.md) | The page, and finding a name as it is typed |
 
 ## Speed

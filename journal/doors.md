@@ -19,7 +19,7 @@ Limits belong to a key, over all of its connections:
 | --- | --- | --- | --- |
 | Not yet known | 512 in all; a new one displaces the oldest; 5 s to greet | one 4 KiB frame, after TLS | |
 | A person | 4 × rate, at least 32 | 1 MiB × rate, from 32 MiB to 2 GiB; 4 GiB for all people together | the credential's, with 5 s of burst |
-| A server | 64 | 64 MiB | none |
+| A server | 64 | 64 MiB | none at first; now [16 MB a second](one-hostile-party.md) |
 | A relay or librarian | 256 | 2 GiB | none |
 
 A request has 60 s to arrive, and a reply 30 s to leave.
