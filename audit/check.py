@@ -174,7 +174,8 @@ def check_progress(ops, outages, slices, replicas, figures):
         elif hopeless(surely):
             figures["reads refused with 7 or more down"] += not answered
             figures["their longest wait, s"] = max(figures["their longest wait, s"], round(wait, 1))
-            if answered:
+            # Until the loss is noticed, narrower sums may still decode.
+            if answered and hopeless(outages.surely(op | {"start": op["start"] - 2})):
                 yield "3: refused with more than 6 down", op
         elif answered:
             figures["reads completed with 6 down"] += max(down(surely)) >= 6

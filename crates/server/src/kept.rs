@@ -79,3 +79,48 @@ impl Kept {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lanternfold_scheme::Settings;
+    use lanternfold_trust::OpeningKey;
+
+    use super::*;
+
+    const MEBIBYTE: usize = 1 << 20;
+
+    fn unsent() -> Unsent {
+        let scheme: Scheme = Settings { slot_bytes: 100, ..Settings::default() }.try_into().unwrap();
+        let (_, mask) = OpeningKey::generate().public().seal(b"", vec![0].into());
+        Unsent::new(&scheme, 0, mask, vec![0; scheme.lanes * scheme.answer_bytes()])
+    }
+
+    fn widths(widths: &[usize]) -> Widths {
+        widths.iter().copied().collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn each_sum_is_given_once_under_a_mask_of_its_own() {
+        let mut kept = Kept::default();
+        let id = kept.keep(unsent(), MEBIBYTE, 0);
+        let Sums(sums) = kept.take(&id, widths(&[6, 3])).unwrap();
+        assert_ne!(sums[0].masked, sums[1].masked, "both sums are zeros, so these are their masks");
+        for refused in [&[3][..], &[7], &[32]] {
+            assert_eq!(kept.take(&id, widths(refused)).err(), Some(Refusal::Missing));
+        }
+        assert!(kept.take(&id, widths(&[1])).is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn what_is_kept_is_bounded_in_bytes_and_in_time() {
+        let mut kept = Kept::default();
+        let ids: Vec<_> = (0..100).map(|_| kept.keep(unsent(), MEBIBYTE, 160)).collect();
+        let held = |kept: &Kept| ids.iter().map(|id| kept.answers.contains_key(id)).collect::<Vec<_>>();
+        assert_eq!(held(&kept), [[false; 50], [true; 50]].concat());
+        kept.release(&ids[90..]);
+        assert_eq!(kept.answers.len(), 40);
+        tokio::time::advance(LIFETIME * 2).await;
+        kept.expire();
+        assert!(kept.answers.is_empty() && kept.arrivals.is_empty());
+    }
+}

@@ -125,3 +125,69 @@ impl Drop for Place<'_> {
         self.queue.board(state, turn);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    /// A server that scans 100 queries at a time, and takes this long over each.
+    fn server(turn_ms: u64) -> Arc<Queue> {
+        Arc::new(Queue::new(100, move || Duration::from_millis(turn_ms)))
+    }
+
+    /// How long the query took, unless it was turned away.
+    async fn ask(queue: Arc<Queue>, relay: Option<PublicKey>, ticket: u32) -> Option<Duration> {
+        let started = Instant::now();
+        let _place = queue.enter(relay, ticket).await.ok()?;
+        sleep((queue.turn)()).await;
+        Some(started.elapsed())
+    }
+
+    /// Sends each query to all of the servers. Returns how many of them all answered.
+    async fn offer(servers: &[Arc<Queue>], per_second: u32, seconds: u32) -> usize {
+        let (mut rng, mut retrievals) = (StdRng::seed_from_u64(1), Vec::new());
+        for _ in 0..seconds * 100 {
+            for ticket in (0..per_second / 100).map(|_| rng.random()) {
+                retrievals
+                    .push(servers.iter().map(|one| tokio::spawn(ask(one.clone(), None, ticket))).collect::<Vec<_>>());
+            }
+            sleep(Duration::from_millis(10)).await;
+        }
+        let mut answered = 0;
+        for answers in retrievals {
+            answered += usize::from(futures::future::try_join_all(answers).await.unwrap().iter().all(Option::is_some));
+        }
+        answered
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_burst_of_twice_the_capacity_for_two_seconds_is_refused_nothing() {
+        assert_eq!(offer(&[server(250)], 800, 2).await, 1600);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn overloaded_servers_of_different_speeds_shed_the_same_queries() {
+        let servers: Vec<_> = (0..10).map(|at| server(250 - 7 * at)).collect();
+        let (together, slowest_alone) = (offer(&servers, 1200, 20).await, offer(&servers[..1], 1200, 20).await);
+        assert!(slowest_alone >= 400 * 20 && together >= slowest_alone * 95 / 100, "{together} of {slowest_alone}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_relay_that_floods_with_low_tickets_delays_only_its_own_readers() {
+        let (queue, mut honest) = (server(250), Vec::new());
+        for _ in 0..1000 {
+            (0..20).for_each(|_| drop(tokio::spawn(ask(queue.clone(), Some(PublicKey([1; 32])), 0))));
+            honest.push(tokio::spawn(ask(queue.clone(), Some(PublicKey([2; 32])), u32::MAX)));
+            sleep(Duration::from_millis(10)).await;
+        }
+        for wait in futures::future::try_join_all(honest).await.unwrap() {
+            assert!(wait.is_some_and(|wait| wait <= Duration::from_millis(510)), "{wait:?}");
+        }
+    }
+}

@@ -11,6 +11,9 @@ const REFUSAL_LIMIT: Micros = 5 * SECOND;
 /// A writer whose librarian fell silent with its write asks for 12 s what became of it. Its last try is prompt too.
 const IN_DOUBT_LIMIT: Micros = 12 * SECOND + REFUSAL_LIMIT;
 
+/// Narrower sums decode from fewer servers than must be up, so reads may complete until an outage has been noticed.
+const NOTICING_LIMIT: Micros = 2 * SECOND;
+
 pub(super) fn check(case: &Case, verdict: &mut Verdict) {
     let layout = &case.histories[0].header.layout;
     let outages = Outages::new(case.histories.iter().flat_map(|history| &history.faults).collect(), case.clock_error);
@@ -36,7 +39,7 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
             Outcome::Acknowledged { .. } if throughout => {
                 (Promise::Quorum, "was acknowledged while too many servers were down to hold it".into())
             }
-            Outcome::Read { .. } | Outcome::Long { .. } if throughout => {
+            Outcome::Read { .. } | Outcome::Long { .. } if began_in_known_outage(&unreadable, op) => {
                 (Promise::PromptRefusal, "completed while too many servers were down to answer it".into())
             }
             // A write that ends in a refusal was never in doubt, so it has no such excuse.
@@ -62,6 +65,12 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
         };
         verdict.violations.push(case.violation(promise, op, what));
     }
+}
+
+/// Whether the outage lasted throughout the operation, and had lasted long enough before it to be noticed.
+fn began_in_known_outage(outages: &Spans, op: &Operation) -> bool {
+    let from = op.called - NOTICING_LIMIT;
+    outages.overlap(from, op.returned) == Some(op.returned - from)
 }
 
 impl Layout {

@@ -51,6 +51,13 @@ fn a_lost_librarian_excuses_only_a_write_in_doubt_and_not_for_ever() {
 }
 
 #[test]
+fn a_read_that_completes_over_two_seconds_after_a_seventh_went_is_caught() {
+    let faults = [fault(0, Pause, 0..7)];
+    assert_eq!(under(&faults, miss(1900..2500, 1)), FINE);
+    assert_eq!(under(&faults, miss(2100..2500, 1)), [Promise::PromptRefusal]);
+}
+
+#[test]
 fn an_acknowledgment_with_seven_down_is_caught() {
     let faults = [fault(50, Kill, 0..7)];
     assert_eq!(under(&faults, put(100..200, "new", acknowledged(2))), [Promise::Quorum]);

@@ -1,5 +1,7 @@
 //! Failures in a library of one cell.
 
+use lanternfold_history::{Outcome, Refusal};
+
 use super::*;
 
 #[test]
@@ -19,7 +21,11 @@ fn a_seventh(fault: &str, undo: &str) {
     let trial = Trial::run("--seconds 22", &faults);
     let [.., struck, undone] = &trial.history.faults[..5] else { unreachable!() };
     for operation in trial.begun_between(struck.done, undone.began - 5 * SECOND) {
-        assert!(!operation.is_answered() && operation.returned - operation.called <= 5 * SECOND, "{operation:?}");
+        // Until the loss is noticed, a retrieval may complete from narrower sums. The trial checks that it is right.
+        let may_complete = operation.is_get() && operation.called < struck.done + 2 * SECOND;
+        assert!(may_complete || !operation.is_answered(), "{operation:?}");
+        assert!(operation.returned - operation.called <= 5 * SECOND, "{operation:?}");
+        assert!(!matches!(operation.outcome, Outcome::Refused { why: Refusal::Overload, .. }), "{operation:?}");
     }
     trial.assert_service_resumed();
 }
