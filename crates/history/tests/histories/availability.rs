@@ -53,8 +53,8 @@ fn a_lost_librarian_excuses_only_a_write_in_doubt_and_not_for_ever() {
 #[test]
 fn a_read_that_completes_over_two_seconds_after_a_seventh_went_is_caught() {
     let faults = [fault(0, Pause, 0..7)];
-    assert_eq!(under(&faults, miss(1900..2500, 1)), FINE);
-    assert_eq!(under(&faults, miss(2100..2500, 1)), [Promise::PromptRefusal]);
+    assert_eq!(under(&faults, get(1900..2500, 1, "original")), FINE);
+    assert_eq!(under(&faults, get(2100..2500, 1, "original")), [Promise::PromptRefusal]);
 }
 
 #[test]
