@@ -3,7 +3,7 @@
 
 use std::arch::x86_64::*;
 
-use crate::{Kernel, KernelError, mul};
+use crate::{Kernel, KernelError, coefficients::Coefficients, mul};
 
 /// Registers side by side in a tile: one output's sums fill half of the sixteen.
 const VECTORS: usize = 8;
@@ -17,21 +17,21 @@ pub fn is_supported() -> bool {
     is_x86_feature_detected!("avx2")
 }
 
-pub fn multiply_add(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
+pub fn multiply_add(coefficients: Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
     assert!(is_supported(), "{}", KernelError::Unsupported(Kernel::Avx2));
     // SAFETY: the processor has AVX2.
     unsafe { product(coefficients, inputs, outputs) }
 }
 
 #[target_feature(enable = "avx2")]
-fn product(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
+fn product(coefficients: Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
     let mut tables = vec![[_mm_setzero_si128(); 2]; outputs.len() * inputs.len().min(BLOCK)];
     let mut nibbles = [[[_mm256_setzero_si256(); VECTORS]; 2]; BLOCK];
     let share = BLOCK.div_ceil(outputs.len());
     for (first, block) in (0..).step_by(BLOCK).zip(inputs.chunks(BLOCK)) {
-        for (tables, coefficients) in tables.chunks_exact_mut(block.len()).zip(coefficients.chunks(inputs.len())) {
-            for (tables, &coefficient) in tables.iter_mut().zip(&coefficients[first..]) {
-                *tables = nibble_tables(coefficient);
+        for (output, tables) in tables.chunks_exact_mut(block.len()).take(outputs.len()).enumerate() {
+            for (input, tables) in (first..).zip(tables) {
+                *tables = nibble_tables(coefficients.get(output, input));
             }
         }
         for at in (0..outputs[0].len()).step_by(TILE) {

@@ -2,6 +2,8 @@
 
 use std::{fmt, sync::LazyLock};
 
+use crate::coefficients::Coefficients;
+
 const VARIABLE: &str = "LANTERNFOLD_KERNEL";
 
 /// One implementation of [`multiply_add`](crate::multiply_add). All give the same bytes.
@@ -62,6 +64,18 @@ impl Kernel {
     /// [`multiply_add`](crate::multiply_add) with this kernel, which must be one of [`Self::available`].
     pub fn multiply_add(self, coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
         assert_eq!(coefficients.len(), inputs.len() * outputs.len(), "one coefficient for each input and output");
+        self.product(Coefficients::Matrix { all: coefficients, inputs: inputs.len() }, inputs, outputs);
+    }
+
+    /// [`multiply_add_picked`](crate::multiply_add_picked) with this kernel, which must be one of [`Self::available`].
+    pub fn multiply_add_picked(self, lists: &[&[u8]], picks: &[u32], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
+        assert_eq!((lists.len(), picks.len()), (outputs.len(), inputs.len()), "a list an output, and a pick an input");
+        let needed = picks.iter().copied().max().map_or(0, |last| last as usize + 1);
+        assert!(lists.iter().all(|list| list.len() >= needed), "every list has every pick");
+        self.product(Coefficients::Picked { lists, picks }, inputs, outputs);
+    }
+
+    fn product(self, coefficients: Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
         let Some(width) = outputs.first().map(|output| output.len()) else { return };
         assert!(outputs.iter().all(|output| output.len() == width), "all outputs have one length");
         assert!(inputs.iter().all(|input| input.len() <= width), "no input is longer than the outputs");

@@ -6,13 +6,18 @@
 #[cfg(target_arch = "x86_64")]
 #[allow(unsafe_code)]
 mod avx2;
+mod coefficients;
 #[cfg(target_arch = "x86_64")]
 #[allow(unsafe_code)]
 mod gfni;
 mod kernel;
+#[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code)]
+mod planes;
 mod portable;
 
 pub use kernel::{Kernel, KernelError};
+pub use planes::KNOBS;
 
 /// The product of two elements, in a time that depends on neither.
 pub const fn mul(mut a: u8, mut b: u8) -> u8 {
@@ -58,4 +63,11 @@ pub const fn pow(mut base: u8, mut exponent: usize) -> u8 {
 /// The work depends on the lengths alone, never on the values.
 pub fn multiply_add(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
     Kernel::chosen().multiply_add(coefficients, inputs, outputs);
+}
+
+/// As [`multiply_add`], where input `i` of output `o` takes the coefficient `lists[o][picks[i]]`.
+///
+/// A scan so multiplies some of its rows by each query's own list, with no copy. Picks in rising order are quickest.
+pub fn multiply_add_picked(lists: &[&[u8]], picks: &[u32], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
+    Kernel::chosen().multiply_add_picked(lists, picks, inputs, outputs);
 }

@@ -1,19 +1,31 @@
-//! The matrix product on the processor's own field multiplier, 64 bytes an instruction.
+//! The matrix product on the processor's own field instructions, 64 bytes at a time.
 
+mod planes;
 mod row;
-mod strassen;
 mod tiled;
 
-use crate::{Kernel, KernelError};
+use crate::{Kernel, KernelError, coefficients::Coefficients};
 
 pub fn is_supported() -> bool {
-    is_x86_feature_detected!("gfni") && is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512bw")
+    is_x86_feature_detected!("gfni")
+        && is_x86_feature_detected!("avx512bw")
+        && is_x86_feature_detected!("avx512vbmi")
+        && is_x86_feature_detected!("avx512vbmi2")
 }
 
-pub fn multiply_add(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
+pub fn multiply_add(coefficients: Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
     assert!(is_supported(), "{}", KernelError::Unsupported(Kernel::Gfni));
-    let large = strassen::pays(inputs.len(), outputs.len(), outputs[0].len());
-    let product = if large { strassen::product } else { tiled::product };
+    let large = crate::planes::pay(inputs.len(), outputs.len(), outputs[0].len());
+    let product = if large {
+        match crate::planes::KNOBS.get(5) {
+            64 => crate::planes::product::<planes::Gfni<8, 2>>,
+            48 => crate::planes::product::<planes::Gfni<6, 2>>,
+            80 => crate::planes::product::<planes::Gfni<10, 2>>,
+            _ => crate::planes::product::<planes::Gfni<12, 2>>,
+        }
+    } else {
+        tiled::product
+    };
     // SAFETY: the processor has every feature that either product enables.
     unsafe { product(coefficients, inputs, outputs) }
 }

@@ -4,6 +4,7 @@
 use std::arch::x86_64::*;
 
 use super::row::{add, load, prefetch, upcoming, xor3};
+use crate::coefficients::Coefficients;
 
 /// Registers side by side in a tile.
 const VECTORS: usize = 4;
@@ -21,14 +22,14 @@ type Factors = [i32; BLOCK];
 type Tile<'a> = (&'a [&'a [u8]], usize);
 
 #[target_feature(enable = "avx512f,avx512bw,gfni")]
-pub fn product(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
+pub fn product(coefficients: Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
     let columns = 0..outputs[0].len().next_multiple_of(TILE);
     let share = BLOCK.div_ceil(outputs.len().div_ceil(GROUP));
     let mut factors = vec![[0; BLOCK]; outputs.len()];
     for (first, block) in (0..).step_by(BLOCK).zip(inputs.chunks(BLOCK)) {
-        for (factors, coefficients) in factors.iter_mut().zip(coefficients.chunks(inputs.len())) {
-            for (factor, &coefficient) in factors.iter_mut().zip(&coefficients[first..]) {
-                *factor = i32::from_ne_bytes([coefficient; 4]);
+        for (output, factors) in factors.iter_mut().enumerate() {
+            for (input, factor) in (first..inputs.len()).zip(factors) {
+                *factor = i32::from_ne_bytes([coefficients.get(output, input); 4]);
             }
         }
         for at in columns.clone().step_by(TILE) {
