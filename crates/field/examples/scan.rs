@@ -20,20 +20,9 @@ const PASSES: usize = 5;
 fn main() {
     let numbers: Vec<usize> = std::env::args().skip(1).map(|word| word.parse().expect("a whole number")).collect();
     let argument = |i: usize, default| numbers.get(i).copied().unwrap_or(default);
-    let (threads, stripes, band) =
-        (argument(0, 1), argument(1, 834), argument(2, LANE_BYTES / threads_apart(&numbers)));
+    let (threads, stripes, band) = (argument(0, 1), argument(1, 834), argument(2, 2304));
     let batches = if numbers.len() > 3 { &numbers[3..] } else { &[1, 4, 8, 16, 32, 64, 128, 256] };
     let shard = random_bytes(stripes * LANES * LANE_BYTES);
-    if std::env::var_os("BRIEF").is_some() {
-        for &batch in batches {
-            let coefficients = random_bytes(LANES * batch * stripes);
-            let mut seconds = [0; PASSES].map(|_| pass(&shard, &coefficients, band, threads));
-            seconds.sort_by(f64::total_cmp);
-            print!(" {batch}:{:.1}", seconds[PASSES / 2] * 1e3);
-        }
-        println!();
-        return;
-    }
     let gigabytes = shard.len() as f64 / 1e9;
     println!("{} kernel, {threads} threads, {gigabytes:.2} GB, bands of {band} bytes", Kernel::chosen());
     println!("batch  pass ms  GB/s  G MAC/s a thread (worst-best)  queries/s");
@@ -52,10 +41,6 @@ fn main() {
             batch as f64 / median,
         );
     }
-}
-
-fn threads_apart(_: &[usize]) -> usize {
-    19
 }
 
 /// Returns the seconds that one pass took. The coefficients go by lane, then by query, then by stripe.

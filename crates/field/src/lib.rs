@@ -1,7 +1,8 @@
 //! GF(2^8) modulo x^8 + x^4 + x^3 + x + 1 (0x11B), the field that GFNI implements. Addition is XOR.
 //!
-//! [`multiply_add`] is the matrix product behind every scan, encoding and fold. It has one file for each instruction
-//! set, and [`Kernel`] picks among them at run time.
+//! [`multiply_add`] is the matrix product behind every scan, encoding and fold. It has one module for each
+//! instruction set, and [`Kernel`] picks among them at run time. Each does a small product plainly, and a large one in
+//! 24 bit planes (`planes`).
 
 #[cfg(target_arch = "x86_64")]
 #[allow(unsafe_code)]
@@ -17,7 +18,6 @@ mod planes;
 mod portable;
 
 pub use kernel::{Kernel, KernelError};
-pub use planes::KNOBS;
 
 /// The product of two elements, in a time that depends on neither.
 pub const fn mul(mut a: u8, mut b: u8) -> u8 {

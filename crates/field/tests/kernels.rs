@@ -53,6 +53,43 @@ fn every_kernel_knows_all_65536_products() {
 }
 
 #[test]
+fn every_kernel_knows_all_65536_products_in_planes() {
+    let elements: Vec<u8> = (0..=255).collect();
+    let inputs = [&elements[..]; 200];
+    for (kernel, input) in Kernel::available().flat_map(|kernel| [0, 77, 199].map(|input| (kernel, input))) {
+        let mut coefficients = [[0; 200]; 256];
+        coefficients.iter_mut().zip(&elements).for_each(|(list, &a)| list[input] = a);
+        let mut table = [[0; 256]; 256];
+        kernel.multiply_add(coefficients.as_flattened(), &inputs, &mut table.each_mut().map(|row| &mut row[..]));
+        assert!((0..=255).all(|a| (0..=255).all(|b| table[a as usize][b as usize] == mul(a, b))), "{kernel}");
+    }
+}
+
+#[test]
+fn picked_coefficients_give_what_a_copy_of_them_gives() {
+    let mut rng = StdRng::seed_from_u64(2);
+    for round in 0..120 {
+        let (density, outputs) = ([1.0, 0.98, 0.5, 0.02][round % 4], rng.random_range(1..40));
+        let length = (rng.random_range(1.0..400.0) / density) as u32;
+        let mut picks: Vec<u32> = (0..length).filter(|_| rng.random_bool(density)).collect();
+        if round % 5 == 0 {
+            picks.iter_mut().step_by(7).for_each(|pick| *pick = rng.random_range(0..length));
+        }
+        let mut random = |len: usize| (0..len).map(|_| rng.random()).collect::<Vec<u8>>();
+        let (lists, rows) = (random(outputs * length as usize), random(picks.len() * 300));
+        let (lists, inputs): (Vec<_>, Vec<_>) = (lists.chunks(length as usize).collect(), rows.chunks(300).collect());
+        let copy: Vec<u8> = lists.iter().flat_map(|list| picks.iter().map(|&pick| list[pick as usize])).collect();
+        let mut expected = vec![0; outputs * 300];
+        Kernel::Portable.multiply_add(&copy, &inputs, &mut expected.chunks_mut(300).collect::<Vec<_>>());
+        for kernel in Kernel::available() {
+            let mut sums = vec![0; outputs * 300];
+            kernel.multiply_add_picked(&lists, &picks, &inputs, &mut sums.chunks_mut(300).collect::<Vec<_>>());
+            assert!(sums == expected, "{kernel}, round {round}");
+        }
+    }
+}
+
+#[test]
 fn kernels_agree_on_every_batch_size() {
     (0..=257).for_each(|outputs| check(&[1100; 131], outputs, 1100));
 }

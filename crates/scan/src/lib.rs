@@ -4,6 +4,7 @@
 //! Queries are grouped by arrival alone, and the work is the same for any coefficients.
 
 mod memory;
+mod pace;
 mod scanner;
 mod unit;
 mod view;

@@ -6,16 +6,16 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
-use crate::unit::{Job, Scratch, Shape};
+use crate::pace::Pace;
+use crate::unit::{Job, Shape};
 use crate::{Scannable, View};
 
 const LARGEST_BATCH: usize = 256;
-/// A pass for fewer queries takes as long as for this many, because it waits for memory.
-const SMALLEST_BATCH: usize = 12;
 
+/// A scan and its threads, which end when it is dropped.
 pub struct Scanner<P> {
     shared: Arc<Shared<P>>,
     threads: usize,
@@ -24,8 +24,11 @@ pub struct Scanner<P> {
 /// Running totals, from which rates and the mean batch follow.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Totals {
+    /// Bytes of the shard.
     pub bytes_read: u64,
+    /// Those bytes, each times the queries in its batch.
     pub multiply_adds: u64,
+    /// Time spent in units, summed over the threads.
     pub busy: Duration,
 }
 
@@ -36,35 +39,29 @@ struct Shared<P> {
 }
 
 struct Schedule<P> {
-    riding: Vec<Passenger<P>>,
-    /// Of late, the seconds that a turn took for each query in its batch.
-    seconds_a_query: f64,
-    next_unit: usize,
+    /// In the order of boarding.
+    riders: Vec<Rider<P>>,
+    /// Units are numbered as they start, on and on through the turns.
+    started: usize,
+    pace: Pace,
     totals: Totals,
     stopped: bool,
 }
 
-struct Passenger<P> {
+struct Rider<P> {
     job: Arc<Job<P>>,
-    since: Instant,
-    to_start: usize,
-    to_finish: usize,
-    /// The sizes of the batches that it has been in, summed.
-    company: usize,
+    /// It is in the units of one turn from this number on.
+    boarded_at: usize,
+    unfinished: usize,
     reply: oneshot::Sender<Vec<u8>>,
 }
 
 impl<P: Scannable> Scanner<P> {
     /// With no threads, each query is answered on its caller's, as a deterministic simulation needs.
     pub fn new(threads: usize, lanes: usize, answer_bytes: usize) -> Self {
-        let schedule = Schedule {
-            riding: Vec::new(),
-            seconds_a_query: 0.0,
-            next_unit: 0,
-            totals: Totals::default(),
-            stopped: false,
-        };
-        let shape = Shape { lanes, answer_bytes };
+        let shape = Shape::new(lanes, answer_bytes, threads);
+        let pace = Pace::new(shape.units(), threads);
+        let schedule = Schedule { riders: Vec::new(), started: 0, pace, totals: Totals::default(), stopped: false };
         let shared = Arc::new(Shared { shape, schedule: Mutex::new(schedule), work: Condvar::new() });
         for _ in 0..threads {
             let shared = shared.clone();
@@ -79,29 +76,35 @@ impl<P: Scannable> Scanner<P> {
     pub async fn answer(&self, view: Arc<View<P>>, coefficients: Vec<Vec<u8>>) -> Vec<u8> {
         let shape = self.shared.shape;
         let job = Arc::new(Job::new(shape, view, coefficients));
-        let units = job.units(shape);
-        if self.threads == 0 || units == 0 {
-            (0..units).for_each(|unit| _ = shape.scan(unit, std::slice::from_ref(&job), &mut Scratch::default()));
+        if self.threads == 0 {
+            let mut scratch = Vec::new();
+            (0..shape.units()).for_each(|unit| _ = shape.scan(unit, std::slice::from_ref(&job), &mut scratch));
             return std::mem::take(&mut *job.answer.lock());
         }
         let (reply, answer) = oneshot::channel();
-        let passenger = Passenger { job, since: Instant::now(), to_start: units, to_finish: units, company: 0, reply };
-        self.shared.schedule.lock().riding.push(passenger);
+        {
+            let schedule = &mut *self.shared.schedule.lock();
+            schedule.riders.push(Rider { job, boarded_at: schedule.started, unfinished: shape.units(), reply });
+        }
         self.shared.work.notify_all();
         answer.await.expect("the scan's threads outlive the scanner")
     }
 
-    /// How long a query that boarded now would take, given the present riders and the speed of late.
+    /// How long a query that boarded now would take, given the present riders and the speed of the last turn.
+    ///
+    /// Only scanning renews that speed, so a caller must not refuse every query for it. It is zero at first, and always
+    /// with no threads.
     pub fn expected_turn(&self) -> Duration {
         let schedule = self.shared.schedule.lock();
-        Duration::from_secs_f64(schedule.seconds_a_query * (schedule.riding.len() + 1).max(SMALLEST_BATCH) as f64)
+        schedule.pace.turn(schedule.riders.len() + 1)
     }
 
-    /// With more riders than this, the scan answers no more queries a second.
+    /// With more riders than this, the scan answers hardly more queries a second.
     pub fn largest_batch(&self) -> usize {
         LARGEST_BATCH
     }
 
+    /// The work done since the scanner was made.
     pub fn totals(&self) -> Totals {
         self.shared.schedule.lock().totals
     }
@@ -118,63 +121,54 @@ impl<P: Scannable> Shared<P> {
     fn work(&self) {
         // Messages are short work and others wait on them, so they go first.
         _ = rustix::process::nice(10);
-        let mut scratch = Scratch::default();
+        let (units, mut scratch) = (self.shape.units(), Vec::new());
         let mut schedule = self.schedule.lock();
         while !schedule.stopped {
-            let Some((unit, batch)) = schedule.next(self.shape) else {
+            let Some((number, batch)) = schedule.start_unit(units) else {
                 self.work.wait(&mut schedule);
                 continue;
             };
-            drop(schedule);
-            let started = Instant::now();
-            let bytes = self.shape.scan(unit, &batch, &mut scratch) as u64;
-            schedule = self.schedule.lock();
+            let (started, size) = (Instant::now(), batch.len());
+            let scan = || self.shape.scan(number % units, &{ batch }, &mut scratch);
+            let bytes = MutexGuard::unlocked(&mut schedule, scan) as u64;
+            let took = started.elapsed();
             schedule.totals.bytes_read += bytes;
-            schedule.totals.multiply_adds += bytes * batch.len() as u64;
-            schedule.totals.busy += started.elapsed();
-            schedule.finish(self.shape, &batch);
+            schedule.totals.multiply_adds += bytes * size as u64;
+            schedule.totals.busy += took;
+            schedule.pace.learn(number % units, size, took);
+            let done = schedule.finish_unit(number, units);
+            MutexGuard::unlocked(&mut schedule, || done.into_iter().for_each(Rider::leave));
         }
     }
 }
 
-impl<P: Scannable> Schedule<P> {
-    fn next(&mut self, shape: Shape) -> Option<(usize, Vec<Arc<Job<P>>>)> {
-        self.riding.retain(|passenger| !passenger.reply.is_closed());
-
-        // Snapshots differ in length. A turn is as long as the longest, so each passenger meets each of its units once.
-        let turn = self.riding.iter().filter(|p| p.to_start > 0).map(|passenger| passenger.job.units(shape)).max()?;
-        let unit = if self.next_unit < turn { self.next_unit } else { 0 };
-        let mut batch = Vec::new();
-        for passenger in self.riding.iter_mut().filter(|p| p.to_start > 0 && unit < p.job.units(shape)) {
-            passenger.to_start -= 1;
-            batch.push(passenger.job.clone());
-        }
-        self.next_unit = unit + 1;
-        Some((unit, batch))
+impl<P> Schedule<P> {
+    /// The next unit's number and batch, if anyone needs it.
+    fn start_unit(&mut self, units: usize) -> Option<(usize, Vec<Arc<Job<P>>>)> {
+        self.riders.retain(|rider| !rider.reply.is_closed());
+        let number = self.started;
+        let riding = self.riders.iter().filter(|rider| rider.is_in(number, units));
+        let batch: Vec<_> = riding.map(|rider| rider.job.clone()).collect();
+        self.started += usize::from(!batch.is_empty());
+        (!batch.is_empty()).then_some((number, batch))
     }
 
-    fn finish(&mut self, shape: Shape, batch: &[Arc<Job<P>>]) {
-        // Both lists are in the order of boarding, but jobs that were dropped since have left ours.
-        let mut rest = batch;
-        let done = self.riding.extract_if(.., |passenger| {
-            if let Some(at) = rest.iter().position(|job| Arc::ptr_eq(job, &passenger.job)) {
-                rest = &rest[at + 1..];
-                passenger.to_finish -= 1;
-                passenger.company += batch.len();
-            }
-            passenger.to_finish == 0
+    /// Returns the riders whose last unit this was.
+    fn finish_unit(&mut self, number: usize, units: usize) -> Vec<Rider<P>> {
+        let finished = self.riders.extract_if(.., |rider| {
+            rider.unfinished -= usize::from(rider.is_in(number, units));
+            rider.unfinished == 0
         });
-        for passenger in done {
-            let batch = passenger.answers_seen(shape).max(SMALLEST_BATCH as f64);
-            self.seconds_a_query += (passenger.since.elapsed().as_secs_f64() / batch - self.seconds_a_query) / 8.0;
-            _ = passenger.reply.send(std::mem::take(&mut *passenger.job.answer.lock()));
-        }
+        finished.collect()
     }
 }
 
-impl<P: Scannable> Passenger<P> {
-    /// The work that the scan has done during its ride, in whole answers.
-    fn answers_seen(&self, shape: Shape) -> f64 {
-        self.company as f64 / self.job.units(shape) as f64
+impl<P> Rider<P> {
+    fn is_in(&self, number: usize, units: usize) -> bool {
+        (self.boarded_at..self.boarded_at + units).contains(&number)
+    }
+
+    fn leave(self) {
+        _ = self.reply.send(std::mem::take(&mut *self.job.answer.lock()));
     }
 }

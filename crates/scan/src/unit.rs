@@ -1,17 +1,22 @@
-//! The step of a scan: one block of stripes, one lane and one band of columns, for a batch of queries.
+//! The step of a scan: one band of one lane's columns, over all stripes, for a batch of queries.
+//!
+//! No other unit has those columns, so each part of an answer is written once, when it is finished.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use lanternfold_field::multiply_add;
+use lanternfold_field::{multiply_add, multiply_add_picked};
 use parking_lot::Mutex;
 
 use crate::view::{BLOCK, Block};
 use crate::{Scannable, View};
 
-/// Columns in a band. Units must be many, for threads to share them out evenly, and each must be long enough to
-/// repay the gathering of its coefficients.
-const BAND: usize = 5632;
+/// A query leaves when the last of its units ends, so a unit must be a small part of each thread's turn.
+const UNITS_A_THREAD: usize = 14;
+/// Narrower bands waste memory's bandwidth, and wider ones gain nothing.
+const BANDS: Range<usize> = 1024..5632;
+/// The kernels work on this many columns at once.
+const BAND_STEP: usize = 256;
 
 /// One query on its way through the scan.
 pub(crate) struct Job<P> {
@@ -21,119 +26,123 @@ pub(crate) struct Job<P> {
     pub answer: Mutex<Vec<u8>>,
 }
 
-/// The shape of every piece and answer.
-#[derive(Clone, Copy)]
-pub(crate) struct Shape {
-    pub lanes: usize,
-    pub answer_bytes: usize,
-}
-
-/// Consecutive rows that take consecutive coefficients of a query, or with `None` zeros.
-#[derive(Clone)]
-struct Run {
-    first: Option<usize>,
-    rows: usize,
-}
-
-/// A thread's buffers, kept from one unit to the next.
-#[derive(Default)]
-pub(crate) struct Scratch {
-    coefficients: Vec<u8>,
-    sums: Vec<u8>,
-}
-
-impl<P: Scannable> Job<P> {
+impl<P> Job<P> {
     pub fn new(shape: Shape, view: Arc<View<P>>, mut coefficients: Vec<Vec<u8>>) -> Self {
         coefficients.resize(shape.lanes, Vec::new());
-        coefficients.iter_mut().for_each(|lane| lane.resize(view.blocks.len() * BLOCK, 0));
+        coefficients.iter_mut().for_each(|lane| lane.resize(view.stripes(), 0));
         Self { view, coefficients, answer: Mutex::new(vec![0; shape.lanes * shape.answer_bytes]) }
     }
+}
 
-    /// The job takes part in the units below this number.
-    pub fn units(&self, shape: Shape) -> usize {
-        self.view.blocks.len() * shape.lanes * shape.bands()
-    }
+/// The shape of every piece and answer, and how a turn is cut into units.
+#[derive(Clone, Copy)]
+pub(crate) struct Shape {
+    lanes: usize,
+    answer_bytes: usize,
+    band: usize,
 }
 
 impl Shape {
-    fn bands(self) -> usize {
-        self.answer_bytes.div_ceil(BAND)
+    pub fn new(lanes: usize, answer_bytes: usize, threads: usize) -> Self {
+        let widest = (lanes * answer_bytes / (UNITS_A_THREAD * threads.max(1))).clamp(BANDS.start, BANDS.end);
+        let band = answer_bytes.div_ceil(answer_bytes.div_ceil(widest)).next_multiple_of(BAND_STEP);
+        Self { lanes, answer_bytes, band }
     }
 
-    /// Adds one unit's part to the answer of every job. Returns the bytes of the shard that it read.
-    pub fn scan<P: Scannable>(self, unit: usize, batch: &[Arc<Job<P>>], scratch: &mut Scratch) -> usize {
-        let (block, lane) = (unit / self.bands() / self.lanes, unit / self.bands() % self.lanes);
-        let start = unit % self.bands() * BAND;
-        let mut versions: Vec<&Block<P>> = Vec::new();
-        let version_of: Vec<usize> =
-            batch.iter().map(|job| position_or_push(&mut versions, &job.view.blocks[block])).collect();
-        let (rows, picks) = self.rows(&versions, lane, start..start + BAND);
-        let Some(width) = rows.iter().map(|row| row.len()).max() else { return 0 };
+    pub fn units(self) -> usize {
+        self.lanes * self.bands()
+    }
 
-        scratch.coefficients.clear();
-        for (job, &version) in batch.iter().zip(&version_of) {
-            let own = &job.coefficients[lane][block * BLOCK..][..BLOCK];
-            for run in &picks[version] {
-                match run.first {
-                    Some(first) => scratch.coefficients.extend_from_slice(&own[first..][..run.rows]),
-                    None => scratch.coefficients.resize(scratch.coefficients.len() + run.rows, 0),
-                }
-            }
-        }
-        scratch.sums.clear();
-        scratch.sums.resize(batch.len() * width + 63, 0);
-        let aligned = scratch.sums.as_ptr().align_offset(64);
-        let mut sums: Vec<&mut [u8]> = scratch.sums[aligned..].chunks_exact_mut(width).take(batch.len()).collect();
-        multiply_add(&scratch.coefficients, &rows, &mut sums);
+    fn bands(self) -> usize {
+        self.answer_bytes.div_ceil(self.band)
+    }
+
+    /// Writes one unit's part of the answer of every job. Returns the bytes of the shard that it read.
+    pub fn scan<P: Scannable>(self, unit: usize, batch: &[Arc<Job<P>>], scratch: &mut Vec<u8>) -> usize {
+        let (lane, start) = (unit / self.bands(), unit % self.bands() * self.band);
+        let columns = start..self.answer_bytes.min(start + self.band);
+        let rows = Rows::of(batch, |piece| self.row(piece, lane, columns.clone()));
+        let all = || rows.common.iter().chain(&rows.disputed).map(|row| row.len());
+        let Some(width) = all().max() else { return 0 };
+
+        scratch.clear();
+        scratch.resize(batch.len() * width + 63, 0);
+        let line = scratch.as_ptr().align_offset(64);
+        let mut sums: Vec<&mut [u8]> = scratch[line..].chunks_exact_mut(width).take(batch.len()).collect();
+        let lists: Vec<&[u8]> = batch.iter().map(|job| &job.coefficients[lane][..]).collect();
+        multiply_add_picked(&lists, &rows.common_stripes, &rows.common, &mut sums);
+        multiply_add(&rows.disputed_coefficients(batch, lane), &rows.disputed, &mut sums);
 
         for (job, sum) in batch.iter().zip(sums) {
-            job.answer.lock()[lane * self.answer_bytes + start..]
-                .iter_mut()
-                .zip(&*sum)
-                .for_each(|(total, part)| *total ^= part);
+            job.answer.lock()[lane * self.answer_bytes + start..][..width].copy_from_slice(sum);
         }
-        rows.iter().map(|row| row.len()).sum()
+        all().sum()
     }
 
-    /// The rows in these columns of every distinct piece, and for each version of the block which of a query's
-    /// coefficients go with them. A piece that the version does not have gets zeros.
-    fn rows<'a, P: Scannable>(
-        self,
-        versions: &[&'a Block<P>],
-        lane: usize,
-        columns: Range<usize>,
-    ) -> (Vec<&'a [u8]>, Vec<Vec<Run>>) {
-        let mut rows = Vec::with_capacity(BLOCK);
-        let mut picks: Vec<Vec<Run>> = vec![Vec::new(); versions.len()];
-        let mut distinct: Vec<&P> = Vec::new();
-        for stripe in 0..BLOCK {
-            distinct.clear();
-            for piece in versions.iter().filter_map(|version| version[stripe].as_deref()) {
-                position_or_push(&mut distinct, piece);
-            }
-            for &piece in &distinct {
-                let (lanes, width) = (piece.lanes(), piece.lanes().len() / self.lanes);
-                if width <= columns.start {
-                    continue;
-                }
-                rows.push(&lanes[lane * width..][columns.start..columns.end.min(width)]);
-                for (version, picks) in versions.iter().zip(&mut picks) {
-                    let sees = version[stripe].as_deref().is_some_and(|own| std::ptr::eq(own, piece));
-                    let first = sees.then_some(stripe);
-                    match picks.last_mut() {
-                        Some(run) if run.first.map(|first| first + run.rows) == first => run.rows += 1,
-                        _ => picks.push(Run { first, rows: 1 }),
-                    }
-                }
-            }
-        }
-        (rows, picks)
+    /// What a piece has in these columns of a lane, if anything.
+    fn row<P: Scannable>(self, piece: &P, lane: usize, columns: Range<usize>) -> Option<&[u8]> {
+        let lanes = piece.lanes();
+        let width = lanes.len() / self.lanes;
+        (width > columns.start).then(|| &lanes[lane * width..][columns.start..columns.end.min(width)])
     }
 }
 
-fn position_or_push<'a, T>(known: &mut Vec<&'a T>, item: &'a T) -> usize {
-    known.iter().position(|&other| std::ptr::eq(other, item)).unwrap_or_else(|| {
-        known.push(item);
-        known.len() - 1
-    })
+/// A unit's rows, from every piece that any query of the batch sees.
+struct Rows<'a, P> {
+    /// Those that all see, which is nearly all. The kernel takes their coefficients straight from the queries.
+    common: Vec<&'a [u8]>,
+    common_stripes: Vec<u32>,
+    /// Those of the stripes in which the batch's snapshots differ.
+    disputed: Vec<&'a [u8]>,
+    disputed_pieces: Vec<(usize, &'a Arc<P>)>,
+}
+
+impl<'a, P> Rows<'a, P> {
+    fn of(batch: &'a [Arc<Job<P>>], row: impl Fn(&'a P) -> Option<&'a [u8]>) -> Self {
+        let mut views: Vec<&View<P>> = batch.iter().map(|job| &*job.view).collect();
+        keep_distinct(&mut views, |&view| std::ptr::from_ref(view).addr());
+        let stripes = views.iter().map(|view| view.stripes()).max().unwrap_or(0);
+        let (common, common_stripes) = (Vec::with_capacity(stripes), Vec::with_capacity(stripes));
+        let mut rows = Self { common, common_stripes, disputed: Vec::new(), disputed_pieces: Vec::new() };
+
+        for block in 0..stripes.div_ceil(BLOCK) {
+            let mut versions: Vec<Option<&Arc<Block<P>>>> = views.iter().map(|view| view.blocks.get(block)).collect();
+            keep_distinct(&mut versions, |&version| address(version));
+            for stripe in block * BLOCK..stripes.min((block + 1) * BLOCK) {
+                let mut pieces = versions.iter().map(|&version| version?[stripe % BLOCK].as_ref());
+                let first = pieces.next().flatten();
+                if pieces.clone().all(|piece| address(piece) == address(first)) {
+                    if let Some(row) = first.and_then(|piece| row(piece)) {
+                        rows.common.push(row);
+                        rows.common_stripes.push(stripe as u32);
+                    }
+                    continue;
+                }
+                let mut pieces: Vec<&Arc<P>> = pieces.flatten().chain(first).collect();
+                keep_distinct(&mut pieces, |&piece| address(Some(piece)));
+                for (piece, row) in pieces.into_iter().filter_map(|piece| Some((piece, row(piece)?))) {
+                    rows.disputed.push(row);
+                    rows.disputed_pieces.push((stripe, piece));
+                }
+            }
+        }
+        rows
+    }
+
+    /// For each job and disputed row: its coefficient, or zero if its snapshot does not have that piece.
+    fn disputed_coefficients(&self, batch: &[Arc<Job<P>>], lane: usize) -> Vec<u8> {
+        let of = |job: &Job<P>, &(stripe, piece): &(usize, &Arc<P>)| {
+            if address(job.view.get(stripe)) == address(Some(piece)) { job.coefficients[lane][stripe] } else { 0 }
+        };
+        batch.iter().flat_map(|job| self.disputed_pieces.iter().map(move |row| of(job, row))).collect()
+    }
+}
+
+fn address<T>(shared: Option<&Arc<T>>) -> usize {
+    shared.map_or(0, |shared| Arc::as_ptr(shared).addr())
+}
+
+fn keep_distinct<T>(items: &mut Vec<T>, address: impl Fn(&T) -> usize) {
+    items.sort_unstable_by_key(&address);
+    items.dedup_by_key(|item| address(item));
 }

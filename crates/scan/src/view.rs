@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-/// Stripes in a block: the part of a view that a commit copies, and that the scan takes at once.
+/// Stripes in a block: the part of a view that a commit copies.
 pub(crate) const BLOCK: usize = 1024;
 
 pub(crate) type Block<P> = [Option<Arc<P>>; BLOCK];

@@ -83,7 +83,7 @@ impl Question {
 async fn queries_pinned_to_different_snapshots_share_a_pass_on_any_number_of_threads() {
     // Many short pieces cross blocks, and a few long ones cross bands.
     for (seed, (lanes, answer_bytes, stripes)) in
-        (0..).zip([(3, 320, 900), (7, 64, 300), (3, 25_024, 30), (1, 12_032, 600)])
+        (0..).zip([(3, 320, 900), (7, 64, 300), (3, 25_024, 30), (1, 12_032, 600), (6, 2112, 2500)])
     {
         let mut shard = Shard::new(seed, lanes, answer_bytes, stripes);
         let questions = shard.questions(40);

@@ -3,8 +3,11 @@
 mod planes;
 mod row;
 mod tiled;
+mod transpose;
 
+use crate::planes::{pay, product};
 use crate::{Kernel, KernelError, coefficients::Coefficients};
+use planes::Gfni;
 
 pub fn is_supported() -> bool {
     is_x86_feature_detected!("gfni")
@@ -15,17 +18,8 @@ pub fn is_supported() -> bool {
 
 pub fn multiply_add(coefficients: Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
     assert!(is_supported(), "{}", KernelError::Unsupported(Kernel::Gfni));
-    let large = crate::planes::pay(inputs.len(), outputs.len(), outputs[0].len());
-    let product = if large {
-        match crate::planes::KNOBS.get(5) {
-            64 => crate::planes::product::<planes::Gfni<8, 2>>,
-            48 => crate::planes::product::<planes::Gfni<6, 2>>,
-            80 => crate::planes::product::<planes::Gfni<10, 2>>,
-            _ => crate::planes::product::<planes::Gfni<12, 2>>,
-        }
-    } else {
-        tiled::product
-    };
+    let large = pay::<Gfni>(inputs.len(), outputs.len(), outputs[0].len());
+    let product = if large { product::<Gfni> } else { tiled::product };
     // SAFETY: the processor has every feature that either product enables.
     unsafe { product(coefficients, inputs, outputs) }
 }

@@ -1,6 +1,6 @@
-//! Registers to and from rows of any length and alignment. Both products reach their rows only through these.
+//! Registers to and from rows of any length and alignment.
 
-use std::{arch::x86_64::*, ops::Range};
+use std::arch::x86_64::*;
 
 /// The `N` registers of `row` that start at `at`, padded with zeros.
 #[inline]
@@ -37,24 +37,6 @@ pub fn add<const N: usize>(row: &mut [u8], at: usize, vectors: [__m512i; N]) {
         // SAFETY: the mask leaves out every byte beyond the row.
         unsafe { _mm512_mask_storeu_epi8(start, mask, _mm512_xor_si512(vector, _mm512_maskz_loadu_epi8(mask, start))) }
     }
-}
-
-/// The rows and column to prefetch in order to be ready for column `at` of `block`. Past the end of `columns` that is
-/// the next block, and after the last block the first one's next columns. A scan reads dozens of short rows at once,
-/// which the processor's own prefetcher cannot follow.
-#[inline]
-pub fn upcoming<'a>(
-    inputs: &'a [&'a [u8]],
-    block: Range<usize>,
-    columns: Range<usize>,
-    at: usize,
-) -> (&'a [&'a [u8]], usize) {
-    let (first, at) = match at.checked_sub(columns.end) {
-        None => (block.start, at),
-        Some(beyond) if block.end < inputs.len() => (block.end, columns.start + beyond),
-        Some(_) => (0, at),
-    };
-    (&inputs[first..inputs.len().min(first + block.len())], at)
 }
 
 /// Starts `N` cache lines of `row` on their way from memory to the L2 cache.

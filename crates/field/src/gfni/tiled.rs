@@ -3,8 +3,8 @@
 
 use std::arch::x86_64::*;
 
-use super::row::{add, load, prefetch, upcoming, xor3};
-use crate::coefficients::Coefficients;
+use super::row::{add, load, prefetch, xor3};
+use crate::{coefficients::Coefficients, planes::upcoming};
 
 /// Registers side by side in a tile.
 const VECTORS: usize = 4;
@@ -33,10 +33,10 @@ pub fn product(coefficients: Coefficients, inputs: &[&[u8]], outputs: &mut [&mut
             }
         }
         for at in columns.clone().step_by(TILE) {
-            let (later_rows, later) = upcoming(inputs, first..first + BLOCK, columns.clone(), at + PREFETCH_BYTES);
-            let mut shares = later_rows.chunks(share);
+            let later = upcoming(inputs, first..first + BLOCK, columns.clone(), at + PREFETCH_BYTES);
+            let mut shares = later.rows.chunks(share);
             for (outputs, factors) in outputs.chunks_mut(GROUP).zip(factors.chunks(GROUP)) {
-                let ahead = (shares.next().unwrap_or_default(), later);
+                let ahead = (shares.next().unwrap_or_default(), later.at);
                 match outputs.len() {
                     1 => add_tile::<1>(factors, (block, at), outputs, ahead),
                     2 => add_tile::<2>(factors, (block, at), outputs, ahead),

@@ -9,8 +9,8 @@ use crate::{mul, pow};
 
 pub const PLANES: usize = 24;
 
-/// The eight planes that are cut from the inputs; the 24 are sums of these. Any basis gives right answers. This one
-/// came from a local search for a short [`TOUR`].
+/// The eight planes that are cut from the inputs; the 24 are sums of these. Any basis would give right answers. This
+/// one came from a local search for a short [`TOUR`]: 30 additions in all, and no more than two for any plane.
 pub const STORED: [u8; 8] = [85, 141, 95, 164, 24, 240, 13, 191];
 
 /// The planes, in an order in which each takes few additions to make.
@@ -22,8 +22,16 @@ pub struct Plane {
     pub weight: u8,
     /// Whether the plane is made by adding to the one before, rather than to zero.
     pub keeps: bool,
-    /// Bit `i` is set if `STORED[i]` is added.
+    /// Bit `i` is set if `STORED[i]` is added. One or two are.
     pub adds: u8,
+}
+
+impl Plane {
+    /// The stored planes that are added: two, or the same one twice if there is only one.
+    #[inline]
+    pub fn parts(&self) -> [usize; 2] {
+        [self.adds.trailing_zeros() as usize % 8, self.adds.ilog2() as usize]
+    }
 }
 
 /// A `for` loop that may run at compile time.
@@ -40,6 +48,7 @@ macro_rules! count {
 /// 3 generates the field's nonzero elements, so these powers of it generate those of the subfields.
 const OMEGA: u8 = pow(3, 85);
 const GF4: [u8; 4] = [0, 1, OMEGA, OMEGA ^ 1];
+/// In GF(16) and not in GF(4).
 const ZETA: u8 = pow(3, 17 * 3);
 
 /// The cubic whose coefficients are the four pairs of bits in `cubic`, at `x`.
@@ -141,6 +150,7 @@ mod tests {
             let added = (0..8).filter(|i| plane.adds >> i & 1 == 1);
             made = added.fold(made * u8::from(plane.keeps), |sum, i| sum ^ STORED[i]);
             assert_eq!(made, plane.mask);
+            assert!(matches!(plane.adds.count_ones(), 1 | 2));
         }
     }
 }

@@ -1,8 +1,8 @@
 //! The product for a large batch, as 24 matrix products over GF(2).
 //!
 //! The field's multiplier spends 64 products of single bits on a pair of bytes, where [24 are enough](identity). In one
-//! plane a byte holds one bit of each of 8 inputs, a byte of the sums holds one bit of each of 8 outputs, and the
-//! coefficients between them are a small bit matrix. So the work has three steps, and the middle one is nearly all:
+//! plane a byte holds one bit of each of several inputs, a byte of the sums holds one bit of each of 8 outputs, and the
+//! coefficients between them are a small bit matrix. So the work has three steps, and the middle one is most of it:
 //!
 //! 1. Inputs are cut into planes, once for the whole batch.
 //! 2. Each plane is multiplied by its matrices, and added to that plane's sums.
@@ -13,54 +13,35 @@
 
 pub mod identity;
 
+use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
 use std::{cell::RefCell, ops::Range};
 
-use memmap2::MmapMut;
-
 use crate::coefficients::Coefficients;
-use identity::PLANES;
+use identity::{PLANES, TOUR};
 
-pub struct Knobs(pub [std::sync::atomic::AtomicUsize; 10]);
-impl Knobs {
-    #[inline]
-    pub fn get(&self, i: usize) -> usize {
-        self.0[i].load(std::sync::atomic::Ordering::Relaxed)
-    }
-}
-pub static KNOBS: Knobs = {
-    use std::sync::atomic::AtomicUsize as A;
-    Knobs([
-        A::new(750),
-        A::new(256),
-        A::new(1),
-        A::new(1),
-        A::new(9),
-        A::new(96),
-        A::new(0),
-        A::new(0),
-        A::new(0),
-        A::new(0),
-    ])
-};
-
+/// Columns in a tile.
+pub const TILE: usize = 128;
 /// Outputs whose sums share their bytes.
 pub const GROUP: usize = 8;
+const PREFETCH_COLUMNS: usize = 2 * TILE;
 
-/// The parts of the product that need particular instructions. The processor must have them.
+/// The parts of the product that need particular instructions. To call them, the processor must have those.
 ///
-/// Matrices and sums both start on a cache line, and go by plane and then by group.
+/// Matrices and sums both start on a cache line, and go by plane and then by group of outputs.
 pub trait Steps {
     /// Inputs in a block.
     const BLOCK: usize;
-    /// Columns in a tile.
-    const TILE: usize;
-    /// The size of one group's matrices for a block, in all planes.
+    /// The size of one group's matrices for a block, in one plane. A multiple of 8.
     const MATRIX_BYTES: usize;
+    /// How much of the L2 cache a band may fill, on a processor that has these instructions and no better.
+    const CACHE_BYTES: usize;
+    /// With fewer outputs, the plain product is quicker.
+    const FEWEST_OUTPUTS: usize;
 
     /// Fills `matrices` for the inputs of `block`. Where it is short, they are zero.
     unsafe fn prepare(coefficients: Coefficients, outputs: usize, block: Range<usize>, matrices: &mut [u8]);
 
-    /// Adds a tile to its sums, and meanwhile prefetches one `ahead`.
+    /// Adds a tile to its sums, and meanwhile prefetches the one `ahead`.
     unsafe fn add_tile(tile: Tile, ahead: Tile, matrices: &[u8], sums: &mut [u8]);
 
     /// Adds a tile's finished sums to the outputs at column `at`.
@@ -72,56 +53,46 @@ pub trait Steps {
 pub struct Tile<'a> {
     pub rows: &'a [&'a [u8]],
     pub at: usize,
-    /// Whether the block is full, and all its rows reach the tile's end.
+    /// If set, the block is full and all its rows reach the tile's end.
     pub whole: bool,
 }
 
 /// Whether a product is large enough to repay the first and last steps.
-pub fn pay(inputs: usize, outputs: usize, width: usize) -> bool {
-    inputs >= 80 && outputs >= KNOBS.get(4) && width >= 128
+pub fn pay<S: Steps>(inputs: usize, outputs: usize, width: usize) -> bool {
+    inputs >= 80 && outputs >= S::FEWEST_OUTPUTS && width >= 2 * TILE
 }
 
 /// # Safety
 ///
 /// The processor must have the instructions of `S`.
 pub unsafe fn product<S: Steps>(coefficients: Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
-    thread_local!(static ROOM: RefCell<[Option<MmapMut>; 2]> = const { RefCell::new([None, None]) });
+    // Kept so that a call costs no page faults.
+    thread_local!(static ROOM: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
+
     let (width, groups) = (outputs[0].len(), outputs.len().div_ceil(GROUP));
-    let (matrix_bytes, sums_a_tile) = (groups * S::MATRIX_BYTES, PLANES * groups * S::TILE);
-    let tiles = ((KNOBS.get(0) << 10).saturating_sub(matrix_bytes) / (sums_a_tile + S::TILE * S::BLOCK)).max(1);
-    let band = width.div_ceil(width.div_ceil(tiles * S::TILE)).next_multiple_of(S::TILE);
-    let distance = KNOBS.get(1) / 128 * S::TILE;
+    let (matrix_bytes, sums_a_tile) = (PLANES * groups * S::MATRIX_BYTES, PLANES * groups * TILE);
+    let tiles = (S::CACHE_BYTES.saturating_sub(matrix_bytes) / (sums_a_tile + S::BLOCK * TILE)).max(2);
+    let band = width.div_ceil(width.div_ceil(tiles * TILE)).next_multiple_of(TILE);
     ROOM.with_borrow_mut(|room| {
-        let room = room[KNOBS.get(3)].get_or_insert_with(|| {
-            let room = MmapMut::map_anon(4 << 20).unwrap();
-            if KNOBS.get(3) == 1 {
-                _ = room.advise(memmap2::Advice::HugePage);
-            }
-            room
-        });
-        let (matrices, sums) = room.split_at_mut(matrix_bytes);
-        let block = |first: usize| &inputs[first..inputs.len().min(first + S::BLOCK)];
+        room.resize(room.len().max(63 + matrix_bytes + band / TILE * sums_a_tile), 0);
+        let line = room.as_ptr().addr().wrapping_neg() % 64;
+        let (matrices, sums) = room[line..].split_at_mut(matrix_bytes);
         for start in (0..width).step_by(band) {
-            let columns = start..width.next_multiple_of(S::TILE).min(start + band);
-            let sums = &mut sums[..columns.len() / S::TILE * sums_a_tile];
+            let columns = start..width.next_multiple_of(TILE).min(start + band);
+            let sums = &mut sums[..columns.len() / TILE * sums_a_tile];
             sums.fill(0);
-            for first in (0..inputs.len()).step_by(S::BLOCK) {
-                let rows = block(first);
+            for (first, rows) in (0..).step_by(S::BLOCK).zip(inputs.chunks(S::BLOCK)) {
                 let shortest = rows.iter().map(|row| row.len()).min().filter(|_| rows.len() == S::BLOCK).unwrap_or(0);
                 // SAFETY: the caller vouches for the instructions.
                 unsafe { S::prepare(coefficients, outputs.len(), first..first + rows.len(), matrices) };
-                for (at, sums) in columns.clone().step_by(S::TILE).zip(sums.chunks_exact_mut(sums_a_tile)) {
-                    let (next, later) = match at + distance.min(columns.len()) {
-                        later if later < columns.end => (first, later),
-                        later if first + S::BLOCK < inputs.len() => (first + S::BLOCK, later - columns.len()),
-                        later => (0, later),
-                    };
-                    let ahead = Tile { rows: block(next), at: later, whole: false };
+                for (at, sums) in columns.clone().step_by(TILE).zip(sums.chunks_exact_mut(sums_a_tile)) {
+                    let tile = Tile { rows, at, whole: at + TILE <= shortest };
+                    let ahead = upcoming(inputs, first..first + S::BLOCK, columns.clone(), at + PREFETCH_COLUMNS);
                     // SAFETY: as above.
-                    unsafe { S::add_tile(Tile { rows, at, whole: at + S::TILE <= shortest }, ahead, matrices, sums) };
+                    unsafe { S::add_tile(tile, ahead, matrices, sums) };
                 }
             }
-            for (at, sums) in columns.step_by(S::TILE).zip(sums.chunks_exact(sums_a_tile)) {
+            for (at, sums) in columns.step_by(TILE).zip(sums.chunks_exact(sums_a_tile)) {
                 // SAFETY: as above.
                 unsafe { S::drain(sums, outputs, at) };
             }
@@ -129,8 +100,77 @@ pub unsafe fn product<S: Steps>(coefficients: Coefficients, inputs: &[&[u8]], ou
     });
 }
 
-/// Repeats `body` with `i` as a constant. A loop would index an array of registers, and move it to the stack.
+/// The tile that will be reached at column `at` of `block`. Past the end of `columns` that is in the next block, and
+/// past the last block in the next band, where the processor's own prefetcher cannot follow.
+#[inline]
+pub fn upcoming<'a>(inputs: &'a [&'a [u8]], block: Range<usize>, columns: Range<usize>, at: usize) -> Tile<'a> {
+    let (first, at) = match at.checked_sub(columns.end) {
+        None => (block.start, at),
+        Some(beyond) if block.end < inputs.len() => (block.end, columns.start + beyond),
+        Some(_) => (0, at),
+    };
+    Tile { rows: &inputs[first..inputs.len().min(first + block.len())], at, whole: false }
+}
+
+impl Tile<'_> {
+    /// Starts a 24th of the tile on its way from memory. A core has room for few misses, so they must be spread out.
+    #[inline(always)]
+    pub fn prefetch_share<S: Steps>(&self, plane: usize) {
+        let share = S::BLOCK.div_ceil(PLANES);
+        for row in self.rows.get(plane * share..).unwrap_or_default().iter().take(share) {
+            (0..TILE).step_by(64).for_each(|line| prefetch(row, self.at + line));
+        }
+    }
+}
+
+/// Starts a cache line on its way to the L2 cache. It need not lie inside `row`.
+#[inline(always)]
+pub fn prefetch(row: &[u8], at: usize) {
+    // SAFETY: every x86-64 processor has this instruction, and it cannot fault.
+    unsafe { _mm_prefetch::<_MM_HINT_T1>(row.as_ptr().wrapping_add(at).cast()) }
+}
+
+/// Repeats `body` with `i` as a constant. A loop would index an array of registers, and so move it to the stack.
 macro_rules! each {
+    ($i:ident < 4 $body:block) => { each!($i in [0 1 2 3] $body) };
+    ($i:ident < 8 $body:block) => { each!($i in [0 1 2 3 4 5 6 7] $body) };
+    ($i:ident < 24 $body:block) => { each!($i in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23] $body) };
     ($i:ident in [$($n:literal)*] $body:block) => { $({ const $i: usize = $n; $body })* };
 }
 pub(crate) use each;
+
+/// `sum` plus those of `terms` whose bit is set in `which`.
+#[inline(always)]
+pub fn add_some<V: Copy>(mut sum: V, terms: [V; 8], which: u8, xor: impl Fn(V, V) -> V) -> V {
+    each!(I < 8 {
+        if which >> I & 1 == 1 {
+            sum = xor(sum, terms[I]);
+        }
+    });
+    sum
+}
+
+/// Makes all 24 planes from the stored ones, and hands each to `take` with its number.
+#[inline(always)]
+pub fn tour<V: Copy>(stored: [V; 8], zero: V, xor: impl Fn(V, V) -> V, mut take: impl FnMut(usize, V)) {
+    let mut plane = zero;
+    each!(P < 24 {
+        plane = add_some(if TOUR[P].keeps { plane } else { zero }, stored, TOUR[P].adds, &xor);
+        take(P, plane);
+    });
+}
+
+/// The eight bits of the field's sums, from their 24 planes.
+#[inline(always)]
+pub fn weigh<V: Copy>(plane: impl Fn(usize) -> V, zero: V, xor: impl Fn(V, V) -> V) -> [V; 8] {
+    let mut bits = [zero; 8];
+    each!(P < 24 {
+        let plane = plane(P);
+        each!(B < 8 {
+            if TOUR[P].weight >> B & 1 == 1 {
+                bits[B] = xor(bits[B], plane);
+            }
+        });
+    });
+    bits
+}

@@ -1,9 +1,9 @@
-//! The matrix product for processors with no field multiplier: `c·x = c·(x & 0x0f) + c·(x & 0xf0)`, and each half is
-//! a 16-entry table that one shuffle looks up. The tables are computed, never fetched by a coefficient's value.
+//! The plain product, for small batches and few inputs: `c·x = c·(x & 0x0f) + c·(x & 0xf0)`, and each half is a table.
 
 use std::arch::x86_64::*;
 
-use crate::{Kernel, KernelError, coefficients::Coefficients, mul};
+use super::row::{add, load};
+use crate::{coefficients::Coefficients, mul};
 
 /// Registers side by side in a tile: one output's sums fill half of the sixteen.
 const VECTORS: usize = 8;
@@ -13,18 +13,8 @@ const BLOCK: usize = 16;
 
 type Row = [__m256i; VECTORS];
 
-pub fn is_supported() -> bool {
-    is_x86_feature_detected!("avx2")
-}
-
-pub fn multiply_add(coefficients: Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
-    assert!(is_supported(), "{}", KernelError::Unsupported(Kernel::Avx2));
-    // SAFETY: the processor has AVX2.
-    unsafe { product(coefficients, inputs, outputs) }
-}
-
 #[target_feature(enable = "avx2")]
-fn product(coefficients: Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
+pub fn product(coefficients: Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
     let mut tables = vec![[_mm_setzero_si128(); 2]; outputs.len() * inputs.len().min(BLOCK)];
     let mut nibbles = [[[_mm256_setzero_si256(); VECTORS]; 2]; BLOCK];
     let share = BLOCK.div_ceil(outputs.len());
@@ -41,7 +31,7 @@ fn product(coefficients: Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8
             let mut shares = block.chunks(share);
             for (output, tables) in outputs.iter_mut().zip(tables.chunks_exact(block.len())) {
                 let ahead = shares.next().unwrap_or_default();
-                add(&mut output[at..], look_up(tables, &nibbles, ahead, at + 2 * TILE));
+                add(output, at, look_up(tables, &nibbles, ahead, at + 2 * TILE));
             }
         }
     }
@@ -101,32 +91,4 @@ fn nibble_tables(coefficient: u8) -> [__m128i; 2] {
         bits = _mm256_add_epi8(bits, bits);
     }
     [_mm256_castsi256_si128(tables), _mm256_extracti128_si256::<1>(tables)]
-}
-
-/// The tile of `row` that starts at `at`, padded with zeros.
-#[inline]
-#[target_feature(enable = "avx2")]
-fn load(row: &[u8], at: usize) -> Row {
-    let rest = row.get(at..).unwrap_or_default();
-    let bytes: [u8; TILE] = rest.first_chunk().copied().unwrap_or_else(|| {
-        let mut padded = [0; TILE];
-        padded[..rest.len()].copy_from_slice(rest);
-        padded
-    });
-    // SAFETY: both types are one tile of plain bytes.
-    unsafe { std::mem::transmute(bytes) }
-}
-
-/// Adds as much of a tile as fits to the start of `row`.
-#[inline]
-#[target_feature(enable = "avx2")]
-fn add(row: &mut [u8], tile: Row) {
-    // SAFETY: both types are one tile of plain bytes.
-    let bytes: [u8; TILE] = unsafe { std::mem::transmute(tile) };
-    let xor = |row: &mut [u8], bytes: &[u8]| row.iter_mut().zip(bytes).for_each(|(sum, byte)| *sum ^= byte);
-    // The same work twice, so that a whole tile is unrolled.
-    match row.first_chunk_mut::<TILE>() {
-        Some(whole) => xor(whole, &bytes),
-        None => xor(row, &bytes),
-    }
 }

@@ -1,0 +1,22 @@
+//! The matrix product for processors with no field multiplier, by lookups in 16-entry tables that sit in registers.
+//! The tables are computed, never fetched by a coefficient's value.
+
+mod planes;
+mod row;
+mod tiled;
+
+use crate::planes::{pay, product};
+use crate::{Kernel, KernelError, coefficients::Coefficients};
+use planes::Avx2;
+
+pub fn is_supported() -> bool {
+    is_x86_feature_detected!("avx2")
+}
+
+pub fn multiply_add(coefficients: Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
+    assert!(is_supported(), "{}", KernelError::Unsupported(Kernel::Avx2));
+    let large = pay::<Avx2>(inputs.len(), outputs.len(), outputs[0].len());
+    let product = if large { product::<Avx2> } else { tiled::product };
+    // SAFETY: the processor has AVX2.
+    unsafe { product(coefficients, inputs, outputs) }
+}
