@@ -25,7 +25,7 @@ use lanternfold_trust::PublicKey;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use crate::admission::{Admission, LONGEST_WAIT};
+use crate::admission::{Admission, LONGEST_SECOND_WAIT, LONGEST_WAIT};
 use crate::cache::Cache;
 use crate::pins::Pins;
 use crate::surveys::Surveys;
@@ -77,14 +77,15 @@ impl Relay {
         }
     }
 
-    async fn retrieve(&self, Retrieve { head, sealed }: Retrieve) -> Result<Vec<Fold>, Refusal> {
+    async fn retrieve(&self, Retrieve { head, sealed, second_try }: Retrieve) -> Result<Vec<Fold>, Refusal> {
         let fleet = self.membership.fleet();
         let scheme = fleet.roster.scheme;
         if sealed.len() != scheme.servers {
             return Err(Refusal::Invalid(format!("a retrieval has {} queries, one for each share", scheme.servers)));
         }
         self.retrievals.fetch_add(1, Relaxed);
-        let slices = self.gather(&fleet, head, &sealed, LONGEST_WAIT).await?;
+        let patience = if second_try { LONGEST_SECOND_WAIT } else { LONGEST_WAIT };
+        let slices = self.gather(&fleet, head, &sealed, patience).await?;
         Ok(slices.iter().map(|(sums, _)| sums.fold(&scheme).expect("enough sums were gathered")).collect())
     }
 

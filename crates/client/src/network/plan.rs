@@ -81,8 +81,6 @@ impl Plan {
             return Next::GiveUp(outage);
         }
 
-        let is_busy =
-            |attempt: &&Progress| attempt.is_full() || (attempt.stage == Stage::Working && attempt.is_heard());
         let is_tried = |relay: &Arc<Peer>| attempts().any(|attempt| attempt.is_through(relay));
         let untried = relays.in_order(fleet, self.turn).into_iter().find(|relay| !is_tried(relay));
         let may_be_overloaded = |attempt: &&Progress| {
@@ -91,7 +89,9 @@ impl Plan {
         };
         let overloaded = || attempts().filter(may_be_overloaded);
         match untried.filter(|_| attempts().count() < MOST_RELAYS) {
-            Some(relay) if overloaded().filter(is_busy).count() < MOST_BUSY_RELAYS => Next::Try(Route::Relay(relay)),
+            Some(relay) if overloaded().filter(|attempt| attempt.is_busy()).count() < MOST_BUSY_RELAYS => {
+                Next::Try(Route::Relay(relay))
+            }
             _ if overloaded().next().is_none() => Next::Try(Route::Direct),
             _ if !self.knows_roster && overloaded().all(|attempt| attempt.is_full() || attempt.is_late(LATE)) => {
                 Next::CheckRoster
@@ -142,6 +142,11 @@ impl Progress {
     /// Its relay turned it away as an overloaded one would.
     pub fn is_full(&self) -> bool {
         matches!(self.refusal(), Some(Refusal::Busy | Refusal::Throttled | Refusal::Behind))
+    }
+
+    /// Its relay was full, or is at work on it.
+    pub fn is_busy(&self) -> bool {
+        self.is_full() || (self.stage == Stage::Working && self.is_heard())
     }
 
     pub fn is_heard(&self) -> bool {

@@ -123,6 +123,11 @@ impl Attempt<'_> {
         Ok(())
     }
 
+    /// Whether a relay that may be merely overloaded has had the operation before.
+    pub fn is_a_second_try(&self) -> bool {
+        self.race.plan.lock().attempts[..self.number].iter().any(Progress::is_busy)
+    }
+
     pub fn note_served(&self) {
         self.route.relay().inspect(|relay| self.race.half.relays.note_served(relay, self.elapsed()));
     }

@@ -51,7 +51,7 @@ impl NetworkHalf {
         let order = Order { head, index, keys: SealingKeys::of(fleet.clone()) };
         let Sealed { attempt: number, sets } = sealer.seal(order).await?;
 
-        let answered = try_join_all(sets.into_iter().map(|set| self.query(&attempt.route, &fleet, head, set))).await?;
+        let answered = try_join_all(sets.into_iter().map(|set| self.query(&attempt, &fleet, head, set))).await?;
         attempt.note_served();
         Ok((number, answered))
     }

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use super::NetworkHalf;
+use super::race::Attempt;
 use crate::handover::Replies;
 
 /// The longest wait for spare answers, so that a retrieval that just met its deadline still ends within 5 s.
@@ -45,14 +46,14 @@ impl NetworkHalf {
     /// Sends one sealed query for each share.
     pub(super) async fn query(
         &self,
-        route: &Route,
+        attempt: &Attempt<'_>,
         fleet: &Arc<Fleet>,
         head: Head,
         sealed: Vec<Bytes>,
     ) -> Result<Answered, Refusal> {
         let scheme = fleet.roster.scheme;
-        if let Route::Relay(relay) = route {
-            let Folds(folds) = relay.call(Retrieve { head, sealed }).await?;
+        if let Route::Relay(relay) = &attempt.route {
+            let Folds(folds) = relay.call(Retrieve { head, sealed, second_try: attempt.is_a_second_try() }).await?;
             let is_sound = folds.len() == scheme.slices && folds.iter().all(|fold| is_well_formed(&scheme, fold));
             return if is_sound { Ok(Answered::ByRelay(folds)) } else { Err(Refusal::Malformed) };
         }
