@@ -136,7 +136,7 @@ def check_name(ops, one_cell):
             yield "one name's operations are linearizable", read
 
 
-def check_progress(ops, outages, slices, replicas, figures):
+def check_progress(ops, outages, slices, replicas, librarians, figures):
     def down(nodes):
         counts = Counter(i // 40 for role, i in nodes if role == "servers")
         return [counts[cell] for cell in range(slices * replicas)]
@@ -167,19 +167,21 @@ def check_progress(ops, outages, slices, replicas, figures):
             if op["outcome"] == "ok" and max(down(surely)) > 6:
                 yield "4: acknowledged only with 34 servers", op
             figures["writes acknowledged with 6 down"] += op["outcome"] == "ok" and max(down(surely)) == 6
-            able = max(down(may)) <= 6 and all(role in ("servers", "relays") for role, _ in may)
-            figures["writes that failed with a librarian and 34 up"] += able and not answered
-            if able and not answered and replicas > 2 and op["outcome"] != "closed":
-                yield "writes reach the replicas with 34 up in each", op
+            able = max(down(may)) <= 6 and any(("librarians", i) not in may for i in range(librarians))
+            if ("load", 0) in may and op["outcome"] in ("refused", "unknown_outcome"):
+                figures["writes that failed in overload"] += 1
+            elif able and not answered and op["outcome"] != "closed":
+                yield "writes complete with a librarian and 34 up in each cell", op
         elif hopeless(surely):
             figures["reads refused with 7 or more down"] += not answered
             figures["their longest wait, s"] = max(figures["their longest wait, s"], round(wait, 1))
             # Until the loss is noticed, narrower sums may still decode.
-            if answered and hopeless(outages.surely(op | {"start": op["start"] - 2})):
+            noticed = hopeless(outages.surely(op | {"start": op["start"] - 2}))
+            if (answered and noticed) or op["outcome"] == "verification":
                 yield "3: refused with more than 6 down", op
         elif answered:
             figures["reads completed with 6 down"] += max(down(surely)) >= 6
-        elif ("load", 0) in may:
+        elif ("load", 0) in may and op["outcome"] == "refused":
             figures["reads refused in overload"] += 1
         elif op["outcome"] != "closed" and readable(may):
             yield "3: completes with up to 6 down", op
@@ -221,7 +223,8 @@ def check(lines, slack=0):
     broken = list(check_snapshots(ops))
     for same in grouped(ops, "name"):
         broken += check_name(same, replicas == 1)
-    broken += check_progress(ops, Outages([line for line in lines if "fault" in line], slack), slices, replicas, figures)
+    outages = Outages([line for line in lines if "fault" in line], slack)
+    broken += check_progress(ops, outages, slices, replicas, shape.get("librarians", 1), figures)
     visits = [line for line in lines if "seen" in line]
     broken += check_wire(visits)
     counted = [line for line in lines if "disks" in line]

@@ -40,7 +40,8 @@ def doctorings(lines):
     yield "one name's operations are linearizable", [{**put, "end": end + 9}, get, absent]
     three = {"slices": 1, "replicas": 3}
     yield "any replica answers for its share", [three, {**seven, "servers": [*range(7), *range(47, 54), *range(94, 101)]}, failed]
-    yield "writes reach the replicas with 34 up in each", [three, {**open_ended, "outcome": "refused"}]
+    yield "writes complete with a librarian and 34 up in each cell", [three, {**open_ended, "outcome": "refused"}]
+    yield "writes complete with a librarian and 34 up in each cell", [{**open_ended, "outcome": "refused"}]
 
 
 def leaks(lines):

@@ -38,7 +38,7 @@ class Library:
         self.watcher = Command("watcher", self.profile, folder, forgetful=True)
         nft("add table ip audit\nadd chain ip audit out { type filter hook output priority 0; }\n"
             "add chain ip audit in { type filter hook input priority 0; }")
-        record.add(slices=slices, replicas=replicas, at=now())
+        record.add(slices=slices, replicas=replicas, librarians=len(self.everyone["librarians"]), at=now())
         self.start(**self.everyone)
 
     def pick(self, **who):

@@ -10,7 +10,7 @@ use crate::{Costs, Digest, Fault, Header, History, Operation};
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Line<'a> {
-    #[serde(rename = "history_v1")]
+    #[serde(rename = "history_v2")]
     Header(Cow<'a, Header>),
     Generated(Cow<'a, str>, Digest),
     Operation(Cow<'a, Operation>),

@@ -8,7 +8,7 @@ mod file;
 mod record;
 mod summary;
 
-pub use check::{Promise, Verdict, Violation, check, check_complete};
+pub use check::{Given, Promise, Verdict, Violation, check};
 pub use file::ReadError;
 pub use record::{
     Action, Costs, Digest, Fault, FaultKind, Header, History, Layout, Micros, Node, Operation, Outcome, Refusal, SECOND,

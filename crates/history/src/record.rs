@@ -51,6 +51,8 @@ pub struct Layout {
     pub tolerated: usize,
     /// The slice that each cell serves. Cells of one slice are replicas.
     pub cell_slices: Vec<usize>,
+    /// Any one of them is enough for writes.
+    pub librarians: usize,
 }
 
 impl Layout {
@@ -130,6 +132,8 @@ pub enum Outcome {
 #[serde(rename_all = "snake_case")]
 pub enum Refusal {
     Overload,
+    /// The credential was over its rate limit.
+    Throttled,
     Deadline,
     /// Too few nodes could be reached.
     Unavailable,

@@ -6,6 +6,9 @@ use serde::Serialize;
 
 use crate::{Action, History, Micros, Operation, Outcome, Promise, Refusal, SECOND, Verdict};
 
+/// The causes of a refusal, which are listed even when there was none.
+const CAUSES: [&str; 4] = ["overload", "outage", "deadline", "throttled"];
+
 /// The last line that a trial prints. Counts cover reads and writes: `offered = completed + not_found + refused`.
 #[derive(Debug, Serialize)]
 pub struct Summary {
@@ -90,7 +93,7 @@ impl Summary {
             gets_refused,
             writes: writes.len(),
             writes_refused: refused.len() - gets_refused,
-            refused_by: totals(refused.iter().map(|op| (reason(&op.outcome), 1))),
+            refused_by: totals(refused.iter().map(|op| (reason(&op.outcome), 1)).chain(CAUSES.map(|cause| (cause, 0)))),
             violations_by: totals(verdict.violations.iter().map(|violation| (violation.promise, 1))),
             seconds: since_start(all.last().map(|op| op.at)),
             answered_per_s: ratio(answered as f64, since_start(last_answer)),
@@ -158,8 +161,9 @@ fn start(histories: &[History]) -> Micros {
 fn reason(outcome: &Outcome) -> &'static str {
     match outcome {
         Outcome::Refused { why: Refusal::Overload, .. } => "overload",
+        Outcome::Refused { why: Refusal::Throttled, .. } => "throttled",
         Outcome::Refused { why: Refusal::Deadline, .. } => "deadline",
-        Outcome::Refused { why: Refusal::Unavailable, .. } => "unavailable",
+        Outcome::Refused { why: Refusal::Unavailable, .. } => "outage",
         Outcome::Unknown { .. } => "unknown_outcome",
         Outcome::Stalled => "stalled",
         _ => "error",

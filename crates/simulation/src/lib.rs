@@ -16,12 +16,15 @@
 //! - anything panics.
 #![cfg(test)]
 
+mod cut_off;
 mod dice;
 mod disk;
 mod ending;
+mod excuses;
 mod faults;
 mod formats;
 mod hostile;
+mod librarians;
 mod library;
 mod load;
 mod machine;

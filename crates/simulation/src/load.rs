@@ -184,7 +184,7 @@ impl Load {
             faults: library.outages.lock().faults(),
             costs: Default::default(),
         };
-        for violation in lanternfold_history::check(&[history], 0).violations {
+        for violation in lanternfold_history::check(&[history], Default::default()).violations {
             report::violation(violation.to_string());
         }
         library.truth.lock().check_that_refused_writes_vanished();

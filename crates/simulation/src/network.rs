@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::library::Library;
 use crate::machine::{Machine, Process, Step};
-use crate::{dice, report};
+use crate::{dice, outages, report};
 
 /// The waits after a first SYN and after its repeat, which together make the transport's limit on connecting.
 const SYN_WAITS: [Duration; 2] = [Duration::from_secs(1), Duration::from_millis(500)];
@@ -75,6 +75,9 @@ impl Link for Connection {
         }
         if process.machine.role == Role::Server && matches!(decode(&request), Ok(Request::AwaitPiece(_))) {
             report::count("pieces asked of a sibling");
+        }
+        if let Some(Ok(Request::Write(write))) = (line.to.role == Role::Librarian).then(|| decode(&request)) {
+            outages::note_write(&line.dialer.library, write.name.as_str(), &line.to);
         }
         line.calls.call(request).await
     }

@@ -3,7 +3,7 @@
 //! The history's checker has to allow for what it cannot see, and gives a node 5 s to rejoin. Here a server counts
 //! again the moment that it is reachable, or after a start the moment that it says that it is ready.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanternfold_history::{Fault, FaultKind, Layout, Micros, Node, Operation, SECOND};
 use lanternfold_protocol::messages::State;
@@ -16,7 +16,7 @@ use crate::report::{self, now, seconds};
 /// After a librarian, the register or too many servers were out, how long until writes must flow again.
 const WRITES_RESUME: Micros = 5 * SECOND;
 const LONGEST_RETRIEVAL: Micros = 5 * SECOND;
-/// How long a write may wait while too many servers are out, and the librarians and the register are in order.
+/// How long a write may wait while too many servers are out, and its own librarian and the register are in order.
 const LONGEST_REFUSAL: Micros = 5 * SECOND;
 /// Whatever fails: a writer in doubt begins tries for 12 s, and the last may meet a slow register and an outage.
 const LONGEST_WRITE: Micros = 20 * SECOND;
@@ -25,14 +25,20 @@ const LONGEST_WRITE: Micros = 20 * SECOND;
 pub struct Outages {
     /// Each holds until the next.
     changes: Vec<(Micros, Condition)>,
+    /// For each name, when a write of it was sent to which librarian.
+    sent: BTreeMap<String, Vec<(Micros, Node)>>,
 }
 
 #[derive(Clone, Default, PartialEq)]
 struct Condition {
     out: BTreeMap<Node, Out>,
+    /// Those that are not out.
+    librarians: BTreeSet<Node>,
     /// Readers with this version of the roster, or a later one, know a sound cell of every slice.
     readable_with: Option<u64>,
+    /// Too many servers of some cell are out, or the register is.
     may_refuse_writes: bool,
+    /// Too many servers have stopped, and the register is in order.
     must_refuse_writes: bool,
 }
 
@@ -72,19 +78,20 @@ pub fn observe(library: &Library) {
         condition.out.extend((first..first + scheme.servers).map(|server| (Node::Server(server), Out::Maybe)));
     }
     for (at, machine) in library.machines_of(&roster.librarians).iter().enumerate() {
-        condition.out.extend(is_out(machine).map(|out| (Node::Librarian(at), out)));
+        match is_out(machine) {
+            Some(out) => _ = condition.out.insert(Node::Librarian(at), out),
+            None => _ = condition.librarians.insert(Node::Librarian(at)),
+        }
     }
     let relays = library.machines_of(&roster.relays);
     condition.out.extend(relays.iter().enumerate().filter_map(|(at, relay)| Some((Node::Relay(at), is_out(relay)?))));
     condition.readable_with = sound_since.into_iter().try_fold(1, |newest, since| Some(since?.max(newest)));
     let register = library.register.lock();
     if register.ailment.is_some() || register.late > 0 {
-        // The history knows no register, and to a writer this is the same.
-        condition.out.entry(Node::Librarian(0)).or_insert(Out::Maybe);
-    }
-    if condition.out.keys().any(|node| matches!(node, Node::Librarian(_))) {
-        // The 5 s for a refusal are for an outage of servers. A writer that has lost its librarian too cannot know of
-        // that, and rightly goes on trying to learn what became of its write.
+        // The history knows no register, and to a writer this is the same as losing the librarians.
+        for librarian in std::mem::take(&mut condition.librarians) {
+            condition.out.insert(librarian, Out::Maybe);
+        }
         (condition.may_refuse_writes, condition.must_refuse_writes) = (true, false);
     }
 
@@ -93,6 +100,12 @@ pub fn observe(library: &Library) {
         tracing::debug!(condition.readable_with, "out: {:?}", condition.out.keys());
         changes.push((now(), condition));
     }
+}
+
+/// Takes note that a writer has turned to a librarian.
+pub fn note_write(library: &Library, name: &str, librarian: &Machine) {
+    let at = library.roster().librarians.iter().position(|node| node.address == librarian.name);
+    library.outages.lock().sent.entry(name.into()).or_default().extend(at.map(|at| (now(), Node::Librarian(at))));
 }
 
 pub fn is_sound(machine: &Machine) -> bool {
@@ -122,25 +135,45 @@ impl Outages {
         if returned - called > if is_get { LONGEST_RETRIEVAL } else { LONGEST_WRITE } {
             report::violation(format!("PromptRefusal: {} took too long", what()));
         }
-        if self.longest_wait_for_a_refusal(*called, *returned) > LONGEST_REFUSAL {
+        if self.longest_wait_for_a_refusal(operation) > LONGEST_REFUSAL {
             report::violation(format!("PromptRefusal: {} waited over 5 s in an outage of servers alone", what()));
         }
-        let from = called - if is_get { 0 } else { WRITES_RESUME };
-        let first = self.changes.partition_point(|&(at, _)| at < from).saturating_sub(1);
-        let mut during = self.changes[first..].iter().take_while(|(at, _)| at <= returned);
-        let is_excused = during.any(|(_, then)| {
-            if is_get { then.readable_with.is_none_or(|needed| roster < needed) } else { then.may_refuse_writes }
-        });
+        let is_excused = match is_get {
+            true => {
+                self.between(*called, *returned).any(|then| then.readable_with.is_none_or(|needed| roster < needed))
+            }
+            false => self.excuse_write(operation),
+        };
         if !is_excused && !operation.is_answered() {
             report::violation(format!("Completion: {} failed with no outage to excuse it: {outcome:?}", what()));
         }
     }
 
-    /// The history's checker excuses all of a write that met a failing librarian. This excuses only that part of it.
-    fn longest_wait_for_a_refusal(&self, called: Micros, returned: Micros) -> Micros {
-        let (mut longest, mut until) = (0, returned);
+    fn between(&self, from: Micros, until: Micros) -> impl Iterator<Item = &Condition> {
+        let first = self.changes.partition_point(|&(at, _)| at < from).saturating_sub(1);
+        self.changes[first..].iter().take_while(move |(at, _)| *at <= until).map(|(_, then)| then)
+    }
+
+    /// One librarian that is in order all along is enough for a write, whichever it is.
+    fn excuse_write(&self, write: &Operation) -> bool {
+        let during = || self.between(write.called - WRITES_RESUME, write.returned);
+        let stays = |librarian| during().all(|then| then.librarians.contains(librarian));
+        during().any(|then| then.may_refuse_writes) || !during().take(1).flat_map(|then| &then.librarians).any(stays)
+    }
+
+    /// The librarians to which a write of this name was sent meanwhile.
+    fn librarians_of(&self, operation: &Operation) -> BTreeSet<Node> {
+        let sent = self.sent.get(&operation.name).filter(|_| !operation.is_get()).into_iter().flatten();
+        sent.filter(|(at, _)| (operation.called..=operation.returned).contains(at)).map(|(_, to)| *to).collect()
+    }
+
+    /// A writer whose librarian is out cannot know that servers are too, and rightly goes on trying to learn what became
+    /// of its write. The history's checker excuses all of such a write. This excuses only that part of it.
+    fn longest_wait_for_a_refusal(&self, operation: &Operation) -> Micros {
+        let (called, librarians) = (operation.called, self.librarians_of(operation));
+        let (mut longest, mut until) = (0, operation.returned);
         for (at, then) in self.changes.iter().rev() {
-            if then.must_refuse_writes {
+            if then.must_refuse_writes && librarians.is_subset(&then.librarians) {
                 longest = longest.max(until - called.max(*at));
             } else {
                 until = *at;
@@ -173,5 +206,6 @@ pub fn layout(roster: &Roster) -> Layout {
         shares: roster.scheme.servers,
         tolerated: roster.scheme.silent,
         cell_slices: roster.cells.iter().map(|cell| cell.slice).collect(),
+        librarians: roster.librarians.len(),
     }
 }

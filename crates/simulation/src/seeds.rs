@@ -17,12 +17,6 @@ const SEEDS_WITH_MANY_RELAYS: Range<u64> = 0..100;
 
 type Run = fn(u64) -> Report;
 
-/// The seed that found it. A change to any timing makes it a different run, and then it is merely one more.
-#[test]
-fn a_relay_whose_partition_heals_during_a_pin_does_not_blame_the_servers() {
-    assert!(on_all_cores(1051..1052, at_random)[&1051].violations.is_empty());
-}
-
 #[test]
 fn every_seed_keeps_the_promises() {
     let seeds = chosen_or(USUAL_SEEDS);

@@ -73,6 +73,9 @@ pub struct Run {
     pub start_at: Option<f64>,
     #[command(flatten)]
     pub faults: Faults,
+    /// The library can carry this load, so a refusal for overload is a violation too, and so is a write that fails
+    #[arg(long)]
+    pub within_capacity: bool,
     /// Prints a line for each second before the summary
     #[arg(long)]
     pub timeline: bool,
@@ -135,6 +138,9 @@ pub struct Check {
     pub complete: bool,
     #[command(flatten)]
     pub faults: Faults,
+    /// The library can carry this load, so a refusal for overload is a violation too, and so is a write that fails
+    #[arg(long)]
+    pub within_capacity: bool,
     /// Prints a line for each second before the summary
     #[arg(long)]
     pub timeline: bool,

@@ -124,7 +124,8 @@ async fn perform(
 fn failure(error: Error) -> Outcome {
     let message = error.to_string();
     match error {
-        Error::Refused(Cause::Overload | Cause::Throttled) => Outcome::Refused { why: Refusal::Overload, message },
+        Error::Refused(Cause::Overload) => Outcome::Refused { why: Refusal::Overload, message },
+        Error::Refused(Cause::Throttled) => Outcome::Refused { why: Refusal::Throttled, message },
         Error::Refused(Cause::Deadline) => Outcome::Refused { why: Refusal::Deadline, message },
         Error::Refused(Cause::Unavailable(_)) => Outcome::Refused { why: Refusal::Unavailable, message },
         Error::UnknownOutcome(_) => Outcome::Unknown { message },

@@ -6,7 +6,7 @@ use std::io::{BufReader, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use lanternfold_history::{History, Micros, Outcome, Summary, Verdict, check, check_complete, timeline};
+use lanternfold_history::{Given, History, Micros, Outcome, Summary, Verdict, check, timeline};
 
 use crate::arguments::Check;
 use crate::faults::declared;
@@ -32,14 +32,15 @@ pub fn check_files(arguments: Check) -> Result<bool> {
     }
     let zero = histories.iter().map(|history| history.header.start).min().unwrap_or_default();
     histories[0].faults.extend(declared(&arguments.faults.list, zero, arguments.faults.slack));
-    let check = if arguments.complete { check_complete } else { check };
-    show(&histories, &check(&histories, Micros::from(arguments.clock_error_ms) * 1000), arguments.timeline)
+    let clock_error = Micros::from(arguments.clock_error_ms) * 1000;
+    let given = Given { clock_error, complete: arguments.complete, within_capacity: arguments.within_capacity };
+    show(&histories, &check(&histories, given), arguments.timeline)
 }
 
 /// Returns whether every promise was kept.
-pub fn judge(history: &History, with_timeline: bool) -> Result<bool> {
+pub fn judge(history: &History, given: Given, with_timeline: bool) -> Result<bool> {
     let histories = std::slice::from_ref(history);
-    show(histories, &check(histories, 0), with_timeline)
+    show(histories, &check(histories, given), with_timeline)
 }
 
 fn show(histories: &[History], verdict: &Verdict, with_timeline: bool) -> Result<bool> {

@@ -11,7 +11,7 @@ use lanternfold_client::{Client, Profile};
 use lanternfold_deploy::generated::{Generated, Sizes};
 use lanternfold_deploy::local::{Library, Plan};
 use lanternfold_deploy::node::{allow_many_connections, cores, stop_signal};
-use lanternfold_history::{Costs, Digest, FaultKind, Header, History, Layout, Operation};
+use lanternfold_history::{Costs, Digest, FaultKind, Given, Header, History, Layout, Operation};
 use lanternfold_scheme::Scheme;
 use rayon::prelude::*;
 
@@ -48,7 +48,7 @@ pub fn run(run: Run) -> Result<bool> {
     if let Some(file) = file {
         history.write(BufWriter::new(file)).context("cannot write the history")?;
     }
-    judge(&history, run.timeline)
+    judge(&history, Given { within_capacity: run.within_capacity, ..Given::default() }, run.timeline)
 }
 
 fn read_trace(run: &Run) -> Result<Trace> {
@@ -160,6 +160,7 @@ pub fn describe(client: &Client, generated: Option<Generated>, direct: bool) -> 
         shares: scheme.servers,
         tolerated: scheme.silent,
         cell_slices: roster.cells.iter().map(|cell| cell.slice).collect(),
+        librarians: roster.librarians.len(),
     };
     let contents =
         generated.map(|recipe| format!("{} generated documents of {} sizes, ", recipe.documents, recipe.sizes));

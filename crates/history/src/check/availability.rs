@@ -21,19 +21,29 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
     if !faults_known {
         verdict.notes.push("refusals were counted but not judged: nothing says which nodes were down when".into());
     }
-    let excused = outages.maybe.when(|down| layout.may_refuse_reads(down));
+    let may_refuse_reads = outages.maybe.when(|down| layout.may_refuse_reads(down));
+    let may_refuse_writes = outages.maybe.when(|down| layout.cannot_write(down));
     let faulty = outages.maybe.when(|down| !down.is_empty());
     let unreadable = outages.surely.when(|down| layout.cannot_read(down));
-    let unwritable =
-        outages.surely.when(|down| (0..layout.cell_slices.len()).any(|cell| layout.is_lost(&[cell], down)));
-    let librarian_down = outages.maybe.when(|down| down.iter().any(|node| matches!(node, Node::Librarian(_))));
+    let unwritable = outages.surely.when(|down| layout.cannot_write(down));
+    let librarians: Vec<_> =
+        (0..layout.librarians).map(|at| outages.maybe.when(|down| down.contains(&Node::Librarian(at)))).collect();
     let shed = |op: &&Operation| matches!(op.outcome, Outcome::Refused { why: Refusal::Overload, .. });
     let shedding = Spans::new(case.operations().filter(shed).map(|op| op.called..op.returned).collect());
+    let mut put_down_to_load = 0;
 
     for op in case.operations() {
         let during = |spans: &Spans| spans.overlap(op.called, op.returned);
         let impossible = during(if op.is_get() { &unreadable } else { &unwritable });
         let throughout = impossible == Some(op.returned - op.called);
+        let librarians_down = librarians.iter().filter(|down| during(down).is_some()).count();
+        let met_outage = match op.is_get() {
+            true => during(&may_refuse_reads).is_some(),
+            false => during(&may_refuse_writes).is_some() || librarians_down == librarians.len(),
+        };
+        // A write that ends in a refusal was never in doubt, so it does not get the longer limit.
+        let was_in_doubt = !op.is_get() && matches!(op.outcome, Outcome::Acknowledged { .. } | Outcome::Unknown { .. });
+        let limit = if was_in_doubt && librarians_down > 0 { IN_DOUBT_LIMIT } else { REFUSAL_LIMIT };
         let (promise, what) = match &op.outcome {
             Outcome::Stalled => (Promise::PromptRefusal, "never returned".into()),
             Outcome::Acknowledged { .. } if throughout => {
@@ -42,28 +52,40 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
             Outcome::Read { .. } | Outcome::Long { .. } if began_in_known_outage(&unreadable, op) => {
                 (Promise::PromptRefusal, "completed while too many servers were down to answer it".into())
             }
-            // A write that ends in a refusal was never in doubt, so it has no such excuse.
-            Outcome::Acknowledged { .. } | Outcome::Unknown { .. }
-                if !op.is_get() && during(&librarian_down).is_some() && impossible <= Some(IN_DOUBT_LIMIT) =>
-            {
+            _ if impossible > Some(limit) => (Promise::PromptRefusal, "waited over 5 s in an outage".into()),
+            _ if met_outage => continue,
+            Outcome::Refused { why, message } if case.within_capacity && *why != Refusal::Unavailable => {
+                (Promise::Completion, format!("was refused though the load was within capacity: {message}"))
+            }
+            Outcome::Refused { why: Refusal::Overload | Refusal::Throttled, .. } => {
+                put_down_to_load += 1;
                 continue;
             }
-            _ if impossible > Some(REFUSAL_LIMIT) => (Promise::PromptRefusal, "waited over 5 s in an outage".into()),
-            Outcome::Refused { why: Refusal::Overload, .. } => continue,
             // With every node up, or while load is being shed, running out of time is overload too.
             Outcome::Refused { why: Refusal::Deadline, .. }
                 if during(&faulty).is_none() || during(&shedding).is_some() =>
             {
+                put_down_to_load += 1;
                 continue;
             }
+            // To a librarian, servers that are overloaded look the same as servers that are down.
+            Outcome::Refused { message, .. } | Outcome::Unknown { message }
+                if faults_known && !op.is_get() && case.within_capacity =>
+            {
+                (Promise::Completion, format!("failed though a librarian and enough servers were up: {message}"))
+            }
             Outcome::Refused { message, .. } | Outcome::Failed { message } | Outcome::Unknown { message }
-                if faults_known && op.is_get() && during(&excused).is_none() =>
+                if faults_known && op.is_get() =>
             {
                 (Promise::Completion, format!("failed though enough servers were up: {message}"))
             }
             _ => continue,
         };
         verdict.violations.push(case.violation(promise, op, what));
+    }
+    if put_down_to_load > 0 {
+        let note = "were put down to the load, since nothing says that it was within capacity";
+        verdict.notes.push(format!("{put_down_to_load} refusals {note}"));
     }
 }
 
@@ -83,6 +105,10 @@ impl Layout {
     /// Reads must complete while every slice has one cell in order. Without a relay, readers ask the servers themselves.
     fn may_refuse_reads(&self, down: &BTreeSet<Node>) -> bool {
         self.slices().iter().any(|cells| cells.iter().all(|cell| self.is_lost(&[*cell], down)))
+    }
+
+    fn cannot_write(&self, down: &BTreeSet<Node>) -> bool {
+        (0..self.cell_slices.len()).any(|cell| self.is_lost(&[cell], down))
     }
 
     fn cannot_read(&self, down: &BTreeSet<Node>) -> bool {

@@ -21,7 +21,7 @@ use crate::{Action, Digest, History, Micros, Operation, SECOND};
 pub enum Promise {
     /// A retrieval returns what the name held at the snapshot it pinned.
     ExactBytes,
-    /// Retrievals complete while no more servers are down than a cell may lose.
+    /// Retrievals complete while no more servers are down than a cell may lose. Within capacity, writes do too.
     Completion,
     /// With more down, reads and writes are refused promptly.
     PromptRefusal,
@@ -58,20 +58,22 @@ pub struct Verdict {
     pub notes: Vec<String>,
 }
 
-/// Judges histories of one library together. The clocks of any two may differ by up to `clock_error`.
-pub fn check(histories: &[History], clock_error: Micros) -> Verdict {
-    judge(Case::new(histories, clock_error))
+/// What the caller vouches for, since histories cannot show it themselves.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Given {
+    /// The most by which the clocks of two histories may differ.
+    pub clock_error: Micros,
+    /// Nobody else has written since the library was generated. A librarian's own housekeeping commits otherwise look
+    /// like a stranger's.
+    pub complete: bool,
+    /// The library can carry this load, under these faults. Only an outage then excuses a read or a write that fails.
+    pub within_capacity: bool,
 }
 
-/// As [`check`], given that nobody else has written since the library was generated. Histories cannot show that
-/// themselves, as a librarian's own housekeeping commits look like a stranger's.
-pub fn check_complete(histories: &[History], clock_error: Micros) -> Verdict {
-    judge(Case::new(histories, clock_error).map(|case| Case { strangers: Strangers::Never, ..case }))
-}
-
-fn judge(case: Option<Case>) -> Verdict {
+/// Judges histories of one library together.
+pub fn check(histories: &[History], given: Given) -> Verdict {
     let mut verdict = Verdict::default();
-    if let Some(case) = case {
+    if let Some(case) = Case::new(histories, given) {
         contents::check(&case, &mut verdict);
         order::check(&case, &mut verdict);
         availability::check(&case, &mut verdict);
@@ -85,6 +87,7 @@ struct Case<'a> {
     histories: &'a [History],
     start: Micros,
     clock_error: Micros,
+    within_capacity: bool,
     strangers: Strangers,
     names: BTreeMap<&'a str, Vec<&'a Operation>>,
 }
@@ -98,14 +101,15 @@ enum Strangers {
 }
 
 impl<'a> Case<'a> {
-    fn new(histories: &'a [History], clock_error: Micros) -> Option<Self> {
+    fn new(histories: &'a [History], given: Given) -> Option<Self> {
         let start = histories.iter().map(|history| history.header.start).min()?;
         let mut names = BTreeMap::<_, Vec<_>>::new();
         for operation in histories.iter().flat_map(|history| &history.operations) {
             names.entry(operation.name.as_str()).or_default().push(operation);
         }
-        let clock_error = if histories.len() > 1 { clock_error } else { 0 };
-        Some(Self { histories, start, clock_error, strangers: Strangers::in_library_of(histories), names })
+        let clock_error = if histories.len() > 1 { given.clock_error } else { 0 };
+        let strangers = if given.complete { Strangers::Never } else { Strangers::in_library_of(histories) };
+        Some(Self { histories, start, clock_error, within_capacity: given.within_capacity, strangers, names })
     }
 
     fn operations(&self) -> impl Iterator<Item = &'a Operation> + use<'a> {

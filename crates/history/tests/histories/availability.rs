@@ -25,8 +25,58 @@ fn six_down_excuse_no_refusal_and_seven_do() {
     }
 }
 
+fn within_capacity(history: History) -> Vec<Promise> {
+    broken_given(&[history], Given { within_capacity: true, ..Given::default() })
+}
+
 #[test]
-fn overload_is_no_violation() {
+fn within_capacity_only_an_outage_excuses_a_refusal() {
+    for why in [Refusal::Overload, Refusal::Throttled, Refusal::Deadline, Refusal::Unavailable] {
+        for operation in [failed_get(100..200, why), put(100..200, "new", refused(why))] {
+            let with_down = |count| History { faults: vec![fault(0, Kill, 0..count)], ..history([operation.clone()]) };
+            assert_eq!(within_capacity(with_down(0)), [Promise::Completion], "{operation:?}");
+            assert_eq!(within_capacity(with_down(6)), [Promise::Completion], "{operation:?}");
+            assert_eq!(within_capacity(with_down(7)), FINE, "{operation:?}");
+        }
+    }
+}
+
+#[test]
+fn within_capacity_a_write_must_succeed_while_any_librarian_is_up() {
+    for outcome in [refused(Refusal::Unavailable), unknown()] {
+        let without = |librarians: Range<usize>| {
+            let faults = vec![Fault { nodes: librarians.map(Node::Librarian).collect(), ..fault(0, Kill, 0..0) }];
+            within_capacity(History { faults, ..history([put(100..200, "new", outcome.clone())]) })
+        };
+        assert_eq!(without(1..2), [Promise::Completion]);
+        assert_eq!(without(0..2), FINE);
+    }
+}
+
+#[test]
+fn within_capacity_overload_is_caught_in_someone_elses_library_too() {
+    let mut history = history([failed_get(5..9, Refusal::Overload)]);
+    history.header.own_library = false;
+    assert_eq!(within_capacity(history), [Promise::Completion]);
+}
+
+#[test]
+fn one_throttled_credential_does_not_make_a_missed_deadline_overload() {
+    let refusals = [failed_get(100..4000, Refusal::Deadline), failed_get(200..201, Refusal::Throttled)];
+    assert_eq!(broken(&[History { faults: vec![fault(0, Pause, 0..6)], ..history(refusals) }]), [Promise::Completion]);
+}
+
+#[test]
+fn refusals_are_counted_by_cause_and_those_put_down_to_load_are_noted() {
+    let refusals = [Refusal::Overload, Refusal::Overload, Refusal::Throttled, Refusal::Unavailable];
+    let histories = [history(refusals.map(|why| failed_get(5..9, why)))];
+    let summary = Summary::new(&histories, &check(&histories, Given::default()));
+    assert_eq!(summary.refused_by, [("overload", 2), ("throttled", 1), ("outage", 1), ("deadline", 0)].into());
+    assert!(summary.notes.iter().any(|note| note.starts_with("3 refusals were put down")), "{:?}", summary.notes);
+}
+
+#[test]
+fn overload_is_no_violation_unless_the_load_is_said_to_be_within_capacity() {
     let faults = vec![fault(0, Pause, 0..6)];
     let shedding = [failed_get(100..4000, Refusal::Deadline), failed_get(200..201, Refusal::Overload)];
     assert_eq!(broken(&[History { faults, ..history(shedding) }]), FINE);

@@ -16,7 +16,7 @@ fn history(operations: impl IntoIterator<Item = Operation>) -> History {
     History {
         header: Header {
             library: "test".into(),
-            layout: Layout { shares: 40, tolerated: 6, cell_slices: vec![0] },
+            layout: Layout { shares: 40, tolerated: 6, cell_slices: vec![0], librarians: 2 },
             start: 0,
             seed: 0,
             generated_snapshot: 1,
@@ -69,6 +69,10 @@ fn unknown() -> Outcome {
 
 /// The promises broken, with clocks that may differ by 50 ms.
 fn broken(histories: &[History]) -> Vec<Promise> {
-    let promises: BTreeSet<_> = check(histories, 50_000).violations.iter().map(|violation| violation.promise).collect();
+    broken_given(histories, Given { clock_error: 50_000, ..Given::default() })
+}
+
+fn broken_given(histories: &[History], given: Given) -> Vec<Promise> {
+    let promises: BTreeSet<_> = check(histories, given).violations.iter().map(|violation| violation.promise).collect();
     promises.into_iter().collect()
 }

@@ -94,15 +94,17 @@ fn a_write_seen_and_then_unseen_is_wrong_only_without_replicas() {
     let mut history = history([put(0..50, "new", acknowledged(2)), get(5..10, 2, "new"), get(15..20, 1, "original")]);
     assert_eq!(broken(&[history.clone()]), [Linearizable]);
     history.header.layout.cell_slices = vec![0, 0];
-    let verdict = check(&[history], 0);
+    let verdict = check(&[history], Given::default());
     assert!(verdict.violations.is_empty() && verdict.notes[0].contains("replicas"));
 }
 
 #[test]
 fn a_thousand_overlapping_reads_do_not_swamp_the_search() {
     let reads = (0..1000).map(|i| if i % 2 == 0 { get(i..5000, 1, "original") } else { get(i..4000, 2, "new") });
-    let verdict =
-        check(&[history(reads.chain([put(0..3000, "new", acknowledged(2)), get(6000..6001, 1, "original")]))], 0);
+    let verdict = check(
+        &[history(reads.chain([put(0..3000, "new", acknowledged(2)), get(6000..6001, 1, "original")]))],
+        Given::default(),
+    );
     assert!(verdict.violations.iter().any(|violation| violation.promise == Linearizable));
 }
 
@@ -115,7 +117,7 @@ fn other_machines_get_the_benefit_of_the_clock_error_and_no_more() {
 
 #[test]
 fn what_earlier_runs_left_is_counted_as_unexplained_but_may_not_change() {
-    let verdict = check(&[visit(5, [get(0..5, 5, "left over")])], 0);
+    let verdict = check(&[visit(5, [get(0..5, 5, "left over")])], Given::default());
     assert_eq!((verdict.violations.len(), verdict.unexplained_reads), (0, 1));
     let elsewhere = Operation { name: "other".into(), ..put(6..9, "x", acknowledged(6)) };
     assert_eq!(broken(&[visit(5, [get(0..5, 5, "left over"), elsewhere, get(10..15, 6, "garbage")])]), [ExactBytes]);

@@ -60,7 +60,7 @@ impl Trial {
     fn with_bug(bug: &str, arguments: &str, faults: &str) -> Self {
         let _turn = turn();
         let history = tempfile::NamedTempFile::new().unwrap();
-        let mut run = command(&format!("run {SMALL} --timeline {arguments}"));
+        let mut run = command(&format!("run {SMALL} --within-capacity --timeline {arguments}"));
         run.args(faults.split_whitespace().flat_map(|fault| ["--fault", fault])).args(["--program", TRIAL]);
         let output = run.arg("--history").arg(history.path()).env("LANTERNFOLD_PLANT", bug).output().unwrap();
         Self { summary: summary(&output), history: read_history(history.path()) }

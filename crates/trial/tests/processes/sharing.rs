@@ -19,11 +19,29 @@ fn a_trace_is_offered_as_written() {
         {"at":0.3,"client":3,"op":"delete","name":"doc-000007"}
         {"at":0.4,"client":59999,"op":"get","name":"never there"}"#;
     trace.write_all(lines.as_bytes()).unwrap();
-    let mut run = command("run --documents 10 --trace");
+    let mut run = command("run --documents 10 --within-capacity --trace");
     let summary = summary(&run.arg(trace.path()).args(["--program", TRIAL]).output().unwrap());
     let counts = ["offered", "completed", "not_found", "refused", "violations"].map(|count| summary[count].as_u64());
     assert_eq!(counts, [4, 3, 1, 0, 0].map(Some));
     assert!(summary["reader_received_bytes_per_get"].as_f64() > Some(262_144.0));
+}
+
+/// Everything is due at once, which is more than a relay lets in.
+#[test]
+fn a_burst_that_is_refused_breaks_a_promise_only_if_it_is_said_to_be_within_capacity() {
+    let _turn = turn();
+    let dir = tempfile::tempdir().unwrap();
+    let get = |client| format!("{{\"at\":0,\"client\":{client},\"op\":\"get\",\"name\":\"doc-000003\"}}\n");
+    std::fs::write(dir.path().join("trace"), (0..2000).map(get).collect::<String>()).unwrap();
+    let trial = |arguments: &str| summary(&command(arguments).current_dir(&dir).output().unwrap());
+    let setup = format!("--documents 10 --slot-bytes 8192 --program {TRIAL}");
+
+    let strict = trial(&format!("run {setup} --trace trace --history history --within-capacity"));
+    let refused_by = |cause: &str| strict["refused_by"][cause].as_u64().unwrap();
+    let shed = refused_by("overload") + refused_by("throttled") + refused_by("deadline");
+    assert!(shed > 0 && strict["violations_by"]["completion"] == strict["refused"]);
+    assert_eq!(trial("check history --within-capacity")["violations"], strict["violations"]);
+    assert_eq!(trial("check history")["violations"], strict["violations"].as_u64().unwrap() - shed);
 }
 
 #[test]
@@ -42,13 +60,13 @@ fn parts_and_later_runs_on_one_library_are_judged_together() {
         summary
     };
 
-    let load = "run --profile writer.toml --rate 12 --writes 6 --seconds 4 --readers 1";
+    let load = "run --profile writer.toml --rate 12 --writes 6 --seconds 4 --readers 1 --within-capacity";
     let shared = format!("{load} --seed 1 --start-at {}", lanternfold_trust::unix_seconds() + 6);
     let parts = [0, 1].map(|part| start(&format!("{shared} --part {part}/2 --history part{part}"))).map(finish);
     let later = finish(start(&format!("{load} --seed 2 --history later")));
     assert_ne!(later["unexplained_reads"], 0);
 
-    let all = finish(start("check part0 part1 later"));
+    let all = finish(start("check --within-capacity part0 part1 later"));
     assert_eq!(all["unexplained_reads"], 0);
     assert_eq!(all["offered"].as_u64(), [&parts[0], &parts[1], &later].iter().map(|run| run["offered"].as_u64()).sum());
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 use lanternfold_client::{Client, LibraryStatus, Options, Profile};
 use lanternfold_deploy::local::{Library, Process};
-use lanternfold_history::{Costs, Fault, FaultKind, Header};
+use lanternfold_history::{Costs, Fault, FaultKind, Given, Header};
 use lanternfold_scheme::Settings;
 use lanternfold_trial::clock::Clock;
 use lanternfold_trial::cpu::Meter;
@@ -118,7 +118,7 @@ impl Scene {
         };
         let (generated, faults) = (first_contents(*generated, scheme, &operations), self.faults.clone());
         let history = History { header, generated, operations, faults, costs: Costs::default() };
-        assert!(judge(&history, false).unwrap(), "a promise was broken");
+        assert!(judge(&history, Given::default(), false).unwrap(), "a promise was broken");
         history
     }
 

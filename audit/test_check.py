@@ -1,0 +1,43 @@
+#!/usr/bin/env python3
+"""Hand-made records: what the checker must catch, beside the innocent record most like it."""
+import unittest
+
+from check import check
+
+WRITES = "writes complete with a librarian and 34 up in each cell"
+OVERLOAD = {"fault": "overload", "at": 10}
+
+
+def kill(**who):
+    return {"fault": "kill", "at": 10, **who}
+
+
+def broken(op, outcome, *faults):
+    """One cell and two librarians. A write and a read succeed, then come the faults and one operation more."""
+    put = {"op": "put", "client": "a", "name": "first", "outcome": "ok", "sha256": "a", "snapshot": 2, "start": 1, "end": 2}
+    get = {**put, "op": "get", "start": 3, "end": 4}
+    last = {"op": op, "client": "a", "name": "second", "outcome": outcome, "start": 20, "end": 21}
+    return [promise for promise, _ in check([{"slices": 1, "replicas": 1, "librarians": 2}, put, get, *faults, last])[0]]
+
+
+class Excuses(unittest.TestCase):
+    def test_a_write_must_succeed_without_replicas_too(self):
+        self.assertEqual(broken("put", "refused", kill(servers=range(6))), [WRITES])
+        self.assertEqual(broken("put", "refused", kill(servers=range(7))), [])
+
+    def test_a_standby_librarian_that_is_out_excuses_no_write(self):
+        self.assertEqual(broken("put", "unknown_outcome", kill(librarians=[1])), [WRITES])
+        self.assertEqual(broken("put", "unknown_outcome", kill(librarians=[0, 1])), [])
+
+    def test_overload_excuses_a_refusal_and_no_failed_verification(self):
+        self.assertEqual(broken("get", "verification", OVERLOAD), ["3: completes with up to 6 down"])
+        self.assertEqual(broken("put", "verification", OVERLOAD), [WRITES])
+        self.assertEqual(broken("get", "refused", OVERLOAD) + broken("put", "refused", OVERLOAD), [])
+
+    def test_an_outage_excuses_a_refusal_and_no_failed_verification(self):
+        self.assertEqual(broken("get", "verification", kill(servers=range(7))), ["3: refused with more than 6 down"])
+        self.assertEqual(broken("get", "refused", kill(servers=range(7))), [])
+
+
+if __name__ == "__main__":
+    unittest.main()
