@@ -14,14 +14,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use lanternfold_catalog::{Piece, Receipt, Seated};
 use lanternfold_protocol::messages::{Call, GetPiece, GetStatus, Request, Status, Write};
-use lanternfold_protocol::{Membership, Recent, Refusal, Service, offload};
+use lanternfold_protocol::{Membership, Peer, Recent, Refusal, Service, offload};
 use lanternfold_register::Register;
 use lanternfold_trust::{Digest, SigningKey};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::commit::Committer;
 pub use crate::recovery::{Recovered, RecoveryError, recover_register};
@@ -30,6 +31,8 @@ pub use crate::recovery::{Recovered, RecoveryError, recover_register};
 const QUEUE: usize = 512;
 const QUEUE_PATIENCE: Duration = Duration::from_secs(1);
 const UNDELIVERED_BYTES: usize = 1 << 30;
+/// Shorter than the 2 s that another librarian takes to give up on the servers, so that our news is as fresh as its.
+const WATCH_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Librarian {
     key: SigningKey,
@@ -64,12 +67,24 @@ impl Librarian {
         let librarian = Arc::new(Self { key, membership, queue, status: Mutex::default(), undelivered });
         let (committer, this) = (Committer::new(librarian.clone(), register, author), librarian.clone());
         (librarian, async move {
-            _ = tokio::join!(biased; committer.run(writes), this.membership.keep_current(this.key.public()))
+            _ = tokio::join!(biased; committer.run(writes), this.watch_servers(), this.membership.keep_current(this.key.public()))
         })
     }
 
     pub fn status(&self) -> Status {
-        Status { roster: self.membership.fleet().roster.version, ..self.status.lock().clone() }
+        let fleet = self.membership.fleet();
+        let heard = |cell: &[Arc<Peer>]| cell.iter().filter(|peer| !peer.health().is_doubtful()).count();
+        let reaches_servers = fleet.cells.iter().all(|cell| heard(cell) >= fleet.roster.scheme.write_quorum());
+        Status { roster: fleet.roster.version, reaches_servers, ..self.status.lock().clone() }
+    }
+
+    /// An idle link says nothing of its server, and a standby must be able to tell writers whether it could take over.
+    async fn watch_servers(&self) {
+        loop {
+            let fleet = self.membership.fleet();
+            let calls: Vec<_> = fleet.servers().map(|peer| timeout(WATCH_PAUSE, peer.call(GetStatus))).collect();
+            tokio::join!(biased; join_all(calls), sleep(WATCH_PAUSE));
+        }
     }
 
     async fn write(&self, write: Write) -> Result<Receipt, Refusal> {

@@ -93,6 +93,8 @@ pub struct Status {
     pub retrievals: u64,
     /// Servers that a relay has caught answering wrongly.
     pub liars: Vec<PublicKey>,
+    /// Whether a librarian hears from enough servers of every cell to commit.
+    pub reaches_servers: bool,
     /// What an operator should know.
     pub trouble: Option<String>,
 }

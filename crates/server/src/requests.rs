@@ -80,7 +80,7 @@ impl Server {
             _ => State::CatchingUp,
         };
         let (roster, retrievals) = (self.fleet().roster.version, self.queries.load(Relaxed));
-        Status { state, roster, head, applied, missing_pieces, retrievals, liars: Vec::new(), trouble }
+        Status { state, roster, head, applied, missing_pieces, retrievals, trouble, ..Status::default() }
     }
 
     fn attest(&self, challenge: Digest) -> Result<Attestation, Refusal> {

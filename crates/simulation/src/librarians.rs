@@ -11,8 +11,8 @@ use crate::faults::{Blow, restore, strike};
 use crate::regressions::holds;
 use crate::shape::Shape;
 
-/// Under steady writes, deals `blow` to all librarians but one, for a short or a long while. Each is spared in turn.
-fn writes_succeed_despite(blow: Blow) {
+/// Under steady writes, deals one of `blows` to all librarians but one, for a short or a long while. Each is spared in turn.
+fn writes_succeed_despite(blows: &[Blow]) {
     for librarians in [2, 3] {
         holds(Shape { librarians, ..Shape::small() }, async |load| {
             let library = &load.library;
@@ -31,7 +31,7 @@ fn writes_succeed_despite(blow: Blow) {
                 let trouble = async {
                     let victims = || all.iter().enumerate().filter(|(at, _)| *at != spared).map(|(_, victim)| victim);
                     sleep(dice::millis(500..=900)).await;
-                    victims().for_each(|victim| strike(library, victim, blow));
+                    victims().for_each(|victim| strike(library, victim, dice::pick(blows)));
                     tokio::time::sleep_until(end).await;
                     victims().for_each(|victim| restore(library, victim));
                 };
@@ -43,20 +43,27 @@ fn writes_succeed_despite(blow: Blow) {
 
 #[test]
 fn librarians_that_die_fail_no_write() {
-    [Blow::Kill, Blow::PowerLoss].into_iter().for_each(writes_succeed_despite);
+    writes_succeed_despite(&[Blow::Kill, Blow::PowerLoss]);
 }
 
 #[test]
 fn librarians_that_fall_silent_fail_no_write() {
-    [Blow::Pause, Blow::Cut, Blow::Deaf, Blow::Mute].into_iter().for_each(writes_succeed_despite);
+    for blow in [Blow::Pause, Blow::Cut, Blow::Deaf, Blow::Mute] {
+        writes_succeed_despite(&[blow]);
+    }
 }
 
 #[test]
 fn librarians_that_are_cut_off_from_the_writers_fail_no_write() {
-    writes_succeed_despite(Blow::CutFrom(&[Role::Writer]));
+    writes_succeed_despite(&[Blow::CutFrom(&[Role::Writer])]);
 }
 
 #[test]
 fn librarians_that_are_cut_off_from_the_servers_fail_no_write() {
-    writes_succeed_despite(Blow::CutFrom(&[Role::Server]));
+    writes_succeed_despite(&[Blow::CutFrom(&[Role::Server])]);
+}
+
+#[test]
+fn librarians_that_fail_in_different_ways_fail_no_write() {
+    writes_succeed_despite(&[Blow::Pause, Blow::PowerLoss, Blow::CutFrom(&[Role::Server])]);
 }

@@ -4,9 +4,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::select_ok;
 use lanternfold_catalog::{Name, Receipt, WriteId};
-use lanternfold_protocol::messages::{GetStatus, Write};
-use lanternfold_protocol::{Peer, Refusal};
+use lanternfold_protocol::messages::{GetStatus, State, Write};
+use lanternfold_protocol::{Fleet, Peer, Refusal};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::NetworkHalf;
@@ -20,6 +21,10 @@ const SHORT_PATIENCE: Duration = Duration::from_millis(1500);
 const PATIENCE_WHEN_IN_DOUBT: Duration = Duration::from_secs(12);
 /// For a librarian that shows signs of life but does not finish.
 const CALL_LIMIT: Duration = Duration::from_secs(60);
+/// For asking the other librarians whether they could do better.
+const SEARCH_LIMIT: Duration = Duration::from_secs(1);
+/// That search must leave time for a refusal within 5 s.
+const SEARCH_DEADLINE: Duration = Duration::from_millis(4500);
 const PAUSE: Duration = Duration::from_millis(100);
 
 impl NetworkHalf {
@@ -28,6 +33,7 @@ impl NetworkHalf {
         let mut write = Write { id, after: 0, name, document };
         let (mut maybe_applied, mut tries) = (false, 0);
         let mut turned_down: Option<Refusal> = None;
+        let (mut search_deadline, mut in_vain) = (started + SEARCH_DEADLINE, Vec::new());
         loop {
             let fleet = self.fleet();
             let turn = self.librarian.load(Relaxed);
@@ -36,6 +42,7 @@ impl NetworkHalf {
                 None => self.base(librarian).await,
                 Some(refusal) => match timeout_at(started + SHORT_PATIENCE, self.base(librarian)).await {
                     Ok(base) => base,
+                    Err(_) if self.turn_to_an_able_librarian(&fleet, &mut in_vain, search_deadline).await => continue,
                     Err(_) => return Err(refusal.clone().into()),
                 },
             };
@@ -80,7 +87,16 @@ impl NetworkHalf {
                 _ if silent && maybe_applied => started.elapsed() < PATIENCE_WHEN_IN_DOUBT,
                 _ => started.elapsed() < PATIENCE || (silent && tries < fleet.librarians.len()),
             };
+            if silent && maybe_applied {
+                search_deadline = started + PATIENCE_WHEN_IN_DOUBT;
+            }
             if !retry {
+                if silent || matches!(refusal, Refusal::Unavailable(_) | Refusal::Undecided(_)) {
+                    in_vain.push(turn % fleet.librarians.len());
+                    if self.turn_to_an_able_librarian(&fleet, &mut in_vain, search_deadline).await {
+                        continue;
+                    }
+                }
                 return Err(match refusal {
                     Refusal::Undecided(why) => Error::UnknownOutcome(why),
                     _ if maybe_applied => Error::UnknownOutcome(refusal.to_string()),
@@ -92,6 +108,26 @@ impl NetworkHalf {
             }
             sleep(PAUSE).await;
         }
+    }
+
+    /// A librarian cannot tell its own partition from an outage, and there is no time to let each in turn find out. So we
+    /// ask all that are not `in_vain` at once whether they hear from the servers. Returns whether one does.
+    async fn turn_to_an_able_librarian(&self, fleet: &Fleet, in_vain: &mut Vec<usize>, deadline: Instant) -> bool {
+        let ask = async |at: usize| match fleet.librarians[at].call(GetStatus).await {
+            Ok(status) if status.reaches_servers && status.state == State::Ready => Ok((at, status.applied)),
+            _ => Err(()),
+        };
+        let others = (0..fleet.librarians.len()).filter(|at| !in_vain.contains(at));
+        let calls: Vec<_> = others.map(|at| Box::pin(ask(at))).collect();
+        if calls.is_empty() {
+            return false;
+        }
+        let first = timeout_at(deadline.min(Instant::now() + SEARCH_LIMIT), select_ok(calls)).await;
+        let Ok(Ok(((able, snapshot), _))) = first else { return false };
+        in_vain.push(able);
+        self.librarian.store(able, Relaxed);
+        *self.write_base.lock() = Some((snapshot, Instant::now()));
+        true
     }
 
     /// A recent snapshot. Asking for it also finds out that a librarian is gone before a write is put in doubt by that.
