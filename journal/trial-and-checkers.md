@@ -67,7 +67,7 @@ connection times out while cut, and succeeds once healed.
 
 ## Can the checkers fail?
 
-Each has a hand-made bad history beside its innocent twin. On real processes, with a bug planted in a debug build:
+Each has a hand-made bad history beside its innocent twin. On real processes, with a bug planted in [a copy of the source](checking-the-checkers.md):
 
 | Planted | Must be caught as |
 | --- | --- |
