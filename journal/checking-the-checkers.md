@@ -37,7 +37,7 @@ overload had no violation. Where a history cannot tell, the person who runs the 
 
 | Checker | It excused | It now requires | Shown by |
 | --- | --- | --- | --- |
-| History | Every refusal for overload, and every failed write | With `--within-capacity`, an outage for every failure. Without, the report says how many refusals were put down to load | `history/tests/histories/availability.rs`, and a burst on real processes |
+| History | Every refusal for overload, and every failed write | With `--within-capacity`, an outage for every failure. Without, the report says how many refusals were put down to load | `history/tests/histories/availability.rs`, and a throttled burst on real processes |
 | History | A missed deadline, if any credential was throttled meanwhile | Real shedding | The same |
 | Simulation | A failed write, while any librarian was out | Success, if one librarian was in order throughout | `simulation/src/excuses.rs` |
 | Simulation | A slow refusal, while any librarian was out | 5 s, unless the write was sent to that librarian | The same |

@@ -19,7 +19,8 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
     let outages = Outages::new(case.histories.iter().flat_map(|history| &history.faults).collect(), case.clock_error);
     let faults_known = case.histories.iter().any(|history| history.header.own_library || !history.faults.is_empty());
     if !faults_known {
-        verdict.notes.push("refusals were counted but not judged: nothing says which nodes were down when".into());
+        let unjudged = if case.within_capacity { "refusals for an outage" } else { "refusals" };
+        verdict.notes.push(format!("{unjudged} were counted but not judged: nothing says which nodes were down when"));
     }
     let may_refuse_reads = outages.maybe.when(|down| layout.may_refuse_reads(down));
     let may_refuse_writes = outages.maybe.when(|down| layout.cannot_write(down));

@@ -5,7 +5,9 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use lanternfold_deploy::local::{Library, Plan};
+use lanternfold_deploy::settings::{NodeKeys, read_toml};
 use lanternfold_scheme::Settings;
+use lanternfold_trust::{Credential, Profile, Signed};
 
 use super::*;
 
@@ -26,22 +28,26 @@ fn a_trace_is_offered_as_written() {
     assert!(summary["reader_received_bytes_per_get"].as_f64() > Some(262_144.0));
 }
 
-/// Everything is due at once, which is more than a relay lets in.
+/// A credential that allows one retrieval a second has most of these refused, however fast the machine is.
 #[test]
 fn a_burst_that_is_refused_breaks_a_promise_only_if_it_is_said_to_be_within_capacity() {
     let _turn = turn();
     let dir = tempfile::tempdir().unwrap();
-    let get = |client| format!("{{\"at\":0,\"client\":{client},\"op\":\"get\",\"name\":\"doc-000003\"}}\n");
-    std::fs::write(dir.path().join("trace"), (0..2000).map(get).collect::<String>()).unwrap();
+    let scheme = Settings { slot_bytes: 8192, ..Settings::default() }.try_into().unwrap();
+    let plan = Plan { scheme, ..Plan::new(dir.path(), 30) }.on_free_ports().unwrap();
+    let library = tokio::runtime::Runtime::new().unwrap().block_on(Library::start(plan, Path::new(TRIAL))).unwrap();
+    let (tenant, profile) =
+        (read_toml::<NodeKeys>(&dir.path().join("tenant.toml")).unwrap(), library.writer().unwrap());
+    let slow = Credential { retrievals_per_second: 1, ..profile.credential.open(&profile.library).unwrap() };
+    let profile = Profile { credential: Signed::new(&slow, &tenant.signing), ..profile };
+    std::fs::write(dir.path().join("slow.toml"), profile.to_toml()).unwrap();
     let trial = |arguments: &str| summary(&command(arguments).current_dir(&dir).output().unwrap());
-    let setup = format!("--documents 10 --slot-bytes 8192 --program {TRIAL}");
 
-    let strict = trial(&format!("run {setup} --trace trace --history history --within-capacity"));
-    let refused_by = |cause: &str| strict["refused_by"][cause].as_u64().unwrap();
-    let shed = refused_by("overload") + refused_by("throttled") + refused_by("deadline");
-    assert!(shed > 0 && strict["violations_by"]["completion"] == strict["refused"]);
-    assert_eq!(trial("check history --within-capacity")["violations"], strict["violations"]);
-    assert_eq!(trial("check history")["violations"], strict["violations"].as_u64().unwrap() - shed);
+    let strict = trial("run --profile slow.toml --rate 400 --writes 0 --seconds 1 --history burst --within-capacity");
+    assert!(strict["refused_by"]["throttled"].as_u64() > Some(0));
+    assert!(strict["violations_by"]["completion"].as_u64() >= strict["refused_by"]["throttled"].as_u64());
+    assert_eq!(trial("check burst --within-capacity")["violations"], strict["violations"]);
+    assert_eq!(trial("check burst")["violations"], 0);
 }
 
 #[test]
