@@ -1,7 +1,7 @@
 //! The [plane product](crate::planes) with `vpshufb`. A nibble holds one plane of 4 inputs, and a matrix is the table of
 //! what each of the 16 nibbles adds to 8 outputs. So 24 lookups do the work of 64 of the plain product's.
 
-use std::{arch::x86_64::*, array, mem::MaybeUninit, ops::Range};
+use std::{arch::x86_64::*, mem::MaybeUninit, ops::Range};
 
 use super::row::{add, load};
 use crate::coefficients::Coefficients;
@@ -56,12 +56,9 @@ impl Steps for Avx2 {
     unsafe fn add_tile(tile: Tile, ahead: Tile, matrices: &[u8], sums: &mut [u8]) {
         let mut stored = [[[MaybeUninit::uninit(); 4]; FOURS]; 8];
         if tile.whole {
-            // SAFETY: a whole tile has all its rows and columns.
-            cut(&mut stored, |row, at| unsafe {
-                _mm256_loadu_si256(tile.rows.get_unchecked(row).as_ptr().add(tile.at + at).cast())
-            });
+            cut::<true>(tile, &mut stored)
         } else {
-            cut(&mut stored, |row, at| load::<1>(tile.rows.get(row).copied().unwrap_or_default(), tile.at + at)[0]);
+            cut::<false>(tile, &mut stored)
         }
         // SAFETY: `cut` wrote every register, and any bytes are tables or sums.
         unsafe { multiply(&*stored.as_ptr().cast(), matrices.align_to().1, sums.align_to_mut().1, ahead) };
@@ -104,7 +101,15 @@ fn tables_of(columns: __m256i, four: usize) -> __m256i {
     let mut tables = _mm256_setzero_si256();
     each!(R < 4 {
         // An index with its top bit set looks up zero.
-        let [entries] = load(&array::from_fn::<u8, 32, _>(|entry| if entry & 1 << R == 0 { 0x80 } else { R as u8 }), 0);
+        let entries = const {
+            let (mut entries, mut entry) = ([0x80; 32], 0);
+            while entry < 32 {
+                entries[entry | 1 << R] = R as u8;
+                entry += 1;
+            }
+            entries
+        };
+        let [entries] = load(&entries, 0);
         let indices = _mm256_add_epi8(entries, _mm256_set1_epi8(4 * four as i8));
         tables = _mm256_xor_si256(tables, _mm256_shuffle_epi8(columns, indices));
     });
@@ -143,16 +148,29 @@ fn stored_planes(bits: [__m256i; 8]) -> [__m256i; 8] {
     planes
 }
 
-/// Cuts a tile into the stored planes. `bytes` loads a register, given its row and column in the tile.
+/// One register of a tile. `WHOLE` may be set only if the tile is.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn bytes<const WHOLE: bool>(tile: Tile, row: usize, column: usize) -> __m256i {
+    if WHOLE {
+        // SAFETY: a whole tile has all its rows and columns.
+        return unsafe { _mm256_loadu_si256(tile.rows.get_unchecked(row).as_ptr().add(tile.at + column).cast()) };
+    }
+    load::<1>(tile.rows.get(row).copied().unwrap_or_default(), tile.at + column)[0]
+}
+
+/// Cuts a tile into the stored planes.
 #[inline(never)]
 #[target_feature(enable = "avx2")]
-fn cut(stored: &mut [[[MaybeUninit<__m256i>; 4]; FOURS]; 8], bytes: impl Fn(usize, usize) -> __m256i) {
+fn cut<const WHOLE: bool>(tile: Tile, stored: &mut [[[MaybeUninit<__m256i>; 4]; FOURS]; 8]) {
+    assert!(tile.whole || !WHOLE);
     let nibble = _mm256_set1_epi8(0x0F);
-    for (four, v) in (0..4 * FOURS).map(|i| (i / 4, i % 4)) {
+    for i in 0..4 * FOURS {
+        let (four, v) = (i / 4, i % 4);
         // `prepare` stores the tables of inputs 16 apart side by side.
         let first = four / 8 * 32 + four % 2 * 16 + four % 8 / 2 * 4;
         let (mut rows, mut bits) = ([nibble; 4], [nibble; 8]);
-        each!(R < 4 { rows[R] = bytes(first + R, 32 * v) });
+        each!(R < 4 { rows[R] = bytes::<WHOLE>(tile, first + R, 32 * v) });
         let pairs = swap_bits::<1, 4>(swap_bits::<0, 4>(rows));
         each!(B < 4 {
             bits[B] = _mm256_and_si256(pairs[B], nibble);
@@ -169,7 +187,7 @@ fn multiply(stored: &[Operand; 8], tables: &[Tables], sums: &mut [Row], ahead: T
     let (groups, xor) = (sums.len() / PLANES, _mm256_xor_si256);
     let mut operand = [[_mm256_setzero_si256(); 4]; FOURS];
     for (p, plane) in TOUR.iter().enumerate() {
-        let [first, second] = plane.parts().map(|part| &stored[part]);
+        let [first, second] = plane.parts(stored);
         ahead.prefetch_share::<Avx2>(p);
         // The first two groups make the operand as they go, which hides its loads and stores behind their lookups.
         let (tables, sums) = (&tables[p * groups..][..groups], &mut sums[p * groups..][..groups]);
@@ -196,14 +214,14 @@ fn multiply(stored: &[Operand; 8], tables: &[Tables], sums: &mut [Row], ahead: T
     }
 }
 
-/// Adds one plane of a tile to the sums of the first `N` groups, which meanwhile stay in registers.
+/// Adds one plane of a tile to the sums of the first `N` groups (one or two), which meanwhile stay in registers.
 #[inline]
 #[target_feature(enable = "avx2")]
 fn look_up<const N: usize>(tables: &[Tables], sums: &mut [Row], mut nibbles: impl FnMut(usize, usize) -> __m256i) {
     let (tables, place) = (&tables[..N], sums.first_chunk_mut::<N>().expect("a batch has two groups or more"));
     let mut sums = *place;
     for k in 0..FOURS {
-        let tables: [__m256i; N] = array::from_fn(|group| _mm256_broadcastsi128_si256(tables[group][k]));
+        let tables = [_mm256_broadcastsi128_si256(tables[0][k]), _mm256_broadcastsi128_si256(tables[N - 1][k])];
         each!(V < 4 {
             let nibbles = nibbles(k, V);
             for (sums, table) in sums.iter_mut().zip(tables) {

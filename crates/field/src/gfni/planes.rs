@@ -17,7 +17,7 @@ const EIGHTS: usize = 12;
 /// A tile's width of bytes.
 type Row = [__m512i; 2];
 /// One plane of a tile. It stays in 24 registers while the groups of outputs stream past it.
-type Operand = [Row; EIGHTS];
+type Operand = [__m512i; 2 * EIGHTS];
 /// One group's matrices for a block, in one plane.
 type Matrices = [u64; EIGHTS];
 
@@ -59,12 +59,9 @@ impl Steps for Gfni {
     unsafe fn add_tile(tile: Tile, ahead: Tile, matrices: &[u8], sums: &mut [u8]) {
         let mut stored = [[[MaybeUninit::uninit(); 2]; EIGHTS]; 8];
         if tile.whole {
-            // SAFETY: a whole tile has all its rows and columns.
-            cut(&mut stored, |row, at| unsafe {
-                _mm512_loadu_si512(tile.rows.get_unchecked(row).as_ptr().add(tile.at + at).cast())
-            });
+            cut::<true>(tile, &mut stored)
         } else {
-            cut(&mut stored, |row, at| load::<1>(tile.rows.get(row).copied().unwrap_or_default(), tile.at + at)[0]);
+            cut::<false>(tile, &mut stored)
         }
         // SAFETY: `cut` wrote every register, and any bytes are matrices or sums.
         unsafe { multiply(&*stored.as_ptr().cast(), matrices.align_to().1, sums.align_to_mut().1, ahead) };
@@ -124,13 +121,26 @@ fn pick(list: &[u8], windows: &[Window]) -> __m512i {
     picked
 }
 
-/// Cuts a tile into the stored planes. `bytes` loads a register, given its row and column in the tile.
+/// One register of a tile. `WHOLE` may be set only if the tile is.
+#[inline]
+#[target_feature(enable = "avx512bw")]
+fn bytes<const WHOLE: bool>(tile: Tile, row: usize, column: usize) -> __m512i {
+    if WHOLE {
+        // SAFETY: a whole tile has all its rows and columns.
+        return unsafe { _mm512_loadu_si512(tile.rows.get_unchecked(row).as_ptr().add(tile.at + column).cast()) };
+    }
+    load::<1>(tile.rows.get(row).copied().unwrap_or_default(), tile.at + column)[0]
+}
+
+/// Cuts a tile into the stored planes.
 #[inline(never)]
 #[target_feature(enable = "avx512bw,gfni")]
-fn cut(stored: &mut [[[MaybeUninit<__m512i>; 2]; EIGHTS]; 8], bytes: impl Fn(usize, usize) -> __m512i) {
-    for (eight, half) in (0..2 * EIGHTS).map(|i| (i / 2, i % 2)) {
+fn cut<const WHOLE: bool>(tile: Tile, stored: &mut [[[MaybeUninit<__m512i>; 2]; EIGHTS]; 8]) {
+    assert!(tile.whole || !WHOLE);
+    for i in 0..2 * EIGHTS {
+        let (eight, half) = (i / 2, i % 2);
         let mut rows = [_mm512_setzero_si512(); 8];
-        each!(R < 8 { rows[R] = bytes(8 * eight + R, 64 * half) });
+        each!(R < 8 { rows[R] = bytes::<WHOLE>(tile, 8 * eight + R, 64 * half) });
         let planes = TO_PLANES.apply(rows);
         each!(P < 8 { stored[P][eight][half].write(planes[P]); });
     }
@@ -142,12 +152,15 @@ fn multiply(stored: &[Operand; 8], matrices: &[Matrices], sums: &mut [Row], ahea
     let groups = sums.len() / PLANES;
     let mut operand = [_mm512_setzero_si512(); 2 * EIGHTS];
     for (p, plane) in TOUR.iter().enumerate() {
-        let [first, second] = plane.parts().map(|part| stored[part].as_flattened());
+        let [first, second] = plane.parts(stored);
+        macro_rules! make {
+            ($i:ident, $value:expr) => { each!($i < 24 { operand[$i] = $value }) };
+        }
         match (plane.keeps, plane.adds.is_power_of_two()) {
-            (false, true) => operand.copy_from_slice(first),
-            (false, false) => (0..2 * EIGHTS).for_each(|i| operand[i] = _mm512_xor_si512(first[i], second[i])),
-            (true, true) => (0..2 * EIGHTS).for_each(|i| operand[i] = _mm512_xor_si512(operand[i], first[i])),
-            (true, false) => (0..2 * EIGHTS).for_each(|i| operand[i] = xor3(operand[i], first[i], second[i])),
+            (false, true) => make!(I, first[I]),
+            (false, false) => make!(I, _mm512_xor_si512(first[I], second[I])),
+            (true, true) => make!(I, _mm512_xor_si512(operand[I], first[I])),
+            (true, false) => make!(I, xor3(operand[I], first[I], second[I])),
         }
         ahead.prefetch_share::<Gfni>(p);
         for (sums, matrices) in sums[p * groups..][..groups].iter_mut().zip(&matrices[p * groups..][..groups]) {

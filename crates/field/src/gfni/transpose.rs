@@ -1,8 +1,7 @@
 //! Transpositions of 8 x 8 bits or bytes, between the number of a register and a place inside it.
 
-use std::{arch::x86_64::*, array};
+use std::arch::x86_64::*;
 
-use super::row::load;
 use crate::planes::{each, identity::STORED};
 
 const BITS: [u8; 8] = [1, 2, 4, 8, 16, 32, 64, 128];
@@ -51,9 +50,10 @@ impl BitTransposition {
 #[inline]
 #[target_feature(enable = "avx512bw")]
 pub fn transpose_bytes(mut v: [__m512i; 8]) -> [__m512i; 8] {
+    let in_place = _mm512_set4_epi32(0x0F0E_0D0C, 0x0B0A_0908, 0x0706_0504, 0x0302_0100);
     each!(S in [0 1 2] {
         let (old, high) = (v, u64::from_ne_bytes([[0xAA, 0xCC, 0xF0][S]; 8]));
-        let [across] = load(&array::from_fn::<u8, 64, _>(|byte| byte as u8 ^ 1 << S), 0);
+        let across = _mm512_xor_si512(in_place, _mm512_set1_epi8(1 << S));
         each!(R < 8 {
             let swapped = if R & 1 << S == 0 { high } else { !high };
             v[R] = _mm512_mask_shuffle_epi8(old[R], swapped, old[R ^ 1 << S], across);

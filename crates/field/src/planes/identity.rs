@@ -29,8 +29,8 @@ pub struct Plane {
 impl Plane {
     /// The stored planes that are added: two, or the same one twice if there is only one.
     #[inline]
-    pub fn parts(&self) -> [usize; 2] {
-        [self.adds.trailing_zeros() as usize % 8, self.adds.ilog2() as usize]
+    pub fn parts<'a, T>(&self, stored: &'a [T; 8]) -> [&'a T; 2] {
+        [&stored[self.adds.trailing_zeros() as usize % 8], &stored[(self.adds | 1).ilog2() as usize]]
     }
 }
 

@@ -130,12 +130,13 @@ pub fn prefetch(row: &[u8], at: usize) {
     unsafe { _mm_prefetch::<_MM_HINT_T1>(row.as_ptr().wrapping_add(at).cast()) }
 }
 
-/// Repeats `body` with `i` as a constant. A loop would index an array of registers, and so move it to the stack.
+/// Repeats `body` with `i` as a constant. A loop would index an array of registers, and so move it to the stack. And
+/// `map` or `from_fn` would call their closure, because they are compiled without its instructions.
 macro_rules! each {
     ($i:ident < 4 $body:block) => { each!($i in [0 1 2 3] $body) };
     ($i:ident < 8 $body:block) => { each!($i in [0 1 2 3 4 5 6 7] $body) };
     ($i:ident < 24 $body:block) => { each!($i in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23] $body) };
-    ($i:ident in [$($n:literal)*] $body:block) => { $({ const $i: usize = $n; $body })* };
+    ($i:ident in [$($n:literal)*] $body:block) => {{ $({ const $i: usize = $n; $body })* }};
 }
 pub(crate) use each;
 
