@@ -18,7 +18,6 @@ mod planes;
 mod portable;
 
 pub use kernel::{Kernel, KernelError};
-pub use planes::KNOBS;
 
 /// The product of two elements, in a time that depends on neither.
 pub const fn mul(mut a: u8, mut b: u8) -> u8 {

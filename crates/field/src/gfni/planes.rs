@@ -26,8 +26,8 @@ pub struct Gfni;
 impl Steps for Gfni {
     const BLOCK: usize = 8 * EIGHTS;
     const MATRIX_BYTES: usize = size_of::<Matrices>();
-    const CACHE_BYTES: usize = 960 << 10;
-    const FEWEST_OUTPUTS: usize = 14;
+    const CACHE_BYTES: usize = 880 << 10;
+    const FEWEST_OUTPUTS: usize = 15;
 
     /// A matrix is one plane of 8 x 8 coefficients, so they are cut just as the inputs are.
     #[target_feature(enable = "avx512bw,avx512vbmi2,gfni")]
@@ -110,9 +110,7 @@ fn windows(coefficients: Coefficients, inputs: Range<usize>) -> Vec<Window> {
 fn pick(list: &[u8], windows: &[Window]) -> __m512i {
     let mut picked = _mm512_setzero_si512();
     for &Window { from, wanted, to } in windows {
-        if crate::KNOBS.get(6) & 4 == 0 {
-            prefetch(list, from + 2 * Gfni::BLOCK);
-        }
+        prefetch(list, from + 2 * Gfni::BLOCK);
         let [bytes] = load(list, from);
         if to == 0 && wanted & wanted.wrapping_add(1) == 0 {
             picked = _mm512_maskz_mov_epi8(wanted, bytes);
@@ -139,20 +137,7 @@ fn bytes<const WHOLE: bool>(tile: Tile, row: usize, column: usize) -> __m512i {
 #[target_feature(enable = "avx512bw,gfni")]
 fn cut<const WHOLE: bool>(tile: Tile, stored: &mut [[[MaybeUninit<__m512i>; 2]; EIGHTS]; 8]) {
     assert!(tile.whole || !WHOLE);
-    let y = crate::KNOBS.get(7);
-    if y == 1 {
-        for row in tile.rows {
-            crate::planes::near(row, tile.at);
-            crate::planes::near(row, tile.at + 64);
-        }
-    }
     for i in 0..2 * EIGHTS {
-        if y > 1 {
-            for row in tile.rows.get(4 * i + y..).unwrap_or_default().iter().take(4) {
-                crate::planes::near(row, tile.at);
-                crate::planes::near(row, tile.at + 64);
-            }
-        }
         let (eight, half) = (i / 2, i % 2);
         let mut rows = [_mm512_setzero_si512(); 8];
         each!(R < 8 { rows[R] = bytes::<WHOLE>(tile, 8 * eight + R, 64 * half) });

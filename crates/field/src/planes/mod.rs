@@ -13,43 +13,16 @@
 
 pub mod identity;
 
-use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 use std::{cell::RefCell, ops::Range};
 
 use crate::coefficients::Coefficients;
 use identity::{PLANES, TOUR};
 
-pub struct Knobs(pub [std::sync::atomic::AtomicUsize; 10]);
-impl Knobs {
-    #[inline]
-    pub fn get(&self, i: usize) -> usize {
-        self.0[i].load(std::sync::atomic::Ordering::Relaxed)
-    }
-}
-pub static KNOBS: Knobs = {
-    use std::sync::atomic::AtomicUsize as A;
-    Knobs([
-        A::new(960),
-        A::new(256),
-        A::new(1),
-        A::new(1),
-        A::new(9),
-        A::new(96),
-        A::new(0),
-        A::new(0),
-        A::new(0),
-        A::new(0),
-    ])
-};
-#[inline(always)]
-pub fn near(row: &[u8], at: usize) {
-    unsafe { _mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(row.as_ptr().wrapping_add(at).cast()) }
-}
 /// Columns in a tile.
 pub const TILE: usize = 128;
 /// Outputs whose sums share their bytes.
 pub const GROUP: usize = 8;
-const PREFETCH_COLUMNS: usize = 2 * TILE;
 
 /// The parts of the product that need particular instructions. To call them, the processor must have those.
 ///
@@ -97,7 +70,7 @@ pub unsafe fn product<S: Steps>(coefficients: Coefficients, inputs: &[&[u8]], ou
 
     let (width, groups) = (outputs[0].len(), outputs.len().div_ceil(GROUP));
     let (matrix_bytes, sums_a_tile) = (PLANES * groups * S::MATRIX_BYTES, PLANES * groups * TILE);
-    let tiles = ((KNOBS.get(0) << 10).saturating_sub(matrix_bytes) / (sums_a_tile + S::BLOCK * TILE)).max(2);
+    let tiles = (S::CACHE_BYTES.saturating_sub(matrix_bytes) / (sums_a_tile + S::BLOCK * TILE)).max(2);
     let band = width.div_ceil(width.div_ceil(tiles * TILE)).next_multiple_of(TILE);
     ROOM.with_borrow_mut(|room| {
         room.resize(room.len().max(63 + matrix_bytes + band / TILE * sums_a_tile), 0);
@@ -109,38 +82,12 @@ pub unsafe fn product<S: Steps>(coefficients: Coefficients, inputs: &[&[u8]], ou
             sums.fill(0);
             for (first, rows) in (0..).step_by(S::BLOCK).zip(inputs.chunks(S::BLOCK)) {
                 let shortest = rows.iter().map(|row| row.len()).min().filter(|_| rows.len() == S::BLOCK).unwrap_or(0);
-                if KNOBS.get(6) & 1 == 1 {
-                    let i = coefficients.index(first);
-                    for o in 0..outputs.len() {
-                        let l = coefficients.list(o);
-                        near(l, i);
-                        near(l, i + 48);
-                        near(l, i + 95);
-                    }
-                }
+                prefetch_coefficients(coefficients, outputs.len(), first..first + rows.len());
                 // SAFETY: the caller vouches for the instructions.
                 unsafe { S::prepare(coefficients, outputs.len(), first..first + rows.len(), matrices) };
                 for (at, sums) in columns.clone().step_by(TILE).zip(sums.chunks_exact_mut(sums_a_tile)) {
-                    if KNOBS.get(6) & 2 == 2 && at + TILE == columns.end && first + S::BLOCK < inputs.len() {
-                        let i = coefficients.index(first + S::BLOCK);
-                        for o in 0..outputs.len() {
-                            let l = coefficients.list(o);
-                            prefetch(l, i);
-                            prefetch(l, i + 48);
-                            prefetch(l, i + 95);
-                        }
-                    }
-                    if KNOBS.get(8) > 0 {
-                        let share = S::BLOCK.div_ceil(columns.len() / TILE);
-                        for row in inputs.iter().skip(first + S::BLOCK + (at - start) / TILE * share).take(share) {
-                            prefetch(row, start);
-                            if KNOBS.get(8) > 1 {
-                                prefetch(row, columns.end - 64);
-                            }
-                        }
-                    }
                     let tile = Tile { rows, at, whole: at + TILE <= shortest };
-                    let ahead = upcoming(inputs, first..first + S::BLOCK, columns.clone(), at + KNOBS.get(1));
+                    let ahead = upcoming(inputs, first..first + S::BLOCK, columns.clone(), at + TILE);
                     // SAFETY: as above.
                     unsafe { S::add_tile(tile, ahead, matrices, sums) };
                 }
@@ -151,6 +98,14 @@ pub unsafe fn product<S: Steps>(coefficients: Coefficients, inputs: &[&[u8]], ou
             }
         }
     });
+}
+
+/// Every output's list is somewhere else, and in one tight loop their misses overlap.
+fn prefetch_coefficients(coefficients: Coefficients, outputs: usize, block: Range<usize>) {
+    let indices = [block.start, block.start.midpoint(block.end), block.end - 1].map(|input| coefficients.index(input));
+    for output in 0..outputs {
+        indices.iter().for_each(|&index| prefetch(coefficients.list(output), index));
+    }
 }
 
 /// The tile that will be reached at column `at` of `block`. Past the end of `columns` that is in the next block, and
@@ -171,37 +126,16 @@ impl Tile<'_> {
     pub fn prefetch_share<S: Steps>(&self, plane: usize) {
         let share = S::BLOCK.div_ceil(PLANES);
         for row in self.rows.get(plane * share..).unwrap_or_default().iter().take(share) {
-            match KNOBS.get(2) {
-                0 => {
-                    near(row, self.at);
-                    near(row, self.at + 64)
-                }
-                1 => {
-                    prefetch(row, self.at);
-                    prefetch(row, self.at + 64)
-                }
-                2 => {
-                    near(row, self.at);
-                    near(row, self.at + 64);
-                    prefetch(row, self.at + 128);
-                    prefetch(row, self.at + 192)
-                }
-                _ => {
-                    prefetch(row, self.at);
-                    prefetch(row, self.at + 64);
-                    prefetch(row, self.at + 128);
-                    prefetch(row, self.at + 192)
-                }
-            }
+            (0..TILE).step_by(64).for_each(|line| prefetch(row, self.at + line));
         }
     }
 }
 
-/// Starts a cache line on its way to the L2 cache. It need not lie inside `row`.
+/// Starts a cache line on its way to the L1 cache. It need not lie inside `row`.
 #[inline(always)]
 pub fn prefetch(row: &[u8], at: usize) {
     // SAFETY: every x86-64 processor has this instruction, and it cannot fault.
-    unsafe { _mm_prefetch::<_MM_HINT_T1>(row.as_ptr().wrapping_add(at).cast()) }
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(row.as_ptr().wrapping_add(at).cast()) }
 }
 
 /// Repeats `body` with `i` as a constant. A loop would index an array of registers, and so move it to the stack. And
