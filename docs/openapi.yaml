@@ -39,8 +39,12 @@ paths:
                     type: array
                     items:
                       type: object
-                      required: [name, bytes]
-                      properties: { name: { type: string }, bytes: { type: integer } }
+                      required: [name, bytes, slots, text]
+                      properties:
+                        name: { type: string }
+                        bytes: { type: integer }
+                        slots: { type: integer, description: "With more than 1 it is a long document, which takes `long`" }
+                        text: { type: [string, "null"], description: The name of the ordinary document with a long PDF's text }
         default: { $ref: "#/components/responses/Problem" }
   /v1/document:
     parameters:
@@ -49,6 +53,14 @@ paths:
       operationId: get
       summary: Retrieve one document privately
       description: Exactly one retrieval, whether or not the name exists. `Range` and conditional headers are ignored.
+      parameters:
+        - name: long
+          in: query
+          schema: { type: integer, enum: [4, 16] }
+          description: |
+            Makes a long retrieval, which fetches this many slots whether the document is long, short or missing.
+            Servers see the number. So pass it only when a person asks, never by yourself after a `long` error,
+            and do not choose it by the document's length.
       responses:
         "200":
           description: The verified bytes
@@ -60,7 +72,9 @@ paths:
     put:
       operationId: put
       summary: Add or replace a document
-      description: Needs a writer's profile. Writes are not private.
+      description: |
+        Needs a writer's profile. Writes are not private. The text of a long PDF is stored in the same commit, under
+        its name with `.txt` added, unless another document has that name. Replacing or deleting the PDF takes its text along.
       parameters:
         - name: replace
           in: query
@@ -201,7 +215,7 @@ components:
   requestBodies:
     Bytes:
       required: true
-      description: At most the library's slot size
+      description: At most the overview's `document_bytes`
       content:
         application/octet-stream: {}
   responses:
@@ -214,7 +228,8 @@ components:
         | 403 | `not_authorised` | The profile may not do this |
         | 404 | `not_found` | No such document at the snapshot |
         | 409 | `exists` | The name is taken, and `replace` was false |
-        | 413 | `too_large` | Larger than the library's slots |
+        | 409 | `long` | The document lies in more slots than were fetched. See the parameter `long` |
+        | 413 | `too_large` | Larger than the library takes |
         | 422 | `unreadable` | The PDF could not be drawn |
         | 500 | `internal` | Anything else |
         | 502 | `verification` | The answer was wrong. Do not retry on this by yourself |
@@ -240,7 +255,8 @@ components:
         application/json:
           schema:
             type: object
-            required: [catalog, download, refresh_problem, can_write, slot_bytes, test, status, status_age_seconds]
+            required: [catalog, download, refresh_problem, can_write, slot_bytes, document_bytes, test, status,
+                       status_age_seconds]
             properties:
               catalog:
                 type: [object, "null"]
@@ -255,7 +271,8 @@ components:
               refresh_problem:
                 oneOf: [{ $ref: "#/components/schemas/Problem" }, { type: "null" }]
               can_write: { type: boolean }
-              slot_bytes: { type: integer, description: The size of the largest document }
+              slot_bytes: { type: integer, description: The size of a slot }
+              document_bytes: { type: integer, description: "The size of the largest document: a slot, or with long documents 16" }
               test: { type: boolean, description: "A test library, whose shares may all belong to one operator" }
               status:
                 oneOf: [{ $ref: "#/components/schemas/Status" }, { type: "null" }]
@@ -266,7 +283,7 @@ components:
       required: [error, message]
       properties:
         error:
-          enum: [bad_input, forbidden, not_authorised, not_found, exists, too_large, unreadable, internal,
+          enum: [bad_input, forbidden, not_authorised, not_found, exists, long, too_large, unreadable, internal,
                  verification, refused, no_catalog, unknown_outcome]
         message: { type: string }
     Status:

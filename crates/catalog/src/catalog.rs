@@ -4,6 +4,7 @@ use std::ops::Bound;
 use itertools::{EitherOrBoth, Itertools};
 
 use crate::checkpoint::Summary;
+use crate::name::PART_MARK;
 use crate::{Checkpoint, Entry, Manifest, Name, Receipt, SnapshotId, Stripe, WriteId};
 
 /// Writes remembered for their retries: several seconds even of a bulk import.
@@ -15,6 +16,16 @@ pub struct Catalog {
     base: Checkpoint,
     changes: BTreeMap<Name, Option<Entry>>,
     summary: Summary,
+}
+
+/// A document as a person sees it listed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Document<'a> {
+    pub name: &'a str,
+    /// That of its first part.
+    pub entry: Entry,
+    /// The slots that it lies in.
+    pub parts: usize,
 }
 
 /// Two histories disagree, which only a lost register or a stolen librarian's key can bring about.
@@ -51,12 +62,21 @@ impl Catalog {
         self.changes.get(name).copied().unwrap_or(in_base)
     }
 
-    /// Every document, in name order.
+    /// The documents whose names start with `prefix`, in name order.
+    pub fn documents<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = Document<'a>> {
+        let is_part = |(name, _): &(&str, Entry)| name.as_bytes().iter().nth_back(1) == Some(&(PART_MARK as u8));
+        self.starting_with(prefix).peekable().batching(move |entries| {
+            let (name, entry) = entries.find(|entry| !is_part(entry))?;
+            Some(Document { name, entry, parts: 1 + entries.peeking_take_while(is_part).count() })
+        })
+    }
+
+    /// Every entry in name order, those of long documents' further parts too.
     pub fn iter(&self) -> impl Iterator<Item = (&str, Entry)> {
         self.starting_with("")
     }
 
-    /// The documents whose names start with `prefix`, in name order.
+    /// The entries whose names start with `prefix`, in name order.
     pub fn starting_with<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = (&'a str, Entry)> {
         let base = (self.base.position(prefix)..self.base.len()).map(|at| (self.base.name(at), self.base.entry(at)));
         let changes = self.changes.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));

@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Entry, Receipt, SnapshotId, Stripe, WriteId};
 
 const FORMAT: u8 = 2;
+/// The bit of the column of lengths that holds [`Entry::is_text`].
+const IS_TEXT: u32 = 1 << 31;
 
 /// A checkpoint's snapshot number, and the hash of the blob that lists its other blobs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -56,7 +58,7 @@ impl Checkpoint {
         for (name, entry) in entries {
             names.extend_from_slice(name.as_bytes());
             slots.extend(entry.slot.0.to_le_bytes());
-            lengths.extend(entry.length.to_le_bytes());
+            lengths.extend((entry.length | if entry.is_text { IS_TEXT } else { 0 }).to_le_bytes());
             ends.extend((names.len() as u32).to_le_bytes());
         }
         let header = encode(&(summary, slots.len() as u32 / 4));
@@ -122,7 +124,8 @@ impl Checkpoint {
     }
 
     pub(crate) fn entry(&self, at: usize) -> Entry {
-        Entry { slot: Slot(self.number(0, at)), length: self.number(1, at) }
+        let length = self.number(1, at);
+        Entry { slot: Slot(self.number(0, at)), length: length & !IS_TEXT, is_text: length & IS_TEXT != 0 }
     }
 
     fn number(&self, column: usize, at: usize) -> u32 {

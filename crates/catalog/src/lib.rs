@@ -13,12 +13,12 @@ mod packing;
 mod piece;
 mod seat;
 
-pub use catalog::{Catalog, Fork};
+pub use catalog::{Catalog, Document, Fork};
 pub use checkpoint::{Blob, Checkpoint, CheckpointId};
 pub use head::{Head, SnapshotId};
 pub use index::{Found, Index};
 pub use manifest::{Attempt, Commit, Entry, MAX_STRIPES, Manifest, Receipt, WriteId};
 pub use name::{Name, NameError, NameKey};
-pub use packing::{BadPacking, Limits, MAX_EXPANSION, MAX_PARTS, Packed, Packing, Unfit};
+pub use packing::{Limits, MAX_EXPANSION, MAX_PARTS, Packed, Unfit, UnpackError, Upload, unpack};
 pub use piece::{Label, Piece, Stripe};
 pub use seat::{Place, Seated};

@@ -34,6 +34,7 @@ pub struct Commit {
     pub earlier_checkpoints: [u64; 3],
     pub stripe_count: u32,
     /// `None` deletes.
+    #[serde(deserialize_with = "stored_names")]
     pub names: Vec<(Name, Option<Entry>)>,
     /// Where those names lay before, which a reader cannot quickly tell from its index.
     pub vacated: Vec<Slot>,
@@ -51,11 +52,14 @@ pub struct Attempt {
     pub count: u64,
 }
 
-/// Where a document lies.
+/// Where a document lies, or one part of a long document.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub slot: Slot,
+    /// Of the whole document, before compression. It is 0 in the entries of further parts.
     pub length: u32,
+    /// Whether it is the text of a long PDF, and goes when that is replaced or deleted.
+    pub is_text: bool,
 }
 
 /// Drawn at random by a writer, and the same in every retry.
@@ -118,6 +122,12 @@ impl std::ops::Deref for Manifest {
     fn deref(&self) -> &Commit {
         &self.commit
     }
+}
+
+/// Unlike any message from a person, a manifest may name the parts of long documents.
+fn stored_names<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<(Name, Option<Entry>)>, D::Error> {
+    let stored = |(name, entry): (&str, _)| Ok((Name::stored(name).map_err(serde::de::Error::custom)?, entry));
+    Vec::deserialize(from)?.into_iter().map(stored).collect()
 }
 
 /// A slot or a length tells the document as well as its name does.

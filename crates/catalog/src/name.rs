@@ -4,6 +4,11 @@ use std::sync::Arc;
 use lanternfold_trust::Digest;
 use serde::{Deserialize, Serialize};
 
+use crate::MAX_PARTS;
+
+/// Stands between a long document's name and the number of a part.
+pub(crate) const PART_MARK: char = '\x01';
+
 /// A document's name: 1 to 1,024 bytes of Unicode with no control characters. It is not a path.
 ///
 /// The name that a reader asks for is its secret, so `Debug` leaves it out and there is no `Display`.
@@ -39,6 +44,27 @@ impl Name {
 
     pub fn as_str(&self) -> &str {
         &self.0
+    }
+
+    /// A name as the catalog holds it, which may be that of a [part](Self::part).
+    pub fn stored(text: &str) -> Result<Self, NameError> {
+        let part = text.split_once(PART_MARK).filter(|(_, number)| number.len() == 1);
+        match part.and_then(|(whole, number)| Some((whole, usize::from_str_radix(number, MAX_PARTS as u32).ok()?))) {
+            Some((whole, number)) => Ok(Self::new(whole)?.part(number)),
+            None => Self::new(text),
+        }
+    }
+
+    /// What the catalog calls one part of this document. The first has the document's own name. No document can have
+    /// the name of another part, and those sort directly after the first.
+    pub fn part(&self, number: usize) -> Self {
+        assert!(number < MAX_PARTS, "a document has no such part");
+        if number == 0 { self.clone() } else { Self(format!("{}{PART_MARK}{number:x}", self.0).into()) }
+    }
+
+    /// Where the text of a long PDF of this name is stored, unless that name would be too long.
+    pub fn of_text(&self) -> Option<Self> {
+        Self::new(&format!("{}.txt", self.0)).ok()
     }
 
     pub fn key(&self) -> NameKey {

@@ -1,9 +1,14 @@
 //! From a document to the contents of one slot or several, and back.
 //!
+//! ```text
+//! the document's length (u32, little-endian) | parts (u8) | 1 if zstd, else 0 | two zeros | one part
+//! ```
+//!
 //! The writer compresses and cuts. The librarian checks the sizes and never expands anything. The reader expands only
 //! what it has verified, and never past the declared length, which is bounded by the number of slots that it fetched.
 
 use bytes::Bytes;
+use lanternfold_scheme::Scheme;
 use lanternfold_trust::encoding::at_most;
 use serde::{Deserialize, Serialize};
 
@@ -26,14 +31,12 @@ pub struct Packed {
     parts: Vec<Bytes>,
 }
 
-/// How to get a document back from its parts. Each part's slot carries it.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Packing {
-    /// The length of the document itself.
-    pub length: u32,
-    pub compressed: bool,
-    /// The slots that it lies in. With more than one it is a *long document*.
-    pub parts: u8,
+/// What one put stores.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Upload {
+    pub document: Packed,
+    /// The text of a long PDF. It lies in one slot, so a plain retrieval brings it.
+    pub text: Option<Packed>,
 }
 
 /// Why a library does not take a document.
@@ -45,10 +48,14 @@ pub enum Unfit {
     Inconsistent,
 }
 
-/// What was stored and verified does not expand to the declared length. Only its writer can have caused that.
+/// Why verified parts do not give a document.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the document does not expand to its declared length; its writer is at fault")]
-pub struct BadPacking;
+pub enum UnpackError {
+    #[error("the document lies in more slots than were fetched")]
+    Long,
+    #[error("the document does not expand to its declared length; whoever uploaded it is at fault")]
+    Damaged,
+}
 
 /// The sizes of the documents that a library takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,21 +99,29 @@ impl Packed {
         Ok(Self { length: length as u32, compressed, parts: (0..count).map(part).collect() })
     }
 
-    /// Parts as they came, which [`Self::check`] has yet to judge.
-    pub fn from_parts(length: u32, compressed: bool, parts: Vec<Bytes>) -> Self {
-        Self { length, compressed, parts }
+    /// One part, with no try at compressing it.
+    pub fn verbatim(document: Bytes) -> Self {
+        Self { length: document.len() as u32, compressed: false, parts: vec![document] }
     }
 
-    pub fn packing(&self) -> Packing {
-        Packing { length: self.length, compressed: self.compressed, parts: self.parts.len() as u8 }
+    /// The length of the document itself.
+    pub fn length(&self) -> u32 {
+        self.length
     }
 
-    pub fn parts(&self) -> &[Bytes] {
-        &self.parts
+    /// Whether it lies in several slots.
+    pub fn is_long(&self) -> bool {
+        self.parts.len() > 1
     }
 
-    /// All that can be told of a writer's work without expanding it.
-    pub fn check(&self, limits: Limits) -> Result<(), Unfit> {
+    /// What each of its slots holds.
+    pub fn slots(&self) -> impl Iterator<Item = Bytes> {
+        let [a, b, c, d] = self.length.to_le_bytes();
+        let header: [u8; Scheme::HEADER_BYTES] = [a, b, c, d, self.parts.len() as u8, self.compressed.into(), 0, 0];
+        self.parts.iter().map(move |part| [&header[..], part].concat().into())
+    }
+
+    fn check(&self, limits: Limits) -> Result<(), Unfit> {
         let (length, stored) = (self.length as usize, self.parts.iter().map(Bytes::len).sum::<usize>());
         limits.admit(length as u64)?;
         let is_sound = (1..=limits.parts).contains(&self.parts.len())
@@ -117,24 +132,44 @@ impl Packed {
     }
 }
 
-impl Packing {
-    /// The document, from its verified parts joined in order. The time this takes tells of the document.
-    pub fn unpack(self, slot_bytes: usize, stored: Vec<u8>) -> Result<Vec<u8>, BadPacking> {
-        let length = self.length as usize;
-        // The widest limits, since a reader's roster may be older than the document.
-        if length > (Limits { slot_bytes, parts: MAX_PARTS }).expanded_bytes(self.parts.into()) {
-            return Err(BadPacking);
+impl Upload {
+    /// Adds the document's text, if the document is long and the text is not.
+    pub fn with_text(self, limits: Limits, text: Bytes) -> Self {
+        let text = self.document.is_long().then(|| Packed::new(limits, text).ok()).flatten();
+        Self { text: text.filter(|text| !text.is_long()), ..self }
+    }
+
+    /// All that can be told of a writer's work without expanding it.
+    pub fn check(&self, limits: Limits) -> Result<(), Unfit> {
+        self.document.check(limits)?;
+        match &self.text {
+            Some(text) if text.is_long() || !self.document.is_long() => Err(Unfit::Inconsistent),
+            text => text.as_ref().map_or(Ok(()), |text| text.check(limits)),
         }
-        let document = if self.compressed { zstd::bulk::decompress(&stored, length).ok() } else { Some(stored) };
-        document.filter(|document| document.len() == length).ok_or(BadPacking)
     }
 }
 
-/// A length tells the document as well as its name does.
-impl std::fmt::Debug for Packing {
-    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        f.write_str("Packing(..)")
+impl From<Packed> for Upload {
+    fn from(document: Packed) -> Self {
+        Self { document, text: None }
     }
+}
+
+/// A document from what its first few slots hold, verified. The time this takes tells of the document.
+pub fn unpack(slot_bytes: usize, slots: &[impl AsRef<[u8]>]) -> Result<Vec<u8>, UnpackError> {
+    let header = slots.first().and_then(|slot| slot.as_ref().first_chunk::<{ Scheme::HEADER_BYTES }>());
+    let Some(header @ &[a, b, c, d, parts, compressed @ (0 | 1), 0, 0]) = header else {
+        return Err(UnpackError::Damaged);
+    };
+    let (length, parts) = (u32::from_le_bytes([a, b, c, d]) as usize, usize::from(parts));
+    // The widest limits, since a reader's roster may be older than the document.
+    if parts > MAX_PARTS || length > (Limits { slot_bytes, parts: MAX_PARTS }).expanded_bytes(parts) {
+        return Err(UnpackError::Damaged);
+    }
+    let parts = slots.get(..parts).ok_or(UnpackError::Long)?.iter().map(|slot| slot.as_ref().strip_prefix(header));
+    let stored = parts.collect::<Option<Vec<_>>>().ok_or(UnpackError::Damaged)?.concat();
+    let document = if compressed == 1 { zstd::bulk::decompress(&stored, length).ok() } else { Some(stored) };
+    document.filter(|document| document.len() == length).ok_or(UnpackError::Damaged)
 }
 
 /// `None` if it would be no shorter. The quickest level finds that out first, at a small part of the cost.
@@ -159,17 +194,19 @@ mod tests {
         bytes
     }
 
-    fn parts_after_round_trip(document: Vec<u8>) -> u8 {
+    fn parts_after_round_trip(document: Vec<u8>) -> usize {
         let packed = Packed::new(LONG, document.clone().into()).unwrap();
         assert_eq!(packed.check(LONG), Ok(()));
-        assert_eq!(packed.packing().unpack(SLOT, packed.parts().concat()), Ok(document));
-        packed.packing().parts
+        let slots: Vec<_> = packed.slots().collect();
+        assert_eq!(unpack(SLOT, &slots), Ok(document));
+        assert!((1..slots.len()).all(|fetched| unpack(SLOT, &slots[..fetched]) == Err(UnpackError::Long)));
+        slots.len()
     }
 
     #[test]
     fn bytes_that_do_not_compress_fill_every_slot_and_come_back() {
         for length in (0..MAX_PARTS).flat_map(|slots| [slots * SLOT, slots * SLOT + 1, slots * SLOT + SLOT]) {
-            assert_eq!(usize::from(parts_after_round_trip(noise(length))), length.div_ceil(SLOT).max(1));
+            assert_eq!(parts_after_round_trip(noise(length)), length.div_ceil(SLOT).max(1));
         }
     }
 
@@ -191,14 +228,15 @@ mod tests {
         let bomb = zstd::bulk::compress(&vec![0; 16 << 20], 1).unwrap();
         let honest = zstd::bulk::compress(&[0; 900], 1).unwrap();
         for (length, stored) in [(4000, &bomb), (16 << 20, &bomb), (899, &honest), (901, &honest), (900, &noise(99))] {
-            assert_eq!(Packing { length, compressed: true, parts: 1 }.unpack(SLOT, stored.clone()), Err(BadPacking));
+            let packed = Packed { length, compressed: true, parts: vec![stored.clone().into()] };
+            assert_eq!(unpack(SLOT, &Vec::from_iter(packed.slots())), Err(UnpackError::Damaged));
         }
     }
 
     #[test]
     fn parts_that_break_a_limit_are_found_out_without_expanding_them() {
         let check = |limits, length, compressed, parts: &[usize]| {
-            Packed::from_parts(length, compressed, parts.iter().map(|&part| noise(part).into()).collect()).check(limits)
+            Packed { length, compressed, parts: parts.iter().map(|&part| noise(part).into()).collect() }.check(limits)
         };
         assert_eq!(check(LONG, 2000, false, &[1000, 1000]), Ok(()));
         assert!(check(SHORT, 1000, false, &[500, 500]).is_err());

@@ -62,7 +62,13 @@ impl Library {
             self.documents.extend(length.map(|length| (at, (free, vec![self.id.number as u8 + 1; length]))));
         }
         let changed = || (0..NAMES).filter(|at| self.documents.get(at) != before.documents.get(at));
-        let entry = |at| self.documents.get(&at).map(|(slot, bytes)| Entry { slot: *slot, length: bytes.len() as u32 });
+        let entry = |at| {
+            self.documents.get(&at).map(|(slot, bytes)| Entry {
+                slot: *slot,
+                length: bytes.len() as u32,
+                is_text: false,
+            })
+        };
         let version = |library: &Self, number| library.stripe(number).map(|(stripe, _)| stripe);
         let stripes = (0..NAMES).filter(|&number| version(self, number) != version(&before, number));
         let manifest = Manifest::new(Commit {

@@ -15,7 +15,7 @@ fn name(text: &str) -> Name {
 }
 
 fn entry(number: u32) -> Entry {
-    Entry { slot: Slot(number), length: number / 2 }
+    Entry { slot: Slot(number), length: number / 2, is_text: number.is_multiple_of(3) }
 }
 
 fn stripe(number: u32) -> Stripe {
@@ -184,7 +184,7 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         "05 06 07",                            // attempt and roster
         "00", &zeros, "00 00 00",              // checkpoint, and those before it
         "01",                                  // stripe count
-        "02 01 61 01 ee01 77",                 // two names: "a" with its slot and length,
+        "02 01 61 01 ee01 77 00",              // two names: "a" with its slot and length, not a text,
         "01 62 00",                            // and "b" deleted
         "01 09",                               // one slot vacated
         "01 00 01 55", &digest, "01", &root,   // one stripe: its number, width, digest and one root

@@ -1,3 +1,4 @@
+use lanternfold_catalog::{Unfit, UnpackError};
 use lanternfold_protocol::Refusal;
 
 /// No variant holds a name that was asked for, so errors are safe to log.
@@ -14,6 +15,9 @@ pub enum Error {
     NotAuthorised(String),
     #[error("the write may or may not have been applied ({0}); look, or simply repeat it")]
     UnknownOutcome(String),
+    /// The retrieval was verified. Servers must not see it followed by a long one that no person asked for.
+    #[error("this is a long document, which lies in more slots than were fetched")]
+    Long { snapshot: u64 },
     #[error("cannot use the reader's state in {}: {}", .0.display(), .1)]
     State(std::path::PathBuf, std::io::Error),
 }
@@ -33,8 +37,21 @@ pub enum Cause {
 }
 
 impl Error {
+    pub(crate) fn of_unpacking(error: UnpackError, snapshot: u64) -> Self {
+        match error {
+            UnpackError::Long => Self::Long { snapshot },
+            UnpackError::Damaged => Self::Verification(error.to_string()),
+        }
+    }
+
     pub fn unavailable(why: impl Into<String>) -> Self {
         Self::Refused(Cause::Unavailable(why.into()))
+    }
+}
+
+impl From<Unfit> for Error {
+    fn from(unfit: Unfit) -> Self {
+        Self::Input(unfit.to_string())
     }
 }
 

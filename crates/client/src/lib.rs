@@ -25,16 +25,15 @@ mod network;
 mod secret;
 pub mod state;
 mod threads;
+mod writes;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 pub use device::Device;
 pub use error::{Cause, Error};
-use lanternfold_catalog::WriteId;
-pub use lanternfold_catalog::{Catalog, Entry, Name, NameError, NameKey, Receipt};
+pub use lanternfold_catalog::{Catalog, Document, Entry, Limits, MAX_PARTS, Name, NameError, NameKey, Receipt};
 use lanternfold_protocol::{Fleet, Network};
 use lanternfold_scheme::Scheme;
 use lanternfold_transport::Dialer;
@@ -163,28 +162,6 @@ impl Client {
     /// Every node's state. A relay answers for them all, unless [`Options::direct`] is set or no relay will.
     pub async fn status(&self) -> Result<LibraryStatus, Error> {
         self.device.ask(|network| async move { network.status().await }).await?
-    }
-
-    /// Stores or replaces a document. Every retrieval that starts after this returns sees it.
-    pub async fn put(&self, name: Name, document: impl Into<Bytes>) -> Result<Receipt, Error> {
-        let (document, limit) = (document.into(), self.scheme().slot_bytes);
-        if document.len() > limit {
-            return Err(Error::Input(format!("the document has {} bytes, and the limit is {limit}", document.len())));
-        }
-        self.write(WriteId(rand::random()), name, Some(document)).await
-    }
-
-    pub async fn delete(&self, name: Name) -> Result<Receipt, Error> {
-        self.write(WriteId(rand::random()), name, None).await
-    }
-
-    /// A put, or without a document a delete, under an id of the caller's that no other write may ever have.
-    pub async fn write(&self, id: WriteId, name: Name, document: Option<Bytes>) -> Result<Receipt, Error> {
-        if !self.can_write() {
-            return Err(Error::NotAuthorised(format!("this is a {}'s profile; writing takes a writer's", self.role)));
-        }
-        let written = self.device.ask(|network| async move { network.write(id, name, document).await }).await;
-        written.map_err(|disconnected| Error::UnknownOutcome(disconnected.to_string()))?
     }
 
     /// Another reader with a pinned head of its own, kept in memory, that shares our catalog and connections.

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::future::join_all;
 use indicatif::ProgressBar;
-use lanternfold_catalog::{Attempt, Catalog, Commit, Entry, Head, Manifest, Piece, Seated, Stripe};
+use lanternfold_catalog::{Attempt, Catalog, Commit, Entry, Head, Manifest, Packed, Piece, Seated, Stripe};
 use lanternfold_disk::{Disk, Folder};
 use lanternfold_protocol::messages::GetStatus;
 use lanternfold_protocol::{Fleet, Health};
@@ -49,7 +49,7 @@ impl Genesis {
             let stripe = encode(scheme, &generated, number, seated, &slices, sink)?;
             let entry = |(seat, &index)| {
                 let length = generated.length(scheme, index) as u32;
-                (generated.name(index), Entry { slot: scheme.slot(number, seat), length })
+                (generated.name(index), Entry { slot: scheme.slot(number, seat), length, is_text: false })
             };
             progress.inc(seated.len() as u64);
             Ok((stripe, seated.iter().enumerate().map(entry).collect::<Vec<_>>()))
@@ -151,7 +151,10 @@ pub async fn has_moved_on(fleet: &Fleet, me: &PublicKey) -> bool {
 fn seating(scheme: &Scheme, generated: &Generated) -> Vec<Vec<usize>> {
     let mut by_width: BTreeMap<usize, Vec<usize>> = BTreeMap::new();
     for index in 0..generated.documents {
-        by_width.entry(scheme.stripe_width(generated.length(scheme, index))).or_default().push(index);
+        by_width
+            .entry(scheme.stripe_width(Scheme::HEADER_BYTES + generated.length(scheme, index)))
+            .or_default()
+            .push(index);
     }
     by_width.values().flat_map(|indices| indices.chunks(scheme.seats)).map(<[usize]>::to_vec).collect()
 }
@@ -164,9 +167,12 @@ fn encode(
     slices: &[usize],
     sink: &Sink,
 ) -> Result<Stripe> {
-    let document = |&index| Seated::new(scheme, generated.name(index).key(), generated.document(scheme, index).into());
+    let document = |&index| {
+        let slot = Packed::verbatim(generated.document(scheme, index).into()).slots().next().expect("it has one part");
+        Seated::new(scheme, generated.name(index).key(), slot)
+    };
     let documents: Vec<_> = (0..scheme.seats).map(|seat| seated.get(seat).map(document)).collect();
-    let width = scheme.stripe_width(generated.length(scheme, seated[0])) as u32;
+    let width = scheme.stripe_width(Scheme::HEADER_BYTES + generated.length(scheme, seated[0])) as u32;
     let (digest, seats) = Seated::lay_out(scheme, width, &documents);
     let root = |&slice: &usize| {
         let pieces = Piece::encode(scheme, Attempt::default(), number as u32, slice, width, &seats);

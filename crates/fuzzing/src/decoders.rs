@@ -4,7 +4,7 @@ use std::hint::black_box;
 
 use bytes::Bytes;
 use futures::executor::block_on;
-use lanternfold_catalog::{Blob, Catalog, Checkpoint, Head, Manifest, Name};
+use lanternfold_catalog::{Blob, Catalog, Checkpoint, Head, Limits, Manifest, Name, Packed};
 use lanternfold_client::state::split_record;
 use lanternfold_deploy::generated::Generated;
 use lanternfold_deploy::genesis::Genesis;
@@ -71,7 +71,8 @@ pub fn files() -> Vec<Vec<u8>> {
     });
     let record = b"\x09\0\0\0\x26\x39\xf4\xcb123456789".to_vec();
     let binary = [encode(&FOUNDING.roster), encode(&FOUNDING.profile.roster), encode(&FOUNDING.genesis), record];
-    files.into_iter().chain(staged).chain(binary).collect()
+    let packed = Packed::new(Limits { slot_bytes: 4096, parts: 1 }, "So ordered. ".repeat(99).into()).unwrap();
+    files.into_iter().chain(staged).chain(binary).chain(packed.slots().map(Vec::from)).collect()
 }
 
 /// What servers and readers keep on disk, and what is decoded once a hash or a signature has vouched for it.
@@ -80,6 +81,7 @@ pub fn file(input: &[u8]) {
     black_box((parse_head(input), parse_piece(input, &Digest::default(), 0), split_record(input)));
     _ = Blob { digest: Digest::default(), compressed: bytes.clone() }.open();
     _ = OpeningKey::from_seed([0; 32]).open(b"", input);
+    _ = lanternfold_catalog::unpack(4096, &[input]);
     round_trip::<Head>(input);
     round_trip::<Genesis>(input);
     round_trip::<Credential>(input);
@@ -89,7 +91,7 @@ pub fn file(input: &[u8]) {
         _ = Catalog::new(Catalog::founding(Default::default(), Vec::new())).apply(&manifest);
     }
     if let Ok(catalog) = Checkpoint::parse(bytes).map(Catalog::new) {
-        black_box((catalog.get(&DOCUMENTS.name(1)), catalog.starting_with("doc").count(), catalog.to_checkpoint()));
+        black_box((catalog.get(&DOCUMENTS.name(1)), catalog.documents("doc").count(), catalog.to_checkpoint()));
     }
 }
 

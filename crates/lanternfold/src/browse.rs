@@ -3,7 +3,7 @@
 use std::io::{BufWriter, Write};
 
 use anyhow::Result;
-use lanternfold_client::{Catalog, Error};
+use lanternfold_client::{Catalog, Document, Error};
 use lanternfold_search::Index;
 
 use crate::session::{Session, online};
@@ -13,6 +13,9 @@ use crate::terminal::with_catalog_bar;
 pub struct Ls {
     /// Only names that start with this
     prefix: Option<String>,
+    /// Only long documents, which take `get --long`
+    #[arg(long)]
+    long: bool,
 }
 
 #[derive(clap::Args)]
@@ -27,13 +30,19 @@ pub struct Search {
 
 impl Ls {
     pub fn run(self, session: &Session) -> Result<()> {
-        print(catalog(session)?.starting_with(&self.prefix.unwrap_or_default()).map(|(name, _)| name))
+        let is_listed = |document: &Document| !self.long || document.parts > 1;
+        print(
+            catalog(session)?
+                .documents(&self.prefix.unwrap_or_default())
+                .filter(is_listed)
+                .map(|document| document.name),
+        )
     }
 }
 
 impl Search {
     pub fn run(self, session: &Session) -> Result<()> {
-        let index = Index::new(catalog(session)?.iter().map(|(name, _)| name));
+        let index = Index::new(catalog(session)?.documents("").map(|document| document.name));
         print(index.search(&self.words.join(" "), self.limit).hits.iter().map(|hit| hit.name))
     }
 }

@@ -8,7 +8,8 @@ use lanternfold_deploy::BadInput;
 use lanternfold_scheme::SettingsError;
 
 pub const HELP: &str = "Exit codes: 0 done, 2 bad usage or input, 3 no such document, 4 refused (too few servers, \
-overload, deadline), 5 failed verification, 6 not authorised, 7 a write whose outcome is unknown, 1 anything else.";
+overload, deadline), 5 failed verification, 6 not authorised, 7 a write whose outcome is unknown, \
+8 a long document, asked for without --long, 1 anything else.";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Code {
@@ -19,6 +20,7 @@ pub enum Code {
     Verification = 5,
     NotAuthorised = 6,
     UnknownOutcome = 7,
+    Long = 8,
 }
 
 /// A failure of the command's own.
@@ -56,6 +58,10 @@ pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
                     eprintln!("No unverified byte was kept. Tell the library's tenant; `get --direct` may succeed.")
                 }
                 Code::NotAuthorised => eprintln!("Ask the library's tenant for a profile that allows this."),
+                Code::Long => eprintln!(
+                    "`get --long` retrieves it, and shows the servers that a long retrieval was made. The text of a long \
+                     PDF is an ordinary document, under the same name with .txt added."
+                ),
                 _ => {}
             }
             ExitCode::from(code as u8)
@@ -71,6 +77,7 @@ pub fn code(error: &anyhow::Error) -> Code {
         (_, Some(Error::Verification(_))) => Code::Verification,
         (_, Some(Error::NotAuthorised(_))) => Code::NotAuthorised,
         (_, Some(Error::UnknownOutcome(_))) => Code::UnknownOutcome,
+        (_, Some(Error::Long { .. })) => Code::Long,
         _ if error.is::<NameError>()
             || error.is::<ProfileError>()
             || error.is::<BadInput>()
@@ -84,6 +91,10 @@ pub fn code(error: &anyhow::Error) -> Code {
 
 /// The outcome of work on several documents, each of whose failures has been reported with its code.
 pub fn summary(codes: &[Code], total: usize) -> anyhow::Result<()> {
-    // The higher codes are the ones that a script can least afford to miss.
-    codes.iter().max().map_or(Ok(()), |&code| Err(Failure(code, format!("{} of {total} failed", codes.len())).into()))
+    // The higher codes are the ones that a script can least afford to miss. A long document is no graver than a missing one.
+    let gravity = |&&code: &&Code| if code == Code::Long { (Code::NotFound, true) } else { (code, false) };
+    codes
+        .iter()
+        .max_by_key(gravity)
+        .map_or(Ok(()), |&code| Err(Failure(code, format!("{} of {total} failed", codes.len())).into()))
 }

@@ -8,12 +8,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use futures::StreamExt;
 use indicatif::ProgressBar;
-
-use lanternfold_client::{Catalog, Client, Entry, Error, NameKey};
+use lanternfold_catalog::{Catalog, Document, MAX_PARTS, Name, NameKey, unpack};
+use lanternfold_client::{Client, Error};
 use lanternfold_disk::create_private_folder;
 use lanternfold_gather::read_stripe;
+use lanternfold_scheme::{Scheme, Slot};
 use lanternfold_trust::{Digest, Role};
 
 use crate::exit::{Code, Failure};
@@ -27,7 +29,7 @@ const FRUITLESS_ROUNDS: u32 = 3;
 
 #[derive(clap::Args)]
 pub struct Export {
-    /// A new folder. It gets documents/, other/ for names that are no paths, and last of all index.jsonl
+    /// A new folder. It gets documents/, texts/ for the texts of long PDFs, other/ for names that are no paths, and last of all index.jsonl
     dir: PathBuf,
 }
 
@@ -38,11 +40,18 @@ struct Copy<'a> {
 }
 
 struct Saved {
-    /// The digest of the stripe that it was read from. While that stays, so does the document.
-    stripe: Digest,
-    bytes: usize,
-    /// Within the export's folder.
-    file: PathBuf,
+    /// The digests of the stripes that its parts were read from. While those stay, so does the document.
+    stripes: Vec<Digest>,
+    /// Its length, and its file within the export's folder. `None` if its writer stored what does not expand.
+    file: Option<(usize, PathBuf)>,
+}
+
+/// One part of a document that is yet to be saved.
+struct Part<'a> {
+    document: Document<'a>,
+    number: usize,
+    key: NameKey,
+    seat: usize,
 }
 
 impl Export {
@@ -61,11 +70,15 @@ impl Export {
         let mut copy = Copy { dir: &self.dir, saved: BTreeMap::new() };
         let snapshot = online(copy.fill(&session.reader(true)?))??;
         copy.write_index(snapshot).with_context(|| format!("cannot write the index in {shown}"))?;
-        println!("Exported and verified snapshot {snapshot}: {} documents, in {shown}.", copy.saved.len());
-        match copy.saved.values().filter(|saved| saved.file.starts_with("other")).count() {
+        println!("Exported and verified snapshot {snapshot}: {} documents, in {shown}.", copy.files().count());
+        match copy.files().filter(|(.., file)| file.starts_with("other")).count() {
             0 => {}
             odd => println!("{odd} have names that cannot be paths. They are in other/, and index.jsonl names them."),
         }
+        let damaged: Vec<_> =
+            copy.saved.iter().filter(|(_, saved)| saved.file.is_none()).map(|(name, _)| name).collect();
+        let why = format!("left out {damaged:?}: as they were uploaded, they do not expand to their declared lengths");
+        ensure!(damaged.is_empty(), Failure(Code::Verification, why));
         Ok(())
     }
 }
@@ -92,70 +105,93 @@ impl Copy<'_> {
     }
 
     fn drop_outdated(&mut self, client: &Client, catalog: &Catalog) -> Result<()> {
-        let digest =
-            |entry: Entry| Some(catalog.stripes()[client.scheme().stripe_and_seat(entry.slot).0].as_ref()?.digest);
-        let current: BTreeMap<&str, Option<Digest>> =
-            catalog.iter().map(|(name, entry)| (name, digest(entry))).collect();
-        let is_outdated = |name: &String, old: &mut Saved| current.get(name.as_str()) != Some(&Some(old.stripe));
-        Ok(self.saved.extract_if(.., is_outdated).try_for_each(|(_, old)| fs::remove_file(self.dir.join(old.file)))?)
+        let scheme = client.scheme();
+        let is_outdated = |name: &String, old: &mut Saved| stripes_of(&scheme, catalog, name) != old.stripes;
+        let mut files = self.saved.extract_if(.., is_outdated).filter_map(|(_, old)| old.file);
+        Ok(files.try_for_each(|(_, file)| fs::remove_file(self.dir.join(file)))?)
     }
 
     /// Returns why a stripe could not be read, if any could not.
     async fn fetch_missing(&mut self, client: &Client, catalog: &Catalog) -> Result<Option<Error>> {
         let (fleet, scheme) = (client.fleet(), client.scheme());
-        let mut by_stripe: BTreeMap<usize, Vec<(&str, Entry)>> = BTreeMap::new();
-        for (name, entry) in catalog.iter() {
-            by_stripe.entry(scheme.stripe_and_seat(entry.slot).0).or_default().push((name, entry));
+        let mut by_stripe: BTreeMap<usize, Vec<Part>> = BTreeMap::new();
+        for document in catalog.documents("").filter(|document| !self.saved.contains_key(document.name)) {
+            for (number, (name, slot)) in parts_of(catalog, document.name).enumerate() {
+                let (stripe, seat) = scheme.stripe_and_seat(slot);
+                by_stripe.entry(stripe).or_default().push(Part { document, number, key: name.key(), seat });
+            }
         }
-        by_stripe.retain(|_, seated| seated.iter().any(|(name, _)| !self.saved.contains_key(*name)));
         let progress: ProgressBar = bar("Exporting", "{percent}%", by_stripe.len() as u64);
-        let read = async |(number, seated): (usize, Vec<(_, Entry)>)| {
+        let read = async |(number, parts): (usize, Vec<_>)| {
             let stripe = catalog.stripes()[number].as_ref().expect("a stripe with a document has a version");
-            read_stripe(&fleet, stripe).await.map(|documents| (stripe.digest, seated, documents))
+            read_stripe(&fleet, stripe).await.map(|seats| (parts, seats))
         };
         let (mut stripes, mut failure) =
             (futures::stream::iter(by_stripe).map(read).buffer_unordered(STRIPES_AT_ONCE), None);
+        // Parts of long documents, until the stripes with the rest have come.
+        let mut gathered: BTreeMap<&str, BTreeMap<usize, Bytes>> = BTreeMap::new();
         while let Some(outcome) = stripes.next().await {
             progress.inc(1);
-            let Ok((stripe, seated, documents)) = outcome.map_err(|refusal| failure = Some(refusal.into())) else {
-                continue;
-            };
-            for (name, entry) in seated {
-                let document = documents[scheme.stripe_and_seat(entry.slot).1].as_ref();
-                let Some(document) = document.filter(|document| document.name == NameKey::of(name)) else {
+            let Ok((parts, seats)) = outcome.map_err(|refusal| failure = Some(refusal.into())) else { continue };
+            for Part { document: Document { name, entry, parts }, number, key, seat } in parts {
+                let Some(seated) = seats[seat].as_ref().filter(|seated| seated.name == key) else {
                     return Err(Error::Verification(format!("{name:?} is not where the catalog has it")).into());
                 };
-                if !self.saved.contains_key(name) {
-                    let file = save(self.dir, name, &document.bytes)?;
-                    self.saved.insert(name.into(), Saved { stripe, bytes: document.bytes.len(), file });
+                gathered.entry(name).or_default().insert(number, seated.bytes.clone());
+                if gathered[name].len() == parts {
+                    let slots: Vec<_> = gathered.remove(name).into_iter().flat_map(BTreeMap::into_values).collect();
+                    // Putting documents/ into a library makes the texts anew, and ties them to their PDFs again.
+                    let folder = if entry.is_text { "texts" } else { "documents" };
+                    let file = match unpack(scheme.slot_bytes, &slots) {
+                        Ok(bytes) => Some((bytes.len(), save(self.dir, folder, name, &bytes)?)),
+                        Err(_) => None,
+                    };
+                    self.saved.insert(name.into(), Saved { stripes: stripes_of(&scheme, catalog, name), file });
                 }
             }
         }
         Ok(failure)
     }
 
+    /// Each document's name, length and file.
+    fn files(&self) -> impl Iterator<Item = (&str, usize, &Path)> {
+        self.saved
+            .iter()
+            .filter_map(|(name, saved)| saved.file.as_ref().map(|(bytes, file)| (&**name, *bytes, &**file)))
+    }
+
     /// Written once everything else is durable, so a folder with an index is a whole export.
     fn write_index(&self, snapshot: u64) -> std::io::Result<()> {
         rustix::fs::syncfs(File::open(self.dir)?)?;
-        let line = |(name, Saved { bytes, file, .. }): (&String, &Saved)| {
+        let line = |(name, bytes, file)| {
             format!("{}\n", serde_json::json!({"name": name, "file": file, "bytes": bytes, "snapshot": snapshot}))
         };
-        lanternfold_disk::replace(
-            &self.dir.join("index.jsonl"),
-            self.saved.iter().map(line).collect::<String>().as_bytes(),
-        )
+        lanternfold_disk::replace(&self.dir.join("index.jsonl"), self.files().map(line).collect::<String>().as_bytes())
     }
+}
+
+/// The name and slot of each part of a document.
+fn parts_of(catalog: &Catalog, name: &str) -> impl Iterator<Item = (Name, Slot)> {
+    let name = Name::new(name).expect("a committed name is valid");
+    (0..MAX_PARTS)
+        .map(move |number| name.part(number))
+        .map_while(|part| catalog.get(&part).map(|entry| (part, entry.slot)))
+}
+
+fn stripes_of(scheme: &Scheme, catalog: &Catalog, name: &str) -> Vec<Digest> {
+    let digest = |(_, slot)| Some(catalog.stripes()[scheme.stripe_and_seat(slot).0].as_ref()?.digest);
+    parts_of(catalog, name).filter_map(digest).collect()
 }
 
 /// Returns the file, within `dir`. A name goes under its hash if it would lead out of the folder, or if the file system
 /// will not have it: too long, the same as another but for case, or both a file and a folder.
-fn save(dir: &Path, name: &str, document: &[u8]) -> Result<PathBuf> {
+fn save(dir: &Path, folder: &str, name: &str, document: &[u8]) -> Result<PathBuf> {
     let create = |file: PathBuf| {
         fs::create_dir_all(dir.join(file.with_file_name("")))?;
         Ok::<_, anyhow::Error>((File::create_new(dir.join(&file))?, file))
     };
     let by_hash = |_| create(Path::new("other").join(Digest::of(name.as_bytes()).to_string()));
-    let written = below(Path::new("documents"), name).and_then(create).or_else(by_hash);
+    let written = below(Path::new(folder), name).and_then(create).or_else(by_hash);
     let written = written.and_then(|(mut handle, file)| Ok(handle.write_all(document).map(|()| file)?));
     written.with_context(|| format!("cannot write into {}", dir.display()))
 }

@@ -3,13 +3,19 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use futures::StreamExt;
-use lanternfold_client::{Client, Error, Name, Options};
+use lanternfold_client::{Client, Error, MAX_PARTS, Name, Options};
+use lanternfold_room::pdf::Sandbox;
+use tokio::sync::Semaphore;
 use walkdir::WalkDir;
 
 use crate::exit::{self, Code, Failure};
+use crate::open::pdf_command;
 use crate::session::{Session, online};
 use crate::terminal::bar;
+
+const PDFS_AT_ONCE: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Put {
@@ -39,17 +45,18 @@ impl Put {
         }
         let profile = session.profile()?;
         let client = Client::open(&profile, Options::default())?;
-        let (mut uploads, mut codes) = self.list(client.scheme().slot_bytes as u64);
+        let (mut uploads, mut codes) = self.list();
         let total = uploads.len() + codes.len();
         // Documents of one size share stripes, so in this order each stripe is written about once.
         uploads.sort_by_key(|upload| upload.bytes);
 
         let at_once = profile.credential.open(&profile.library)?.retrievals_per_second.clamp(48, 384) as usize;
         let progress = bar("Uploading", "{bytes} of {total_bytes}", uploads.iter().map(|upload| upload.bytes).sum());
-        let mut stored = 0;
+        let pdfs = Sandbox::new(pdf_command()?, lanternfold_deploy::node::cores().min(PDFS_AT_ONCE));
+        let (free_slots, mut stored) = (Semaphore::new(at_once), 0);
         online(async {
             let mut outcomes = futures::stream::iter(&uploads)
-                .map(async |upload| (upload, upload.send(&client).await))
+                .map(async |upload| (upload, upload.send(&client, &pdfs, &free_slots).await))
                 .buffer_unordered(at_once);
             while let Some((upload, outcome)) = outcomes.next().await {
                 progress.inc(upload.bytes);
@@ -69,7 +76,7 @@ impl Put {
     }
 
     /// What can be uploaded, and the exit code of each file that cannot.
-    fn list(&self, limit: u64) -> (Vec<Upload>, Vec<Code>) {
+    fn list(&self) -> (Vec<Upload>, Vec<Code>) {
         let (mut uploads, mut codes, mut names) = (Vec::new(), Vec::new(), BTreeSet::new());
         for root in &self.paths {
             for found in WalkDir::new(root).follow_links(true).sort_by_file_name() {
@@ -79,7 +86,7 @@ impl Put {
                     Ok(entry) if entry.file_type().is_dir() || (entry.depth() > 0 && !entry.file_type().is_file()) => {
                         continue;
                     }
-                    Ok(_) => self.describe(root, &path, limit),
+                    Ok(_) => self.describe(root, &path),
                     Err(error) => {
                         Err(Failure::bad_input(error.io_error().map_or(error.to_string(), ToString::to_string)))
                     }
@@ -94,7 +101,7 @@ impl Put {
         (uploads, codes)
     }
 
-    fn describe(&self, root: &Path, path: &Path, limit: u64) -> Result<Upload> {
+    fn describe(&self, root: &Path, path: &Path) -> Result<Upload> {
         let own =
             if path == root { path.file_name().unwrap_or_default() } else { path.strip_prefix(root)?.as_os_str() };
         let name = self
@@ -102,24 +109,23 @@ impl Put {
             .as_deref()
             .or(own.to_str())
             .ok_or_else(|| Failure::bad_input("its name is not Unicode; give it one with --name"))?;
-        let bytes = path.metadata()?.len();
-        if bytes > limit {
-            return Err(Failure::bad_input(format!(
-                "it has {bytes} bytes, and the limit is {limit}; split or compress it"
-            )));
-        }
-        Ok(Upload { path: path.into(), name: Name::new(name)?, bytes })
+        Ok(Upload { path: path.into(), name: Name::new(name)?, bytes: path.metadata()?.len() })
     }
 }
 
 impl Upload {
-    async fn send(&self, client: &Client) -> Result<()> {
+    async fn send(&self, client: &Client, pdfs: &Sandbox, free_slots: &Semaphore) -> Result<()> {
+        let slot_bytes = client.scheme().slot_bytes;
+        client.admit(self.bytes).await?;
+        // A librarian sets aside memory for a writer by the byte.
+        let _slots = free_slots.acquire_many(self.bytes.div_ceil(slot_bytes as u64).max(1) as u32).await?;
         let mut document = Vec::with_capacity(self.bytes as usize);
         // A pipe has no size to check beforehand.
         let read = std::fs::File::open(&self.path)
-            .and_then(|file| file.take(client.scheme().slot_bytes as u64 + 1).read_to_end(&mut document));
+            .and_then(|file| file.take((MAX_PARTS * slot_bytes) as u64 + 1).read_to_end(&mut document));
         read.map_err(Failure::bad_input).context("cannot read it")?;
-        client.put(self.name.clone(), document).await?;
+        let document = Bytes::from(document);
+        client.put_with_text(self.name.clone(), document.clone(), pdfs.text(document)).await?;
         Ok(())
     }
 }

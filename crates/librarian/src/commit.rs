@@ -221,10 +221,11 @@ impl Committer {
         let mut plan = seating.plan();
         let mut writes = Vec::new();
         let clashing = self.pending.extract_if(.., |Pending { write, document, .. }| {
-            if plan.rows.len() >= STRIPES_IN_A_COMMIT || writes.iter().any(|&(id, _)| id == write.id) {
+            let is_full = plan.rows.len() >= STRIPES_IN_A_COMMIT || plan.names.len() >= QUEUE;
+            if is_full || writes.iter().any(|&(id, _)| id == write.id) {
                 return false;
             }
-            if document.is_some() && plan.clashes(&write.name) {
+            if document.as_ref().is_some_and(|put| plan.clashes(put)) {
                 return true;
             }
             writes.push((write.id, plan.write(&write.name, document.clone())));

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use lanternfold_catalog::{Piece, Receipt, Seated};
+use lanternfold_catalog::{Limits, Piece, Receipt};
 use lanternfold_protocol::messages::{Call, GetPiece, GetStatus, Request, Status, Write};
 use lanternfold_protocol::{Membership, Peer, Recent, Refusal, Service, offload};
 use lanternfold_register::Register;
@@ -26,6 +26,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::commit::Committer;
 pub use crate::recovery::{Recovered, RecoveryError, recover_register};
+use crate::seating::Put;
 
 /// Writes that may wait for a commit, which is also the most in one.
 const QUEUE: usize = 512;
@@ -46,9 +47,10 @@ pub struct Librarian {
 
 /// A write and its waiting writer.
 struct Pending {
+    /// Without its document.
     write: Write,
     /// For a put, its document, hashed.
-    document: Option<Seated>,
+    document: Option<Put>,
     /// Whether it was in a manifest that we tried to put in the register.
     in_doubt: bool,
     reply: oneshot::Sender<Result<Receipt, Refusal>>,
@@ -87,19 +89,17 @@ impl Librarian {
         }
     }
 
-    async fn write(&self, write: Write) -> Result<Receipt, Refusal> {
-        let scheme = self.membership.fleet().roster.scheme;
-        if let Some(length) = write.document.as_ref().map(Bytes::len).filter(|&length| length > scheme.slot_bytes) {
-            return Err(Refusal::Invalid(format!(
-                "the document has {length} bytes, and the limit is {}",
-                scheme.slot_bytes
-            )));
+    async fn write(&self, mut write: Write) -> Result<Receipt, Refusal> {
+        let fleet = self.membership.fleet();
+        let (scheme, limits) = (fleet.roster.scheme, Limits::of(&fleet.roster));
+        if let Some(upload) = &write.document {
+            upload.check(limits).map_err(|unfit| Refusal::Invalid(unfit.to_string()))?;
         }
         // Waiting in line, or a writer that sends writes and takes them back at once could seize each place as it frees.
         let place =
             timeout(QUEUE_PATIENCE, self.queue.reserve()).await.ok().and_then(Result::ok).ok_or(Refusal::Busy)?;
-        let (name, bytes) = (write.name.key(), write.document.clone());
-        let document = offload(move || bytes.map(|bytes| Seated::new(&scheme, name, bytes))).await;
+        let (name, upload) = (write.name.clone(), write.document.take());
+        let document = offload(move || upload.map(|upload| Put::new(&scheme, &name, &upload))).await;
         let (reply, outcome) = oneshot::channel();
         place.send(Pending { write, document, in_doubt: false, reply });
         outcome.await.unwrap_or(Err(Refusal::Broken))

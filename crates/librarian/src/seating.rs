@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternfold_catalog::{Catalog, Entry, Fork, Manifest, Name, Seated};
+use lanternfold_catalog::{Catalog, Entry, Fork, MAX_PARTS, Manifest, Name, Packed, Seated, Upload};
 use lanternfold_scheme::{Scheme, Slot};
 
 /// A catalog that can also be asked who is in a slot.
@@ -27,6 +27,13 @@ pub struct Plan<'a> {
     keys: BTreeMap<u64, Name>,
 }
 
+/// What a put seats: each part under its name in the catalog, hashed.
+#[derive(Clone)]
+pub struct Put {
+    parts: Vec<Occupant>,
+    text: Option<Occupant>,
+}
+
 #[derive(Default)]
 pub struct Row {
     pub width: usize,
@@ -42,12 +49,28 @@ pub struct Occupant {
     pub document: Option<Seated>,
 }
 
+impl Put {
+    /// `upload` must have been checked against the library's limits.
+    pub fn new(scheme: &Scheme, name: &Name, upload: &Upload) -> Self {
+        let occupants = |name: &Name, packed: &Packed, is_text| -> Vec<_> {
+            let occupant = |(number, bytes)| {
+                let (name, length) = (name.part(number), if number == 0 { packed.length() } else { 0 });
+                let document = Some(Seated::new(scheme, name.key(), bytes));
+                Occupant { name, entry: Entry { slot: Slot(0), length, is_text }, document }
+            };
+            packed.slots().enumerate().map(occupant).collect()
+        };
+        let text = name.of_text().zip(upload.text.as_ref()).and_then(|(name, text)| occupants(&name, text, true).pop());
+        Self { parts: occupants(name, &upload.document, false), text }
+    }
+}
+
 impl Seating {
     pub fn new(scheme: Scheme, catalog: Catalog) -> Self {
         let mut names = vec![BTreeMap::new(); catalog.stripes().len()];
         for (name, entry) in catalog.iter() {
             let (stripe, seat) = scheme.stripe_and_seat(entry.slot);
-            names[stripe].insert(seat, Name::new(name).expect("a committed name is valid"));
+            names[stripe].insert(seat, Name::stored(name).expect("a committed name is valid"));
         }
         let keys = names.iter().flat_map(BTreeMap::values).map(|name| name.key().short()).collect();
         Self { scheme, catalog, names, keys }
@@ -99,26 +122,47 @@ struct Bench {
 }
 
 impl Plan<'_> {
-    /// Puts a document, or with `None` deletes one. Returns whether the name existed.
-    pub fn write(&mut self, name: &Name, new: Option<Seated>) -> bool {
-        let old = self.names.get(name).copied().unwrap_or_else(|| self.seating.catalog.get(name));
-        if let Some((stripe, seat)) = old.map(|old| self.seating.scheme.stripe_and_seat(old.slot)) {
-            self.row(stripe).seats.remove(&seat);
-            self.names.insert(name.clone(), None);
+    /// Puts a document, or with `None` deletes one. All of the old one goes, with its text. Returns whether it existed.
+    pub fn write(&mut self, name: &Name, new: Option<Put>) -> bool {
+        let old_parts = (0..MAX_PARTS).take_while(|&number| self.remove(&name.part(number))).count();
+        if let Some(text) = name.of_text().filter(|text| self.entry(text).is_some_and(|entry| entry.is_text)) {
+            self.remove(&text);
         }
-        if let Some(document) = new {
-            self.keys.insert(document.name.short(), name.clone());
-            let entry = Entry { slot: Slot(0), length: document.bytes.len() as u32 };
-            self.seat(Occupant { name: name.clone(), entry, document: Some(document) }, None);
+        if let Some(Put { parts, text }) = new {
+            // A text never takes the place of a document that somebody uploaded under its name.
+            let text = text.filter(|text| self.entry(&text.name).is_none());
+            for occupant in parts.into_iter().chain(text) {
+                let width =
+                    self.seating.scheme.stripe_width(occupant.document.as_ref().map_or(0, |new| new.bytes.len()));
+                self.keys.insert(occupant.name.key().short(), occupant.name.clone());
+                self.seat(occupant, width, None);
+            }
         }
-        old.is_some()
+        old_parts > 0
     }
 
     /// Whether readers could not tell a new name from another, whose hash begins alike. It takes a search to find two.
-    pub fn clashes(&self, name: &Name) -> bool {
-        let key = name.key().short();
-        self.seating.keys.contains(&key) && self.seating.catalog.get(name).is_none()
-            || self.keys.get(&key).is_some_and(|other| other != name)
+    pub fn clashes(&self, put: &Put) -> bool {
+        let mut own = BTreeSet::new();
+        put.parts.iter().chain(&put.text).any(|Occupant { name, .. }| {
+            let key = name.key().short();
+            self.seating.keys.contains(&key) && self.seating.catalog.get(name).is_none()
+                || self.keys.get(&key).is_some_and(|other| other != name)
+                || !own.insert(key)
+        })
+    }
+
+    fn entry(&self, name: &Name) -> Option<Entry> {
+        self.names.get(name).copied().unwrap_or_else(|| self.seating.catalog.get(name))
+    }
+
+    /// Frees the seat of one entry. Returns whether there was one.
+    fn remove(&mut self, name: &Name) -> bool {
+        let Some(entry) = self.entry(name) else { return false };
+        let (stripe, seat) = self.seating.scheme.stripe_and_seat(entry.slot);
+        self.row(stripe).seats.remove(&seat);
+        self.names.insert(name.clone(), None);
+        true
     }
 
     /// Where the names that the plan changes lay before it.
@@ -140,9 +184,9 @@ impl Plan<'_> {
         // Of equally empty ones the last, so that the library can shorten.
         let emptiest =
             by_width.values().find(is_sparse).and_then(|benches| benches.iter().rev().min_by_key(|bench| bench.taken));
-        let Some(&Bench { stripe, .. }) = emptiest else { return false };
+        let Some(&Bench { stripe, width, .. }) = emptiest else { return false };
         for occupant in std::mem::take(&mut self.row(stripe).seats).into_values() {
-            self.seat(occupant, Some(stripe));
+            self.seat(occupant, width, Some(stripe));
         }
         true
     }
@@ -152,9 +196,8 @@ impl Plan<'_> {
     }
 
     /// Every stripe touched costs a rewrite, so those already in the plan come first, and then the one with most room.
-    fn seat(&mut self, occupant: Occupant, not_in: Option<usize>) {
+    fn seat(&mut self, occupant: Occupant, width: usize, not_in: Option<usize>) {
         let scheme = self.seating.scheme;
-        let width = scheme.stripe_width(occupant.entry.length as usize);
         let fits = |bench: &Bench| bench.width == width && bench.taken < scheme.seats && Some(bench.stripe) != not_in;
         let mut planned =
             self.rows.iter().map(|(&stripe, row)| Bench { stripe, width: row.width, taken: row.seats.len() });

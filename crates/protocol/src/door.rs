@@ -110,7 +110,9 @@ impl Guest {
         match self.role {
             Role::Librarian => 64 << 20,
             Role::Server => 1 << 20,
-            Role::Reader | Role::Writer | Role::Admin | Role::Relay => retrieval + scheme.slot_bytes,
+            // The same with long documents or without, since a connection outlasts a change of the roster.
+            Role::Writer => retrieval + (lanternfold_catalog::MAX_PARTS + 1) * scheme.slot_bytes,
+            Role::Reader | Role::Admin | Role::Relay => retrieval + scheme.slot_bytes,
         }
     }
 

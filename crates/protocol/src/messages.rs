@@ -1,7 +1,7 @@
 //! Every request, its reply, and the roles that may send it.
 
 use bytes::Bytes;
-use lanternfold_catalog::{CheckpointId, Head, Name, Piece, Receipt, SnapshotId, WriteId};
+use lanternfold_catalog::{CheckpointId, Head, Name, Piece, Receipt, SnapshotId, Upload, WriteId};
 use lanternfold_scheme::{Query, Widths};
 use lanternfold_trust::encoding::{at_most, decode_sharing, decode_start, encode, shared, shared_list};
 use lanternfold_trust::{Digest, Mask, MaskNonce, PublicKey, Role, Roster, Sealer, Signature, Signed, Statement};
@@ -324,7 +324,7 @@ pub struct Write {
     /// a retry from a new write, and says that it has expired.
     pub after: u64,
     pub name: Name,
-    pub document: Option<Bytes>,
+    pub document: Option<Upload>,
 }
 
 /// To a relay: have servers attest to a challenge that depends on this nonce.

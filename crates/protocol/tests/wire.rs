@@ -1,7 +1,7 @@
 //! The bytes on the wire. A change that fails these needs a new protocol name in the TLS handshake.
 
 use bytes::Bytes;
-use lanternfold_catalog::{Head, Name, SnapshotId, WriteId};
+use lanternfold_catalog::{Head, Name, Packed, SnapshotId, WriteId};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::*;
 use lanternfold_trust::encoding::{decode, encode};
@@ -38,7 +38,7 @@ fn requests_keep_their_bytes() {
         (GetPiece { root: digest, share: 39 }.into(), "07 aa*32 27"),
         (Stage { manifest: "m".into(), pieces: Vec::new() }.into(), "08 01 6d 00"),
         (Publish(head).into(), &format!("09 {HEAD}")),
-        (write(Some("abc".into())).into(), "0b dd*16 09 02 c3a9 01 03 616263"),
+        (write(Some(Packed::verbatim("abc".into()).into())).into(), "0b dd*16 09 02 c3a9 01 03 00 01 03 616263 00"),
         (write(None).into(), "0b dd*16 09 02 c3a9 00"),
         (StageCopy { manifest: "m".into(), sibling: PublicKey([0xbb; 32]) }.into(), "0e 01 6d bb*32"),
         (AwaitPiece(digest).into(), "0f aa*32"),

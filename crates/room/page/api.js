@@ -26,7 +26,7 @@ async function verified(response) {
 }
 
 // These reach the library.
-export const retrieve = (name) => call("GET", "document", { name }, { read: verified });
+export const retrieve = (name, long) => call("GET", "document", long ? { name, long } : { name }, { read: verified });
 export const put = (name, body, replace) => call("PUT", "document", { name, replace }, { body });
 export const remove = (name) => call("DELETE", "document", { name });
 export const status = () => call("GET", "status");

@@ -8,6 +8,8 @@ import { pdfSheets } from "./pdf.js";
 import { noteOpening } from "./status.js";
 
 const ZOOMS = [0.6, 0.8, 1, 1.25, 1.5, 2];
+/** The same for every long document, or the number would tell of its length. */
+const LONG_SLOTS = 16;
 const MAX_TEXT_PAGES = 2000;
 const WIDEST_LAYOUT = 132;
 const sheets = byId("sheets");
@@ -17,14 +19,21 @@ let zoom = 1;
 
 export const openName = () => current?.name;
 
-export async function open(name) {
+/** For a document that the list knows to be long, this sends nothing: the person chooses first. */
+export function openListed({ name, slots, text }) {
+  if (slots === 1) return open(name);
+  begin(name);
+  notify(longChoice(name, text));
+}
+
+async function open(name, long) {
   const opening = begin(name);
   const waiting = "Every server is working through its share. None of them knows what for.";
   notify({ symbol: "split", title: "Retrieving privately", detail: waiting, extra: make("progress", { "aria-label": "Retrieving" }) });
-  const { bytes, snapshot, problem } = await api.retrieve(name).catch((problem) => ({ problem }));
+  const { bytes, snapshot, problem } = await api.retrieve(name, long).catch((problem) => ({ problem }));
   noteOpening(problem?.kind === "refused");
   if (opening !== current) return;
-  if (problem) return notify(failure(problem, name));
+  if (problem) return notify(failure(problem, name, long));
 
   opening.bytes = bytes;
   showFrame();
@@ -64,14 +73,24 @@ function notify({ tone, symbol = "alert", title, detail, cause, extra }) {
   announce(`${title}. ${detail}`);
 }
 
-function failure({ kind, message }, name) {
+function longChoice(name, text) {
+  const whole = button("Retrieve the whole document", () => open(name, LONG_SLOTS), text ? undefined : "primary");
+  const choices = [text && button("Read its text", () => open(text), "primary"), whole].filter(Boolean);
+  const ofText = text ? "Reading its text looks to the servers like opening any other document. " : "";
+  const detail = `${ofText}If you retrieve the whole of it, they can tell that you asked for a long document, though not which.`;
+  return { symbol: "split", title: "This is a long document", detail, extra: make("div", { class: "actions" }, ...choices) };
+}
+
+function failure({ kind, message }, name, long) {
   const status = button("See the library’s status", () => showView("status"));
-  const retry = () => make("div", { class: "actions" }, button("Try again", () => open(name), "primary"), status);
+  const retry = () => make("div", { class: "actions" }, button("Try again", () => open(name, long), "primary"), status);
   switch (kind) {
     case "not_found": {
       const detail = "It has been deleted since the list was made. To the servers this looked like any other retrieval.";
       return { symbol: "search", title: "This document is not in the library", detail };
     }
+    case "long":
+      return longChoice(name);
     case "refused": {
       const detail = "Too few servers answered, or they are too busy. The attempt revealed nothing about what you wanted.";
       return { tone: "warn", title: "The library cannot answer right now", detail, cause: message, extra: retry() };

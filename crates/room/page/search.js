@@ -3,7 +3,7 @@
 import * as api from "./api.js";
 import { byId, counted, make, number, setText, size } from "./dom.js";
 import { describe } from "./names.js";
-import { open, openName } from "./reader.js";
+import { openListed, openName } from "./reader.js";
 
 const SHOWN = 50;
 const [query, list] = [byId("query"), byId("results")];
@@ -45,14 +45,14 @@ export function summary(typed, { total, partial, documents }) {
   return `${counted(total, "document")}${typed ? " found" : " in the library"}${cut}`;
 }
 
-function row({ name, bytes }, position) {
+function row({ name, bytes, slots }, position) {
   const { title, details, kind } = describe(name);
   const element = make(
     "li",
     { id: `result-${position}`, role: "option", title: name },
     make("span", { class: "title" }, title),
     kind && make("span", { class: "kind" }, kind),
-    make("span", { class: "details" }, [...details, size(bytes)].join(" · ")),
+    make("span", { class: "details" }, [...details, size(bytes), ...(slots > 1 ? ["long"] : [])].join(" · ")),
   );
   element.addEventListener("click", (event) => {
     // A double click is one opening.
@@ -72,7 +72,7 @@ function choose(position) {
 
 function openResult(position) {
   if (!documents[position]) return;
-  open(documents[position].name);
+  openListed(documents[position]);
   choose(position);
 }
 

@@ -17,7 +17,7 @@ export function update(overview) {
   if (overview.catalog?.snapshot !== library.catalog?.snapshot) findChangeable();
   library = overview;
   byId("write-tab").hidden = !library.can_write;
-  setText("limit", `Each can be up to ${size(library.slot_bytes)}, and is listed under its file name.`);
+  setText("limit", `Each can be up to ${size(library.document_bytes)}, and is listed under its file name.`);
 }
 
 /** Takes a list of `{ name, file, replace }`. One without a file is a deletion. */
@@ -54,8 +54,8 @@ async function write(entry) {
     });
   report(entry, "", "Waiting for the servers to acknowledge…");
   try {
-    if (file?.size > library.slot_bytes) {
-      throw new api.Problem("too_large", `it is ${size(file.size)}, and the limit is ${size(library.slot_bytes)}.`);
+    if (file?.size > library.document_bytes) {
+      throw new api.Problem("too_large", `it is ${size(file.size)}, and the limit is ${size(library.document_bytes)}.`);
     }
     const { snapshot, existed } = await (file ? api.put(name, await file.arrayBuffer(), replace) : api.remove(name));
     const done = !file ? "Deleted" : existed ? "Replaced" : "Added";

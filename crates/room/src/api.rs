@@ -62,9 +62,9 @@ pub fn routes() -> [Route; 11] {
 }
 
 /// The routes, each below `root`.
-pub fn router(root: &str, services: Services, slot_bytes: usize) -> Router {
+pub fn router(root: &str, services: Services, body_bytes: usize) -> Router {
     let add = |router: Router<Services>, (_, path, handler): Route| router.route(&format!("{root}{path}"), handler);
-    routes().into_iter().fold(Router::new(), add).layer(DefaultBodyLimit::max(slot_bytes)).with_state(services)
+    routes().into_iter().fold(Router::new(), add).layer(DefaultBodyLimit::max(body_bytes)).with_state(services)
 }
 
 type Parameters<T> = Result<Query<T>, QueryRejection>;
@@ -138,9 +138,9 @@ async fn get_several(State(desk): State<Arc<Desk>>, names: Result<Json<Names>, J
     Ok(Json(json!({ "documents": outcomes })).into_response())
 }
 
-async fn put(State(desk): State<Arc<Desk>>, document: Parameters<Document>, body: Body) -> Reply {
+async fn put(State(Services { desk, pdfs }): State<Services>, document: Parameters<Document>, body: Body) -> Reply {
     let Document { name, replace } = document?.0;
-    Ok(Json(desk.put(name, body?, replace.unwrap_or(true)).await?).into_response())
+    Ok(Json(desk.put(name, body?, replace.unwrap_or(true), &pdfs).await?).into_response())
 }
 
 async fn delete(State(desk): State<Arc<Desk>>, document: Parameters<Document>) -> Reply {

@@ -13,6 +13,7 @@ use serde::Serialize;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::library::{Library, Status};
+use crate::pdf::Sandbox;
 use crate::problem::{Kind, Problem};
 use crate::shelf::{Results, Shelf, Stock};
 
@@ -36,6 +37,7 @@ pub struct Overview {
     refresh_problem: Option<Problem>,
     can_write: bool,
     slot_bytes: usize,
+    document_bytes: usize,
     test: bool,
     status: Option<Status>,
     status_age_seconds: Option<u64>,
@@ -77,7 +79,8 @@ impl Desk {
             download: self.library.progress().map(|(parts_done, parts)| Download { parts_done, parts }),
             refresh_problem: self.refresh_problem.lock().clone(),
             can_write: self.library.can_write(),
-            slot_bytes: self.library.slot_bytes(),
+            slot_bytes: self.library.limits().slot_bytes,
+            document_bytes: self.library.limits().document_bytes(),
             test: self.library.is_test(),
             status,
             status_age_seconds: asked.map(|asked| asked.elapsed().as_secs()),
@@ -114,14 +117,21 @@ impl Desk {
         })
     }
 
-    pub async fn put(self: &Arc<Self>, name: Name, bytes: Bytes, may_replace: bool) -> Result<Receipt, Problem> {
+    pub async fn put(
+        self: &Arc<Self>,
+        name: Name,
+        bytes: Bytes,
+        may_replace: bool,
+        pdfs: &Sandbox,
+    ) -> Result<Receipt, Problem> {
+        self.library.limits().admit(bytes.len() as u64).map_err(|unfit| Problem::new(Kind::TooLarge, unfit))?;
         if !may_replace {
             self.library.refresh().await?;
             if self.library.catalog().is_some_and(|catalog| catalog.get(&name).is_some()) {
                 return Err(Problem::new(Kind::Exists, "The library already holds a document of this name."));
             }
         }
-        Ok(self.show(self.library.put(name, bytes).await?).await)
+        Ok(self.show(self.library.put(name, bytes, pdfs).await?).await)
     }
 
     pub async fn delete(self: &Arc<Self>, name: Name) -> Result<Receipt, Problem> {

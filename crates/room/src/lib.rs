@@ -55,11 +55,13 @@ impl Room {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await?;
         let local = listener.local_addr()?;
         let root = format!("/{}", token.as_str());
-        let (slot_bytes, desk) = (library.slot_bytes(), desk::Desk::new(library));
+        // With long documents or without, since the tenant may allow them while the room is open.
+        let (body_bytes, desk) =
+            (lanternfold_client::MAX_PARTS * library.limits().slot_bytes, desk::Desk::new(library));
         let services =
             api::Services { desk: desk.clone(), pdfs: Arc::new(pdf::Sandbox::new(draw_command, PDFS_AT_ONCE)) };
         let door = Arc::new(door::Door { port: local.port(), token });
-        let routes = api::router(&root, services, slot_bytes).merge(page::router(&root));
+        let routes = api::router(&root, services, body_bytes).merge(page::router(&root));
         // The door stands before the routing, whose answers would otherwise tell a right token from a wrong one.
         let router =
             Router::new().fallback_service(routes).layer(axum::middleware::from_fn_with_state(door, door::guard));

@@ -4,8 +4,10 @@ use std::collections::BTreeSet;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use lanternfold_client::{Catalog, Client, Error, LibraryStatus, Name, Receipt, Retrieved};
+use lanternfold_client::{Catalog, Client, Error, LibraryStatus, Limits, Name, Receipt, Retrieved};
 use serde::Serialize;
+
+use crate::pdf::Sandbox;
 
 /// Only `refresh`, `status`, `get_all`, `put` and `delete` use the network. [`Client`] describes them.
 #[async_trait]
@@ -14,7 +16,7 @@ pub trait Library: Send + Sync + 'static {
     fn catalog(&self) -> Option<Catalog>;
     fn progress(&self) -> Option<(u64, u64)>;
     fn can_write(&self) -> bool;
-    fn slot_bytes(&self) -> usize;
+    fn limits(&self) -> Limits;
     /// Whether the roster waives the rule that no operator runs too many shares.
     fn is_test(&self) -> bool;
 
@@ -22,7 +24,7 @@ pub trait Library: Send + Sync + 'static {
     async fn tidy(&self);
     async fn status(&self) -> Result<Status, Error>;
     async fn get_all(&self, names: &[Name]) -> Vec<Result<Retrieved, Error>>;
-    async fn put(&self, name: Name, bytes: Bytes) -> Result<Receipt, Error>;
+    async fn put(&self, name: Name, bytes: Bytes, pdfs: &Sandbox) -> Result<Receipt, Error>;
     async fn delete(&self, name: Name) -> Result<Receipt, Error>;
 }
 
@@ -55,8 +57,8 @@ impl Library for Client {
         self.can_write()
     }
 
-    fn slot_bytes(&self) -> usize {
-        self.scheme().slot_bytes
+    fn limits(&self) -> Limits {
+        self.limits()
     }
 
     fn is_test(&self) -> bool {
@@ -87,8 +89,8 @@ impl Library for Client {
         self.get_all(names).await
     }
 
-    async fn put(&self, name: Name, bytes: Bytes) -> Result<Receipt, Error> {
-        self.put(name, bytes).await
+    async fn put(&self, name: Name, bytes: Bytes, pdfs: &Sandbox) -> Result<Receipt, Error> {
+        self.put_with_text(name, bytes.clone(), pdfs.text(bytes)).await
     }
 
     async fn delete(&self, name: Name) -> Result<Receipt, Error> {

@@ -23,6 +23,7 @@ pub enum Kind {
     NotAuthorised,
     NotFound,
     Exists,
+    Long,
     TooLarge,
     Unreadable,
     Internal,
@@ -44,7 +45,7 @@ impl IntoResponse for Problem {
             Kind::BadInput => StatusCode::BAD_REQUEST,
             Kind::Forbidden | Kind::NotAuthorised => StatusCode::FORBIDDEN,
             Kind::NotFound => StatusCode::NOT_FOUND,
-            Kind::Exists => StatusCode::CONFLICT,
+            Kind::Exists | Kind::Long => StatusCode::CONFLICT,
             Kind::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Kind::Unreadable => StatusCode::UNPROCESSABLE_ENTITY,
             Kind::Internal => StatusCode::INTERNAL_SERVER_ERROR,
@@ -64,6 +65,7 @@ impl From<Error> for Problem {
             Error::Verification(why) => Self::new(Kind::Verification, why),
             Error::NotAuthorised(why) => Self::new(Kind::NotAuthorised, why),
             Error::UnknownOutcome(_) => Self::new(Kind::UnknownOutcome, error),
+            Error::Long { .. } => Self::new(Kind::Long, error),
             Error::State(..) => Self::new(Kind::Internal, error),
         }
     }
@@ -84,7 +86,7 @@ impl From<JsonRejection> for Problem {
 impl From<BytesRejection> for Problem {
     fn from(rejection: BytesRejection) -> Self {
         match rejection.status() {
-            StatusCode::PAYLOAD_TOO_LARGE => Self::new(Kind::TooLarge, "It is larger than this library's slots."),
+            StatusCode::PAYLOAD_TOO_LARGE => Self::new(Kind::TooLarge, "It is larger than this library takes."),
             _ => Self::new(Kind::BadInput, rejection.body_text()),
         }
     }

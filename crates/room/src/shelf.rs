@@ -1,5 +1,6 @@
 //! A searchable copy of the catalog. It holds no handle to the library, so typing can send nothing.
 
+use lanternfold_client::{Document, Name};
 use lanternfold_search::Index;
 use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
@@ -17,7 +18,14 @@ pub struct Shelf {
 struct Contents {
     index: Index,
     /// In the order of the index's names.
-    lengths: Vec<u32>,
+    sizes: Vec<Size>,
+}
+
+#[derive(Clone, Copy)]
+struct Size {
+    bytes: u32,
+    slots: u8,
+    has_text: bool,
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -38,6 +46,9 @@ pub struct Results {
 struct Listed {
     name: String,
     bytes: u32,
+    slots: u8,
+    /// For a long PDF, the name of the document that holds its text.
+    text: Option<Name>,
 }
 
 impl Shelf {
@@ -47,22 +58,35 @@ impl Shelf {
 
     /// Follows the library's local catalog, if that has moved on. Blocks.
     pub fn restock(&self, library: &dyn Library) {
-        let Contents { index, lengths } = &mut *self.contents.write();
+        let Contents { index, sizes } = &mut *self.contents.write();
         if library.snapshot() <= self.stock().map(|stock| stock.snapshot) {
             return;
         }
         let Some(catalog) = library.catalog() else { return };
-        lengths.clear();
-        index.update(catalog.iter().inspect(|(_, entry)| lengths.push(entry.length)).map(|(name, _)| name));
-        *self.stock.lock() = Some(Stock { snapshot: catalog.snapshot(), documents: lengths.len() });
+        sizes.clear();
+        let size = |&Document { name, entry, parts }: &Document| {
+            let has_text =
+                parts > 1 && text_name(name).and_then(|text| catalog.get(&text)).is_some_and(|text| text.is_text);
+            Size { bytes: entry.length, slots: parts as u8, has_text }
+        };
+        index
+            .update(catalog.documents("").inspect(|document| sizes.push(size(document))).map(|document| document.name));
+        *self.stock.lock() = Some(Stock { snapshot: catalog.snapshot(), documents: sizes.len() });
     }
 
     /// `None` until there is a catalog. Blocks.
     pub fn search(&self, typed: &str, limit: usize) -> Option<Results> {
-        let Contents { index, lengths } = &*self.contents.read();
+        let Contents { index, sizes } = &*self.contents.read();
         let snapshot = self.stock()?.snapshot;
         let found = index.search(typed, limit);
-        let listed = found.hits.iter().map(|hit| Listed { name: hit.name.to_owned(), bytes: lengths[hit.position] });
+        let listed = found.hits.iter().map(|hit| {
+            let Size { bytes, slots, has_text } = sizes[hit.position];
+            Listed { name: hit.name.to_owned(), bytes, slots, text: text_name(hit.name).filter(|_| has_text) }
+        });
         Some(Results { snapshot, total: found.total, partial: found.partial, documents: listed.collect() })
     }
+}
+
+fn text_name(name: &str) -> Option<Name> {
+    Name::new(name).ok()?.of_text()
 }

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use lanternfold_client::{Catalog, Entry, Error, LibraryStatus, Name, Receipt, Retrieved};
+use lanternfold_client::{Catalog, Entry, Error, LibraryStatus, Limits, Name, Receipt, Retrieved};
+use lanternfold_room::pdf::Sandbox;
 use lanternfold_room::{Library, Room, Settings, Status};
 use lanternfold_scheme::Slot;
 use serde_json::{Value, json};
@@ -36,8 +37,9 @@ impl Library for Recorder {
         self.has_catalog.then_some(0)
     }
     fn catalog(&self) -> Option<Catalog> {
-        let entry =
-            |(name, bytes): (_, &[u8])| (Name::new(name).unwrap(), Entry { slot: Slot(0), length: bytes.len() as u32 });
+        let entry = |(name, bytes): (_, &[u8])| {
+            (Name::new(name).unwrap(), Entry { slot: Slot(0), length: bytes.len() as u32, is_text: false })
+        };
         self.has_catalog.then(|| Catalog::new(Catalog::founding(CATALOG.map(entry).into(), Vec::new())))
     }
     fn progress(&self) -> Option<(u64, u64)> {
@@ -46,8 +48,8 @@ impl Library for Recorder {
     fn can_write(&self) -> bool {
         true
     }
-    fn slot_bytes(&self) -> usize {
-        16
+    fn limits(&self) -> Limits {
+        Limits { slot_bytes: 16, parts: 1 }
     }
     fn is_test(&self) -> bool {
         true
@@ -75,7 +77,7 @@ impl Library for Recorder {
         };
         names.iter().map(get).collect()
     }
-    async fn put(&self, _: Name, _: Bytes) -> Result<Receipt, Error> {
+    async fn put(&self, _: Name, _: Bytes, _: &Sandbox) -> Result<Receipt, Error> {
         self.record("put");
         Ok(Receipt { snapshot: 8, existed: true })
     }
@@ -230,7 +232,7 @@ async fn several_names_go_to_the_library_together() {
 async fn searching_the_overview_and_a_crash_while_drawing_ask_the_library_nothing() {
     let mut visit = Visit::start(true, 0).await;
     let found = visit.ask("GET", "search?q=adler+reyes", "").await.json();
-    assert_eq!(found["documents"], json!([{ "name": "Reyes-v-Alder.txt", "bytes": 8 }]));
+    assert_eq!(found["documents"], json!([{ "name": "Reyes-v-Alder.txt", "bytes": 8, "slots": 1, "text": null }]));
     assert_eq!(visit.ask("POST", "pdf/text", "%PDF-").await.json()["error"], "unreadable");
     assert_eq!(visit.ask("GET", "overview", "").await.json()["catalog"], json!({ "snapshot": 0, "documents": 2 }));
     visit.expect_no_more().await;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternfold_catalog::{Blob, Catalog, Checkpoint, Manifest, Seated};
+use lanternfold_catalog::{Blob, Catalog, Checkpoint, MAX_PARTS, Manifest, Seated, unpack};
 use lanternfold_client::{Name, Options};
 use lanternfold_history::{Digest, Outcome};
 use lanternfold_protocol::messages::State;
@@ -151,12 +151,16 @@ async fn read_back(load: &Load, catalog: &Catalog) {
             report::violation(format!("Healing: stripe {number} does not match its digest"));
             vec![None; scheme.seats]
         });
-        found.extend(
-            seated.iter().filter_map(|&(name, seat)| Some((name, Digest::of(&documents[seat].as_ref()?.bytes)))),
-        );
+        found.extend(seated.iter().filter_map(|&(name, seat)| Some((name, documents[seat].clone()?.bytes))));
     }
+    let mut take = |name: &Name| {
+        let slots: Vec<_> = (0..MAX_PARTS).map_while(|number| found.remove(name.part(number).as_str())).collect();
+        let unpacked = (!slots.is_empty()).then(|| unpack(scheme.slot_bytes, &slots))?;
+        unpacked.map_err(|error| report::violation(format!("WholeOrAbsent: {}: {error}", name.as_str()))).ok()
+    };
     for name in (0..crate::load::NAMES).map(|index| load.name(index)) {
-        let outcome = Outcome::Read { snapshot: catalog.snapshot(), value: found.get(name.as_str()).copied() };
+        let document = take(&name);
+        let outcome = Outcome::Read { snapshot: catalog.snapshot(), value: document.as_deref().map(Digest::of) };
         load.record(&reader, name, lanternfold_history::Action::Get, reader.begin(), outcome);
     }
 }

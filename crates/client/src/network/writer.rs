@@ -3,11 +3,11 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::select_ok;
-use lanternfold_catalog::{Name, Receipt, WriteId};
+use lanternfold_catalog::{Name, Receipt, Upload, WriteId};
+use lanternfold_gather::quorum::any_of;
 use lanternfold_protocol::messages::{GetStatus, State, Write};
-use lanternfold_protocol::{Fleet, Peer, Refusal};
+use lanternfold_protocol::{Fleet, Health, Peer, Refusal};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::NetworkHalf;
@@ -28,7 +28,14 @@ const SEARCH_DEADLINE: Duration = Duration::from_millis(4500);
 const PAUSE: Duration = Duration::from_millis(100);
 
 impl NetworkHalf {
-    pub async fn write(&self, id: WriteId, name: Name, document: Option<Bytes>) -> Result<Receipt, Error> {
+    /// Takes up a librarian's roster, if one answers soon and has a newer one.
+    pub async fn learn_roster_from_a_librarian(&self) {
+        let fleet = self.fleet();
+        let learn = |librarian| self.membership.learn_from(librarian);
+        _ = timeout(SHORT_PATIENCE, any_of(&fleet.librarians, Health::BEAT, learn)).await;
+    }
+
+    pub async fn write(&self, id: WriteId, name: Name, document: Option<Upload>) -> Result<Receipt, Error> {
         let started = Instant::now();
         let mut write = Write { id, after: 0, name, document };
         let (mut maybe_applied, mut tries) = (false, 0);

@@ -103,6 +103,9 @@ impl Opener {
         let bytes = self.target.place.open(&self.scheme, slices).map_err(|_| {
             Error::Verification("the answers do not add up to the document; a server or relay is at fault".into())
         })?;
-        Ok(Retrieved { snapshot: self.target.head.number(), bytes, liars: Vec::new() })
+        let snapshot = self.target.head.number();
+        let bytes = bytes.map(|slot| lanternfold_catalog::unpack(self.scheme.slot_bytes, &[slot])).transpose();
+        let bytes = bytes.map_err(|error| Error::of_unpacking(error, snapshot))?;
+        Ok(Retrieved { snapshot, bytes, liars: Vec::new() })
     }
 }

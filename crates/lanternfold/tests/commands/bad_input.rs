@@ -77,7 +77,7 @@ fn a_port_in_use_or_settings_that_cannot_work_leave_no_folder_behind() {
     let _listener = TcpListener::bind(("127.0.0.1", taken)).unwrap();
     user.run(&["up", "--dir", "new", "--port", &first]).fails(2, &[&taken.to_string(), "--port"]);
     user.run(&["up", "--dir", "new", "--port", "65530"]).fails(2, &["--port"]);
-    user.run(&["up", "--dir", "new", "--lanes", "9"]).fails(2, &["cannot work"]);
+    user.run(&["up", "--dir", "new", "--lanes", "25"]).fails(2, &["cannot work"]);
     user.run(&["up", "--dir", "new", "--slices", "0"]).fails(2, &["slices"]);
     assert!(!user.path("new").exists());
 }

@@ -1,16 +1,20 @@
 //! Seating against a plain map of names, and a model of the servers that keeps whatever the plans say to write.
 
 use bytes::Bytes;
-use lanternfold_catalog::{Commit, Stripe};
+use lanternfold_catalog::{Commit, Limits, Stripe};
 use lanternfold_scheme::Settings;
+use lanternfold_trust::Digest;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
 use super::*;
 
+const LIMITS: Limits = Limits { slot_bytes: 2304, parts: MAX_PARTS };
+
 struct Model {
     seating: Seating,
-    documents: BTreeMap<Name, Bytes>,
+    /// What each slot of a document holds.
+    documents: BTreeMap<Name, Vec<Bytes>>,
     /// By stripe and seat.
     stored: BTreeMap<(usize, usize), Bytes>,
     versions: u32,
@@ -29,10 +33,14 @@ impl Model {
         for &(number, length) in writes {
             self.versions += 1;
             let name = Name::new(&number.to_string()).unwrap();
-            let bytes = length.map(|length| self.versions.to_le_bytes().into_iter().cycle().take(length).collect());
-            let new = bytes.clone().map(|bytes: Bytes| Seated::new(&scheme, name.key(), bytes));
+            let upload = length.map(|length| upload(self.versions, length));
+            let new = upload.as_ref().map(|upload| Put::new(&scheme, &name, upload));
             assert_eq!(plan.write(&name, new), self.documents.remove(&name).is_some());
-            self.documents.extend(bytes.map(|bytes| (name, bytes)));
+            self.documents.remove(&name.of_text().unwrap());
+            if let Some(Upload { document, text }) = upload {
+                self.documents.extend(text.map(|text| (name.of_text().unwrap(), text.slots().collect())));
+                self.documents.insert(name, document.slots().collect());
+            }
         }
         let tidied = tidy && plan.tidy();
 
@@ -59,12 +67,19 @@ impl Model {
 
     fn check(&self) {
         let Seating { scheme, catalog, names, keys } = &self.seating;
-        assert!(catalog.iter().map(|(name, _)| name).eq(self.documents.keys().map(Name::as_str)));
-        assert_eq!(self.stored.len(), self.documents.len(), "a deleted document's bytes are gone");
-        for (name, bytes) in &self.documents {
-            let entry = catalog.get(name).unwrap();
+        let expected = self.documents.iter().map(|(name, slots)| (name.as_str(), slots.len()));
+        assert!(catalog.documents("").map(|one| (one.name, one.parts)).eq(expected.clone()));
+        assert_eq!(
+            self.stored.len(),
+            expected.map(|(_, parts)| parts).sum::<usize>(),
+            "a deleted document's bytes are gone"
+        );
+        let parts =
+            self.documents.iter().flat_map(|(name, slots)| (0..).zip(slots).map(|(at, slot)| (name.part(at), slot)));
+        for (name, bytes) in parts {
+            let entry = catalog.get(&name).unwrap();
             let (stripe, seat) = scheme.stripe_and_seat(entry.slot);
-            assert_eq!((entry.length as usize, &self.stored[&(stripe, seat)]), (bytes.len(), bytes));
+            assert_eq!(&self.stored[&(stripe, seat)], bytes);
             assert_eq!(self.seating.width(stripe), scheme.stripe_width(bytes.len()));
         }
         assert!(names.last().is_none_or(|last| !last.is_empty()), "queries span no stripes beyond the last used");
@@ -87,8 +102,18 @@ impl Model {
     }
 }
 
+/// Bytes that do not compress. Every other long one has a text.
+fn upload(version: u32, length: usize) -> Upload {
+    let noise = (0u32..).flat_map(|block| Digest::of([version, block].map(u32::to_le_bytes).as_flattened()).0);
+    let upload = Upload::from(Packed::new(LIMITS, noise.take(length).collect()).unwrap());
+    if version.is_multiple_of(2) { upload.with_text(LIMITS, version.to_string().into()) } else { upload }
+}
+
 fn writes(puts: f64) -> impl Strategy<Value = Vec<(usize, Option<usize>)>> {
-    vec((0..150usize, proptest::option::weighted(puts, 0..=2304usize)), 0..50)
+    vec(
+        (0..150usize, proptest::option::weighted(puts, prop_oneof![9 => 0..=2304usize, 1 => 0..=16 * 2304usize])),
+        0..50,
+    )
 }
 
 proptest! {
@@ -131,6 +156,20 @@ fn replacing_a_document_with_one_of_its_size_rewrites_one_stripe() {
     model.commit(&(0..20).map(|number| (number, Some(100))).collect::<Vec<_>>(), false);
     let (scheme, mut plan) = (model.seating.scheme, model.seating.plan());
     let name = Name::new("7").unwrap();
-    plan.write(&name, Some(Seated::new(&scheme, name.key(), vec![1; 99].into())));
+    plan.write(&name, Some(Put::new(&scheme, &name, &upload(1, 99))));
     assert_eq!(plan.rows.len(), 1);
+}
+
+#[test]
+fn a_text_neither_replaces_nor_takes_along_a_document_that_somebody_uploaded_under_its_name() {
+    let model = Model::new();
+    let (pdf, text) = (Name::new("a.pdf").unwrap(), Name::new("a.pdf.txt").unwrap());
+    let put = |name, length| Some(Put::new(&model.seating.scheme, name, &upload(2, length)));
+    for writes in [[(&text, 50), (&pdf, 5000)], [(&pdf, 5000), (&text, 50)]] {
+        let mut plan = model.seating.plan();
+        writes.into_iter().for_each(|(name, length)| _ = plan.write(name, put(name, length)));
+        plan.write(&pdf, None);
+        let left: Vec<_> = plan.names.iter().filter_map(|(name, entry)| Some((name, entry.as_ref()?.length))).collect();
+        assert_eq!(left, [(&text, 50)]);
+    }
 }

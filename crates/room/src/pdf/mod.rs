@@ -63,6 +63,11 @@ impl Sandbox {
         serde_json::from_slice(&self.run(&Job::Inspect { most_pages }, document).await.ok()?).ok()
     }
 
+    /// The whole text of a PDF, if it has any and can be read.
+    pub async fn text(&self, document: Bytes) -> Option<String> {
+        self.inspect(document, MAX_PAGES).await?.text()
+    }
+
     pub(crate) async fn run(&self, job: &Job, pdf: Bytes) -> io::Result<Vec<u8>> {
         let _turn = self.turns.acquire().await.map_err(io::Error::other)?;
         let (program, arguments) = self.command.split_first().ok_or(io::ErrorKind::NotFound)?;

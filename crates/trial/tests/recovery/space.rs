@@ -41,11 +41,12 @@ async fn is_in_no_memory(scene: &Scene, root: Digest) -> bool {
 async fn can_be_decoded(scene: &Scene, document: &[u8]) -> bool {
     let (fleet, catalog) = (scene.operator.fleet(), catalog(scene).await);
     let scheme = fleet.roster.scheme;
-    let of_its_width =
-        |stripe: &&lanternfold_catalog::Stripe| stripe.width as usize == scheme.stripe_width(document.len());
+    let of_its_width = |stripe: &&lanternfold_catalog::Stripe| {
+        stripe.width as usize == scheme.stripe_width(lanternfold_scheme::Scheme::HEADER_BYTES + document.len())
+    };
     let stripes = catalog.stripes().iter().flatten().filter(of_its_width);
     let seats = join_all(stripes.map(|stripe| read_stripe(&fleet, stripe))).await;
-    seats.into_iter().flat_map(Result::unwrap).flatten().any(|seat| seat.bytes == document)
+    seats.into_iter().flat_map(Result::unwrap).flatten().any(|seat| seat.bytes.ends_with(document))
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

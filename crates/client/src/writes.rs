@@ -1,0 +1,75 @@
+//! A writer's calls: a document is checked against the library's limits, packed, and handed to the network half.
+
+use bytes::Bytes;
+use lanternfold_catalog::{Limits, MAX_PARTS, Name, Packed, Receipt, Upload, WriteId};
+use lanternfold_protocol::offload;
+
+use crate::{Client, Error};
+
+impl Client {
+    /// Stores or replaces a document. Every retrieval that starts after this returns sees it.
+    pub async fn put(&self, name: Name, document: impl Into<Bytes>) -> Result<Receipt, Error> {
+        self.write(WriteId(rand::random()), name, Some(document.into())).await
+    }
+
+    /// As [`Self::put`]. If the document turns out to be long, `text` is awaited and stored in the same commit under
+    /// [`Name::of_text`], unless it does not fit a slot or somebody has uploaded a document of that name.
+    pub async fn put_with_text(
+        &self,
+        name: Name,
+        document: Bytes,
+        text: impl Future<Output = Option<String>>,
+    ) -> Result<Receipt, Error> {
+        let (mut upload, limits) = (self.pack(document).await?, self.limits());
+        if upload.document.is_long()
+            && let Some(text) = text.await
+        {
+            upload = offload(move || upload.with_text(limits, text.into())).await;
+        }
+        self.write_packed(WriteId(rand::random()), name, Some(upload)).await
+    }
+
+    /// Deletes a document, and with a long PDF its text.
+    pub async fn delete(&self, name: Name) -> Result<Receipt, Error> {
+        self.write(WriteId(rand::random()), name, None).await
+    }
+
+    /// A put, or without a document a delete, under an id of the caller's that no other write may ever have.
+    pub async fn write(&self, id: WriteId, name: Name, document: Option<Bytes>) -> Result<Receipt, Error> {
+        let upload = match document {
+            Some(document) => Some(self.pack(document).await?),
+            None => None,
+        };
+        self.write_packed(id, name, upload).await
+    }
+
+    /// As [`Self::write`], of a document that the caller has packed.
+    pub async fn write_packed(&self, id: WriteId, name: Name, upload: Option<Upload>) -> Result<Receipt, Error> {
+        if !self.can_write() {
+            return Err(Error::NotAuthorised(format!("this is a {}'s profile; writing takes a writer's", self.role)));
+        }
+        let written = self.device.ask(|network| async move { network.write(id, name, upload).await }).await;
+        written.map_err(|disconnected| Error::UnknownOutcome(disconnected.to_string()))?
+    }
+
+    /// The sizes that the library takes, by the newest roster that we know.
+    pub fn limits(&self) -> Limits {
+        Limits::of(&self.fleet().roster)
+    }
+
+    /// Whether the library takes a document of this length.
+    pub async fn admit(&self, bytes: u64) -> Result<(), Error> {
+        let is_taken = |limits: Limits| limits.admit(bytes).is_ok();
+        if !is_taken(self.limits()) && is_taken(Limits { parts: MAX_PARTS, ..self.limits() }) {
+            // The tenant may have allowed long documents since our profile was issued.
+            self.device.ask(|network| async move { network.learn_roster_from_a_librarian().await }).await?;
+        }
+        Ok(self.limits().admit(bytes)?)
+    }
+
+    async fn pack(&self, document: Bytes) -> Result<Upload, Error> {
+        self.admit(document.len() as u64).await?;
+        let limits = self.limits();
+        Ok(offload(move || Packed::new(limits, document)).await?.into())
+    }
+}
