@@ -31,6 +31,7 @@ mod machine;
 mod network;
 mod outages;
 mod readers;
+mod refusals;
 mod register;
 mod regressions;
 mod relays;

@@ -122,11 +122,15 @@ fn get_all(count: usize, direct: bool, plant: Option<&'static str>) -> Visit {
     visit.unwrap()
 }
 
-type Reply = BoxFuture<'static, Result<Bytes, Refusal>>;
+pub type Reply = BoxFuture<'static, Result<Bytes, Refusal>>;
 type Hook = Arc<dyn Fn(&Node, Request, Reply) -> Reply + Send + Sync>;
 
 /// A reader that prefers the first relay, and whose every call goes through `hook`.
-fn tapped(load: &Load, direct: bool, hook: impl Fn(&Node, Request, Reply) -> Reply + Send + Sync + 'static) -> Client {
+pub fn tapped(
+    load: &Load,
+    direct: bool,
+    hook: impl Fn(&Node, Request, Reply) -> Reply + Send + Sync + 'static,
+) -> Client {
     let (profile, network) = load.library.network_of(Role::Reader);
     let options = Options { direct, home: 0, ..Options::default() };
     Client::open_over(&profile, options, Arc::new(Taps(network, Arc::new(hook)))).unwrap()

@@ -5,7 +5,7 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use lanternfold_client::{Client, Delivery, Error, Name, Options, Profile};
 use lanternfold_protocol::{Door, Membership, Network};
 use lanternfold_relay::Relay;
@@ -53,7 +53,8 @@ impl<'a> Bench<'a> {
 
     fn set_up(stage: &'a Stage, route: Route, down: usize) -> Result<Self> {
         let Profile { library, secret_key, credential, .. } = stage.reader.clone();
-        let pool = Arc::new(Pool { reader: secret_key.public(), notes: Default::default(), open: Default::default() });
+        let (notes, open, cue) = Default::default();
+        let pool = Arc::new(Pool { reader: secret_key.public(), notes, open, cue });
         let (mut roster, mut tasks) = (stage.roster.clone(), JoinSet::new());
         let listen = |address: &mut String| {
             let listener = lanternfold_transport::bind(([127, 0, 0, 1], 0).into())?;
@@ -103,6 +104,22 @@ impl<'a> Bench<'a> {
         client.disconnect();
 
         Ok(Visit { events: self.events()?, deliveries })
+    }
+
+    /// Runs a reader as the simplest program would: on one thread it calls `get` for each name, and then at once
+    /// disconnects. Returns what the coalition saw, and how many retrievals failed.
+    pub fn stay(&self, names: &[Name], script: Script) -> Result<(Vec<Event>, usize)> {
+        *self.pool.notes.lock() = Notes::starting_with(script);
+        let (state, direct) = (Some(self.state.path().into()), self.route == Route::Direct);
+        let client = Client::open(&self.profile, Options { state, direct, threads: 1, ..Options::default() })?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let outcomes: Vec<_> = names.iter().map(|name| runtime.block_on(client.get(name))).collect();
+        client.disconnect();
+
+        for (found, name) in outcomes.iter().zip(names).filter_map(|(found, name)| Some((found.as_ref().ok()?, name))) {
+            ensure!(found.bytes.as_deref() == self.stage.document(name), "a retrieval returned wrong bytes");
+        }
+        Ok((self.events()?, outcomes.iter().filter(|outcome| outcome.is_err()).count()))
     }
 
     /// Runs `lanternfold get` itself. Returns what the coalition saw, and whether a retrieval failed.

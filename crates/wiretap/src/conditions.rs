@@ -11,7 +11,7 @@ use lanternfold_trust::encoding::{decode, encode};
 
 use crate::bench::Route;
 use crate::stage::COALITION;
-use crate::tap::{Move, Post, Script, is_query};
+use crate::tap::{Move, Post, Script, Timing, is_query};
 
 /// The seat that damage is aimed at: that of the first slot, and of every missing name.
 const SEAT: usize = 0;
@@ -32,6 +32,9 @@ pub enum Condition {
     ServersAimAtFiller,
     /// Damage that a reader of one seat cannot tell from a document, while the others see that some server lied.
     ServersAimAtSeat,
+    /// The same damage, to a reader that stays connected while it decodes, as the reading room does. One server answers
+    /// last. A moment later another hangs up, and times the reader's reaction.
+    ServersTimeAHangUp,
     RelayAimsAtPadding,
     RelayAimsAtFiller,
     RelayAimsAtSeat,
@@ -39,14 +42,17 @@ pub enum Condition {
 
 impl Condition {
     pub(crate) fn applies_to(self, route: Route) -> bool {
-        route == Route::Relayed || !self.is_a_lie_of(Post::Relay)
+        match route {
+            Route::Direct => !self.is_a_lie_of(Post::Relay),
+            Route::Relayed => self != Self::ServersTimeAHangUp,
+        }
     }
 
     /// Liars aim best when they know whose answers will be used.
     pub(crate) fn servers_down(self) -> usize {
         match self {
             Self::SixDown | Self::Refusals | Self::ServersAimAtPadding | Self::ServersAimAtFiller => 6,
-            Self::ServersAimAtSeat => 3,
+            Self::ServersAimAtSeat | Self::ServersTimeAHangUp => 3,
             _ => 0,
         }
     }
@@ -62,15 +68,26 @@ impl Condition {
             (Self::Timeouts, Post::Server(_), 0) if route == Route::Direct => Move::FallSilent,
             _ => {
                 let spoil = u8::from(spoil & (earlier < SPOILED_QUERIES));
-                Move::edit(request, move |reply| self.tamper(&scheme, post, spoil, &reply))
+                let tamper = move |reply: Bytes| self.tamper(&scheme, post, spoil, &reply);
+                Move::Forward(Box::new(request), Box::new(tamper), self.timing(post))
             }
         })
+    }
+
+    fn timing(self, post: Post) -> Timing {
+        match self {
+            Self::ServersTimeAHangUp if post == Post::Server(COALITION[0]) => Timing::HangUpOnCue,
+            Self::ServersTimeAHangUp if post == Post::Server(COALITION[1]) => Timing::LastThenCue,
+            _ => Timing::Prompt,
+        }
     }
 
     fn is_a_lie_of(self, post: Post) -> bool {
         use Condition::*;
         match post {
-            Post::Server(_) => matches!(self, ServersAimAtPadding | ServersAimAtFiller | ServersAimAtSeat),
+            Post::Server(_) => {
+                matches!(self, ServersAimAtPadding | ServersAimAtFiller | ServersAimAtSeat | ServersTimeAHangUp)
+            }
             Post::Relay => matches!(self, RelayAimsAtPadding | RelayAimsAtFiller | RelayAimsAtSeat),
         }
     }

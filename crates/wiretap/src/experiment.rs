@@ -91,7 +91,7 @@ impl Experiment {
                 comparisons.push(comparison);
             }
         }
-        ensure!(!comparisons.is_empty(), "a relay can lie only on the relayed route");
+        ensure!(!comparisons.is_empty(), "no such condition applies to that route");
         Ok(Report::new(comparisons))
     }
 
@@ -103,6 +103,10 @@ impl Experiment {
         if let Some(program) = &self.get_with {
             let visits = in_random_order(|at| bench.run_get(Command::new(program), &targets[at], script(at)))?;
             return Ok(visits.map(|(events, failed)| View::new(stage, events, failed.into())));
+        }
+        if condition == Condition::ServersTimeAHangUp {
+            let visits = in_random_order(|at| bench.stay(&targets[at], script(at)))?;
+            return Ok(visits.map(|(events, failures)| View::new(stage, events, failures)));
         }
         let [first, second] = in_random_order(|at| bench.visit(&targets[at], script(at)))?;
         // Only now: the taps share this machine, and would feel the work of decoding as no real server could.

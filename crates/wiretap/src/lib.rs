@@ -18,4 +18,4 @@ pub use conditions::Condition;
 pub use experiment::{Experiment, Pair};
 pub use report::{Alarm, Comparison, Report};
 pub use stage::{Names, Stage};
-pub use tap::{Event, Move, Post, Script, What};
+pub use tap::{Event, Move, Post, Script, Timing, What};

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lanternfold_protocol::messages::{Ask, Request};
@@ -16,11 +16,14 @@ use lanternfold_trust::{PublicKey, SigningKey};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 
 const FRAME_LIMIT: usize = 16 << 20;
+/// How long the last answer is held back, and how soon after it the cue comes: while a reader would be decoding.
+const HELD_BACK: Duration = Duration::from_millis(120);
+const CUE_AFTER: Duration = Duration::from_micros(1500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Post {
@@ -46,17 +49,34 @@ pub enum What {
     Call(Box<Request>, Bytes),
     Cancelled,
     Replied,
+    /// The tap closed its own side of the connection, and waits for the caller to close the other.
+    HungUp,
     Closed,
 }
 
 /// What a tap does with a call.
 pub enum Move {
     /// Passes this on to the real node, and edits the reply.
-    Forward(Box<Request>, Box<dyn FnOnce(Bytes) -> Bytes + Send>),
+    Forward(Box<Request>, Box<dyn FnOnce(Bytes) -> Bytes + Send>, Timing),
     Refuse(Refusal),
     HangUp,
     /// Sends nothing more on this connection, not even signs of life.
     FallSilent,
+}
+
+/// When a tap replies, and what it does then.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Timing {
+    Prompt,
+    /// Replies after everyone else, and a moment later gives the coalition its cue.
+    LastThenCue,
+    /// Replies at once, and hangs up on the cue.
+    HangUpOnCue,
+}
+
+enum Outgoing {
+    Frame(Frame),
+    HangUp,
 }
 
 /// Decides about a call on the reader's behalf, given how many of the reader's queries the tap has had before it.
@@ -68,6 +88,7 @@ pub(crate) struct Pool {
     pub notes: Mutex<Notes>,
     /// The reader's connections that are open.
     pub open: watch::Sender<usize>,
+    pub cue: Notify,
 }
 
 #[derive(Default)]
@@ -96,7 +117,7 @@ impl Move {
     }
 
     pub fn edit(request: Request, edit: impl FnOnce(Bytes) -> Bytes + Send + 'static) -> Self {
-        Self::Forward(Box::new(request), Box::new(edit))
+        Self::Forward(Box::new(request), Box::new(edit), Timing::Prompt)
     }
 }
 
@@ -151,7 +172,7 @@ impl Tap {
         self: &Arc<Self>,
         mut reader: impl AsyncRead + Unpin,
         caller: PublicKey,
-        replies: mpsc::Sender<Frame>,
+        replies: mpsc::Sender<Outgoing>,
         silent: &AtomicBool,
     ) -> io::Result<()> {
         let (is_reader, mut calls) = (caller == self.pool.reader, JoinSet::new());
@@ -164,13 +185,27 @@ impl Tap {
                 _ => match self.decide(caller, body)? {
                     (_, Move::HangUp) => return Err(io::ErrorKind::ConnectionAborted.into()),
                     (_, Move::FallSilent) => silent.store(true, Relaxed),
-                    (_, Move::Refuse(refusal)) => _ = replies.send(Frame::reply(call, Err(refusal))).await,
-                    (concerns_reader, Move::Forward(request, edit)) => {
+                    (_, Move::Refuse(refusal)) => {
+                        _ = replies.send(Outgoing::Frame(Frame::reply(call, Err(refusal)))).await
+                    }
+                    (concerns_reader, Move::Forward(request, edit, timing)) => {
                         let (tap, replies) = (self.clone(), replies.clone());
                         calls.spawn(async move {
+                            let cue = tap.pool.cue.notified();
                             let outcome = tap.node.call(*request).await.map(edit);
+                            if timing == Timing::LastThenCue {
+                                tokio::time::sleep(HELD_BACK).await;
+                            }
                             tap.note(caller, concerns_reader, What::Replied);
-                            _ = replies.send(Frame::reply(call, outcome)).await;
+                            _ = replies.send(Outgoing::Frame(Frame::reply(call, outcome))).await;
+                            if timing == Timing::LastThenCue {
+                                tokio::time::sleep(CUE_AFTER).await;
+                                tap.pool.cue.notify_waiters();
+                            } else if timing == Timing::HangUpOnCue {
+                                cue.await;
+                                tap.note(caller, concerns_reader, What::HungUp);
+                                _ = replies.send(Outgoing::HangUp).await;
+                            }
                         });
                     }
                 },
@@ -217,12 +252,17 @@ impl Node {
 
 async fn send(
     mut writer: impl AsyncWrite + Unpin,
-    mut outgoing: mpsc::Receiver<Frame>,
+    mut outgoing: mpsc::Receiver<Outgoing>,
     silent: &AtomicBool,
 ) -> io::Result<()> {
     loop {
         let next = tokio::time::timeout(Health::BEAT, outgoing.recv()).await;
-        let Some(frame) = next.unwrap_or_else(|_| Some(Frame::new(Kind::Beat, 0, Bytes::new()))) else { return Ok(()) };
+        let frame = match next {
+            Err(_) => Frame::new(Kind::Beat, 0, Bytes::new()),
+            Ok(Some(Outgoing::Frame(frame))) => frame,
+            Ok(Some(Outgoing::HangUp)) => return writer.shutdown().await,
+            Ok(None) => return Ok(()),
+        };
         if !silent.load(Relaxed) {
             let mut bytes = Vec::new();
             frame.write(&mut bytes).await?;

@@ -18,7 +18,7 @@ const SUSPICIOUS_AGREEMENT: usize = 16;
 
 pub type Feature = (&'static str, fn(&View) -> f64);
 
-pub const FEATURES: [Feature; 18] = [
+pub const FEATURES: [Feature; 19] = [
     ("connections opened", |view| view.times(|what| matches!(what, What::Opened)).count() as f64),
     ("calls", |view| view.times(|what| matches!(what, What::Call(..))).count() as f64),
     ("queries", |view| view.queries().count() as f64),
@@ -30,6 +30,7 @@ pub const FEATURES: [Feature; 18] = [
     ("time from the last reply to the query", |view| gap(view.reply_before(view.first_query()), view.first_query())),
     ("time from the first query to the last", |view| gap(view.first_query(), view.queries().last().map(|e| e.at))),
     ("time from the last reply to closing", |view| gap(view.reply_before(view.close()), view.close())),
+    ("time from hanging up to closing", View::reaction_to_hanging_up),
     ("time in all", |view| gap(view.start(), view.close())),
     ("sum of the query bytes", |view| view.query_bytes().map(f64::from).sum()),
     ("zeros among the query bytes", |view| view.query_bytes().filter(|&byte| byte == 0).count() as f64),
@@ -90,6 +91,13 @@ impl View {
         self.times(|what| matches!(what, What::Replied)).take_while(|&at| Some(at) < moment).last()
     }
 
+    fn reaction_to_hanging_up(&self) -> f64 {
+        let mut events = self.events.iter().skip_while(|event| !matches!(event.what, What::HungUp));
+        let Some(hung_up) = events.next() else { return 0.0 };
+        let closed = events.find(|event| event.post == hung_up.post && matches!(event.what, What::Closed));
+        gap(Some(hung_up.at), closed.map(|event| event.at))
+    }
+
     fn query_bytes(&self) -> impl Iterator<Item = u8> {
         self.opened.values().flatten().flatten().copied()
     }
@@ -134,6 +142,7 @@ fn outline(event: &Event) -> (&'static str, usize) {
         What::Call(request, bytes) => (request.name(), bytes.len()),
         What::Cancelled => ("cancelled", 0),
         What::Replied => ("replied", 0),
+        What::HungUp => ("hung up", 0),
         What::Closed => ("closed", 0),
     }
 }

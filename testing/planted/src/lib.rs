@@ -72,3 +72,9 @@ pub const SLOW_DECODING: &str = "slow-decoding";
 pub const RETRY_AFTER_FAILED_HASH: &str = "retry-after-failed-hash";
 /// A reader does not verify the bytes that round a slot up to whole lanes.
 pub const UNCHECKED_FILLER: &str = "unchecked-filler";
+/// A reader takes longer to decode the first seat than the others, as liars once could make it. It must not show.
+pub const UNEVEN_DECODING: &str = "uneven-decoding";
+/// As [`UNEVEN_DECODING`], and on a thread that also holds the connections.
+pub const DECODING_ON_THE_NETWORK_THREAD: &str = "decoding-on-the-network-thread";
+/// As [`UNEVEN_DECODING`], and `get` returns as soon as it has decoded.
+pub const RETURN_WHEN_DECODED: &str = "return-when-decoded";

@@ -7,7 +7,8 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use lanternfold_wiretap::{Comparison, Condition, Experiment, Pair, Route, Stage};
+use lanternfold_scheme::Scheme;
+use lanternfold_wiretap::{Comparison, Condition, Experiment, Pair, Report, Route, Stage};
 
 const TRIAL: &str = env!("CARGO_BIN_EXE_lanternfold-trial");
 
@@ -31,6 +32,20 @@ fn four_servers_and_the_relay_cannot_tell_any_two_targets_apart() {
         assert!(report.is_conclusive() && report.alarms().is_empty());
         report.comparisons.iter().for_each(assert_condition_had_its_effect);
     });
+}
+
+/// Liars can make correction quicker for one seat, by milliseconds for a slot of the usual size.
+#[test]
+fn a_server_that_hangs_up_on_a_decoding_reader_learns_nothing_from_its_reaction() {
+    let _turn = turn();
+    let report = time_hang_ups(&Stage::start(Path::new(TRIAL), Scheme::default().slot_bytes).unwrap(), 200);
+    assert!(report.is_conclusive() && report.alarms().is_empty() && report.comparisons[0].failures > 200);
+}
+
+fn time_hang_ups(stage: &Stage, rounds: usize) -> Report {
+    let (pairs, conditions) = (vec![Pair::FirstAndLastSlot], vec![Condition::ServersTimeAHangUp]);
+    let experiment = Experiment { rounds, pairs, conditions, readers: Some(2), ..Experiment::default() };
+    experiment.run(stage, |_| {}).inspect(|report| println!("{report}")).unwrap()
 }
 
 /// By wide margins, as a busy machine adds retries and refusals of its own.

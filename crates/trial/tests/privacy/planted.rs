@@ -6,7 +6,7 @@ use lanternfold_wiretap::Pair::{self, *};
 use lanternfold_wiretap::Route::{self, *};
 use lanternfold_wiretap::{Experiment, Stage};
 
-use crate::with_stage;
+use crate::{time_hang_ups, with_stage};
 
 #[test]
 #[ignore = "needs the planted build"]
@@ -23,6 +23,21 @@ fn every_planted_leak_is_caught() {
         }
         assert_caught(stage, REUSED_RANDOMNESS, Relayed, FirstAndLastSlot, Timeouts, "reused randomness");
         assert_caught(stage, UNCHECKED_FILLER, Relayed, FirstAndLastSlot, RelayAimsAtFiller, "failures");
+    });
+}
+
+/// The structure alone must hide decoding, also if that were to take longer for one seat again.
+#[test]
+#[ignore = "needs the planted build"]
+fn uneven_decoding_shows_only_on_a_shared_thread_or_with_an_early_return() {
+    with_stage(|stage| {
+        let signs = |bug| {
+            let _bug = plant(bug);
+            time_hang_ups(stage, 64).alarms().iter().map(|alarm| alarm.feature).collect::<Vec<_>>()
+        };
+        assert_eq!(signs(UNEVEN_DECODING), [""; 0]);
+        assert!(signs(DECODING_ON_THE_NETWORK_THREAD).contains(&"time from hanging up to closing"));
+        assert!(signs(RETURN_WHEN_DECODED).contains(&"time from the last reply to closing"));
     });
 }
 
