@@ -1,5 +1,7 @@
 # One bad relay must not decide the wait
 
+The hedged pin below still stands. How a reader chooses and leaves its relays has [since changed](no-final-word.md).
+
 ## The problem
 
 A reader kept to its relay until that died or fell silent for 800 ms. In the first sitting of the [wide run](wide-run.md) one relay of 56
