@@ -121,7 +121,7 @@ async fn start(
             (librarian, tokio::spawn(work), None)
         }
         Role::Relay => {
-            let relay = Relay::new(key.public(), membership);
+            let relay = Relay::new(key.public(), membership, rand::random());
             (relay.clone(), tokio::spawn(relay.run()), None)
         }
         other => bail!("a {other} is not a node"),

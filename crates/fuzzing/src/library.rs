@@ -130,7 +130,7 @@ impl Library {
         let membership = Membership::new(profile.library, profile.roster.clone(), network, |_| Ok(())).unwrap();
         let service: Arc<dyn Service> = match party {
             RELAY => {
-                let relay = Relay::new(key.public(), membership.clone());
+                let relay = Relay::new(key.public(), membership.clone(), [0; 32]);
                 tokio::spawn(relay.clone().run());
                 relay
             }

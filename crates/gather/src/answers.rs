@@ -174,11 +174,6 @@ impl Gathering {
         Ok(self.gathered.clone())
     }
 
-    /// By share, who has answered.
-    pub fn servers(&self) -> &BTreeMap<usize, Arc<Peer>> {
-        &self.servers
-    }
-
     /// Waits for the spare answers of servers that show signs of life, about as long again.
     /// Returns all the sums, and by share who gave them.
     pub async fn with_spares(mut self) -> (Gathered, BTreeMap<usize, Arc<Peer>>) {
@@ -318,7 +313,10 @@ impl Gathering {
                 return Err(());
             }
         };
-        widths.iter().zip(sums).for_each(|(width, sum)| self.gathered.insert(width, *number, sum));
+        widths
+            .iter()
+            .zip(sums)
+            .for_each(|(width, sum)| self.gathered.insert(width, *number, sum, replica.peer.node.key));
         match (id, &mut replica.stage) {
             (Some(id), stage) => {
                 *stage = Stage::Answered { id, fetching: Vec::new() };

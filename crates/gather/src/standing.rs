@@ -10,8 +10,6 @@ use lanternfold_trust::PublicKey;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// A server that answered wrongly stays out for this long, and after that until it answers a probe rightly.
-const SENTENCE: Duration = Duration::from_secs(30);
 /// After this long without news, a wait counts for half.
 const FADING: Duration = Duration::from_secs(1);
 /// A server's word that it is crowded holds for this long.
@@ -39,7 +37,8 @@ pub(crate) struct Standing {
     /// Answers whose other sums it may drop. It is told with the next query.
     finished: Vec<AnswerId>,
     unready: bool,
-    convicted: Option<Instant>,
+    /// It has been caught answering wrongly.
+    convicted: bool,
 }
 
 /// Lower is better.
@@ -70,13 +69,9 @@ impl Standings {
         self.of(peer).lock().unready = !ready;
     }
 
-    /// Records whether a server's answer to a probe was right. Returns whether that is news of a liar.
-    pub fn judge(&self, peer: &Peer, right: bool) -> bool {
-        let standing = self.of(peer);
-        let convicted = &mut standing.lock().convicted;
-        let news = !right && convicted.is_none();
-        *convicted = if right { convicted.filter(|at| at.elapsed() < SENTENCE) } else { Some(Instant::now()) };
-        news
+    /// Leaves a server that answered wrongly out of every fitted gathering, or lets it back in.
+    pub fn set_convicted(&self, server: PublicKey, convicted: bool) {
+        self.servers.lock().entry(server).or_default().lock().convicted = convicted;
     }
 
     pub fn liars(&self) -> Vec<PublicKey> {
@@ -102,7 +97,7 @@ impl Standings {
 
 impl Standing {
     pub fn is_convicted(&self) -> bool {
-        self.convicted.is_some()
+        self.convicted
     }
 
     pub fn expected_wait(&self) -> Duration {

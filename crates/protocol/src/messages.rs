@@ -352,6 +352,11 @@ pub struct Pinned {
 }
 
 impl Pinned {
+    /// The newest head that is attested to. Nothing is verified here.
+    pub fn newest(&self) -> Option<Head> {
+        self.attestations.iter().map(|(_, attestation)| attestation.head).max_by_key(Head::number)
+    }
+
     /// The shares whose servers claim a later roster than this version.
     pub fn shares_ahead_of(&self, roster: u64) -> Vec<usize> {
         self.attestations

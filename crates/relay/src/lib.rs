@@ -1,15 +1,15 @@
 //! A relay spares the reader's link: it takes one message of sealed queries, and returns one document's worth of bytes.
 //!
 //! It is trusted with nothing. It cannot open a query or unmask an answer, and the reader checks all that it passes on.
-//! It keeps nothing on disk, and relays do not know of each other, so there can be any number.
+//! It keeps nothing on disk, and takes no other relay's word for anything, so there can be any number.
 
 mod admission;
 mod cache;
 mod pins;
+mod probes;
 mod surveys;
 mod watch;
 
-use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -20,7 +20,7 @@ use futures::future::try_join_all;
 use lanternfold_catalog::Head;
 use lanternfold_gather::{Breadth, Gathered, Gathering, Standings, outage, until_enough_are_up};
 use lanternfold_protocol::messages::*;
-use lanternfold_protocol::{Fleet, Health, Membership, Peer, Refusal, Service};
+use lanternfold_protocol::{Fleet, Health, Membership, Refusal, Service};
 use lanternfold_trust::PublicKey;
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -28,6 +28,7 @@ use tokio::time::timeout;
 use crate::admission::{Admission, LONGEST_SECOND_WAIT, LONGEST_WAIT};
 use crate::cache::Cache;
 use crate::pins::Pins;
+use crate::probes::Probes;
 use crate::surveys::Surveys;
 
 /// Readers give up, and so cancel, at about this time themselves.
@@ -40,6 +41,7 @@ pub struct Relay {
     pins: Pins,
     cache: Cache,
     surveys: Surveys,
+    probes: Probes,
     standings: Standings,
     /// What the last look at the servers showed.
     status: Mutex<Status>,
@@ -47,10 +49,12 @@ pub struct Relay {
 }
 
 impl Relay {
-    pub fn new(key: PublicKey, membership: Arc<Membership>) -> Arc<Self> {
+    /// The times of its probes follow from `seed`, which must be random and kept from the servers.
+    pub fn new(key: PublicKey, membership: Arc<Membership>, seed: [u8; 32]) -> Arc<Self> {
+        let probes = Probes::new(seed);
         let admission = Admission::new(membership.fleet().relays.len());
         let (pins, cache, surveys, standings, status, retrievals) = Default::default();
-        Arc::new(Self { key, membership, admission, pins, cache, surveys, standings, status, retrievals })
+        Arc::new(Self { key, membership, admission, pins, cache, probes, surveys, standings, status, retrievals })
     }
 
     /// Serves pins and keeps an eye on the servers, for ever.
@@ -63,11 +67,11 @@ impl Relay {
         Status { roster, retrievals, liars: self.standings.liars(), ..self.status.lock().clone() }
     }
 
-    async fn reply(&self, request: Request) -> Result<Bytes, Refusal> {
+    async fn reply(self: &Arc<Self>, request: Request) -> Result<Bytes, Refusal> {
         match request {
             Request::GetStatus(_) => GetStatus::reply(Ok(self.status())),
             Request::GetSurvey(_) => GetSurvey::reply(self.survey().await),
-            Request::Pin(Pin(nonce)) => Pin::reply(self.pins.join(nonce).await),
+            Request::Pin(Pin(nonce)) => Pin::reply(self.pin_for_reader(nonce).await),
             Request::Retrieve(retrieve) => Retrieve::reply(self.retrieve(retrieve).await.map(Folds)),
             Request::GetManifests(wanted) => GetManifests::reply(
                 self.manifests(wanted).await.map(|page| page.iter().map(|m| m.bytes().clone()).collect()),
@@ -77,36 +81,37 @@ impl Relay {
         }
     }
 
-    async fn retrieve(&self, Retrieve { head, sealed, second_try }: Retrieve) -> Result<Vec<Fold>, Refusal> {
+    async fn retrieve(self: &Arc<Self>, Retrieve { head, sealed, second_try }: Retrieve) -> Result<Vec<Fold>, Refusal> {
         let fleet = self.membership.fleet();
         let scheme = fleet.roster.scheme;
         if sealed.len() != scheme.servers {
             return Err(Refusal::Invalid(format!("a retrieval has {} queries, one for each share", scheme.servers)));
         }
-        self.retrievals.fetch_add(1, Relaxed);
         let patience = if second_try { LONGEST_SECOND_WAIT } else { LONGEST_WAIT };
-        let slices = self.gather(&fleet, head, &sealed, patience).await?;
-        Ok(slices.iter().map(|(sums, _)| sums.fold(&scheme).expect("enough sums were gathered")).collect())
+        let slices = self.gather_for_reader(fleet, head, sealed, patience).await;
+        // Only now. Servers can read this count, and would otherwise know a probe by its not rising.
+        self.retrievals.fetch_add(1, Relaxed);
+        Ok(slices?.iter().map(|sums| sums.fold(&scheme).expect("enough sums were gathered")).collect())
     }
 
-    /// For each slice, sums that decode and who gave them. It waits for its turn, if that is due within `patience`.
+    /// For each slice, sums that decode. It waits for its turn, if that is due within `patience`.
+    /// Readers' retrievals and probes both go this way, and must not differ on it.
     async fn gather(
         &self,
         fleet: &Arc<Fleet>,
         head: Head,
         sealed: &[Bytes],
         patience: Duration,
-    ) -> Result<Vec<(Gathered, BTreeMap<usize, Arc<Peer>>)>, Refusal> {
+    ) -> Result<Vec<Gathered>, Refusal> {
         let slices: Vec<_> = (0..fleet.roster.scheme.slices).map(|slice| self.cells(fleet, slice)).collect();
         // First, so that an outage costs the servers no scans, and is not taken for the overload that it would cause.
         try_join_all(slices.iter().map(|cells| until_enough_are_up(fleet, cells))).await?;
         let pass = self.admission.admit(patience).await;
         let pass = pass.map_err(|busy| slices.iter().find_map(|cells| outage(fleet, cells)).unwrap_or(busy))?;
+        self.probes.pace.lock().note_sent();
         let ticket = rand::random();
         let gather = async |slice: usize| {
-            let mut gathering =
-                Gathering::new(fleet, &slices[slice], &self.standings, Breadth::Fitted, head, sealed, ticket);
-            Ok((gathering.enough().await?, gathering.servers().clone()))
+            Gathering::new(fleet, &slices[slice], &self.standings, Breadth::Fitted, head, sealed, ticket).enough().await
         };
         let gathered = timeout(RETRIEVAL_LIMIT, try_join_all((0..slices.len()).map(gather))).await;
         let gathered = gathered.unwrap_or(Err(Refusal::Behind));

@@ -52,7 +52,7 @@ async fn refusal_after(load: &Load, script: &[Links]) -> Refusal {
     let (profile, links) = (load.library.network_of(Role::Reader).0, watch::Sender::new(script[0]));
     let network = Arc::new(Scripted(links.clone()));
     let membership = Membership::new(profile.library, profile.roster, network, |_| Ok(())).unwrap();
-    let relay = Relay::new(load.library.machine("relay-0").key.public(), membership);
+    let relay = Relay::new(load.library.machine("relay-0").key.public(), membership, [0; 32]);
     let running = tokio::spawn(relay.clone().run());
     // A link that has never been used says nothing of its health.
     sleep(Health::PATIENCE).await;

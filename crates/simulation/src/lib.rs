@@ -24,6 +24,7 @@ mod excuses;
 mod faults;
 mod formats;
 mod hostile;
+mod liars;
 mod librarians;
 mod library;
 mod load;

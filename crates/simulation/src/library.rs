@@ -176,7 +176,7 @@ impl Library {
                 server.run().await;
             }
             Role::Relay => {
-                let relay = Relay::new(key.public(), membership.clone());
+                let relay = Relay::new(key.public(), membership.clone(), dice::array());
                 open(relay.clone());
                 relay.run().await;
             }

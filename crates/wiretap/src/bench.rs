@@ -74,7 +74,7 @@ impl<'a> Bench<'a> {
         if route == Route::Relayed {
             let network = Arc::new(Dialer::new(stage.relay.clone(), None));
             let membership = Membership::new(library, roster.clone(), network, |_| Ok(()))?;
-            let relay = Relay::new(stage.relay.public(), membership.clone());
+            let relay = Relay::new(stage.relay.public(), membership.clone(), rand::random());
             let door = Door::new(membership, relay.clone());
             let node = Node::Local(door.admit(pool.reader, Some(stage.reader.credential.clone()))?);
             tasks.spawn(relay.run());

@@ -1,0 +1,143 @@
+//! From a probe's answers to the servers that lied. The scheme's `probe` module explains why a verdict is certain.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use lanternfold_gather::Gathered;
+use lanternfold_protocol::messages::{Ask, Sum};
+use lanternfold_protocol::{Fleet, Peer, offload};
+use lanternfold_scheme::{Fingerprint, Fingerprinter, Fingerprints};
+use lanternfold_trust::{Mask, PublicKey};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::{Probe, copy};
+use crate::Relay;
+
+/// An examination does without the servers that take longer than this. It is the wait of a full queue, and a little.
+const ROUND_LIMIT: Duration = Duration::from_secs(4);
+/// Once enough have answered for a verdict, the others get this much longer, in case more than a few are damaged.
+const STRAGGLER_LIMIT: Duration = Duration::from_millis(200);
+/// After an examination that showed nothing, the next one waits this long.
+const REST: Duration = Duration::from_secs(2);
+const REVIEW_PAUSE: Duration = Duration::from_secs(1);
+
+/// Which sums of a probe are in question, and the weights that they are fingerprinted with.
+#[derive(Clone)]
+struct Case {
+    probe: Arc<Probe>,
+    slice: usize,
+    width: usize,
+    fingerprinter: Arc<Fingerprinter>,
+}
+
+impl Relay {
+    /// If a probe's sums of some slice and width do not agree, finds out whose were wrong and leaves those out.
+    pub(super) async fn check_probe(&self, probe: Probe, gathered: Vec<Gathered>) {
+        let (scheme, first) = (probe.fleet.roster.scheme, Case::new(probe, 0));
+        let disagreement = offload(move || {
+            let widths = gathered.iter().enumerate().flat_map(|(slice, sums)| sums.widths().map(move |w| (slice, w)));
+            widths.map(|(slice, width)| Case { slice, width, ..first.clone() }).find_map(|case| {
+                let sums = gathered[case.slice].of_width(case.width).into_iter();
+                let answers: Fingerprints =
+                    sums.map(|(share, sum)| (share, case.fingerprint(&case.probe.masks[share], sum))).collect();
+                (!scheme.answers_agree(&answers)).then(|| (gathered[case.slice].senders(case.width), case, answers))
+            })
+        });
+        let Some((senders, case, answers)) = disagreement.await else { return };
+        let Ok(_examining) = self.probes.examining.try_lock() else { return };
+        match self.examine(&case, &answers, scheme.examination_rounds()).await {
+            Some(wrong) => wrong.iter().for_each(|share| self.convict(&case.probe.fleet, senders[share])),
+            None => {
+                tracing::error!(case.slice, "some servers answer wrongly, and too few answer rightly to tell which");
+                sleep(REST).await;
+            }
+        }
+    }
+
+    /// A server that has served its time must answer one query rightly. It knows that the query is a test, so this
+    /// keeps out only the damaged. It is never sent an ordinary probe, which it could point out to its friends.
+    pub(super) async fn review_sentences(&self) {
+        loop {
+            sleep(REVIEW_PAUSE).await;
+            let due = self.probes.sentences.lock().take_due();
+            for key in due {
+                let fleet = self.membership.fleet();
+                let server = fleet.servers().find(|server| server.node.key == key);
+                let may_return = match server {
+                    Some(server) => self.answers_rightly(&fleet, server).await == Some(true),
+                    None => true,
+                };
+                if may_return {
+                    self.probes.sentences.lock().release(key);
+                    self.standings.set_convicted(key, false);
+                    tracing::info!(address = server.map(|s| &s.node.address), "a server is no longer left out");
+                }
+            }
+        }
+    }
+
+    fn convict(&self, fleet: &Fleet, key: PublicKey) {
+        self.standings.set_convicted(key, true);
+        if let Some(sentence) = self.probes.sentences.lock().convict(key) {
+            let address = fleet.servers().find(|server| server.node.key == key).map(|server| &server.node.address);
+            tracing::error!(address, seconds = sentence.as_secs(), "a server answers wrongly, and is left out");
+        }
+    }
+
+    async fn answers_rightly(&self, fleet: &Fleet, server: &Arc<Peer>) -> Option<bool> {
+        let ((cell, share), head) = (fleet.roster.place_of(&server.node.key)?, self.status.lock().head?);
+        let case = Case::new(self.prepare_probe(head).await.ok()?, cell.slice);
+        let answer = case.ask(vec![(share, server)], 0).await.pop()?;
+        Some(self.examine(&case, &[answer], 1).await?.is_empty())
+    }
+
+    /// The shares whose `answers` were wrong. Replicas hold the same pieces, so the soundest cell speaks for them all.
+    async fn examine(&self, case: &Case, answers: &[(usize, Fingerprint)], rounds: usize) -> Option<Vec<usize>> {
+        let fleet = &case.probe.fleet;
+        let doubtful = |&cell: &usize| fleet.cells[cell].iter().filter(|peer| peer.health().is_doubtful()).count();
+        let cell = &fleet.cells[self.cells(fleet, case.slice).into_iter().min_by_key(doubtful)?];
+        let rounds = join_all((0..rounds).map(|round| case.ask(cell.iter().enumerate().collect(), round))).await;
+        fleet.roster.scheme.wrong_answers(answers, &rounds)
+    }
+}
+
+impl Case {
+    /// Of the widest sums, which take in the whole shard.
+    fn new(probe: Probe, slice: usize) -> Self {
+        let scheme = probe.fleet.roster.scheme;
+        let fingerprinter = Arc::new(Fingerprinter::new(scheme.answer_bytes(), &mut rand::rng()));
+        Self { probe: Arc::new(probe), slice, width: scheme.lanes, fingerprinter }
+    }
+
+    /// Sends each of these shares' servers the query that share number `round` had in the probe.
+    async fn ask(&self, servers: Vec<(usize, &Arc<Peer>)>, round: usize) -> Fingerprints {
+        let (scheme, head, probe) = (self.probe.fleet.roster.scheme, self.probe.head, self.probe.clone());
+        let queries = (0..scheme.servers).map(|_| copy(&probe.first_queries[round])).collect();
+        let (sealed, masks) = offload(move || Ask::seal(&probe.fleet, head.id, queries)).await;
+        let call = async |(share, server): (usize, &Arc<Peer>)| {
+            // The lowest ticket is the last that a full server turns away.
+            let ask = Ask::new(head, sealed[share].clone(), 0, [self.width].into_iter().collect());
+            let sums = server.call(ask).await.ok()?.sums.0;
+            let sum = sums.into_iter().find(|sum| sum.masked.len() == scheme.answer_bytes())?;
+            Some((share, self.fingerprint(&masks[share], sum)))
+        };
+        let mut calls: FuturesUnordered<_> = servers.into_iter().map(call).collect();
+        let (mut answers, mut deadline) = (Vec::new(), Instant::now() + ROUND_LIMIT);
+        while let Ok(Some(answer)) = timeout_at(deadline, calls.next()).await {
+            answers.extend(answer);
+            if answers.len() >= scheme.seats + 2 * scheme.colluders {
+                deadline = deadline.min(Instant::now() + STRAGGLER_LIMIT);
+            }
+        }
+        answers
+    }
+
+    fn fingerprint(&self, mask: &Mask, sum: Sum) -> Fingerprint {
+        let mut bytes = Vec::from(sum.masked);
+        mask.apply(self.slice, &sum.nonce, &mut bytes);
+        self.fingerprinter.of(&bytes)
+    }
+}

@@ -1,0 +1,172 @@
+//! Finding the servers that answer wrongly.
+//!
+//! A relay cannot check masked answers, and readers must not report failures. So it makes retrievals of its own, for an
+//! empty slot, and checks those. A liar will spare every query that it can tell is one of these *probes*, so a probe
+//! takes the very path of a reader's retrieval, and comes in two kinds that between them look like any:
+//!
+//! - A *twin* leaves together with a reader's retrieval, with the same head, and a coin says which goes first.
+//! - A *lone* probe comes at a random time. It follows a pin of its own, as late and as far behind as some reader was.
+//!
+//! [`pace`] says when to probe, [`examine`] finds out who lied, and [`sentences`] says for how long they are left out.
+
+mod examine;
+mod pace;
+mod sentences;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{FutureExt, StreamExt};
+use lanternfold_catalog::Head;
+use lanternfold_gather::Gathered;
+use lanternfold_protocol::messages::{Ask, GetManifests, GetStatus, PinRound};
+use lanternfold_protocol::{Fleet, Peer, Refusal, offload};
+use lanternfold_scheme::Query;
+use lanternfold_trust::{Mask, PublicKey};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use self::pace::Pace;
+use self::sentences::Sentences;
+use crate::Relay;
+use crate::admission::LONGEST_WAIT;
+
+/// The longest that a reader is held up for the making of a twin, which may have to fetch a manifest.
+const TWIN_LIMIT: Duration = Duration::from_millis(25);
+/// How often the other relays are asked whom they have caught.
+const HINT_PAUSE: Duration = Duration::from_secs(1);
+
+pub(crate) struct Probes {
+    pub pace: Mutex<Pace>,
+    sentences: Mutex<Sentences>,
+    /// Held during an examination, so that a cell in which everyone answers wrongly is not flooded with them.
+    examining: tokio::sync::Mutex<()>,
+}
+
+/// One probe's queries, ready to send.
+struct Probe {
+    fleet: Arc<Fleet>,
+    head: Head,
+    /// Those of the first shares, which an examination sends to everyone.
+    first_queries: Vec<Query>,
+    sealed: Vec<Bytes>,
+    masks: Vec<Mask>,
+}
+
+impl Probes {
+    pub fn new(seed: [u8; 32]) -> Self {
+        Self { pace: Mutex::new(Pace::new(seed)), sentences: Mutex::default(), examining: Default::default() }
+    }
+}
+
+impl Relay {
+    /// Sends lone probes, lets servers back in that have served their time, and listens to other relays, for ever.
+    pub(crate) async fn probe_servers(&self) {
+        tokio::join!(biased; self.send_lone_probes(), self.review_sentences(), self.take_hints());
+    }
+
+    /// Pins for a reader, and notes when, to see how long readers take to come back with their queries.
+    pub(crate) async fn pin_for_reader(&self, nonce: [u8; 16]) -> Result<PinRound, Refusal> {
+        let round = self.pins.join(nonce).await?;
+        round.pinned.newest().inspect(|&head| self.probes.pace.lock().note_pin(head));
+        Ok(round)
+    }
+
+    /// Gathers the sums for a reader, now and then with a twin beside them.
+    pub(crate) async fn gather_for_reader(
+        self: &Arc<Self>,
+        fleet: Arc<Fleet>,
+        head: Head,
+        sealed: Vec<Bytes>,
+        patience: Duration,
+    ) -> Result<Vec<Gathered>, Refusal> {
+        let (timing, twin_goes_first) = self.probes.pace.lock().note_reader(&head);
+        let twin = match twin_goes_first {
+            Some(_) => timeout(TWIN_LIMIT, self.prepare_probe(head)).await.ok().and_then(Result::ok),
+            None => None,
+        };
+        let relay = self.clone();
+        let real = async move { relay.gather(&fleet, head, &sealed, patience).await };
+        let gathered = match twin {
+            None => real.await,
+            Some(twin) => {
+                // Each is a task, so that nothing but the coin orders them. Dropping the handle cancels the reader's.
+                let (relay, (real, gathered)) = (self.clone(), real.remote_handle());
+                let mut pair = [real.boxed(), async move { _ = relay.send_probe(twin).await }.boxed()];
+                pair.rotate_left(usize::from(twin_goes_first == Some(true)));
+                pair.into_iter().for_each(|task| _ = tokio::spawn(task));
+                gathered.await
+            }
+        };
+        gathered.inspect(|_| self.probes.pace.lock().learn(timing))
+    }
+
+    async fn send_lone_probes(&self) {
+        let times = futures::stream::unfold((), async |()| {
+            loop {
+                let (pause, is_due) = self.probes.pace.lock().next_lone_probe();
+                sleep(pause).await;
+                if is_due {
+                    return Some(((), ()));
+                }
+            }
+        });
+        times.for_each_concurrent(None, |()| self.send_lone_probe().map(drop)).await;
+    }
+
+    async fn send_lone_probe(&self) -> Result<(), Refusal> {
+        let pinned = self.pins.join(rand::random()).await?.pinned.newest().ok_or(Refusal::Behind)?;
+        let (head, delay) = self.probes.pace.lock().imitate_a_reader(pinned);
+        let due = Instant::now() + delay;
+        let probe = self.prepare_probe(head).await?;
+        sleep_until(due).await;
+        self.send_probe(probe).await
+    }
+
+    /// To as few servers as can lie, these queries are like any others, and they touch every byte of a shard.
+    async fn prepare_probe(&self, head: Head) -> Result<Probe, Refusal> {
+        let fleet = self.membership.fleet();
+        fleet.verify(&head)?;
+        let manifests = self.manifests(GetManifests { newest: head.id, above: head.number() - 1 }).await?;
+        let (scheme, stripes) = (fleet.roster.scheme, manifests.first().ok_or(Refusal::Missing)?.stripe_count as usize);
+        offload(move || {
+            let queries = scheme.query(scheme.slot(stripes, 0), Ask::stripes(stripes), &mut rand::rng());
+            let first_queries = queries[..scheme.examination_rounds()].iter().map(copy).collect();
+            let (sealed, masks) = Ask::seal(&fleet, head.id, queries);
+            Ok(Probe { fleet, head, first_queries, sealed, masks })
+        })
+        .await
+    }
+
+    async fn send_probe(&self, probe: Probe) -> Result<(), Refusal> {
+        let gathered = self.gather(&probe.fleet, probe.head, &probe.sealed, LONGEST_WAIT).await?;
+        self.check_probe(probe, gathered).await;
+        Ok(())
+    }
+
+    /// Another relay's word convicts nobody. It only makes this one probe more.
+    async fn take_hints(&self) {
+        loop {
+            let fleet = self.membership.fleet();
+            let (cells, caught) = (self.all_cells(&fleet), self.standings.liars());
+            let is_news = |key: &PublicKey| {
+                !caught.contains(key) && cells.iter().flat_map(|&cell| &fleet.cells[cell]).any(|s| s.node.key == *key)
+            };
+            let listen = async |relay: &Arc<Peer>| {
+                let Ok(Ok(status)) = timeout(HINT_PAUSE, relay.call(GetStatus)).await else { return };
+                if status.liars.iter().take(fleet.servers().count()).any(is_news) {
+                    self.probes.pace.lock().hint(relay.node.key);
+                }
+            };
+            let others = fleet.relays.iter().filter(|relay| relay.node.key != self.key);
+            tokio::join!(biased; join_all(others.map(listen).collect::<Vec<_>>()), sleep(HINT_PAUSE));
+        }
+    }
+}
+
+/// A reader's query cannot be cloned, so that it is never sent twice. A probe's hides nothing.
+fn copy(query: &Query) -> Query {
+    query.as_bytes().to_vec().into()
+}

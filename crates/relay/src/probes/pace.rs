@@ -1,0 +1,192 @@
+//! When to probe, and how to look like a reader. There is no I/O here.
+//!
+//! Probes are scans, which a library at its peak cannot spare many of. So the relays share one small budget for each
+//! cell, in proportion to their readers. Every query that a server sees is then about equally likely to be a probe.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use lanternfold_catalog::Head;
+use lanternfold_trust::PublicKey;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tokio::time::Instant;
+
+/// Probes a second for each cell, half of each kind. A server that lies to a tenth of either kind is missed for 30 s
+/// about once in 2,000 times, and one that lies to a tenth of both about once in 3 million.
+const BUDGET: f64 = 5.0;
+/// The same for a relay that has had no reader for [`READERS_GONE`]. It is enough to show operators a damaged server.
+const IDLE_BUDGET: f64 = 1.0;
+const READERS_GONE: Duration = Duration::from_secs(30);
+/// However few readers a relay has, it takes this part of an equal share.
+const LEAST_SHARE: f64 = 0.25;
+/// Rates are averages over about this long.
+const MEMORY: Duration = Duration::from_secs(5);
+/// The rate of lone probes is worked out afresh at least this often.
+const RETHINK: Duration = Duration::from_millis(250);
+
+/// A hint gives this relay the whole budget until the next one is due, and a little longer.
+const HINT_LASTS: Duration = Duration::from_secs(2);
+/// One relay's hints count for this long at a stretch, and for a tenth of the time in the long run.
+const HINT_ALLOWANCE: Duration = Duration::from_secs(30);
+const HINT_RECOVERY: u32 = 10;
+
+/// How many readers' timings, and how many pinned heads, are remembered.
+const REMEMBERED: usize = 64;
+/// A reader that took longer than this after its pin would have pinned again.
+const LONGEST_DELAY: Duration = Duration::from_secs(2);
+
+pub struct Pace {
+    rng: StdRng,
+    /// The replicas of a slice that this relay uses, and its share of their budgets.
+    cells: f64,
+    share: f64,
+    readers: Count,
+    last_reader: Option<Instant>,
+    /// Retrievals and probes sent since the last look at the servers; and up to that look, ours and everyone's.
+    sent: f64,
+    ours: Count,
+    everyones: Count,
+    /// Each server's count of queries at the last look.
+    counters: BTreeMap<PublicKey, u64>,
+    hinted_until: Option<Instant>,
+    /// For each relay that has given hints, when its allowance will be whole again.
+    hinters: BTreeMap<PublicKey, Instant>,
+    /// The latest heads that were pinned, the oldest first, and when a reader's pin last ended.
+    heads: VecDeque<Head>,
+    last_pin: Option<Instant>,
+    timings: VecDeque<Timing>,
+}
+
+/// How a reader's retrieval stood to the pins before it, as a server could see.
+#[derive(Clone, Copy, Default)]
+pub struct Timing {
+    delay: Duration,
+    snapshots_behind: u64,
+}
+
+/// A count in which the past fades.
+#[derive(Default)]
+struct Count(Option<(f64, Instant)>);
+
+impl Pace {
+    pub fn new(seed: [u8; 32]) -> Self {
+        let (readers, last_reader, sent, ours, everyones, counters) = Default::default();
+        let (hinted_until, hinters, heads, last_pin, timings) = Default::default();
+        let (rng, cells, share) = (StdRng::from_seed(seed), 1.0, 0.0);
+        Self {
+            rng,
+            cells,
+            share,
+            readers,
+            last_reader,
+            sent,
+            ours,
+            everyones,
+            counters,
+            hinted_until,
+            hinters,
+            heads,
+            last_pin,
+            timings,
+        }
+    }
+
+    /// A reader's pin has ended with this head.
+    pub fn note_pin(&mut self, head: Head) {
+        self.last_pin = Some(Instant::now());
+        self.note_head(head);
+    }
+
+    /// A reader's retrieval has come. Returns its timing and, if it is to have a twin, whether that goes first.
+    pub fn note_reader(&mut self, head: &Head) -> (Timing, Option<bool>) {
+        self.last_reader = Some(Instant::now());
+        let per_second = self.readers.add(1.0) / MEMORY.as_secs_f64();
+        let chance = (self.rate_of_each_kind() / per_second).min(0.5);
+        let timing = Timing {
+            delay: self.last_pin.map_or(Duration::ZERO, |at| at.elapsed().min(LONGEST_DELAY)),
+            snapshots_behind: self.heads.back().map_or(0, |newest| newest.number().saturating_sub(head.number())),
+        };
+        (timing, self.rng.random_bool(chance).then(|| self.rng.random()))
+    }
+
+    /// Keeps the timing of a retrieval that the servers answered, for lone probes to imitate.
+    pub fn learn(&mut self, timing: Timing) {
+        remember(&mut self.timings, timing);
+    }
+
+    /// The head that a lone probe is to use, given the one that it pinned, and how long after the pin it is to leave.
+    pub fn imitate_a_reader(&mut self, pinned: Head) -> (Head, Duration) {
+        self.note_head(pinned);
+        let drawn = self.rng.random_range(0..self.timings.len().max(1));
+        let Timing { delay, snapshots_behind } = self.timings.get(drawn).copied().unwrap_or_default();
+        let wanted = pinned.number().saturating_sub(snapshots_behind);
+        (self.heads.iter().copied().find(|head| head.number() >= wanted).unwrap_or(pinned), delay)
+    }
+
+    /// How long to pause, and whether a lone probe is due then. The past says nothing of when the next will be.
+    pub fn next_lone_probe(&mut self) -> (Duration, bool) {
+        let pause = -(1.0 - self.rng.random::<f64>()).ln() / self.rate_of_each_kind();
+        if pause < RETHINK.as_secs_f64() { (Duration::from_secs_f64(pause), true) } else { (RETHINK, false) }
+    }
+
+    /// A retrieval or a probe has gone to the servers.
+    pub fn note_sent(&mut self) {
+        self.sent += 1.0;
+    }
+
+    /// Works out this relay's share from the servers' counts of queries, for each replica of a slice that it uses.
+    /// If the load were even, its share would be one in `relays`. Liars cannot move a median.
+    pub fn note_counters(&mut self, cells: &[Vec<(PublicKey, u64)>], relays: f64) {
+        let before = std::mem::replace(&mut self.counters, cells.iter().flatten().copied().collect());
+        let median_rise = |cell: &Vec<(PublicKey, u64)>| {
+            let mut rises: Vec<u64> = cell.iter().filter_map(|(key, now)| now.checked_sub(*before.get(key)?)).collect();
+            rises.sort_unstable();
+            rises.get(rises.len() / 2).map_or(0.0, |&rise| rise as f64)
+        };
+        let everyones = self.everyones.add(cells.iter().map(median_rise).sum());
+        let (ours, equal) = (self.ours.add(std::mem::take(&mut self.sent)), 1.0 / relays.max(1.0));
+        self.share = ((ours + equal) / (everyones + 1.0)).clamp(LEAST_SHARE * equal, 1.0);
+        self.cells = cells.len() as f64;
+    }
+
+    /// Another relay says that it has caught a server that this one still uses.
+    pub fn hint(&mut self, from: PublicKey) {
+        let now = Instant::now();
+        let until = now + HINT_LASTS;
+        let gained = until - self.hinted_until.map_or(now, |earlier| earlier.max(now));
+        let whole_at = self.hinters.entry(from).or_insert(now);
+        let whole_after = now.max(*whole_at) + gained * HINT_RECOVERY;
+        if whole_after <= now + HINT_ALLOWANCE * HINT_RECOVERY {
+            (*whole_at, self.hinted_until) = (whole_after, Some(until));
+        }
+    }
+
+    fn rate_of_each_kind(&self) -> f64 {
+        let has_readers = self.last_reader.is_some_and(|at| at.elapsed() < READERS_GONE);
+        let is_hinted = self.hinted_until.is_some_and(|until| Instant::now() < until);
+        let budget = if has_readers { BUDGET } else { IDLE_BUDGET };
+        budget / 2.0 * self.cells * if is_hinted { 1.0 } else { self.share }
+    }
+
+    fn note_head(&mut self, head: Head) {
+        if self.heads.back().is_none_or(|newest| newest.number() < head.number()) {
+            remember(&mut self.heads, head);
+        }
+    }
+}
+
+impl Count {
+    /// Returns the new count.
+    fn add(&mut self, more: f64) -> f64 {
+        let left = self.0.map_or(0.0, |(count, at)| count * (-at.elapsed().div_duration_f64(MEMORY)).exp());
+        self.0.insert((left + more, Instant::now())).0
+    }
+}
+
+fn remember<T>(latest: &mut VecDeque<T>, new: T) {
+    if latest.len() == REMEMBERED {
+        latest.pop_front();
+    }
+    latest.push_back(new);
+}
