@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::cipher::{AES_128, EncryptingKey, EncryptionContext, UnboundCipherKey};
 use aws_lc_rs::hmac;
 use bytes::Bytes;
 use curve25519_dalek::MontgomeryPoint;
@@ -113,13 +114,27 @@ impl Mask {
     pub fn apply(&self, slice: usize, nonce: &MaskNonce, answer: &mut [u8]) {
         let label = [&(slice as u32).to_le_bytes()[..], nonce].concat();
         let derived = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0[..]), &label);
+        let add_keystream = if has_wide_aes() { add_keystream_of_gcm } else { add_keystream };
         add_keystream(&derived.as_ref()[..16], answer);
     }
 }
 
-/// AES-128-CTR with the counter starting at 2, for a key that serves this once. That is AES-GCM's keystream under a nonce
-/// of zeros, and GCM makes it nearly twice as fast, tag and all, because AWS-LC has wide instructions only for GCM.
+/// AES-128-CTR, for a key that serves this once. The counter starts at 2, as GCM's does.
 fn add_keystream(key: &[u8], bytes: &mut [u8]) {
+    let key = UnboundCipherKey::new(&AES_128, key).and_then(EncryptingKey::ctr).expect("a key of 16 bytes");
+    key.less_safe_encrypt(bytes, EncryptionContext::Iv128(2u128.to_be_bytes().into())).expect("any length will do");
+}
+
+/// AWS-LC uses 512-bit AES instructions only for GCM, which with them is nearly twice as fast as CTR, tag and all.
+fn has_wide_aes() -> bool {
+    cfg_select! {
+        target_arch = "x86_64" => { is_x86_feature_detected!("vaes") && is_x86_feature_detected!("avx512vl") }
+        _ => { false }
+    }
+}
+
+/// The same keystream as [`add_keystream`].
+fn add_keystream_of_gcm(key: &[u8], bytes: &mut [u8]) {
     let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, key).expect("a key of 16 bytes"));
     let tag = key.seal_in_place_separate_tag(Nonce::assume_unique_for_key([0; 12]), Aad::empty(), bytes);
     _ = tag.expect("AES-GCM takes 64 GiB");
@@ -145,7 +160,6 @@ impl fmt::Debug for OpeningKey {
 
 #[cfg(test)]
 mod tests {
-    use aws_lc_rs::cipher::{AES_128, EncryptingKey, EncryptionContext, UnboundCipherKey};
     use rustls::crypto::aws_lc_rs::hpke::DH_KEM_X25519_HKDF_SHA256_AES_128 as HPKE;
     use rustls::crypto::hpke::{EncapsulatedSecret, Hpke, HpkePublicKey};
 
@@ -189,11 +203,10 @@ mod tests {
     }
 
     #[test]
-    fn the_keystream_is_counter_mode_from_two() {
-        let (mut ours, mut plain) = (vec![5; 43_713], vec![5; 43_713]);
-        add_keystream(&[9; 16], &mut ours);
-        let key = EncryptingKey::ctr(UnboundCipherKey::new(&AES_128, &[9; 16]).unwrap()).unwrap();
-        key.less_safe_encrypt(&mut plain, EncryptionContext::Iv128(2u128.to_be_bytes().into())).unwrap();
-        assert!(ours == plain);
+    fn both_ways_to_the_keystream_give_the_same() {
+        let (mut one, mut other) = (vec![5; 43_713], vec![5; 43_713]);
+        add_keystream(&[9; 16], &mut one);
+        add_keystream_of_gcm(&[9; 16], &mut other);
+        assert!(one == other);
     }
 }
