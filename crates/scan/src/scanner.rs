@@ -74,8 +74,13 @@ impl<P: Scannable> Scanner<P> {
     /// `answer_bytes`, end to end. Every query is taken at once, so the caller must limit how many there are. Dropping
     /// the future ends the work.
     pub async fn answer(&self, view: Arc<View<P>>, coefficients: Vec<Vec<u8>>) -> Vec<u8> {
+        self.answer_into(view, coefficients, Vec::new()).await
+    }
+
+    /// As [`Self::answer`], but over whatever `buffer` holds. An earlier answer's saves zeroing a new one.
+    pub async fn answer_into(&self, view: Arc<View<P>>, coefficients: Vec<Vec<u8>>, buffer: Vec<u8>) -> Vec<u8> {
         let shape = self.shared.shape;
-        let job = Arc::new(Job::new(shape, view, coefficients));
+        let job = Arc::new(Job::new(shape, view, coefficients, buffer));
         if self.threads == 0 {
             let mut scratch = Vec::new();
             (0..shape.units()).for_each(|unit| _ = shape.scan(unit, std::slice::from_ref(&job), &mut scratch));

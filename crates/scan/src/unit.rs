@@ -23,14 +23,16 @@ pub(crate) struct Job<P> {
     view: Arc<View<P>>,
     /// For each lane, one for each stripe.
     coefficients: Vec<Vec<u8>>,
+    /// Holds anything at first: every unit writes all of its columns.
     pub answer: Mutex<Vec<u8>>,
 }
 
 impl<P> Job<P> {
-    pub fn new(shape: Shape, view: Arc<View<P>>, mut coefficients: Vec<Vec<u8>>) -> Self {
+    pub fn new(shape: Shape, view: Arc<View<P>>, mut coefficients: Vec<Vec<u8>>, mut answer: Vec<u8>) -> Self {
         coefficients.resize(shape.lanes, Vec::new());
         coefficients.iter_mut().for_each(|lane| lane.resize(view.stripes(), 0));
-        Self { view, coefficients, answer: Mutex::new(vec![0; shape.lanes * shape.answer_bytes]) }
+        answer.resize(shape.lanes * shape.answer_bytes, 0);
+        Self { view, coefficients, answer: Mutex::new(answer) }
     }
 }
 
@@ -63,7 +65,7 @@ impl Shape {
         let columns = start..self.answer_bytes.min(start + self.band);
         let rows = Rows::of(batch, |piece| self.row(piece, lane, columns.clone()));
         let all = || rows.common.iter().chain(&rows.disputed).map(|row| row.len());
-        let Some(width) = all().max() else { return 0 };
+        let width = all().max().unwrap_or(1);
 
         scratch.clear();
         scratch.resize(batch.len() * width + 63, 0);
@@ -74,7 +76,9 @@ impl Shape {
         multiply_add(&rows.disputed_coefficients(batch, lane), &rows.disputed, &mut sums);
 
         for (job, sum) in batch.iter().zip(sums) {
-            job.answer.lock()[lane * self.answer_bytes + start..][..width].copy_from_slice(sum);
+            let answer = &mut job.answer.lock()[lane * self.answer_bytes..][columns.clone()];
+            answer[..width].copy_from_slice(sum);
+            answer[width..].fill(0);
         }
         all().sum()
     }

@@ -74,7 +74,8 @@ impl Shard {
 
 impl Question {
     async fn check(&self, scanner: &Scanner<Piece>) {
-        let answer = scanner.answer(self.view.clone(), self.coefficients.clone()).await;
+        let used = vec![0xa5; self.expected.len()];
+        let answer = scanner.answer_into(self.view.clone(), self.coefficients.clone(), used).await;
         assert!(answer == self.expected, "a wrong sum");
     }
 }
@@ -142,6 +143,15 @@ async fn a_piece_whose_length_fits_no_lanes_does_not_stop_the_scan() {
     }
     let answer = Scanner::new(0, 3, 64).answer(Arc::new(view), vec![vec![1; 5]; 3]).await;
     assert_eq!(answer.len(), 3 * 64);
+}
+
+#[tokio::test]
+async fn nothing_of_a_used_buffer_is_left_where_no_piece_reaches() {
+    let mut view = View::default();
+    view.resize(1);
+    view.set(0, Some(Arc::new(Piece(Resident::new(&[1; 3 * 64])))));
+    let answer = Scanner::new(0, 3, 20_000).answer_into(Arc::new(view), vec![vec![1]; 3], vec![7; 60_000]).await;
+    assert!(answer == [vec![1; 64], vec![0; 20_000 - 64]].concat().repeat(3));
 }
 
 #[test]

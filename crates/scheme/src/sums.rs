@@ -8,6 +8,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::Scheme;
+use crate::linear::product;
 
 /// The sum of one width from this many servers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,14 +22,13 @@ pub struct Step {
 pub struct Widths(u32);
 
 impl Scheme {
-    /// Turns each lane's sum, end to end, into the sum of each width, the narrowest first.
-    pub fn accumulate(&self, lanes: &mut [u8]) {
-        let mut lanes = lanes.chunks_exact_mut(self.answer_bytes());
-        let Some(mut narrower) = lanes.next() else { return };
-        for lane in lanes {
-            lane.iter_mut().zip(&*narrower).for_each(|(byte, below)| *byte ^= below);
-            narrower = lane;
-        }
+    /// The sums of these widths, the widest first, from each lane's sum end to end. All are end to end too.
+    pub fn sums(&self, lanes: &[u8], widths: Widths) -> Vec<u8> {
+        let Some(widest) = widths.iter().next() else { return Vec::new() };
+        assert!(widest <= self.lanes, "no sum is wider than the lanes");
+        let lanes: Vec<&[u8]> = lanes.chunks_exact(self.answer_bytes()).take(widest).collect();
+        let ones = widths.iter().flat_map(|width| (0..widest).map(move |lane| u8::from(lane < width)));
+        product(&ones.collect::<Vec<_>>(), &lanes, self.answer_bytes())
     }
 
     /// The steps that decode from this many servers in the fewest bytes, or `None` if they are too few.

@@ -14,12 +14,17 @@ use tokio::time::Instant;
 const LIFETIME: Duration = Duration::from_secs(4);
 /// Answers may take this many bytes, and a sixteenth of the shard more: larger shards have slower stragglers.
 const LEAST_BYTES: usize = 40 << 20;
+/// The most that is held in buffers which wait for another query.
+const SPARE_BYTES: usize = 16 << 20;
 
-/// One query's sum of each width, the narrowest first. Each is given once, so an answer costs no more than its lanes.
+/// One query's lanes, from which each sum is made when it is asked for. Each is given once, so an answer costs no more
+/// than its lanes.
 pub struct Unsent {
+    scheme: Scheme,
     slice: usize,
     mask: Mask,
-    sums: Vec<Option<BytesMut>>,
+    lanes: Vec<u8>,
+    given: Widths,
 }
 
 /// Bounded in bytes and in time. The oldest go first, so whoever asks most gains nothing over the others.
@@ -28,23 +33,28 @@ pub struct Kept {
     answers: BTreeMap<AnswerId, Unsent>,
     /// Oldest first. It may still list answers that have been released.
     arrivals: VecDeque<(AnswerId, Instant)>,
+    /// The buffers of answers that are gone, for the scan to write over.
+    spare: Vec<Vec<u8>>,
 }
 
 impl Unsent {
     /// From each lane's sum, end to end.
-    pub fn new(scheme: &Scheme, slice: usize, mask: Mask, mut lanes: Vec<u8>) -> Self {
-        scheme.accumulate(&mut lanes);
-        let mut sums = BytesMut::from(Bytes::from(lanes));
-        Self { slice, mask, sums: (0..scheme.lanes).map(|_| Some(sums.split_to(scheme.answer_bytes()))).collect() }
+    pub fn new(scheme: &Scheme, slice: usize, mask: Mask, lanes: Vec<u8>) -> Self {
+        Self { scheme: *scheme, slice, mask, lanes, given: Widths::default() }
     }
 
     pub fn take(&mut self, widths: Widths) -> Result<Sums, Refusal> {
-        let take = |width: usize| {
-            let (mut sum, nonce) = (self.sums.get_mut(width - 1).and_then(Option::take)?, rand::random());
+        if widths.iter().any(|width| width > self.scheme.lanes || self.given.contains(width)) {
+            return Err(Refusal::Missing);
+        }
+        widths.iter().for_each(|width| self.given.insert(width));
+        let mut sums = BytesMut::from(Bytes::from(self.scheme.sums(&self.lanes, widths)));
+        let mask = |_| {
+            let (mut sum, nonce) = (sums.split_to(self.scheme.answer_bytes()), rand::random());
             self.mask.apply(self.slice, &nonce, &mut sum);
-            Some(Sum { nonce, masked: sum.freeze() })
+            Sum { nonce, masked: sum.freeze() }
         };
-        widths.iter().map(take).collect::<Option<_>>().map(Sums).ok_or(Refusal::Missing)
+        Ok(Sums(widths.iter().map(mask).collect()))
     }
 }
 
@@ -52,14 +62,14 @@ impl Kept {
     /// `piece_bytes` is what one answer takes, and `stripes` how many such the shard holds.
     pub fn keep(&mut self, unsent: Unsent, piece_bytes: usize, stripes: usize) -> AnswerId {
         let id = rand::random();
-        if unsent.sums.iter().any(Option::is_some) {
+        if unsent.given.len() < unsent.scheme.lanes {
             self.answers.insert(id, unsent);
             self.arrivals.push_back((id, Instant::now()));
         }
         while self.answers.len() > LEAST_BYTES / piece_bytes + stripes / 16
             && let Some((oldest, _)) = self.arrivals.pop_front()
         {
-            self.answers.remove(&oldest);
+            self.remove(&oldest);
         }
         self.expire();
         id
@@ -70,13 +80,24 @@ impl Kept {
     }
 
     pub fn release(&mut self, ids: &[AnswerId]) {
-        ids.iter().for_each(|id| _ = self.answers.remove(id));
+        ids.iter().for_each(|id| self.remove(id));
     }
 
     pub fn expire(&mut self) {
         while let Some((id, _)) = self.arrivals.pop_front_if(|(_, at)| at.elapsed() > LIFETIME) {
-            self.answers.remove(&id);
+            self.remove(&id);
         }
+    }
+
+    /// A buffer for the scan, which may be empty or hold an earlier answer.
+    pub fn spare_buffer(&mut self) -> Vec<u8> {
+        self.spare.pop().unwrap_or_default()
+    }
+
+    fn remove(&mut self, id: &AnswerId) {
+        let lanes = self.answers.remove(id).map(|unsent| unsent.lanes);
+        let has_room = |lanes: &Vec<u8>| (self.spare.len() + 1) * lanes.len() <= SPARE_BYTES;
+        self.spare.extend(lanes.filter(has_room));
     }
 }
 

@@ -113,7 +113,8 @@ impl Server {
         let (place, stripes) = (self.queue.enter(relay, ticket).await?, view.stripes());
         let coefficients = self.scheme.expand(&query, Ask::stripes(stripes));
         let coefficients = coefficients.map_err(|error| Refusal::Invalid(error.to_string()))?;
-        let lanes = self.scanner.answer(view, coefficients).await;
+        let buffer = self.kept.lock().spare_buffer();
+        let lanes = self.scanner.answer_into(view, coefficients, buffer).await;
         drop(place);
         let (bytes, mut unsent) = (lanes.len(), Unsent::new(&self.scheme, self.slice, mask, lanes));
         let sums = unsent.take(widths)?;

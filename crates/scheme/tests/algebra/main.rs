@@ -17,9 +17,8 @@ fn sums<'a>(scheme: &Scheme, query: &Query, shard: impl ExactSizeIterator<Item =
             lanes[lane].iter_mut().zip(bytes).for_each(|(sum, &byte)| *sum ^= mul(coefficients[lane][stripe], byte));
         }
     }
-    let mut lanes = lanes.concat();
-    scheme.accumulate(&mut lanes);
-    lanes.chunks(scheme.answer_bytes()).map(<[u8]>::to_vec).collect()
+    let sums = scheme.sums(&lanes.concat(), (1..=scheme.lanes).collect());
+    sums.chunks(scheme.answer_bytes()).rev().map(<[u8]>::to_vec).collect()
 }
 
 fn borrowed(documents: &[Vec<u8>]) -> Vec<&[u8]> {
