@@ -73,7 +73,6 @@ impl Default for Options {
 pub struct Client {
     device: Device,
     role: Role,
-    traffic: Arc<Traffic>,
 }
 
 impl Client {
@@ -103,9 +102,9 @@ impl Client {
         let role = profile.credential.open(&profile.library).map_err(|_| damaged())?.role;
         let state =
             options.state.as_deref().map(|folder| State::open(folder, &profile.library)).transpose()?.map(Arc::new);
-        let network = NetworkHalf::new(profile, options, state.clone(), network).map_err(|_| damaged())?;
+        let network = NetworkHalf::new(profile, options, state.clone(), network, traffic).map_err(|_| damaged())?;
         let device = Device { network: network.into(), threads: threads.into(), newest: NewestHead::new(state).into() };
-        Ok(Self { device, role, traffic })
+        Ok(Self { device, role })
     }
 
     /// See [`Device::get`].
@@ -183,6 +182,6 @@ impl Client {
     }
 
     pub fn traffic(&self) -> &Traffic {
-        &self.traffic
+        &self.device.network.traffic
     }
 }

@@ -177,6 +177,16 @@ fn a_relay_that_drips_history_is_gone_around() {
 }
 
 #[test]
+fn a_relay_that_never_sends_the_catalog_is_gone_around() {
+    let withhold: Conduct = |request, reply| if let Request::GetBlob(_) = request { pending().boxed() } else { reply };
+    for relays in [1, 2] {
+        holds(with_relays(relays), async |load| {
+            Reader::new(load, "relay-0", withhold).gets_within(load, 3 * SECOND).await
+        });
+    }
+}
+
+#[test]
 fn a_relay_that_is_slow_but_never_late_is_passed_over() {
     holds(with_relays(3), async |load| {
         let dawdle: Conduct = |request, reply| on_queries(request, reply, |_, reply| after(SECOND * 13 / 10, reply));

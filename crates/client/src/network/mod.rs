@@ -5,6 +5,7 @@
 //! the servers. A [`race`] tries them by one route after another as its [`plan`] says, and [`relays`] remembers how
 //! each relay did.
 
+mod history;
 mod mirror;
 mod newest;
 mod pin;
@@ -22,6 +23,7 @@ use std::sync::atomic::AtomicUsize;
 
 use lanternfold_gather::Standings;
 use lanternfold_protocol::{Fleet, Membership, Network, Refusal};
+use lanternfold_transport::Traffic;
 use lanternfold_trust::{Profile, Roster, Signed};
 pub use newest::NewestHead;
 use parking_lot::Mutex;
@@ -36,6 +38,7 @@ use crate::state::State;
 /// What the devices of one client have in common.
 pub struct NetworkHalf {
     pub mirror: Mirror,
+    pub traffic: Arc<Traffic>,
     membership: Arc<Membership>,
     options: Options,
     standings: Standings,
@@ -57,6 +60,7 @@ impl NetworkHalf {
         options: Options,
         state: Option<Arc<State>>,
         network: Arc<dyn Network>,
+        traffic: Arc<Traffic>,
     ) -> Result<Self, Refusal> {
         let version = |roster: &Signed<Roster>| roster.open(&profile.library).ok().map(|roster| roster.version);
         let stored = state.as_ref().and_then(|state| state.roster());
@@ -74,6 +78,7 @@ impl NetworkHalf {
             write_base: Mutex::default(),
             membership,
             options,
+            traffic,
         })
     }
 

@@ -5,14 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use lanternfold_catalog::{Head, Manifest};
-use lanternfold_gather::history::{Peers, Source};
+use lanternfold_catalog::Head;
 use lanternfold_gather::{Breadth, Gathered, Gathering};
-use lanternfold_protocol::messages::{Fold, Folds, GetBlob, GetManifests, Retrieve};
+use lanternfold_protocol::messages::{Fold, Folds, Retrieve};
 use lanternfold_protocol::{Fleet, Peer, Refusal};
 use lanternfold_scheme::Scheme;
-use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use super::NetworkHalf;
 use super::race::Attempt;
@@ -20,8 +18,6 @@ use crate::handover::Replies;
 
 /// The longest wait for spare answers, so that a retrieval that just met its deadline still ends within 5 s.
 const SPARES_LIMIT: Duration = Duration::from_millis(400);
-/// The time that a relay may spend on pages of history that are neither full nor the last.
-const SHORT_PAGES_LIMIT: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub enum Route {
@@ -66,17 +62,6 @@ impl NetworkHalf {
         let first = try_join_all(slices.iter_mut().map(Gathering::enough)).await?;
         Ok(Answered::Directly(first, slices))
     }
-
-    /// Where to fetch history. A download is never hedged as a whole, so each call of it may turn to other relays.
-    pub(super) fn history(&self, route: &Route, is_download: bool) -> History {
-        let fleet = self.fleet();
-        let Route::Relay(relay) = route else {
-            return History { peers: Peers::new(fleet.servers(), self.options.home), allowance: None };
-        };
-        let others = self.relays.others(&fleet, relay).into_iter().filter(|_| is_download);
-        let relays: Vec<_> = [relay.clone()].into_iter().chain(others).collect();
-        History { peers: Peers::new(&relays, 0), allowance: Some(Mutex::new(SHORT_PAGES_LIMIT)) }
-    }
 }
 
 /// Anyone could check this, so a relay that fails it can be left without showing anything of the decoding.
@@ -97,33 +82,5 @@ impl Answered {
             (answers, servers.iter().map(|(&share, server)| (share, server.node.address.clone())).collect())
         };
         Replies::Answers(join_all(first.into_iter().zip(slices).map(collect)).await)
-    }
-}
-
-/// A source of history that gives up on a relay which drips it.
-pub struct History {
-    peers: Peers,
-    /// What is left of [`SHORT_PAGES_LIMIT`]. The servers need none, as another is asked when one is slow.
-    allowance: Option<Mutex<Duration>>,
-}
-
-#[async_trait::async_trait]
-impl Source for History {
-    async fn manifests(&self, wanted: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
-        if self.allowance.as_ref().is_some_and(|left| left.lock().is_zero()) {
-            return Err(Refusal::Broken);
-        }
-        let (above, started) = (wanted.above, Instant::now());
-        let page = self.peers.manifests(wanted).await?;
-        let is_full = page.iter().map(|manifest| manifest.bytes().len()).sum::<usize>() >= GetManifests::PAGE_BYTES;
-        let is_last = page.last().is_some_and(|oldest| oldest.number == above + 1);
-        if let Some(mut left) = self.allowance.as_ref().filter(|_| !is_full && !is_last).map(Mutex::lock) {
-            *left = left.saturating_sub(started.elapsed());
-        }
-        Ok(page)
-    }
-
-    async fn blob(&self, wanted: GetBlob) -> Result<Vec<u8>, Refusal> {
-        self.peers.blob(wanted).await
     }
 }

@@ -1,0 +1,86 @@
+//! Fetching history by a route. The deadline waits for a download, so a relay must not be able to draw one out.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use lanternfold_catalog::Manifest;
+use lanternfold_gather::history::{Peers, Source};
+use lanternfold_protocol::Refusal;
+use lanternfold_protocol::messages::{GetBlob, GetManifests};
+use lanternfold_transport::Traffic;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use super::NetworkHalf;
+use super::route::Route;
+
+/// The time that relays may spend on pages of history that are neither full nor the last.
+const SHORT_PAGES_LIMIT: Duration = Duration::from_secs(1);
+/// A download has stalled if so long brings no reply, and fewer bytes than the slowest link that we expect would carry.
+const STALL: Duration = Duration::from_secs(2);
+const LEAST_BYTES: u64 = 32 << 10;
+
+/// A source of history that gives up on relays which stall or drip.
+pub struct History<'a> {
+    peers: Peers,
+    /// `None` for the servers, of which another is asked when one is slow.
+    pace: Option<Pace<'a>>,
+}
+
+struct Pace<'a> {
+    traffic: &'a Traffic,
+    replies: AtomicU64,
+    on_short_pages: Mutex<Duration>,
+}
+
+impl NetworkHalf {
+    /// A download is never hedged as a whole, so each call of it may turn to other relays.
+    pub(super) fn history(&self, route: &Route, is_download: bool) -> History<'_> {
+        let fleet = self.fleet();
+        let Route::Relay(relay) = route else {
+            return History { peers: Peers::new(fleet.servers(), self.options.home), pace: None };
+        };
+        let others = if is_download { self.relays.others(&fleet, relay) } else { Vec::new() };
+        let (replies, on_short_pages) = Default::default();
+        let pace = Pace { traffic: &self.traffic, replies, on_short_pages };
+        History { peers: Peers::new([relay].into_iter().chain(&others), 0), pace: Some(pace) }
+    }
+}
+
+#[async_trait::async_trait]
+impl Source for History<'_> {
+    async fn manifests(&self, wanted: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
+        let Some(pace) = &self.pace else { return self.peers.manifests(wanted).await };
+        let (above, started) = (wanted.above, Instant::now());
+        let page = pace.unless_stalled(self.peers.manifests(wanted)).await?;
+        let is_full = page.iter().map(|manifest| manifest.bytes().len()).sum::<usize>() >= GetManifests::PAGE_BYTES;
+        if !is_full && page.last().is_some_and(|oldest| oldest.number > above + 1) {
+            *pace.on_short_pages.lock() += started.elapsed();
+        }
+        Ok(page)
+    }
+
+    async fn blob(&self, wanted: GetBlob) -> Result<Vec<u8>, Refusal> {
+        let Some(pace) = &self.pace else { return self.peers.blob(wanted).await };
+        pace.unless_stalled(self.peers.blob(wanted)).await
+    }
+}
+
+impl Pace<'_> {
+    async fn unless_stalled<T>(&self, call: impl Future<Output = Result<T, Refusal>>) -> Result<T, Refusal> {
+        let mut call = pin!(call);
+        while *self.on_short_pages.lock() < SHORT_PAGES_LIMIT {
+            let (replies, bytes) = (self.replies.load(Relaxed), self.traffic.received_bytes());
+            if let Ok(reply) = timeout(STALL, &mut call).await {
+                self.replies.fetch_add(1, Relaxed);
+                return reply;
+            }
+            if self.replies.load(Relaxed) == replies && self.traffic.received_bytes() < bytes + LEAST_BYTES {
+                break;
+            }
+        }
+        Err(Refusal::Broken)
+    }
+}
