@@ -1,31 +1,37 @@
-use std::collections::BTreeMap;
-use std::ops::Bound;
+//! All that is known of a snapshot, as librarians and exports need it.
 
-use itertools::{EitherOrBoth, Itertools};
+use std::collections::{BTreeMap, VecDeque};
 
-use crate::checkpoint::Summary;
-use crate::name::PART_MARK;
-use crate::{Checkpoint, Entry, Manifest, Name, Receipt, SnapshotId, Stripe, WriteId};
+use bytes::Bytes;
+use lanternfold_trust::encoding::{Malformed, decode, encode};
+use serde::{Deserialize, Serialize};
+
+use crate::table::{Row, Table};
+use crate::{
+    Checkpoint, Details, Entry, Index, Listing, Manifest, Name, Part, ReadersPart, Receipt, Section, SnapshotId,
+    Stripe, WriteId,
+};
 
 /// Writes remembered for their retries: several seconds even of a bulk import.
 const RECEIPTS_KEPT: usize = 4096;
 
-/// A library at one snapshot: a checkpoint, and the changes since.
-#[derive(Clone)]
+/// A library at one snapshot.
+#[derive(Clone, Default)]
 pub struct Catalog {
-    base: Checkpoint,
-    changes: BTreeMap<Name, Option<Entry>>,
+    /// With the slots, which a reader's listing lacks.
+    listing: Listing,
     summary: Summary,
 }
 
-/// A document as a person sees it listed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Document<'a> {
-    pub name: &'a str,
-    /// That of its first part.
-    pub entry: Entry,
-    /// The slots that it lies in.
-    pub parts: usize,
+/// All of a snapshot but its names. It is what a server needs.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Summary {
+    id: SnapshotId,
+    stripes: Vec<Option<Stripe>>,
+    /// The latest writes, oldest first.
+    receipts: VecDeque<(WriteId, Receipt)>,
+    /// No write committed after this snapshot is missing from `receipts`.
+    forgotten: u64,
 }
 
 /// Two histories disagree, which only a lost register or a stolen librarian's key can bring about.
@@ -34,14 +40,13 @@ pub struct Document<'a> {
 pub struct Fork(pub u64);
 
 impl Catalog {
-    pub fn new(base: Checkpoint) -> Self {
-        Self { changes: BTreeMap::new(), summary: Summary::clone(&base.summary), base }
-    }
-
     /// Snapshot 0, with which a library begins.
-    pub fn founding(entries: BTreeMap<Name, Entry>, stripes: Vec<Stripe>) -> Checkpoint {
+    pub fn founding(documents: BTreeMap<Name, (Entry, Details)>, stripes: Vec<Stripe>) -> Self {
         let summary = Summary { stripes: stripes.into_iter().map(Some).collect(), ..Summary::default() };
-        Checkpoint::build(&summary, entries.iter().map(|(name, entry)| (name.as_str(), *entry)))
+        let rows = documents.iter();
+        let rows =
+            rows.map(|(name, (entry, details))| Row { name: name.as_str(), entry: *entry, details: details.view() });
+        Self { listing: Listing::new((summary.id, Table::new(rows))), summary }
     }
 
     pub fn id(&self) -> SnapshotId {
@@ -53,50 +58,82 @@ impl Catalog {
     }
 
     pub fn stripes(&self) -> &[Option<Stripe>] {
-        &self.summary.stripes
+        self.summary.stripes()
+    }
+
+    pub fn listing(&self) -> &Listing {
+        &self.listing
     }
 
     pub fn get(&self, name: &Name) -> Option<Entry> {
-        let at = self.base.position(name.as_str());
-        let in_base = (at < self.base.len() && self.base.name(at) == name.as_str()).then(|| self.base.entry(at));
-        self.changes.get(name).copied().unwrap_or(in_base)
-    }
-
-    /// The documents whose names start with `prefix`, in name order.
-    pub fn documents<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = Document<'a>> {
-        let is_part = |(name, _): &(&str, Entry)| name.as_bytes().iter().nth_back(1) == Some(&(PART_MARK as u8));
-        self.starting_with(prefix).peekable().batching(move |entries| {
-            let (name, entry) = entries.find(|entry| !is_part(entry))?;
-            Some(Document { name, entry, parts: 1 + entries.peeking_take_while(is_part).count() })
-        })
+        self.listing.row(name.as_str()).map(|row| row.entry)
     }
 
     /// Every entry in name order, those of long documents' further parts too.
     pub fn iter(&self) -> impl Iterator<Item = (&str, Entry)> {
-        self.starting_with("")
+        self.listing.rows("").map(|row| (row.name, row.entry))
     }
 
-    /// The entries whose names start with `prefix`, in name order.
-    pub fn starting_with<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = (&'a str, Entry)> {
-        let base = (self.base.position(prefix)..self.base.len()).map(|at| (self.base.name(at), self.base.entry(at)));
-        let changes = self.changes.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
-        base.merge_join_by(changes, |(old, _), (new, _)| (*old).cmp(new.as_str()))
-            .filter_map(|merged| match merged {
-                EitherOrBoth::Left(unchanged) => Some(unchanged),
-                EitherOrBoth::Right((name, entry)) | EitherOrBoth::Both(_, (name, entry)) => {
-                    Some((name.as_str(), (*entry)?))
-                }
-            })
-            .take_while(move |(name, _)| name.starts_with(prefix))
+    /// What became of a recent write.
+    pub fn receipt(&self, write: WriteId) -> Option<Receipt> {
+        self.summary.receipts.iter().find_map(|&(id, receipt)| (id == write).then_some(receipt))
     }
 
-    /// Moves on to the next snapshot.
-    pub fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
-        if manifest.parent_id() != self.id() {
-            return Err(Fork(self.snapshot()));
-        }
-        self.changes.extend(manifest.names.iter().cloned());
-        let Summary { id, stripes, receipts, forgotten } = &mut self.summary;
+    /// Whether a write made after `snapshot` would still have its receipt, had it been applied.
+    pub fn remembers_writes_after(&self, snapshot: u64) -> bool {
+        snapshot >= self.summary.forgotten
+    }
+
+    /// Merges the names that have changed in with the rest, so that they do not pile up.
+    pub fn compact(&mut self) {
+        self.listing = self.listing.compacted();
+    }
+
+    pub fn to_checkpoint(&self) -> Checkpoint {
+        let [listing, slots] = Table::to_sections(self.id(), self.listing.rows(""));
+        let sections = [Index::of(self).to_bytes(), listing, encode(&self.summary), slots];
+        Checkpoint { number: self.snapshot(), sections: sections.map(Bytes::from) }
+    }
+}
+
+impl Part for Catalog {
+    const SECTIONS: &[Section] = &[Section::Summary, Section::Listing, Section::Slots];
+
+    fn parse(sections: &[Bytes]) -> Result<Self, Malformed> {
+        let listing = Listing::new(Table::parse(&sections[1], Some(&sections[2]))?);
+        Ok(Self { listing, summary: Summary::parse(sections)? })
+    }
+
+    fn id(&self) -> SnapshotId {
+        self.summary.id
+    }
+
+    fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
+        self.listing.apply(manifest)?;
+        self.summary.apply(manifest)
+    }
+}
+
+impl Summary {
+    pub fn stripes(&self) -> &[Option<Stripe>] {
+        &self.stripes
+    }
+}
+
+impl Part for Summary {
+    const SECTIONS: &[Section] = &[Section::Summary];
+
+    fn parse(sections: &[Bytes]) -> Result<Self, Malformed> {
+        decode(&sections[0])
+    }
+
+    fn id(&self) -> SnapshotId {
+        self.id
+    }
+
+    fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
+        manifest.follows(self.id)?;
+        let Self { id, stripes, receipts, forgotten } = self;
         *id = manifest.id();
         stripes.resize(manifest.stripe_count as usize, None);
         for (number, version) in &manifest.stripes {
@@ -110,19 +147,5 @@ impl Catalog {
             *forgotten = receipt.snapshot;
         }
         Ok(())
-    }
-
-    /// What became of a recent write.
-    pub fn receipt(&self, write: WriteId) -> Option<Receipt> {
-        self.summary.receipts.iter().find_map(|&(id, receipt)| (id == write).then_some(receipt))
-    }
-
-    /// Whether a write made after `snapshot` would still have its receipt, had it been applied.
-    pub fn remembers_writes_after(&self, snapshot: u64) -> bool {
-        snapshot >= self.summary.forgotten
-    }
-
-    pub fn to_checkpoint(&self) -> Checkpoint {
-        Checkpoint::build(&self.summary, self.iter())
     }
 }

@@ -1,49 +1,73 @@
-//! A whole snapshot in one run of bytes that is searched where it lies, never parsed whole.
+//! A whole snapshot, for those who have no earlier one. It comes in sections, so that each fetches only what it needs.
 //!
-//! After a format byte and the length of the [`Summary`] comes that, and then the entries in name order, as columns
-//! (which compress better than rows): slots, lengths, the ends of the names, names.
-
-use std::collections::VecDeque;
-use std::sync::Arc;
+//! A section is cut into [`Blob`]s, and one more blob, the [`Contents`], lists them. docs/catalog-formats.md has the bytes.
 
 use bytes::Bytes;
-use lanternfold_scheme::Slot;
 use lanternfold_trust::Digest;
 use lanternfold_trust::encoding::{Malformed, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, Receipt, SnapshotId, Stripe, WriteId};
+use crate::{Fork, Manifest, SnapshotId};
 
 const FORMAT: u8 = 2;
-/// The bit of the column of lengths that holds [`Entry::is_text`].
-const IS_TEXT: u32 = 1 << 31;
+/// journal/catalog.md compares the levels.
+const LEVEL: i32 = 6;
 
-/// A checkpoint's snapshot number, and the hash of the blob that lists its other blobs.
+/// A checkpoint's snapshot number, and the hash of its [`Contents`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CheckpointId {
     pub number: u64,
-    pub index: Digest,
+    pub contents: Digest,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Section {
+    /// The [`Index`](crate::Index), for retrieving.
+    Index,
+    /// The [`Listing`](crate::Listing), for searching.
+    Listing,
+    /// The [`Summary`](crate::Summary), for nodes.
+    Summary,
+    /// The slot of each name in the listing, for nodes.
+    Slots,
+}
+
+/// What someone keeps of a library. It begins from sections of a checkpoint, and then follows the manifests.
+pub trait Part: Clone + Send + Sync + 'static {
+    const SECTIONS: &[Section];
+
+    /// From the bytes of its [`Self::SECTIONS`], in that order.
+    fn parse(sections: &[Bytes]) -> Result<Self, Malformed>;
+
+    fn id(&self) -> SnapshotId;
+
+    /// Moves on to the next snapshot.
+    fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork>;
+}
+
+/// A part that readers keep on their devices, as its one section.
+pub trait ReadersPart: Part {
+    /// What its files are called.
+    const NAME: &str;
+
+    fn to_bytes(&self) -> Vec<u8>;
+
+    /// The same part, with whatever has piled up beside its checkpoint merged in.
+    fn compacted(&self) -> Self {
+        self.clone()
+    }
 }
 
 /// The bytes are a function of the snapshot alone, so every server can make them for itself.
-#[derive(Clone)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Checkpoint {
-    bytes: Bytes,
-    pub(crate) summary: Arc<Summary>,
-    count: usize,
-    columns: usize,
+    pub(crate) number: u64,
+    pub(crate) sections: [Bytes; 4],
 }
 
-/// All of a snapshot but its names.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Summary {
-    pub id: SnapshotId,
-    pub stripes: Vec<Option<Stripe>>,
-    /// The latest writes, oldest first.
-    pub receipts: VecDeque<(WriteId, Receipt)>,
-    /// No write committed after this snapshot is missing from `receipts`.
-    pub forgotten: u64,
-}
+/// The hashes of each section's blobs.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Contents([Vec<Digest>; 4]);
 
 /// A compressed part of a checkpoint, named by the hash of its plain bytes: any node can serve it to anyone.
 #[derive(Clone, Debug)]
@@ -52,84 +76,46 @@ pub struct Blob {
     pub compressed: Bytes,
 }
 
+impl Section {
+    pub const ALL: [Self; 4] = [Self::Index, Self::Listing, Self::Summary, Self::Slots];
+}
+
 impl Checkpoint {
-    pub(crate) fn build<'a>(summary: &Summary, entries: impl Iterator<Item = (&'a str, Entry)>) -> Self {
-        let [mut slots, mut lengths, mut ends, mut names] = [const { Vec::new() }; 4];
-        for (name, entry) in entries {
-            names.extend_from_slice(name.as_bytes());
-            slots.extend(entry.slot.0.to_le_bytes());
-            lengths.extend((entry.length | if entry.is_text { IS_TEXT } else { 0 }).to_le_bytes());
-            ends.extend((names.len() as u32).to_le_bytes());
-        }
-        let header = encode(&(summary, slots.len() as u32 / 4));
-        let parts: [&[u8]; 7] =
-            [&[FORMAT], &(header.len() as u32).to_le_bytes(), &header, &slots, &lengths, &ends, &names];
-        Self::parse(parts.concat().into()).expect("a checkpoint just built parses")
+    pub fn section(&self, section: Section) -> &Bytes {
+        &self.sections[section as usize]
     }
 
-    pub fn parse(bytes: Bytes) -> Result<Self, Malformed> {
-        let (length, rest) = bytes.strip_prefix(&[FORMAT]).and_then(<[u8]>::split_first_chunk).ok_or(Malformed)?;
-        let (header, columns) = rest.split_at_checked(u32::from_le_bytes(*length) as usize).ok_or(Malformed)?;
-        let (summary, count): (Summary, u32) = decode(header)?;
-        if columns.len() / 12 < count as usize {
-            return Err(Malformed);
-        }
-        Ok(Self { summary: Arc::new(summary), count: count as usize, columns: bytes.len() - columns.len(), bytes })
+    pub fn open<P: Part>(&self) -> Result<P, Malformed> {
+        P::parse(&P::SECTIONS.iter().map(|&section| self.section(section).clone()).collect::<Vec<_>>())
     }
 
-    pub fn id(&self) -> SnapshotId {
-        self.summary.id
+    /// The name that the checkpoint's blobs will have, which is much less work than compressing them.
+    pub fn id(&self) -> CheckpointId {
+        CheckpointId { number: self.number, contents: Digest::of(&self.contents()) }
     }
 
-    pub fn bytes(&self) -> &Bytes {
-        &self.bytes
-    }
-
-    pub fn stripes(&self) -> &[Option<Stripe>] {
-        &self.summary.stripes
-    }
-
-    /// The checkpoint as it is stored and sent: its parts, and last the index that lists them.
+    /// The checkpoint as it is stored and sent, with its contents last.
     pub fn to_blobs(&self) -> (CheckpointId, Vec<Blob>) {
-        let mut blobs: Vec<Blob> = self.bytes.chunks(Blob::MAX_BYTES).map(Blob::new).collect();
-        let index = Blob::new(&blobs.iter().flat_map(|blob| blob.digest.0).collect::<Vec<u8>>());
-        let id = CheckpointId { number: self.id().number, index: index.digest };
-        blobs.push(index);
-        (id, blobs)
+        let contents = Blob::new(&self.contents());
+        let id = CheckpointId { number: self.number, contents: contents.digest };
+        let parts = self.sections.iter().flat_map(|section| section.chunks(Blob::MAX_BYTES));
+        (id, parts.map(Blob::new).chain([contents]).collect())
     }
 
-    /// The blobs that the plain bytes of an index list.
-    pub fn parts(index: &[u8]) -> Vec<Digest> {
-        index.as_chunks().0.iter().copied().map(Digest).collect()
+    fn contents(&self) -> Vec<u8> {
+        let digests = |section: &Bytes| section.chunks(Blob::MAX_BYTES).map(Digest::of).collect();
+        encode(&Contents(self.sections.each_ref().map(digests)))
+    }
+}
+
+impl Contents {
+    /// From the plain bytes of the blob that a [`CheckpointId`] names.
+    pub fn parse(plain: &[u8]) -> Result<Self, Malformed> {
+        decode(plain)
     }
 
-    pub(crate) fn len(&self) -> usize {
-        self.count
-    }
-
-    /// The position of the first name that is not before `name`.
-    pub(crate) fn position(&self, name: &str) -> usize {
-        let (mut low, mut high) = (0, self.count);
-        while low < high {
-            let middle = low.midpoint(high);
-            if self.name(middle) < name { low = middle + 1 } else { high = middle }
-        }
-        low
-    }
-
-    pub(crate) fn name(&self, at: usize) -> &str {
-        let start = at.checked_sub(1).map_or(0, |before| self.number(2, before));
-        let name = self.bytes[self.columns + 12 * self.count..].get(start as usize..self.number(2, at) as usize);
-        name.and_then(|name| str::from_utf8(name).ok()).unwrap_or_default()
-    }
-
-    pub(crate) fn entry(&self, at: usize) -> Entry {
-        let length = self.number(1, at);
-        Entry { slot: Slot(self.number(0, at)), length: length & !IS_TEXT, is_text: length & IS_TEXT != 0 }
-    }
-
-    fn number(&self, column: usize, at: usize) -> u32 {
-        u32::from_le_bytes(self.bytes[self.columns..].as_chunks().0[column * self.count + at])
+    pub fn blobs(&self, section: Section) -> &[Digest] {
+        &self.0[section as usize]
     }
 }
 
@@ -137,7 +123,7 @@ impl Blob {
     pub const MAX_BYTES: usize = 1 << 20;
 
     fn new(plain: &[u8]) -> Self {
-        let compressed = zstd::bulk::compress(plain, 3).expect("compressing in memory succeeds");
+        let compressed = zstd::bulk::compress(plain, LEVEL).expect("compressing in memory succeeds");
         Self { digest: Digest::of(plain), compressed: Bytes::copy_from_slice(&compressed) }
     }
 
@@ -150,4 +136,35 @@ impl Blob {
         let plain = zstd::bulk::decompress(&self.compressed, Self::MAX_BYTES).map_err(|_| Malformed)?;
         if Digest::of(&plain) == self.digest { Ok(plain) } else { Err(Malformed) }
     }
+}
+
+/// How the sections that readers fetch begin: the format, the snapshot, and some counts.
+pub(crate) fn write_header(id: SnapshotId, counts: &[usize]) -> Vec<u8> {
+    let counts = counts.iter().flat_map(|&count| (count as u32).to_le_bytes());
+    [FORMAT].into_iter().chain(id.number.to_le_bytes()).chain(id.manifest.0).chain(counts).collect()
+}
+
+/// Takes a header off the front of `bytes`.
+pub(crate) fn read_header<const N: usize>(bytes: &mut &[u8]) -> Result<(SnapshotId, [usize; N]), Malformed> {
+    if take(bytes, 1)? != [[FORMAT]] {
+        return Err(Malformed);
+    }
+    let id = SnapshotId { number: u64::from_le_bytes(take(bytes, 1)?[0]), manifest: Digest(take(bytes, 1)?[0]) };
+    let counts = take(bytes, N)?;
+    Ok((id, std::array::from_fn(|at| u32::from_le_bytes(counts[at]) as usize)))
+}
+
+/// Takes `count` items of `N` bytes each off the front of `bytes`.
+pub(crate) fn take<'a, const N: usize>(bytes: &mut &'a [u8], count: usize) -> Result<&'a [[u8; N]], Malformed> {
+    Ok(bytes.split_off(..count.checked_mul(N).ok_or(Malformed)?).ok_or(Malformed)?.as_chunks().0)
+}
+
+/// Numbers as all their lowest bytes, then all their second bytes, and so on, which compresses best.
+pub(crate) fn write_planes(numbers: &[u32]) -> impl Iterator<Item = u8> {
+    (0..4).flat_map(move |plane| numbers.iter().map(move |number| number.to_le_bytes()[plane]))
+}
+
+pub(crate) fn read_planes(bytes: &mut &[u8], count: usize) -> Result<Vec<u32>, Malformed> {
+    let planes = take::<4>(bytes, count)?.as_flattened();
+    Ok((0..count).map(|at| u32::from_le_bytes(std::array::from_fn(|plane| planes[plane * count + at]))).collect())
 }

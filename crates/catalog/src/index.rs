@@ -6,11 +6,14 @@ use std::collections::VecDeque;
 use std::hint::select_unpredictable;
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use lanternfold_scheme::{Scheme, Slot};
 use lanternfold_trust::Digest;
+use lanternfold_trust::encoding::Malformed;
 
+use crate::checkpoint::{read_header, take, write_header};
 use crate::seat::empty_digest;
-use crate::{Catalog, Fork, Manifest, NameKey, Place, SnapshotId, Stripe};
+use crate::{Catalog, Fork, Manifest, NameKey, Part, Place, ReadersPart, Section, SnapshotId, Stripe};
 
 /// Snapshots that can still be searched behind the newest, for devices that share an index and pinned earlier.
 const STEPS_KEPT: usize = 1024;
@@ -55,38 +58,11 @@ pub struct Found {
 }
 
 impl Index {
-    pub fn of(catalog: &Catalog) -> Self {
+    pub(crate) fn of(catalog: &Catalog) -> Self {
         let stripes = catalog.stripes().iter().map(Bound::of).collect();
         let mut index = Self { id: catalog.id(), stripes, ..Self::default() };
         catalog.iter().for_each(|(name, entry)| _ = index.set(entry.slot, NameKey::of(name).short()));
         index
-    }
-
-    pub fn id(&self) -> SnapshotId {
-        self.id
-    }
-
-    /// Moves on to the next snapshot.
-    pub fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
-        if manifest.parent_id() != self.id {
-            return Err(Fork(self.id.number));
-        }
-        let (from, count) = ((self.id, self.stripes.len()), manifest.stripe_count as usize);
-        let mut stripes = Vec::new();
-        self.stripes.resize(count.max(from.1), Bound::default());
-        for (number, version) in &manifest.stripes {
-            if let Some(bound) = self.stripes.get_mut(*number as usize) {
-                stripes.push((*number, std::mem::replace(bound, Bound::of(version))));
-            }
-        }
-        let taken = manifest.names.iter().filter_map(|(name, entry)| Some((entry.as_ref()?.slot, name.key().short())));
-        let changes = manifest.vacated.iter().map(|&slot| (slot, FREE)).chain(taken);
-        let slots = changes.filter_map(|(slot, key)| Some((slot.0, self.set(slot, key)?, key))).collect();
-        self.stripes.truncate(count);
-        self.id = manifest.id();
-        self.steps.push_back(Arc::new(Step { from, slots, stripes }));
-        self.steps.drain(..self.steps.len().saturating_sub(STEPS_KEPT));
-        Ok(())
     }
 
     /// Whether [`Self::find`] can search the snapshot `pinned`.
@@ -131,6 +107,56 @@ impl Index {
         let slot = Some(slot.0 as usize).filter(|slot| slot / 256 < self.stripes.len())?;
         self.keys.resize(self.keys.len().max(slot + 1), FREE);
         Some(std::mem::replace(&mut self.keys[slot], key))
+    }
+}
+
+impl Part for Index {
+    const SECTIONS: &[Section] = &[Section::Index];
+
+    fn parse(sections: &[Bytes]) -> Result<Self, Malformed> {
+        let bytes = &mut &sections[0][..];
+        let (id, [stripes, slots]) = read_header(bytes)?;
+        let bound = |(&width, &digest)| Bound { width: u32::from_le_bytes(width), digest: Digest(digest) };
+        let stripes = take(bytes, stripes)?.iter().zip(take(bytes, stripes)?).map(bound).collect();
+        let keys = take(bytes, slots)?.iter().copied().map(u64::from_le_bytes).collect();
+        Ok(Self { id, keys, stripes, ..Self::default() })
+    }
+
+    fn id(&self) -> SnapshotId {
+        self.id
+    }
+
+    fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
+        manifest.follows(self.id)?;
+        let (from, count) = ((self.id, self.stripes.len()), manifest.stripe_count as usize);
+        let mut stripes = Vec::new();
+        self.stripes.resize(count.max(from.1), Bound::default());
+        for (number, version) in &manifest.stripes {
+            if let Some(bound) = self.stripes.get_mut(*number as usize) {
+                stripes.push((*number, std::mem::replace(bound, Bound::of(version))));
+            }
+        }
+        let taken = manifest.names.iter().filter_map(|(name, entry)| Some((entry.as_ref()?.slot, name.key().short())));
+        let changes = manifest.vacated.iter().map(|&slot| (slot, FREE)).chain(taken);
+        let slots = changes.filter_map(|(slot, key)| Some((slot.0, self.set(slot, key)?, key))).collect();
+        self.stripes.truncate(count);
+        self.id = manifest.id();
+        self.steps.push_back(Arc::new(Step { from, slots, stripes }));
+        self.steps.drain(..self.steps.len().saturating_sub(STEPS_KEPT));
+        Ok(())
+    }
+}
+
+impl ReadersPart for Index {
+    const NAME: &str = "index";
+
+    fn to_bytes(&self) -> Vec<u8> {
+        let taken = self.keys.iter().rposition(|&key| key != FREE).map_or(0, |last| last + 1);
+        let mut bytes = write_header(self.id, &[self.stripes.len(), taken]);
+        bytes.extend(self.stripes.iter().flat_map(|stripe| stripe.width.to_le_bytes()));
+        bytes.extend(self.stripes.iter().flat_map(|stripe| stripe.digest.0));
+        bytes.extend(self.keys[..taken].iter().flat_map(|key| key.to_le_bytes()));
+        bytes
     }
 }
 

@@ -6,7 +6,7 @@ use lanternfold_trust::Digest;
 use lanternfold_trust::encoding::{Malformed, decode, encode_after};
 use serde::{Deserialize, Serialize};
 
-use crate::{CheckpointId, Name, SnapshotId, Stripe};
+use crate::{CheckpointId, Details, Fork, Name, SnapshotId, Stripe};
 
 /// 25 million documents at 24 to a stripe.
 pub const MAX_STRIPES: u32 = 1 << 20;
@@ -36,6 +36,8 @@ pub struct Commit {
     /// `None` deletes.
     #[serde(deserialize_with = "stored_names")]
     pub names: Vec<(Name, Option<Entry>)>,
+    /// The details of each of those names, in the same order. Names beyond the end of this list have none.
+    pub details: Vec<Details>,
     /// Where those names lay before, which a reader cannot quickly tell from its index.
     pub vacated: Vec<Slot>,
     /// `None` is a stripe with no documents left.
@@ -75,7 +77,7 @@ pub struct Receipt {
 }
 
 impl Manifest {
-    /// Three times the largest commit. A longer one would not fit a page.
+    /// Nearly twice the largest commit. A longer one would not fit a page.
     pub const MAX_BYTES: usize = 2 << 20;
 
     pub fn new(commit: Commit) -> Self {
@@ -104,6 +106,10 @@ impl Manifest {
 
     pub fn parent_id(&self) -> SnapshotId {
         SnapshotId { number: self.number - 1, manifest: self.parent }
+    }
+
+    pub(crate) fn follows(&self, snapshot: SnapshotId) -> Result<(), Fork> {
+        if self.parent_id() == snapshot { Ok(()) } else { Err(Fork(snapshot.number)) }
     }
 
     pub fn bytes(&self) -> &Bytes {

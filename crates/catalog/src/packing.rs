@@ -12,6 +12,8 @@ use lanternfold_scheme::Scheme;
 use lanternfold_trust::encoding::at_most;
 use serde::{Deserialize, Serialize};
 
+use crate::Details;
+
 /// The most slots that one document may lie in.
 pub const MAX_PARTS: usize = 16;
 
@@ -37,6 +39,8 @@ pub struct Upload {
     pub document: Packed,
     /// The text of a long PDF. It lies in one slot, so a plain retrieval brings it.
     pub text: Option<Packed>,
+    /// They take the place of any that the name had.
+    pub details: Details,
 }
 
 /// Why a library does not take a document.
@@ -151,7 +155,7 @@ impl Upload {
 
 impl From<Packed> for Upload {
     fn from(document: Packed) -> Self {
-        Self { document, text: None }
+        Self { document, text: None, details: Details::default() }
     }
 }
 

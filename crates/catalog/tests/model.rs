@@ -6,6 +6,7 @@ use bytes::Bytes;
 use lanternfold_catalog::*;
 use lanternfold_scheme::{Scheme, Slot};
 use lanternfold_trust::Digest;
+use lanternfold_trust::encoding::{decode, encode};
 use proptest::collection::{btree_map, vec};
 use proptest::option;
 use proptest::prelude::*;
@@ -27,20 +28,36 @@ fn after(catalog: &Catalog, commit: Commit) -> Manifest {
 }
 
 fn empty() -> Catalog {
-    Catalog::new(Catalog::founding(BTreeMap::new(), Vec::new()))
+    Catalog::default()
+}
+
+/// Some of whose words are also in names.
+fn details() -> impl Strategy<Value = Details> {
+    let text = || "[ab/é𝄞 ]{0,9}";
+    let date = option::of((1000..1003u16).prop_map(|year| Date::new(year, Some((1, 2))).unwrap()));
+    (option::of(text()), vec(text(), 0..3), option::of(text()), option::of(text()), date).prop_map(
+        |(title, citations, docket, court, date)| {
+            Details::new(&Fields { title, citations, docket, court, date }).unwrap()
+        },
+    )
+}
+
+fn documents() -> impl Strategy<Value = (Entry, Details)> {
+    (any::<u32>().prop_map(entry), details())
 }
 
 /// Few enough names that commits meet, and many that begin with one another.
 fn names() -> impl Strategy<Value = Name> {
-    "[ab/é𝄞]{1,3}".prop_map(|text| name(&text))
+    "[ab/é𝄞]{1,4}".prop_map(|text| name(&text))
 }
 
 fn commits() -> impl Strategy<Value = Commit> {
-    let names = btree_map(names(), option::of(any::<u32>().prop_map(entry)), 0..12);
+    let names = btree_map(names(), option::of(documents()), 0..12);
     let stripes = btree_map(0..8u32, option::of(any::<u32>().prop_map(stripe)), 0..4);
     (names, stripes, 0..8u32, vec((any::<[u8; 16]>().prop_map(WriteId), any::<bool>()), 0..3)).prop_map(
         |(names, stripes, stripe_count, writes)| Commit {
-            names: names.into_iter().collect(),
+            names: names.iter().map(|(name, new)| (name.clone(), new.as_ref().map(|(entry, _)| *entry))).collect(),
+            details: names.into_values().map(|new| new.map(|(_, details)| details).unwrap_or_default()).collect(),
             stripes: stripes.into_iter().collect(),
             stripe_count,
             writes,
@@ -52,36 +69,50 @@ fn commits() -> impl Strategy<Value = Commit> {
 proptest! {
     #[test]
     fn a_catalog_is_a_map_however_often_it_is_checkpointed(
-        founding in btree_map(names(), any::<u32>().prop_map(entry), 0..30),
-        history in vec((commits(), any::<bool>(), names()), 0..20),
+        founding in btree_map(names(), documents(), 0..30),
+        history in vec((commits(), 0..3, names()), 0..20),
     ) {
-        let mut replayed = Catalog::new(Catalog::founding(founding.clone(), Vec::new()));
+        let mut replayed = Catalog::founding(founding.clone(), Vec::new());
+        let mut listing: Listing = replayed.to_checkpoint().open().unwrap();
         let (mut compacted, mut model, mut stripes) = (replayed.clone(), founding, BTreeMap::new());
         for (commit, compact, probe) in history {
-            for (name, entry) in commit.names.clone() {
+            let (model_before, listing_before) = (model.clone(), listing.clone());
+            for ((name, entry), details) in commit.names.iter().cloned().zip(&commit.details) {
                 model.remove(&name);
-                model.extend(entry.map(|entry| (name, entry)));
+                model.extend(entry.map(|entry| (name, (entry, details.clone()))));
             }
             stripes.extend(commit.stripes.clone());
             stripes.retain(|&number, _| number < commit.stripe_count);
             let manifest = Manifest::parse(after(&replayed, commit).bytes().clone()).unwrap();
             replayed.apply(&manifest).unwrap();
             compacted.apply(&manifest).unwrap();
-            if compact {
-                compacted = Catalog::new(Checkpoint::parse(compacted.to_checkpoint().bytes().clone()).unwrap());
+            listing.apply(&manifest).unwrap();
+            match compact {
+                0 => (compacted, listing) = (compacted.to_checkpoint().open().unwrap(), Listing::parse(&[listing.to_bytes().into()]).unwrap()),
+                1 => (_, listing) = (compacted.compact(), listing.compacted()),
+                _ => {}
             }
 
-            let listed = || model.iter().map(|(name, entry)| (name.as_str(), *entry));
             for catalog in [&replayed, &compacted] {
-                prop_assert!(catalog.iter().eq(listed()));
-                let prefix = probe.as_str();
-                prop_assert!(catalog.starting_with(prefix).eq(listed().filter(|(name, _)| name.starts_with(prefix))));
-                prop_assert!(model.keys().chain([&probe]).all(|name| catalog.get(name) == model.get(name).copied()));
+                prop_assert!(catalog.iter().eq(model.iter().map(|(name, (entry, _))| (name.as_str(), *entry))));
+                prop_assert!(model.keys().chain([&probe]).all(|name| catalog.get(name) == model.get(name).map(|one| one.0)));
                 let expected = (0..manifest.stripe_count).map(|at| stripes.get(&at).cloned().flatten());
                 prop_assert!(catalog.stripes().iter().cloned().eq(expected));
             }
+            let seen = |listed: Listed| (listed.bytes, listed.details.owned());
+            let due = |model: &BTreeMap<Name, (Entry, Details)>, name: &Name| {
+                model.get(name).map(|(entry, details)| (entry.length, details.clone()))
+            };
+            let listed = listing.starting_with(probe.as_str()).map(|listed| (name(listed.name), Some(seen(listed))));
+            let matching = model.keys().filter(|name| name.as_str().starts_with(probe.as_str()));
+            prop_assert!(listed.eq(matching.map(|name| (name.clone(), due(&model, name)))));
+            let changed = model.keys().chain(model_before.keys()).filter(|name| due(&model, name) != due(&model_before, name));
+            let changed: BTreeMap<_, _> = changed.map(|name| (name.as_str(), due(&model, name))).collect();
+            prop_assert!(listing.changes_since(&listing_before).map(|(name, now)| (name, now.map(seen))).eq(changed));
+
             // Servers build checkpoints for themselves, from whichever earlier one they happen to hold.
-            prop_assert!(replayed.to_checkpoint().bytes() == compacted.to_checkpoint().bytes());
+            prop_assert!(replayed.to_checkpoint() == compacted.to_checkpoint());
+            prop_assert!(*replayed.to_checkpoint().section(Section::Listing) == listing.to_bytes());
         }
     }
 }
@@ -94,7 +125,7 @@ fn a_manifest_of_another_history_is_a_fork_and_changes_nothing() {
     let before = catalog.to_checkpoint();
     let foreign = after(&other, Commit { names: vec![(name("a"), Some(entry(1)))], ..Commit::default() });
     assert_eq!(catalog.apply(&foreign), Err(Fork(1)));
-    assert_eq!(catalog.to_checkpoint().bytes(), before.bytes());
+    assert_eq!(catalog.to_checkpoint(), before);
 }
 
 #[test]
@@ -105,7 +136,7 @@ fn a_catalog_never_claims_to_remember_a_write_that_it_has_forgotten() {
         let writes = (0..300).map(|at| (id(snapshot, at), at == 0)).collect();
         catalog.apply(&after(&catalog, Commit { writes, ..Commit::default() })).unwrap();
     }
-    let catalog = Catalog::new(catalog.to_checkpoint());
+    let catalog: Catalog = catalog.to_checkpoint().open().unwrap();
     for snapshot in 1..=20 {
         let whole = catalog.receipt(id(snapshot, 0)) == Some(Receipt { snapshot, existed: true });
         assert_eq!(catalog.remembers_writes_after(snapshot - 1), whole);
@@ -115,12 +146,16 @@ fn a_catalog_never_claims_to_remember_a_write_that_it_has_forgotten() {
 
 #[test]
 fn a_large_checkpoint_comes_back_from_its_blobs_and_a_damaged_blob_does_not_open() {
-    let entries = (0..100_000).map(|at| (name(&format!("doc-{at}")), entry(at))).collect();
-    let checkpoint = Catalog::founding(entries, vec![stripe(1)]);
+    let documents = (0..200_000).map(|at| (name(&format!("doc-{at}")), (entry(at), Details::default()))).collect();
+    let checkpoint = Catalog::founding(documents, vec![stripe(1); 10_000]).to_checkpoint();
     let (id, blobs) = checkpoint.to_blobs();
-    let open = |digest| blobs.iter().find(|blob| blob.digest == digest).unwrap().open().unwrap();
-    let parts = Checkpoint::parts(&open(id.index));
-    assert!(parts.len() > 1 && parts.into_iter().flat_map(open).eq(checkpoint.bytes().iter().copied()));
+    assert_eq!(id, checkpoint.id());
+    let open = |&digest: &Digest| blobs.iter().find(|blob| blob.digest == digest).unwrap().open().unwrap();
+    let contents = Contents::parse(&open(&id.contents)).unwrap();
+    assert!(contents.blobs(Section::Index).len() > 1);
+    for section in Section::ALL {
+        assert!(contents.blobs(section).iter().flat_map(open).eq(checkpoint.section(section).iter().copied()));
+    }
     assert!(Blob { digest: blobs[0].digest, compressed: blobs[1].compressed.clone() }.open().is_err());
 }
 
@@ -162,6 +197,24 @@ fn names_are_any_unicode_of_1_to_1024_bytes_without_control_characters() {
 }
 
 #[test]
+fn details_are_tidied_bounded_and_checked_again_when_they_arrive() {
+    let title = |text: &str| Details::new(&Fields { title: Some(text.into()), ..Fields::default() });
+    assert_eq!(title(" Lafler\tv.\n Cooper ").unwrap().view().title(), Some("Lafler v. Cooper"));
+    assert_eq!(title(" "), Ok(Details::default()));
+    assert_eq!(title("a\u{10}"), Err(DetailsError::Control("title")));
+    assert_eq!(title(&"é".repeat(201)), Err(DetailsError::TooLong { field: "title", bytes: 402, limit: 400 }));
+    let cited = |count| Details::new(&Fields { citations: vec!["1 U.S. 1".into(); count], ..Fields::default() });
+    assert_eq!(cited(7), Err(DetailsError::TooManyCitations(7)));
+
+    let [title, docket, court] = [400, 64, 128].map(|bytes| Some("x".repeat(bytes)));
+    let longest = Fields { title, docket, court, citations: vec!["x".repeat(64); 6], date: "2012-02-29".parse().ok() };
+    let arrives = |line: &str| decode::<Details>(&encode(&line)).is_ok();
+    assert_eq!(decode::<Details>(&encode(&Details::new(&longest).unwrap())).unwrap().view().fields(), longest);
+    assert!(["", "a", "\t2012\t\t\tb"].into_iter().all(arrives));
+    assert!(!["a\t", "a\n", "a\u{10}", "\t2013-02-29", "\t2012-2-9", &"x".repeat(401)].into_iter().any(arrives));
+}
+
+#[test]
 #[rustfmt::skip]
 fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
     let mut catalog = empty();
@@ -169,7 +222,8 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         attempt: Attempt { author: 5, count: 6 },
         roster: 7,
         stripe_count: 1,
-        names: vec![(name("a"), Some(entry(0xee))), (name("b"), None)],
+        names: vec![(name("a"), Some(entry(2))), (name("b"), None)],
+        details: vec![Details::new(&Fields { title: Some("x a".into()), docket: Some("7".into()), ..Fields::default() }).unwrap()],
         vacated: vec![Slot(9)],
         stripes: vec![(0, Some(stripe(0x55)))],
         writes: vec![(WriteId([0xdd; 16]), true)],
@@ -184,19 +238,31 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         "05 06 07",                            // attempt and roster
         "00", &zeros, "00 00 00",              // checkpoint, and those before it
         "01",                                  // stripe count
-        "02 01 61 01 ee01 77 00",              // two names: "a" with its slot and length, not a text,
+        "02 01 61 01 02 01 00",                // two names: "a" with its slot and length, not a text,
         "01 62 00",                            // and "b" deleted
+        "01 06 782061 09 09 37",               // the details of "a"
         "01 09",                               // one slot vacated
         "01 00 01 55", &digest, "01", &root,   // one stripe: its number, width, digest and one root
         "01", &write, "01",                    // one write, whose name existed
     ]));
     catalog.apply(&manifest).unwrap();
-    assert_eq!(catalog.to_checkpoint().bytes(), &bytes(&[
-        "02 7a000000",                                // format, and the summary's length
-        "01", &manifest.id().manifest.to_string(),    // snapshot
-        "01 01 55", &digest, "01", &root,             // stripes
-        "01", &write, "01 01 00",                     // receipts, and none forgotten
-        "01",                                         // one name
-        "ee000000 77000000 01000000 61",              // slots, lengths, ends, names
+    let (checkpoint, id) = (catalog.to_checkpoint(), manifest.id().manifest.to_string());
+    assert_eq!(checkpoint.section(Section::Index), &bytes(&[
+        "02 0100000000000000", &id,            // format and snapshot
+        "01000000 03000000",                   // stripes and slots
+        "55000000", &digest,                   // widths, digests
+        &"00".repeat(16), "cb978112ca1bbdca",  // two free slots, and SHA-256 of "a" with its lowest bit set
     ]));
+    assert_eq!(checkpoint.section(Section::Listing), &bytes(&[
+        "02 0100000000000000", &id, "01000000",                   // format, snapshot, names
+        "03000000 04000000 01000000 02000000 01000000 01000000",  // the columns' sizes
+        "01 00 00 00",                                            // lengths
+        "00 61 ff", "78 20 10 ff", "ff", "37 ff", "ff", "ff",     // name, title, date, docket, court, citations
+    ]));
+    assert_eq!(checkpoint.section(Section::Summary), &bytes(&[
+        "01", &id,                             // snapshot
+        "01 01 55", &digest, "01", &root,      // stripes
+        "01", &write, "01 01 00",              // receipts, and none forgotten
+    ]));
+    assert_eq!(checkpoint.section(Section::Slots), &bytes(&["02 00 00 00"]));
 }

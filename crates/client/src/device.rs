@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use lanternfold_catalog::Name;
+use lanternfold_protocol::offload;
 
 use crate::network::{NetworkHalf, NewestHead};
 use crate::secret::{Cover, Delivery, Retrieved, Wanted};
@@ -49,7 +50,17 @@ impl Device {
 
     pub(crate) async fn refresh(&self) -> Result<u64, Error> {
         let newest = self.newest.clone();
-        self.ask(|network| async move { network.refresh(&newest).await }).await?
+        self.ask(|network| async move { network.refresh(&network.index, &newest).await }).await?
+    }
+
+    pub(crate) async fn refresh_listing(&self) -> Result<u64, Error> {
+        let newest = self.newest.clone();
+        let refresh = |network: Arc<NetworkHalf>| async move {
+            let reader = network.clone();
+            offload(move || _ = reader.listing()).await;
+            network.refresh(network.listing(), &newest).await
+        };
+        self.ask(refresh).await?
     }
 
     /// Has the network half do something that involves no secret.

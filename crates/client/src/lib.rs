@@ -33,7 +33,11 @@ use std::time::Duration;
 
 pub use device::Device;
 pub use error::{Cause, Error};
-pub use lanternfold_catalog::{Catalog, Document, Entry, Limits, MAX_PARTS, Name, NameError, NameKey, Receipt};
+pub use lanternfold_catalog::{
+    Catalog, Date, Details, DetailsError, Entry, Fields, Limits, Listed, Listing, MAX_PARTS, Name, NameError, NameKey,
+    Receipt,
+};
+use lanternfold_gather::history::{self, Peers};
 use lanternfold_protocol::{Fleet, Network};
 use lanternfold_scheme::Scheme;
 use lanternfold_transport::Dialer;
@@ -133,29 +137,46 @@ impl Client {
         self.device.threads.disconnect();
     }
 
-    /// Brings the local catalog up to the newest snapshot, and returns that one's number.
+    /// Brings the index, which is all that retrieving needs, up to the newest snapshot. Returns that one's number.
     pub async fn refresh(&self) -> Result<u64, Error> {
         self.device.refresh().await
     }
 
-    /// The local catalog, once there is one. Asking sends nothing.
-    pub fn catalog(&self) -> Option<Catalog> {
-        self.device.network.mirror.view().map(|view| view.catalog.clone())
-    }
-
-    /// The local catalog's snapshot, which is cheaper to ask for than the catalog.
+    /// The snapshot of the local index, once there is one.
     pub fn snapshot(&self) -> Option<u64> {
-        self.device.network.mirror.id().map(|id| id.number)
+        self.device.network.index.id().map(|id| id.number)
     }
 
-    /// Parts done and parts in all, while the whole catalog is being downloaded.
+    /// Brings the [listing](Self::listing) up to the newest snapshot, and returns that one's number. Nothing else
+    /// fetches it. Others see that this device lists or searches, so never make the call depend on what was read.
+    pub async fn refresh_listing(&self) -> Result<u64, Error> {
+        self.device.refresh_listing().await
+    }
+
+    /// Every document's name and details as of the last refresh, by any process that shares our state. Asking sends
+    /// nothing, but the first call reads the device's copy. [`Listing::changes_since`] compares two.
+    pub fn listing(&self) -> Option<Arc<Listing>> {
+        self.device.network.listing().view()
+    }
+
+    /// Downloads all that the servers know of the newest snapshot, and keeps none of it. It is for exports and audits.
+    pub async fn fetch_catalog(&self) -> Result<Catalog, Error> {
+        self.refresh().await?;
+        let fetch = |network: Arc<NetworkHalf>| async move {
+            let (fleet, newest) = (network.fleet(), network.index.id().expect("a refresh leaves an index"));
+            history::fetch_catalog(&Peers::new(fleet.servers(), newest.number as usize), newest).await
+        };
+        Ok(self.device.ask(fetch).await??)
+    }
+
+    /// Blobs done and blobs in all, while the whole index or listing is being downloaded.
     pub fn progress(&self) -> Option<(u64, u64)> {
-        self.device.network.mirror.progress.get()
+        self.device.network.progress()
     }
 
     /// Merges the catalog's changes into it, if there are enough to slow the next start. Sends nothing.
     pub async fn tidy(&self) {
-        _ = self.device.ask(|network| async move { network.mirror.tidy().await }).await;
+        _ = self.device.ask(|network| async move { network.tidy().await }).await;
     }
 
     /// Every node's state. A relay answers for them all, unless [`Options::direct`] is set or no relay will.

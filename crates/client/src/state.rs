@@ -3,19 +3,25 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternfold_catalog::{Catalog, Checkpoint, Head, Manifest};
+use lanternfold_catalog::{Head, Manifest, ReadersPart};
 use lanternfold_disk::{create_private_folder, replace, replace_with, take_turn};
+use lanternfold_protocol::messages::GetBlob;
 use lanternfold_trust::encoding::{FORMAT, OtherFormat, decode, encode};
-use lanternfold_trust::{PublicKey, Roster, Signed};
+use lanternfold_trust::{Digest, PublicKey, Roster, Signed};
 
 use crate::Error;
 
+/// After a part's name, for the file of the manifests since its checkpoint.
+const LOG: &str = ".changes";
+/// The folder of the blobs that an unfinished download has received.
+const DOWNLOAD: &str = ".download";
 /// The end of the log from its first damaged record on, until sound changes have taken its place.
-const SET_ASIDE: &str = "changes.damaged";
+const SET_ASIDE: &str = ".changes.damaged";
 
 pub(crate) struct State {
     folder: PathBuf,
@@ -74,48 +80,81 @@ impl State {
         replace(&self.folder.join("roster"), &encode(roster))
     }
 
-    /// The stored catalog, and the number of changes in its log. What is damaged is left out, and fetched again.
-    pub fn catalog(&self) -> Option<(Catalog, usize)> {
-        let _turn = take_turn(&self.folder).ok()?;
-        let file = map(&self.folder.join("catalog"))?;
-        let mut catalog = Catalog::new(Checkpoint::parse(file.slice_ref(split_record(&file)?.0)).ok()?);
-        let log = Bytes::from(fs::read(self.folder.join("changes")).unwrap_or_default());
-        let (mut rest, mut changes) = (&log[..], 0);
+    /// A stored part of the catalog, and the number of changes in its log. What is damaged is left out, and fetched again.
+    pub fn load<P: ReadersPart>(&self) -> Option<(P, usize)> {
+        let turn = take_turn(&self.folder).ok()?;
+        let file = map(&self.path::<P>(""))?;
+        let log = Bytes::from(fs::read(self.path::<P>(LOG)).unwrap_or_default());
+        let (mut rest, mut records) = (&log[..], Vec::new());
         while let Some((body, after)) = split_record(rest) {
-            // Processes append independently, so a manifest may be here twice, and is then passed over.
-            if let Ok(manifest) = Manifest::parse(log.slice_ref(body)) {
-                _ = catalog.apply(&manifest);
-                changes += manifest.names.len().max(1);
-            }
+            records.push(log.slice_ref(body));
             rest = after;
         }
         if !rest.is_empty() {
-            replace(&self.folder.join(SET_ASIDE), rest).ok()?;
+            replace(&self.path::<P>(SET_ASIDE), rest).ok()?;
             File::options()
                 .write(true)
-                .open(self.folder.join("changes"))
+                .open(self.path::<P>(LOG))
                 .ok()?
                 .set_len((log.len() - rest.len()) as u64)
                 .ok()?;
         }
-        Some((catalog, changes))
+        // Reading a listing is slow, and another process may be waiting to store its head.
+        drop(turn);
+        let (mut part, mut changes) = (P::parse(&[file.slice_ref(split_record(&file)?.0)]).ok()?, 0);
+        for manifest in records.into_iter().flat_map(Manifest::parse) {
+            // Processes append independently, so a manifest may be here twice, and is then passed over.
+            _ = part.apply(&manifest);
+            changes += manifest.names.len().max(1);
+        }
+        Some((part, changes))
     }
 
-    pub fn keep_checkpoint(&self, checkpoint: &Checkpoint) -> io::Result<()> {
+    /// Replaces a stored part with one that has no log, and ends its download.
+    pub fn keep_checkpoint<P: ReadersPart>(&self, section: &[u8]) -> io::Result<()> {
         let _turn = take_turn(&self.folder)?;
-        replace_with(&self.folder.join("catalog"), &[&header(checkpoint.bytes()), checkpoint.bytes()], 0o600)?;
-        replace(&self.folder.join("changes"), &[])?;
-        _ = fs::remove_file(self.folder.join(SET_ASIDE));
+        replace_with(&self.path::<P>(""), &[&header(section), section], 0o600)?;
+        replace(&self.path::<P>(LOG), &[])?;
+        _ = fs::remove_file(self.path::<P>(SET_ASIDE));
+        _ = fs::remove_dir_all(self.path::<P>(DOWNLOAD));
         Ok(())
     }
 
     /// Not synced: a lost change is only fetched again.
-    pub fn keep_manifests(&self, manifests: &[Arc<Manifest>]) -> io::Result<()> {
+    pub fn keep_manifests<P: ReadersPart>(&self, manifests: &[Arc<Manifest>]) -> io::Result<()> {
         let _turn = take_turn(&self.folder)?;
         let records: Vec<u8> = manifests.iter().flat_map(|manifest| record(manifest.bytes())).collect();
-        File::options().append(true).open(self.folder.join("changes"))?.write_all(&records)?;
-        _ = fs::remove_file(self.folder.join(SET_ASIDE));
+        File::options().append(true).open(self.path::<P>(LOG))?.write_all(&records)?;
+        _ = fs::remove_file(self.path::<P>(SET_ASIDE));
         Ok(())
+    }
+
+    /// The plain bytes of a blob that an interrupted download had received.
+    pub fn blob<P: ReadersPart>(&self, wanted: &GetBlob) -> Option<Vec<u8>> {
+        let file = self.path::<P>(DOWNLOAD).join(format!("{}-{}", wanted.checkpoint, wanted.digest));
+        fs::read(file).ok().filter(|plain| Digest::of(plain) == wanted.digest)
+    }
+
+    /// Neither synced nor whole or absent, since its hash is checked when it is read. Other checkpoints' blobs go.
+    pub fn keep_blob<P: ReadersPart>(&self, wanted: &GetBlob, plain: &[u8]) -> io::Result<()> {
+        let (folder, prefix) = (self.path::<P>(DOWNLOAD), format!("{}-", wanted.checkpoint));
+        fs::create_dir_all(&folder)?;
+        for file in
+            fs::read_dir(&folder)?.flatten().filter(|file| !file.file_name().to_string_lossy().starts_with(&prefix))
+        {
+            _ = fs::remove_file(file.path());
+        }
+        let mut file = File::options();
+        file.write(true)
+            .create(true)
+            .truncate(true)
+            .mode(0o600)
+            .open(folder.join(format!("{prefix}{}", wanted.digest)))?
+            .write_all(plain)
+    }
+
+    fn path<P: ReadersPart>(&self, suffix: &str) -> PathBuf {
+        self.folder.join([P::NAME, suffix].concat())
     }
 
     fn error(&self, error: io::Error) -> Error {

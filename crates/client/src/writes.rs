@@ -1,26 +1,28 @@
 //! A writer's calls: a document is checked against the library's limits, packed, and handed to the network half.
 
 use bytes::Bytes;
-use lanternfold_catalog::{Limits, MAX_PARTS, Name, Packed, Receipt, Upload, WriteId};
+use lanternfold_catalog::{Details, Limits, MAX_PARTS, Name, Packed, Receipt, Upload, WriteId};
 use lanternfold_protocol::offload;
 
 use crate::{Client, Error};
 
 impl Client {
-    /// Stores or replaces a document. Every retrieval that starts after this returns sees it.
+    /// Stores or replaces a document, with no details. Every retrieval that starts after this returns sees it.
     pub async fn put(&self, name: Name, document: impl Into<Bytes>) -> Result<Receipt, Error> {
         self.write(WriteId(rand::random()), name, Some(document.into())).await
     }
 
-    /// As [`Self::put`]. If the document turns out to be long, `text` is awaited and stored in the same commit under
-    /// [`Name::of_text`], unless it does not fit a slot or somebody has uploaded a document of that name.
-    pub async fn put_with_text(
+    /// As [`Self::put`], with details for searching. If the document turns out to be long, `text` is awaited and stored
+    /// in the same commit under [`Name::of_text`], unless it does not fit a slot or somebody has uploaded
+    /// a document of that name.
+    pub async fn put_with(
         &self,
         name: Name,
         document: Bytes,
+        details: Details,
         text: impl Future<Output = Option<String>>,
     ) -> Result<Receipt, Error> {
-        let (mut upload, limits) = (self.pack(document).await?, self.limits());
+        let (mut upload, limits) = (Upload { details, ..self.pack(document).await? }, self.limits());
         if upload.document.is_long()
             && let Some(text) = text.await
         {

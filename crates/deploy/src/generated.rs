@@ -1,11 +1,13 @@
 //! Test libraries that follow from a short recipe, so that any machine can make or check any document.
 
+mod cases;
+
 use std::fmt;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail};
 use aws_lc_rs::cipher::{AES_128, EncryptingKey, EncryptionContext, UnboundCipherKey};
-use lanternfold_catalog::Name;
+use lanternfold_catalog::{Details, Fields, Name};
 use lanternfold_scheme::Scheme;
 use lanternfold_trust::Digest;
 use serde::{Deserialize, Serialize};
@@ -16,7 +18,7 @@ pub struct Generated {
     pub documents: usize,
     pub sizes: Sizes,
     pub seed: u64,
-    /// Names as long and as varied as real ones, which make the catalog its true size.
+    /// Names and details as long and as varied as real ones, which make the catalog its true size.
     #[serde(default)]
     pub case_names: bool,
 }
@@ -33,20 +35,17 @@ pub enum Sizes {
 
 impl Generated {
     pub fn name(&self, index: usize) -> Name {
-        let name = if self.case_names { self.case_name(index) } else { format!("doc-{index:06}") };
+        let name = if self.case_names { self.case(index).0 } else { format!("doc-{index:06}") };
         Name::new(&name).expect("a valid name")
     }
 
-    /// Such as `Lomaruke-v-Tisabeno-Mivu_1987_No-004211_order.pdf`.
-    fn case_name(&self, index: usize) -> String {
-        let secret = self.secret(index).0.map(usize::from);
-        let word = |bytes: &[usize]| -> String {
-            let letters = bytes.iter().flat_map(|byte| [b"bdfghklmnprstvwz"[byte % 16], b"aeiou"[byte / 16 % 5]]);
-            letters.enumerate().map(|(at, letter)| char::from(if at == 0 { letter - 32 } else { letter })).collect()
-        };
-        let [first, second, third] = [&secret[..4], &secret[4..8], &secret[8..10]].map(word);
-        let kind = ["brief", "order", "opinion", "reply-brief"][secret[11] % 4];
-        format!("{first}-v-{second}-{third}_{}_No-{index:06}_{kind}.pdf", 1970 + secret[10] % 57)
+    pub fn details(&self, index: usize) -> Details {
+        let fields = if self.case_names { self.case(index).1 } else { Fields::default() };
+        Details::new(&fields).expect("valid details")
+    }
+
+    fn case(&self, index: usize) -> (String, Fields) {
+        cases::case(index, u64::from_le_bytes(self.secret(index).0.as_chunks().0[2]))
     }
 
     pub fn length(&self, scheme: &Scheme, index: usize) -> usize {

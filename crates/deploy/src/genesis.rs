@@ -49,7 +49,10 @@ impl Genesis {
             let stripe = encode(scheme, &generated, number, seated, &slices, sink)?;
             let entry = |(seat, &index)| {
                 let length = generated.length(scheme, index) as u32;
-                (generated.name(index), Entry { slot: scheme.slot(number, seat), length, is_text: false })
+                (
+                    generated.name(index),
+                    (Entry { slot: scheme.slot(number, seat), length, is_text: false }, generated.details(index)),
+                )
             };
             progress.inc(seated.len() as u64);
             Ok((stripe, seated.iter().enumerate().map(entry).collect::<Vec<_>>()))
@@ -57,7 +60,8 @@ impl Genesis {
         let (stripes, entries): (Vec<_>, Vec<_>) =
             seating(scheme, &generated).par_iter().enumerate().map(stripe).collect::<Result<_>>()?;
         let stripe_count = stripes.len() as u32;
-        let (checkpoint, blobs) = Catalog::founding(entries.into_iter().flatten().collect(), stripes).to_blobs();
+        let (checkpoint, blobs) =
+            Catalog::founding(entries.into_iter().flatten().collect(), stripes).to_checkpoint().to_blobs();
         let manifest = Manifest::new(Commit { number: 1, roster: 1, checkpoint, stripe_count, ..Commit::default() });
         Ok(Self {
             head: Head::sign(&tenant.public(), &manifest, tenant),

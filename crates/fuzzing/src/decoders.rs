@@ -4,7 +4,9 @@ use std::hint::black_box;
 
 use bytes::Bytes;
 use futures::executor::block_on;
-use lanternfold_catalog::{Blob, Catalog, Checkpoint, Head, Limits, Manifest, Name, Packed};
+use lanternfold_catalog::{
+    Blob, Catalog, Contents, Head, Index, Limits, Listing, Manifest, Name, Packed, Part, ReadersPart, Summary,
+};
 use lanternfold_client::state::split_record;
 use lanternfold_deploy::generated::Generated;
 use lanternfold_deploy::genesis::Genesis;
@@ -52,6 +54,7 @@ pub fn message(input: &[u8]) {
         ($($call:ty),*) => { $(round_trip::<<$call as Call>::Reply>(input);)* };
     }
     replies!(GetStatus, GetRoster, OfferRoster, GetManifests, GetBlob, Attest, Ask, GetPiece, Write, Pin, Retrieve);
+    replies!(GetOutline);
     round_trip::<Refusal>(input);
     round_trip::<Request>(input);
     round_trip::<Option<Signed<Credential>>>(input);
@@ -88,10 +91,16 @@ pub fn file(input: &[u8]) {
     round_trip::<Signed<Roster>>(input);
     _ = decode::<Roster>(input).map(|roster| roster.validate());
     if let Ok(manifest) = Manifest::parse(bytes.clone()) {
-        _ = Catalog::new(Catalog::founding(Default::default(), Vec::new())).apply(&manifest);
+        _ = Catalog::default().apply(&manifest);
     }
-    if let Ok(catalog) = Checkpoint::parse(bytes).map(Catalog::new) {
-        black_box((catalog.get(&DOCUMENTS.name(1)), catalog.documents("doc").count(), catalog.to_checkpoint()));
+    let sections = [(); 3].map(|()| bytes.clone());
+    black_box((Contents::parse(input).is_ok(), Catalog::parse(&sections).is_ok(), Summary::parse(&sections).is_ok()));
+    if let Ok(index) = Index::parse(&sections) {
+        black_box((index.find(&Default::default(), &DOCUMENTS.name(1).key(), index.id()).is_ok(), index.to_bytes()));
+    }
+    if let Ok(listing) = Listing::parse(&sections) {
+        let fields = listing.starting_with("doc").map(|listed| listed.details.fields());
+        black_box((listing.get(DOCUMENTS.name(1).as_str()), fields.count(), listing.to_bytes()));
     }
 }
 

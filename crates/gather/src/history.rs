@@ -3,14 +3,17 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use futures::{StreamExt, TryStreamExt};
-use lanternfold_catalog::{Blob, Catalog, Checkpoint, CheckpointId, Fork, Manifest, SnapshotId};
+use bytes::Bytes;
+use futures::StreamExt;
+use lanternfold_catalog::{Blob, Catalog, CheckpointId, Contents, Fork, Manifest, Part, Section, SnapshotId};
 use lanternfold_protocol::messages::{GetBlob, GetManifests};
 use lanternfold_protocol::{Refusal, offload};
 
 pub use crate::peers::Peers;
 
 const BLOBS_AT_ONCE: usize = 6;
+/// From further behind than this, a checkpoint may be the shorter way, so that is found out before any log is fetched.
+const NEAR: u64 = 256;
 
 /// Where history comes from. What it returns is already checked.
 #[async_trait::async_trait]
@@ -20,11 +23,18 @@ pub trait Source: Sync {
 
     /// A blob's plain bytes.
     async fn blob(&self, wanted: GetBlob) -> Result<Vec<u8>, Refusal>;
+
+    /// A snapshot's manifest, and the contents of its checkpoint if those came in the same round trip.
+    async fn outline(&self, newest: SnapshotId) -> Result<(Arc<Manifest>, Option<Contents>), Refusal> {
+        Ok((self.manifests(GetManifests { newest, above: newest.number - 1 }).await?.swap_remove(0), None))
+    }
 }
 
 /// The way to a snapshot: from a checkpoint, or without one from the snapshot that the caller has.
-pub struct Update {
-    pub checkpoint: Option<Checkpoint>,
+pub struct Update<P> {
+    pub checkpoint: Option<P>,
+    /// The bytes that `checkpoint` was read from.
+    pub sections: Vec<Bytes>,
     /// Oldest first.
     pub manifests: Vec<Arc<Manifest>>,
 }
@@ -36,18 +46,21 @@ pub struct Progress {
     total: AtomicU64,
 }
 
-/// Fetches what leads from `have` to the later snapshot `target`.
-pub async fn fetch(
+/// Fetches what leads from `have` to the later snapshot `target`. For a newcomer that takes two round trips: one for
+/// the outline, and one for the checkpoint's blobs and the manifests since, side by side.
+pub async fn fetch<P: Part>(
     source: &dyn Source,
     have: Option<SnapshotId>,
     target: SnapshotId,
     progress: &Progress,
-) -> Result<Update, Refusal> {
+) -> Result<Update<P>, Refusal> {
     let known = have.map(|have| have.number);
-    let mut manifests =
-        source.manifests(GetManifests { newest: target, above: known.unwrap_or(target.number - 1) }).await?;
+    let (mut manifests, contents) = match known.filter(|&known| target.number <= known + NEAR) {
+        Some(above) => (source.manifests(GetManifests { newest: target, above }).await?, None),
+        None => source.outline(target).await.map(|(manifest, contents)| (vec![manifest], contents))?,
+    };
     let (checkpoint_id, log_start) = (manifests[0].checkpoint, manifests[0].log_start());
-    let mut checkpoint = None;
+    let (mut checkpoint, mut sections) = (None, Vec::new());
     if let Some(known) = known.filter(|&known| known >= checkpoint_id.number) {
         extend(source, &mut manifests, known).await?;
     } else {
@@ -56,43 +69,55 @@ pub async fn fetch(
         if !matches!(known, Some(known) if extend(source, &mut manifests, known).await.is_ok()) {
             manifests.retain(|manifest| manifest.number > checkpoint_id.number);
             let log = extend(source, &mut manifests, checkpoint_id.number);
-            checkpoint = Some(futures::try_join!(log, fetch_checkpoint(source, checkpoint_id, progress))?.1);
+            let blobs = fetch_sections(source, checkpoint_id, contents, P::SECTIONS, progress);
+            let fetched = futures::try_join!(log, blobs)?.1;
+            (checkpoint, sections) = offload(move || P::parse(&fetched).map(|part| (Some(part), fetched))).await?;
         }
     }
     manifests.reverse();
     let start = manifests[0].parent_id();
-    if Some(start) != checkpoint.as_ref().map(Checkpoint::id).or(have) {
+    if Some(start) != checkpoint.as_ref().map(P::id).or(have) {
         return Err(Fork(start.number).into());
     }
-    Ok(Update { checkpoint, manifests })
+    Ok(Update { checkpoint, sections, manifests })
 }
 
 /// The whole catalog at `target`.
 pub async fn fetch_catalog(source: &dyn Source, target: SnapshotId) -> Result<Catalog, Refusal> {
-    let Update { checkpoint, manifests } = fetch(source, None, target, &Progress::default()).await?;
+    let Update { checkpoint, manifests, .. } = fetch::<Catalog>(source, None, target, &Progress::default()).await?;
     offload(move || {
-        let mut catalog = Catalog::new(checkpoint.expect("who has nothing gets a checkpoint"));
+        let mut catalog = checkpoint.expect("who has nothing gets a checkpoint");
         manifests.iter().try_for_each(|manifest| catalog.apply(manifest))?;
         Ok(catalog)
     })
     .await
 }
 
-pub async fn fetch_checkpoint(
+/// The plain bytes of some sections of a checkpoint, whose contents the caller may have already.
+pub async fn fetch_sections(
     source: &dyn Source,
     id: CheckpointId,
+    contents: Option<Contents>,
+    sections: &[Section],
     progress: &Progress,
-) -> Result<Checkpoint, Refusal> {
+) -> Result<Vec<Bytes>, Refusal> {
     let blob = |digest| source.blob(GetBlob { checkpoint: id.number, digest });
-    let parts = Checkpoint::parts(&blob(id.index).await?);
-    let _under_way = progress.begin(parts.len());
-    let mut bytes = Vec::with_capacity(parts.len().min(256) * Blob::MAX_BYTES);
-    let mut blobs = futures::stream::iter(parts).map(blob).buffered(BLOBS_AT_ONCE);
-    while let Some(plain) = blobs.try_next().await? {
-        bytes.extend_from_slice(&plain);
-        progress.done.fetch_add(1, Relaxed);
+    let contents = match contents {
+        Some(contents) => contents,
+        None => Contents::parse(&blob(id.contents).await?)?,
+    };
+    let digests: Vec<_> = sections.iter().flat_map(|&section| contents.blobs(section)).copied().collect();
+    let _under_way = progress.begin(digests.len());
+    let (mut blobs, mut fetched) = (futures::stream::iter(digests).map(blob).buffered(BLOBS_AT_ONCE), Vec::new());
+    for count in sections.iter().map(|&section| contents.blobs(section).len()) {
+        let mut bytes = Vec::with_capacity(count.min(256) * Blob::MAX_BYTES);
+        for _ in 0..count {
+            bytes.extend_from_slice(&blobs.next().await.expect("each blob was asked for")?);
+            progress.done.fetch_add(1, Relaxed);
+        }
+        fetched.push(bytes.into());
     }
-    Ok(Checkpoint::parse(bytes.into())?)
+    Ok(fetched)
 }
 
 /// Lengthens a chain, newest first, until it ends just above `above`.
@@ -147,24 +172,29 @@ mod tests {
 
     use super::*;
 
-    /// Has an index that lists one blob, but not that blob.
-    struct IndexOnly;
+    /// Has contents that list one blob, but not that blob.
+    struct ContentsOnly;
 
     #[async_trait::async_trait]
-    impl Source for IndexOnly {
+    impl Source for ContentsOnly {
         async fn manifests(&self, _: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
             Err(Refusal::Missing)
         }
 
         async fn blob(&self, wanted: GetBlob) -> Result<Vec<u8>, Refusal> {
-            if wanted.digest == Digest::default() { Ok(vec![1; 32]) } else { Err(Refusal::Missing) }
+            if wanted.digest == Digest::default() {
+                Ok([&[1][..], &[1; 32], &[0; 3]].concat())
+            } else {
+                Err(Refusal::Missing)
+            }
         }
     }
 
     #[tokio::test]
     async fn a_download_that_failed_is_no_longer_shown_as_under_way() {
         let progress = Progress::default();
-        assert!(fetch_checkpoint(&IndexOnly, CheckpointId::default(), &progress).await.is_err());
+        let download = fetch_sections(&ContentsOnly, CheckpointId::default(), None, &Section::ALL, &progress);
+        assert_eq!(download.await, Err(Refusal::Missing));
         assert_eq!(progress.get(), None);
     }
 }

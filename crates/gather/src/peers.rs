@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use lanternfold_catalog::{Blob, Manifest};
-use lanternfold_protocol::messages::{Call, GetBlob, GetManifests};
+use lanternfold_catalog::{Blob, Contents, Manifest, SnapshotId};
+use lanternfold_protocol::messages::{Call, GetBlob, GetManifests, GetOutline, Outline};
 use lanternfold_protocol::{Peer, Refusal, offload};
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -115,6 +115,17 @@ impl Source for Peers {
 
     async fn blob(&self, wanted: GetBlob) -> Result<Vec<u8>, Refusal> {
         Ok(self.fetch_blob(wanted).await?.1)
+    }
+
+    async fn outline(&self, newest: SnapshotId) -> Result<(Arc<Manifest>, Option<Contents>), Refusal> {
+        self.any(false, async |peer: Arc<Peer>| {
+            let Outline { manifest, contents } = call_in_time(&peer, GetOutline(newest)).await?;
+            let manifest = Manifest::parse_as(newest, manifest)?;
+            let plain =
+                contents.and_then(|compressed| Blob { digest: manifest.checkpoint.contents, compressed }.open().ok());
+            Ok((Arc::new(manifest), plain.and_then(|plain| Contents::parse(&plain).ok())))
+        })
+        .await
     }
 }
 

@@ -1,9 +1,10 @@
 //! Listing and searching, which happen on this device: the servers see only that the catalog was brought up to date.
 
 use std::io::{BufWriter, Write};
+use std::sync::Arc;
 
 use anyhow::Result;
-use lanternfold_client::{Catalog, Document, Error};
+use lanternfold_client::{Error, Listed, Listing};
 use lanternfold_search::Index;
 
 use crate::session::{Session, online};
@@ -30,31 +31,31 @@ pub struct Search {
 
 impl Ls {
     pub fn run(self, session: &Session) -> Result<()> {
-        let is_listed = |document: &Document| !self.long || document.parts > 1;
+        let is_shown = |listed: &Listed| !self.long || listed.parts > 1;
         print(
             catalog(session)?
-                .documents(&self.prefix.unwrap_or_default())
-                .filter(is_listed)
-                .map(|document| document.name),
+                .starting_with(&self.prefix.unwrap_or_default())
+                .filter(is_shown)
+                .map(|listed| listed.name),
         )
     }
 }
 
 impl Search {
     pub fn run(self, session: &Session) -> Result<()> {
-        let index = Index::new(catalog(session)?.documents("").map(|document| document.name));
+        let index = Index::new(catalog(session)?.iter().map(|listed| listed.name));
         print(index.search(&self.words.join(" "), self.limit).hits.iter().map(|hit| hit.name))
     }
 }
 
 /// The newest catalog, or when the library cannot be reached the one that this device has.
-fn catalog(session: &Session) -> Result<Catalog> {
+fn catalog(session: &Session) -> Result<Arc<Listing>> {
     let client = session.reader(false)?;
-    let refreshed = online(with_catalog_bar(&client, client.refresh()))?;
+    let refreshed = online(with_catalog_bar(&client, client.refresh_listing()))?;
     online(client.tidy())?;
     // How long a search takes would tell of its words.
     client.disconnect();
-    match (refreshed, client.catalog()) {
+    match (refreshed, client.listing()) {
         (Err(error @ Error::Refused(_)), Some(catalog)) => {
             eprintln!("lanternfold: {error}; showing this device's catalog, of snapshot {}", catalog.snapshot());
             Ok(catalog)

@@ -11,12 +11,13 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::StreamExt;
 use indicatif::ProgressBar;
-use lanternfold_catalog::{Catalog, Document, MAX_PARTS, Name, NameKey, unpack};
+use lanternfold_catalog::{Catalog, Listed, Listing, MAX_PARTS, Name, NameKey, unpack};
 use lanternfold_client::{Client, Error};
 use lanternfold_disk::create_private_folder;
 use lanternfold_gather::read_stripe;
 use lanternfold_scheme::{Scheme, Slot};
 use lanternfold_trust::{Digest, Role};
+use serde_json::json;
 
 use crate::exit::{Code, Failure};
 use crate::get::below;
@@ -48,7 +49,7 @@ struct Saved {
 
 /// One part of a document that is yet to be saved.
 struct Part<'a> {
-    document: Document<'a>,
+    document: Listed<'a>,
     number: usize,
     key: NameKey,
     seat: usize,
@@ -68,8 +69,9 @@ impl Export {
         create_private_folder(&self.dir).with_context(|| format!("cannot create {shown}"))?;
 
         let mut copy = Copy { dir: &self.dir, saved: BTreeMap::new() };
-        let snapshot = online(copy.fill(&session.reader(true)?))??;
-        copy.write_index(snapshot).with_context(|| format!("cannot write the index in {shown}"))?;
+        let catalog = online(copy.fill(&session.reader(true)?))??;
+        let snapshot = catalog.snapshot();
+        copy.write_index(catalog.listing()).with_context(|| format!("cannot write the index in {shown}"))?;
         println!("Exported and verified snapshot {snapshot}: {} documents, in {shown}.", copy.files().count());
         match copy.files().filter(|(.., file)| file.starts_with("other")).count() {
             0 => {}
@@ -84,16 +86,15 @@ impl Export {
 }
 
 impl Copy<'_> {
-    /// Makes the copy equal to one snapshot, and returns its number. Servers soon drop the stripes that writes replace,
+    /// Makes the copy equal to one snapshot, and returns its catalog. Servers soon drop the stripes that writes replace,
     /// so if any could not be read, it moves on to the newest snapshot and fetches what that changed.
-    async fn fill(&mut self, client: &Client) -> Result<u64> {
+    async fn fill(&mut self, client: &Client) -> Result<Catalog> {
         let mut fruitless = 0;
         loop {
-            with_catalog_bar(client, client.refresh()).await?;
-            let catalog = client.catalog().expect("the catalog was just refreshed");
+            let catalog = with_catalog_bar(client, client.fetch_catalog()).await?;
             self.drop_outdated(client, &catalog)?;
             let before = self.saved.len();
-            let Some(failure) = self.fetch_missing(client, &catalog).await? else { return Ok(catalog.snapshot()) };
+            let Some(failure) = self.fetch_missing(client, &catalog).await? else { return Ok(catalog) };
             fruitless = if self.saved.len() > before { 0 } else { fruitless + 1 };
             if fruitless == FRUITLESS_ROUNDS {
                 let seats = client.scheme().seats;
@@ -115,7 +116,7 @@ impl Copy<'_> {
     async fn fetch_missing(&mut self, client: &Client, catalog: &Catalog) -> Result<Option<Error>> {
         let (fleet, scheme) = (client.fleet(), client.scheme());
         let mut by_stripe: BTreeMap<usize, Vec<Part>> = BTreeMap::new();
-        for document in catalog.documents("").filter(|document| !self.saved.contains_key(document.name)) {
+        for document in catalog.listing().iter().filter(|document| !self.saved.contains_key(document.name)) {
             for (number, (name, slot)) in parts_of(catalog, document.name).enumerate() {
                 let (stripe, seat) = scheme.stripe_and_seat(slot);
                 by_stripe.entry(stripe).or_default().push(Part { document, number, key: name.key(), seat });
@@ -133,7 +134,7 @@ impl Copy<'_> {
         while let Some(outcome) = stripes.next().await {
             progress.inc(1);
             let Ok((parts, seats)) = outcome.map_err(|refusal| failure = Some(refusal.into())) else { continue };
-            for Part { document: Document { name, entry, parts }, number, key, seat } in parts {
+            for Part { document: Listed { name, is_text, parts, .. }, number, key, seat } in parts {
                 let Some(seated) = seats[seat].as_ref().filter(|seated| seated.name == key) else {
                     return Err(Error::Verification(format!("{name:?} is not where the catalog has it")).into());
                 };
@@ -141,7 +142,7 @@ impl Copy<'_> {
                 if gathered[name].len() == parts {
                     let slots: Vec<_> = gathered.remove(name).into_iter().flat_map(BTreeMap::into_values).collect();
                     // Putting documents/ into a library makes the texts anew, and ties them to their PDFs again.
-                    let folder = if entry.is_text { "texts" } else { "documents" };
+                    let folder = if is_text { "texts" } else { "documents" };
                     let file = match unpack(scheme.slot_bytes, &slots) {
                         Ok(bytes) => Some((bytes.len(), save(self.dir, folder, name, &bytes)?)),
                         Err(_) => None,
@@ -161,10 +162,13 @@ impl Copy<'_> {
     }
 
     /// Written once everything else is durable, so a folder with an index is a whole export.
-    fn write_index(&self, snapshot: u64) -> std::io::Result<()> {
+    fn write_index(&self, listing: &Listing) -> std::io::Result<()> {
         rustix::fs::syncfs(File::open(self.dir)?)?;
         let line = |(name, bytes, file)| {
-            format!("{}\n", serde_json::json!({"name": name, "file": file, "bytes": bytes, "snapshot": snapshot}))
+            let mut line = json!(listing.get(name).map(|listed| listed.details.fields()).unwrap_or_default());
+            (line["name"], line["file"], line["bytes"]) = (json!(name), json!(file), json!(bytes));
+            line["snapshot"] = listing.snapshot().into();
+            format!("{line}\n")
         };
         lanternfold_disk::replace(&self.dir.join("index.jsonl"), self.files().map(line).collect::<String>().as_bytes())
     }

@@ -125,7 +125,7 @@ impl Upload {
             .and_then(|file| file.take((MAX_PARTS * slot_bytes) as u64 + 1).read_to_end(&mut document));
         read.map_err(Failure::bad_input).context("cannot read it")?;
         let document = Bytes::from(document);
-        client.put_with_text(self.name.clone(), document.clone(), pdfs.text(document)).await?;
+        client.put_with(self.name.clone(), document.clone(), Default::default(), pdfs.text(document)).await?;
         Ok(())
     }
 }

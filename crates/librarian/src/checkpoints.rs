@@ -11,12 +11,17 @@ use lanternfold_catalog::{CheckpointId, Manifest};
 use lanternfold_protocol::messages::Compact;
 use lanternfold_protocol::{Fleet, offload};
 use tokio::task::JoinHandle;
+use tokio::time::Instant;
 
 use crate::delivery::{call, to_every_cell};
 use crate::seating::Seating;
 
-/// A checkpoint is due when this share of the names has changed, so a newcomer's log stays small beside it.
-const DUE_AT_ONE_IN: usize = 32;
+/// A checkpoint is due when the log since the last has this many bytes for each document. The index has over 9, so a
+/// newcomer's log stays small beside it, and the three logs before that one, which servers keep, are together smaller.
+const LOG_BYTES_PER_DOCUMENT: usize = 2;
+/// In a bulk import one would always be due. This bounds the share of the servers' time that goes into them, and lets a
+/// slow newcomer finish before its checkpoint is removed.
+const PAUSE_PER_DOCUMENT: Duration = Duration::from_micros(100);
 const FEWEST_CHANGES: usize = 128;
 const BUILD_LIMIT: Duration = Duration::from_secs(60);
 
@@ -24,6 +29,8 @@ const BUILD_LIMIT: Duration = Duration::from_secs(60);
 pub struct Checkpoints {
     /// Since the latest checkpoint that a manifest named.
     changes: usize,
+    log_bytes: usize,
+    last_begun: Option<Instant>,
     named: CheckpointId,
     building: Option<JoinHandle<CheckpointId>>,
     built: Option<CheckpointId>,
@@ -32,23 +39,27 @@ pub struct Checkpoints {
 impl Checkpoints {
     pub fn note(&mut self, manifest: &Manifest) {
         if manifest.checkpoint != self.named {
-            (self.named, self.changes, self.built) = (manifest.checkpoint, 0, None);
+            (self.named, self.changes, self.log_bytes, self.built) = (manifest.checkpoint, 0, 0, None);
             self.building.take().iter().for_each(JoinHandle::abort);
         }
         self.changes += manifest.names.len().max(1);
+        self.log_bytes += manifest.bytes().len();
     }
 
     /// Begins a checkpoint of the present snapshot, if one is due.
     pub fn begin_if_due(&mut self, fleet: Arc<Fleet>, seating: &Seating) {
-        if self.building.is_some()
-            || self.built.is_some()
-            || self.changes < FEWEST_CHANGES.max(seating.documents() / DUE_AT_ONE_IN)
-        {
+        if self.building.is_some() || self.built.is_some() || self.changes < FEWEST_CHANGES {
             return;
         }
+        let documents = seating.documents();
+        let is_rested = self.last_begun.is_none_or(|begun| begun.elapsed() >= PAUSE_PER_DOCUMENT * documents as u32);
+        if self.log_bytes < LOG_BYTES_PER_DOCUMENT * documents || !is_rested {
+            return;
+        }
+        self.last_begun = Some(Instant::now());
         let catalog = seating.catalog.clone();
         self.building = Some(tokio::spawn(async move {
-            let (snapshot, (checkpoint, _)) = (catalog.id(), offload(move || catalog.to_checkpoint().to_blobs()).await);
+            let (snapshot, checkpoint) = (catalog.id(), offload(move || catalog.to_checkpoint().id()).await);
             let compact = |peer, _, _| call(peer, Compact { snapshot, checkpoint }, BUILD_LIMIT);
             if let Err(refusal) = to_every_cell(&fleet, BUILD_LIMIT, compact).await {
                 tracing::warn!(%refusal, "the servers could not build a checkpoint");

@@ -168,7 +168,7 @@ impl Committer {
             };
             if let Some(checkpoint) = update.checkpoint {
                 let scheme = fleet.roster.scheme;
-                let seating = offload(move || Seating::new(scheme, Catalog::new(checkpoint))).await;
+                let seating = offload(move || Seating::new(scheme, checkpoint)).await;
                 self.current = Some(Current { seating, manifest: update.manifests[0].clone() });
             }
             update.manifests.into_iter().try_for_each(|manifest| self.apply(manifest))?;
@@ -189,7 +189,7 @@ impl Committer {
         self.checkpoints.note(&manifest);
         if manifest.checkpoint != current.manifest.checkpoint {
             // Otherwise the names changed since the start would pile up beside the first checkpoint.
-            current.seating.catalog = Catalog::new(current.seating.catalog.to_checkpoint());
+            current.seating.catalog.compact();
         }
         (current.manifest, self.published) = (manifest, None);
         Ok(())
@@ -257,6 +257,7 @@ impl Committer {
             earlier_checkpoints: checkpoint
                 .map_or(parent.earlier_checkpoints, |_| [parent.checkpoint.number, first, second]),
             stripe_count,
+            details: plan.details(),
             vacated: plan.vacated(),
             names: plan.names.into_iter().collect(),
             stripes: encoded.iter().map(|stripe| (stripe.number, stripe.stripe.clone())).collect(),

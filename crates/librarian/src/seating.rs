@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternfold_catalog::{Catalog, Entry, Fork, MAX_PARTS, Manifest, Name, Packed, Seated, Upload};
+use lanternfold_catalog::{Catalog, Details, Entry, Fork, MAX_PARTS, Manifest, Name, Packed, Part, Seated, Upload};
 use lanternfold_scheme::{Scheme, Slot};
 
 /// A catalog that can also be asked who is in a slot.
@@ -25,6 +25,8 @@ pub struct Plan<'a> {
     pub names: BTreeMap<Name, Option<Entry>>,
     /// The names that it puts, by their keys in the index.
     keys: BTreeMap<u64, Name>,
+    /// The details of the documents that it puts.
+    described: BTreeMap<Name, Details>,
 }
 
 /// What a put seats: each part under its name in the catalog, hashed.
@@ -32,6 +34,7 @@ pub struct Plan<'a> {
 pub struct Put {
     parts: Vec<Occupant>,
     text: Option<Occupant>,
+    details: Details,
 }
 
 #[derive(Default)]
@@ -61,7 +64,7 @@ impl Put {
             packed.slots().enumerate().map(occupant).collect()
         };
         let text = name.of_text().zip(upload.text.as_ref()).and_then(|(name, text)| occupants(&name, text, true).pop());
-        Self { parts: occupants(name, &upload.document, false), text }
+        Self { parts: occupants(name, &upload.document, false), text, details: upload.details.clone() }
     }
 }
 
@@ -97,7 +100,13 @@ impl Seating {
     }
 
     pub fn plan(&self) -> Plan<'_> {
-        Plan { seating: self, rows: BTreeMap::new(), names: BTreeMap::new(), keys: BTreeMap::new() }
+        Plan {
+            seating: self,
+            rows: BTreeMap::new(),
+            names: BTreeMap::new(),
+            keys: BTreeMap::new(),
+            described: BTreeMap::new(),
+        }
     }
 
     fn row(&self, stripe: usize) -> Row {
@@ -128,7 +137,8 @@ impl Plan<'_> {
         if let Some(text) = name.of_text().filter(|text| self.entry(text).is_some_and(|entry| entry.is_text)) {
             self.remove(&text);
         }
-        if let Some(Put { parts, text }) = new {
+        if let Some(Put { parts, text, details }) = new {
+            self.described.insert(name.clone(), details);
             // A text never takes the place of a document that somebody uploaded under its name.
             let text = text.filter(|text| self.entry(&text.name).is_none());
             for occupant in parts.into_iter().chain(text) {
@@ -158,11 +168,22 @@ impl Plan<'_> {
 
     /// Frees the seat of one entry. Returns whether there was one.
     fn remove(&mut self, name: &Name) -> bool {
+        self.described.remove(name);
         let Some(entry) = self.entry(name) else { return false };
         let (stripe, seat) = self.seating.scheme.stripe_and_seat(entry.slot);
         self.row(stripe).seats.remove(&seat);
         self.names.insert(name.clone(), None);
         true
+    }
+
+    /// The details of each name that the plan changes. A document that only moves keeps its own.
+    pub fn details(&self) -> Vec<Details> {
+        let of = |(name, entry): (&Name, &Option<Entry>)| {
+            let has_moved = entry.is_some() && !self.keys.contains_key(&name.key().short());
+            let old = self.seating.catalog.listing().get(name.as_str()).filter(|_| has_moved);
+            self.described.get(name).cloned().or(old.map(|listed| listed.details.owned())).unwrap_or_default()
+        };
+        self.names.iter().map(of).collect()
     }
 
     /// Where the names that the plan changes lay before it.

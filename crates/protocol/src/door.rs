@@ -152,7 +152,7 @@ impl Guest {
             }
             Request::OfferRoster(OfferRoster(roster)) => OfferRoster::reply(membership.offer(roster)),
             // These few bytes bring up to a megabyte, which stays here for as long as the caller does not read it.
-            request @ (Request::GetBlob(_) | Request::GetManifests(_)) => {
+            request @ (Request::GetBlob(_) | Request::GetManifests(_) | Request::GetOutline(_)) => {
                 let reservation = self.reserve(GetManifests::PAGE_BYTES)?;
                 let reply = self.door.service.clone().handle(request).await?;
                 Ok(Bytes::from_owner(Reserved { reply, _reservation: reservation }))
@@ -185,7 +185,7 @@ impl Guest {
 fn cost(request: &Request) -> f64 {
     match request {
         Request::Ask(_) | Request::Retrieve(_) | Request::OfferRoster(_) => 1.0,
-        Request::GetBlob(_) | Request::GetManifests(_) | Request::GetRoster(_) => 0.05,
+        Request::GetBlob(_) | Request::GetManifests(_) | Request::GetOutline(_) | Request::GetRoster(_) => 0.05,
         _ => 0.01,
     }
 }

@@ -72,6 +72,7 @@ requests! {
     AwaitPiece -> Piece, from Server,
     GetSums -> Sums, from Reader | Writer | Admin | Relay,
     GetSurvey -> Survey, from Reader | Writer | Admin,
+    GetOutline -> Outline, from _,
 }
 
 /// To any node.
@@ -156,6 +157,18 @@ impl FromIterator<Bytes> for Page {
 pub struct GetBlob {
     pub checkpoint: u64,
     pub digest: Digest,
+}
+
+/// To a server or relay: where a newcomer to this snapshot starts. It saves the round trip that [`GetManifests`] and then
+/// [`GetBlob`] would take.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetOutline(pub SnapshotId);
+
+#[derive(Serialize, Deserialize)]
+pub struct Outline {
+    pub manifest: Bytes,
+    /// The blob of the contents of the checkpoint that the manifest names, if the node has it.
+    pub contents: Option<Bytes>,
 }
 
 /// To a server: its head, signed together with a challenge so that the reply cannot be replayed.

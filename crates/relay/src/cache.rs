@@ -1,16 +1,16 @@
 //! History for readers. They all want the same, so the servers are asked for it about once, and not told by whom.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use lanternfold_catalog::{Manifest, SnapshotId};
 use lanternfold_gather::history::{Peers, Source, page};
-use lanternfold_protocol::messages::{GetBlob, GetManifests};
+use lanternfold_protocol::messages::{GetBlob, GetManifests, Outline};
 use lanternfold_protocol::{Recent, Refusal};
 use lanternfold_trust::Digest;
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Relay;
 
@@ -18,6 +18,8 @@ const MANIFEST_BYTES: usize = 64 << 20;
 const BLOB_BYTES: usize = 256 << 20;
 /// Short, so that the reader still has time for another relay.
 const MANIFEST_LIMIT: Duration = Duration::from_millis(2500);
+/// An outline can do without them, at the cost of a round trip.
+const CONTENTS_LIMIT: Duration = Duration::from_millis(500);
 
 /// Everything in it was checked against the hash that it is kept under, so it is never stale.
 pub struct Cache {
@@ -32,21 +34,38 @@ impl Default for Cache {
 }
 
 impl Relay {
+    /// As full a page as can be had in time. What is cached may end early, which would cost the reader a round trip.
     pub(crate) async fn manifests(&self, wanted: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
-        let cached = {
-            let manifests = self.cache.manifests.lock();
-            page(&wanted, |id| manifests.get(&id))
-        };
-        if cached.is_ok() {
-            return cached;
+        let (peers, deadline) = (OnceLock::new(), Instant::now() + MANIFEST_LIMIT);
+        loop {
+            let cached = {
+                let manifests = self.cache.manifests.lock();
+                page(&wanted, |id| manifests.get(&id)).unwrap_or_default()
+            };
+            let newest = cached.last().map_or(wanted.newest, |oldest| oldest.parent_id());
+            let bytes: usize = cached.iter().map(|manifest| manifest.bytes().len()).sum();
+            if !cached.is_empty() && (newest.number <= wanted.above || bytes >= GetManifests::PAGE_BYTES) {
+                return Ok(cached);
+            }
+            let rest = peers.get_or_init(|| self.peers(newest.manifest)).manifests(GetManifests { newest, ..wanted });
+            match timeout_at(deadline, rest).await.unwrap_or(Err(Refusal::Behind)) {
+                Ok(rest) => {
+                    let mut manifests = self.cache.manifests.lock();
+                    for manifest in rest.iter().rev() {
+                        manifests.insert(manifest.id(), manifest.clone(), 3 * manifest.bytes().len());
+                    }
+                }
+                Err(refusal) => return if cached.is_empty() { Err(refusal) } else { Ok(cached) },
+            }
         }
-        let peers = self.peers(wanted.newest.manifest);
-        let page = timeout(MANIFEST_LIMIT, peers.manifests(wanted)).await.unwrap_or(Err(Refusal::Behind))?;
-        let mut manifests = self.cache.manifests.lock();
-        for manifest in page.iter().rev() {
-            manifests.insert(manifest.id(), manifest.clone(), 3 * manifest.bytes().len());
-        }
-        Ok(page)
+    }
+
+    pub(crate) async fn outline(&self, newest: SnapshotId) -> Result<Outline, Refusal> {
+        let manifest = self.manifests(GetManifests { newest, above: newest.number.saturating_sub(1) }).await?.remove(0);
+        let contents =
+            self.blob(GetBlob { checkpoint: manifest.checkpoint.number, digest: manifest.checkpoint.contents });
+        let contents = timeout(CONTENTS_LIMIT, contents).await.ok().and_then(Result::ok);
+        Ok(Outline { manifest: manifest.bytes().clone(), contents })
     }
 
     pub(crate) async fn blob(&self, wanted: GetBlob) -> Result<Bytes, Refusal> {

@@ -76,6 +76,7 @@ impl Relay {
             Request::GetManifests(wanted) => GetManifests::reply(
                 self.manifests(wanted).await.map(|page| page.iter().map(|m| m.bytes().clone()).collect()),
             ),
+            Request::GetOutline(GetOutline(newest)) => GetOutline::reply(self.outline(newest).await),
             Request::GetBlob(wanted) => GetBlob::reply(self.blob(wanted).await),
             other => Err(Refusal::Invalid(format!("a relay does not take {}", other.name()))),
         }

@@ -109,12 +109,7 @@ impl Desk {
     /// network may cut one short.
     pub fn get_all(self: &Arc<Self>, names: Vec<Name>) -> JoinHandle<Vec<Result<Retrieved, Error>>> {
         let desk = self.clone();
-        tokio::spawn(async move {
-            let retrieved = desk.library.get_all(&names).await;
-            // Their pins may have moved the catalog on.
-            tokio::spawn(async move { desk.restock().await });
-            retrieved
-        })
+        tokio::spawn(async move { desk.library.get_all(&names).await })
     }
 
     pub async fn put(
@@ -127,7 +122,7 @@ impl Desk {
         self.library.limits().admit(bytes.len() as u64).map_err(|unfit| Problem::new(Kind::TooLarge, unfit))?;
         if !may_replace {
             self.library.refresh().await?;
-            if self.library.catalog().is_some_and(|catalog| catalog.get(&name).is_some()) {
+            if self.library.listing().is_some_and(|listing| listing.get(name.as_str()).is_some()) {
                 return Err(Problem::new(Kind::Exists, "The library already holds a document of this name."));
             }
         }

@@ -1,10 +1,11 @@
 //! All that the reading room asks of a library: a [`Client`], or in tests something that records each call.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use lanternfold_client::{Catalog, Client, Error, LibraryStatus, Limits, Name, Receipt, Retrieved};
+use lanternfold_client::{Client, Error, LibraryStatus, Limits, Listing, Name, Receipt, Retrieved};
 use serde::Serialize;
 
 use crate::pdf::Sandbox;
@@ -12,8 +13,7 @@ use crate::pdf::Sandbox;
 /// Only `refresh`, `status`, `get_all`, `put` and `delete` use the network. [`Client`] describes them.
 #[async_trait]
 pub trait Library: Send + Sync + 'static {
-    fn snapshot(&self) -> Option<u64>;
-    fn catalog(&self) -> Option<Catalog>;
+    fn listing(&self) -> Option<Arc<Listing>>;
     fn progress(&self) -> Option<(u64, u64)>;
     fn can_write(&self) -> bool;
     fn limits(&self) -> Limits;
@@ -41,12 +41,8 @@ pub struct Status {
 
 #[async_trait]
 impl Library for Client {
-    fn snapshot(&self) -> Option<u64> {
-        self.snapshot()
-    }
-
-    fn catalog(&self) -> Option<Catalog> {
-        self.catalog()
+    fn listing(&self) -> Option<Arc<Listing>> {
+        self.listing()
     }
 
     fn progress(&self) -> Option<(u64, u64)> {
@@ -66,7 +62,9 @@ impl Library for Client {
     }
 
     async fn refresh(&self) -> Result<u64, Error> {
-        self.refresh().await
+        // The index first, so that a document can be opened by its name while the larger listing is on its way.
+        self.refresh().await?;
+        self.refresh_listing().await
     }
 
     async fn tidy(&self) {
@@ -90,7 +88,7 @@ impl Library for Client {
     }
 
     async fn put(&self, name: Name, bytes: Bytes, pdfs: &Sandbox) -> Result<Receipt, Error> {
-        self.put_with_text(name, bytes.clone(), pdfs.text(bytes)).await
+        self.put_with(name, bytes.clone(), Default::default(), pdfs.text(bytes)).await
     }
 
     async fn delete(&self, name: Name) -> Result<Receipt, Error> {

@@ -1,6 +1,6 @@
 //! A searchable copy of the catalog. It holds no handle to the library, so typing can send nothing.
 
-use lanternfold_client::{Document, Name};
+use lanternfold_client::{Listed as Document, Name};
 use lanternfold_search::Index;
 use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
@@ -59,19 +59,15 @@ impl Shelf {
     /// Follows the library's local catalog, if that has moved on. Blocks.
     pub fn restock(&self, library: &dyn Library) {
         let Contents { index, sizes } = &mut *self.contents.write();
-        if library.snapshot() <= self.stock().map(|stock| stock.snapshot) {
-            return;
-        }
-        let Some(catalog) = library.catalog() else { return };
+        let stocked = self.stock().map(|stock| stock.snapshot);
+        let Some(listing) = library.listing().filter(|listing| Some(listing.snapshot()) > stocked) else { return };
         sizes.clear();
-        let size = |&Document { name, entry, parts }: &Document| {
-            let has_text =
-                parts > 1 && text_name(name).and_then(|text| catalog.get(&text)).is_some_and(|text| text.is_text);
-            Size { bytes: entry.length, slots: parts as u8, has_text }
+        let size = |&Document { name, bytes, parts, .. }: &Document| {
+            let text = || listing.get(text_name(name)?.as_str());
+            Size { bytes, slots: parts as u8, has_text: parts > 1 && text().is_some_and(|text| text.is_text) }
         };
-        index
-            .update(catalog.documents("").inspect(|document| sizes.push(size(document))).map(|document| document.name));
-        *self.stock.lock() = Some(Stock { snapshot: catalog.snapshot(), documents: sizes.len() });
+        index.update(listing.iter().inspect(|listed| sizes.push(size(listed))).map(|listed| listed.name));
+        *self.stock.lock() = Some(Stock { snapshot: listing.snapshot(), documents: sizes.len() });
     }
 
     /// `None` until there is a catalog. Blocks.

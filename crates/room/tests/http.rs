@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use lanternfold_client::{Catalog, Entry, Error, LibraryStatus, Limits, Name, Receipt, Retrieved};
+use lanternfold_client::{Catalog, Details, Entry, Error, LibraryStatus, Limits, Listing, Name, Receipt, Retrieved};
 use lanternfold_room::pdf::Sandbox;
 use lanternfold_room::{Library, Room, Settings, Status};
 use lanternfold_scheme::Slot;
@@ -33,14 +33,14 @@ impl Recorder {
 
 #[async_trait]
 impl Library for Recorder {
-    fn snapshot(&self) -> Option<u64> {
-        self.has_catalog.then_some(0)
-    }
-    fn catalog(&self) -> Option<Catalog> {
-        let entry = |(name, bytes): (_, &[u8])| {
-            (Name::new(name).unwrap(), Entry { slot: Slot(0), length: bytes.len() as u32, is_text: false })
+    fn listing(&self) -> Option<Arc<Listing>> {
+        let document = |(name, bytes): (_, &[u8])| {
+            (
+                Name::new(name).unwrap(),
+                (Entry { slot: Slot(0), length: bytes.len() as u32, is_text: false }, Details::default()),
+            )
         };
-        self.has_catalog.then(|| Catalog::new(Catalog::founding(CATALOG.map(entry).into(), Vec::new())))
+        self.has_catalog.then(|| Catalog::founding(CATALOG.map(document).into(), Vec::new()).listing().clone().into())
     }
     fn progress(&self) -> Option<(u64, u64)> {
         (!self.has_catalog).then_some((1, 4))

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use lanternfold_catalog::{Head, Label, Manifest, Piece, SnapshotId, Stripe};
+use lanternfold_catalog::{Head, Label, Manifest, Part, Piece, SnapshotId, Stripe, Summary};
 use lanternfold_gather::history::Update;
 use lanternfold_protocol::Refusal;
 use lanternfold_scan::{Resident, Scannable, View};
@@ -138,7 +138,7 @@ impl Ledger {
         holding
     }
 
-    pub fn apply(&mut self, update: &Update) {
+    pub fn apply(&mut self, update: &Update<Summary>) {
         (self.stuck_since, self.forked) = (None, false);
         let mut view = self.snapshots.back().map(|snapshot| View::clone(&snapshot.view)).unwrap_or_default();
         if let Some(checkpoint) = &update.checkpoint {

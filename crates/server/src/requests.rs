@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternfold_catalog::{Head, Manifest, Piece};
+use lanternfold_catalog::{Head, Manifest, Piece, SnapshotId};
 use lanternfold_gather::history;
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::{Refusal, Service, offload};
@@ -34,6 +34,7 @@ impl Service for Server {
             Request::GetBlob(GetBlob { checkpoint, digest }) => {
                 GetBlob::reply(self.store.read(File::Blob(checkpoint, digest)).await.ok_or(Refusal::Missing))
             }
+            Request::GetOutline(GetOutline(newest)) => GetOutline::reply(self.own_outline(newest).await),
             Request::GetPiece(wanted) => GetPiece::reply(self.own_piece(wanted).await.ok_or(Refusal::Missing)),
             Request::AwaitPiece(AwaitPiece(root)) => AwaitPiece::reply(self.await_piece(root).await),
             Request::Stage(Stage { manifest, pieces }) => {
@@ -125,6 +126,12 @@ impl Server {
     pub(crate) fn own_manifests(&self, wanted: &GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
         let ledger = self.ledger.lock();
         history::page(wanted, |id| ledger.manifest(id))
+    }
+
+    async fn own_outline(&self, newest: SnapshotId) -> Result<Outline, Refusal> {
+        let manifest = self.ledger.lock().manifest(newest).ok_or(Refusal::Missing)?;
+        let contents = self.store.read(File::Blob(manifest.checkpoint.number, manifest.checkpoint.contents)).await;
+        Ok(Outline { manifest: manifest.bytes().clone(), contents })
     }
 
     /// Peers are served even while the shard is loading, or a library that restarts whole could wait on itself.

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternfold_catalog::CheckpointId;
-use lanternfold_gather::history::{Progress, fetch_checkpoint};
-use lanternfold_protocol::offload;
+use lanternfold_catalog::{CheckpointId, Section};
+use lanternfold_gather::history::{Progress, fetch_sections};
+use lanternfold_protocol::{Refusal, offload};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Server;
@@ -31,8 +31,7 @@ impl Server {
             let next_sweep = Instant::now() + SWEEP_PAUSE;
             while Instant::now() < next_sweep && self.save_some().await {}
             if let Some((checkpoint, previous)) = self.checkpoints()
-                && (held == Some(checkpoint)
-                    || fetch_checkpoint(&self.history(), checkpoint, &Progress::default()).await.is_ok())
+                && (held == Some(checkpoint) || self.hold_checkpoint(checkpoint).await.is_ok())
             {
                 held = Some(checkpoint);
                 // The one before stays for newcomers who are in the middle of downloading it. Older ones can come back,
@@ -41,6 +40,11 @@ impl Server {
             }
             sleep_until(next_sweep).await;
         }
+    }
+
+    /// Reads all of a checkpoint, which fetches from peers whatever of it is missing or damaged.
+    async fn hold_checkpoint(&self, id: CheckpointId) -> Result<(), Refusal> {
+        fetch_sections(&self.history(), id, None, &Section::ALL, &Progress::default()).await.map(drop)
     }
 
     /// The newest checkpoint, and the number of the one before.
@@ -86,7 +90,7 @@ impl Server {
             }
             self.scrub_head().await;
             if let Some((checkpoint, _)) = self.checkpoints() {
-                _ = fetch_checkpoint(&self.history(), checkpoint, &Progress::default()).await;
+                _ = self.hold_checkpoint(checkpoint).await;
             }
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternfold_catalog::{Blob, Catalog, Checkpoint, MAX_PARTS, Manifest, Seated, unpack};
+use lanternfold_catalog::{Blob, Catalog, Contents, MAX_PARTS, Manifest, Seated, Section, unpack};
 use lanternfold_client::{Name, Options};
 use lanternfold_history::{Digest, Outcome};
 use lanternfold_protocol::messages::State;
@@ -33,9 +33,9 @@ pub async fn heal(load: &Load) {
     }
     let catalog = loop {
         sleep(Duration::from_secs(3)).await;
-        _ = writer.client.refresh().await;
+        let catalog = writer.client.fetch_catalog().await.ok();
         let newest = library.truth.lock().newest().id();
-        let catalog = writer.client.catalog().filter(|catalog| catalog.id() == newest);
+        let catalog = catalog.filter(|catalog| catalog.id() == newest);
         let catalog = catalog.ok_or("a reader cannot get the newest catalog".to_owned());
         match catalog.and_then(|catalog| check_servers(library, &catalog).map(|()| catalog)) {
             Ok(catalog) => break catalog,
@@ -112,7 +112,8 @@ fn check_disk(
         let plain = files.get(&name).and_then(|bytes| Blob { digest, compressed: bytes.clone() }.open().ok());
         plain.ok_or(format!("lacks {name}"))
     };
-    Checkpoint::parts(&open(newest.checkpoint.index)?).into_iter().try_for_each(|part| open(part).map(drop))?;
+    let contents = Contents::parse(&open(newest.checkpoint.contents)?).map_err(|error| error.to_string())?;
+    Section::ALL.iter().flat_map(|&section| contents.blobs(section)).try_for_each(|&blob| open(blob).map(drop))?;
     match lacking.first() {
         Some(file) => Err(format!("lacks {file}")),
         None if head != Some(newest.id()) => Err("lacks the newest head".into()),

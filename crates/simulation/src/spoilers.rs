@@ -33,6 +33,7 @@ async fn drip(honest: Arc<dyn Service>, mut request: Request) -> Reply {
             sleep(Duration::from_millis(if wanted.newest.number - wanted.above < 100 { 15 } else { 900 })).await;
             wanted.above = wanted.newest.number - 1;
         }
+        Request::GetOutline(_) => sleep(Duration::from_millis(450)).await,
         Request::GetBlob(_) => sleep(Duration::from_millis(2900)).await,
         _ => {}
     }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use indicatif::ProgressBar;
 use itertools::Itertools;
 use lanternfold_client::{Client, Error, Name, Options, Profile};
@@ -69,8 +69,7 @@ impl Stage {
         let mut library = runtime.block_on(Library::start_with(plan, program, &progress, make_talkative))?;
 
         let writer = Client::open(&library.writer()?, Options::default())?;
-        runtime.block_on(patiently(|| writer.refresh()))?;
-        let catalog = writer.catalog().context("no catalog came")?;
+        let catalog = runtime.block_on(patiently(|| writer.fetch_catalog()))?;
         let by_slot: BTreeMap<u32, &str> = catalog.iter().map(|(name, entry)| (entry.slot.0, name)).collect();
         let by_slot: Vec<&str> = by_slot.into_values().collect();
         let names = Names {

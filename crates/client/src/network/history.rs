@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use lanternfold_catalog::Manifest;
+use lanternfold_catalog::{Contents, Manifest, SnapshotId};
 use lanternfold_gather::history::{Peers, Source};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::{GetBlob, GetManifests};
@@ -65,6 +65,11 @@ impl Source for History<'_> {
     async fn blob(&self, wanted: GetBlob) -> Result<Vec<u8>, Refusal> {
         let Some(pace) = &self.pace else { return self.peers.blob(wanted).await };
         pace.unless_stalled(self.peers.blob(wanted)).await
+    }
+
+    async fn outline(&self, newest: SnapshotId) -> Result<(Arc<Manifest>, Option<Contents>), Refusal> {
+        let Some(pace) = &self.pace else { return self.peers.outline(newest).await };
+        pace.unless_stalled(self.peers.outline(newest)).await
     }
 }
 

@@ -1,10 +1,12 @@
-//! Keeping the reader's copy of the catalog up to date. Every reader fetches all of it, whatever it reads.
+//! Keeping the reader's copy of a part of the catalog up to date. Every reader fetches all of the part, whatever it reads.
 
+use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternfold_catalog::{Catalog, Fork, Index, SnapshotId};
+use lanternfold_catalog::{Contents, Manifest, ReadersPart, SnapshotId};
 use lanternfold_gather::history::{self, Progress, Source, Update};
+use lanternfold_protocol::messages::{GetBlob, GetManifests};
 use lanternfold_protocol::{Refusal, offload};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -14,9 +16,9 @@ use crate::state::State;
 /// Changes in the stored log, which each start of a process must read, before they are merged into the stored catalog.
 const LONGEST_LOG: usize = 4096;
 
-pub struct Mirror {
+pub struct Mirror<P> {
     /// Replaced whole, and locked only to copy or swap the pointer. Nobody searches under this lock.
-    current: Arc<Mutex<Option<Arc<View>>>>,
+    current: Arc<Mutex<Option<Arc<P>>>>,
     state: Option<Arc<State>>,
     /// Held by whoever fetches for all.
     fetching: tokio::sync::Mutex<()>,
@@ -28,19 +30,19 @@ pub struct Mirror {
     pub progress: Progress,
 }
 
-/// The copy at one moment.
-#[derive(Clone)]
-pub struct View {
-    pub catalog: Catalog,
-    pub index: Arc<Index>,
+/// A source whose blobs stay on the device until the download is whole, so that the next can go on from there.
+struct Resuming<'a, P> {
+    source: &'a dyn Source,
+    state: Option<Arc<State>>,
+    part: PhantomData<P>,
 }
 
-impl Mirror {
+impl<P: ReadersPart> Mirror<P> {
     pub fn new(state: Option<Arc<State>>) -> Self {
-        let (catalog, changes) = state.as_ref().and_then(|state| state.catalog()).unzip();
+        let (part, changes) = state.as_ref().and_then(|state| state.load()).unzip();
         let updating = Arc::new(changes.unwrap_or(0).into());
         Self {
-            current: Arc::new(Mutex::new(catalog.map(View::new).map(Arc::new))),
+            current: Arc::new(Mutex::new(part.map(Arc::new))),
             state,
             fetching: Default::default(),
             updating,
@@ -49,12 +51,13 @@ impl Mirror {
         }
     }
 
-    pub fn view(&self) -> Option<Arc<View>> {
+    /// The copy as it is now. It never changes.
+    pub fn view(&self) -> Option<Arc<P>> {
         self.current.lock().clone()
     }
 
     pub fn id(&self) -> Option<SnapshotId> {
-        self.view().map(|view| view.catalog.id())
+        self.view().map(|part| part.id())
     }
 
     /// Brings the copy up to `target`, unless it is already there or beyond. Others who need the same wait for this
@@ -75,7 +78,8 @@ impl Mirror {
             return Ok(());
         }
         let target = target.max(std::mem::take(&mut self.awaited.lock()));
-        let mut fetch = std::pin::pin!(history::fetch(source, have, target, &self.progress));
+        let source = Resuming { source, state: self.state.clone(), part: PhantomData::<P> };
+        let mut fetch = std::pin::pin!(history::fetch(&source, have, target, &self.progress));
         let update = match timeout(patience, &mut fetch).await {
             Ok(update) => update,
             Err(_) => {
@@ -87,7 +91,7 @@ impl Mirror {
     }
 
     /// Applies as much of `update` as is still new.
-    async fn apply(&self, mut update: Update) -> Result<(), Refusal> {
+    async fn apply(&self, mut update: Update<P>) -> Result<(), Refusal> {
         let mut changes = self.updating.clone().lock_owned().await;
         if let Some(have) = self.id() {
             update.checkpoint.take_if(|checkpoint| checkpoint.id().number <= have.number);
@@ -95,15 +99,18 @@ impl Mirror {
         }
         let (current, state) = (self.current.clone(), self.state.clone());
         offload(move || {
-            let old = current.lock().clone();
-            let view = Arc::new(View::updated(old.as_deref(), &update)?);
-            *current.lock() = Some(view);
+            let (is_anew, old) = (update.checkpoint.is_some(), current.lock().clone());
+            // A copy, since the secret half may be reading the old one.
+            let mut part =
+                update.checkpoint.or_else(|| old.as_deref().cloned()).expect("who has nothing gets a checkpoint");
+            update.manifests.iter().try_for_each(|manifest| part.apply(manifest))?;
+            let _old = current.lock().replace(Arc::new(part));
             let new: usize = update.manifests.iter().map(|manifest| manifest.names.len().max(1)).sum();
-            *changes = if update.checkpoint.is_some() { new } else { *changes + new };
+            *changes = if is_anew { new } else { *changes + new };
             // A catalog that cannot be stored costs the next start a download, and this retrieval nothing.
             if let Some(state) = state {
-                _ = update.checkpoint.as_ref().map(|checkpoint| state.keep_checkpoint(checkpoint));
-                _ = state.keep_manifests(&update.manifests);
+                _ = is_anew.then(|| state.keep_checkpoint::<P>(&update.sections[0]));
+                _ = state.keep_manifests::<P>(&update.manifests);
             }
             Ok(())
         })
@@ -116,32 +123,37 @@ impl Mirror {
         let Some(old) = self.view().filter(|_| *changes > LONGEST_LOG) else { return };
         let (current, state) = (self.current.clone(), self.state.clone());
         offload(move || {
-            let checkpoint = old.catalog.to_checkpoint();
-            _ = state.map(|state| state.keep_checkpoint(&checkpoint));
-            let view = Arc::new(View { catalog: Catalog::new(checkpoint), index: old.index.clone() });
-            *current.lock() = Some(view);
+            _ = state.map(|state| state.keep_checkpoint::<P>(&old.to_bytes()));
+            let compacted = Arc::new(old.compacted());
+            *current.lock() = Some(compacted);
             *changes = 0;
         })
         .await;
     }
 }
 
-impl View {
-    fn new(catalog: Catalog) -> Self {
-        Self { index: Index::of(&catalog).into(), catalog }
+#[async_trait::async_trait]
+impl<P: ReadersPart> Source for Resuming<'_, P> {
+    async fn manifests(&self, wanted: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
+        self.source.manifests(wanted).await
     }
 
-    /// What `old` becomes with `update`. It is copied, since the secret half may be reading it.
-    fn updated(old: Option<&Self>, update: &Update) -> Result<Self, Fork> {
-        let Self { mut catalog, mut index } = match &update.checkpoint {
-            Some(checkpoint) => Self::new(Catalog::new(checkpoint.clone())),
-            None => old.expect("who has nothing gets a checkpoint").clone(),
-        };
-        for manifest in &update.manifests {
-            catalog.apply(manifest)?;
-            Arc::make_mut(&mut index).apply(manifest)?;
+    async fn outline(&self, newest: SnapshotId) -> Result<(Arc<Manifest>, Option<Contents>), Refusal> {
+        self.source.outline(newest).await
+    }
+
+    async fn blob(&self, wanted: GetBlob) -> Result<Vec<u8>, Refusal> {
+        let Some(state) = self.state.clone() else { return self.source.blob(wanted).await };
+        let (reader, name) = (state.clone(), wanted.clone());
+        if let Some(plain) = offload(move || reader.blob::<P>(&name)).await {
+            return Ok(plain);
         }
-        Ok(Self { catalog, index })
+        let plain = self.source.blob(wanted.clone()).await?;
+        offload(move || {
+            _ = state.keep_blob::<P>(&wanted, &plain);
+            Ok(plain)
+        })
+        .await
     }
 }
 
@@ -149,8 +161,7 @@ impl View {
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-    use lanternfold_catalog::{Commit, Manifest};
-    use lanternfold_protocol::messages::{GetBlob, GetManifests};
+    use lanternfold_catalog::{Commit, Index};
     use lanternfold_trust::Digest;
 
     use super::*;
@@ -176,10 +187,9 @@ mod tests {
         }
     }
 
-    fn new_mirror() -> Mirror {
+    fn new_mirror() -> Mirror<Index> {
         let mirror = Mirror::new(None);
-        *mirror.current.lock() =
-            Some(View::new(Catalog::new(Catalog::founding(Default::default(), Vec::new()))).into());
+        *mirror.current.lock() = Some(Arc::default());
         mirror
     }
 
@@ -230,7 +240,13 @@ mod tests {
             let awaited = mirror.awaited.lock();
             drop(turn);
             pause();
-            runtime().block_on(mirror.apply(Update { checkpoint: None, manifests: source.chain.clone() })).unwrap();
+            runtime()
+                .block_on(mirror.apply(Update {
+                    checkpoint: None,
+                    sections: Vec::new(),
+                    manifests: source.chain.clone(),
+                }))
+                .unwrap();
             drop(awaited);
             assert_eq!(advance.join().unwrap(), Ok(()));
         });

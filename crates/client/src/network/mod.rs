@@ -18,9 +18,10 @@ mod second_opinion;
 mod status;
 mod writer;
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, OnceLock};
 
+use lanternfold_catalog::{Index, Listing};
 use lanternfold_gather::Standings;
 use lanternfold_protocol::{Fleet, Membership, Network, Refusal};
 use lanternfold_transport::Traffic;
@@ -37,8 +38,11 @@ use crate::state::State;
 
 /// What the devices of one client have in common.
 pub struct NetworkHalf {
-    pub mirror: Mirror,
     pub traffic: Arc<Traffic>,
+    pub index: Mirror<Index>,
+    /// Read from the device at first use, which a retrieval never makes.
+    listing: OnceLock<Mirror<Listing>>,
+    state: Option<Arc<State>>,
     membership: Arc<Membership>,
     options: Options,
     standings: Standings,
@@ -69,7 +73,9 @@ impl NetworkHalf {
         let keep = move |roster: &_| keeper.as_ref().map_or(Ok(()), |state| state.keep_roster(roster));
         let membership = Membership::new(profile.library, roster.unwrap_or(profile.roster.clone()), network, keep)?;
         Ok(Self {
-            mirror: Mirror::new(state),
+            index: Mirror::new(state.clone()),
+            listing: OnceLock::new(),
+            state,
             standings: Standings::default(),
             relays: Relays::new(options.home),
             informant: AtomicUsize::new(options.home),
@@ -84,6 +90,23 @@ impl NetworkHalf {
 
     pub fn fleet(&self) -> Arc<Fleet> {
         self.membership.fleet()
+    }
+
+    /// The first call blocks while it reads the stored listing.
+    pub fn listing(&self) -> &Mirror<Listing> {
+        self.listing.get_or_init(|| Mirror::new(self.state.clone()))
+    }
+
+    /// Of whichever part is being downloaded.
+    pub fn progress(&self) -> Option<(u64, u64)> {
+        self.index.progress.get().or_else(|| self.listing.get()?.progress.get())
+    }
+
+    pub async fn tidy(&self) {
+        self.index.tidy().await;
+        if let Some(listing) = self.listing.get() {
+            listing.tidy().await;
+        }
     }
 
     fn home_first(&self, mut cells: Vec<usize>) -> Vec<usize> {

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use lanternfold_catalog::{Head, Index};
+use lanternfold_catalog::{Head, ReadersPart};
 use lanternfold_protocol::Refusal;
 use tokio::time::Instant;
 
+use super::mirror::Mirror;
 use super::plan::Stage;
 use super::race::{Attempt, LONGEST_DOWNLOAD, Race, Setback};
 use super::route::Answered;
@@ -17,8 +18,9 @@ use crate::handover::{Order, Received, Sealed, Sealer, SealingKeys};
 
 /// Fetching up to this many commits is part of any retrieval. More is a download, which the deadline waits for.
 const SHORT_CATCH_UP: u64 = 32;
-/// After catching up for longer than this, the pin is old enough to be worth making again.
-const LONG_CATCH_UP: Duration = Duration::from_secs(2);
+/// After catching up for longer than this, the pin is old enough to be worth making again. Servers keep a snapshot
+/// for twice as long.
+const LONG_CATCH_UP: Duration = Duration::from_secs(4);
 
 impl NetworkHalf {
     /// Fetches the replies to whatever queries `sealer` supplies.
@@ -28,9 +30,9 @@ impl NetworkHalf {
         Ok(Received { attempt, replies, at: Instant::now() })
     }
 
-    /// The first two steps alone. Returns the newest snapshot's number.
-    pub async fn refresh(&self, newest: &NewestHead) -> Result<u64, Error> {
-        Race::new(self).run(|attempt| self.refresh_by(attempt, newest)).await
+    /// The first two steps alone, for either part. Returns the newest snapshot's number.
+    pub async fn refresh(&self, mirror: &Mirror<impl ReadersPart>, newest: &NewestHead) -> Result<u64, Error> {
+        Race::new(self).run(|attempt| self.refresh_by(attempt, mirror, newest)).await
     }
 
     async fn attempt(
@@ -42,7 +44,7 @@ impl NetworkHalf {
         let head = self.pin(&attempt, newest).await?;
 
         let pinned_at = Instant::now();
-        let index = self.catch_up(&attempt, head).await?;
+        let index = self.catch_up(&attempt, &self.index, head).await?;
         if pinned_at.elapsed() > LONG_CATCH_UP || !index.covers(head.id).map_err(Refusal::from)? {
             return Err(Setback::Afresh);
         }
@@ -56,21 +58,31 @@ impl NetworkHalf {
         Ok((number, answered))
     }
 
-    async fn refresh_by(&self, attempt: Attempt<'_>, newest: &NewestHead) -> Result<u64, Setback> {
+    async fn refresh_by(
+        &self,
+        attempt: Attempt<'_>,
+        mirror: &Mirror<impl ReadersPart>,
+        newest: &NewestHead,
+    ) -> Result<u64, Setback> {
         let head = self.pin(&attempt, newest).await?;
-        self.catch_up(&attempt, head).await?;
+        self.catch_up(&attempt, mirror, head).await?;
         Ok(head.number())
     }
 
-    /// Brings the catalog up to `head`, or finds it there or beyond.
-    async fn catch_up(&self, attempt: &Attempt<'_>, head: Head) -> Result<Arc<Index>, Refusal> {
-        if self.mirror.id().is_some_and(|have| head.number() <= have.number + SHORT_CATCH_UP) {
-            self.mirror.advance(&self.history(&attempt.route, false), head.id, self.relays.patience()).await?;
+    /// Brings a part of the catalog up to `head`, or finds it there or beyond.
+    async fn catch_up<P: ReadersPart>(
+        &self,
+        attempt: &Attempt<'_>,
+        mirror: &Mirror<P>,
+        head: Head,
+    ) -> Result<Arc<P>, Refusal> {
+        if mirror.id().is_some_and(|have| head.number() <= have.number + SHORT_CATCH_UP) {
+            mirror.advance(&self.history(&attempt.route, false), head.id, self.relays.patience()).await?;
         } else {
             attempt.reach(Stage::Downloading);
-            self.mirror.advance(&self.history(&attempt.route, true), head.id, LONGEST_DOWNLOAD).await?;
+            mirror.advance(&self.history(&attempt.route, true), head.id, LONGEST_DOWNLOAD).await?;
             attempt.reach(Stage::Working);
         }
-        Ok(self.mirror.view().expect("catching up leaves a catalog").index.clone())
+        Ok(mirror.view().expect("catching up leaves a catalog"))
     }
 }

@@ -1,8 +1,6 @@
 //! The folder is locked through a handle of each `State`'s own, so threads here contend as processes would.
 
-use std::collections::BTreeMap;
-
-use lanternfold_catalog::{Commit, Entry, Name};
+use lanternfold_catalog::{Commit, Entry, Listing, Name, Part};
 use lanternfold_scheme::Slot;
 use lanternfold_trust::SigningKey;
 use tempfile::{TempDir, tempdir};
@@ -36,25 +34,25 @@ impl Fixture {
         Head::sign(&self.key.public(), &self.manifests[number - 1], &self.key)
     }
 
-    fn checkpoint(&self, number: usize) -> Checkpoint {
-        let mut catalog = Catalog::new(Catalog::founding(BTreeMap::new(), Vec::new()));
+    fn checkpoint(&self, number: usize) -> Vec<u8> {
+        let mut catalog = Listing::default();
         self.manifests[..number].iter().for_each(|manifest| catalog.apply(manifest).unwrap());
-        catalog.to_checkpoint()
+        catalog.to_bytes()
     }
 
     /// The snapshot that a new process finds, having checked that it is exactly the library's.
     fn found(&self) -> Option<usize> {
-        let (catalog, _) = self.open().catalog()?;
+        let (catalog, _) = self.open().load::<Listing>()?;
         let number = catalog.snapshot() as usize;
-        assert_eq!(catalog.to_checkpoint().bytes(), self.checkpoint(number).bytes());
+        assert_eq!(catalog.to_bytes(), self.checkpoint(number));
         Some(number)
     }
 
     /// Stores the checkpoint of snapshot 2 and the rest as changes. Returns one file's path and bytes.
     fn stored(&self, file: &str) -> (PathBuf, Vec<u8>) {
         let state = self.open();
-        state.keep_checkpoint(&self.checkpoint(2)).unwrap();
-        state.keep_manifests(&self.manifests[2..]).unwrap();
+        state.keep_checkpoint::<Listing>(&self.checkpoint(2)).unwrap();
+        state.keep_manifests::<Listing>(&self.manifests[2..]).unwrap();
         state.raise_head(self.head(self.manifests.len())).unwrap();
         (state.folder.join(file), fs::read(state.folder.join(file)).unwrap())
     }
@@ -97,7 +95,7 @@ fn a_damaged_head_is_an_error_rather_than_leave_to_go_back() {
 #[test]
 fn a_damaged_catalog_counts_as_none() {
     let fixture = Fixture::new(3);
-    let (path, intact) = fixture.stored("catalog");
+    let (path, intact) = fixture.stored("listing");
     assert_eq!(fixture.found(), Some(3));
     for file in damaged(&intact) {
         fs::write(&path, file).unwrap();
@@ -108,12 +106,12 @@ fn a_damaged_catalog_counts_as_none() {
 #[test]
 fn a_torn_or_damaged_log_gives_an_earlier_snapshot_and_can_be_continued() {
     let fixture = Fixture::new(5);
-    let (path, intact) = fixture.stored("changes");
+    let (path, intact) = fixture.stored("listing.changes");
     for file in damaged(&intact) {
         fs::write(&path, file).unwrap();
         let found = fixture.found().unwrap();
         assert!((2..5).contains(&found));
-        fixture.open().keep_manifests(&fixture.manifests[found..]).unwrap();
+        fixture.open().keep_manifests::<Listing>(&fixture.manifests[found..]).unwrap();
         assert_eq!(fixture.found(), Some(5));
     }
 }
@@ -121,21 +119,21 @@ fn a_torn_or_damaged_log_gives_an_earlier_snapshot_and_can_be_continued() {
 #[test]
 fn readers_that_share_a_folder_always_find_a_true_snapshot_in_it() {
     let fixture = &Fixture::new(60);
-    fixture.open().keep_checkpoint(&fixture.checkpoint(0)).unwrap();
+    fixture.open().keep_checkpoint::<Listing>(&fixture.checkpoint(0)).unwrap();
     std::thread::scope(|scope| {
         for step in 1..=4 {
             scope.spawn(move || {
                 for turn in 0..30 {
                     let (state, found) = (fixture.open(), fixture.found().unwrap());
-                    state.keep_manifests(&fixture.manifests[found..(found + step).min(60)]).unwrap();
+                    state.keep_manifests::<Listing>(&fixture.manifests[found..(found + step).min(60)]).unwrap();
                     if turn % 7 == step {
-                        state.keep_checkpoint(&fixture.checkpoint(found)).unwrap();
+                        state.keep_checkpoint::<Listing>(&fixture.checkpoint(found)).unwrap();
                     }
                 }
             });
         }
     });
-    fixture.open().keep_manifests(&fixture.manifests[fixture.found().unwrap()..]).unwrap();
+    fixture.open().keep_manifests::<Listing>(&fixture.manifests[fixture.found().unwrap()..]).unwrap();
     assert_eq!(fixture.found(), Some(60));
 }
 
@@ -144,7 +142,7 @@ fn libraries_keep_their_states_apart() {
     let fixture = Fixture::new(3);
     fixture.stored("head");
     let other = State::open(fixture.folder.path(), &SigningKey::generate().public()).unwrap();
-    assert!(other.catalog().is_none());
+    assert!(other.load::<Listing>().is_none());
     assert_eq!(other.raise_head(fixture.head(1)).unwrap().number(), 1);
 }
 
@@ -172,11 +170,11 @@ fn a_folder_in_another_format_is_refused_untouched_and_both_formats_are_named() 
 #[test]
 fn the_unreadable_end_of_a_log_is_set_aside_until_it_has_been_fetched_again() {
     let fixture = Fixture::new(5);
-    let (path, mut file) = fixture.stored("changes");
+    let (path, mut file) = fixture.stored("listing.changes");
     file[4] ^= 1;
     fs::write(&path, &file).unwrap();
     assert_eq!(fixture.found(), Some(2));
-    assert_eq!(fs::read(path.with_extension("damaged")).unwrap(), file);
-    fixture.open().keep_manifests(&fixture.manifests[2..]).unwrap();
-    assert!(!path.with_extension("damaged").exists());
+    assert_eq!(fs::read(path.with_added_extension("damaged")).unwrap(), file);
+    fixture.open().keep_manifests::<Listing>(&fixture.manifests[2..]).unwrap();
+    assert!(!path.with_added_extension("damaged").exists());
 }

@@ -124,9 +124,11 @@ fn a_reader_whose_catalog_is_damaged_fetches_it_again() {
     let user = User::with_library(5);
     let names = user.run(&["ls", "--state", "state"]).lines();
     let folder = fs::read_dir(user.path("state")).unwrap().next().unwrap().unwrap().path();
-    for file in ["catalog", "changes", "roster"] {
+    let document = user.run(&["get", "doc-000000", "--state", "state"]).bytes();
+    for file in ["listing", "listing.changes", "index", "index.changes", "roster"] {
         fs::write(folder.join(file), random_bytes(100)).unwrap();
         assert_eq!(user.run(&["ls", "--state", "state"]).lines(), names);
+        assert!(user.run(&["get", "doc-000000", "--state", "state"]).bytes() == document);
     }
     fs::write(folder.join("head"), "torn").unwrap();
     user.run(&["get", "doc-000000", "--state", "state"]).fails(1, &["damaged", "remove the folder"]);

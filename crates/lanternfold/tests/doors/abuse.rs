@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use lanternfold_catalog::{Checkpoint, Manifest};
+use lanternfold_catalog::{Contents, Manifest, Section};
 use lanternfold_deploy::local::Process;
 use lanternfold_deploy::settings::{NodeSettings, read_toml, write_toml};
 use lanternfold_protocol::Refusal;
@@ -164,9 +164,9 @@ async fn large_replies_that_are_never_read_do_not_pile_up() {
         let (peer, newest) = (hostile.peer(node), tenancy.head().await.id);
         let page = peer.call(GetManifests { newest, above: 0 }).await.unwrap();
         let blob = |digest| GetBlob { checkpoint: 0, digest };
-        let digest = Manifest::parse(page.0[0].clone()).unwrap().checkpoint.index;
-        let index = lanternfold_catalog::Blob { digest, compressed: peer.call(blob(digest)).await.unwrap() };
-        let largest = blob(Checkpoint::parts(&index.open().unwrap())[0]);
+        let digest = Manifest::parse(page.0[0].clone()).unwrap().checkpoint.contents;
+        let contents = lanternfold_catalog::Blob { digest, compressed: peer.call(blob(digest)).await.unwrap() };
+        let largest = blob(Contents::parse(&contents.open().unwrap()).unwrap().blobs(Section::Index)[0]);
         assert!(peer.call(largest.clone()).await.unwrap().len() > 600_000);
 
         let mut streams = Vec::new();
@@ -180,7 +180,7 @@ async fn large_replies_that_are_never_read_do_not_pile_up() {
         sleep(Duration::from_secs(2)).await;
         streams
     };
-    Tenancy::start(15_000).await.withstands(&[Role::Server, Role::Relay], 100, attack).await;
+    Tenancy::start(70_000).await.withstands(&[Role::Server, Role::Relay], 100, attack).await;
 }
 
 #[tokio::test]

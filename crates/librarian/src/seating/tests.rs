@@ -1,7 +1,7 @@
 //! Seating against a plain map of names, and a model of the servers that keeps whatever the plans say to write.
 
 use bytes::Bytes;
-use lanternfold_catalog::{Commit, Limits, Stripe};
+use lanternfold_catalog::{Commit, Fields, Limits, Stripe};
 use lanternfold_scheme::Settings;
 use lanternfold_trust::Digest;
 use proptest::collection::vec;
@@ -15,6 +15,7 @@ struct Model {
     seating: Seating,
     /// What each slot of a document holds.
     documents: BTreeMap<Name, Vec<Bytes>>,
+    details: BTreeMap<Name, Details>,
     /// By stripe and seat.
     stored: BTreeMap<(usize, usize), Bytes>,
     versions: u32,
@@ -23,8 +24,8 @@ struct Model {
 impl Model {
     fn new() -> Self {
         let scheme = Settings { seats: 6, lanes: 3, slot_bytes: 2304, ..Settings::default() }.try_into().unwrap();
-        let seating = Seating::new(scheme, Catalog::new(Catalog::founding(BTreeMap::new(), Vec::new())));
-        Self { seating, documents: BTreeMap::new(), stored: BTreeMap::new(), versions: 0 }
+        let seating = Seating::new(scheme, Catalog::default());
+        Self { seating, documents: BTreeMap::new(), details: BTreeMap::new(), stored: BTreeMap::new(), versions: 0 }
     }
 
     /// Each write is a name's number, and a length or a delete. Returns whether it tidied.
@@ -37,7 +38,8 @@ impl Model {
             let new = upload.as_ref().map(|upload| Put::new(&scheme, &name, upload));
             assert_eq!(plan.write(&name, new), self.documents.remove(&name).is_some());
             self.documents.remove(&name.of_text().unwrap());
-            if let Some(Upload { document, text }) = upload {
+            if let Some(Upload { document, text, details }) = upload {
+                self.details.insert(name.clone(), details);
                 self.documents.extend(text.map(|text| (name.of_text().unwrap(), text.slots().collect())));
                 self.documents.insert(name, document.slots().collect());
             }
@@ -56,8 +58,8 @@ impl Model {
             stripes.push((number as u32, Some(stripe).filter(|_| !row.seats.is_empty())));
         }
         let (parent, stripe_count) = (self.seating.catalog.id(), plan.stripe_count() as u32);
-        let (vacated, names) = (plan.vacated(), plan.names.into_iter().collect());
-        let commit = Commit { stripe_count, stripes, names, vacated, ..Commit::default() };
+        let (details, vacated, names) = (plan.details(), plan.vacated(), plan.names.into_iter().collect());
+        let commit = Commit { stripe_count, stripes, names, details, vacated, ..Commit::default() };
         self.seating
             .apply(&Manifest::new(Commit { number: parent.number + 1, parent: parent.manifest, ..commit }))
             .unwrap();
@@ -68,12 +70,14 @@ impl Model {
     fn check(&self) {
         let Seating { scheme, catalog, names, keys } = &self.seating;
         let expected = self.documents.iter().map(|(name, slots)| (name.as_str(), slots.len()));
-        assert!(catalog.documents("").map(|one| (one.name, one.parts)).eq(expected.clone()));
+        assert!(catalog.listing().iter().map(|one| (one.name, one.parts)).eq(expected.clone()));
         assert_eq!(
             self.stored.len(),
             expected.map(|(_, parts)| parts).sum::<usize>(),
             "a deleted document's bytes are gone"
         );
+        let details = |name| self.details.get(name).map_or(Details::default(), Details::view);
+        assert!(catalog.listing().iter().all(|one| one.details == details(one.name)), "even after tidying");
         let parts =
             self.documents.iter().flat_map(|(name, slots)| (0..).zip(slots).map(|(at, slot)| (name.part(at), slot)));
         for (name, bytes) in parts {
@@ -105,7 +109,9 @@ impl Model {
 /// Bytes that do not compress. Every other long one has a text.
 fn upload(version: u32, length: usize) -> Upload {
     let noise = (0u32..).flat_map(|block| Digest::of([version, block].map(u32::to_le_bytes).as_flattened()).0);
-    let upload = Upload::from(Packed::new(LIMITS, noise.take(length).collect()).unwrap());
+    let title = (!version.is_multiple_of(3)).then(|| version.to_string());
+    let details = Details::new(&Fields { title, ..Fields::default() }).unwrap();
+    let upload = Upload { details, ..Packed::new(LIMITS, noise.take(length).collect()).unwrap().into() };
     if version.is_multiple_of(2) { upload.with_text(LIMITS, version.to_string().into()) } else { upload }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::io::{ErrorKind, Write};
 
-use lanternfold_catalog::{Blob, Checkpoint, Manifest};
+use lanternfold_catalog::{Blob, Catalog, Contents, Manifest, Part, Section};
 use lanternfold_deploy::local::Process;
 use lanternfold_history::Fault;
 use lanternfold_server::store::{File, parse_head, parse_piece};
@@ -32,8 +32,10 @@ fn is_whole(folder: &Path, share: usize, since: u64) -> Option<()> {
         log.push(manifest(parent)?);
     }
     let blob = |digest| Blob { digest, compressed: read(File::Blob(checkpoint.number, digest))?.into() }.open().ok();
-    let parts: Vec<_> = Checkpoint::parts(&blob(checkpoint.index)?).into_iter().map(blob).collect::<Option<_>>()?;
-    let mut catalog = lanternfold_catalog::Catalog::new(Checkpoint::parse(parts.concat().into()).ok()?);
+    let contents = Contents::parse(&blob(checkpoint.contents)?).ok()?;
+    let section = |section| contents.blobs(section).iter().map(|&digest| blob(digest)).collect::<Option<Vec<_>>>();
+    let sections = Catalog::SECTIONS.iter().map(|&wanted| Some(section(wanted)?.concat().into()));
+    let mut catalog = section(Section::Index).and(Catalog::parse(&sections.collect::<Option<Vec<_>>>()?).ok())?;
     log.iter().rev().try_for_each(|manifest| catalog.apply(manifest)).ok()?;
     let mut roots = catalog.stripes().iter().flatten().map(|stripe| stripe.roots[0]);
     roots.try_for_each(|root| parse_piece(&read(File::Piece(root))?, &root, share).map(drop))

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use futures::StreamExt;
 use futures::future::join_all;
-use lanternfold_catalog::{Catalog, Name};
+use lanternfold_catalog::{Catalog, Name, Section};
 use lanternfold_client::{Client, Options};
 use lanternfold_gather::history::{self, Peers, Progress};
 use lanternfold_gather::{fetch_piece, read_stripe};
@@ -16,8 +16,7 @@ use lanternfold_trust::Digest;
 use super::*;
 
 async fn catalog(scene: &Scene) -> Catalog {
-    scene.operator.refresh().await.unwrap();
-    scene.operator.catalog().unwrap()
+    scene.operator.fetch_catalog().await.unwrap()
 }
 
 fn roots(catalog: &Catalog) -> BTreeSet<Digest> {
@@ -114,9 +113,10 @@ async fn after_endless_replacing_and_deleting_space_follows_the_live_library() {
     assert!(roots(&last).len() * scheme.seats <= documents * 6 / 5 + widths.len() * scheme.seats * 3 / 2);
 
     let peers = Peers::new(fleet.servers(), 0);
-    let newcomer = history::fetch(&peers, None, last.id(), &Progress::default()).await.unwrap();
+    let newcomer = history::fetch::<Catalog>(&peers, None, last.id(), &Progress::default()).await.unwrap();
     let log: usize = newcomer.manifests.iter().map(|manifest| manifest.bytes().len()).sum();
-    let download = newcomer.checkpoint.unwrap().bytes().len() + log;
+    let checkpoint = newcomer.checkpoint.unwrap().to_checkpoint();
+    let download = Section::ALL.iter().map(|&section| checkpoint.section(section).len()).sum::<usize>() + log;
     let history_bytes = |files: &Vec<(File, u64)>| -> u64 {
         files.iter().filter(|(file, _)| !matches!(file, File::Piece(_))).map(|(_, bytes)| bytes).sum()
     };
