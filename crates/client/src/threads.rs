@@ -136,4 +136,8 @@ impl Network for Confined {
         let _entered = self.handle.enter();
         self.dialer.link(node)
     }
+
+    fn received_bytes(&self) -> Option<u64> {
+        self.dialer.received_bytes()
+    }
 }

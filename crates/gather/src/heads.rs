@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::Standings;
-use crate::quorum::{first_of, of_cell};
+use crate::quorum::{NO_LIMIT, first_of, of_cell};
 
 /// How long one cell has to itself before the next is asked too.
 const CELL_PATIENCE: Duration = Duration::from_millis(200);
@@ -40,7 +40,7 @@ pub async fn attestations(
             let attestation = servers[share].call(Attest(challenge)).await?;
             checker.accepts(&cell.servers[share], &attestation).then_some(attestation).ok_or(Refusal::Malformed)
         };
-        let attestations = of_cell(servers, scheme.pin_quorum(), attest).await?;
+        let attestations = of_cell(servers, scheme.pin_quorum(), NO_LIMIT, attest).await?;
         newest_in(cell, attestations.iter().map(|(_, attestation)| attestation.head))?;
         Ok(Pinned { cell: cell.id, attestations })
     })
@@ -84,7 +84,7 @@ pub async fn newest_head(fleet: &Fleet, me: &PublicKey) -> Result<Head, Refusal>
             fleet.verify(&head)?;
             Ok(head)
         };
-        let heads = of_cell(servers, fleet.roster.scheme.pin_quorum(), head_of).await?;
+        let heads = of_cell(servers, fleet.roster.scheme.pin_quorum(), NO_LIMIT, head_of).await?;
         newest_without_fork(&fleet.roster.cells[at], &heads.into_iter().map(|(_, head)| head).collect::<Vec<_>>())
     })
     .await
@@ -119,7 +119,7 @@ where
     let sound = |at: usize| fleet.cells[at].iter().filter(|peer| !peer.health().is_doubtful()).count();
     let mut cells = cells.to_vec();
     cells.sort_by_cached_key(|&at| sound(at) < fleet.roster.scheme.pin_quorum());
-    Ok(first_of(cells.len(), 1, |_, waited| waited > CELL_PATIENCE, |at| ask(cells[at])).await?.remove(0))
+    Ok(first_of(cells.len(), 1, NO_LIMIT, |_, waited| waited > CELL_PATIENCE, |at| ask(cells[at])).await?.remove(0))
 }
 
 fn newest_without_fork(cell: &Cell, heads: &[Head]) -> Result<Head, Refusal> {

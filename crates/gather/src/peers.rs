@@ -6,14 +6,13 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use lanternfold_catalog::{Blob, Contents, Manifest, SnapshotId};
 use lanternfold_protocol::messages::{Call, GetBlob, GetManifests, GetOutline, Outline};
 use lanternfold_protocol::{Peer, Refusal, offload};
 use parking_lot::Mutex;
-use tokio::time::sleep;
 
 use crate::history::Source;
 use crate::quorum::first_of;
@@ -26,7 +25,7 @@ const PATIENCE_PER_REPLY: Duration = Duration::from_millis(500);
 const FEW_MANIFESTS: u64 = 100;
 const PATIENCE_FOR_A_FEW: Duration = Duration::from_millis(30);
 /// How long a peer may keep us hoping for what most of the others do not have.
-const PATIENCE_AGAINST_THE_ODDS: Duration = Duration::from_millis(1500);
+const LAST_HOPE: Duration = Duration::from_millis(1500);
 
 /// Servers, or a relay, as a source. Use one for the whole of a download, since it remembers whom it has asked.
 pub struct Peers {
@@ -63,20 +62,11 @@ impl Peers {
             let shared = PATIENCE_PER_REPLY * self.calls_under_way.load(Relaxed).max(1);
             waited > if is_small { PATIENCE_FOR_A_FEW } else { shared } || peers[at].health().is_doubtful()
         };
-        let lacking = AtomicUsize::new(0);
-        let hopeless = async || loop {
-            sleep(PATIENCE_AGAINST_THE_ODDS).await;
-            if lacking.load(Relaxed) > peers.len() / 2 {
-                break Err(Refusal::Missing);
-            }
-        };
         let ask = async |at: usize| {
             let _turn = self.take_turn(&peers[at]);
-            let outcome = tokio::select! { biased; reply = ask(peers[at].clone()) => reply, none = hopeless() => none };
-            lacking.fetch_add(matches!(outcome, Err(Refusal::Missing)).into(), Relaxed);
-            outcome
+            ask(peers[at].clone()).await
         };
-        Ok(first_of(peers.len(), 1, late, ask).await?.remove(0))
+        Ok(first_of(peers.len(), 1, LAST_HOPE, late, ask).await?.remove(0))
     }
 
     fn take_turn(&self, peer: &Arc<Peer>) -> Turn<'_> {

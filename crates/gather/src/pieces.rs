@@ -10,10 +10,11 @@ use lanternfold_trust::Digest;
 use tokio::time::{Instant, sleep};
 
 use crate::peers::call_in_time;
-use crate::quorum::first_of;
+use crate::quorum::{NO_LIMIT, first_of};
 
 const SERVER_PATIENCE: Duration = Duration::from_millis(250);
 const RESET_PAUSE: Duration = Duration::from_millis(10);
+const LAST_HOPE: Duration = Duration::from_millis(3500);
 const CELL_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The piece of `share` under `root`, checked.
@@ -39,9 +40,9 @@ pub async fn stripe_pieces(fleet: &Fleet, cells: &[usize], root: Digest) -> Resu
         shares.sort_by_cached_key(|&share| servers[share].health().is_doubtful());
         let late = |at: usize, waited| waited > SERVER_PATIENCE || servers[shares[at]].health().is_doubtful();
         let fetch = async |at: usize| Ok((shares[at], fetch_piece(&servers[shares[at]], root, shares[at]).await?));
-        first_of(shares.len(), fleet.roster.scheme.seats, late, fetch).await
+        first_of(shares.len(), fleet.roster.scheme.seats, LAST_HOPE, late, fetch).await
     };
-    Ok(first_of(cells.len(), 1, |_, waited| waited > CELL_PATIENCE, from_cell).await?.remove(0))
+    Ok(first_of(cells.len(), 1, NO_LIMIT, |_, waited| waited > CELL_PATIENCE, from_cell).await?.remove(0))
 }
 
 /// The document in each seat of a stripe, verified.

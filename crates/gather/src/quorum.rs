@@ -13,13 +13,19 @@ pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A link that was lost long ago gets this long to show that its node is back. If it is in the middle of connecting,
 /// its next SYN may be a whole second away.
 pub(crate) const SECOND_CHANCE: Duration = Duration::from_millis(1400);
+/// For a caller that has a deadline of its own, and wants every chance until then.
+pub const NO_LIMIT: Duration = Duration::MAX;
 pub(crate) const TICK: Duration = Duration::from_millis(25);
 
 /// Asks every server of a cell, and again after a passing refusal, until `needed` have replied or too many are out.
 /// Replies come with their shares.
+///
+/// A server that shows signs of life and never replies must not hold the caller for long. So once half have replied, the
+/// rest have `last_hope` more, or twice as long as that took if this is longer.
 pub async fn of_cell<T, F>(
     cell: &[Arc<Peer>],
     needed: usize,
+    last_hope: Duration,
     ask: impl Fn(usize) -> F,
 ) -> Result<Vec<(usize, T)>, Refusal>
 where
@@ -34,7 +40,14 @@ where
     };
     let mut calls: FuturesUnordered<_> = (0..cell.len()).map(persist).collect();
     let (mut replies, mut refusals, mut open) = (Vec::new(), Vec::new(), vec![true; cell.len()]);
+    let mut limit = None;
     while replies.len() < needed {
+        if replies.len() + refusals.len() >= cell.len() / 2 {
+            let took = started.elapsed();
+            if took > *limit.get_or_insert(took.saturating_add(last_hope.max(2 * took))) {
+                return Err(Refusal::Stalling);
+            }
+        }
         if let Ok(Some((share, outcome))) = tokio::time::timeout(TICK, calls.next()).await {
             open[share] = false;
             match outcome {
@@ -56,9 +69,11 @@ where
 
 /// Asks the first `needed` of `count` candidates, and one more for each that refuses or is `late` after so long.
 /// If too many refuse, the reason is the one that most of them gave, so that no one of them chooses it.
+/// When all but a quarter have had their say, it gives up after `last_hope` without news, for those may never speak.
 pub async fn first_of<T, F>(
     count: usize,
     needed: usize,
+    last_hope: Duration,
     late: impl Fn(usize, Duration) -> bool,
     ask: impl Fn(usize) -> F,
 ) -> Result<Vec<T>, Refusal>
@@ -68,6 +83,7 @@ where
     let mut calls = FuturesUnordered::new();
     let mut counted_on: Vec<(usize, Instant)> = Vec::new();
     let (mut replies, mut unasked, mut refusals) = (Vec::new(), 0..count, Vec::new());
+    let mut news = Instant::now();
     while replies.len() < needed {
         counted_on.retain(|&(candidate, since)| !late(candidate, since.elapsed()));
         for candidate in unasked.by_ref().take(needed.saturating_sub(replies.len() + counted_on.len())) {
@@ -75,11 +91,13 @@ where
             let call = ask(candidate);
             calls.push(async move { (candidate, call.await) });
         }
-        if replies.len() + calls.len() + unasked.len() < needed {
+        let is_hopeless = unasked.is_empty() && calls.len() <= count / 4 && news.elapsed() > last_hope;
+        if is_hopeless || replies.len() + calls.len() + unasked.len() < needed {
             let commonest = refusals.iter().max_by_key(|one| (agreeing(&refusals, one), !one.is_passing()));
             return Err(commonest.cloned().unwrap_or(Refusal::Missing));
         }
         if let Ok(Some((candidate, outcome))) = tokio::time::timeout(TICK, calls.next()).await {
+            news = Instant::now();
             counted_on.retain(|&(other, _)| other != candidate);
             match outcome {
                 Ok(reply) => replies.push(reply),
@@ -102,7 +120,7 @@ where
     let mut peers: Vec<_> = peers.into_iter().collect();
     peers.sort_by_cached_key(|peer| peer.health().is_doubtful());
     let late = |at: usize, waited| waited > patience || peers[at].health().is_doubtful();
-    Ok(first_of(peers.len(), 1, late, |at| ask(peers[at])).await?.remove(0))
+    Ok(first_of(peers.len(), 1, NO_LIMIT, late, |at| ask(peers[at])).await?.remove(0))
 }
 
 /// The one reason to give when too few of `servers` can reply.

@@ -61,7 +61,7 @@ impl Checkpoints {
         self.building = Some(tokio::spawn(async move {
             let (snapshot, checkpoint) = (catalog.id(), offload(move || catalog.to_checkpoint().id()).await);
             let compact = |peer, _, _| call(peer, Compact { snapshot, checkpoint }, BUILD_LIMIT);
-            if let Err(refusal) = to_every_cell(&fleet, BUILD_LIMIT, compact).await {
+            if let Err(refusal) = to_every_cell(&fleet, BUILD_LIMIT, BUILD_LIMIT, compact).await {
                 tracing::warn!(%refusal, "the servers could not build a checkpoint");
                 tokio::time::sleep(Duration::from_secs(5)).await;
                 return CheckpointId::default();

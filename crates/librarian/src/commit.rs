@@ -288,6 +288,8 @@ impl Committer {
                 Refusal::Undecided(why.clone())
             } else if lacks_roster {
                 Refusal::Behind
+            } else if *refusal == Refusal::Stalling {
+                Refusal::Stalling
             } else {
                 Refusal::Unavailable(why.clone())
             }));

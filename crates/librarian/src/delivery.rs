@@ -17,6 +17,8 @@ use crate::stripes::Encoded;
 
 /// For a server that shows signs of life but does not finish.
 const CALL_LIMIT: Duration = Duration::from_secs(20);
+/// For the servers that a quorum still needs when half have replied. The writers are owed a refusal within 5 s.
+const LAST_HOPE: Duration = Duration::from_millis(3500);
 /// How many siblings one server passes its pieces on to. Two such steps reach 21 replicas.
 const FAN_OUT: usize = 4;
 
@@ -53,7 +55,7 @@ pub async fn stage(
             outcome.inspect_err(|_| keep.into_iter().for_each(|keep| keep()))
         }
     };
-    to_every_cell(fleet, CALL_LIMIT, send).await
+    to_every_cell(fleet, CALL_LIMIT, LAST_HOPE, send).await
 }
 
 /// The sibling that each server is to copy its pieces from. Each share's replicas form a tree, and its root is sent them.
@@ -90,13 +92,14 @@ async fn stage_one(peer: Arc<Peer>, stage: Stage, sibling: Option<PublicKey>) ->
 pub async fn publish(fleet: &Fleet, head: Head) -> Result<(), Refusal> {
     let limit = Duration::from_millis(3500);
     let send = |peer, _, _| call(peer, Publish(head), limit);
-    to_every_cell(fleet, limit, send).await
+    to_every_cell(fleet, limit, LAST_HOPE, send).await
 }
 
 /// `send` takes a server, its slice and its share. Calls run in tasks of their own, which outlast the quorum.
 pub async fn to_every_cell<F>(
     fleet: &Fleet,
     limit: Duration,
+    last_hope: Duration,
     send: impl Fn(Arc<Peer>, usize, usize) -> F,
 ) -> Result<(), Refusal>
 where
@@ -107,7 +110,7 @@ where
         let ask = async |share: usize| {
             tokio::spawn(send(servers[share].clone(), slice, share)).await.unwrap_or(Err(Refusal::Broken))
         };
-        of_cell(servers, fleet.roster.scheme.write_quorum(), ask).await
+        of_cell(servers, fleet.roster.scheme.write_quorum(), last_hope, ask).await
     };
     let late = |_| Refusal::Unavailable("too few servers stored the commit in time".into());
     timeout(limit, try_join_all((0..fleet.cells.len()).map(to_cell))).await.map_err(late)?.map(drop)

@@ -44,6 +44,7 @@ impl Observer for Requests {
             Refusal::Expired(_) => "expired",
             Refusal::Missing => "missing",
             Refusal::Retired => "retired",
+            Refusal::Stalling => "stalling",
             Refusal::Fork(_) => "fork",
             Refusal::Malformed | Refusal::Invalid(_) => "invalid",
             Refusal::Unreachable | Refusal::Broken | Refusal::Unavailable(_) | Refusal::Undecided(_) => "unavailable",

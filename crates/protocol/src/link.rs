@@ -12,6 +12,11 @@ use crate::messages::Call;
 
 pub trait Network: Send + Sync {
     fn link(&self, node: &Node) -> Arc<dyn Link>;
+
+    /// The bytes that have come over all its links, if it counts them. They tell a slow link from a stalling node.
+    fn received_bytes(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// An authenticated way to one node, which connects when it is used and again after it breaks.

@@ -94,7 +94,7 @@ pub struct Status {
     pub retrievals: u64,
     /// Servers that a relay has caught answering wrongly.
     pub liars: Vec<PublicKey>,
-    /// Whether a librarian hears from enough servers of every cell to commit.
+    /// Whether a librarian hears from enough servers of every cell to commit, or a relay from most of them.
     pub reaches_servers: bool,
     /// What an operator should know.
     pub trouble: Option<String>,

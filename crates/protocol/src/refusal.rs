@@ -39,6 +39,9 @@ pub enum Refusal {
     /// The server holds a roster that has dropped it.
     #[error("the servers that this device knows of have been retired; ask for the newest roster")]
     Retired,
+    /// The servers can be reached, so another librarian would fare no better. A write was certainly not applied.
+    #[error("too few servers finished in time, though they show signs of life")]
+    Stalling,
 }
 
 impl Refusal {

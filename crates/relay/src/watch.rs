@@ -31,6 +31,7 @@ impl Relay {
             status.trouble =
                 (ready < scheme.write_quorum()).then(|| format!("only {ready} shares are ready, as seen from here"));
             status.state = if status.trouble.is_none() { State::Ready } else { State::Blocked };
+            status.reaches_servers = 2 * ready >= scheme.servers;
             status.head = head.or(status.head);
             status.applied = status.head.map_or(0, |head| head.number());
         }

@@ -20,7 +20,7 @@ use lanternfold_trust::{Cell, Credential, Node, OpeningKey, Role, Roster, Share,
 use parking_lot::Mutex;
 
 use crate::dice;
-use crate::hostile::Fronted;
+use crate::hostile::{Fronted, Lies};
 use crate::machine::{Machine, Process, Step};
 use crate::network::Dialer;
 use crate::outages::Outages;
@@ -34,6 +34,7 @@ pub struct Library {
     pub register: Mutex<Stored>,
     pub truth: Mutex<Truth>,
     pub outages: Mutex<Outages>,
+    pub lies: Arc<Lies>,
     /// Every version, oldest first.
     pub rosters: Mutex<Vec<Arc<Roster>>>,
     tenant: SigningKey,
@@ -51,6 +52,7 @@ impl Library {
             register: Mutex::default(),
             truth: Mutex::default(),
             outages: Mutex::default(),
+            lies: Arc::default(),
             rosters: Mutex::default(),
             tenant: SigningKey::from_seed(dice::array()),
             opening_keys: (0..scheme.servers).map(|_| OpeningKey::from_seed(dice::array())).collect(),
@@ -157,7 +159,8 @@ impl Library {
             Ok(())
         };
         let membership = Membership::new(self.tenant.public(), roster, Arc::new(dialer), keep).expect("a valid roster");
-        let open = |honest| {
+        let open = |honest: Arc<dyn Service>| {
+            machine.state.lock().service = Some(honest.clone());
             let service = Arc::new(Fronted { machine: machine.clone(), honest });
             machine.state.lock().door = Some(Door::new(membership.clone(), service));
         };

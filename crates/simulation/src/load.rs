@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lanternfold_catalog::WriteId;
-use lanternfold_client::{Client, Error, Name, Options};
+use lanternfold_client::{Cause, Client, Error, Name, Options};
 use lanternfold_history::{Action, Digest, Header, History, Micros, Operation, Outcome, Refusal};
 use lanternfold_trust::Role;
 use parking_lot::Mutex;
@@ -107,8 +107,22 @@ impl Load {
         let outcome = match timeout(GIVING_UP, reader.client.get(&name)).await {
             Ok(Ok(retrieved)) => {
                 report::count("retrievals");
-                retrieved.liars.iter().for_each(|liar| report::violation(format!("Lie: {liar} answered wrongly")));
+                for liar in retrieved.liars.iter().map(|liar| self.library.machine(liar)) {
+                    match self.library.lies.has_lied(&liar.key.public()) {
+                        true => report::count("wrong answers corrected"),
+                        false => report::violation(format!("Lie: {} answered wrongly", liar.name)),
+                    }
+                }
                 Outcome::Read { snapshot: retrieved.snapshot, value: retrieved.bytes.as_deref().map(Digest::of) }
+            }
+            // It has no place in the history, whose checker knows of no liars. It read nothing and changed nothing.
+            Ok(Err(Error::Verification(message))) if self.library.lies.may_have_spoiled(&self.library, called.0) => {
+                report::count("retrievals spoiled by a lie");
+                return Outcome::Failed { message };
+            }
+            Ok(Err(Error::Refused(cause @ (Cause::Overload | Cause::Deadline)))) if self.was_held_up(called.0) => {
+                report::count("retrievals refused by the only relay");
+                return Outcome::Refused { why: Refusal::Overload, message: cause.to_string() };
             }
             Ok(Err(error)) => {
                 report::count("retrievals refused");
@@ -117,6 +131,15 @@ impl Load {
             Err(_) => Outcome::Stalled,
         };
         self.record(reader, name, Action::Get, called, outcome)
+    }
+
+    /// A reader cannot tell a relay that feigns overload from one that has it, and must not go around one that has it.
+    /// So with no other relay to turn to, it is refused. That is to be as prompt as ever.
+    fn was_held_up(&self, since: Micros) -> bool {
+        let relays = self.library.roster().relays.len();
+        self.library.lies.has_feigned_overload(since)
+            && self.library.outages.lock().most_relays_out(since) == relays
+            && now() - since <= outages::LONGEST_RETRIEVAL
     }
 
     /// Puts bytes that were never put before, or deletes.

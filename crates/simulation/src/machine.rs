@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
-use lanternfold_protocol::Door;
+use lanternfold_protocol::{Door, Service};
 use lanternfold_server::Server;
 use lanternfold_trust::{Node, Role, Roster, Signed, SigningKey};
 use parking_lot::Mutex;
@@ -36,15 +36,20 @@ pub struct Machine {
 pub struct State {
     pub process: Option<Arc<Process>>,
     pub door: Option<Arc<Door>>,
+    /// Behind its conduct.
+    pub service: Option<Arc<dyn Service>>,
     pub server: Option<Arc<Server>>,
     /// The newest that the node has stored.
     pub roster: Option<Signed<Roster>>,
     pub cable: Cable,
     /// `None` for an honest node.
     pub conduct: Option<Conduct>,
+    /// Whether the checks are to count it as out for that.
+    pub is_hostile: bool,
     /// Why a server would not start.
     pub last_words: Option<String>,
     pub bytes_sent: usize,
+    pub reply_bytes_received: u64,
     /// Started, and not yet seen serving.
     pub recovering: bool,
     /// Pauses the process when it has passed this step so many more times.
@@ -103,9 +108,9 @@ impl Machine {
     }
 
     pub fn kill(&self) {
-        let (process, _door, _server) = {
+        let (process, _door, _service, _server) = {
             let state = &mut *self.state.lock();
-            (state.process.take(), state.door.take(), state.server.take())
+            (state.process.take(), state.door.take(), state.service.take(), state.server.take())
         };
         if let Some(process) = process {
             let life = &mut *process.life.lock();

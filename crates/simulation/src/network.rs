@@ -39,6 +39,10 @@ enum Frame {
 }
 
 impl Network for Dialer {
+    fn received_bytes(&self) -> Option<u64> {
+        Some(self.process.machine.state.lock().reply_bytes_received)
+    }
+
     fn link(&self, node: &Node) -> Arc<dyn Link> {
         let (dialer, to) = (self.clone(), self.library.machine(&node.address));
         let line = Arc::new(Line { dialer, to, calls: Calls::default() });
@@ -79,7 +83,12 @@ impl Link for Connection {
         if let Some(Ok(Request::Write(write))) = (line.to.role == Role::Librarian).then(|| decode(&request)) {
             outages::note_write(&line.dialer.library, write.name.as_str(), &line.to);
         }
-        line.calls.call(request).await
+        let query = process.machine.role.is_person().then(|| decode(&request));
+        let reply = line.calls.call(request).await?;
+        if let Some(Ok(Request::Ask(ask))) = query {
+            line.dialer.library.lies.note_answer_heard(ask.ticket, &line.to);
+        }
+        Ok(reply)
     }
 
     fn health(&self) -> Health {
@@ -247,6 +256,7 @@ impl End {
                 tracing::trace!(%from, call, "{}", decode::<Request>(request).map_or("?", |request| request.name()));
             }
             Frame::Reply(call, outcome) => {
+                here.state.lock().reply_bytes_received += outcome.as_ref().map_or(0, Bytes::len) as u64;
                 report::trace((from, to, call, outcome.as_ref().err().map(std::mem::discriminant)));
                 tracing::trace!(%from, call, "{:?}", outcome.as_ref().map(Bytes::len));
             }

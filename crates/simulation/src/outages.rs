@@ -15,7 +15,7 @@ use crate::report::{self, now, seconds};
 
 /// After a librarian, the register or too many servers were out, how long until writes must flow again.
 const WRITES_RESUME: Micros = 5 * SECOND;
-const LONGEST_RETRIEVAL: Micros = 5 * SECOND;
+pub const LONGEST_RETRIEVAL: Micros = 5 * SECOND;
 /// How long a write may wait while too many servers are out, and its own librarian and the register are in order.
 const LONGEST_REFUSAL: Micros = 5 * SECOND;
 /// Whatever fails: a writer in doubt begins tries for 12 s, and the last may meet a slow register and an outage.
@@ -120,10 +120,17 @@ fn is_out(machine: &Machine) -> Option<Out> {
     if state.recovering && state.door.is_some() {
         state.recovering = state.server.as_ref().is_some_and(|server| server.status().state != State::Ready);
     }
-    (state.recovering || state.cable.is_cut() || machine.drive.ailment().is_some()).then_some(Out::Maybe)
+    (state.recovering || state.is_hostile || state.cable.is_cut() || machine.drive.ailment().is_some())
+        .then_some(Out::Maybe)
 }
 
 impl Outages {
+    /// The most relays that were out at once, from then until now.
+    pub fn most_relays_out(&self, since: Micros) -> usize {
+        let relays = |then: &Condition| then.out.keys().filter(|node| matches!(node, Node::Relay(_))).count();
+        self.between(since, now()).map(relays).max().unwrap_or(0)
+    }
+
     /// `roster` is the version that the client knew when it began.
     pub fn check(&self, operation: &Operation, roster: u64) {
         let Operation { client, name, called, returned, outcome, .. } = operation;

@@ -9,11 +9,13 @@ use parking_lot::Mutex;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 
+use crate::hostile;
 use crate::report::{self, Report};
 use crate::run::{at_random, with_many_relays};
 
 const USUAL_SEEDS: Range<u64> = 0..1000;
 const SEEDS_WITH_MANY_RELAYS: Range<u64> = 0..100;
+const HOSTILE_SEEDS: Range<u64> = 0..300;
 
 type Run = fn(u64) -> Report;
 
@@ -49,6 +51,30 @@ fn every_seed_keeps_the_promises() {
 #[test]
 fn seeds_with_many_relays_keep_the_promises() {
     search(chosen_or(SEEDS_WITH_MANY_RELAYS), with_many_relays, "seeds_with_many_relays");
+}
+
+#[test]
+fn seeds_with_hostile_nodes_keep_the_promises() {
+    let seeds = chosen_or(HOSTILE_SEEDS);
+    let counts = search(seeds.clone(), hostile::run::at_random, "seeds_with_hostile_nodes");
+    if seeds == HOSTILE_SEEDS {
+        for what in [
+            "false accusations",
+            "false acknowledgments",
+            "false attestations",
+            "false pins",
+            "false refusals by relays",
+            "false refusals by servers",
+            "liars left out",
+            "replies dripped by relays",
+            "replies dripped by servers",
+            "retrievals spoiled by a lie",
+            "wrong answers corrected",
+            "wrong folds",
+        ] {
+            assert!(counts.get(what) >= Some(&10), "the runs hardly reach {what:?} any more");
+        }
+    }
 }
 
 #[test]

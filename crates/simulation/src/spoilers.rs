@@ -16,6 +16,7 @@ use lanternfold_trust::{Digest, Role, Roster};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::dice;
+use crate::disk::Ailment;
 use crate::ending::heal;
 use crate::faults::{Blow, publish, restore, strike};
 use crate::hostile::Reply;
@@ -125,6 +126,36 @@ fn one_server_can_neither_delay_nor_change_the_news_that_nobody_has_a_manifest()
             assert_eq!(outcome.expect("the search was stalled").err(), Some(Refusal::Missing));
         });
     }
+}
+
+#[test]
+fn a_server_that_never_finishes_staging_does_not_hold_up_a_refusal_nor_the_writes_after_it() {
+    holds(Shape::small(), async |load| {
+        let (library, servers, writer) = (&load.library, load.library.cells().concat(), load.person(Role::Writer));
+        servers[0].state.lock().is_hostile = true;
+        servers[0].misbehave(async |honest, request| match request {
+            Request::Stage(_) => pending().await,
+            request => honest.handle(request).await,
+        });
+        servers[1..3].iter().for_each(|server| strike(library, server, Blow::Disk(Ailment::Full)));
+        timeout(5 * SECOND, load.write(&writer, load.name(0), true)).await.expect("the refusal was held up");
+        servers[1..3].iter().for_each(|server| restore(library, server));
+        let outcome = timeout(2 * SECOND, load.write(&writer, load.name(0), true)).await;
+        assert!(matches!(outcome, Ok(Outcome::Acknowledged { .. })), "{outcome:?}");
+    });
+}
+
+#[test]
+fn a_relay_that_is_cut_off_does_not_confirm_anothers_false_news_of_an_outage() {
+    holds(Shape { relays: 2, ..Shape::small() }, async |load| {
+        load.library.machine("relay-0").misbehave(async |_, _| Err(Refusal::Unavailable("a false reason".into())));
+        strike(&load.library, &load.library.machine("relay-1"), Blow::CutFrom(&[Role::Server]));
+        sleep(3 * SECOND).await;
+        for number in 100..106 {
+            let reader = Person { number, client: load.library.client(Role::Reader, Options::default()) };
+            load.get(&reader, load.name(0)).await;
+        }
+    });
 }
 
 #[test]

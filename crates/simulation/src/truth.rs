@@ -95,8 +95,10 @@ pub fn check_acknowledgment(library: &Library, write: WriteId, receipt: Receipt)
         let versions = rosters.iter().map(|roster| roster.cells.iter().find(|other| other.id == cell.id));
         let Some(versions) = versions.collect::<Option<Vec<_>>>() else { continue };
         let holders = |holds: &dyn Fn(&Machine) -> bool| {
+            // Nobody can tell that a hostile server's acknowledgment is false. The quorums leave room for that.
+            let counts = |machine: Arc<Machine>| holds(&machine) || machine.state.lock().is_hostile;
             let has_it =
-                |share: &usize| versions.iter().any(|cell| holds(&library.machine(&cell.servers[*share].address)));
+                |share: &usize| versions.iter().any(|cell| counts(library.machine(&cell.servers[*share].address)));
             (0..cell.servers.len()).filter(has_it).count()
         };
         let pieces = live.iter().map(|stripe| File::Piece(stripe.roots[cell.slice]));

@@ -49,6 +49,10 @@ impl Dialer {
 }
 
 impl Network for Dialer {
+    fn received_bytes(&self) -> Option<u64> {
+        Some(self.traffic.received_bytes())
+    }
+
     fn link(&self, node: &Node) -> Arc<dyn Link> {
         let line = Arc::new(Line { dialer: self.clone(), node: node.clone(), calls: Calls::default() });
         Arc::new(Connection { task: tokio::spawn(line.clone().run()), line })

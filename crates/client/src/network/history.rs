@@ -7,9 +7,8 @@ use std::time::Duration;
 
 use lanternfold_catalog::{Contents, Manifest, SnapshotId};
 use lanternfold_gather::history::{Peers, Source};
-use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::{GetBlob, GetManifests};
-use lanternfold_transport::Traffic;
+use lanternfold_protocol::{Network, Refusal};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -30,7 +29,7 @@ pub struct History<'a> {
 }
 
 struct Pace<'a> {
-    traffic: &'a Traffic,
+    network: &'a dyn Network,
     replies: AtomicU64,
     on_short_pages: Mutex<Duration>,
 }
@@ -44,7 +43,7 @@ impl NetworkHalf {
         };
         let others = if is_download { self.relays.others(&fleet, relay) } else { Vec::new() };
         let (replies, on_short_pages) = Default::default();
-        let pace = Pace { traffic: &self.traffic, replies, on_short_pages };
+        let pace = Pace { network: &*self.network, replies, on_short_pages };
         History { peers: Peers::new([relay].into_iter().chain(&others), 0), pace: Some(pace) }
     }
 }
@@ -75,14 +74,14 @@ impl Source for History<'_> {
 
 impl Pace<'_> {
     async fn unless_stalled<T>(&self, call: impl Future<Output = Result<T, Refusal>>) -> Result<T, Refusal> {
-        let mut call = pin!(call);
+        let (mut call, received) = (pin!(call), || self.network.received_bytes().unwrap_or(0));
         while *self.on_short_pages.lock() < SHORT_PAGES_LIMIT {
-            let (replies, bytes) = (self.replies.load(Relaxed), self.traffic.received_bytes());
+            let (replies, bytes) = (self.replies.load(Relaxed), received());
             if let Ok(reply) = timeout(STALL, &mut call).await {
                 self.replies.fetch_add(1, Relaxed);
                 return reply;
             }
-            if self.replies.load(Relaxed) == replies && self.traffic.received_bytes() < bytes + LEAST_BYTES {
+            if self.replies.load(Relaxed) == replies && received() < bytes + LEAST_BYTES {
                 break;
             }
         }

@@ -44,6 +44,7 @@ pub struct NetworkHalf {
     listing: OnceLock<Mirror<Listing>>,
     state: Option<Arc<State>>,
     membership: Arc<Membership>,
+    network: Arc<dyn Network>,
     options: Options,
     standings: Standings,
     relays: Relays,
@@ -71,7 +72,8 @@ impl NetworkHalf {
         let roster = stored.filter(|stored| version(stored) > version(&profile.roster));
         let keeper = state.clone();
         let keep = move |roster: &_| keeper.as_ref().map_or(Ok(()), |state| state.keep_roster(roster));
-        let membership = Membership::new(profile.library, roster.unwrap_or(profile.roster.clone()), network, keep)?;
+        let membership =
+            Membership::new(profile.library, roster.unwrap_or(profile.roster.clone()), network.clone(), keep)?;
         Ok(Self {
             index: Mirror::new(state.clone()),
             listing: OnceLock::new(),
@@ -83,6 +85,7 @@ impl NetworkHalf {
             librarian: AtomicUsize::new(0),
             write_base: Mutex::default(),
             membership,
+            network,
             options,
             traffic,
         })

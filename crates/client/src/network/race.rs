@@ -14,8 +14,9 @@ use super::plan::{Next, Plan, Progress, Stage};
 use super::route::Route;
 use crate::Error;
 
-/// Downloading the catalog does not count against the deadline, up to this long.
+/// Downloading the catalog does not count against the deadline while its bytes keep coming, up to this long.
 pub const LONGEST_DOWNLOAD: Duration = Duration::from_secs(600);
+const SLOWEST_BYTES_PER_SECOND: f64 = 8e3;
 /// How long a relay may go on sending an attempt back to its start.
 const AFRESH_LIMIT: Duration = Duration::from_secs(1);
 /// How often the plan is consulted while a pin is out, and otherwise.
@@ -73,8 +74,8 @@ impl<'a> Race<'a> {
     where
         F: Future<Output = Result<T, Setback>>,
     {
-        let mut deadline = Instant::now() + self.half.options.deadline;
-        let (at_the_latest, mut running) = (deadline + LONGEST_DOWNLOAD, FuturesUnordered::new());
+        let (due, received) = (Instant::now() + self.half.options.deadline, self.half.network.received_bytes());
+        let (mut deadline, mut downloading, mut running) = (due, Duration::ZERO, FuturesUnordered::new());
         while Instant::now() < deadline {
             let next = self.plan.lock().next(&self.half.fleet(), &self.half.relays);
             match next {
@@ -90,12 +91,21 @@ impl<'a> Race<'a> {
                         return outcome;
                     }
                     if self.is_any(Stage::Downloading) {
-                        deadline = at_the_latest.min(deadline + from.elapsed());
+                        downloading += from.elapsed();
+                        deadline = due + downloading.min(self.earned_since(received));
                     }
                 }
             }
         }
         Err(self.plan.lock().reason_at_the_deadline().into())
+    }
+
+    /// How far the bytes that have come may put off the deadline: by what the slowest link would have needed beyond it.
+    /// A network that does not count them is trusted.
+    fn earned_since(&self, received: Option<u64>) -> Duration {
+        let Some((now, then)) = self.half.network.received_bytes().zip(received) else { return LONGEST_DOWNLOAD };
+        let needed = Duration::from_secs_f64((now - then) as f64 / SLOWEST_BYTES_PER_SECOND);
+        needed.saturating_sub(self.half.options.deadline).min(LONGEST_DOWNLOAD)
     }
 
     fn begin(&'a self, route: Route) -> Attempt<'a> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lanternfold_gather::quorum::{any_of, first_of};
+use lanternfold_gather::quorum::{NO_LIMIT, any_of, first_of};
 use lanternfold_protocol::messages::{GetStatus, State};
 use lanternfold_protocol::{Fleet, Health, Peer, Refusal};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -26,9 +26,10 @@ impl NetworkHalf {
         let mut opinions: FuturesUnordered<_> = others.iter().map(|relay| relay.call(GetStatus)).collect();
         let mut any_disagrees = false;
         while let Ok(Some(opinion)) = timeout_at(until, opinions.next()).await {
-            match opinion.map(|status| status.state) {
-                Ok(State::Blocked) => return true,
-                opinion => any_disagrees |= opinion.is_ok(),
+            // A relay that is cut off finds too few servers whatever the truth is.
+            match opinion.ok().filter(|status| status.reaches_servers).map(|status| status.state) {
+                Some(State::Blocked) => return true,
+                opinion => any_disagrees |= opinion.is_some(),
             }
         }
         !any_disagrees && sees_outage(&fleet).await
@@ -48,7 +49,11 @@ impl NetworkHalf {
         let servers: Vec<_> = fleet.servers().collect();
         let learn = |at: usize| self.membership.learn_from(servers[(self.options.home + at) % servers.len()]);
         let needed = fleet.roster.scheme.colluders + 1;
-        _ = timeout(ROSTER_LIMIT, first_of(servers.len(), needed, |_, waited| waited > 2 * Health::BEAT, learn)).await;
+        _ = timeout(
+            ROSTER_LIMIT,
+            first_of(servers.len(), needed, NO_LIMIT, |_, waited| waited > 2 * Health::BEAT, learn),
+        )
+        .await;
     }
 
     /// Asks for the roster that replaced some servers which have retired. Returns whether one came.

@@ -86,7 +86,7 @@ impl NetworkHalf {
                 turned_down = Some(refusal.clone());
             }
             let retry = match &refusal {
-                Refusal::Denied(_) | Refusal::Invalid(_) => false,
+                Refusal::Denied(_) | Refusal::Invalid(_) | Refusal::Stalling => false,
                 Refusal::Expired(_) => !maybe_applied && started.elapsed() < PATIENCE,
                 Refusal::Busy | Refusal::Throttled => started.elapsed() < 2 * PATIENCE,
                 // Another librarian is the one that commits.
