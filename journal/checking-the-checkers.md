@@ -67,3 +67,9 @@ rule in two ways:
 Only the last was built. Each librarian now asks every server for its status once a second, so that it can answer. One cost
 remains: when the register fails for all librarians, the first writes may be tried on a second one, and are refused after about
 6 s where it was 3.
+
+## A planted bug found a blind spot
+
+When answers became sums of several widths (`fb8d425`), the wiretap went on passing, but no longer caught `unchecked-filler`.
+Its liars added the damage meant for the last lane to every sum, also to those that do not hold that lane. Every seat then
+failed alike, so the attack was no longer aimed and could not have found a leak. The damage now follows each sum's width.

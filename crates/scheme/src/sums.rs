@@ -73,7 +73,7 @@ impl Scheme {
     }
 
     /// The lanes that a step over this many servers settles.
-    pub(crate) fn equations(&self, servers: usize) -> usize {
+    pub fn equations(&self, servers: usize) -> usize {
         servers - self.interference()
     }
 }

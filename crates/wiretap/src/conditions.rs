@@ -68,7 +68,8 @@ impl Condition {
             (Self::Timeouts, Post::Server(_), 0) if route == Route::Direct => Move::FallSilent,
             _ => {
                 let spoil = u8::from(spoil & (earlier < SPOILED_QUERIES));
-                let tamper = move |reply: Bytes| self.tamper(&scheme, post, spoil, &reply);
+                let widths = if let Request::Ask(ask) = &request { ask.widths.iter().collect() } else { Vec::new() };
+                let tamper = move |reply: Bytes| self.tamper(&scheme, post, spoil, &widths, &reply);
                 Move::Forward(Box::new(request), Box::new(tamper), self.timing(post))
             }
         })
@@ -92,8 +93,9 @@ impl Condition {
         }
     }
 
-    /// Masks and folds are linear, so what is added here reaches the decoder unchanged.
-    fn tamper(self, scheme: &Scheme, post: Post, spoil: u8, reply: &[u8]) -> Bytes {
+    /// Masks and folds are linear, so what is added here reaches the decoder unchanged. `widths` are those of the sums that
+    /// a server was asked for.
+    fn tamper(self, scheme: &Scheme, post: Post, spoil: u8, widths: &[usize], reply: &[u8]) -> Bytes {
         let add = |masked: &mut Bytes, mut damage: Vec<u8>| {
             damage.iter_mut().for_each(|byte| *byte *= u8::from(self.is_a_lie_of(post)));
             damage[0] ^= spoil;
@@ -104,14 +106,22 @@ impl Condition {
                 let mut answer: Answer = decode(reply).expect("the real server is honest");
                 let honest = (0..scheme.servers - self.servers_down()).filter(|share| !COALITION.contains(share));
                 let honest: Vec<u8> = honest.map(|share| alpha(scheme, share)).collect();
-                answer.sums.0.iter_mut().for_each(|sum| add(&mut sum.masked, self.damage(scheme, share, &honest)));
+                for (sum, &width) in answer.sums.0.iter_mut().zip(widths) {
+                    add(&mut sum.masked, self.damage(scheme, share, width, &honest));
+                }
                 encode(&answer).into()
             }
             Post::Relay => {
                 let mut folds: Vec<Fold> = decode(reply).expect("the real relay is honest");
-                let damage: Vec<_> = (0..scheme.servers).map(|share| self.damage(scheme, share, &[])).collect();
-                let of_step = |shares: &Vec<usize>| shares.iter().map(|&share| (share, &damage[share][..])).collect();
-                let steps: Vec<Vec<_>> = folds[0].shares().iter().map(of_step).collect();
+                let (mut damage, mut width) = (Vec::new(), scheme.lanes);
+                for shares in folds[0].shares() {
+                    damage.push(Vec::from_iter(shares.iter().map(|&at| (at, self.damage(scheme, at, width, &[])))));
+                    width -= scheme.equations(shares.len());
+                }
+                let steps: Vec<Vec<_>> = damage
+                    .iter()
+                    .map(|step| step.iter().map(|(share, bytes)| (*share, &bytes[..])).collect())
+                    .collect();
                 add(&mut folds[0].masked, scheme.fold(&steps));
                 encode(&folds).into()
             }
@@ -119,17 +129,20 @@ impl Condition {
     }
 
     /// A share's value of a function that is zero at the `honest` points and has poles where [`SEAT`]'s lanes lie.
-    /// To a reader of that seat it looks like part of the document.
-    fn damage(self, scheme: &Scheme, share: usize, honest: &[u8]) -> Vec<u8> {
+    /// To a reader of that seat it looks like part of the document. A sum holds only the first `sum_width` lanes, and one
+    /// that holds none of those aimed at is left alone.
+    fn damage(self, scheme: &Scheme, share: usize, sum_width: usize, honest: &[u8]) -> Vec<u8> {
         let (width, last_lane) = (scheme.answer_bytes(), scheme.lanes - 1);
         let (lanes, columns) = match self {
             Self::ServersAimAtFiller | Self::RelayAimsAtFiller => (last_lane..scheme.lanes, width - 1..width),
             Self::ServersAimAtPadding | Self::RelayAimsAtPadding => (0..1, width / 2..width / 2 + 16),
             _ => (0..scheme.lanes, 0..width),
         };
-        let (x, poles) = (alpha(scheme, share), lanes.map(|lane| beta(scheme, SEAT, lane)));
-        let mut damage = vec![0; width];
-        damage[columns].fill(mul(vanishing(x, honest.iter().copied()), inv(vanishing(x, poles))));
+        let (lanes, mut damage) = (lanes.start..lanes.end.min(sum_width), vec![0; width]);
+        if !lanes.is_empty() {
+            let (x, poles) = (alpha(scheme, share), lanes.map(|lane| beta(scheme, SEAT, lane)));
+            damage[columns].fill(mul(vanishing(x, honest.iter().copied()), inv(vanishing(x, poles))));
+        }
         damage
     }
 }

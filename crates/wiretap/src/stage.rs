@@ -54,7 +54,7 @@ pub struct Names {
 }
 
 impl Stage {
-    /// Three lanes of 1,344 bytes, so the last ends in 32 bytes of filler.
+    /// A full seat is then a little short of whole lanes, so the last lane ends in filler.
     pub const SMALL_SLOT_BYTES: usize = 4000;
 
     /// `program` runs the nodes.
