@@ -127,6 +127,14 @@ impl<P: Scannable> Shared<P> {
         // Messages are short work and others wait on them, so they go first.
         _ = rustix::process::nice(10);
         let (units, mut scratch) = (self.shape.units(), Vec::new());
+        let setting = |name| std::env::var(name).map_or(0.0, |value| value.parse::<f64>().unwrap());
+        let (give_way, shortest_turn, good) =
+            (setting("TRY_GIVE_WAY"), setting("TRY_TURN_MS") / 1e3, setting("TRY_BATCH"));
+        let (nap, duty) = (setting("TRY_NAP"), setting("TRY_DUTY"));
+        let power = setting("TRY_POWER");
+        let processor =
+            || Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime)).unwrap();
+        let (mut ran, mut wanted, mut owed) = (0.0, 0.0, 0.0f64);
         let mut schedule = self.schedule.lock();
         while !schedule.stopped {
             let Some((number, batch)) = schedule.start_unit(units) else {
@@ -134,6 +142,7 @@ impl<P: Scannable> Shared<P> {
                 continue;
             };
             let (started, size) = (Instant::now(), batch.len());
+            let before = processor();
             let scan = || self.shape.scan(number % units, &{ batch }, &mut scratch);
             let bytes = MutexGuard::unlocked(&mut schedule, scan) as u64;
             let took = started.elapsed();
@@ -143,6 +152,28 @@ impl<P: Scannable> Shared<P> {
             schedule.pace.learn(number % units, size, took);
             let done = schedule.finish_unit(number, units);
             MutexGuard::unlocked(&mut schedule, || done.into_iter().for_each(Rider::leave));
+            let (used, took) = ((processor() - before).as_secs_f64(), took.as_secs_f64());
+            (ran, wanted) = (ran * 0.99 + used, wanted * 0.99 + took);
+            if (size as f64) < good {
+                owed += give_way * (took - used).max(0.0) * (1.0 - size as f64 / good);
+                if shortest_turn > 0.0 && ran < 0.85 * wanted {
+                    owed = (owed + shortest_turn / units as f64 - took).max(-0.01);
+                }
+            }
+            if ran < 0.9 * wanted {
+                owed += nap * used;
+                if duty > 0.0 {
+                    owed = (owed + used / duty - took).max(-0.01);
+                }
+            }
+            if power > 0.0 {
+                owed = (owed + used / f64::powf(ran / wanted, power).max(0.5) - took).max(-0.01);
+            }
+            if owed > 0.001 {
+                let asleep = Instant::now();
+                MutexGuard::unlocked(&mut schedule, || std::thread::sleep(Duration::from_secs_f64(owed.min(0.02))));
+                owed = (owed.min(0.02) - asleep.elapsed().as_secs_f64()).max(-0.01);
+            }
         }
     }
 }
