@@ -5,6 +5,7 @@
 
 mod memory;
 mod pace;
+mod rest;
 mod scanner;
 mod unit;
 mod view;

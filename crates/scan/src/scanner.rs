@@ -10,6 +10,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
 use crate::pace::Pace;
+use crate::rest::{Rests, thread_time};
 use crate::unit::{Job, Shape};
 use crate::{Scannable, View};
 
@@ -63,9 +64,15 @@ impl<P: Scannable> Scanner<P> {
         let pace = Pace::new(shape.units(), threads);
         let schedule = Schedule { riders: Vec::new(), started: 0, pace, totals: Totals::default(), stopped: false };
         let shared = Arc::new(Shared { shape, schedule: Mutex::new(schedule), work: Condvar::new() });
+        // A scan that was given every core has no other server to make room for.
+        let shares_machine =
+            threads > 0 && std::thread::available_parallelism().is_ok_and(|cores| threads < cores.get());
         for _ in 0..threads {
             let shared = shared.clone();
-            std::thread::Builder::new().name("scan".into()).spawn(move || shared.work()).expect("a thread starts");
+            std::thread::Builder::new()
+                .name("scan".into())
+                .spawn(move || shared.work(shares_machine))
+                .expect("a thread starts");
         }
         Self { shared, threads }
     }
@@ -123,57 +130,32 @@ impl<P> Drop for Scanner<P> {
 }
 
 impl<P: Scannable> Shared<P> {
-    fn work(&self) {
+    fn work(&self, shares_machine: bool) {
         // Messages are short work and others wait on them, so they go first.
         _ = rustix::process::nice(10);
-        let (units, mut scratch) = (self.shape.units(), Vec::new());
-        let setting = |name| std::env::var(name).map_or(0.0, |value| value.parse::<f64>().unwrap());
-        let (give_way, shortest_turn, good) =
-            (setting("TRY_GIVE_WAY"), setting("TRY_TURN_MS") / 1e3, setting("TRY_BATCH"));
-        let (nap, duty) = (setting("TRY_NAP"), setting("TRY_DUTY"));
-        let power = setting("TRY_POWER");
-        let processor =
-            || Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime)).unwrap();
-        let (mut ran, mut wanted, mut owed) = (0.0, 0.0, 0.0f64);
+        let (units, mut scratch, mut rests) = (self.shape.units(), Vec::new(), Rests::default());
         let mut schedule = self.schedule.lock();
         while !schedule.stopped {
             let Some((number, batch)) = schedule.start_unit(units) else {
                 self.work.wait(&mut schedule);
                 continue;
             };
-            let (started, size) = (Instant::now(), batch.len());
-            let before = processor();
-            let scan = || self.shape.scan(number % units, &{ batch }, &mut scratch);
-            let bytes = MutexGuard::unlocked(&mut schedule, scan) as u64;
-            let took = started.elapsed();
+            let size = batch.len();
+            let (bytes, ran, took) = MutexGuard::unlocked(&mut schedule, || {
+                let (started, ran_before) = (Instant::now(), thread_time());
+                let bytes = self.shape.scan(number % units, &{ batch }, &mut scratch) as u64;
+                (bytes, thread_time().saturating_sub(ran_before), started.elapsed())
+            });
+            let rest = rests.after_unit(size, ran, took).filter(|_| shares_machine).unwrap_or_default();
             schedule.totals.bytes_read += bytes;
             schedule.totals.multiply_adds += bytes * size as u64;
             schedule.totals.busy += took;
-            schedule.pace.learn(number % units, size, took);
+            schedule.pace.learn(number % units, size, took + rest);
             let done = schedule.finish_unit(number, units);
-            MutexGuard::unlocked(&mut schedule, || done.into_iter().for_each(Rider::leave));
-            let (used, took) = ((processor() - before).as_secs_f64(), took.as_secs_f64());
-            (ran, wanted) = (ran * 0.99 + used, wanted * 0.99 + took);
-            if (size as f64) < good {
-                owed += give_way * (took - used).max(0.0) * (1.0 - size as f64 / good);
-                if shortest_turn > 0.0 && ran < 0.85 * wanted {
-                    owed = (owed + shortest_turn / units as f64 - took).max(-0.01);
-                }
-            }
-            if ran < 0.9 * wanted {
-                owed += nap * used;
-                if duty > 0.0 {
-                    owed = (owed + used / duty - took).max(-0.01);
-                }
-            }
-            if power > 0.0 {
-                owed = (owed + used / f64::powf(ran / wanted, power).max(0.5) - took).max(-0.01);
-            }
-            if owed > 0.001 {
-                let asleep = Instant::now();
-                MutexGuard::unlocked(&mut schedule, || std::thread::sleep(Duration::from_secs_f64(owed.min(0.02))));
-                owed = (owed.min(0.02) - asleep.elapsed().as_secs_f64()).max(-0.01);
-            }
+            MutexGuard::unlocked(&mut schedule, || {
+                done.into_iter().for_each(Rider::leave);
+                std::thread::sleep(rest);
+            });
         }
     }
 }
