@@ -8,11 +8,11 @@
 //! That is a property of the errors alone. Cleverer decoders reach past half, but which errors they survive depends on
 //! the seat, and so does a second try after a search that failed.
 
-use lanternfold_field::{mul, pow};
+use lanternfold_field::mul;
 use rand::CryptoRng;
 use subtle::{Choice, ConditionallySelectable, ConstantTimeGreater};
 
-use crate::linear::{parity_checks, product};
+use crate::linear::{inv_secret, parity_checks, product};
 use crate::locate::{Fingerprint, Fingerprinter, Located, count, locate};
 use crate::{Scheme, Slot};
 
@@ -40,8 +40,7 @@ impl Scheme {
     /// The narrowest sums are decoded first. The lanes that they yield are taken out of the next wider sums, so each
     /// width has as many answers to spare as it has beyond the interference and the lanes that it adds.
     pub fn correct(&self, sums: &[OfWidth], slot: Slot, rng: &mut impl CryptoRng) -> Option<Corrected> {
-        let (length, (_, seat)) = (self.answer_bytes(), self.stripe_and_seat(slot));
-        let poles: Vec<u8> = (0..self.lanes).map(|lane| self.beta(seat, lane)).collect();
+        let (length, poles) = (self.answer_bytes(), self.poles(slot));
         let fingerprinter = Fingerprinter::new(length, rng);
         let mut sums: Vec<&OfWidth> = sums.iter().collect();
         sums.sort_by_key(|sums| sums.width);
@@ -92,7 +91,7 @@ impl System<'_> {
     fn locate(&self, inputs: &[Fingerprint]) -> Located {
         let (answers, lanes) = inputs.split_at(self.points.len());
         let value = |(&point, &answer): (&u8, &Fingerprint)| {
-            let weights: Vec<u8> = self.known.iter().map(|&pole| invert(point ^ pole)).collect();
+            let weights: Vec<u8> = self.known.iter().map(|&pole| inv_secret(point ^ pole)).collect();
             (answer ^ Fingerprint::combine(&weights, lanes)).times(product_of_gaps(point, self.wanted))
         };
         let values: Vec<Fingerprint> = self.points.iter().zip(answers).map(value).collect();
@@ -116,8 +115,8 @@ impl System<'_> {
             let weights = self.points.iter().zip(&check).map(|(&x, &check)| mul(check, product_of_gaps(x, &others)));
             let weights: Vec<u8> = weights.collect();
             let of_pole =
-                |pole: u8| self.points.iter().zip(&weights).fold(0, |sum, (&x, &w)| sum ^ mul(w, invert(x ^ pole)));
-            let (scale, of_known) = (invert(of_pole(own)), self.known.iter().map(|&pole| of_pole(pole)));
+                |pole: u8| self.points.iter().zip(&weights).fold(0, |sum, (&x, &w)| sum ^ mul(w, inv_secret(x ^ pole)));
+            let (scale, of_known) = (inv_secret(of_pole(own)), self.known.iter().map(|&pole| of_pole(pole)));
             matrix.extend(weights.iter().copied().chain(of_known).map(|weight| mul(weight, scale)));
         }
         matrix
@@ -127,9 +126,4 @@ impl System<'_> {
 /// Π (x − pole).
 fn product_of_gaps(x: u8, poles: &[u8]) -> u8 {
     poles.iter().fold(1, |product, &pole| mul(product, x ^ pole))
-}
-
-/// The field's own `inv` reads a table, at a place that would show the seat to the processor's cache.
-fn invert(secret: u8) -> u8 {
-    pow(secret, 254)
 }

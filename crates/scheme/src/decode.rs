@@ -1,11 +1,11 @@
-//! From answers to a document, and from spare answers to the servers that lied.
+//! From answers to a document by way of a fold, which leaves no answer to spare.
 //!
 //! The sums of one width are the values of a polynomial (the interference) plus one pole for each of their lanes, whose
 //! residue is the wanted part. They come as `(share, bytes)`, of distinct shares, in [steps](crate::Step).
 
-use lanternfold_field::{inv, mul, multiply_add, pow};
+use lanternfold_field::{mul, multiply_add};
 
-use crate::linear::{eliminate, parity_checks, product, vanishing};
+use crate::linear::{inv_secret, invert, parity_checks, product};
 use crate::{Scheme, Slot};
 
 impl Scheme {
@@ -47,7 +47,7 @@ impl Scheme {
     /// The lanes of the document in `slot`, from the fold of these shares' sums.
     ///
     /// The equations are block triangular with Cauchy blocks, so they are independent for every seat and all shares.
-    /// Hence any damage that reaches the fold reaches the lanes, whatever the seat.
+    /// Hence any damage that reaches the fold reaches the lanes, whatever the seat. The work is the same for every seat too.
     pub fn unfold(&self, steps: &[Vec<usize>], fold: &[u8], slot: Slot) -> Vec<u8> {
         let poles = self.poles(slot);
         let mut system: Vec<Vec<u8>> = Vec::new();
@@ -55,50 +55,16 @@ impl Scheme {
             let (points, width) = (self.points(shares), self.lanes - system.len());
             for check in parity_checks(&points, self.equations(shares.len())).chunks_exact(points.len()) {
                 let folded_pole =
-                    |&pole: &u8| check.iter().zip(&points).fold(0, |sum, (&c, &p)| sum ^ mul(c, inv(p ^ pole)));
+                    |&pole: &u8| check.iter().zip(&points).fold(0, |sum, (&c, &p)| sum ^ mul(c, inv_secret(p ^ pole)));
                 let mut row: Vec<u8> = poles[..width].iter().map(folded_pole).collect();
-                row.resize(2 * self.lanes, 0);
-                row[self.lanes + system.len()] = 1;
+                row.resize(self.lanes, 0);
                 system.push(row);
             }
         }
-        assert_eq!(eliminate(&mut system, self.lanes), self.lanes, "distinct poles fold to independent columns");
-        let inverse: Vec<u8> = system.iter().flat_map(|row| &row[self.lanes..]).copied().collect();
-        product(&inverse, &fold.chunks_exact(self.answer_bytes()).collect::<Vec<_>>(), self.answer_bytes())
+        product(&invert(system), &fold.chunks_exact(self.answer_bytes()).collect::<Vec<_>>(), self.answer_bytes())
     }
 
-    /// The shares whose sums of this width are wrong, or `None` if they are more than half of the spare answers.
-    ///
-    /// Without a slot, the answers are to a query for an empty one. They then have no poles, which leaves one more
-    /// spare answer for each lane.
-    ///
-    /// Cleverer decoders reach past half, but whether they succeed depends on the seat, which liars could test for.
-    pub fn locate_liars(&self, answers: &[(usize, &[u8])], width: usize, slot: Option<Slot>) -> Option<Vec<usize>> {
-        let mut poles = slot.map(|slot| self.poles(slot)).unwrap_or_default();
-        poles.truncate(width);
-        let spare = answers.len().checked_sub(self.interference() + poles.len()).filter(|&spare| spare > 0)?;
-        let (points, bytes) = self.points_and_answers(answers);
-
-        // Clearing the poles' denominators makes the answers a Reed-Solomon codeword.
-        let mut checks = parity_checks(&points, spare);
-        checks.iter_mut().zip(points.iter().cycle()).for_each(|(check, &p)| *check = mul(*check, vanishing(p, &poles)));
-        let syndromes = column_basis(&product(&checks, &bytes, self.answer_bytes()), spare);
-
-        (0..=spare / 2).find_map(|count| {
-            // Peterson's equations for the locator x^count + Σ λ_i·x^i, of every column at once.
-            let mut system: Vec<Vec<u8>> =
-                syndromes.iter().flat_map(|syndrome| syndrome.windows(count + 1)).map(<[u8]>::to_vec).collect();
-            if eliminate(&mut system, count) < count || system[count..].iter().any(|row| row[count] != 0) {
-                return None;
-            }
-            let locator = |x| (0..count).fold(pow(x, count), |sum, i| sum ^ mul(system[i][count], pow(x, i)));
-            let shares = answers.iter().map(|&(share, _)| share);
-            let liars: Vec<usize> = shares.filter(|&share| locator(self.alpha(share)) == 0).collect();
-            (liars.len() == count).then_some(liars)
-        })
-    }
-
-    fn poles(&self, slot: Slot) -> Vec<u8> {
+    pub(crate) fn poles(&self, slot: Slot) -> Vec<u8> {
         let (_, seat) = self.stripe_and_seat(slot);
         (0..self.lanes).map(|lane| self.beta(seat, lane)).collect()
     }
@@ -110,22 +76,4 @@ impl Scheme {
     fn points_and_answers<'a>(&self, answers: &[(usize, &'a [u8])]) -> (Vec<u8>, Vec<&'a [u8]>) {
         answers.iter().map(|&(share, answer)| (self.alpha(share), answer)).unzip()
     }
-}
-
-/// A basis of the columns of a wide matrix of `height` rows.
-fn column_basis(matrix: &[u8], height: usize) -> Vec<Vec<u8>> {
-    let width = matrix.len() / height;
-    let mut basis = Vec::new();
-    for column in (0..width).map(|at| matrix[at..].iter().step_by(width)) {
-        if column.clone().any(|&value| value != 0) {
-            basis.push(column.copied().collect());
-        }
-        if basis.len() == 256 + height {
-            let rank = eliminate(&mut basis, height);
-            basis.truncate(rank);
-        }
-    }
-    let rank = eliminate(&mut basis, height);
-    basis.truncate(rank);
-    basis
 }

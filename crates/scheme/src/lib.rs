@@ -3,7 +3,8 @@
 //! The papers' n, k, T, R, L and A are [`Settings`]' `servers`, `seats`, `colluders`, `silent`, `lanes` and `axes`.
 //! A reader makes one [query](Scheme::query) for each share. A server [expands](Scheme::expand) its query into one
 //! coefficient for each piece of its shard. Anyone can [fold](Scheme::fold) enough servers' sums into one, and only the
-//! reader, who knows the seat, can [unfold](Scheme::unfold) that.
+//! reader, who knows the seat, can [unfold](Scheme::unfold) that. A reader that has the answers themselves can
+//! [correct](Scheme::correct) wrong ones, and a relay can [prove](Scheme::wrong_answers) who lied to a query of its own.
 
 mod code;
 mod correct;

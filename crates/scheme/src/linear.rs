@@ -1,6 +1,7 @@
 //! The small linear algebra that prepares coefficients. The bulk work is `multiply_add`'s.
 
-use lanternfold_field::{inv, mul, multiply_add};
+use lanternfold_field::{inv, mul, multiply_add, pow};
+use subtle::{ConditionallySelectable, ConstantTimeEq};
 
 /// `matrix` (row after row) times `inputs`, each result `length` bytes.
 pub fn product(matrix: &[u8], inputs: &[&[u8]], length: usize) -> Vec<u8> {
@@ -35,20 +36,30 @@ pub fn parity_checks(points: &[u8], count: usize) -> Vec<u8> {
     checks
 }
 
-/// Gauss-Jordan elimination on the first `columns` columns. Returns their rank.
-pub fn eliminate(rows: &mut [Vec<u8>], columns: usize) -> usize {
-    let mut rank = 0;
-    for column in 0..columns {
-        let Some(found) = (rank..rows.len()).find(|&row| rows[row][column] != 0) else { continue };
-        rows.swap(rank, found);
-        let scale = inv(rows[rank][column]);
-        let pivot: Vec<u8> = rows[rank].iter().map(|&value| mul(value, scale)).collect();
-        for row in rows.iter_mut() {
-            let factor = row[column];
-            row.iter_mut().zip(&pivot).for_each(|(value, &p)| *value ^= mul(factor, p));
+/// The field's own `inv` reads a table, at a place that would show a secret to the processor's cache.
+pub fn inv_secret(secret: u8) -> u8 {
+    pow(secret, 254)
+}
+
+/// The inverse of an invertible matrix, row after row, by Gauss-Jordan elimination that never branches on a value.
+pub fn invert(mut rows: Vec<Vec<u8>>) -> Vec<u8> {
+    let size = rows.len();
+    rows.iter_mut().enumerate().for_each(|(at, row)| row.extend((0..size).map(|column| u8::from(column == at))));
+    let add = |row: &mut [u8], other: &[u8], factor| row.iter_mut().zip(other).for_each(|(a, &b)| *a ^= mul(factor, b));
+    for column in 0..size {
+        // In place of a search for the pivot: each later row is added for as long as the pivot is zero.
+        let mut pivot = rows[column].clone();
+        for later in &rows[column + 1..] {
+            let factor = u8::conditional_select(&0, &1, pivot[column].ct_eq(&0));
+            add(&mut pivot, later, factor);
         }
-        rows[rank] = pivot;
-        rank += 1;
+        let scale = inv_secret(pivot[column]);
+        pivot.iter_mut().for_each(|value| *value = mul(*value, scale));
+        for row in &mut rows {
+            let factor = row[column];
+            add(row, &pivot, factor);
+        }
+        rows[column] = pivot;
     }
-    rank
+    rows.iter().flat_map(|row| &row[size..]).copied().collect()
 }

@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use lanternfold_catalog::WriteId;
-use lanternfold_client::{Client, Options};
+use lanternfold_client::{Client, Error, Options};
 use lanternfold_field::mul;
 use lanternfold_protocol::Service;
 use lanternfold_protocol::messages::{Answer, AnswerId, Ask, Call, GetStatus, GetSums, Request, Status, Sum, Sums};
@@ -162,7 +162,27 @@ fn a_relay_that_accuses_everyone_gets_nobody_left_out_and_causes_few_probes() {
         let (at_first, later) = (cell.probes_per_second(LIMIT).await, cell.probes_per_second(LIMIT).await);
         assert!((7.0..15.0).contains(&at_first) && later < 7.0, "{at_first} and then {later}");
         assert!(cell.left_out().await[1..].iter().all(BTreeSet::is_empty));
+        let status = cell.admin.status().await.unwrap();
+        let (state, trouble) = (status.nodes[0].state, status.nodes[0].trouble.as_deref());
+        assert_eq!(
+            (status.spare_failures, state, trouble),
+            (6, "ready", Some("answers wrongly, according to relay 0"))
+        );
     });
+}
+
+#[test]
+fn a_reader_without_a_relay_corrects_and_names_as_many_liars_as_half_its_spare_answers() {
+    for (down, liars) in [(0, 3), (2, 2), (4, 1)] {
+        story(Traffic { relays: 0, ..SPARSE }, async |cell| {
+            cell.take_down(down);
+            FOUR[..liars].iter().for_each(|&liar| cell.corrupt(liar, liar as u8, |_| true));
+            let named = cell.admin.get(&cell.load.name(0)).await.unwrap().liars;
+            assert_eq!(named, FOUR[..liars].iter().map(|liar| format!("server-0.{liar}")).collect::<Vec<_>>());
+            cell.corrupt(FOUR[liars], 1, |_| true);
+            assert!(matches!(cell.admin.get(&cell.load.name(0)).await, Err(Error::Verification(_))));
+        });
+    }
 }
 
 /// Their damage is that of a polynomial which is zero at every other honest server, so the answers are as near, or
@@ -221,6 +241,8 @@ fn is_left_out(traffic: Traffic, rule: Rule) {
     story(traffic, async |cell| {
         cell.corrupt(FOUR[0], 1, rule);
         cell.expect_left_out(&FOUR[..1]).await;
+        sleep(SECOND).await;
+        assert_eq!(cell.admin.status().await.unwrap().nodes[FOUR[0]].state, "lying");
     });
 }
 
@@ -253,7 +275,7 @@ async fn keep_reading(load: &Load, traffic: Traffic) {
         load.library.machine(&holder).replug(|cable| cable.delay = traffic.delay);
         Client::open_over(&profile, Options { home, ..Options::default() }, network).unwrap()
     };
-    let readers: Vec<Client> = (0..traffic.relays).map(reader).collect();
+    let readers: Vec<Client> = (0..traffic.relays.max(1)).map(reader).collect();
     let (name, mut reads) = (load.name(0), FuturesUnordered::new());
     loop {
         let reader = &readers[dice::below(readers.len())];

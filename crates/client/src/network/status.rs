@@ -37,7 +37,8 @@ pub struct NodeStatus {
     pub cell: Option<u32>,
     pub share: Option<usize>,
     pub operator: Option<String>,
-    /// `ready`, `starting`, `catching-up`, `blocked`, `lying` or `down`.
+    /// `ready`, `starting`, `catching-up`, `blocked`, `lying` or `down`. A server is `lying` if most of the relays
+    /// that were heard say so. If any does, `trouble` says which.
     pub state: &'static str,
     pub snapshot: Option<u64>,
     /// Snapshots behind the newest.
@@ -80,11 +81,16 @@ impl LibraryStatus {
         let mut heads: Vec<_> = heard().filter_map(|status| status.head).collect();
         heads.sort_by_key(|head| head.number());
         let snapshot = heads.iter().rfind(|head| fleet.verify(head).is_ok()).map_or(0, |head| head.number());
-        let relays: Vec<_> = roster.relays.iter().filter_map(|relay| statuses.get(&relay.key)).collect();
+        let relays = roster.relays.iter().enumerate().filter_map(|(at, relay)| Some((at, statuses.get(&relay.key)?)));
+        let relays: Vec<_> = relays.collect();
         let mut nodes: Vec<NodeStatus> = Vec::new();
         for (role, node) in roster.nodes() {
             let (place, status) = (roster.place_of(&node.key), statuses.get(&node.key));
             let Status { applied, missing_pieces, retrievals, trouble, .. } = status.cloned().unwrap_or_default();
+            let accusers = relays.iter().filter(|(_, relay)| role == Role::Server && relay.liars.contains(&node.key));
+            let accusers: Vec<String> = accusers.map(|(at, _)| format!("relay {at}")).collect();
+            let accusation =
+                (!accusers.is_empty()).then(|| format!("answers wrongly, according to {}", accusers.join(", ")));
             nodes.push(NodeStatus {
                 role,
                 index: nodes.last().filter(|last| last.role == role).map_or(0, |last| last.index + 1),
@@ -95,7 +101,7 @@ impl LibraryStatus {
                 state: match status.map(|status| status.state) {
                     None => "down",
                     _ if place.is_some_and(|(_, share)| !roster.shares[share].sealing_key.is_sound()) => "blocked",
-                    _ if relays.iter().any(|relay| relay.liars.contains(&node.key)) => "lying",
+                    _ if 2 * accusers.len() > relays.len() => "lying",
                     Some(State::Starting) => "starting",
                     Some(State::CatchingUp) => "catching-up",
                     Some(State::Ready) => "ready",
@@ -106,7 +112,7 @@ impl LibraryStatus {
                 behind: if applied > 0 && role != Role::Relay { snapshot.saturating_sub(applied) } else { 0 },
                 missing_pieces,
                 retrievals,
-                trouble,
+                trouble: accusation.into_iter().chain(trouble).reduce(|first, second| format!("{first}; {second}")),
             });
         }
         let ready = |id| nodes.iter().filter(|node| node.cell == Some(id) && node.state == "ready").count();

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use super::query::Opener;
 use crate::Error;
-use crate::handover::{Answers, Received, Replies};
+use crate::handover::{Received, Replies};
 
 /// The replies to one retrieval, yet to be decoded and verified.
 pub struct Delivery {
@@ -38,7 +38,7 @@ impl Delivery {
         let (opener, replies) = self.parts.first().ok_or_else(|| Error::Input("no query was sent".into()))?;
         match replies {
             Replies::Folds(folds) => opener.open_folds(folds),
-            Replies::Answers(slices) => open_answers(opener, slices),
+            Replies::Answers(slices) => opener.open_answers(slices),
         }
     }
 
@@ -50,23 +50,6 @@ impl Delivery {
     pub(super) fn sizes(&self) -> impl Iterator<Item = (Scheme, bool)> {
         self.parts.iter().map(|(opener, replies)| (opener.scheme, matches!(replies, Replies::Answers(_))))
     }
-}
-
-fn open_answers(opener: &Opener, slices: &[Answers]) -> Result<Retrieved, Error> {
-    let all: Vec<_> = slices.iter().map(|(answers, _)| answers.clone()).collect();
-    if let Ok(retrieved) = opener.open_answers(&all) {
-        return Ok(retrieved);
-    }
-    let (mut honest, mut liars) = (Vec::new(), Vec::new());
-    for (slice, (mut answers, (_, servers))) in all.into_iter().zip(slices).enumerate() {
-        // With too many wrong answers to tell which, the check below fails as the first one did.
-        let wrong = opener.liars(slice, &answers).unwrap_or_default();
-        let guilty = servers.iter().filter(|(share, _)| wrong.contains(share));
-        liars.extend(guilty.map(|(_, address)| address.clone()));
-        answers.leave_out(&wrong);
-        honest.push(answers);
-    }
-    opener.open_answers(&honest).map(|retrieved| Retrieved { liars, ..retrieved })
 }
 
 /// Even a length would tell the document.

@@ -2,15 +2,14 @@
 
 use bytes::Bytes;
 use lanternfold_catalog::{Found, Head, Name, NameKey, Place};
-use lanternfold_gather::Gathered;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::{Ask, Fold, Sum};
-use lanternfold_scheme::Scheme;
+use lanternfold_scheme::{OfWidth, Scheme};
 use lanternfold_trust::Mask;
 
 use super::Retrieved;
 use crate::Error;
-use crate::handover::{Order, Orders, Sealed, SealingKeys};
+use crate::handover::{Answers, Order, Orders, Sealed, SealingKeys};
 
 /// A name that has been hashed, in a time that depends on its length. Fetching it takes none that depends on it.
 #[derive(Clone, Copy)]
@@ -67,9 +66,27 @@ impl Target {
 }
 
 impl Opener {
-    /// From each slice's sums, of which it takes those that are needed.
-    pub fn open_answers(&self, slices: &[Gathered]) -> Result<Retrieved, Error> {
-        self.open_folds(&slices.iter().filter_map(|sums| sums.fold(&self.scheme)).collect::<Vec<_>>())
+    /// From all the sums of each slice, of which the spare ones correct any that are wrong.
+    pub fn open_answers(&self, slices: &[Answers]) -> Result<Retrieved, Error> {
+        let correct = |(slice, (sums, _)): (usize, &Answers)| {
+            let plain: Vec<_> =
+                sums.widths().map(|w| (w, Sum::unmask_all(&self.masks, slice, &sums.of_width(w)))).collect();
+            let of_width = plain.iter().map(|(width, sums)| OfWidth {
+                width: *width,
+                answers: sums.iter().map(|(share, sum)| (*share, &sum[..])).collect(),
+            });
+            let corrected =
+                self.scheme.correct(&of_width.collect::<Vec<_>>(), self.target.place.slot, &mut rand::rng());
+            corrected.map(|corrected| (corrected.lanes, corrected.wrong))
+        };
+        let corrected: Option<(Vec<_>, Vec<_>)> = slices.iter().enumerate().map(correct).collect();
+        let (lanes, wrong) = corrected.ok_or(Refusal::Malformed)?;
+        // Until the document has verified, liars could be blaming honest servers for one seat alone.
+        let retrieved = self.verify(&lanes)?;
+        let liars = slices.iter().zip(&wrong).flat_map(|((_, servers), wrong)| {
+            servers.iter().filter(|(share, _)| wrong[*share]).map(|(_, address)| address.clone())
+        });
+        Ok(Retrieved { liars: liars.collect(), ..retrieved })
     }
 
     /// From a relay's fold of each slice's masked answers.
@@ -88,14 +105,6 @@ impl Opener {
         };
         let slices: Option<Vec<_>> = folds.iter().enumerate().take(scheme.slices).map(unfold).collect();
         self.verify(&slices.filter(|slices| slices.len() == scheme.slices).ok_or(Refusal::Malformed)?)
-    }
-
-    /// The shares among one slice's answers that are wrong, if there are few enough to tell.
-    pub fn liars(&self, slice: usize, sums: &Gathered) -> Option<Vec<usize>> {
-        let width = sums.widths().max_by_key(|&width| sums.of_width(width).len().saturating_sub(width))?;
-        let sums = Sum::unmask_all(&self.masks, slice, &sums.of_width(width));
-        let sums: Vec<_> = sums.iter().map(|(share, sum)| (*share, &sum[..])).collect();
-        self.scheme.locate_liars(&sums, width, Some(self.target.place.slot))
     }
 
     /// The one way to a [`Retrieved`].

@@ -35,11 +35,6 @@ impl Gathered {
         self.0.get(&width).into_iter().flatten().map(|(&share, &(_, sender))| (share, sender)).collect()
     }
 
-    /// Drops every sum of these shares.
-    pub fn leave_out(&mut self, shares: &[usize]) {
-        self.0.values_mut().for_each(|sums| sums.retain(|share, _| !shares.contains(share)));
-    }
-
     /// The cheapest steps that these sums make up, if they decode.
     pub fn steps(&self, scheme: &Scheme) -> Option<Vec<Step>> {
         let count = |width| self.0.get(&width).map_or(0, BTreeMap::len);

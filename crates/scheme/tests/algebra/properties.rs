@@ -1,4 +1,4 @@
-use lanternfold_scheme::{Query, Scheme, Settings, Slot};
+use lanternfold_scheme::{OfWidth, Query, Scheme, Settings, Slot};
 use proptest::prelude::{ProptestConfig, any, prop_assert, prop_assert_eq, proptest};
 use rand::rngs::StdRng;
 use rand::seq::index::sample;
@@ -170,30 +170,41 @@ proptest! {
     }
 
     #[test]
-    fn liars_up_to_half_of_the_spare_answers_are_named_exactly(seed in any::<u64>(), empty in any::<bool>()) {
+    fn liars_up_to_half_of_the_spare_answers_of_each_width_are_corrected_and_named(seed in any::<u64>()) {
         let mut library = Library::new(seed);
-        let scheme = library.scheme;
-        let slot = if empty { scheme.slot(library.documents.len() - 1, 0) } else { library.any_slot() };
-        let width = library.rng.random_range(1..=scheme.lanes.min(scheme.servers + 1 - scheme.fewest_answers()));
-        let needed = scheme.fewest_answers() - 1 + width;
-        let heard = library.rng.random_range(needed..=scheme.servers);
-        let (mut answers, shares) = (library.answers(slot).remove(0).remove(width - 1), library.any_shares(heard));
-        let spare = shares.len() - needed + if empty { width } else { 0 };
-        let liars = &shares[..library.rng.random_range(0..=spare / 2)];
-        library.damage(&mut answers, liars);
-        let named = scheme.locate_liars(&of_shares(&shares, &answers), width, Some(slot).filter(|_| !empty));
-        prop_assert_eq!(named, Some(liars.to_vec()).filter(|_| spare > 0));
+        let (scheme, slot) = (library.scheme, library.any_slot());
+        let (mut answers, steps) = (library.answers(slot).remove(0), library.any_steps());
+        let truth = library.decode(&steps, &answers, slot);
+        let (mut heard, mut named, mut width) = (Vec::new(), vec![false; scheme.servers], scheme.lanes);
+        for needed in steps.iter().map(Vec::len) {
+            let count = library.rng.random_range(needed..=scheme.servers);
+            let shares = library.any_shares(count);
+            let liars = &shares[..library.rng.random_range(0..=(count - needed) / 2)];
+            library.damage(&mut answers[width - 1], liars);
+            let is_certain = liars.len() + scheme.colluders < count + 2 - scheme.fewest_answers();
+            liars.iter().for_each(|&liar| named[liar] |= is_certain);
+            heard.push((width, shares));
+            width -= needed + 1 - scheme.fewest_answers();
+        }
+        let sums = heard.iter().map(|(width, shares)| OfWidth { width: *width, answers: of_shares(shares, &answers[width - 1]) });
+        let corrected = scheme.correct(&sums.collect::<Vec<_>>(), slot, &mut library.rng).unwrap();
+        prop_assert!(corrected.lanes == truth);
+        prop_assert_eq!(corrected.wrong, named);
     }
 
     #[test]
-    fn more_liars_than_that_never_cost_more_answers_than_are_spare(seed in any::<u64>()) {
+    fn more_liars_than_that_give_lanes_that_will_not_verify(seed in any::<u64>()) {
         let mut library = Library::new(seed);
         let (scheme, slot) = (library.scheme, library.any_slot());
-        let (mut answers, shares) = (library.answers(slot).remove(0).remove(0), library.any_shares(scheme.servers));
-        let liars = library.rng.random_range(1..=scheme.servers);
-        library.damage(&mut answers, &shares[..liars]);
-        let named = scheme.locate_liars(&of_shares(&shares, &answers), 1, Some(slot)).unwrap_or_default();
-        prop_assert!(named.len() <= (scheme.servers - scheme.fewest_answers()) / 2);
+        let (mut answers, steps) = (library.answers(slot).remove(0), library.any_steps());
+        let (truth, shares) = (library.decode(&steps, &answers, slot), library.any_shares(scheme.servers));
+        let spare = scheme.servers - scheme.fewest_answers();
+        let liars = library.rng.random_range(spare / 2 + 1..=scheme.servers);
+        library.damage(&mut answers[0], &shares[..liars]);
+        let sums = (1..=scheme.lanes).map(|width| OfWidth { width, answers: of_shares(&shares, &answers[width - 1]) });
+        let corrected = scheme.correct(&sums.collect::<Vec<_>>(), slot, &mut library.rng).unwrap();
+        // In a small code, random damage is now and then the interference of another query, and harmless.
+        prop_assert!(corrected.lanes != truth || scheme.servers < 40);
     }
 
     #[test]

@@ -1,141 +1,162 @@
 //! Liars may come to know whether a retrieval failed, if only because a person tries again. So whatever 4 of them add
-//! to their answers must spoil every seat or none.
+//! to their sums, and whatever a relay adds to its fold, must spoil every seat or none, in every mix of sums.
 
-use lanternfold_field::{inv, mul, multiply_add};
-use lanternfold_scheme::{Scheme, Slot};
+use std::ops::Range;
+
+use lanternfold_field::{inv, mul};
+use lanternfold_scheme::Scheme;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::{STRIPES, alpha, beta, schemes, vanishing};
+use crate::retrieval::{Mix, Retrieval, direct_mix, every_mix, shares};
+use crate::{alpha, beta, schemes, vanishing};
 
-const LIARS: [usize; 4] = [3, 11, 20, 31];
+const LIARS: [usize; 4] = [3, 11, 20, 27];
 
-/// What each liar adds to the last byte of its answer, which for these documents is filler in the last lanes.
+/// What each liar adds to one of its sums.
 pub type Damage = [u8; 4];
 
 #[test]
-fn damage_crafted_for_one_seat_spoils_every_seat_or_none() {
-    for scheme in schemes() {
-        let retrievals = Retrieval::of_every_seat(&scheme);
-        for answering in 34..=40 {
-            for damage in (0..scheme.seats).flat_map(|seat| crafted(&scheme, seat, answering)) {
-                let survivors = retrievals.iter().filter(|retrieval| retrieval.survives(answering, damage)).count();
-                assert!([0, scheme.seats].contains(&survivors), "{survivors} seats survive {damage:?} of {answering}");
+fn damage_crafted_for_one_seat_spoils_every_seat_or_none_without_a_relay() {
+    let survivals = in_parallel(|scheme| {
+        let (retrievals, mut survivals) = (Retrieval::of_every_seat(scheme), 0);
+        for (seat, answering) in (0..scheme.seats).flat_map(|seat| (32..=40).map(move |answering| (seat, answering))) {
+            // Each seat is aimed at with each number of answers, and the seats between them aim at every width.
+            let mix = direct_mix(scheme, answering);
+            let (width, lanes) = aims(&mix).swap_remove(seat % mix.len());
+            for damage in crafted(seat, lanes, answering) {
+                survivals += survives_alike(&retrievals, width, damage, |one| one.survives_correcting(&mix));
             }
         }
-    }
+        survivals
+    });
+    assert!(survivals[1..].iter().all(|&count| count > 0), "some crafted damage is harmless: {survivals:?}");
+}
+
+#[test]
+fn damage_crafted_for_one_seat_spoils_every_seat_or_none_in_every_fold() {
+    let survivals = in_parallel(|scheme| {
+        let (retrievals, mut seats, mut survivals) = (Retrieval::of_every_seat(scheme), (0..scheme.seats).cycle(), 0);
+        // With few mixes, they come round until every seat has been aimed at.
+        let mixes = every_mix(scheme);
+        for mix in mixes.iter().cycle().take(mixes.len().max(scheme.seats)) {
+            for ((width, lanes), &(_, count)) in aims(mix).into_iter().zip(mix) {
+                for damage in crafted(seats.next().unwrap(), lanes, count) {
+                    survivals += survives_alike(&retrievals, width, damage, |one| one.survives_folding(mix));
+                }
+            }
+        }
+        survivals
+    });
+    assert!(survivals[1..].iter().all(|&count| count > 0), "some crafted damage is harmless: {survivals:?}");
+}
+
+/// A relay that has asked for every sum can name any mix, and add anything to its fold. Unfolding is linear, so if
+/// it is one to one, no such change leaves any seat's document intact.
+#[test]
+fn in_every_mix_and_for_every_seat_any_change_to_the_fold_changes_the_document() {
+    in_parallel(|scheme| {
+        let (lanes, length) = (scheme.lanes, scheme.answer_bytes());
+        let mut identity = vec![0; lanes * length];
+        (0..lanes).for_each(|lane| identity[lane * length + lane] = 1);
+        for (mix, seat) in every_mix(scheme).iter().flat_map(|mix| (0..scheme.seats).map(move |seat| (mix, seat))) {
+            assert!(scheme.are_steps(&shares(mix)));
+            let unfolded = scheme.unfold(&shares(mix), &identity, scheme.slot(0, seat));
+            assert!(is_invertible(unfolded.chunks(length).map(|row| row[..lanes].to_vec()).collect()), "{mix:?}");
+        }
+    });
 }
 
 #[test]
 fn survival_follows_from_the_numbers_of_liars_and_spares_alone() {
-    let mut rng = StdRng::seed_from_u64(1);
-    for scheme in schemes() {
-        let retrievals = Retrieval::of_every_seat(&scheme);
-        for (answering, liars) in (34..=40).flat_map(|answering| (0..=4).map(move |liars| (answering, liars))) {
-            let damage = std::array::from_fn(|at| if at < liars { rng.random_range(1..=255) } else { 0 });
-            let correctable = 2 * liars <= answering - 34;
-            assert!(retrievals.iter().all(|retrieval| retrieval.survives(answering, damage) == correctable));
+    in_parallel(|scheme| {
+        let (retrievals, mut rng) = (Retrieval::of_every_seat(scheme), StdRng::seed_from_u64(1));
+        for (answering, liars) in (32..=40).flat_map(|answering| (0..=4).map(move |liars| (answering, liars))) {
+            let mix = direct_mix(scheme, answering);
+            for (width, lanes) in aims(&mix) {
+                let damage = std::array::from_fn(|at| if at < liars { rng.random_range(1..=255) } else { 0 });
+                let spare = answering + 1 - scheme.fewest_answers() - lanes.len();
+                let survived = survives_alike(&retrievals, width, damage, |one| one.survives_correcting(&mix));
+                assert_eq!(survived == 1, 2 * liars <= spare, "{damage:?} to width {width} of {mix:?}");
+            }
         }
-    }
+    });
 }
 
 /// The control: the crafted damage does single out its seat inside the decoder. Hence a reader names liars only once
-/// the document has verified, and lets nobody see how long the search took.
+/// the document has verified, and does the same work whatever the search finds.
 #[test]
 fn four_liars_can_frame_three_honest_servers_for_one_seat_but_that_seat_fails_too() {
     for scheme in schemes() {
-        let damage = disguised_as_poles(5, scheme.lanes, 37);
+        let mix = direct_mix(&scheme, 40);
+        let (width, lanes) = aims(&mix).pop().unwrap();
+        let damage = disguised_as_poles(5, lanes, 37);
         for (seat, retrieval) in Retrieval::of_every_seat(&scheme).iter().enumerate() {
-            let accused =
-                scheme.locate_liars(&borrowed(&retrieval.damaged(40, damage)), scheme.lanes, Some(retrieval.slot));
-            assert_eq!(accused == Some(vec![37, 38, 39]), seat == 5);
-            assert!(!retrieval.survives(40, damage));
+            let retrieval = damaged(retrieval, width, damage);
+            let wrong = retrieval.correct(&mix).wrong;
+            assert_eq!((0..40).filter(|&share| wrong[share]).eq(37..40), seat == 5);
+            assert!(!retrieval.survives_correcting(&mix));
         }
     }
 }
 
-fn crafted(scheme: &Scheme, seat: usize, answering: usize) -> [Damage; 5] {
-    let poles = |x| vanishing(x, (0..scheme.lanes).map(|lane| beta(seat, lane)));
+/// Asserts that all seats fare alike. Returns 1 if they survive.
+fn survives_alike(retrievals: &[Retrieval], width: usize, damage: Damage, test: impl Fn(&Retrieval) -> bool) -> usize {
+    let survivors = retrievals.iter().filter(|retrieval| test(&damaged(retrieval, width, damage))).count();
+    assert!([0, retrievals.len()].contains(&survivors), "{survivors} seats survive {damage:?} to width {width}");
+    survivors / retrievals.len()
+}
+
+pub fn damaged(retrieval: &Retrieval, width: usize, damage: Damage) -> Retrieval {
+    let mut retrieval = retrieval.clone();
+    LIARS.into_iter().zip(damage).for_each(|(liar, error)| retrieval.damage(liar, width, error));
+    retrieval
+}
+
+/// Each width of a mix, and the lanes that it settles.
+fn aims(mix: &Mix) -> Vec<(usize, Range<usize>)> {
+    let narrower = mix.iter().skip(1).map(|&(width, _)| width).chain([0]);
+    mix.iter().zip(narrower).map(|(&(width, _), narrower)| (width, narrower..width)).collect()
+}
+
+fn crafted(seat: usize, lanes: Range<usize>, answering: usize) -> [Damage; 6] {
+    let (quorum, poles) = (answering.min(34), |x| vanishing(x, lanes.clone().map(|lane| beta(seat, lane))));
     [
+        // With two axes and 34 answers or fewer, this is only more interference.
+        LIARS.map(|liar| zero_at_honest(liar, quorum)),
         // Would cancel for this seat if the reader divided by (α − β) while decoding.
-        LIARS.map(|liar| mul(zero_at_honest(liar, 34), poles(alpha(liar)))),
-        // With two axes, lands in this seat's last lane alone.
-        LIARS.map(|liar| mul(zero_at_honest(liar, 34), inv(alpha(liar) ^ beta(seat, scheme.lanes - 1)))),
-        disguised_as_poles(seat, scheme.lanes, 34),
-        disguised_as_poles(seat, scheme.lanes, answering.min(37)),
-        disguised_as_poles(seat, scheme.lanes, answering.min(36)),
+        LIARS.map(|liar| mul(zero_at_honest(liar, quorum), poles(alpha(liar)))),
+        // With two axes, lands in one of this seat's lanes alone.
+        disguised_as_poles(seat, lanes.end - 1..lanes.end, quorum),
+        disguised_as_poles(seat, lanes.clone(), quorum),
+        disguised_as_poles(seat, lanes.clone(), answering.min(37)),
+        disguised_as_poles(seat, lanes.clone(), answering.min(36)),
     ]
 }
 
 /// Damage under which the first `fooled` answers look consistent to a reader of `seat`.
-pub fn disguised_as_poles(seat: usize, lanes: usize, fooled: usize) -> Damage {
-    LIARS.map(|liar| mul(zero_at_honest(liar, fooled), inv(vanishing(alpha(liar), (0..lanes).map(|l| beta(seat, l))))))
+pub fn disguised_as_poles(seat: usize, lanes: Range<usize>, fooled: usize) -> Damage {
+    let poles = |x| vanishing(x, lanes.clone().map(|lane| beta(seat, lane)));
+    LIARS.map(|liar| mul(zero_at_honest(liar, fooled), inv(poles(alpha(liar)))))
 }
 
 fn zero_at_honest(liar: usize, among: usize) -> u8 {
     vanishing(alpha(liar), (0..among).filter(|share| !LIARS.contains(share)).map(alpha))
 }
 
-pub struct Retrieval {
-    scheme: Scheme,
-    pub slot: Slot,
-    document: Vec<u8>,
-    answers: Vec<Vec<u8>>,
+fn is_invertible(mut rows: Vec<Vec<u8>>) -> bool {
+    (0..rows.len()).all(|column| {
+        let Some(found) = rows.iter().position(|row| row[column] != 0) else { return false };
+        let pivot = rows.swap_remove(found);
+        for row in &mut rows {
+            let factor = mul(row[column], inv(pivot[column]));
+            row.iter_mut().zip(&pivot).for_each(|(value, &p)| *value ^= mul(factor, p));
+        }
+        true
+    })
 }
 
-impl Retrieval {
-    pub fn of_every_seat(scheme: &Scheme) -> Vec<Self> {
-        let (mut rng, width) = (StdRng::seed_from_u64(0), scheme.answer_bytes());
-        let documents: Vec<Vec<u8>> =
-            (0..STRIPES * scheme.seats).map(|_| (0..scheme.slot_bytes).map(|_| rng.random()).collect()).collect();
-        let encode =
-            |stripe: &[Vec<u8>]| scheme.encode(&stripe.iter().map(Vec::as_slice).collect::<Vec<_>>(), 0, width);
-        let stripes: Vec<_> = documents.chunks(scheme.seats).map(encode).collect();
-        let retrieval = |seat| {
-            let slot = scheme.slot(seat % STRIPES, seat);
-            let answer = |(share, query): (usize, _)| {
-                let mut answer = vec![0; width];
-                for (lane, coefficients) in scheme.expand(&query, STRIPES).unwrap().iter().enumerate() {
-                    let pieces: Vec<_> = stripes.iter().map(|pieces| &pieces[share][lane * width..][..width]).collect();
-                    multiply_add(coefficients, &pieces, &mut [&mut answer]);
-                }
-                answer
-            };
-            let answers = scheme.query(slot, STRIPES, &mut rng).into_iter().enumerate().map(answer).collect();
-            Self { scheme: *scheme, slot, document: documents[slot.0 as usize].clone(), answers }
-        };
-        (0..scheme.seats).map(retrieval).collect()
-    }
-
-    pub fn damaged(&self, answering: usize, damage: Damage) -> Vec<(usize, Vec<u8>)> {
-        let mut answers: Vec<_> = self.answers[..answering].iter().cloned().enumerate().collect();
-        for (liar, error) in LIARS.into_iter().zip(damage) {
-            *answers[liar].1.last_mut().unwrap() ^= error;
-        }
-        answers
-    }
-
-    /// As a reader goes about it: from the first answers, and failing that from those of servers that seem honest.
-    fn survives(&self, answering: usize, damage: Damage) -> bool {
-        let mut answers = self.damaged(answering, damage);
-        self.verifies(&answers) || {
-            let liars =
-                self.scheme.locate_liars(&borrowed(&answers), self.scheme.lanes, Some(self.slot)).unwrap_or_default();
-            answers.retain(|(share, _)| !liars.contains(share));
-            self.verifies(&answers)
-        }
-    }
-
-    fn verifies(&self, answers: &[(usize, Vec<u8>)]) -> bool {
-        let answers = borrowed(&answers[..self.scheme.write_quorum()]);
-        let shares: Vec<usize> = answers.iter().map(|&(share, _)| share).collect();
-        let lanes = self.scheme.unfold(&[shares], &self.scheme.fold(&[answers]), self.slot);
-        let padded = self.scheme.assemble(&[lanes], self.document.len());
-        let (document, rest) = padded.split_at(self.document.len());
-        document == self.document && rest.iter().all(|&byte| byte == 0)
-    }
-}
-
-fn borrowed(answers: &[(usize, Vec<u8>)]) -> Vec<(usize, &[u8])> {
-    answers.iter().map(|(share, answer)| (*share, &answer[..])).collect()
+fn in_parallel<T: Send>(test: impl Fn(&Scheme) -> T + Sync) -> [T; 4] {
+    let schemes = schemes();
+    std::thread::scope(|scope| schemes.each_ref().map(|one| scope.spawn(|| test(one))).map(|one| one.join().unwrap()))
 }

@@ -2,6 +2,7 @@
 
 mod coalitions;
 mod liars;
+mod retrieval;
 mod work;
 
 use lanternfold_field::mul;
@@ -9,9 +10,9 @@ use lanternfold_scheme::{Scheme, Settings};
 
 const STRIPES: usize = 5;
 
-/// The plain query vector, and the one sent as two factors.
-fn schemes() -> [Scheme; 2] {
-    [(7, 1), (3, 2)]
+/// The plain query vector, and the one sent as two factors with the lanes that a library is likely to have.
+fn schemes() -> [Scheme; 4] {
+    [(7, 1), (3, 2), (6, 2), (9, 2)]
         .map(|(lanes, axes)| Settings { lanes, axes, slot_bytes: 400, ..Settings::default() }.try_into().unwrap())
 }
 

@@ -5,17 +5,14 @@ use std::collections::BTreeSet;
 use std::hint::black_box;
 use std::process::Command;
 
-use lanternfold_scheme::{OfWidth, Slot};
-use rand::SeedableRng;
-use rand::rngs::StdRng;
-
-use crate::liars::{Damage, Retrieval, disguised_as_poles};
+use crate::liars::{Damage, damaged, disguised_as_poles};
+use crate::retrieval::{Retrieval, direct_mix, shares};
 use crate::schemes;
 
-const SEATS: [usize; 3] = [0, 5, 23];
+const SEATS: [usize; 6] = [0, 5, 6, 12, 19, 23];
 
 #[test]
-fn correcting_takes_the_same_instructions_for_every_seat_and_every_error() {
+fn decoding_takes_the_same_instructions_for_every_seat_and_every_error() {
     let folder = tempfile::tempdir().unwrap();
     let outcome = Command::new("valgrind")
         .args([
@@ -34,30 +31,29 @@ fn correcting_takes_the_same_instructions_for_every_seat_and_every_error() {
 
     let profiles = std::fs::read_dir(folder.path()).unwrap().map(|file| std::fs::read_to_string(file.unwrap().path()));
     let counts: Vec<u64> = profiles.map(|text| own_instructions(&text.unwrap())).filter(|&count| count > 0).collect();
-    assert_eq!(counts.len(), SEATS.len() * damages(3).len());
+    assert_eq!(counts.len(), SEATS.len() * damages().len());
     assert_eq!(BTreeSet::from_iter(&counts).len(), 1, "{counts:?}");
 }
 
 #[test]
 #[ignore = "run under valgrind by the test above"]
 fn decode_each_case() {
-    let scheme = schemes()[1];
-    let retrievals = Retrieval::of_every_seat(&scheme);
-    for (seat, damage) in SEATS.into_iter().flat_map(|seat| damages(scheme.lanes).map(|damage| (seat, damage))) {
-        let answers = retrievals[seat].damaged(40, damage);
-        counted_decoding(&scheme, &answers, retrievals[seat].slot);
+    let retrievals = Retrieval::of_every_seat(&schemes()[2]);
+    for (seat, damage) in SEATS.into_iter().flat_map(|seat| damages().map(|damage| (seat, damage))) {
+        counted_decoding(&damaged(&damaged(&retrievals[seat], 3, damage), 6, damage));
     }
 }
 
-fn damages(lanes: usize) -> [Damage; 5] {
-    [[0; 4], [9, 0, 0, 0], [0, 1, 2, 3], [4, 3, 2, 1], disguised_as_poles(5, lanes, 37)]
+fn damages() -> [Damage; 5] {
+    [[0; 4], [9, 0, 0, 0], [0, 1, 2, 3], [4, 3, 2, 1], disguised_as_poles(5, 0..3, 37)]
 }
 
+/// Without a relay, and from a fold of three steps.
 #[inline(never)]
-fn counted_decoding(scheme: &lanternfold_scheme::Scheme, answers: &[(usize, Vec<u8>)], slot: Slot) {
-    let sums =
-        OfWidth { width: scheme.lanes, answers: answers.iter().map(|(share, bytes)| (*share, &bytes[..])).collect() };
-    black_box(scheme.correct(&[sums], slot, &mut StdRng::seed_from_u64(slot.0.into())));
+fn counted_decoding(retrieval: &Retrieval) {
+    let (scheme, mix) = (retrieval.scheme, vec![(6, 34), (3, 32), (2, 33)]);
+    black_box(retrieval.correct(&direct_mix(&scheme, 40)));
+    black_box(scheme.unfold(&shares(&mix), &retrieval.fold(&mix), retrieval.slot));
 }
 
 /// The instructions in one of callgrind's profiles, but for the C library's: its allocator's work depends on the heap's
