@@ -53,8 +53,8 @@ impl<'a> Bench<'a> {
 
     fn set_up(stage: &'a Stage, route: Route, down: usize) -> Result<Self> {
         let Profile { library, secret_key, credential, .. } = stage.reader.clone();
-        let (notes, open, cue) = Default::default();
-        let pool = Arc::new(Pool { reader: secret_key.public(), notes, open, cue });
+        let (notes, open, cue, fleet) = Default::default();
+        let pool = Arc::new(Pool { reader: secret_key.public(), notes, open, cue, fleet });
         let (mut roster, mut tasks) = (stage.roster.clone(), JoinSet::new());
         let listen = |address: &mut String| {
             let listener = lanternfold_transport::bind(([127, 0, 0, 1], 0).into())?;
@@ -74,6 +74,7 @@ impl<'a> Bench<'a> {
         if route == Route::Relayed {
             let network = Arc::new(Dialer::new(stage.relay.clone(), None));
             let membership = Membership::new(library, roster.clone(), network, |_| Ok(()))?;
+            _ = pool.fleet.set(membership.fleet());
             let relay = Relay::new(stage.relay.public(), membership.clone(), rand::random());
             let door = Door::new(membership, relay.clone());
             let node = Node::Local(door.admit(pool.reader, Some(stage.reader.credential.clone()))?);

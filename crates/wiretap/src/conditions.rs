@@ -26,6 +26,10 @@ pub enum Condition {
     Refusals,
     /// The relay falls silent on a query, so that the reader tries the servers. Without a relay, they fall silent.
     Timeouts,
+    /// With 4 down, up to 4 of the coalition turn a query away, so that narrower sums are fetched in their stead.
+    FewerAtHand,
+    /// The relay asks every server for the sum of every width, and folds a mix of them that it draws by lot.
+    RelayTakesEverySum,
     /// Damage to bytes that are padding in a short document and text in a long one.
     ServersAimAtPadding,
     /// Damage that lands in the filler alone for one seat, and in the text for the others.
@@ -43,7 +47,7 @@ pub enum Condition {
 impl Condition {
     pub(crate) fn applies_to(self, route: Route) -> bool {
         match route {
-            Route::Direct => !self.is_a_lie_of(Post::Relay),
+            Route::Direct => !self.is_a_lie_of(Post::Relay) && self != Self::RelayTakesEverySum,
             Route::Relayed => self != Self::ServersTimeAHangUp,
         }
     }
@@ -53,6 +57,7 @@ impl Condition {
         match self {
             Self::SixDown | Self::Refusals | Self::ServersAimAtPadding | Self::ServersAimAtFiller => 6,
             Self::ServersAimAtSeat | Self::ServersTimeAHangUp => 3,
+            Self::FewerAtHand => 4,
             _ => 0,
         }
     }
@@ -60,12 +65,16 @@ impl Condition {
     /// `spoil` is the one thing that may follow the target: it stands for a document that the librarian made
     /// unverifiable. The taps do the same work with it and without.
     pub fn script(self, scheme: Scheme, route: Route, spoil: bool) -> Script {
+        // With 3 the fourth is there to see the narrower sums asked for, and with 4 they are the narrowest.
+        let busy = &COALITION[..[0, 1, 2, 3, 3, 3, 4, 4][rand::random_range(0..8)]];
         Arc::new(move |post, request, earlier| match (self, post, earlier) {
             _ if !is_query(&request) => Move::pass(request),
             (Self::Refusals, Post::Server(_), 0) => Move::HangUp,
             (Self::Refusals, Post::Server(_), 1) | (Self::Refusals, Post::Relay, 0) => expired(&request),
             (Self::Timeouts, Post::Relay, 0) => Move::FallSilent,
             (Self::Timeouts, Post::Server(_), 0) if route == Route::Direct => Move::FallSilent,
+            (Self::FewerAtHand, Post::Server(share), _) if busy.contains(&share) => Move::Refuse(Refusal::Busy),
+            (Self::RelayTakesEverySum, ..) if let Request::Retrieve(retrieve) = request => Move::TakeEverySum(retrieve),
             _ => {
                 let spoil = u8::from(spoil & (earlier < SPOILED_QUERIES));
                 let widths = if let Request::Ask(ask) = &request { ask.widths.iter().collect() } else { Vec::new() };

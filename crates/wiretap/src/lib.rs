@@ -7,6 +7,7 @@
 mod bench;
 mod conditions;
 mod experiment;
+mod greedy;
 mod report;
 mod signs;
 mod stage;

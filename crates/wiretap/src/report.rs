@@ -22,6 +22,7 @@ pub struct Comparison {
     /// Over the visits to both targets. They show that the condition had its effect.
     pub attempts: usize,
     pub failures: usize,
+    pub visits_with_further_sums: usize,
     reuses: usize,
     /// One for each feature.
     tallies: Vec<Tally>,
@@ -48,7 +49,17 @@ pub struct Alarm {
 impl Comparison {
     pub(crate) fn new(route: Route, condition: Condition, pair: Pair) -> Self {
         let tallies = vec![Tally::default(); FEATURES.len()];
-        Self { route, condition, pair, rounds: 0, attempts: 0, failures: 0, reuses: 0, tallies }
+        Self {
+            route,
+            condition,
+            pair,
+            rounds: 0,
+            attempts: 0,
+            failures: 0,
+            visits_with_further_sums: 0,
+            reuses: 0,
+            tallies,
+        }
     }
 
     pub(crate) fn add(&mut self, views: &[View; 2]) {
@@ -61,6 +72,7 @@ impl Comparison {
         for view in views {
             self.attempts += view.attempts();
             self.failures += view.failures;
+            self.visits_with_further_sums += usize::from(view.saw_further_sums);
             self.reuses += usize::from(view.reuses_randomness());
         }
     }

@@ -2,13 +2,14 @@
 
 use std::collections::HashSet;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lanternfold_protocol::messages::{Ask, Request};
-use lanternfold_protocol::{Guest, Health, Link, Refusal};
+use lanternfold_gather::Gathered;
+use lanternfold_protocol::messages::{Ask, Call, Folds, Request, Retrieve};
+use lanternfold_protocol::{Fleet, Guest, Health, Link, Refusal};
 use lanternfold_transport::frame::{Frame, Kind};
 use lanternfold_transport::tls;
 use lanternfold_trust::encoding::{decode, encode};
@@ -19,6 +20,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
+
+use crate::greedy;
 
 const FRAME_LIMIT: usize = 16 << 20;
 /// How long the last answer is held back, and how soon after it the cue comes: while a reader would be decoding.
@@ -49,6 +52,8 @@ pub enum What {
     Call(Box<Request>, Bytes),
     Cancelled,
     Replied,
+    /// All the sums of a retrieval, which the relay took for itself.
+    Took(Gathered),
     /// The tap closed its own side of the connection, and waits for the caller to close the other.
     HungUp,
     Closed,
@@ -58,6 +63,8 @@ pub enum What {
 pub enum Move {
     /// Passes this on to the real node, and edits the reply.
     Forward(Box<Request>, Box<dyn FnOnce(Bytes) -> Bytes + Send>, Timing),
+    /// In place of the real relay, asks for every sum, and replies with the fold of any mix of them.
+    TakeEverySum(Retrieve),
     Refuse(Refusal),
     HangUp,
     /// Sends nothing more on this connection, not even signs of life.
@@ -89,6 +96,8 @@ pub(crate) struct Pool {
     /// The reader's connections that are open.
     pub open: watch::Sender<usize>,
     pub cue: Notify,
+    /// The relay's links, if there is one.
+    pub fleet: OnceLock<Arc<Fleet>>,
 }
 
 #[derive(Default)]
@@ -188,6 +197,13 @@ impl Tap {
                     (_, Move::Refuse(refusal)) => {
                         _ = replies.send(Outgoing::Frame(Frame::reply(call, Err(refusal)))).await
                     }
+                    (_, Move::TakeEverySum(retrieve)) => {
+                        let (tap, replies) = (self.clone(), replies.clone());
+                        calls.spawn(async move {
+                            let outcome = tap.take_every_sum(caller, retrieve).await;
+                            _ = replies.send(Outgoing::Frame(Frame::reply(call, outcome))).await;
+                        });
+                    }
                     (concerns_reader, Move::Forward(request, edit, timing)) => {
                         let (tap, replies) = (self.clone(), replies.clone());
                         calls.spawn(async move {
@@ -211,6 +227,15 @@ impl Tap {
                 },
             }
         }
+    }
+
+    async fn take_every_sum(&self, caller: PublicKey, retrieve: Retrieve) -> Result<Bytes, Refusal> {
+        let fleet = self.pool.fleet.get().expect("only a relay takes sums");
+        let sums = greedy::take_every_sum(fleet, retrieve).await;
+        let fold = greedy::fold_any_mix(&fleet.roster.scheme, &sums);
+        self.note(caller, true, What::Took(sums));
+        self.note(caller, true, What::Replied);
+        Retrieve::reply(fold.map(|fold| Folds(vec![fold])))
     }
 
     /// Notes a call, and returns whether it concerns the reader and what to do with it.

@@ -7,9 +7,11 @@ use std::time::Instant;
 
 use itertools::Itertools;
 use lanternfold_field::{inv, mul};
+use lanternfold_protocol::messages::Request;
 use lanternfold_scheme::Scheme;
 
 use crate::conditions::{alpha, beta, vanishing};
+use crate::greedy;
 use crate::stage::Stage;
 use crate::tap::{Event, What};
 
@@ -18,7 +20,7 @@ const SUSPICIOUS_AGREEMENT: usize = 16;
 
 pub type Feature = (&'static str, fn(&View) -> f64);
 
-pub const FEATURES: [Feature; 19] = [
+pub const FEATURES: [Feature; 20] = [
     ("connections opened", |view| view.times(|what| matches!(what, What::Opened)).count() as f64),
     ("calls", |view| view.times(|what| matches!(what, What::Call(..))).count() as f64),
     ("queries", |view| view.queries().count() as f64),
@@ -37,6 +39,7 @@ pub const FEATURES: [Feature; 19] = [
     ("agreement between servers", |view| view.agreement_between_servers() as f64),
     ("agreement between attempts", |view| view.agreements_between_attempts().sum::<usize>() as f64),
     ("target by interpolation", View::interpolate),
+    ("zeros where masks would cancel", |view| view.zeros_where_masks_would_cancel() as f64),
     // Never on the wire. But a person who meets an error tries again, so the coalition is given it.
     ("failures", |view| view.failures as f64),
 ];
@@ -48,13 +51,18 @@ pub struct View {
     /// For each share of the coalition, its distinct sealed queries, opened.
     opened: BTreeMap<usize, Vec<Vec<u8>>>,
     pub failures: usize,
+    /// Whether the coalition was asked for more sums than a first answer holds.
+    pub saw_further_sums: bool,
 }
 
 impl View {
     pub fn new(stage: &Stage, mut events: Vec<Event>, failures: usize) -> Self {
+        let is_further =
+            |event: &Event| matches!(event.request(), Some(Request::GetSums(_))) || matches!(event.what, What::Took(_));
+        let saw_further_sums = events.iter().any(is_further);
         events.retain(|event| event.concerns_reader);
         let opened = stage.opened_queries(&events);
-        Self { scheme: stage.scheme, events, opened, failures }
+        Self { scheme: stage.scheme, events, opened, failures, saw_further_sums }
     }
 
     /// The most queries, each sealed apart, that any one share received.
@@ -96,6 +104,12 @@ impl View {
         let Some(hung_up) = events.next() else { return 0.0 };
         let closed = events.find(|event| event.post == hung_up.post && matches!(event.what, What::Closed));
         gap(Some(hung_up.at), closed.map(|event| event.at))
+    }
+
+    fn zeros_where_masks_would_cancel(&self) -> usize {
+        let taken =
+            self.events.iter().filter_map(|event| if let What::Took(sums) = &event.what { Some(sums) } else { None });
+        taken.map(|sums| greedy::zeros_where_masks_would_cancel(&self.scheme, sums)).sum()
     }
 
     fn query_bytes(&self) -> impl Iterator<Item = u8> {
@@ -142,6 +156,7 @@ fn outline(event: &Event) -> (&'static str, usize) {
         What::Call(request, bytes) => (request.name(), bytes.len()),
         What::Cancelled => ("cancelled", 0),
         What::Replied => ("replied", 0),
+        What::Took(_) => ("took", 0),
         What::HungUp => ("hung up", 0),
         What::Closed => ("closed", 0),
     }

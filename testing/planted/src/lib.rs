@@ -56,6 +56,8 @@ pub const STALE_PIN: &str = "stale-pin";
 pub const WRONG_SNAPSHOT: &str = "wrong-snapshot";
 /// A server damages every answer it gives.
 pub const LYING_SERVER: &str = "lying-server";
+/// A server gives the sums of all widths one mask, which a relay can cancel between them.
+pub const ONE_MASK: &str = "one-mask";
 /// A query's noise has one degree too few, so 4 servers can interpolate the target.
 pub const LOW_DEGREE: &str = "low-degree";
 /// A reader draws the same noise at every attempt, so a retry repeats it.

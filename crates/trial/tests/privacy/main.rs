@@ -51,11 +51,13 @@ fn time_hang_ups(stage: &Stage, rounds: usize) -> Report {
 /// By wide margins, as a busy machine adds retries and refusals of its own.
 fn assert_condition_had_its_effect(comparison: &Comparison) {
     use Condition::*;
-    let &Comparison { route, condition, pair, rounds, attempts, failures, .. } = comparison;
+    let &Comparison { route, condition, pair, rounds, attempts, failures, visits_with_further_sums, .. } = comparison;
     let visits = 2 * rounds;
     let had_effect = match (condition, route) {
         _ if pair == Pair::FirstReadAndReread => attempts > visits,
         (Healthy | SixDown, _) if pair == Pair::SpoiledAndSound => failures > rounds / 2,
+        (FewerAtHand, _) => visits_with_further_sums > visits / 10 && failures < visits * 3 / 4,
+        (RelayTakesEverySum, _) => visits_with_further_sums > rounds && failures < visits * 3 / 4,
         (Refusals, _) | (Timeouts, Route::Relayed) => attempts > visits,
         (Healthy | SixDown | Timeouts, _) => failures < visits,
         _ => failures > rounds,
@@ -74,4 +76,17 @@ fn the_command_exits_with_1_for_a_leak_and_with_2_if_it_could_not_have_found_one
     };
     assert_eq!(exit_code("10", ""), Some(2));
     assert_eq!(exit_code("64", lanternfold_planted::LOW_DEGREE), Some(1));
+}
+
+/// The servers are to have this bug, so it is switched on through the environment that they inherit.
+#[test]
+#[ignore = "needs the planted build"]
+fn a_relay_that_takes_every_sum_catches_servers_that_give_all_widths_one_mask() {
+    let _turn = turn();
+    let arguments = "privacy --route relayed --condition relay-takes-every-sum --pair empty-and-full --rounds 64";
+    let mut command = Command::new(TRIAL);
+    let output =
+        command.args(arguments.split(' ')).env("LANTERNFOLD_PLANT", lanternfold_planted::ONE_MASK).output().unwrap();
+    let report = String::from_utf8_lossy(&output.stdout);
+    assert!(report.lines().any(|line| line.starts_with("LEAK") && line.contains("masks would cancel")), "{report}");
 }
