@@ -12,7 +12,7 @@ pub struct Retrieval {
     pub scheme: Scheme,
     pub slot: Slot,
     document: Vec<u8>,
-    /// By share: the sum of each width, the narrowest first, end to end.
+    /// By share: the sum of each width, the widest first, end to end.
     sums: Vec<Vec<u8>>,
 }
 
@@ -60,8 +60,7 @@ impl Retrieval {
                     let pieces: Vec<_> = stripes.iter().map(|pieces| &pieces[share][lane * width..][..width]).collect();
                     multiply_add(coefficients, &pieces, &mut [&mut lanes[lane * width..][..width]]);
                 }
-                scheme.accumulate(&mut lanes);
-                lanes
+                scheme.sums(&lanes, (1..=scheme.lanes).collect())
             };
             let sums = scheme.query(slot, STRIPES, &mut rng).into_iter().enumerate().map(answer).collect();
             Self { scheme: *scheme, slot, document: documents[slot.0 as usize].clone(), sums }
@@ -71,7 +70,7 @@ impl Retrieval {
 
     /// Adds `error` to the last byte of one sum, which for these documents is filler.
     pub fn damage(&mut self, share: usize, width: usize, error: u8) {
-        self.sums[share][width * self.scheme.answer_bytes() - 1] ^= error;
+        self.sums[share][(self.scheme.lanes + 1 - width) * self.scheme.answer_bytes() - 1] ^= error;
     }
 
     pub fn fold(&self, mix: &Mix) -> Vec<u8> {
@@ -93,7 +92,7 @@ impl Retrieval {
     fn of_mix(&self, mix: &Mix) -> Vec<OfWidth<'_>> {
         let length = self.scheme.answer_bytes();
         let of_width = |&(width, count): &(usize, usize)| {
-            let answers = self.sums[..count].iter().map(|sums| &sums[(width - 1) * length..][..length]);
+            let answers = self.sums[..count].iter().map(|sums| &sums[(self.scheme.lanes - width) * length..][..length]);
             OfWidth { width, answers: answers.enumerate().collect() }
         };
         mix.iter().map(of_width).collect()

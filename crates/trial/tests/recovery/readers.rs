@@ -70,7 +70,7 @@ async fn a_direct_reader_corrects_three_liars_and_names_them() {
     fs::write(&file, "the exact bytes").unwrap();
     assert_eq!(scene.command("device", &[Path::new("put"), &file]).await.code, 0);
     let addresses: Vec<_> = scene.library.nodes.iter().map(|node| node.address.to_string()).collect();
-    // Liars whose answers came among the spares go unnoticed, and do no harm.
+    // A liar whose answer came too late goes unnoticed, and does no harm.
     until("the reader had named all three", async || {
         let ended = scene.command("device", &["get", "ruling", "--direct"]).await;
         assert_eq!(ended.stdout, b"the exact bytes", "{ended:?}");
@@ -81,4 +81,25 @@ async fn a_direct_reader_corrects_three_liars_and_names_them() {
     .await;
     scene.go_on_for(16).await;
     assert_nothing_failed(&scene.judge().await);
+}
+
+/// Reads fail until the liars are caught, so the load's history is not judged.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs the planted build"]
+async fn under_load_a_relay_leaves_out_four_liars_with_four_others_down() {
+    const LIARS: [usize; 4] = [2, 11, 19, 33];
+    let plant = |process: &mut lanternfold_deploy::local::Process| {
+        if process.role == lanternfold_trust::Role::Server && LIARS.contains(&process.index) {
+            process.environment.push(("LANTERNFOLD_PLANT".into(), lanternfold_planted::LYING_SERVER.into()));
+        }
+    };
+    let mut scene = Scene::start_with(|plan| plan.relays = 1, plant).await;
+    scene.strike(Kill, &servers(36..40)).await;
+    scene.until_in_state(&servers(LIARS), "lying").await;
+    let generated = scene.library.plan.generated;
+    for index in 0..generated.documents {
+        // A reader that had gone around the relay would name the liars itself.
+        assert!(scene.operator.get(&generated.name(index)).await.unwrap().liars.is_empty());
+    }
+    assert_eq!(scene.status().await.nodes.iter().filter(|node| node.state == "lying").count(), LIARS.len());
 }
