@@ -5,7 +5,8 @@
 //! takes the very path of a reader's retrieval, and comes in two kinds that between them look like any:
 //!
 //! - A *twin* leaves together with a reader's retrieval, with the same head, and a coin says which goes first.
-//! - A *lone* probe comes at a random time. It follows a pin of its own, as late and as far behind as some reader was.
+//! - *Lone* probes come at random times. After a pin of their own they replay what followed some reader's pin: as many
+//!   queries, as late, and as many snapshots behind.
 //!
 //! [`pace`] says when to probe, [`examine`] finds out who lied, and [`sentences`] says for how long they are left out.
 
@@ -106,23 +107,25 @@ impl Relay {
     async fn send_lone_probes(&self) {
         let times = futures::stream::unfold((), async |()| {
             loop {
-                let (pause, is_due) = self.probes.pace.lock().next_lone_probe();
+                let (pause, is_due) = self.probes.pace.lock().next_visit();
                 sleep(pause).await;
                 if is_due {
                     return Some(((), ()));
                 }
             }
         });
-        times.for_each_concurrent(None, |()| self.send_lone_probe().map(drop)).await;
+        times.for_each_concurrent(None, |()| self.imitate_a_visit().map(drop)).await;
     }
 
-    async fn send_lone_probe(&self) -> Result<(), Refusal> {
+    async fn imitate_a_visit(&self) -> Result<(), Refusal> {
         let pinned = self.pins.join(rand::random()).await?.pinned.newest().ok_or(Refusal::Behind)?;
-        let (head, delay) = self.probes.pace.lock().imitate_a_reader(pinned);
-        let due = Instant::now() + delay;
-        let probe = self.prepare_probe(head).await?;
-        sleep_until(due).await;
-        self.send_probe(probe).await
+        let (pinned_at, visit) = (Instant::now(), self.probes.pace.lock().imitate_a_visit(pinned));
+        let probe = async |(head, delay)| {
+            let probe = self.prepare_probe(head).await?;
+            sleep_until(pinned_at + delay).await;
+            self.send_probe(probe).await
+        };
+        join_all(visit.into_iter().map(probe)).await.into_iter().collect()
     }
 
     /// To as few servers as can lie, these queries are like any others, and they touch every byte of a shard.

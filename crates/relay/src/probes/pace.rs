@@ -31,8 +31,10 @@ const HINT_LASTS: Duration = Duration::from_secs(2);
 const HINT_ALLOWANCE: Duration = Duration::from_secs(30);
 const HINT_RECOVERY: u32 = 10;
 
-/// How many readers' timings, and how many pinned heads, are remembered.
+/// How many readers' visits, and how many pinned heads, are remembered.
 const REMEMBERED: usize = 64;
+/// Of the retrievals that followed one pin, this many are remembered. It is the slots of the longest document.
+const LONGEST_VISIT: usize = 16;
 /// A reader that took longer than this after its pin would have pinned again.
 const LONGEST_DELAY: Duration = Duration::from_secs(2);
 
@@ -55,12 +57,14 @@ pub struct Pace {
     /// The latest heads that were pinned, the oldest first, and when a reader's pin last ended.
     heads: VecDeque<Head>,
     last_pin: Option<Instant>,
-    timings: VecDeque<Timing>,
+    /// For each of the latest pins, the retrievals that followed it.
+    visits: VecDeque<Vec<Timing>>,
 }
 
 /// How a reader's retrieval stood to the pins before it, as a server could see.
 #[derive(Clone, Copy, Default)]
 pub struct Timing {
+    pin: Option<Instant>,
     delay: Duration,
     snapshots_behind: u64,
 }
@@ -72,7 +76,7 @@ struct Count(Option<(f64, Instant)>);
 impl Pace {
     pub fn new(seed: [u8; 32]) -> Self {
         let (readers, last_reader, sent, ours, everyones, counters) = Default::default();
-        let (hinted_until, hinters, heads, last_pin, timings) = Default::default();
+        let (hinted_until, hinters, heads, last_pin, visits) = Default::default();
         let (rng, cells, share) = (StdRng::from_seed(seed), 1.0, 0.0);
         Self {
             rng,
@@ -88,7 +92,7 @@ impl Pace {
             hinters,
             heads,
             last_pin,
-            timings,
+            visits,
         }
     }
 
@@ -104,6 +108,7 @@ impl Pace {
         let per_second = self.readers.add(1.0) / MEMORY.as_secs_f64();
         let chance = (self.rate_of_each_kind() / per_second).min(0.5);
         let timing = Timing {
+            pin: self.last_pin,
             delay: self.last_pin.map_or(Duration::ZERO, |at| at.elapsed().min(LONGEST_DELAY)),
             snapshots_behind: self.heads.back().map_or(0, |newest| newest.number().saturating_sub(head.number())),
         };
@@ -112,21 +117,28 @@ impl Pace {
 
     /// Keeps the timing of a retrieval that the servers answered, for lone probes to imitate.
     pub fn learn(&mut self, timing: Timing) {
-        remember(&mut self.timings, timing);
+        match self.visits.iter_mut().rfind(|visit| visit[0].pin == timing.pin) {
+            Some(visit) if visit.len() < LONGEST_VISIT => visit.push(timing),
+            _ => remember(&mut self.visits, vec![timing]),
+        }
     }
 
-    /// The head that a lone probe is to use, given the one that it pinned, and how long after the pin it is to leave.
-    pub fn imitate_a_reader(&mut self, pinned: Head) -> (Head, Duration) {
+    /// Replays some reader's visit after a pin of our own: each lone probe's head, and how long after the pin it leaves.
+    pub fn imitate_a_visit(&mut self, pinned: Head) -> Vec<(Head, Duration)> {
         self.note_head(pinned);
-        let drawn = self.rng.random_range(0..self.timings.len().max(1));
-        let Timing { delay, snapshots_behind } = self.timings.get(drawn).copied().unwrap_or_default();
-        let wanted = pinned.number().saturating_sub(snapshots_behind);
-        (self.heads.iter().copied().find(|head| head.number() >= wanted).unwrap_or(pinned), delay)
+        let drawn = self.rng.random_range(0..self.visits.len().max(1));
+        let imitate = |Timing { delay, snapshots_behind, .. }| {
+            let wanted = pinned.number().saturating_sub(snapshots_behind);
+            (self.heads.iter().copied().find(|head| head.number() >= wanted).unwrap_or(pinned), delay)
+        };
+        self.visits.get(drawn).cloned().unwrap_or(vec![Timing::default()]).into_iter().map(imitate).collect()
     }
 
-    /// How long to pause, and whether a lone probe is due then. The past says nothing of when the next will be.
-    pub fn next_lone_probe(&mut self) -> (Duration, bool) {
-        let pause = -(1.0 - self.rng.random::<f64>()).ln() / self.rate_of_each_kind();
+    /// How long to pause, and whether a visit of lone probes is due then. The past says nothing of when the next will be.
+    pub fn next_visit(&mut self) -> (Duration, bool) {
+        let mean_length =
+            self.visits.iter().map(Vec::len).sum::<usize>().max(1) as f64 / self.visits.len().max(1) as f64;
+        let pause = -(1.0 - self.rng.random::<f64>()).ln() * mean_length / self.rate_of_each_kind();
         if pause < RETHINK.as_secs_f64() { (Duration::from_secs_f64(pause), true) } else { (RETHINK, false) }
     }
 
@@ -189,4 +201,27 @@ fn remember<T>(latest: &mut VecDeque<T>, new: T) {
         latest.pop_front();
     }
     latest.push_back(new);
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternfold_catalog::{Commit, Manifest};
+    use lanternfold_trust::SigningKey;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn lone_probes_come_as_many_as_late_and_as_far_behind_as_a_reader_did() {
+        let (key, mut pace) = (SigningKey::generate(), Pace::new([0; 32]));
+        let head = |number| Head::sign(&key.public(), &Manifest::new(Commit { number, ..Commit::default() }), &key);
+        pace.note_pin(head(7));
+        pace.note_pin(head(8));
+        for (pause, number) in [(90, 8), (0, 8), (5, 7)] {
+            tokio::time::advance(Duration::from_millis(pause)).await;
+            let (timing, _) = pace.note_reader(&head(number));
+            pace.learn(timing);
+        }
+        let probes = pace.imitate_a_visit(head(9)).into_iter().map(|(head, delay)| (head.number(), delay.as_millis()));
+        assert_eq!(probes.collect::<Vec<_>>(), [(9, 90), (9, 90), (8, 95)]);
+    }
 }
