@@ -47,7 +47,7 @@ pub struct Shape {
     /// The generated documents' sizes: mixed, or full for the most work
     #[arg(long, default_value_t, help_heading = "For tests")]
     sizes: Sizes,
-    /// Name the generated documents like real cases
+    /// Give the generated documents names, titles and citations like those of real cases
     #[arg(long, help_heading = "For tests")]
     case_names: bool,
     #[arg(long, default_value_t = Settings::default().slot_bytes, help_heading = "For tests")]

@@ -30,6 +30,7 @@ mod library;
 mod load;
 mod machine;
 mod network;
+mod newcomers;
 mod outages;
 mod readers;
 mod refusals;

@@ -131,8 +131,15 @@ pub fn tapped(
     direct: bool,
     hook: impl Fn(&Node, Request, Reply) -> Reply + Send + Sync + 'static,
 ) -> Client {
+    tapped_with(load, Options { direct, home: 0, ..Options::default() }, hook)
+}
+
+pub fn tapped_with(
+    load: &Load,
+    options: Options,
+    hook: impl Fn(&Node, Request, Reply) -> Reply + Send + Sync + 'static,
+) -> Client {
     let (profile, network) = load.library.network_of(Role::Reader);
-    let options = Options { direct, home: 0, ..Options::default() };
     Client::open_over(&profile, options, Arc::new(Taps(network, Arc::new(hook)))).unwrap()
 }
 

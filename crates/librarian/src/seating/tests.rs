@@ -179,3 +179,18 @@ fn a_text_neither_replaces_nor_takes_along_a_document_that_somebody_uploaded_und
         assert_eq!(left, [(&text, 50)]);
     }
 }
+
+#[test]
+fn a_new_name_clashes_if_another_has_its_key_in_the_index() {
+    let mut model = Model::new();
+    model.commit(&[(1, Some(100))], false);
+    let [old, new, other] = ["1", "2", "3"].map(|name| Name::new(name).unwrap());
+    let scheme = model.seating.scheme;
+    let put = |name| Put::new(&scheme, name, &upload(1, 10));
+    // A true collision takes billions of hashes to find.
+    model.seating.keys.insert(new.key().short());
+    let mut plan = model.seating.plan();
+    assert_eq!([&old, &new, &other].map(|name| plan.clashes(&put(name))), [false, true, false]);
+    plan.keys.insert(other.key().short(), old.clone());
+    assert!(plan.clashes(&put(&other)), "with a name in the same commit");
+}
