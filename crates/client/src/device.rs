@@ -9,7 +9,7 @@ use lanternfold_protocol::offload;
 use crate::network::{NetworkHalf, NewestHead};
 use crate::secret::{Cover, Delivery, Retrieved, Wanted};
 use crate::threads::Threads;
-use crate::{Error, handover};
+use crate::{Class, Error, handover};
 
 /// One reader: it never accepts an older snapshot than one it has seen.
 #[derive(Clone)]
@@ -26,12 +26,25 @@ impl Device {
     /// returns at a moment that was set before decoding began, so the caller may at once send more or disconnect. It
     /// works on any runtime. If the future is dropped, the retrieval still runs to its end.
     pub async fn get(&self, name: &Name) -> Result<Retrieved, Error> {
-        self.get_all(std::slice::from_ref(name)).await.remove(0)
+        self.get_as(name, Class::Plain).await
+    }
+
+    /// As [`Self::get`], fetching the slots of `class` at one snapshot, be the document long, short or missing. One that
+    /// lies in more slots gives [`Error::Long`].
+    ///
+    /// Peers see the class. So make a long retrieval only when a person asks for one, and never choose it by the document.
+    pub async fn get_as(&self, name: &Name, class: Class) -> Result<Retrieved, Error> {
+        self.get_all_as(std::slice::from_ref(name), class).await.remove(0)
     }
 
     /// Several at once. All are hashed before the first message, and none is opened before the last.
     pub async fn get_all(&self, names: &[Name]) -> Vec<Result<Retrieved, Error>> {
-        let wanted: Vec<_> = names.iter().map(Wanted::new).collect();
+        self.get_all_as(names, Class::Plain).await
+    }
+
+    /// As [`Self::get_all`], each with a retrieval of this class.
+    pub async fn get_all_as(&self, names: &[Name], class: Class) -> Vec<Result<Retrieved, Error>> {
+        let wanted: Vec<_> = names.iter().map(|name| Wanted::new(name, class)).collect();
         let deliveries = join_all(wanted.into_iter().map(|wanted| self.fetch(wanted))).await;
         let cover = Cover::for_opening(deliveries.iter().flatten());
         let open = || deliveries.into_iter().map(|delivery| delivery?.open()).collect();
@@ -41,11 +54,11 @@ impl Device {
 
     pub(crate) async fn fetch(&self, wanted: Wanted) -> Result<Delivery, Error> {
         let (sealer, orders) = handover::channel();
-        let (network, newest) = (self.network.clone(), self.newest.clone());
-        let attempts = self.threads.on_sealing(wanted.seal_on_order(orders));
+        let (network, newest, class) = (self.network.clone(), self.newest.clone(), wanted.class);
+        let openers = self.threads.on_sealing(wanted.seal_on_order(orders));
         let received =
-            self.threads.on_network(async move { network.retrieve(&newest, sealer).await }).outcome().await??;
-        Ok(Delivery::new(attempts.outcome().await?, received))
+            self.threads.on_network(async move { network.retrieve(&newest, class, sealer).await }).outcome().await??;
+        Ok(Delivery::new(openers.outcome().await?, received))
     }
 
     pub(crate) async fn refresh(&self) -> Result<u64, Error> {

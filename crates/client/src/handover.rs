@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternfold_catalog::{Head, Index, SnapshotId};
+use lanternfold_catalog::{Head, Index, Limits, SnapshotId};
 use lanternfold_gather::Gathered;
 use lanternfold_protocol::messages::{Ask, Fold};
 use lanternfold_protocol::{Fleet, Refusal};
@@ -18,8 +18,22 @@ use lanternfold_trust::Mask;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
-/// What the secret half needs to make one attempt's queries.
+/// How many slots a retrieval fetches. Peers see it, so it is the caller's choice, and never follows from the name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Class {
+    /// One slot.
+    #[default]
+    Plain = 1,
+    /// A long retrieval at a quarter of the cost, which does not reach the longest documents.
+    Four = 4,
+    /// A long retrieval that has room for any document.
+    Sixteen = 16,
+}
+
+/// What the secret half needs to make one set of queries.
 pub struct Order {
+    /// Which of the class's slots the queries are for.
+    pub part: usize,
     pub head: Head,
     /// A copy of the index that covers `head`. It never changes, so reading it takes no lock.
     pub index: Arc<Index>,
@@ -29,19 +43,18 @@ pub struct Order {
 /// The part of a roster that the secret half may use. It gives no way to the nodes.
 pub struct SealingKeys(Arc<Fleet>);
 
-/// One attempt's queries.
+/// One set of queries, for one slot.
 pub struct Sealed {
-    /// Tells the secret half, when it comes back, which attempt was answered.
-    pub attempt: usize,
-    /// For each slot that is fetched, one query for each share.
-    pub sets: Vec<Vec<Bytes>>,
+    /// Tells the secret half, when it comes back, which set was answered.
+    pub number: usize,
+    /// One for each share.
+    pub queries: Vec<Bytes>,
 }
 
-/// What came back for one attempt.
+/// What came back for a retrieval, all of it from one snapshot.
 pub struct Received {
-    pub attempt: usize,
-    /// One for each set of queries.
-    pub replies: Vec<Replies>,
+    /// For each of the class's slots in order, the number of the set that was answered, and the replies.
+    pub replies: Vec<(usize, Replies)>,
     /// When the network half was done with the retrieval.
     pub at: Instant,
 }
@@ -58,8 +71,20 @@ pub type Answers = (Gathered, Vec<(usize, String)>);
 /// The network half's end of one retrieval's channel.
 pub struct Sealer(mpsc::UnboundedSender<(Order, oneshot::Sender<Sealed>)>);
 
-/// The secret half's end. It never holds more orders than there are attempts under way.
+/// The secret half's end. It never holds more orders than there are sets of queries under way.
 pub type Orders = mpsc::UnboundedReceiver<(Order, oneshot::Sender<Sealed>)>;
+
+impl Class {
+    /// The slots that it fetches.
+    pub fn slots(self) -> usize {
+        self as usize
+    }
+
+    /// The long retrieval of this many slots, if there is one.
+    pub fn long(slots: usize) -> Option<Self> {
+        [Self::Four, Self::Sixteen].into_iter().find(|class| class.slots() == slots)
+    }
+}
 
 pub fn channel() -> (Sealer, Orders) {
     let (sender, orders) = mpsc::unbounded_channel();
@@ -82,6 +107,10 @@ impl SealingKeys {
 
     pub fn scheme(&self) -> Scheme {
         self.0.roster.scheme
+    }
+
+    pub fn limits(&self) -> Limits {
+        Limits::of(&self.0.roster)
     }
 
     /// Seals each share's query, and returns the masks that their answers will wear.

@@ -33,6 +33,7 @@ use std::time::Duration;
 
 pub use device::Device;
 pub use error::{Cause, Error};
+pub use handover::Class;
 pub use lanternfold_catalog::{
     Catalog, Date, Details, DetailsError, Entry, Fields, Limits, Listed, Listing, MAX_PARTS, Name, NameError, NameKey,
     Receipt,
@@ -45,7 +46,7 @@ pub use lanternfold_transport::Traffic;
 use lanternfold_trust::Role;
 pub use lanternfold_trust::{Profile, ProfileError};
 pub use network::{LibraryStatus, NodeStatus};
-pub use secret::{Delivery, Retrieved, Wanted};
+pub use secret::{Cover, Delivery, Retrieved, Wanted};
 
 use crate::network::{NetworkHalf, NewestHead};
 use crate::state::State;
@@ -121,9 +122,19 @@ impl Client {
         self.device.get_all(names).await
     }
 
+    /// See [`Device::get_as`].
+    pub async fn get_as(&self, name: &Name, class: Class) -> Result<Retrieved, Error> {
+        self.device.get_as(name, class).await
+    }
+
+    /// See [`Device::get_all_as`].
+    pub async fn get_all_as(&self, names: &[Name], class: Class) -> Vec<Result<Retrieved, Error>> {
+        self.device.get_all_as(names, class).await
+    }
+
     /// Prepares names for [`Self::fetch`]. Sends nothing.
-    pub fn look_up(&self, names: &[Name]) -> Vec<Wanted> {
-        names.iter().map(Wanted::new).collect()
+    pub fn look_up(&self, names: &[Name], class: Class) -> Vec<Wanted> {
+        names.iter().map(|name| Wanted::new(name, class)).collect()
     }
 
     /// All of [`Self::get`] that the network sees. It is for a program whose own work on the documents should not show

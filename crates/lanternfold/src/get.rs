@@ -1,12 +1,18 @@
 use std::io::Write;
 use std::path::{Component, Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use lanternfold_client::{Cause, Client, Delivery, Error, Name, Retrieved};
+use lanternfold_client::{Cause, Class, Client, Cover, Delivery, Error, Name, Retrieved};
 
 use crate::exit::{self, Failure};
 use crate::session::{Session, online};
 use crate::terminal::with_catalog_bar;
+
+/// Allowed for writing and syncing one file.
+const SAVING: Duration = Duration::from_millis(25);
+/// If the output was held up for longer, as by a pager, waiting as long again would hide nothing more.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Get {
@@ -18,9 +24,17 @@ pub struct Get {
     /// Ask the servers themselves instead of a relay
     #[arg(long)]
     direct: bool,
+    /// Fetch 16 slots, whatever the document, so that a long one comes whole. Servers see that this was asked for.
+    /// --long=4 fetches 4, which is enough for any document of up to 4 slots
+    #[arg(long, value_name = "SLOTS", num_args = 0..=1, require_equals = true, default_missing_value = "16", value_parser = long_class)]
+    long: Option<Class>,
     /// Print a line of JSON about each retrieval
     #[arg(long, requires = "output")]
     json: bool,
+}
+
+fn long_class(slots: &str) -> Result<Class, &'static str> {
+    slots.parse().ok().and_then(Class::long).ok_or("a long retrieval fetches 4 slots or 16")
 }
 
 struct Fetched {
@@ -56,16 +70,20 @@ impl Get {
         let client = session.reader(self.direct)?;
         // Nothing is decoded or written until the connections are closed: how long that takes would tell a document's
         // size, or whether liars had spoiled it.
-        let fetched = online(with_catalog_bar(&client, fetch_all(&client, &names)))?;
+        let fetched = online(with_catalog_bar(&client, fetch_all(&client, &names, self.long.unwrap_or_default())))?;
         online(client.tidy())?;
         client.disconnect();
 
+        // A script's next `get` would show when this one ended, so that is settled now.
+        let deliveries: Vec<_> = fetched.iter().filter_map(|fetched| fetched.outcome.as_ref().ok()).collect();
+        let cover = Cover::for_own_work(&deliveries, SAVING);
         let mut outcomes: Vec<_> = names
             .iter()
             .zip(paths)
             .zip(fetched)
             .map(|((name, path), fetched)| self.deliver(name, path, fetched))
             .collect();
+        std::thread::sleep(cover.end().into_std().saturating_duration_since(Instant::now()).min(LONGEST_WAIT));
         if outcomes.len() == 1 {
             return outcomes.remove(0);
         }
@@ -114,10 +132,10 @@ impl Get {
     }
 }
 
-async fn fetch_all(client: &Client, names: &[Name]) -> Vec<Fetched> {
+async fn fetch_all(client: &Client, names: &[Name], class: Class) -> Vec<Fetched> {
     let (mut fetched, traffic) = (Vec::new(), client.traffic());
     let mut prospects = Prospects::Good;
-    for wanted in client.look_up(names) {
+    for wanted in client.look_up(names, class) {
         let (sent, received) = (traffic.sent_bytes(), traffic.received_bytes());
         let outcome = match prospects {
             Prospects::Hopeless => Err(Error::unavailable("not asked for, as the one before was refused")),

@@ -104,15 +104,17 @@ impl Door {
 impl Guest {
     /// The longest request that this guest's role has a use for.
     pub fn request_limit(&self) -> usize {
-        let scheme = self.door.membership.fleet().roster.scheme;
+        let roster = &self.door.membership.fleet().roster;
+        let scheme = roster.scheme;
         let query = scheme.query_bytes(lanternfold_catalog::MAX_STRIPES as usize) + 128;
         let retrieval = (query * scheme.servers).clamp(1 << 20, 16 << 20);
         match self.role {
             Role::Librarian => 64 << 20,
             Role::Server => 1 << 20,
-            // The same with long documents or without, since a connection outlasts a change of the roster.
-            Role::Writer => retrieval + (lanternfold_catalog::MAX_PARTS + 1) * scheme.slot_bytes,
-            Role::Reader | Role::Admin | Role::Relay => retrieval + scheme.slot_bytes,
+            Role::Writer if roster.long_documents => {
+                retrieval + (lanternfold_catalog::MAX_PARTS + 1) * scheme.slot_bytes
+            }
+            Role::Reader | Role::Writer | Role::Admin | Role::Relay => retrieval + scheme.slot_bytes,
         }
     }
 

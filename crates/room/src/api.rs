@@ -12,7 +12,7 @@ use axum::routing::{MethodRouter, on};
 use axum::{Json, Router};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
-use lanternfold_client::{Error, Name, Retrieved};
+use lanternfold_client::{Class, Error, Name, Retrieved};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -87,11 +87,16 @@ async fn search(State(desk): State<Arc<Desk>>, search: Parameters<Search>) -> Re
 struct Document {
     name: Name,
     replace: Option<bool>,
+    /// The slots of a long retrieval.
+    long: Option<usize>,
 }
 
 /// Always whole and always as plain bytes, so that no browser shows it, runs it or comes back for ranges of it.
 async fn get(State(desk): State<Arc<Desk>>, document: Parameters<Document>) -> Reply {
-    let (snapshot, bytes) = found(desk.get_all(vec![document?.0.name]).await?.remove(0))?;
+    let Document { name, long, .. } = document?.0;
+    let class = long.map_or(Some(Class::Plain), Class::long);
+    let class = class.ok_or_else(|| Problem::new(Kind::BadInput, "A long retrieval fetches 4 slots or 16."))?;
+    let (snapshot, bytes) = found(desk.get_all(vec![name], class).await?.remove(0))?;
     let headers = [(CONTENT_TYPE, "application/octet-stream"), (CONTENT_DISPOSITION, "attachment")];
     Ok((headers, [("lanternfold-snapshot", snapshot)], bytes).into_response())
 }
@@ -134,12 +139,13 @@ async fn get_several(State(desk): State<Arc<Desk>>, names: Result<Json<Names>, J
         Ok((snapshot, bytes)) => Outcome::Verified { name, snapshot, base64: BASE64_STANDARD.encode(bytes) },
         Err(problem) => Outcome::Failed { name, problem },
     };
-    let outcomes: Vec<_> = desk.get_all(names.clone()).await?.into_iter().zip(names).map(outcome).collect();
+    let outcomes: Vec<_> =
+        desk.get_all(names.clone(), Class::Plain).await?.into_iter().zip(names).map(outcome).collect();
     Ok(Json(json!({ "documents": outcomes })).into_response())
 }
 
 async fn put(State(Services { desk, pdfs }): State<Services>, document: Parameters<Document>, body: Body) -> Reply {
-    let Document { name, replace } = document?.0;
+    let Document { name, replace, .. } = document?.0;
     Ok(Json(desk.put(name, body?, replace.unwrap_or(true), &pdfs).await?).into_response())
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lanternfold_client::{Error, Name, Receipt, Retrieved};
+use lanternfold_client::{Class, Error, Name, Receipt, Retrieved};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -107,9 +107,9 @@ impl Desk {
 
     /// Starts one retrieval for each name, repeats too. They run to their end even if the caller leaves: only the
     /// network may cut one short.
-    pub fn get_all(self: &Arc<Self>, names: Vec<Name>) -> JoinHandle<Vec<Result<Retrieved, Error>>> {
+    pub fn get_all(self: &Arc<Self>, names: Vec<Name>, class: Class) -> JoinHandle<Vec<Result<Retrieved, Error>>> {
         let desk = self.clone();
-        tokio::spawn(async move { desk.library.get_all(&names).await })
+        tokio::spawn(async move { desk.library.get_all(&names, class).await })
     }
 
     pub async fn put(

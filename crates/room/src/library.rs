@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use lanternfold_client::{Client, Error, LibraryStatus, Limits, Listing, Name, Receipt, Retrieved};
+use lanternfold_client::{Class, Client, Error, LibraryStatus, Limits, Listing, Name, Receipt, Retrieved};
 use serde::Serialize;
 
 use crate::pdf::Sandbox;
@@ -23,7 +23,7 @@ pub trait Library: Send + Sync + 'static {
     async fn refresh(&self) -> Result<u64, Error>;
     async fn tidy(&self);
     async fn status(&self) -> Result<Status, Error>;
-    async fn get_all(&self, names: &[Name]) -> Vec<Result<Retrieved, Error>>;
+    async fn get_all(&self, names: &[Name], class: Class) -> Vec<Result<Retrieved, Error>>;
     async fn put(&self, name: Name, bytes: Bytes, pdfs: &Sandbox) -> Result<Receipt, Error>;
     async fn delete(&self, name: Name) -> Result<Receipt, Error>;
 }
@@ -83,8 +83,8 @@ impl Library for Client {
         Ok(Status { shares: scheme.servers, shares_needed: scheme.write_quorum(), shares_up, library })
     }
 
-    async fn get_all(&self, names: &[Name]) -> Vec<Result<Retrieved, Error>> {
-        self.get_all(names).await
+    async fn get_all(&self, names: &[Name], class: Class) -> Vec<Result<Retrieved, Error>> {
+        self.get_all_as(names, class).await
     }
 
     async fn put(&self, name: Name, bytes: Bytes, pdfs: &Sandbox) -> Result<Receipt, Error> {

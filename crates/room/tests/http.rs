@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use lanternfold_client::{Catalog, Details, Entry, Error, LibraryStatus, Limits, Listing, Name, Receipt, Retrieved};
+use lanternfold_client::{
+    Catalog, Class, Details, Entry, Error, LibraryStatus, Limits, Listing, Name, Receipt, Retrieved,
+};
 use lanternfold_room::pdf::Sandbox;
 use lanternfold_room::{Library, Room, Settings, Status};
 use lanternfold_scheme::Slot;
@@ -64,13 +66,16 @@ impl Library for Recorder {
         let library = LibraryStatus { name: "recorder".into(), snapshot: 7, spare_failures: 6, nodes: Vec::new() };
         Ok(Status { shares: 40, shares_needed: 34, shares_up: 40, library })
     }
-    async fn get_all(&self, names: &[Name]) -> Vec<Result<Retrieved, Error>> {
-        self.record("query");
+    async fn get_all(&self, names: &[Name], class: Class) -> Vec<Result<Retrieved, Error>> {
+        self.record(if class == Class::Plain { "query" } else { "long query" });
         self.answers.acquire().await.unwrap().forget();
         self.record("answer");
         let get = |name: &Name| {
             if name.as_str() == "spoiled.txt" {
                 return Err(Error::Verification("wrong bytes".into()));
+            }
+            if name.as_str() == "long.pdf" && class != Class::Sixteen {
+                return Err(Error::Long { snapshot: 7 });
             }
             let bytes = CATALOG.iter().find(|(held, _)| *held == name.as_str()).map(|(_, bytes)| bytes.to_vec());
             Ok(Retrieved { snapshot: 7, bytes, liars: Vec::new() })
@@ -280,4 +285,15 @@ async fn garbage_a_huge_head_and_one_that_never_ends_are_hung_up_on() {
     for mut stream in streams {
         _ = tokio::time::timeout(Duration::from_secs(60), stream.read_to_end(&mut Vec::new())).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_long_retrieval_is_made_only_when_it_is_asked_for_and_then_for_any_document() {
+    let mut visit = Visit::start(true, 2).await;
+    assert_eq!(visit.ask("GET", "document?name=long.pdf", "").await.json()["error"], "long");
+    visit.expect(&["query", "answer"]).await;
+    assert_eq!(visit.ask("GET", "document?name=long.pdf&long=3", "").await.json()["error"], "bad_input");
+    assert_eq!(visit.ask("GET", "document?name=Reyes-v-Alder.txt&long=16", "").await.body, "affirmed");
+    visit.expect(&["long query", "answer"]).await;
+    visit.expect_no_more().await;
 }

@@ -17,7 +17,7 @@ use crate::faults::{Blow, restore, strike};
 use crate::library::Library;
 use crate::load::Load;
 use crate::machine::Machine;
-use crate::{dice, report};
+use crate::{dice, long, report};
 
 /// Old snapshots stay for 8 s, a scrub takes over 10 s and may just have passed, and sparse stripes go one by one.
 const HEALING: Duration = Duration::from_secs(60);
@@ -161,8 +161,12 @@ async fn read_back(load: &Load, catalog: &Catalog) {
     };
     for name in (0..crate::load::NAMES).map(|index| load.name(index)) {
         let document = take(&name);
+        long::check_text(library, &name, document.as_deref(), name.of_text().and_then(|text| take(&text)));
         let outcome = Outcome::Read { snapshot: catalog.snapshot(), value: document.as_deref().map(Digest::of) };
         load.record(&reader, name, lanternfold_history::Action::Get, reader.begin(), outcome);
+    }
+    for stray in found.keys().filter(|name| Name::new(name).is_err()) {
+        report::violation(format!("WholeOrAbsent: the part {stray:?} belongs to no document"));
     }
 }
 

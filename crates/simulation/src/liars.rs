@@ -249,7 +249,14 @@ fn is_left_out(traffic: Traffic, rule: Rule) {
 /// Runs `plot` in a library of the real code's shape, while readers read.
 fn story(traffic: Traffic, plot: impl AsyncFn(&Cell)) {
     let scheme = Settings { slot_bytes: 100, ..Settings::default() }.try_into().expect("the settings are valid");
-    let shape = Shape { scheme, replicas: traffic.replicas, librarians: 1, relays: traffic.relays, documents: 24 };
+    let shape = Shape {
+        scheme,
+        replicas: traffic.replicas,
+        librarians: 1,
+        relays: traffic.relays,
+        documents: 24,
+        ..Shape::small()
+    };
     let story = async |load: &Load| {
         // Liars answer first, so that they are always among those asked.
         let honest = load.library.cells().remove(0).into_iter().enumerate().filter(|(share, _)| !FOUR.contains(share));

@@ -28,6 +28,7 @@ mod liars;
 mod librarians;
 mod library;
 mod load;
+mod long;
 mod machine;
 mod network;
 mod newcomers;

@@ -65,7 +65,7 @@ impl Library {
             name: "simulated".into(),
             version: 1,
             test: true,
-            long_documents: false,
+            long_documents: shape.long_documents,
             scheme,
             shares: library.opening_keys.iter().map(share).collect(),
             cells: (0..scheme.slices * shape.replicas).map(|id| library.new_cell(id, id % scheme.slices, 1)).collect(),
@@ -195,6 +195,10 @@ impl Library {
 
     /// A person on a machine of their own, whose profile holds the first roster.
     pub fn network_of(self: &Arc<Self>, role: Role) -> (Profile, Arc<dyn Network>) {
+        self.network_at_rate(role, 10_000)
+    }
+
+    pub fn network_at_rate(self: &Arc<Self>, role: Role, retrievals_per_second: u32) -> (Profile, Arc<dyn Network>) {
         let name = format!("{role}-{}", self.machines.lock().len());
         let machine = self.add_machine(name.clone(), role);
         let credential = Credential {
@@ -202,7 +206,7 @@ impl Library {
             key: machine.key.public(),
             role,
             expires_unix_seconds: u64::MAX,
-            retrievals_per_second: 10_000,
+            retrievals_per_second,
         };
         let profile = Profile {
             library: self.tenant.public(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lanternfold_catalog::WriteId;
-use lanternfold_client::{Cause, Client, Error, Name, Options};
+use lanternfold_client::{Cause, Class, Client, Error, Name, Options};
 use lanternfold_history::{Action, Digest, Header, History, Micros, Operation, Outcome, Refusal};
 use lanternfold_trust::Role;
 use parking_lot::Mutex;
@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::library::Library;
 use crate::report::{self, now};
-use crate::{dice, outages};
+use crate::{dice, long, outages};
 
 const GIVING_UP: Duration = Duration::from_secs(90);
 /// A checkpoint is due after 128 changes.
@@ -103,9 +103,18 @@ impl Load {
     }
 
     pub async fn get(&self, reader: &Person, name: Name) -> Outcome {
+        let is_long = self.library.shape.long_documents && dice::one_in(3);
+        let (class, action) = if is_long { (Class::Sixteen, Action::GetLong) } else { (Class::Plain, Action::Get) };
         let called = reader.begin();
-        let outcome = match timeout(GIVING_UP, reader.client.get(&name)).await {
+        let outcome = match timeout(GIVING_UP, reader.client.get_as(&name, class)).await {
+            Ok(Err(Error::Long { snapshot })) => {
+                report::count("told of a long one");
+                Outcome::Long { snapshot }
+            }
             Ok(Ok(retrieved)) => {
+                if is_long && retrieved.bytes.as_ref().is_some_and(|bytes| long::is_long(&self.library, bytes)) {
+                    report::count("long documents retrieved");
+                }
                 report::count("retrievals");
                 for liar in retrieved.liars.iter().map(|liar| self.library.machine(liar)) {
                     match self.library.lies.has_lied(&liar.key.public()) {
@@ -130,7 +139,7 @@ impl Load {
             }
             Err(_) => Outcome::Stalled,
         };
-        self.record(reader, name, Action::Get, called, outcome)
+        self.record(reader, name, action, called, outcome)
     }
 
     /// A reader cannot tell a relay that feigns overload from one that has it, and must not go around one that has it.
@@ -145,16 +154,19 @@ impl Load {
     /// Puts bytes that were never put before, or deletes.
     pub async fn write(&self, writer: &Person, name: Name, is_put: bool) -> Outcome {
         let (called, id) = (writer.begin(), WriteId(dice::array()));
-        let document = is_put.then(|| dice::bytes(dice::within(8..=self.library.shape.scheme.slot_bytes)));
-        let action = document.as_deref().map_or(Action::Delete, |bytes| Action::Put(Digest::of(bytes)));
-        let outcome = match timeout(GIVING_UP, writer.client.write(id, name.clone(), document.map(Into::into))).await {
+        let document = is_put.then(|| long::draw_document(&self.library));
+        let upload = document.as_deref().map(|bytes| long::pack(&self.library, bytes));
+        let is_long = upload.as_ref().is_some_and(|upload| upload.document.is_long());
+        let put = if is_long { Action::PutLong } else { Action::Put };
+        let action = document.as_deref().map(Digest::of).map_or(Action::Delete, put);
+        let outcome = match timeout(GIVING_UP, writer.client.write_packed(id, name.clone(), upload)).await {
             Ok(Ok(receipt)) => {
                 report::count("writes acknowledged");
                 *self.last_written.lock() = Some(name.clone());
                 Outcome::Acknowledged { snapshot: receipt.snapshot, existed: receipt.existed }
             }
             Ok(Err(Error::UnknownOutcome(message))) => {
-                report::count("writes of unknown outcome");
+                report::count(if is_long { "long writes of unknown outcome" } else { "writes of unknown outcome" });
                 Outcome::Unknown { message }
             }
             Ok(Err(error)) => {

@@ -23,6 +23,11 @@ pub fn with_many_relays(seed: u64) -> Report {
     shaped_at_random(seed, || Shape { relays: dice::within(3..=5), ..Shape::draw() })
 }
 
+/// As [`at_random`], with long and compressed documents among the writes, and long retrievals among the reads.
+pub fn with_long_documents(seed: u64) -> Report {
+    shaped_at_random(seed, || Shape { long_documents: true, ..Shape::draw() })
+}
+
 fn shaped_at_random(seed: u64, shape: fn() -> Shape) -> Report {
     run(seed, shape, async |load| {
         let end = Instant::now() + dice::millis(12_000..=30_000);

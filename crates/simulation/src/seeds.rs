@@ -11,9 +11,10 @@ use tracing_subscriber::fmt::format::Writer;
 
 use crate::hostile;
 use crate::report::{self, Report};
-use crate::run::{at_random, with_many_relays};
+use crate::run::{at_random, with_long_documents, with_many_relays};
 
 const USUAL_SEEDS: Range<u64> = 0..1000;
+const SEEDS_WITH_LONG_DOCUMENTS: Range<u64> = 0..150;
 const SEEDS_WITH_MANY_RELAYS: Range<u64> = 0..100;
 const HOSTILE_SEEDS: Range<u64> = 0..300;
 
@@ -72,6 +73,19 @@ fn seeds_with_hostile_nodes_keep_the_promises() {
             "wrong answers corrected",
             "wrong folds",
         ] {
+            assert!(counts.get(what) >= Some(&10), "the runs hardly reach {what:?} any more");
+        }
+    }
+}
+
+#[test]
+fn seeds_with_long_documents_keep_the_promises() {
+    let seeds = chosen_or(SEEDS_WITH_LONG_DOCUMENTS);
+    let counts = search(seeds.clone(), with_long_documents, "seeds_with_long_documents");
+    if seeds == SEEDS_WITH_LONG_DOCUMENTS {
+        for what in
+            ["long documents retrieved", "long writes of unknown outcome", "texts read back", "told of a long one"]
+        {
             assert!(counts.get(what) >= Some(&10), "the runs hardly reach {what:?} any more");
         }
     }

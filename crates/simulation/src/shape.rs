@@ -12,6 +12,7 @@ pub struct Shape {
     pub relays: usize,
     /// How many documents it begins with.
     pub documents: usize,
+    pub long_documents: bool,
 }
 
 impl Shape {
@@ -36,6 +37,7 @@ impl Shape {
             librarians: dice::within(2..=3),
             relays: dice::within(0..=2),
             documents: dice::pick(&[0, seats, 5 * seats]),
+            long_documents: false,
         }
     }
 
@@ -44,6 +46,6 @@ impl Shape {
         let (lanes, axes, slices, slot_bytes) = (3, 2, 1, 100);
         let settings = Settings { servers: 10, seats: 4, colluders: 1, silent: 2, lanes, axes, slices, slot_bytes };
         let scheme = settings.try_into().expect("the settings are valid");
-        Self { scheme, replicas: 1, librarians: 2, relays: 0, documents: 8 }
+        Self { scheme, replicas: 1, librarians: 2, relays: 0, documents: 8, long_documents: false }
     }
 }

@@ -168,8 +168,12 @@ impl Session {
         let limit = guest.request_limit();
         loop {
             // A caller that is merely idle is told nothing: it will dial again when it has something to ask.
-            let header = timeout(IDLE_LIMIT, Header::read(reader, limit)).await.map_err(io::Error::other)??;
+            let header = timeout(IDLE_LIMIT, Header::read(reader, usize::MAX)).await.map_err(io::Error::other)??;
             let Header { kind, call, length } = header;
+            // A newer roster may have raised the limit since the connection began.
+            if length > limit && length > guest.request_limit() {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
             match kind {
                 // Memory is set aside before the body is read, so bodies that never end count against their sender.
                 Kind::Call if !self.running.lock().contains_key(&call) => match guest.reserve(length) {

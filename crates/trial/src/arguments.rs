@@ -56,6 +56,9 @@ pub struct Run {
     /// Records everything, for `check`
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
+    /// Starts a library that takes long documents. With a rate, some puts and gets are then long ones
+    #[arg(long)]
+    pub long_documents: bool,
     /// Bypasses the relays
     #[arg(long)]
     pub direct: bool,

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures::future::try_join_all;
-use lanternfold_client::{Cause, Client, Device, Error, Options, Profile};
+use lanternfold_client::{Cause, Class, Client, Device, Error, MAX_PARTS, Options, Profile};
 use lanternfold_deploy::node::cores;
 use lanternfold_history::{Action, Digest, Operation, Outcome, Refusal};
 use rand::Rng;
@@ -93,19 +93,23 @@ async fn perform(
     let mut document = Vec::new();
     let action = match verb {
         Verb::Get => Action::Get,
+        Verb::GetLong => Action::GetLong,
         Verb::Delete => Action::Delete,
         Verb::Put { size } => {
+            let slot_bytes = writer.scheme().slot_bytes;
             // One byte too many is refused like any more.
-            document.resize(size.min(writer.scheme().slot_bytes + 1), 0);
+            document.resize(size.min(MAX_PARTS * slot_bytes + 1), 0);
             rand::rng().fill_bytes(&mut document);
-            Action::Put(Digest::of(&document))
+            let digest = Digest::of(&document);
+            if size > slot_bytes { Action::PutLong(digest) } else { Action::Put(digest) }
         }
     };
     let called = clock.now();
     let attempt = async {
         let receipt = match verb {
-            Verb::Get => {
-                let retrieved = device.get(&name).await?;
+            Verb::Get | Verb::GetLong => {
+                let retrieved =
+                    device.get_as(&name, if verb == Verb::Get { Class::Plain } else { Class::Sixteen }).await?;
                 return Ok(Outcome::Read {
                     snapshot: retrieved.snapshot,
                     value: retrieved.bytes.as_deref().map(Digest::of),
@@ -128,6 +132,7 @@ fn failure(error: Error) -> Outcome {
         Error::Refused(Cause::Throttled) => Outcome::Refused { why: Refusal::Throttled, message },
         Error::Refused(Cause::Deadline) => Outcome::Refused { why: Refusal::Deadline, message },
         Error::Refused(Cause::Unavailable(_)) => Outcome::Refused { why: Refusal::Unavailable, message },
+        Error::Long { snapshot } => Outcome::Long { snapshot },
         Error::UnknownOutcome(_) => Outcome::Unknown { message },
         _ => Outcome::Failed { message },
     }

@@ -12,6 +12,9 @@ pub struct Privacy {
     /// The library's slot size. Larger slots magnify whatever time a reader spends on a document
     #[arg(long, value_name = "BYTES", default_value_t = Stage::SMALL_SLOT_BYTES)]
     slot_bytes: usize,
+    /// Compare long, short, compressed and missing documents, in a library that takes long ones
+    #[arg(long)]
+    long_documents: bool,
     /// What runs the nodes [default: this program]
     #[arg(long, value_name = "FILE")]
     program: Option<PathBuf>,
@@ -20,7 +23,8 @@ pub struct Privacy {
 impl Privacy {
     /// Whether the targets could not be told apart.
     pub fn run(self) -> Result<bool> {
-        let stage = Stage::start(&self.program.map_or_else(std::env::current_exe, Ok)?, self.slot_bytes)?;
+        let is_long = self.long_documents || self.experiment.pairs.iter().any(|pair| pair.needs_long_documents());
+        let stage = Stage::start_with(&self.program.map_or_else(std::env::current_exe, Ok)?, self.slot_bytes, is_long)?;
         let report = self.experiment.run(&stage, |comparison| eprintln!("{comparison}"))?;
         println!("{report}");
         let is_private = report.alarms().is_empty();

@@ -83,7 +83,7 @@ async fn record(run: &Run, mut trace: Trace, network: Option<&Network>, scratch:
         Some(workload) => trace.requests.extend(workload.requests().filter(|request| part.has(request.client))),
         None => trace.requests.retain(|request| part.has(request.client)),
     }
-    let only_reads = trace.requests.iter().all(|request| request.verb == Verb::Get);
+    let only_reads = trace.requests.iter().all(|request| matches!(request.verb, Verb::Get | Verb::GetLong));
     ensure!(only_reads || clients.writer.can_write(), "the load has writes; give --profile a writer's profile");
     let mut saboteur = library.as_mut().map(|library| Saboteur::new(library, network, &trace.faults)).transpose()?;
     if saboteur.is_none() && !trace.faults.is_empty() {
@@ -132,7 +132,8 @@ async fn start_library(run: &Run, distinct_addresses: bool, scratch: &Path) -> R
     let program = run.setup.program.clone().unwrap_or(std::env::current_exe()?.with_file_name("lanternfold"));
     ensure!(program.exists(), "{} is missing; run `cargo build --release`, or give --program", program.display());
     let plan = Plan::new(run.setup.dir.as_deref().unwrap_or(scratch), run.documents.unwrap_or_default());
-    let plan = Plan { distinct_addresses, ..run.setup.adjust(plan)? }.on_free_ports()?;
+    let plan =
+        Plan { distinct_addresses, long_documents: run.long_documents, ..run.setup.adjust(plan)? }.on_free_ports()?;
     eprintln!("starting a library in {}", plan.dir.display());
     Library::start(plan, &program).await
 }
@@ -149,6 +150,7 @@ fn workload(run: &Run, client: &Client, generated: Option<Generated>, seed: u64)
         seconds,
         clients: run.clients,
         put_sizes: if generated.sizes == Sizes::Full { slot_bytes } else { 0 }..=slot_bytes,
+        long_sizes: run.long_documents.then_some(slot_bytes + 1..=lanternfold_client::MAX_PARTS * slot_bytes),
         generated,
         seed,
     }))

@@ -26,7 +26,11 @@ pub struct Request {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Verb {
     Get,
-    Put { size: usize },
+    /// A long retrieval of 16 slots.
+    GetLong,
+    Put {
+        size: usize,
+    },
     Delete,
 }
 
@@ -45,6 +49,8 @@ struct Line {
     op: Option<String>,
     name: Option<String>,
     size: Option<usize>,
+    #[serde(default)]
+    long: bool,
     fault: Option<FaultKind>,
     #[serde(default)]
     servers: Vec<usize>,
@@ -78,6 +84,7 @@ impl Trace {
             self.faults.push(PlannedFault::new(at, kind, nodes.collect())?);
         } else {
             let verb = match line.op.as_deref() {
+                Some("get") if line.long => Verb::GetLong,
                 Some("get") => Verb::Get,
                 Some("put") => Verb::Put { size: line.size.context("a put needs a `size`")? },
                 Some("delete") => Verb::Delete,

@@ -17,6 +17,8 @@ const READS_OF_RECENT: f64 = 0.1;
 const RECENT: usize = 8;
 const NEW_NAMES: f64 = 0.45;
 const REPLACEMENTS: f64 = 0.45;
+/// Of the puts, and of the reads of recent writes.
+const LONG: f64 = 0.5;
 
 pub struct Workload {
     pub gets_per_s: f64,
@@ -25,6 +27,8 @@ pub struct Workload {
     pub clients: u32,
     pub generated: Generated,
     pub put_sizes: RangeInclusive<usize>,
+    /// With these, some puts are of long documents and some reads of recent writes are long retrievals.
+    pub long_sizes: Option<RangeInclusive<usize>>,
     pub seed: u64,
 }
 
@@ -43,9 +47,11 @@ impl Workload {
             }
             let popular = self.generated.name(rng.sample(ranks) as usize - 1);
             let recent = written[written.len().saturating_sub(RECENT)..].choose(&mut rng).unwrap_or(&popular).clone();
-            let put = Verb::Put { size: rng.random_range(self.put_sizes.clone()) };
+            let long_sizes = self.long_sizes.as_ref().filter(|_| rng.random_bool(LONG));
+            let put = Verb::Put { size: rng.random_range(long_sizes.unwrap_or(&self.put_sizes).clone()) };
+            let get = if long_sizes.is_some() { Verb::GetLong } else { Verb::Get };
             let (verb, name) = match (rng.random_bool(self.gets_per_s / per_s), rng.random::<f64>()) {
-                (true, draw) if draw < READS_OF_RECENT => (Verb::Get, recent),
+                (true, draw) if draw < READS_OF_RECENT => (get, recent),
                 (true, _) => (Verb::Get, popular),
                 (false, draw) if draw < NEW_NAMES => {
                     (put, format!("new/{:x}-{}", self.seed, written.len()).parse().expect("a valid name"))
@@ -53,7 +59,7 @@ impl Workload {
                 (false, draw) if draw < NEW_NAMES + REPLACEMENTS => (put, popular),
                 (false, _) => (Verb::Delete, recent),
             };
-            if verb != Verb::Get {
+            if !matches!(verb, Verb::Get | Verb::GetLong) {
                 written.push(name.clone());
             }
             Some(Request { at: Duration::from_secs_f64(at), client: rng.random_range(0..self.clients), name, verb })
@@ -74,6 +80,7 @@ mod tests {
             clients: 60_000,
             generated: "20000:mixed:1".parse().unwrap(),
             put_sizes: 0..=100,
+            long_sizes: None,
             seed: 1,
         };
         let requests: Vec<_> = workload.requests().collect();

@@ -5,8 +5,9 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use lanternfold_client::{Client, Delivery, Error, Name, Options, Profile};
+use anyhow::{Context, Result, bail};
+use itertools::Itertools;
+use lanternfold_client::{Class, Client, Delivery, Error, Name, Options, Profile};
 use lanternfold_protocol::{Door, Membership, Network};
 use lanternfold_relay::Relay;
 use lanternfold_transport::Dialer;
@@ -88,6 +89,11 @@ impl<'a> Bench<'a> {
     /// Runs a reader as `lanternfold get` does: it starts from its state on disk, connects, fetches each name and
     /// disconnects.
     pub fn visit(&self, names: &[Name], script: Script) -> Result<Visit> {
+        self.visit_as(names, Class::Plain, script)
+    }
+
+    /// As [`Self::visit`], with retrievals of this class.
+    pub fn visit_as(&self, names: &[Name], class: Class, script: Script) -> Result<Visit> {
         *self.pool.notes.lock() = Notes::starting_with(script);
         let options = Options {
             state: Some(self.state.path().into()),
@@ -97,7 +103,7 @@ impl<'a> Bench<'a> {
         let client = Client::open(&self.profile, options)?;
         let deliveries = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let mut deliveries = Vec::new();
-            for wanted in client.look_up(names) {
+            for wanted in client.look_up(names, class) {
                 deliveries.push(client.fetch(wanted).await);
             }
             deliveries
@@ -109,27 +115,37 @@ impl<'a> Bench<'a> {
 
     /// Runs a reader as the simplest program would: on one thread it calls `get` for each name, and then at once
     /// disconnects. Returns what the coalition saw, and how many retrievals failed.
-    pub fn stay(&self, names: &[Name], script: Script) -> Result<(Vec<Event>, usize)> {
+    pub fn stay(&self, names: &[Name], class: Class, script: Script) -> Result<(Vec<Event>, usize)> {
         *self.pool.notes.lock() = Notes::starting_with(script);
         let (state, direct) = (Some(self.state.path().into()), self.route == Route::Direct);
         let client = Client::open(&self.profile, Options { state, direct, threads: 1, ..Options::default() })?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let outcomes: Vec<_> = names.iter().map(|name| runtime.block_on(client.get(name))).collect();
+        let outcomes: Vec<_> = names.iter().map(|name| runtime.block_on(client.get_as(name, class))).collect();
         client.disconnect();
 
-        for (found, name) in outcomes.iter().zip(names).filter_map(|(found, name)| Some((found.as_ref().ok()?, name))) {
-            ensure!(found.bytes.as_deref() == self.stage.document(name), "a retrieval returned wrong bytes");
-        }
-        Ok((self.events()?, outcomes.iter().filter(|outcome| outcome.is_err()).count()))
+        let failed = outcomes.iter().zip(names).map(|(outcome, name)| self.stage.has_failed(name, class, outcome));
+        Ok((self.events()?, failed.map_ok(usize::from).sum::<Result<_>>()?))
     }
 
     /// Runs `lanternfold get` itself. Returns what the coalition saw, and whether a retrieval failed.
-    pub fn run_get(&self, mut program: Command, names: &[Name], script: Script) -> Result<(Vec<Event>, bool)> {
+    pub fn run_get(&self, program: Command, names: &[Name], script: Script) -> Result<(Vec<Event>, bool)> {
+        self.run_get_as(program, names, Class::Plain, script)
+    }
+
+    /// As [`Self::run_get`], with retrievals of this class.
+    pub fn run_get_as(
+        &self,
+        mut program: Command,
+        names: &[Name],
+        class: Class,
+        script: Script,
+    ) -> Result<(Vec<Event>, bool)> {
         let folder = tempfile::tempdir_in(self.stage.folder())?;
         let profile = folder.path().join("reader.toml");
         lanternfold_deploy::settings::write(&profile, self.profile.to_toml().as_bytes())?;
         let get = program.arg("get");
         get.args(names.iter().map(Name::as_str)).args((self.route == Route::Direct).then_some("--direct"));
+        get.args((class != Class::Plain).then(|| format!("--long={}", class.slots())));
         get.arg("--profile")
             .arg(profile)
             .arg("--state")
@@ -140,7 +156,7 @@ impl<'a> Bench<'a> {
         *self.pool.notes.lock() = Notes::starting_with(script);
         let output = get.output().with_context(|| format!("cannot run {}", get.get_program().display()))?;
         let failed = match output.status.code() {
-            Some(0 | 3) => false,
+            Some(0 | 3 | 8) => false,
             Some(4 | 5) => true,
             _ => bail!("the reader broke down: {}", String::from_utf8_lossy(&output.stderr)),
         };

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use lanternfold_client::Class;
 use lanternfold_field::{inv, mul};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::{Answer, Ask, Fold, Request, Retrieve};
@@ -10,6 +11,7 @@ use lanternfold_scheme::Scheme;
 use lanternfold_trust::encoding::{decode, encode};
 
 use crate::bench::Route;
+use crate::experiment::Pair;
 use crate::stage::COALITION;
 use crate::tap::{Move, Post, Script, Timing, is_query};
 
@@ -42,13 +44,29 @@ pub enum Condition {
     RelayAimsAtPadding,
     RelayAimsAtFiller,
     RelayAimsAtSeat,
+    /// The relay spoils the fourth slot of a long retrieval, which is empty for a short document.
+    RelaySpoilsOneSlot,
+    /// The reader disconnects as soon as `get` returns, so the time that it took to expand the document could show.
+    HastyReader,
 }
 
 impl Condition {
     pub(crate) fn applies_to(self, route: Route) -> bool {
         match route {
-            Route::Direct => !self.is_a_lie_of(Post::Relay) && self != Self::RelayTakesEverySum,
+            Route::Direct => {
+                !self.is_a_lie_of(Post::Relay) && !matches!(self, Self::RelayTakesEverySum | Self::RelaySpoilsOneSlot)
+            }
             Route::Relayed => self != Self::ServersTimeAHangUp,
+        }
+    }
+
+    pub(crate) fn suits(self, pair: Pair) -> bool {
+        match self {
+            Self::RelaySpoilsOneSlot => pair.class() != Class::Plain,
+            Self::HastyReader => pair.needs_long_documents(),
+            // The answer that is held back and the cue are for one query a visit.
+            Self::ServersTimeAHangUp => pair.class() == Class::Plain,
+            _ => true,
         }
     }
 
@@ -76,7 +94,8 @@ impl Condition {
             (Self::FewerAtHand, Post::Server(share), _) if busy.contains(&share) => Move::Refuse(Refusal::Busy),
             (Self::RelayTakesEverySum, ..) if let Request::Retrieve(retrieve) = request => Move::TakeEverySum(retrieve),
             _ => {
-                let spoil = u8::from(spoil & (earlier < SPOILED_QUERIES));
+                let is_aimed_at = self == Self::RelaySpoilsOneSlot && post == Post::Relay && earlier == 3;
+                let spoil = u8::from(spoil & (earlier < SPOILED_QUERIES) | is_aimed_at);
                 let widths = if let Request::Ask(ask) = &request { ask.widths.iter().collect() } else { Vec::new() };
                 let tamper = move |reply: Bytes| self.tamper(&scheme, post, spoil, &widths, &reply);
                 Move::Forward(Box::new(request), Box::new(tamper), self.timing(post))

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use itertools::Itertools;
-use lanternfold_client::Name;
+use lanternfold_client::{Class, Name};
 use lanternfold_deploy::node::cores;
 
 use crate::bench::{Bench, Route, Visit};
@@ -25,7 +25,7 @@ pub struct Experiment {
     /// Visits to each target of a pair, under each condition and by each route
     #[arg(long, value_name = "N", default_value_t = 48)]
     pub rounds: usize,
-    /// Compare only these [default: all]
+    /// Compare only these [default: all that are meant for the library, with long documents or without]
     #[arg(long = "pair", value_name = "PAIR")]
     pub pairs: Vec<Pair>,
     /// Only under these [default: all]
@@ -53,10 +53,32 @@ pub enum Pair {
     ReplacedAndQuiet,
     /// The coalition is not told of failures here: that the wire does not tell is the point.
     SpoiledAndSound,
+    /// This and those below need a library with long documents. The first three are plain retrievals.
+    ShortAndLong,
+    CompressedAndMissing,
+    LongAndMissing,
+    /// Long retrievals of 4 slots, and of 16.
+    FourForShortAndLong,
+    FourForLongAndTooLong,
+    SixteenForCompressedAndLong,
+    SixteenForLongAndMissing,
 }
 
 impl Pair {
-    fn targets(self, Names { first, last, empty, busy, missing }: &Names) -> [Vec<Name>; 2] {
+    pub fn needs_long_documents(self) -> bool {
+        self >= Self::ShortAndLong
+    }
+
+    pub fn class(self) -> Class {
+        match self {
+            Self::FourForShortAndLong | Self::FourForLongAndTooLong => Class::Four,
+            Self::SixteenForCompressedAndLong | Self::SixteenForLongAndMissing => Class::Sixteen,
+            _ => Class::Plain,
+        }
+    }
+
+    fn targets(self, names: &Names) -> [Vec<Name>; 2] {
+        let Names { first, last, empty, busy, missing, compressed, four_slots, sixteen_slots } = names;
         let names: [&[&Name]; 2] = match self {
             Self::FirstAndLastSlot => [&[first], &[last]],
             Self::EmptyAndFull => [&[empty], &[last]],
@@ -64,6 +86,11 @@ impl Pair {
             Self::FirstReadAndReread => [&[last, first], &[first, first]],
             Self::ReplacedAndQuiet => [&[busy], &[first]],
             Self::SpoiledAndSound => [&[first], &[last]],
+            Self::ShortAndLong | Self::FourForShortAndLong => [&[first], &[four_slots]],
+            Self::CompressedAndMissing => [&[compressed], &[missing]],
+            Self::LongAndMissing | Self::SixteenForLongAndMissing => [&[sixteen_slots], &[missing]],
+            Self::FourForLongAndTooLong => [&[four_slots], &[sixteen_slots]],
+            Self::SixteenForCompressedAndLong => [&[compressed], &[sixteen_slots]],
         };
         names.map(|names| names.iter().copied().cloned().collect())
     }
@@ -75,11 +102,18 @@ impl Experiment {
         let mut comparisons = Vec::new();
         let scenes = or_all(&self.routes).iter().cartesian_product(or_all(&self.conditions));
         for (&route, &condition) in scenes.filter(|(route, condition)| condition.applies_to(**route)) {
+            let is_chosen =
+                |pair: &&Pair| !self.pairs.is_empty() || pair.needs_long_documents() == stage.roster.long_documents;
+            let pairs =
+                or_all(&self.pairs).iter().filter(is_chosen).filter(|&&pair| condition.suits(pair)).collect_vec();
+            if pairs.is_empty() {
+                continue;
+            }
             // Readers that mostly wait leave room for more.
             let crowd = if matches!(condition, Condition::Timeouts | Condition::Refusals) { 4 } else { 1 };
             let readers = self.readers.map_or(cores().div_ceil(2).clamp(2, 12) * crowd, usize::from).min(self.rounds);
             let benches = side_by_side(0..readers, |_| Bench::new(stage, route, condition.servers_down()))?;
-            for &pair in or_all(&self.pairs) {
+            for &pair in pairs {
                 let (mut comparison, begun) = (Comparison::new(route, condition, pair), AtomicUsize::new(0));
                 let play = |bench| {
                     let rounds = (0..).take_while(|_| begun.fetch_add(1, Relaxed) < self.rounds);
@@ -91,26 +125,27 @@ impl Experiment {
                 comparisons.push(comparison);
             }
         }
-        ensure!(!comparisons.is_empty(), "no such condition applies to that route");
+        ensure!(!comparisons.is_empty(), "no such condition applies to that route and pair");
         Ok(Report::new(comparisons))
     }
 
     /// One visit to each target.
     fn round(&self, stage: &Stage, bench: &Bench, comparison: &Comparison) -> Result<[View; 2]> {
         let &Comparison { route, condition, pair, .. } = comparison;
-        let targets = pair.targets(&stage.names);
+        let (targets, class) = (pair.targets(&stage.names), pair.class());
         let script = |at| condition.script(stage.scheme, route, (pair == Pair::SpoiledAndSound) & (at == 0));
         if let Some(program) = &self.get_with {
-            let visits = in_random_order(|at| bench.run_get(Command::new(program), &targets[at], script(at)))?;
+            let visits =
+                in_random_order(|at| bench.run_get_as(Command::new(program), &targets[at], class, script(at)))?;
             return Ok(visits.map(|(events, failed)| View::new(stage, events, failed.into())));
         }
-        if condition == Condition::ServersTimeAHangUp {
-            let visits = in_random_order(|at| bench.stay(&targets[at], script(at)))?;
+        if matches!(condition, Condition::ServersTimeAHangUp | Condition::HastyReader) {
+            let visits = in_random_order(|at| bench.stay(&targets[at], class, script(at)))?;
             return Ok(visits.map(|(events, failures)| View::new(stage, events, failures)));
         }
-        let [first, second] = in_random_order(|at| bench.visit(&targets[at], script(at)))?;
+        let [first, second] = in_random_order(|at| bench.visit_as(&targets[at], class, script(at)))?;
         // Only now: the taps share this machine, and would feel the work of decoding as no real server could.
-        Ok([open(stage, first, &targets[0])?, open(stage, second, &targets[1])?])
+        Ok([open(stage, first, &targets[0], class)?, open(stage, second, &targets[1], class)?])
     }
 }
 
@@ -121,13 +156,10 @@ fn in_random_order<T>(visit: impl Fn(usize) -> Result<T>) -> Result<[T; 2]> {
     Ok(visits)
 }
 
-fn open(stage: &Stage, Visit { events, deliveries }: Visit, names: &[Name]) -> Result<View> {
+fn open(stage: &Stage, Visit { events, deliveries }: Visit, names: &[Name], class: Class) -> Result<View> {
     let mut failures = 0;
     for (delivery, name) in deliveries.into_iter().zip(names) {
-        match delivery.and_then(|delivery| delivery.open()) {
-            Ok(found) => ensure!(found.bytes.as_deref() == stage.document(name), "a retrieval returned wrong bytes"),
-            Err(_) => failures += 1,
-        }
+        failures += usize::from(stage.has_failed(name, class, &delivery.and_then(|delivery| delivery.open()))?);
     }
     Ok(View::new(stage, events, failures))
 }

@@ -5,10 +5,11 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use indicatif::ProgressBar;
 use itertools::Itertools;
-use lanternfold_client::{Client, Error, Name, Options, Profile};
+use lanternfold_catalog::MAX_EXPANSION;
+use lanternfold_client::{Class, Client, Error, Name, Options, Profile, Retrieved};
 use lanternfold_deploy::generated::Sizes;
 use lanternfold_deploy::local::{Library, Plan, Process};
 use lanternfold_deploy::settings::{NodeKeys, NodeSettings, read_secret_toml, read_toml, write_toml};
@@ -44,13 +45,17 @@ pub struct Stage {
     folder: TempDir,
 }
 
-/// The documents worth telling apart. All but `empty` and `missing` fill their slots.
+/// The documents worth telling apart. All but `empty`, `missing` and `compressed` fill their slots.
 pub struct Names {
     pub first: Name,
     pub last: Name,
     pub empty: Name,
     pub busy: Name,
     pub missing: Name,
+    /// These three exist only where the library takes long documents. This lies in one slot, and expands to four.
+    pub compressed: Name,
+    pub four_slots: Name,
+    pub sixteen_slots: Name,
 }
 
 impl Stage {
@@ -59,11 +64,17 @@ impl Stage {
 
     /// `program` runs the nodes.
     pub fn start(program: &Path, slot_bytes: usize) -> Result<Self> {
+        Self::start_with(program, slot_bytes, false)
+    }
+
+    /// As [`Self::start`], with long and compressed documents if `long_documents`.
+    pub fn start_with(program: &Path, slot_bytes: usize, long_documents: bool) -> Result<Self> {
         lanternfold_deploy::node::allow_many_connections();
         let (runtime, folder) = (Runtime::new()?, tempfile::tempdir()?);
         let mut plan = Plan::new(folder.path().join("library"), DOCUMENTS);
         plan.scheme = Settings { slot_bytes, ..Settings::default() }.try_into()?;
         plan.generated.sizes = Sizes::Full;
+        plan.long_documents = long_documents;
         let (scheme, generated) = (plan.scheme, plan.generated);
         let (plan, progress) = (plan.on_free_ports()?, ProgressBar::hidden());
         let mut library = runtime.block_on(Library::start_with(plan, program, &progress, make_talkative))?;
@@ -78,10 +89,19 @@ impl Stage {
             busy: by_slot[DOCUMENTS / 2 + 7].parse()?,
             empty: "empty".parse()?,
             missing: "no/such/document/was/ever/uploaded".parse()?,
+            compressed: "compressed".parse()?,
+            four_slots: "four slots".parse()?,
+            sixteen_slots: "sixteen slots".parse()?,
         };
         let mut documents: BTreeMap<_, _> =
             (0..DOCUMENTS).map(|index| (generated.name(index), generated.document(&scheme, index))).collect();
-        documents.insert(names.empty.clone(), Vec::new());
+        let mut uploads = vec![(names.empty.clone(), Vec::new())];
+        if long_documents {
+            let noise = |slots| rand::random_iter().take(slots * slot_bytes).collect();
+            uploads.push((names.compressed.clone(), words(MAX_EXPANSION * slot_bytes)));
+            uploads.extend([(names.four_slots.clone(), noise(4)), (names.sixteen_slots.clone(), noise(16))]);
+        }
+        documents.extend(uploads.iter().cloned());
 
         let mut keys = |role, index| NodeSettings::load(&library.node(role, index)?.settings)?.load_keys();
         let stage = Self {
@@ -99,7 +119,19 @@ impl Stage {
             runtime,
             folder,
         };
-        stage.upload(&stage.names.empty).map(|_| stage)
+        uploads.iter().try_for_each(|(name, _)| stage.upload(name).map(drop)).map(|()| stage)
+    }
+
+    /// Whether a retrieval failed. It is an error if it came to anything else than it should.
+    pub fn has_failed(&self, name: &Name, class: Class, outcome: &Result<Retrieved, Error>) -> Result<bool> {
+        let is_too_long = *name == self.names.sixteen_slots && class != Class::Sixteen
+            || *name == self.names.four_slots && class == Class::Plain;
+        match outcome {
+            Ok(found) => ensure!(found.bytes.as_deref() == self.document(name), "a retrieval returned wrong bytes"),
+            Err(Error::Long { .. }) => ensure!(is_too_long, "a document that was fetched whole was called too long"),
+            Err(_) => return Ok(true),
+        }
+        Ok(false)
     }
 
     /// What a correct retrieval returns.
@@ -144,6 +176,12 @@ impl Stage {
         let put = || self.writer.put(name.clone(), self.documents[name].clone());
         Ok(self.runtime.block_on(patiently(put))?.snapshot)
     }
+}
+
+/// Short words in a random order, which compress about fivefold and are as slow to expand as real text.
+fn words(length: usize) -> Vec<u8> {
+    let vocabulary: Vec<[u8; 14]> = (0..16).map(|_| rand::random()).collect();
+    rand::random_iter::<u8>().flat_map(|draw| vocabulary[usize::from(draw % 16)]).take(length).collect()
 }
 
 fn make_talkative(node: &mut Process) {

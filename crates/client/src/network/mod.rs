@@ -6,6 +6,7 @@
 //! each relay did.
 
 mod history;
+mod long;
 mod mirror;
 mod newest;
 mod pin;
@@ -46,6 +47,8 @@ pub struct NetworkHalf {
     membership: Arc<Membership>,
     network: Arc<dyn Network>,
     options: Options,
+    /// The credential's, in retrievals a second.
+    rate: u32,
     standings: Standings,
     relays: Relays,
     /// Servers that claim a newer roster are asked for it in turn, so that a liar among them is not always the one.
@@ -87,6 +90,7 @@ impl NetworkHalf {
             membership,
             network,
             options,
+            rate: profile.credential.open(&profile.library)?.retrievals_per_second,
             traffic,
         })
     }

@@ -19,6 +19,9 @@ pub const LONGEST_DOWNLOAD: Duration = Duration::from_secs(600);
 const SLOWEST_BYTES_PER_SECOND: f64 = 8e3;
 /// How long a relay may go on sending an attempt back to its start.
 const AFRESH_LIMIT: Duration = Duration::from_secs(1);
+/// A long retrieval may pass the deadline while its slots keep coming at most this far apart, but not the second limit.
+const BETWEEN_SLOTS: Duration = Duration::from_millis(1500);
+const LONGEST_OVERRUN: Duration = Duration::from_secs(15);
 /// How often the plan is consulted while a pin is out, and otherwise.
 const PIN_TICK: Duration = Duration::from_millis(10);
 const TICK: Duration = Duration::from_millis(50);
@@ -26,6 +29,8 @@ const TICK: Duration = Duration::from_millis(50);
 pub struct Race<'a> {
     half: &'a NetworkHalf,
     plan: Mutex<Plan>,
+    /// When a slot of a long retrieval last came.
+    progressed: Mutex<Option<Instant>>,
 }
 
 /// One route's try at the operation, and its way to tell the plan how far it has come.
@@ -48,7 +53,11 @@ pub enum Setback {
 
 impl<'a> Race<'a> {
     pub fn new(half: &'a NetworkHalf) -> Self {
-        Self { half, plan: Mutex::new(Plan::new(half.relays.next_turn(), half.options.direct)) }
+        Self {
+            half,
+            progressed: Mutex::default(),
+            plan: Mutex::new(Plan::new(half.relays.next_turn(), half.options.direct)),
+        }
     }
 
     pub async fn run<T, F>(&'a self, steps: impl Fn(Attempt<'a>) -> F) -> Result<T, Error>
@@ -76,7 +85,7 @@ impl<'a> Race<'a> {
     {
         let (due, received) = (Instant::now() + self.half.options.deadline, self.half.network.received_bytes());
         let (mut deadline, mut downloading, mut running) = (due, Duration::ZERO, FuturesUnordered::new());
-        while Instant::now() < deadline {
+        while Instant::now() < self.with_overrun(deadline) {
             let next = self.plan.lock().next(&self.half.fleet(), &self.half.relays);
             match next {
                 Next::Try(route) => running.push(self.begin(route).persist(steps)),
@@ -87,7 +96,9 @@ impl<'a> Race<'a> {
                 }
                 Next::Wait => {
                     let (from, tick) = (Instant::now(), if self.is_any(Stage::Pinning) { PIN_TICK } else { TICK });
-                    if let Ok(Some(Some(outcome))) = timeout_at(deadline.min(from + tick), running.next()).await {
+                    if let Ok(Some(Some(outcome))) =
+                        timeout_at(self.with_overrun(deadline).min(from + tick), running.next()).await
+                    {
                         return outcome;
                     }
                     if self.is_any(Stage::Downloading) {
@@ -106,6 +117,10 @@ impl<'a> Race<'a> {
         let Some((now, then)) = self.half.network.received_bytes().zip(received) else { return LONGEST_DOWNLOAD };
         let needed = Duration::from_secs_f64((now - then) as f64 / SLOWEST_BYTES_PER_SECOND);
         needed.saturating_sub(self.half.options.deadline).min(LONGEST_DOWNLOAD)
+    }
+
+    fn with_overrun(&self, deadline: Instant) -> Instant {
+        self.progressed.lock().map_or(deadline, |at| (at + BETWEEN_SLOTS).clamp(deadline, deadline + LONGEST_OVERRUN))
     }
 
     fn begin(&'a self, route: Route) -> Attempt<'a> {
@@ -136,6 +151,14 @@ impl Attempt<'_> {
     /// Whether a relay that may be merely overloaded has had the operation before.
     pub fn is_a_second_try(&self) -> bool {
         self.race.plan.lock().attempts[..self.number].iter().any(Progress::is_busy)
+    }
+
+    /// One slot of a long retrieval has come. If `is_timely`, the time until the attempt is late starts anew.
+    pub fn note_progress(&self, is_timely: bool) {
+        *self.race.progressed.lock() = Some(Instant::now());
+        if is_timely {
+            self.race.plan.lock().attempts[self.number].since = Instant::now();
+        }
     }
 
     pub fn note_served(&self) {

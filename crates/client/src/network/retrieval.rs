@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::FutureExt;
+use futures::future::join_all;
 use lanternfold_catalog::{Head, ReadersPart};
 use lanternfold_protocol::Refusal;
 use tokio::time::Instant;
@@ -12,9 +13,9 @@ use super::mirror::Mirror;
 use super::plan::Stage;
 use super::race::{Attempt, LONGEST_DOWNLOAD, Race, Setback};
 use super::route::Answered;
-use super::{NetworkHalf, NewestHead};
+use super::{NetworkHalf, NewestHead, long};
 use crate::Error;
-use crate::handover::{Order, Received, Sealed, Sealer, SealingKeys};
+use crate::handover::{Class, Order, Received, Sealed, Sealer, SealingKeys};
 
 /// Fetching up to this many commits is part of any retrieval. More is a download, which the deadline waits for.
 const SHORT_CATCH_UP: u64 = 32;
@@ -23,11 +24,11 @@ const SHORT_CATCH_UP: u64 = 32;
 const LONG_CATCH_UP: Duration = Duration::from_secs(4);
 
 impl NetworkHalf {
-    /// Fetches the replies to whatever queries `sealer` supplies.
-    pub async fn retrieve(&self, newest: &NewestHead, sealer: Sealer) -> Result<Received, Error> {
-        let (attempt, answered) = Race::new(self).run(|attempt| self.attempt(attempt, newest, &sealer)).await?;
-        let replies = join_all(answered.into_iter().map(Answered::with_spares)).await;
-        Ok(Received { attempt, replies, at: Instant::now() })
+    /// Fetches the replies to whatever queries `sealer` supplies, a set for each slot of the class.
+    pub async fn retrieve(&self, newest: &NewestHead, class: Class, sealer: Sealer) -> Result<Received, Error> {
+        let answered = Race::new(self).run(|attempt| self.attempt(attempt, newest, class, &sealer)).await?;
+        let replies = answered.into_iter().map(|(set, answered)| answered.with_spares().map(move |all| (set, all)));
+        Ok(Received { replies: join_all(replies).await, at: Instant::now() })
     }
 
     /// The first two steps alone, for either part. Returns the newest snapshot's number.
@@ -39,8 +40,9 @@ impl NetworkHalf {
         &self,
         attempt: Attempt<'_>,
         newest: &NewestHead,
+        class: Class,
         sealer: &Sealer,
-    ) -> Result<(usize, Vec<Answered>), Setback> {
+    ) -> Result<Vec<(usize, Answered)>, Setback> {
         let head = self.pin(&attempt, newest).await?;
 
         let pinned_at = Instant::now();
@@ -50,12 +52,20 @@ impl NetworkHalf {
         }
 
         let fleet = self.fleet();
-        let order = Order { head, index, keys: SealingKeys::of(fleet.clone()) };
-        let Sealed { attempt: number, sets } = sealer.seal(order).await?;
-
-        let answered = try_join_all(sets.into_iter().map(|set| self.query(&attempt, &fleet, head, set))).await?;
+        let fetch = |part| {
+            let order = Order { part, head, index: index.clone(), keys: SealingKeys::of(fleet.clone()) };
+            let (attempt, fleet) = (&attempt, &fleet);
+            async move {
+                let Sealed { number, queries } = sealer.seal(order).await?;
+                Ok((number, self.query(attempt, fleet, head, queries).await?))
+            }
+        };
+        if class != Class::Plain {
+            return Ok(long::fetch_all(&attempt, class, self.rate, fetch).await?);
+        }
+        let answered = fetch(0).await?;
         attempt.note_served();
-        Ok((number, answered))
+        Ok(vec![answered])
     }
 
     async fn refresh_by(

@@ -12,6 +12,9 @@ use super::Delivery;
 const OPENING_A_FOLD: Duration = Duration::from_millis(5);
 const OPENING_ANSWERS: Duration = Duration::from_millis(50);
 const USUAL_SLOT_BYTES: usize = 256 << 10;
+/// The times above allow for expanding a document up to the size of its slots. Beyond that a byte gets this long, where
+/// the slowest of the real documents tried needed 2 ns (journal/long-documents.md).
+const EXPANDING_A_BYTE: Duration = Duration::from_nanos(5);
 
 /// When the caller may have what was opened. What it does next, a peer can time.
 pub struct Cover {
@@ -21,13 +24,20 @@ pub struct Cover {
 
 impl Cover {
     /// Counts from the last arrival, as the network half saw it. The caller's own thread may have been busy.
-    pub fn for_opening<'a>(deliveries: impl Iterator<Item = &'a Delivery> + Clone) -> Self {
+    pub(crate) fn for_opening<'a>(deliveries: impl Iterator<Item = &'a Delivery> + Clone) -> Self {
         let length = |(scheme, is_direct): (Scheme, bool)| {
             let size = (scheme.slot_bytes as f64 / USUAL_SLOT_BYTES as f64).max(0.5);
             if is_direct { OPENING_ANSWERS } else { OPENING_A_FOLD }.mul_f64(size)
         };
         let from = deliveries.clone().map(Delivery::arrived).max().unwrap_or_else(Instant::now);
-        Self { from, length: deliveries.flat_map(Delivery::sizes).map(length).sum() }
+        let expanding = EXPANDING_A_BYTE * deliveries.clone().map(Delivery::most_growth_bytes).sum::<usize>() as u32;
+        Self { from, length: deliveries.flat_map(Delivery::sizes).map(length).sum::<Duration>() + expanding }
+    }
+
+    /// For a caller that opens the deliveries itself, beginning now, and then has `more` work to do on each document.
+    pub fn for_own_work(deliveries: &[&Delivery], more: Duration) -> Self {
+        let length = Self::for_opening(deliveries.iter().copied()).length + more * deliveries.len() as u32;
+        Self { from: Instant::now(), length }
     }
 
     /// The end of the pause. On a machine that was too slow for it, it is doubled until it is long enough, so that no

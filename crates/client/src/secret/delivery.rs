@@ -1,8 +1,10 @@
 //! What came back for a retrieval, still unread. It holds no link to anyone, so nothing can be sent because of what it
 //! turns out to contain.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
+use lanternfold_catalog::unpack;
 use lanternfold_scheme::Scheme;
 use tokio::time::Instant;
 
@@ -12,7 +14,7 @@ use crate::handover::{Received, Replies};
 
 /// The replies to one retrieval, yet to be decoded and verified.
 pub struct Delivery {
-    /// One for each slot that was fetched.
+    /// One for each slot that was fetched, so at least one.
     parts: Vec<(Opener, Replies)>,
     arrived: Instant,
 }
@@ -27,26 +29,42 @@ pub struct Retrieved {
 }
 
 impl Delivery {
-    /// Pairs the replies with the openers of the attempt that they answer.
-    pub(crate) fn new(mut attempts: Vec<Vec<Opener>>, Received { attempt, replies, at }: Received) -> Self {
-        Self { parts: attempts.swap_remove(attempt).into_iter().zip(replies).collect(), arrived: at }
+    /// Pairs the replies with the openers of the sets that they answer.
+    pub(crate) fn new(openers: Vec<Opener>, Received { replies, at }: Received) -> Self {
+        let mut openers: Vec<_> = openers.into_iter().map(Some).collect();
+        let pair = |(set, replies): (usize, _)| (openers[set].take().expect("a set is answered once"), replies);
+        Self { parts: replies.into_iter().map(pair).collect(), arrived: at }
     }
 
-    /// Decodes and verifies on this thread, correcting wrong answers if there are spares. Nothing hides how long that
-    /// takes, so call it once the client is disconnected.
+    /// Decodes, verifies and expands on this thread, correcting wrong answers if there are spares. Nothing hides how
+    /// long that takes, so call it once the client is disconnected.
     pub fn open(&self) -> Result<Retrieved, Error> {
-        let (opener, replies) = self.parts.first().ok_or_else(|| Error::Input("no query was sent".into()))?;
-        match replies {
+        let open = |(opener, replies): &(Opener, Replies)| match replies {
             Replies::Folds(folds) => opener.open_folds(folds),
             Replies::Answers(slices) => opener.open_answers(slices),
-        }
+        };
+        // The empty slots past the document's end count too, or damage aimed at one would find out where that is.
+        let opened: Vec<_> = self.parts.iter().map(open).collect();
+        let opened: Vec<_> = opened.into_iter().collect::<Result<_, _>>()?;
+        let (snapshot, slot_bytes) = (opened[0].snapshot, self.parts[0].0.scheme.slot_bytes);
+        let liars: BTreeSet<_> = opened.iter().flat_map(|part| part.liars.iter().cloned()).collect();
+        let slots: Vec<_> = opened.iter().map(|part| part.bytes.as_deref().unwrap_or_default()).collect();
+        let bytes = opened[0].bytes.is_some().then(|| unpack(slot_bytes, &slots)).transpose();
+        let bytes = bytes.map_err(|error| Error::of_unpacking(error, snapshot))?;
+        Ok(Retrieved { snapshot, bytes, liars: liars.into_iter().collect() })
+    }
+
+    /// The most by which a document can be longer than the slots that were fetched. It follows from roster and class.
+    pub(super) fn most_growth_bytes(&self) -> usize {
+        let (limits, slots) = (self.parts[0].0.limits, self.parts.len());
+        limits.expanded_bytes(slots).saturating_sub(slots * limits.slot_bytes)
     }
 
     pub(super) fn arrived(&self) -> Instant {
         self.arrived
     }
 
-    /// For each part, the scheme and whether it came without a relay. That is all that its cover may depend on.
+    /// For each part, the scheme and whether it came without a relay. Neither depends on the name.
     pub(super) fn sizes(&self) -> impl Iterator<Item = (Scheme, bool)> {
         self.parts.iter().map(|(opener, replies)| (opener.scheme, matches!(replies, Replies::Answers(_))))
     }

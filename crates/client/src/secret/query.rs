@@ -1,7 +1,7 @@
 //! The only code that holds the wanted slot: it makes the sealed queries, and turns what comes back into a document.
 
 use bytes::Bytes;
-use lanternfold_catalog::{Found, Head, Name, NameKey, Place};
+use lanternfold_catalog::{Found, Head, Limits, Name, NameKey, Place};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::{Ask, Fold, Sum};
 use lanternfold_scheme::{OfWidth, Scheme};
@@ -9,11 +9,15 @@ use lanternfold_trust::Mask;
 
 use super::Retrieved;
 use crate::Error;
-use crate::handover::{Answers, Order, Orders, Sealed, SealingKeys};
+use crate::handover::{Answers, Class, Order, Orders, Sealed, SealingKeys};
 
 /// A name that has been hashed, in a time that depends on its length. Fetching it takes none that depends on it.
-#[derive(Clone, Copy)]
-pub struct Wanted(NameKey);
+#[derive(Clone)]
+pub struct Wanted {
+    pub(crate) class: Class,
+    /// One for each slot of the class, whether or not the document has such a part.
+    parts: Vec<NameKey>,
+}
 
 /// What to fetch. Sealing consumes it, so an attempt's queries cannot be sent in another.
 struct Target {
@@ -25,33 +29,33 @@ struct Target {
 /// What it takes to read the answers to one set of queries.
 pub struct Opener {
     pub scheme: Scheme,
+    pub limits: Limits,
     target: Target,
     /// One for each share.
     masks: Vec<Mask>,
 }
 
 impl Wanted {
-    pub(crate) fn new(name: &Name) -> Self {
-        Self(name.key())
+    pub(crate) fn new(name: &Name, class: Class) -> Self {
+        Self { class, parts: (0..class.slots()).map(|number| name.part(number).key()).collect() }
     }
 
-    /// Makes fresh queries for each order until the network half is done. Returns every attempt's openers.
-    pub(crate) async fn seal_on_order(self, mut orders: Orders) -> Vec<Vec<Opener>> {
-        let mut attempts = Vec::new();
+    /// Makes fresh queries for each order until the network half is done. Returns every set's opener.
+    pub(crate) async fn seal_on_order(self, mut orders: Orders) -> Vec<Opener> {
+        let mut openers = Vec::new();
         while let Some((order, reply)) = orders.recv().await {
-            let targets = self.targets(&order);
-            let (sets, openers) = targets.into_iter().map(|target| target.seal(&order.keys)).unzip();
-            _ = reply.send(Sealed { attempt: attempts.len(), sets });
-            attempts.push(openers);
+            let (queries, opener) = self.target(&order).seal(&order.keys);
+            _ = reply.send(Sealed { number: openers.len(), queries });
+            openers.push(opener);
         }
-        attempts
+        openers
     }
 
-    /// The slots to fetch, found in the same time for every name. One that does not exist gets an empty slot.
-    fn targets(&self, Order { head, index, keys }: &Order) -> Vec<Target> {
-        let found = index.find(&keys.scheme(), &self.0, head.id).ok().flatten();
+    /// The slot to fetch, found in the same time for every name. A name or a part that does not exist gets an empty one.
+    fn target(&self, Order { part, head, index, keys }: &Order) -> Target {
+        let found = index.find(&keys.scheme(), &self.parts[*part], head.id).ok().flatten();
         let Found { place, stripes } = found.expect("an order's index covers its head");
-        vec![Target { head: *head, stripes: Ask::stripes(stripes), place }]
+        Target { head: *head, stripes: Ask::stripes(stripes), place }
     }
 }
 
@@ -61,7 +65,7 @@ impl Target {
         let scheme = keys.scheme();
         let queries = scheme.query(self.place.slot, self.stripes, &mut rand::rng());
         let (sealed, masks) = keys.seal(self.head.id, queries);
-        (sealed, Opener { scheme, target: self, masks })
+        (sealed, Opener { scheme, limits: keys.limits(), target: self, masks })
     }
 }
 
@@ -91,7 +95,7 @@ impl Opener {
 
     /// From a relay's fold of each slice's masked answers.
     pub fn open_folds(&self, folds: &[Fold]) -> Result<Retrieved, Error> {
-        let Self { scheme, masks, target } = self;
+        let Self { scheme, masks, target, .. } = self;
         let unfold = |(slice, fold): (usize, &Fold)| {
             let (shares, Fold { steps, masked }) = (fold.shares(), fold);
             (scheme.are_steps(&shares) && masked.len() == scheme.lanes * scheme.answer_bytes()).then(|| {
@@ -107,14 +111,11 @@ impl Opener {
         self.verify(&slices.filter(|slices| slices.len() == scheme.slices).ok_or(Refusal::Malformed)?)
     }
 
-    /// The one way to a [`Retrieved`].
+    /// The one way to a [`Retrieved`]. Its bytes are those of one slot, yet to be unpacked.
     fn verify(&self, slices: &[Vec<u8>]) -> Result<Retrieved, Error> {
         let bytes = self.target.place.open(&self.scheme, slices).map_err(|_| {
             Error::Verification("the answers do not add up to the document; a server or relay is at fault".into())
         })?;
-        let snapshot = self.target.head.number();
-        let bytes = bytes.map(|slot| lanternfold_catalog::unpack(self.scheme.slot_bytes, &[slot])).transpose();
-        let bytes = bytes.map_err(|error| Error::of_unpacking(error, snapshot))?;
-        Ok(Retrieved { snapshot, bytes, liars: Vec::new() })
+        Ok(Retrieved { snapshot: self.target.head.number(), bytes, liars: Vec::new() })
     }
 }

@@ -3,6 +3,7 @@
 mod bad_input;
 mod documents;
 mod exit_codes;
+mod long;
 mod running;
 mod unplanted;
 

@@ -1,6 +1,6 @@
 //! Failures in a library of one cell.
 
-use lanternfold_history::{Outcome, Refusal};
+use lanternfold_history::{Action, Outcome, Refusal};
 
 use super::*;
 
@@ -67,4 +67,16 @@ fn nothing_acknowledged_is_lost_when_everything_is_killed_at_once() {
 fn losing_a_relay_fails_nothing() {
     let faults = "1:kill:relay0 3:start:relay0  5:pause:relay1 8:resume:relay1  10:cut:relay0";
     Trial::run("--seconds 14 --relays 2", faults).assert_nothing_failed();
+}
+
+#[test]
+fn long_documents_are_whole_or_absent_while_servers_and_a_librarian_fail() {
+    let faults =
+        "1:kill:0,39 1:pause:7,8 1:cut:20,31 3:kill:librarian0 6:start:0,39,librarian0 6:resume:7,8 6:heal:20,31";
+    let trial = Trial::run("--seconds 20 --seed 1 --long-documents --librarians 2", faults);
+    trial.assert_no_retrieval_failed();
+    let operations = || trial.history.operations.iter();
+    let is_long = |digest| operations().any(|put| put.action == Action::PutLong(digest));
+    assert!(operations().any(|get| matches!(get.outcome, Outcome::Read { value: Some(read), .. } if is_long(read))));
+    assert!(operations().any(|get| matches!(get.outcome, Outcome::Long { .. })));
 }

@@ -78,6 +78,7 @@ impl Scene {
         let (clients, _) = Clients::open(&library.writer().unwrap(), false, Some(2)).await.unwrap();
         let (Plan { generated, scheme, .. }, seed) = (&library.plan, rand::random::<u32>().into());
         let workload = Workload {
+            long_sizes: None,
             gets_per_s: 12.0,
             writes_per_s: 4.0,
             seconds: 1200.0,

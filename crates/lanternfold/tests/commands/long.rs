@@ -1,0 +1,89 @@
+//! Long documents, their texts, and compression.
+
+use super::*;
+
+fn with_long_documents() -> User {
+    let mut user = User::new();
+    user.up(&["--long-documents", "--port", &free_ports()]);
+    user
+}
+
+/// One line of text, and a comment that makes the file this long and does not compress.
+fn pdf(line: &str, length: usize) -> Vec<u8> {
+    let contents = format!("BT /F 12 Tf 90 700 Td ({line}) Tj ET");
+    let rest = format!(
+        "\n1 0 obj << /Type /Catalog /Pages 2 0 R >> endobj\n2 0 obj << /Type /Pages /Count 1 /Kids [3 0 R] >> endobj\n\
+         3 0 obj << /Type /Page /Parent 2 0 R /MediaBox [0 0 612 792] /Contents 4 0 R\n\
+         /Resources << /Font << /F << /Subtype /Type1 /BaseFont /Helvetica >> >> >> >> endobj\n\
+         4 0 obj << /Length {} >> stream\n{contents}\nendstream endobj\ntrailer << /Root 1 0 R >>",
+        contents.len()
+    );
+    let comment: Vec<_> = random_bytes(length).into_iter().map(|byte| byte | 0x80).collect();
+    [b"%PDF-1.7\n%", &comment[..], rest.as_bytes()].concat()
+}
+
+#[test]
+fn a_long_retrieval_brings_any_document_and_a_plain_one_says_that_it_is_long() {
+    let user = with_long_documents();
+    let lengths = [("short", 10), ("two", SLOT_BYTES + 1), ("four", 4 * SLOT_BYTES), ("sixteen", 16 * SLOT_BYTES)];
+    lengths.iter().for_each(|(name, length)| user.write(&format!("in/{name}"), random_bytes(*length)));
+    user.write("in/compressed", "So ordered. ".repeat(SLOT_BYTES / 3));
+    user.run(&["put", "in"]).succeeds();
+    assert_eq!(user.run(&["ls"]).lines(), ["compressed", "four", "short", "sixteen", "two"]);
+    assert_eq!(user.run(&["ls", "--long"]).lines(), ["four", "sixteen", "two"]);
+
+    for name in ["short", "compressed", "two", "four", "sixteen"] {
+        let original = user.read(&format!("in/{name}"));
+        assert!(user.run(&["get", "--long", name]).bytes() == original, "{name}");
+        assert!(user.run(&["get", name, "--long", "--direct"]).bytes() == original, "{name}");
+    }
+    assert!(user.run(&["get", "compressed"]).bytes() == user.read("in/compressed"));
+    assert!(user.run(&["get", "four", "--long=4"]).bytes() == user.read("in/four"));
+    user.run(&["get", "two", "-o", "out"]).fails(8, &["--long"]);
+    assert!(!user.path("out").exists());
+    user.run(&["get", "sixteen", "--long=4"]).fails(8, &[]);
+    user.run(&["get", "missing", "--long"]).fails(3, &[]);
+    user.run(&["get", "short", "--long=5"]).fails(2, &["4 slots or 16"]);
+    let received = user.run(&["get", "short", "--long", "--json", "-o", "out"]).json()["received_bytes"].as_u64();
+    assert!(received > Some(16 * SLOT_BYTES as u64));
+
+    user.write("huge", vec![0; 16 * SLOT_BYTES + 1]);
+    user.run(&["put", "huge"]).fails(2, &["4194305", "4194304"]);
+}
+
+#[test]
+fn a_long_pdfs_text_comes_and_goes_with_it_also_through_an_export() {
+    let user = with_long_documents();
+    let put = |bytes: &[u8]| {
+        user.write("a.pdf", bytes);
+        user.run(&["put", "a.pdf"]).succeeds();
+        assert!(user.run(&["get", "a.pdf", "--long"]).bytes() == bytes);
+        user.run(&["ls"]).lines()
+    };
+    for line in ["We affirm.", "We reverse."] {
+        assert_eq!(put(&pdf(line, 2 * SLOT_BYTES)), ["a.pdf", "a.pdf.txt"]);
+        assert_eq!(user.run(&["get", "a.pdf.txt"]).lines(), [line]);
+    }
+    user.run(&["--profile", &user.library("admin.toml"), "export", "copy"]).succeeds();
+    assert!(user.read("copy/documents/a.pdf") == user.read("a.pdf"));
+    assert_eq!(user.read("copy/texts/a.pdf.txt"), b"We reverse.\n");
+
+    assert_eq!(put(&pdf("Short.", 10)), ["a.pdf"]);
+    assert_eq!(put(&pdf("Damaged.", 2 * SLOT_BYTES)[..2 * SLOT_BYTES]), ["a.pdf"]);
+    user.run(&["put", "copy/documents"]).succeeds();
+    assert_eq!(user.run(&["get", "a.pdf.txt"]).lines(), ["We reverse."]);
+    user.run(&["rm", "a.pdf"]).succeeds();
+    assert!(user.run(&["ls"]).lines().is_empty());
+}
+
+#[test]
+fn a_writer_whose_profile_is_older_than_the_setting_can_put_a_long_document() {
+    let mut user = User::with_library(0);
+    user.write("old.toml", user.read(&user.library("writer.toml")));
+    user.write("long", random_bytes(SLOT_BYTES + 1));
+    user.run(&["put", "long", "--profile", "old.toml"]).fails(2, &["262145", "262144"]);
+    user.stop(Signal::TERM);
+    user.up(&["--long-documents"]);
+    user.run(&["put", "long", "--profile", "old.toml"]).succeeds();
+    assert!(user.run(&["get", "long", "--long", "--profile", "old.toml"]).bytes() == user.read("long"));
+}

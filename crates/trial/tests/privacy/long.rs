@@ -1,0 +1,37 @@
+//! Long, short, compressed and missing documents, under plain retrievals and under long ones.
+
+use super::*;
+
+fn run(slot_bytes: usize, experiment: Experiment) -> Report {
+    let _turn = turn();
+    let stage = Stage::start_with(Path::new(TRIAL), slot_bytes, true).unwrap();
+    let report = experiment.run(&stage, |comparison| println!("{comparison}")).unwrap();
+    println!("{report}");
+    assert!(report.is_conclusive() && report.alarms().is_empty());
+    report
+}
+
+#[test]
+fn within_one_class_of_retrieval_no_document_can_be_told_from_another() {
+    use Condition::*;
+    let conditions = vec![Healthy, Refusals, RelayAimsAtPadding, RelaySpoilsOneSlot];
+    let report = run(Stage::SMALL_SLOT_BYTES, Experiment { rounds: 48, conditions, ..Experiment::default() });
+    for comparison in &report.comparisons {
+        let &Comparison { condition, pair, rounds, attempts, failures, .. } = comparison;
+        let had_effect = match condition {
+            RelaySpoilsOneSlot => failures > rounds,
+            Healthy => failures < rounds && attempts > rounds * pair.class().slots(),
+            _ => true,
+        };
+        assert!(had_effect, "{comparison}");
+    }
+}
+
+/// Expanding takes a millisecond or more only with slots of the usual size.
+#[test]
+fn a_reader_that_acts_as_soon_as_get_returns_does_not_show_the_time_that_expanding_took() {
+    let (pairs, routes) = (vec![Pair::CompressedAndMissing], vec![Route::Relayed]);
+    let conditions = vec![Condition::HastyReader];
+    let experiment = Experiment { rounds: 200, pairs, conditions, routes, readers: Some(2), get_with: None };
+    assert!(run(Scheme::default().slot_bytes, experiment).comparisons[0].failures < 200);
+}
