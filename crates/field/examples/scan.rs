@@ -8,7 +8,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{thread, time::Instant};
 
-use lanternfold_field::{Kernel, mul, multiply_add};
+use lanternfold_field::{Coefficients, Kernel, mul, multiply_into};
 use memmap2::MmapMut;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -56,9 +56,9 @@ fn pass(shard: &[u8], coefficients: &[u8], band: usize, threads: usize) -> f64 {
             let (lane, start) = (unit / bands, unit % bands * band);
             let width = band.min(LANE_BYTES - start);
             let inputs: Vec<&[u8]> = rows(lane).map(|row| &row[start..][..width]).collect();
-            sums.fill(0);
             let mut outputs: Vec<&mut [u8]> = sums.chunks_mut(width).take(batch).collect();
-            multiply_add(of_lane(lane), &inputs, &mut outputs);
+            let coefficients = Coefficients { matrix: of_lane(lane), remaining: stripes, ..Coefficients::default() };
+            multiply_into(&coefficients, &inputs, &mut outputs);
             let column = unit * 7919 % width;
             samples.push((lane, start + column, outputs.iter().map(|output| output[column]).collect::<Vec<_>>()));
         }

@@ -26,6 +26,22 @@ pub enum KernelError {
     Unsupported(Kernel),
 }
 
+/// What becomes of the bytes that a product's outputs held before.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Mode {
+    Add,
+    Replace,
+}
+
+impl Mode {
+    /// For a product that can only add.
+    pub fn make_ready(self, outputs: &mut [&mut [u8]]) {
+        if self == Self::Replace {
+            outputs.iter_mut().for_each(|output| output.fill(0));
+        }
+    }
+}
+
 impl Kernel {
     /// Slowest first.
     const ALL: [Self; 3] = [Self::Portable, Self::Avx2, Self::Gfni];
@@ -63,31 +79,29 @@ impl Kernel {
 
     /// [`multiply_add`](crate::multiply_add) with this kernel, which must be one of [`Self::available`].
     pub fn multiply_add(self, coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
-        assert_eq!(coefficients.len(), inputs.len() * outputs.len(), "one coefficient for each input and output");
-        self.product(Coefficients::Matrix { all: coefficients, inputs: inputs.len() }, inputs, outputs);
+        let coefficients = Coefficients { matrix: coefficients, remaining: inputs.len(), ..Coefficients::default() };
+        self.product(&coefficients, inputs, outputs, Mode::Add);
     }
 
-    /// [`multiply_add_picked`](crate::multiply_add_picked) with this kernel, which must be one of [`Self::available`].
-    pub fn multiply_add_picked(self, lists: &[&[u8]], picks: &[u32], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
-        assert_eq!((lists.len(), picks.len()), (outputs.len(), inputs.len()), "a list an output, and a pick an input");
-        let needed = picks.iter().copied().max().map_or(0, |last| last as usize + 1);
-        assert!(lists.iter().all(|list| list.len() >= needed), "every list has every pick");
-        self.product(Coefficients::Picked { lists, picks }, inputs, outputs);
+    /// [`multiply_into`](crate::multiply_into) with this kernel, which must be one of [`Self::available`].
+    pub fn multiply_into(self, coefficients: &Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
+        self.product(coefficients, inputs, outputs, Mode::Replace);
     }
 
-    fn product(self, coefficients: Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
+    fn product(self, coefficients: &Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]], mode: Mode) {
+        coefficients.check(inputs.len(), outputs.len());
         let Some(width) = outputs.first().map(|output| output.len()) else { return };
         assert!(outputs.iter().all(|output| output.len() == width), "all outputs have one length");
         assert!(inputs.iter().all(|input| input.len() <= width), "no input is longer than the outputs");
         if inputs.is_empty() {
-            return;
+            return mode.make_ready(outputs);
         }
         match self {
-            Self::Portable => crate::portable::multiply_add(coefficients, inputs, outputs),
+            Self::Portable => crate::portable::multiply(coefficients, inputs, outputs, mode),
             #[cfg(target_arch = "x86_64")]
-            Self::Avx2 => crate::avx2::multiply_add(coefficients, inputs, outputs),
+            Self::Avx2 => crate::avx2::multiply(coefficients, inputs, outputs, mode),
             #[cfg(target_arch = "x86_64")]
-            Self::Gfni => crate::gfni::multiply_add(coefficients, inputs, outputs),
+            Self::Gfni => crate::gfni::multiply(coefficients, inputs, outputs, mode),
             #[cfg(not(target_arch = "x86_64"))]
             _ => panic!("{}", KernelError::Unsupported(self)),
         }

@@ -17,6 +17,7 @@ mod kernel;
 mod planes;
 mod portable;
 
+pub use coefficients::Coefficients;
 pub use kernel::{Kernel, KernelError};
 
 /// The product of two elements, in a time that depends on neither.
@@ -65,9 +66,7 @@ pub fn multiply_add(coefficients: &[u8], inputs: &[&[u8]], outputs: &mut [&mut [
     Kernel::chosen().multiply_add(coefficients, inputs, outputs);
 }
 
-/// As [`multiply_add`], where input `i` of output `o` takes the coefficient `lists[o][picks[i]]`.
-///
-/// A scan so multiplies some of its rows by each query's own list, with no copy. Picks in rising order are quickest.
-pub fn multiply_add_picked(lists: &[&[u8]], picks: &[u32], inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
-    Kernel::chosen().multiply_add_picked(lists, picks, inputs, outputs);
+/// As [`multiply_add`], but replaces what the outputs held, and needs no copy of the coefficients in one matrix.
+pub fn multiply_into(coefficients: &Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
+    Kernel::chosen().multiply_into(coefficients, inputs, outputs);
 }

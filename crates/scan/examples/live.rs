@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use futures::{StreamExt, stream::FuturesUnordered};
 use lanternfold_field::mul;
 use lanternfold_scan::{Resident, Scannable, Scanner, Totals, View};
+use parking_lot::Mutex;
 use rand::{Rng, RngExt, SeedableRng, rngs::SmallRng};
 use tokio::{sync::Semaphore, task::JoinSet};
 
@@ -34,6 +35,8 @@ impl Scannable for Piece {
 struct Server {
     scanner: Scanner<Piece>,
     snapshots: Vec<Arc<View<Piece>>>,
+    /// Earlier answers, which a server writes over.
+    buffers: Mutex<Vec<Vec<u8>>>,
 }
 
 struct Query {
@@ -99,8 +102,10 @@ async fn retrieve(servers: Vec<Arc<Server>>, query: Arc<Query>, snapshot: usize)
     let (start, needed) = (Instant::now(), (servers.len() * 85).div_ceil(100));
     let message = Duration::from_micros(setting("MESSAGE_US"));
     let ask = async |server: Arc<Server>| {
-        let answer = server.scanner.answer(server.snapshots[snapshot].clone(), query.coefficients.clone()).await;
+        let (view, buffer) = (server.snapshots[snapshot].clone(), server.buffers.lock().pop().unwrap_or_default());
+        let answer = server.scanner.answer_into(view, query.coefficients.clone(), buffer).await;
         assert_eq!(answer[query.lane * LANE_BYTES + query.column], query.expected[snapshot], "a wrong answer");
+        server.buffers.lock().push(answer);
         let received = Instant::now();
         while received.elapsed() < message {}
     };
@@ -123,7 +128,11 @@ impl Server {
             view.set(snapshot * 7919 % stripes, piece());
             Arc::new(view.clone())
         };
-        Self { scanner: Scanner::new(threads, LANES, LANE_BYTES), snapshots: (0..SNAPSHOTS).map(commit).collect() }
+        Self {
+            scanner: Scanner::new(threads, LANES, LANE_BYTES),
+            snapshots: (0..SNAPSHOTS).map(commit).collect(),
+            buffers: Mutex::default(),
+        }
     }
 }
 

@@ -7,6 +7,7 @@ mod memory;
 mod pace;
 mod rest;
 mod scanner;
+mod shape;
 mod unit;
 mod view;
 

@@ -11,7 +11,8 @@ use tokio::sync::oneshot;
 
 use crate::pace::Pace;
 use crate::rest::{Rests, thread_time};
-use crate::unit::{Job, Shape};
+use crate::shape::Shape;
+use crate::unit::{Job, scan};
 use crate::{Scannable, View};
 
 const LARGEST_BATCH: usize = 256;
@@ -89,9 +90,8 @@ impl<P: Scannable> Scanner<P> {
         let shape = self.shared.shape;
         let job = Arc::new(Job::new(shape, view, coefficients, buffer));
         if self.threads == 0 {
-            let mut scratch = Vec::new();
-            (0..shape.units()).for_each(|unit| _ = shape.scan(unit, std::slice::from_ref(&job), &mut scratch));
-            return std::mem::take(&mut *job.answer.lock());
+            (0..shape.units()).for_each(|unit| _ = scan(shape, unit, std::slice::from_ref(&job)));
+            return finished(job);
         }
         let (reply, answer) = oneshot::channel();
         {
@@ -133,7 +133,7 @@ impl<P: Scannable> Shared<P> {
     fn work(&self, shares_machine: bool) {
         // Messages are short work and others wait on them, so they go first.
         _ = rustix::process::nice(10);
-        let (units, mut scratch, mut rests) = (self.shape.units(), Vec::new(), Rests::default());
+        let (units, mut rests) = (self.shape.units(), Rests::default());
         let mut schedule = self.schedule.lock();
         while !schedule.stopped {
             let Some((number, batch)) = schedule.start_unit(units) else {
@@ -143,7 +143,8 @@ impl<P: Scannable> Shared<P> {
             let size = batch.len();
             let (bytes, ran, took) = MutexGuard::unlocked(&mut schedule, || {
                 let (started, ran_before) = (Instant::now(), thread_time());
-                let bytes = self.shape.scan(number % units, &{ batch }, &mut scratch) as u64;
+                let bytes = scan(self.shape, number % units, &batch) as u64;
+                drop(batch);
                 (bytes, thread_time().saturating_sub(ran_before), started.elapsed())
             });
             let rest = rests.after_unit(size, ran, took).filter(|_| shares_machine).unwrap_or_default();
@@ -187,6 +188,10 @@ impl<P> Rider<P> {
     }
 
     fn leave(self) {
-        _ = self.reply.send(std::mem::take(&mut *self.job.answer.lock()));
+        _ = self.reply.send(finished(self.job));
     }
+}
+
+fn finished<P>(job: Arc<Job<P>>) -> Vec<u8> {
+    Arc::into_inner(job).expect("a unit lets go of its jobs before it counts as finished").answer.into_bytes()
 }

@@ -1,104 +1,66 @@
 //! The step of a scan: one band of one lane's columns, over all stripes, for a batch of queries.
 //!
-//! No other unit has those columns, so each part of an answer is written once, when it is finished.
+//! No other unit has those columns, so the kernel writes straight into the answers.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use lanternfold_field::{multiply_add, multiply_add_picked};
-use parking_lot::Mutex;
+use lanternfold_field::{Coefficients, multiply_into};
 
+use crate::shape::{Answer, Shape};
 use crate::view::{BLOCK, Block};
 use crate::{Scannable, View};
-
-/// A query leaves when the last of its units ends, so a unit must be a small part of each thread's turn.
-const UNITS_A_THREAD: usize = 14;
-/// Narrower bands waste memory's bandwidth, and wider ones gain nothing.
-const BANDS: Range<usize> = 1024..5632;
-/// The kernels work on this many columns at once.
-const BAND_STEP: usize = 256;
 
 /// One query on its way through the scan.
 pub(crate) struct Job<P> {
     view: Arc<View<P>>,
     /// For each lane, one for each stripe.
     coefficients: Vec<Vec<u8>>,
-    /// Holds anything at first: every unit writes all of its columns.
-    pub answer: Mutex<Vec<u8>>,
+    pub answer: Answer,
 }
 
 impl<P> Job<P> {
-    pub fn new(shape: Shape, view: Arc<View<P>>, mut coefficients: Vec<Vec<u8>>, mut answer: Vec<u8>) -> Self {
+    pub fn new(shape: Shape, view: Arc<View<P>>, mut coefficients: Vec<Vec<u8>>, buffer: Vec<u8>) -> Self {
         coefficients.resize(shape.lanes, Vec::new());
         coefficients.iter_mut().for_each(|lane| lane.resize(view.stripes(), 0));
-        answer.resize(shape.lanes * shape.answer_bytes, 0);
-        Self { view, coefficients, answer: Mutex::new(answer) }
+        Self { view, coefficients, answer: Answer::new(shape, buffer) }
     }
 }
 
-/// The shape of every piece and answer, and how a turn is cut into units.
-#[derive(Clone, Copy)]
-pub(crate) struct Shape {
-    lanes: usize,
-    answer_bytes: usize,
-    band: usize,
+/// Writes one unit's part of the answer of every job. Returns the bytes of the shard that it read.
+pub(crate) fn scan<P: Scannable>(shape: Shape, unit: usize, batch: &[Arc<Job<P>>]) -> usize {
+    let (lane, columns) = shape.place(unit);
+    let rows = Rows::of(batch, |piece| row(piece.lanes(), shape.lanes, lane, &columns));
+    let lists: Vec<&[u8]> = batch.iter().map(|job| &job.coefficients[lane][..]).collect();
+    let matrix = rows.disputed_coefficients(batch, lane);
+    let coefficients =
+        Coefficients { lists: &lists, picks: &rows.common, matrix: &matrix, remaining: rows.disputed.len() };
+
+    let width = rows.bytes.iter().map(|row| row.len()).max().unwrap_or(0);
+    let mut sums = Vec::with_capacity(batch.len());
+    for job in batch {
+        let (sum, beyond) = job.answer.part(unit).split_at_mut(width);
+        beyond.fill(0);
+        sums.push(sum);
+    }
+    multiply_into(&coefficients, &rows.bytes, &mut sums);
+    rows.bytes.iter().map(|row| row.len()).sum()
 }
 
-impl Shape {
-    pub fn new(lanes: usize, answer_bytes: usize, threads: usize) -> Self {
-        let widest = (lanes * answer_bytes / (UNITS_A_THREAD * threads.max(1))).clamp(BANDS.start, BANDS.end);
-        let band = answer_bytes.div_ceil(answer_bytes.div_ceil(widest)).next_multiple_of(BAND_STEP);
-        Self { lanes, answer_bytes, band }
-    }
-
-    pub fn units(self) -> usize {
-        self.lanes * self.bands()
-    }
-
-    fn bands(self) -> usize {
-        self.answer_bytes.div_ceil(self.band)
-    }
-
-    /// Writes one unit's part of the answer of every job. Returns the bytes of the shard that it read.
-    pub fn scan<P: Scannable>(self, unit: usize, batch: &[Arc<Job<P>>], scratch: &mut Vec<u8>) -> usize {
-        let (lane, start) = (unit / self.bands(), unit % self.bands() * self.band);
-        let columns = start..self.answer_bytes.min(start + self.band);
-        let rows = Rows::of(batch, |piece| self.row(piece, lane, columns.clone()));
-        let all = || rows.common.iter().chain(&rows.disputed).map(|row| row.len());
-        let width = all().max().unwrap_or(1);
-
-        scratch.clear();
-        scratch.resize(batch.len() * width + 63, 0);
-        let line = scratch.as_ptr().align_offset(64);
-        let mut sums: Vec<&mut [u8]> = scratch[line..].chunks_exact_mut(width).take(batch.len()).collect();
-        let lists: Vec<&[u8]> = batch.iter().map(|job| &job.coefficients[lane][..]).collect();
-        multiply_add_picked(&lists, &rows.common_stripes, &rows.common, &mut sums);
-        multiply_add(&rows.disputed_coefficients(batch, lane), &rows.disputed, &mut sums);
-
-        for (job, sum) in batch.iter().zip(sums) {
-            let answer = &mut job.answer.lock()[lane * self.answer_bytes..][columns.clone()];
-            answer[..width].copy_from_slice(sum);
-            answer[width..].fill(0);
-        }
-        all().sum()
-    }
-
-    /// What a piece has in these columns of a lane, if anything.
-    fn row<P: Scannable>(self, piece: &P, lane: usize, columns: Range<usize>) -> Option<&[u8]> {
-        let lanes = piece.lanes();
-        let width = lanes.len() / self.lanes;
-        (width > columns.start).then(|| &lanes[lane * width..][columns.start..columns.end.min(width)])
-    }
+/// What a piece has in these columns of a lane, if anything.
+fn row<'a>(piece: &'a [u8], lanes: usize, lane: usize, columns: &Range<usize>) -> Option<&'a [u8]> {
+    let width = piece.len() / lanes;
+    (width > columns.start).then(|| &piece[lane * width..][columns.start..columns.end.min(width)])
 }
 
 /// A unit's rows, from every piece that any query of the batch sees.
 struct Rows<'a, P> {
-    /// Those that all see, which is nearly all. The kernel takes their coefficients straight from the queries.
-    common: Vec<&'a [u8]>,
-    common_stripes: Vec<u32>,
-    /// Those of the stripes in which the batch's snapshots differ.
-    disputed: Vec<&'a [u8]>,
-    disputed_pieces: Vec<(usize, &'a Arc<P>)>,
+    /// The common rows, and then the disputed ones.
+    bytes: Vec<&'a [u8]>,
+    /// The stripes of the rows that every query sees, which is nearly all.
+    common: Vec<u32>,
+    /// The stripe and piece of each row about which the batch's snapshots differ.
+    disputed: Vec<(usize, &'a Arc<P>)>,
 }
 
 impl<'a, P> Rows<'a, P> {
@@ -106,8 +68,8 @@ impl<'a, P> Rows<'a, P> {
         let mut views: Vec<&View<P>> = batch.iter().map(|job| &*job.view).collect();
         keep_distinct(&mut views, |&view| std::ptr::from_ref(view).addr());
         let stripes = views.iter().map(|view| view.stripes()).max().unwrap_or(0);
-        let (common, common_stripes) = (Vec::with_capacity(stripes), Vec::with_capacity(stripes));
-        let mut rows = Self { common, common_stripes, disputed: Vec::new(), disputed_pieces: Vec::new() };
+        let (mut bytes, mut common) = (Vec::with_capacity(stripes + BLOCK), Vec::with_capacity(stripes));
+        let (mut disputed_bytes, mut disputed) = (Vec::new(), Vec::new());
 
         for block in 0..stripes.div_ceil(BLOCK) {
             let mut versions: Vec<Option<&Arc<Block<P>>>> = views.iter().map(|view| view.blocks.get(block)).collect();
@@ -117,28 +79,34 @@ impl<'a, P> Rows<'a, P> {
                 let first = pieces.next().flatten();
                 if pieces.clone().all(|piece| address(piece) == address(first)) {
                     if let Some(row) = first.and_then(|piece| row(piece)) {
-                        rows.common.push(row);
-                        rows.common_stripes.push(stripe as u32);
+                        bytes.push(row);
+                        common.push(stripe as u32);
                     }
                     continue;
                 }
                 let mut pieces: Vec<&Arc<P>> = pieces.flatten().chain(first).collect();
                 keep_distinct(&mut pieces, |&piece| address(Some(piece)));
                 for (piece, row) in pieces.into_iter().filter_map(|piece| Some((piece, row(piece)?))) {
-                    rows.disputed.push(row);
-                    rows.disputed_pieces.push((stripe, piece));
+                    disputed_bytes.push(row);
+                    disputed.push((stripe, piece));
                 }
             }
         }
-        rows
+        bytes.append(&mut disputed_bytes);
+        Self { bytes, common, disputed }
     }
 
     /// For each job and disputed row: its coefficient, or zero if its snapshot does not have that piece.
     fn disputed_coefficients(&self, batch: &[Arc<Job<P>>], lane: usize) -> Vec<u8> {
-        let of = |job: &Job<P>, &(stripe, piece): &(usize, &Arc<P>)| {
-            if address(job.view.get(stripe)) == address(Some(piece)) { job.coefficients[lane][stripe] } else { 0 }
-        };
-        batch.iter().flat_map(|job| self.disputed_pieces.iter().map(move |row| of(job, row))).collect()
+        let mut matrix = vec![0; batch.len() * self.disputed.len()];
+        for (job, own) in batch.iter().zip(matrix.chunks_mut(self.disputed.len().max(1))) {
+            for (&(stripe, piece), coefficient) in self.disputed.iter().zip(own) {
+                if address(job.view.get(stripe)) == address(Some(piece)) {
+                    *coefficient = job.coefficients[lane][stripe];
+                }
+            }
+        }
+        matrix
     }
 }
 

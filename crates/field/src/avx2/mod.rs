@@ -6,17 +6,20 @@ mod row;
 mod tiled;
 
 use crate::planes::{pay, product};
-use crate::{Kernel, KernelError, coefficients::Coefficients};
+use crate::{Kernel, KernelError, coefficients::Coefficients, kernel::Mode};
 use planes::Avx2;
 
 pub fn is_supported() -> bool {
     is_x86_feature_detected!("avx2")
 }
 
-pub fn multiply_add(coefficients: Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
+pub fn multiply(coefficients: &Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]], mode: Mode) {
     assert!(is_supported(), "{}", KernelError::Unsupported(Kernel::Avx2));
-    let large = pay::<Avx2>(inputs.len(), outputs.len(), outputs[0].len());
-    let product = if large { product::<Avx2> } else { tiled::product };
-    // SAFETY: the processor has AVX2.
-    unsafe { product(coefficients, inputs, outputs) }
+    if pay::<Avx2>(inputs.len(), outputs.len(), outputs[0].len()) {
+        // SAFETY: the processor has AVX2.
+        return unsafe { product::<Avx2>(coefficients, inputs, outputs, mode) };
+    }
+    mode.make_ready(outputs);
+    // SAFETY: as above.
+    unsafe { tiled::product(coefficients, inputs, outputs) }
 }

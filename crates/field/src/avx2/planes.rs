@@ -3,8 +3,9 @@
 
 use std::{arch::x86_64::*, mem::MaybeUninit, ops::Range};
 
-use super::row::{add, load};
+use super::row::{load, put};
 use crate::coefficients::Coefficients;
+use crate::kernel::Mode;
 use crate::planes::identity::{PLANES, STORED, TOUR};
 use crate::planes::{GROUP, Steps, TILE, Tile, add_some, each, prefetch, tour, weigh};
 
@@ -28,18 +29,18 @@ impl Steps for Avx2 {
 
     /// Tables are linear in the coefficients, so only those of the stored planes are looked up.
     #[target_feature(enable = "avx2")]
-    unsafe fn prepare(coefficients: Coefficients, outputs: usize, block: Range<usize>, matrices: &mut [u8]) {
+    unsafe fn prepare(coefficients: &Coefficients, outputs: usize, block: Range<usize>, matrices: &mut [u8]) {
         let (groups, zero) = (outputs.div_ceil(GROUP), _mm256_setzero_si256());
         // SAFETY: any bytes are registers.
         let tables = unsafe { matrices.align_to_mut::<[__m256i; FOURS / 2]>().1 };
         for half in 0..2 {
             let inputs = block.start + 32 * half..block.end.min(block.start + 32 * half + 32);
-            let indices: Vec<usize> = inputs.map(|input| coefficients.index(input)).collect();
-            let consecutive = indices.len() == 32 && indices.is_sorted_by(|a, b| a + 1 == *b);
+            let consecutive =
+                inputs.len() == 32 && inputs.clone().skip(1).all(|input| coefficients.step(input) == Some(1));
             for group in 0..groups {
                 let mut bytes = [zero; 8];
                 for (output, bytes) in (group * GROUP..outputs).zip(&mut bytes) {
-                    *bytes = pick(coefficients.list(output), &indices, consecutive);
+                    *bytes = pick(coefficients, output, inputs.clone(), consecutive);
                 }
                 let columns = stored_planes(transpose(bytes));
                 for four in 0..4 {
@@ -65,7 +66,7 @@ impl Steps for Avx2 {
     }
 
     #[target_feature(enable = "avx2")]
-    unsafe fn drain(sums: &[u8], outputs: &mut [&mut [u8]], at: usize) {
+    unsafe fn drain(sums: &[u8], outputs: &mut [&mut [u8]], at: usize, mode: Mode) {
         let groups = outputs.len().div_ceil(GROUP);
         // SAFETY: any bytes are registers.
         let sums = unsafe { sums.align_to::<Row>().1 };
@@ -74,23 +75,24 @@ impl Steps for Avx2 {
                 let plane = |plane: usize| sums[plane * groups + group][column / 32];
                 let bits = weigh(plane, _mm256_setzero_si256(), |a, b| _mm256_xor_si256(a, b));
                 for (output, bytes) in outputs.iter_mut().zip(transpose(bits)) {
-                    add(output, at + column, [bytes]);
+                    put(output, at + column, bytes, mode);
                 }
             }
         }
     }
 }
 
-/// The coefficients at up to 32 `indices`, and then zeros. Also prefetches those of a later block.
+/// The coefficients of up to 32 `inputs`, and then zeros. Also prefetches those of a later block.
 #[inline]
 #[target_feature(enable = "avx2")]
-fn pick(list: &[u8], indices: &[usize], consecutive: bool) -> __m256i {
-    indices.first().inspect(|&first| prefetch(list, first + 2 * Avx2::BLOCK));
+fn pick(coefficients: &Coefficients, output: usize, inputs: Range<usize>, consecutive: bool) -> __m256i {
     if consecutive {
-        return load::<1>(list, indices[0])[0];
+        let (list, index) = (coefficients.list(output, inputs.start), coefficients.index(inputs.start));
+        prefetch(list, index + 2 * Avx2::BLOCK);
+        return load::<1>(list, index)[0];
     }
     let mut picked = [0; 32];
-    picked.iter_mut().zip(indices).for_each(|(picked, &index)| *picked = list[index]);
+    picked.iter_mut().zip(inputs).for_each(|(picked, input)| *picked = coefficients.get(output, input));
     load::<1>(&picked, 0)[0]
 }
 

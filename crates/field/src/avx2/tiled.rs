@@ -14,7 +14,7 @@ const BLOCK: usize = 16;
 type Row = [__m256i; VECTORS];
 
 #[target_feature(enable = "avx2")]
-pub fn product(coefficients: Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
+pub fn product(coefficients: &Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
     let mut tables = vec![[_mm_setzero_si128(); 2]; outputs.len() * inputs.len().min(BLOCK)];
     let mut nibbles = [[[_mm256_setzero_si256(); VECTORS]; 2]; BLOCK];
     let share = BLOCK.div_ceil(outputs.len());

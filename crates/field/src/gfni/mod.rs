@@ -6,7 +6,7 @@ mod tiled;
 mod transpose;
 
 use crate::planes::{pay, product};
-use crate::{Kernel, KernelError, coefficients::Coefficients};
+use crate::{Kernel, KernelError, coefficients::Coefficients, kernel::Mode};
 use planes::Gfni;
 
 pub fn is_supported() -> bool {
@@ -16,10 +16,13 @@ pub fn is_supported() -> bool {
         && is_x86_feature_detected!("avx512vbmi2")
 }
 
-pub fn multiply_add(coefficients: Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
+pub fn multiply(coefficients: &Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]], mode: Mode) {
     assert!(is_supported(), "{}", KernelError::Unsupported(Kernel::Gfni));
-    let large = pay::<Gfni>(inputs.len(), outputs.len(), outputs[0].len());
-    let product = if large { product::<Gfni> } else { tiled::product };
-    // SAFETY: the processor has every feature that either product enables.
-    unsafe { product(coefficients, inputs, outputs) }
+    if pay::<Gfni>(inputs.len(), outputs.len(), outputs[0].len()) {
+        // SAFETY: the processor has every feature that the product enables.
+        return unsafe { product::<Gfni>(coefficients, inputs, outputs, mode) };
+    }
+    mode.make_ready(outputs);
+    // SAFETY: as above.
+    unsafe { tiled::product(coefficients, inputs, outputs) }
 }

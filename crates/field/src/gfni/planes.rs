@@ -5,9 +5,10 @@ use std::arch::{asm, x86_64::*};
 use std::mem::MaybeUninit;
 use std::ops::Range;
 
-use super::row::{add, load, xor3};
+use super::row::{load, put, xor3};
 use super::transpose::{TO_BYTES, TO_PLANES, transpose_bytes};
 use crate::coefficients::Coefficients;
+use crate::kernel::Mode;
 use crate::planes::identity::{PLANES, TOUR};
 use crate::planes::{GROUP, Steps, TILE, Tile, each, prefetch, tour, weigh};
 
@@ -27,11 +28,11 @@ impl Steps for Gfni {
     const BLOCK: usize = 8 * EIGHTS;
     const MATRIX_BYTES: usize = size_of::<Matrices>();
     const CACHE_BYTES: usize = 880 << 10;
-    const FEWEST_OUTPUTS: usize = 15;
+    const FEWEST_OUTPUTS: usize = 16;
 
     /// A matrix is one plane of 8 x 8 coefficients, so they are cut just as the inputs are.
     #[target_feature(enable = "avx512bw,avx512vbmi2,gfni")]
-    unsafe fn prepare(coefficients: Coefficients, outputs: usize, block: Range<usize>, matrices: &mut [u8]) {
+    unsafe fn prepare(coefficients: &Coefficients, outputs: usize, block: Range<usize>, matrices: &mut [u8]) {
         let (groups, zero) = (outputs.div_ceil(GROUP), _mm512_setzero_si512());
         assert_eq!(matrices.len(), PLANES * groups * Self::MATRIX_BYTES);
         for first in [0, 64] {
@@ -42,7 +43,7 @@ impl Steps for Gfni {
                 each!(O < 8 {
                     if group * GROUP + O < outputs {
                         // A matrix has its first output in its last byte.
-                        bytes[7 - O] = pick(coefficients.list(group * GROUP + O), &windows);
+                        bytes[7 - O] = pick(coefficients, group * GROUP + O, &windows);
                     }
                 });
                 let store = |plane: usize, bits| {
@@ -68,14 +69,14 @@ impl Steps for Gfni {
     }
 
     #[target_feature(enable = "avx512bw,gfni")]
-    unsafe fn drain(sums: &[u8], outputs: &mut [&mut [u8]], at: usize) {
+    unsafe fn drain(sums: &[u8], outputs: &mut [&mut [u8]], at: usize, mode: Mode) {
         let groups = outputs.len().div_ceil(GROUP);
         for (group, outputs) in outputs.chunks_mut(GROUP).enumerate() {
             for column in [0, 64] {
                 let plane = |plane: usize| load::<1>(sums, (plane * groups + group) * TILE + column)[0];
                 let bits = weigh(plane, _mm512_setzero_si512(), |a, b| _mm512_xor_si512(a, b));
                 for (output, bytes) in outputs.iter_mut().zip(TO_BYTES.apply(bits)) {
-                    add(output, at + column, [bytes]);
+                    put(output, at + column, bytes, mode);
                 }
             }
         }
@@ -86,20 +87,22 @@ impl Steps for Gfni {
 struct Window {
     from: usize,
     wanted: u64,
-    /// The first of those inputs.
+    /// The first of those inputs, and its place among the 64.
+    input: usize,
     to: usize,
 }
 
 /// Where the coefficients of up to 64 inputs are, which is the same in every list.
-fn windows(coefficients: Coefficients, inputs: Range<usize>) -> Vec<Window> {
-    let mut windows = Vec::new();
-    let mut indices = inputs.map(|input| coefficients.index(input)).enumerate().peekable();
-    while let Some((to, from)) = indices.next() {
-        let (mut wanted, mut last) = (1, from);
-        while let Some((_, index)) = indices.next_if(|&(_, index)| last < index && index < from + 64) {
-            (wanted, last) = (wanted | 1 << (index - from), index);
+fn windows(coefficients: &Coefficients, inputs: Range<usize>) -> Vec<Window> {
+    let (mut windows, mut input) = (Vec::new(), inputs.start);
+    while input < inputs.end {
+        let mut window = Window { from: coefficients.index(input), wanted: 1, input, to: input - inputs.start };
+        input += 1;
+        while input < inputs.end && coefficients.step(input).is_some() && coefficients.index(input) < window.from + 64 {
+            window.wanted |= 1 << (coefficients.index(input) - window.from);
+            input += 1;
         }
-        windows.push(Window { from, wanted, to });
+        windows.push(window);
     }
     windows
 }
@@ -107,9 +110,10 @@ fn windows(coefficients: Coefficients, inputs: Range<usize>) -> Vec<Window> {
 /// The coefficients in `windows`, and then zeros. Also prefetches those of a later block.
 #[inline]
 #[target_feature(enable = "avx512bw,avx512vbmi2")]
-fn pick(list: &[u8], windows: &[Window]) -> __m512i {
+fn pick(coefficients: &Coefficients, output: usize, windows: &[Window]) -> __m512i {
     let mut picked = _mm512_setzero_si512();
-    for &Window { from, wanted, to } in windows {
+    for &Window { from, wanted, input, to } in windows {
+        let list = coefficients.list(output, input);
         prefetch(list, from + 2 * Gfni::BLOCK);
         let [bytes] = load(list, from);
         if to == 0 && wanted & wanted.wrapping_add(1) == 0 {

@@ -2,6 +2,8 @@
 
 use std::arch::x86_64::*;
 
+use crate::kernel::Mode;
+
 /// The `N` registers of `row` that start at `at`, padded with zeros.
 #[inline]
 #[target_feature(enable = "avx512f,avx512bw")]
@@ -17,6 +19,20 @@ pub fn load<const N: usize>(row: &[u8], at: usize) -> [__m512i; N] {
         *vector = unsafe { _mm512_maskz_loadu_epi8(inside(rest), rest.as_ptr().cast()) };
     }
     vectors
+}
+
+/// Adds or stores as much of `vector` as fits into `row`, from `at`.
+#[inline]
+#[target_feature(enable = "avx512f,avx512bw")]
+pub fn put(row: &mut [u8], at: usize, vector: __m512i, mode: Mode) {
+    // SAFETY: a register is 64 plain bytes.
+    let bytes: [u8; 64] = unsafe { std::mem::transmute(vector) };
+    let rest = row.get_mut(at..).unwrap_or_default();
+    match (mode, rest.first_chunk_mut()) {
+        (Mode::Add, _) => add(row, at, [vector]),
+        (Mode::Replace, Some(whole)) => *whole = bytes,
+        (Mode::Replace, None) => rest.copy_from_slice(&bytes[..rest.len()]),
+    }
 }
 
 /// Adds as much of `vectors` as fits into `row`, from `at`.

@@ -22,7 +22,7 @@ type Factors = [i32; BLOCK];
 type Tile<'a> = (&'a [&'a [u8]], usize);
 
 #[target_feature(enable = "avx512f,avx512bw,gfni")]
-pub fn product(coefficients: Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
+pub fn product(coefficients: &Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
     let columns = 0..outputs[0].len().next_multiple_of(TILE);
     let share = BLOCK.div_ceil(outputs.len().div_ceil(GROUP));
     let mut factors = vec![[0; BLOCK]; outputs.len()];

@@ -17,6 +17,7 @@ use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 use std::{cell::RefCell, ops::Range};
 
 use crate::coefficients::Coefficients;
+use crate::kernel::Mode;
 use identity::{PLANES, TOUR};
 
 /// Columns in a tile.
@@ -38,13 +39,13 @@ pub trait Steps {
     const FEWEST_OUTPUTS: usize;
 
     /// Fills `matrices` for the inputs of `block`. Where it is short, they are zero.
-    unsafe fn prepare(coefficients: Coefficients, outputs: usize, block: Range<usize>, matrices: &mut [u8]);
+    unsafe fn prepare(coefficients: &Coefficients, outputs: usize, block: Range<usize>, matrices: &mut [u8]);
 
     /// Adds a tile to its sums, and meanwhile prefetches the one `ahead`.
     unsafe fn add_tile(tile: Tile, ahead: Tile, matrices: &[u8], sums: &mut [u8]);
 
-    /// Adds a tile's finished sums to the outputs at column `at`.
-    unsafe fn drain(sums: &[u8], outputs: &mut [&mut [u8]], at: usize);
+    /// Puts a tile's finished sums into the outputs at column `at`.
+    unsafe fn drain(sums: &[u8], outputs: &mut [&mut [u8]], at: usize, mode: Mode);
 }
 
 /// The inputs of a block, and the column where a tile of them starts.
@@ -64,7 +65,7 @@ pub fn pay<S: Steps>(inputs: usize, outputs: usize, width: usize) -> bool {
 /// # Safety
 ///
 /// The processor must have the instructions of `S`.
-pub unsafe fn product<S: Steps>(coefficients: Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
+pub unsafe fn product<S: Steps>(coefficients: &Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]], mode: Mode) {
     // Kept so that a call costs no page faults.
     thread_local!(static ROOM: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
 
@@ -79,32 +80,40 @@ pub unsafe fn product<S: Steps>(coefficients: Coefficients, inputs: &[&[u8]], ou
         for start in (0..width).step_by(band) {
             let columns = start..width.next_multiple_of(TILE).min(start + band);
             let sums = &mut sums[..columns.len() / TILE * sums_a_tile];
-            sums.fill(0);
             for (first, rows) in (0..).step_by(S::BLOCK).zip(inputs.chunks(S::BLOCK)) {
                 let shortest = rows.iter().map(|row| row.len()).min().filter(|_| rows.len() == S::BLOCK).unwrap_or(0);
                 prefetch_coefficients(coefficients, outputs.len(), first..first + rows.len());
                 // SAFETY: the caller vouches for the instructions.
                 unsafe { S::prepare(coefficients, outputs.len(), first..first + rows.len(), matrices) };
                 for (at, sums) in columns.clone().step_by(TILE).zip(sums.chunks_exact_mut(sums_a_tile)) {
+                    if first == 0 {
+                        sums.fill(0);
+                    }
                     let tile = Tile { rows, at, whole: at + TILE <= shortest };
                     let ahead = upcoming(inputs, first..first + S::BLOCK, columns.clone(), at + TILE);
+                    let last = first + S::BLOCK >= inputs.len();
+                    if last {
+                        outputs.iter().for_each(|output| {
+                            [0, 64, TILE - 1].into_iter().for_each(|line| prefetch(output, at + line))
+                        });
+                    }
                     // SAFETY: as above.
                     unsafe { S::add_tile(tile, ahead, matrices, sums) };
+                    if last {
+                        // SAFETY: as above.
+                        unsafe { S::drain(sums, outputs, at, mode) };
+                    }
                 }
-            }
-            for (at, sums) in columns.step_by(TILE).zip(sums.chunks_exact(sums_a_tile)) {
-                // SAFETY: as above.
-                unsafe { S::drain(sums, outputs, at) };
             }
         }
     });
 }
 
 /// Every output's list is somewhere else, and in one tight loop their misses overlap.
-fn prefetch_coefficients(coefficients: Coefficients, outputs: usize, block: Range<usize>) {
-    let indices = [block.start, block.start.midpoint(block.end), block.end - 1].map(|input| coefficients.index(input));
-    for output in 0..outputs {
-        indices.iter().for_each(|&index| prefetch(coefficients.list(output), index));
+fn prefetch_coefficients(coefficients: &Coefficients, outputs: usize, block: Range<usize>) {
+    for input in [block.start, block.start.midpoint(block.end), block.end - 1] {
+        let index = coefficients.index(input);
+        (0..outputs).for_each(|output| prefetch(coefficients.list(output, input), index));
     }
 }
 
