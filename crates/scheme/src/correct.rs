@@ -34,6 +34,23 @@ pub struct Corrected {
 }
 
 impl Scheme {
+    /// Which widths to give [`Self::correct`], of those that so many shares have answered: the ones that leave the most
+    /// answers to spare where there are fewest. Sums that were fetched to do without late servers have none to spare,
+    /// and one liar among them would spoil a retrieval that the late answers have since made safe.
+    pub fn soundest_widths(&self, answers: impl Fn(usize) -> usize) -> Vec<usize> {
+        // For each number of lanes, the best way to decode those, and its fewest answers to spare.
+        let mut best: Vec<Option<(usize, Vec<usize>)>> = vec![Some((usize::MAX, Vec::new()))];
+        for width in 1..=self.lanes {
+            let extend = |(known, way): (usize, &Option<(usize, Vec<usize>)>)| {
+                let (fewest, widths) = way.as_ref()?;
+                let spare = answers(width).checked_sub(self.interference() + width - known)?;
+                Some((spare.min(*fewest), [widths, &[width][..]].concat()))
+            };
+            best.push(best.iter().enumerate().filter_map(extend).max_by_key(|&(spare, _)| spare));
+        }
+        best.pop().flatten().map(|(_, widths)| widths).unwrap_or_default()
+    }
+
     /// The lanes of the document in `slot`, from sums of distinct widths. `None` if the sums are too few, which
     /// follows from their counts alone.
     ///

@@ -2,6 +2,7 @@
 
 use std::future::pending;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -11,6 +12,7 @@ use lanternfold_gather::history::{Peers, Source};
 use lanternfold_history::Outcome;
 use lanternfold_protocol::messages::{GetManifests, GetPiece, GetStatus, Request, State, Write};
 use lanternfold_protocol::{Network, Peer, Refusal, Service};
+use lanternfold_scheme::Settings;
 use lanternfold_server::store::File;
 use lanternfold_trust::{Digest, Role, Roster};
 use tokio::time::{Instant, sleep, timeout};
@@ -155,6 +157,47 @@ fn a_relay_that_is_cut_off_does_not_confirm_anothers_false_news_of_an_outage() {
             let reader = Person { number, client: load.library.client(Role::Reader, Options::default()) };
             load.get(&reader, load.name(0)).await;
         }
+    });
+}
+
+#[test]
+fn news_of_an_outage_that_has_just_ended_does_not_confirm_a_relays_false_refusal() {
+    holds(Shape { relays: 2, ..Shape::small() }, async |load| {
+        let (library, servers) = (&load.library, load.library.cells().concat());
+        library.machine("relay-0").misbehave(async |_, _| Err(Refusal::Unavailable("a false reason".into())));
+        servers[..3].iter().for_each(|server| strike(library, server, Blow::Pause));
+        sleep(SECOND * 3 / 2).await;
+        servers[..3].iter().for_each(|server| restore(library, server));
+        sleep(SECOND / 100).await;
+        let reader = |number| Person { number, client: library.client(Role::Reader, Options::default()) };
+        join_all((100..110).map(reader).map(async |reader| load.get(&reader, load.name(0)).await)).await;
+    });
+}
+
+/// Eight servers are late, so the reader fetches narrower sums from all the rest, and has none of those to spare.
+#[test]
+fn a_server_that_lies_only_in_further_sums_does_not_spoil_a_direct_read_that_can_do_without_them() {
+    let scheme = Settings { slot_bytes: 100, ..Settings::default() }.try_into().unwrap();
+    holds(Shape { scheme, ..Shape::small() }, async |load| {
+        let (servers, lies) = (load.library.cells().concat(), Arc::new(AtomicUsize::new(0)));
+        for late in &servers[32..] {
+            late.misbehave(async |honest, request| {
+                sleep(Duration::from_millis(if matches!(request, Request::Ask(_)) { 150 } else { 0 })).await;
+                honest.handle(request).await
+            });
+        }
+        let told = lies.clone();
+        servers[0].misbehave(move |honest, request| {
+            let (is_further, told) = (matches!(request, Request::GetSums(_)), told.clone());
+            async move {
+                let mut reply = honest.handle(request).await?.to_vec();
+                told.fetch_add(is_further.into(), Relaxed);
+                reply.last_mut().into_iter().for_each(|last| *last ^= u8::from(is_further));
+                Ok(reply.into())
+            }
+        });
+        load.get(&direct_reader(load, 1), load.name(0)).await;
+        assert!(lies.load(Relaxed) > 0, "the reader asked for no further sums");
     });
 }
 

@@ -184,7 +184,7 @@ impl Attempt<'_> {
     {
         let (half, relay) = (self.race.half, self.route.relay());
         let is_listed = || relay.is_none_or(|relay| half.fleet().role_of(&relay.node.key) == Some(Role::Relay));
-        let mut tries = 0;
+        let (began, mut tries) = (Instant::now(), 0);
         let refusal = loop {
             let pause = match steps(self.clone()).await {
                 Ok(value) => return Some(Ok((self.number, value))),
@@ -210,7 +210,7 @@ impl Attempt<'_> {
             }
         };
         if let (Some(relay), Refusal::Unavailable(_)) = (relay, &refusal)
-            && half.confirms_outage(relay).await
+            && half.confirms_outage(relay, began.elapsed()).await
         {
             return Some(Err(refusal.into()));
         }

@@ -14,13 +14,16 @@ use super::route::Route;
 
 /// A relay needs about 1.4 s to find an outage, and the reader should hear of it within 2 s.
 const OUTAGE_CHECK_LIMIT: Duration = Duration::from_millis(400);
+/// A relay's status may be this old, and so speak of an outage that ended before the retrieval began.
+const AGE_OF_A_STATUS: Duration = Duration::from_millis(1200);
 const ROSTER_LIMIT: Duration = Duration::from_millis(500);
 /// Under overload many readers find no relay that will pin, so each asks the servers for the roster only so often.
 const ROSTER_CHECK_SPACING: Duration = Duration::from_secs(10);
 
 impl NetworkHalf {
     /// Whether someone besides `accuser` also finds too few servers: another relay, or if none replies we ourselves.
-    pub(super) async fn confirms_outage(&self, accuser: &Peer) -> bool {
+    /// The accuser `took` so long to say so.
+    pub(super) async fn confirms_outage(&self, accuser: &Peer, took: Duration) -> bool {
         let (fleet, until) = (self.fleet(), Instant::now() + OUTAGE_CHECK_LIMIT);
         let others = self.relays.others(&fleet, accuser);
         let mut opinions: FuturesUnordered<_> = others.iter().map(|relay| relay.call(GetStatus)).collect();
@@ -28,7 +31,7 @@ impl NetworkHalf {
         while let Ok(Some(opinion)) = timeout_at(until, opinions.next()).await {
             // A relay that is cut off finds too few servers whatever the truth is.
             match opinion.ok().filter(|status| status.reaches_servers).map(|status| status.state) {
-                Some(State::Blocked) => return true,
+                Some(State::Blocked) if took >= AGE_OF_A_STATUS => return true,
                 opinion => any_disagrees |= opinion.is_some(),
             }
         }

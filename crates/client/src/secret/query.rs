@@ -73,8 +73,9 @@ impl Opener {
     /// From all the sums of each slice, of which the spare ones correct any that are wrong.
     pub fn open_answers(&self, slices: &[Answers]) -> Result<Retrieved, Error> {
         let correct = |(slice, (sums, _)): (usize, &Answers)| {
+            let widths = self.scheme.soundest_widths(|width| sums.of_width(width).len());
             let plain: Vec<_> =
-                sums.widths().map(|w| (w, Sum::unmask_all(&self.masks, slice, &sums.of_width(w)))).collect();
+                widths.into_iter().map(|w| (w, Sum::unmask_all(&self.masks, slice, &sums.of_width(w)))).collect();
             let of_width = plain.iter().map(|(width, sums)| OfWidth {
                 width: *width,
                 answers: sums.iter().map(|(share, sum)| (*share, &sum[..])).collect(),

@@ -68,7 +68,9 @@ impl HostileRelay {
         }
         let truth = honest.handle(request.clone()).await?;
         match request {
-            Request::GetManifests(_) | Request::GetBlob(_) if has(Trick::Garble) => Ok(garble(&truth)),
+            Request::GetOutline(_) | Request::GetManifests(_) | Request::GetBlob(_) if has(Trick::Garble) => {
+                Ok(garble(&truth))
+            }
             Request::GetStatus(_) if has(Trick::Accuse) => {
                 report::count("false accusations");
                 GetStatus::reply(Ok(Status { liars: self.victims.clone(), ..decode(&truth)? }))

@@ -81,7 +81,11 @@ impl HostileServer {
                 report::count("false acknowledgments");
                 Publish::reply(Ok(()))
             }
-            Request::GetManifests(_) | Request::GetBlob(_) | Request::GetPiece(_) | Request::AwaitPiece(_)
+            Request::GetOutline(_)
+            | Request::GetManifests(_)
+            | Request::GetBlob(_)
+            | Request::GetPiece(_)
+            | Request::AwaitPiece(_)
                 if has(Trick::Garble) =>
             {
                 Ok(garble(&truth.await?))
