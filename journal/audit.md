@@ -1,7 +1,7 @@
 # What the audit found
 
 An independent audit had the documents and the programs, but neither the code nor our checkers. It wrote its own
-(`audit/`), and [docs/promises.md](../docs/promises.md) has its verdict on each promise. Separately, someone who had not
+(`testing/audit/`), and [docs/promises.md](../docs/promises.md) has its verdict on each promise. Separately, someone who had not
 written the code read it, and checked each change that anyone had made to a fault test of their own.
 
 ## The first round

@@ -41,7 +41,7 @@ overload had no violation. Where a history cannot tell, the person who runs the 
 | History | A missed deadline, if any credential was throttled meanwhile | Real shedding | The same |
 | Simulation | A failed write, while any librarian was out | Success, if one librarian was in order throughout | `simulation/src/excuses.rs` |
 | Simulation | A slow refusal, while any librarian was out | 5 s, unless the write was sent to that librarian | The same |
-| Audit | Failed writes with fewer than 3 replicas, or with any librarian out | Success with one librarian and 34 servers of each cell | `audit/test_check.py` |
+| Audit | Failed writes with fewer than 3 replicas, or with any librarian out | Success with one librarian and 34 servers of each cell | `testing/audit/test_check.py` |
 | Audit | Failed verification under overload, or in an outage | A refusal | The same |
 
 One regression test replayed seed 1051, and became just one more seed whenever any timing changed. `simulation/src/cut_off.rs`

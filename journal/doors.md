@@ -59,9 +59,9 @@ no reason. With the metrics port's limit on connections taken out, the last atta
 
 ## Fuzzing
 
-`crates/fuzzing` has seven targets. Four call the decoders. Three run a whole library of production nodes in one thread
+`testing/fuzzing` has seven targets. Four call the decoders. Three run a whole library of production nodes in one thread
 and play a hostile caller, a lying server or relay, or a rogue librarian, because the two crashes above came from
-messages that decode perfectly well. The normal tests run them on edited seeds, and `fuzz/run` under libFuzzer.
+messages that decode perfectly well. The normal tests run them on edited seeds, and `testing/fuzz/run` under libFuzzer.
 
 The first mutation test made random edits, and passed at once. We then took five checks out of the code, and it noticed
 only two: a few hundred random edits seldom land on the one byte that matters. It now also tries each early position

@@ -81,7 +81,7 @@ documents, a newcomer fetched 106 KB.
 ## What the tests found
 
 Old disks, another server's disk, flipped bits in each kind of file, torn files, a full file system, failing syncs and
-clocks 18 years apart all passed at the first run (`crates/trial/tests/recovery`). After healing, six *other* servers are
+clocks 18 years apart all passed at the first run (`testing/trial/tests/recovery`). After healing, six *other* servers are
 killed, so that every retrieval needs the healed ones. With the scrub, the removal of files, the syncs or the reader's
 stored head taken out, the tests fail.
 

@@ -35,7 +35,7 @@ None of the options in the last column was built, apart from the first.
 
 ## Tested
 
-[These stories](../crates/simulation/src/refusals.rs) run on the simulated clock, with 10 servers and 1 to 4 relays. We
+[These stories](../testing/simulation/src/refusals.rs) run on the simulated clock, with 10 servers and 1 to 4 relays. We
 copied them into `88e7430` and saw each of the following fail there. All pass at `9067c66`.
 
 | The first relay | At `88e7430` | Now |

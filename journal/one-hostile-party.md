@@ -7,7 +7,7 @@ one clever party, nor to its own successor's files. Each case became a test that
 nothing added but the tests and the simulation's means of wrapping a node. The fixes are in `a8d4ced`. Times are simulated,
 in a cell of 10 servers; they show who waits for whom, and are no measure of speed.
 
-| Test (`crates/simulation/src`, unless a crate is named) | On `88e7430` |
+| Test (`testing/simulation/src`, unless a crate is named) | On `88e7430` |
 | --- | --- |
 | `files_that_no_server_can_read_stay_until_somebody_can` | The pieces were deleted |
 | `a_folder_…_is_refused_untouched`, three cases | The server started and changed the folder |

@@ -10,7 +10,7 @@ loopback. The page must also come out of `cargo build` alone, so it is plain Jav
 
 | Option | Outcome |
 | --- | --- |
-| The browser's viewer, in a frame | Tried in Chromium 156 with `script.pdf` from `tests/browser/support/documents.js`. Its script ran on opening (an alert appeared), and one click on the page took the whole tab to the attacker's address. |
+| The browser's viewer, in a frame | Tried in Chromium 156 with `script.pdf` from `testing/browser/support/documents.js`. Its script ran on opening (an alert appeared), and one click on the page took the whole tab to the attacker's address. |
 | The same, in a sandboxed frame | Tried. Chromium shows an error page in place of the PDF. |
 | pdf.js | Not built. It would put a copied, minified program in the repository, or npm in the build, and it parses hostile files in the origin that holds the token. |
 | Draw it ourselves with hayro (chosen) | The browser gets PNGs and plain lines of text. There is no script engine and no way to open an address. |
@@ -43,7 +43,7 @@ a command line. `Host` and `Origin` are checked too.
 
 ## What may cause traffic
 
-All of it starts in `crates/room/src/desk.rs`. The search index is a copy with no handle to the library. The page polls
+All of it starts in `crates/lanternfold/src/room/desk.rs`. The search index is a copy with no handle to the library. The page polls
 only the room's own memory.
 
 - **The timer is slow.** 60,000 rooms asking 40 servers every 10 s would be 240,000 requests a second. At five minutes it
@@ -68,11 +68,11 @@ just as it crossed into another element was not taken.
 ## Can the tests fail?
 
 One build was broken on purpose in four ways: documents cacheable, a refresh at each search, a status check after a
-failed verification, and no check of `Origin`. The five tests in `tests/browser/privacy.test.js` that guard those failed
+failed verification, and no check of `Origin`. The five tests in `testing/browser/privacy.test.js` that guard those failed
 (the cache also left names in the browser's profile), and the other four passed.
 
 Retrievals are counted by the relay, and traffic while typing by the kernel. The failed verification is the one outcome
-that the browser tests fake; `crates/room/tests/http.rs` checks that the room sends nothing after one. Accessibility is
+that the browser tests fake; `crates/lanternfold/tests/room.rs` checks that the room sends nothing after one. Accessibility is
 checked with axe and by keyboard. Nobody has tried a real screen reader, or any browser but Chromium.
 
 ## Not hidden

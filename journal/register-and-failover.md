@@ -82,7 +82,7 @@ Over a real network the librarian sends 40/24 of what it takes in, so one gigabi
 
 ## What the tests found
 
-`crates/trial/tests/recovery` runs real processes under the trial's load and has each history judged. A debug
+`testing/trial/tests/recovery` runs real processes under the trial's load and has each history judged. A debug
 librarian can freeze itself at six steps of a commit. There it is killed, or woken after another has taken over and
 replaced the same document.
 

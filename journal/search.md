@@ -20,7 +20,7 @@ drop accents and apostrophes, run docket numbers together and mistype. The catal
 
 ## Measured
 
-`cargo run --release -p lanternfold-search --example typing` types 100 cases in each of six ways, and searches at each
+`cargo run --release -p lanternfold-client --example typing` types 100 cases in each of six ways, and searches at each
 of 13,619 keystrokes. The 400,000 names are generated, with skewed party names. One thread of a 32-thread Xeon
 (16 cores) that was also running builds. Ranges are over the six ways of typing.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 The commit, pin and catch-up code has more interleavings than tests on real processes can reach: those take seconds for
-each fault, and a failure that depends on a millisecond does not come back when asked. `crates/simulation` runs the
+each fault, and a failure that depends on a millisecond does not come back when asked. `testing/simulation` runs the
 production servers, librarians, relays and clients in one thread on a stopped clock, with faults drawn from a seed.
 
 ```

@@ -7,7 +7,7 @@ pin. At 600 retrievals a second that is over 20,000 calls. The calls need many a
 cancellation that reaches the scan, both ends known by their keys, and a way to tell a slow server from a dead one
 within a few hundred milliseconds. HTTP/2 has the first two, and a well-kept implementation in hyper.
 
-The frames (a 13-byte header over TLS 1.3, `crates/transport`) were written first, on the guess that HTTP/2 would cost
+The frames (a 13-byte header over TLS 1.3, `crates/net/src/transport`) were written first, on the guess that HTTP/2 would cost
 more. This entry checks that guess.
 
 ## The measurement
@@ -24,8 +24,8 @@ share included: the median of 9 alternating rounds, with the least and the most.
 | 87,424 B | 1 | 46.2 (45.9 to 48.3) | 56.2 (55.5 to 63.6) |
 | 87,424 B | 32 | 97.6 (96.4 to 133.1) | 107.1 (104.4 to 149.1) |
 
-The benchmark is `crates/transport/examples/carriers.rs` at commit 64a5c3c, and was removed afterwards:
-`cargo run --release -p lanternfold-transport --example carriers`.
+The benchmark is `crates/net/examples/carriers.rs` at commit 64a5c3c, and was removed afterwards:
+`cargo run --release -p lanternfold-net --example carriers`.
 
 ## What it shows
 

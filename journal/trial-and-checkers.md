@@ -10,7 +10,7 @@ is taken from the library. How to use it is in [docs/trial.md](../docs/trial.md)
 During a run a retrieval costs the checker one BLAKE3 hash. Generated documents are made again from their recipe after
 the clock stops, and their hashes go into the history. Comparing on the spot would have needed the library in the
 generator's memory, and cannot judge a read that overtakes its write's acknowledgment or a write from another machine.
-Taking the expected hash from the catalog would have been taking the library's word. `crates/history` depends on no
+Taking the expected hash from the catalog would have been taking the library's word. `testing/history` depends on no
 other crate of ours, for the same reason.
 
 A history is about 200 bytes an operation. Judging a made-up one of 1.8 million operations in 8 parts (6,000/s for

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use lanternfold_catalog::Name;
+use lanternfold_protocol::catalog::Name;
 use lanternfold_protocol::offload;
 
 use crate::network::{NetworkHalf, NewestHead};

@@ -1,5 +1,5 @@
-use lanternfold_catalog::{Unfit, UnpackError};
 use lanternfold_protocol::Refusal;
+use lanternfold_protocol::catalog::{Unfit, UnpackError};
 
 /// No variant holds a name that was asked for, so errors are safe to log.
 #[derive(Debug, thiserror::Error)]

@@ -9,12 +9,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternfold_catalog::{Head, Index, Limits, SnapshotId};
-use lanternfold_gather::Gathered;
+use lanternfold_net::gather::Gathered;
+use lanternfold_protocol::catalog::{Head, Index, Limits, SnapshotId};
 use lanternfold_protocol::messages::{Ask, Fold};
+use lanternfold_protocol::trust::Mask;
 use lanternfold_protocol::{Fleet, Refusal};
 use lanternfold_scheme::{Query, Scheme};
-use lanternfold_trust::Mask;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 

@@ -22,6 +22,7 @@ mod device;
 mod error;
 mod handover;
 mod network;
+pub mod search;
 mod secret;
 pub mod state;
 mod threads;
@@ -34,17 +35,17 @@ use std::time::Duration;
 pub use device::Device;
 pub use error::{Cause, Error};
 pub use handover::Class;
-pub use lanternfold_catalog::{
+use lanternfold_net::gather::history::{self, Peers};
+use lanternfold_net::transport::Dialer;
+pub use lanternfold_net::transport::Traffic;
+pub use lanternfold_protocol::catalog::{
     Catalog, Date, Details, DetailsError, Entry, Fields, Limits, Listed, Listing, MAX_PARTS, Name, NameError, NameKey,
     Receipt,
 };
-use lanternfold_gather::history::{self, Peers};
+use lanternfold_protocol::trust::Role;
+pub use lanternfold_protocol::trust::{Profile, ProfileError};
 use lanternfold_protocol::{Fleet, Network};
 use lanternfold_scheme::Scheme;
-use lanternfold_transport::Dialer;
-pub use lanternfold_transport::Traffic;
-use lanternfold_trust::Role;
-pub use lanternfold_trust::{Profile, ProfileError};
 pub use network::{LibraryStatus, NodeStatus};
 pub use secret::{Cover, Delivery, Retrieved, Wanted};
 

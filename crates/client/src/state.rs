@@ -8,11 +8,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternfold_catalog::{Head, Manifest, ReadersPart};
 use lanternfold_disk::{create_private_folder, replace, replace_with, take_turn};
+use lanternfold_protocol::catalog::{Head, Manifest, ReadersPart};
 use lanternfold_protocol::messages::GetBlob;
-use lanternfold_trust::encoding::{FORMAT, OtherFormat, decode, encode};
-use lanternfold_trust::{Digest, PublicKey, Roster, Signed};
+use lanternfold_protocol::trust::encoding::{FORMAT, OtherFormat, decode, encode};
+use lanternfold_protocol::trust::{Digest, PublicKey, Roster, Signed};
 
 use crate::Error;
 

@@ -9,9 +9,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use lanternfold_net::transport::Dialer;
+use lanternfold_protocol::trust::Node;
 use lanternfold_protocol::{Link, Network};
-use lanternfold_transport::Dialer;
-use lanternfold_trust::Node;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinHandle;

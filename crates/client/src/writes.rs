@@ -1,7 +1,7 @@
 //! A writer's calls: a document is checked against the library's limits, packed, and handed to the network half.
 
 use bytes::Bytes;
-use lanternfold_catalog::{Details, Limits, MAX_PARTS, Name, Packed, Receipt, Upload, WriteId};
+use lanternfold_protocol::catalog::{Details, Limits, MAX_PARTS, Name, Packed, Receipt, Upload, WriteId};
 use lanternfold_protocol::offload;
 
 use crate::{Client, Error};

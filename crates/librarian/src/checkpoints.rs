@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use lanternfold_catalog::{CheckpointId, Manifest};
+use lanternfold_protocol::catalog::{CheckpointId, Manifest};
 use lanternfold_protocol::messages::Compact;
 use lanternfold_protocol::{Fleet, offload};
 use tokio::task::JoinHandle;

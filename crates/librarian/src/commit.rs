@@ -4,16 +4,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternfold_catalog::{Attempt, Catalog, Commit, Head, MAX_STRIPES, Manifest, SnapshotId};
-use lanternfold_gather::history::{self, Peers, Progress};
-use lanternfold_gather::newest_head;
+use lanternfold_net::gather::history::{self, Peers, Progress};
+use lanternfold_net::gather::newest_head;
+use lanternfold_protocol::catalog::{Attempt, Catalog, Commit, Head, MAX_STRIPES, Manifest, SnapshotId};
 use lanternfold_protocol::messages::State;
 use lanternfold_protocol::{Fleet, Refusal, offload};
-use lanternfold_register::{Register, RegisterError};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::checkpoints::Checkpoints;
+use crate::register::{Register, RegisterError};
 use crate::seating::Seating;
 use crate::stripes::{self, SHELF_BYTES, Shelf};
 use crate::{Librarian, Pending, QUEUE, delivery};

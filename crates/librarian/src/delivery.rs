@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use lanternfold_catalog::{Head, Manifest};
-use lanternfold_gather::quorum::of_cell;
+use lanternfold_net::gather::quorum::of_cell;
+use lanternfold_protocol::catalog::{Head, Manifest};
 use lanternfold_protocol::messages::{Call, Publish, Stage, StageCopy};
+use lanternfold_protocol::trust::PublicKey;
 use lanternfold_protocol::{Fleet, Peer, Refusal};
-use lanternfold_trust::PublicKey;
 use tokio::time::timeout;
 
 use crate::Librarian;

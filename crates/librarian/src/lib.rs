@@ -7,6 +7,7 @@ mod checkpoints;
 mod commit;
 mod delivery;
 mod recovery;
+pub mod register;
 mod seating;
 mod stripes;
 
@@ -15,17 +16,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use lanternfold_catalog::{Limits, Piece, Receipt};
+use lanternfold_protocol::catalog::{Limits, Piece, Receipt};
 use lanternfold_protocol::messages::{Call, GetPiece, GetStatus, Request, Status, Write};
+use lanternfold_protocol::trust::{Digest, SigningKey};
 use lanternfold_protocol::{Membership, Peer, Recent, Refusal, Service, offload};
-use lanternfold_register::Register;
-use lanternfold_trust::{Digest, SigningKey};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::commit::Committer;
 pub use crate::recovery::{Recovered, RecoveryError, recover_register};
+use crate::register::Register;
 use crate::seating::Put;
 
 /// Writes that may wait for a commit, which is also the most in one.

@@ -4,12 +4,13 @@
 //! the newest head that a write quorum reports is never older than an acknowledged write.
 
 use futures::future::join_all;
-use lanternfold_catalog::{Fork, SnapshotId};
+use lanternfold_protocol::catalog::{Fork, SnapshotId};
 use lanternfold_protocol::messages::{GetStatus, State, Status};
+use lanternfold_protocol::trust::Role;
 use lanternfold_protocol::{Fleet, Health, Membership, Peer};
-use lanternfold_register::{Register, RegisterError};
-use lanternfold_trust::Role;
 use tokio::time::timeout;
+
+use crate::register::{Register, RegisterError};
 
 #[derive(Debug)]
 pub struct Recovered {

@@ -4,7 +4,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternfold_catalog::{Catalog, Details, Entry, Fork, MAX_PARTS, Manifest, Name, Packed, Part, Seated, Upload};
+use lanternfold_protocol::catalog::{
+    Catalog, Details, Entry, Fork, MAX_PARTS, Manifest, Name, Packed, Part, Seated, Upload,
+};
 use lanternfold_scheme::{Scheme, Slot};
 
 /// A catalog that can also be asked who is in a slot.

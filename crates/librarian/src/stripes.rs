@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
-use lanternfold_catalog::{Attempt, Piece, Seated, Stripe};
-use lanternfold_gather::read_stripe;
+use lanternfold_net::gather::read_stripe;
+use lanternfold_protocol::catalog::{Attempt, Piece, Seated, Stripe};
+use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Fleet, Recent, Refusal, offload};
-use lanternfold_trust::Digest;
 
 use crate::seating::{Occupant, Row, Seating};
 

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternfold_trust::{Credential, Role};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::Refusal;
+use crate::trust::{Credential, Role};
 
 /// Seconds of its rate that a key may use in one burst.
 const BURST_SECONDS: f64 = 5.0;

@@ -5,13 +5,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternfold_trust::{Credential, PublicKey, Role, Signed, unix_seconds};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use crate::account::{Account, LARGEST_ACCOUNT_MIB};
 use crate::messages::{Ask, Call, GetManifests, GetRoster, OfferRoster, Request};
+use crate::trust::{Credential, PublicKey, Role, Signed, unix_seconds};
 use crate::{Membership, Refusal};
 
 /// A server, relay or librarian. It sees only requests that their sender's role permits, and never which person sent them.
@@ -106,14 +106,12 @@ impl Guest {
     pub fn request_limit(&self) -> usize {
         let roster = &self.door.membership.fleet().roster;
         let scheme = roster.scheme;
-        let query = scheme.query_bytes(lanternfold_catalog::MAX_STRIPES as usize) + 128;
+        let query = scheme.query_bytes(crate::catalog::MAX_STRIPES as usize) + 128;
         let retrieval = (query * scheme.servers).clamp(1 << 20, 16 << 20);
         match self.role {
             Role::Librarian => 64 << 20,
             Role::Server => 1 << 20,
-            Role::Writer if roster.long_documents => {
-                retrieval + (lanternfold_catalog::MAX_PARTS + 1) * scheme.slot_bytes
-            }
+            Role::Writer if roster.long_documents => retrieval + (crate::catalog::MAX_PARTS + 1) * scheme.slot_bytes,
             Role::Reader | Role::Writer | Role::Admin | Role::Relay => retrieval + scheme.slot_bytes,
         }
     }

@@ -5,11 +5,11 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternfold_catalog::Head;
-use lanternfold_trust::{Forged, PublicKey, Role, Roster, Signed};
 use parking_lot::{Mutex, RwLock};
 
+use crate::catalog::Head;
 use crate::messages::GetRoster;
+use crate::trust::{Forged, PublicKey, Role, Roster, Signed};
 use crate::{Health, Network, Peer, Refusal};
 
 /// One version of the roster, with a peer for each node. The lists run parallel to the roster's.
@@ -48,7 +48,7 @@ impl Fleet {
                 known.map_or_else(|| Arc::new(Peer::new(node.clone(), network.clone())), |(_, peer)| peer.clone());
             members.insert(node.key, (role, peer));
         }
-        let peers = |nodes: &[lanternfold_trust::Node]| nodes.iter().map(|node| members[&node.key].1.clone()).collect();
+        let peers = |nodes: &[crate::trust::Node]| nodes.iter().map(|node| members[&node.key].1.clone()).collect();
         let cells = roster.cells.iter().map(|cell| peers(&cell.servers)).collect();
         let (relays, librarians) = (peers(&roster.relays), peers(&roster.librarians));
         Ok(Self { library, roster, signed, cells, relays, librarians, members })

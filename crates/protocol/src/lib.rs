@@ -1,15 +1,18 @@
-//! The messages of a library, and the two ends that they pass: a [`Peer`] to call and a [`Door`] to be called at.
+//! What every party agrees on: who is who ([`trust`]), what a library holds ([`catalog`]), the [`messages`], and the
+//! two ends that they pass: a [`Peer`] to call and a [`Door`] to be called at.
 //!
-//! Nothing here opens a socket. The transport crate supplies a real [`Network`], and the simulation an unreal one.
+//! Nothing here opens a socket. The net crate supplies a real [`Network`], and the simulation an unreal one.
 
 mod account;
 mod calls;
+pub mod catalog;
 mod door;
 mod fleet;
 mod link;
 pub mod messages;
 mod recent;
 mod refusal;
+pub mod trust;
 
 pub use calls::{Calls, Outgoing};
 pub use door::{Door, Guest, Observer, Reservation, Service};

@@ -4,11 +4,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternfold_trust::Node;
-use lanternfold_trust::encoding::{decode_sharing, encode};
 
 use crate::Refusal;
 use crate::messages::Call;
+use crate::trust::Node;
+use crate::trust::encoding::{decode_sharing, encode};
 
 pub trait Network: Send + Sync {
     fn link(&self, node: &Node) -> Arc<dyn Link>;

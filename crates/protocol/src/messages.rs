@@ -1,13 +1,13 @@
 //! Every request, its reply, and the roles that may send it.
 
 use bytes::Bytes;
-use lanternfold_catalog::{CheckpointId, Head, Name, Piece, Receipt, SnapshotId, Upload, WriteId};
 use lanternfold_scheme::{Query, Widths};
-use lanternfold_trust::encoding::{at_most, decode_sharing, decode_start, encode, shared, shared_list};
-use lanternfold_trust::{Digest, Mask, MaskNonce, PublicKey, Role, Roster, Sealer, Signature, Signed, Statement};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::catalog::{CheckpointId, Head, Name, Piece, Receipt, SnapshotId, Upload, WriteId};
+use crate::trust::encoding::{at_most, decode_sharing, decode_start, encode, shared, shared_list};
+use crate::trust::{Digest, Mask, MaskNonce, PublicKey, Role, Roster, Sealer, Signature, Signed, Statement};
 use crate::{Fleet, Refusal};
 
 /// A request, tied to the type of its reply.

@@ -1,6 +1,7 @@
-use lanternfold_catalog::{Fork, Head};
-use lanternfold_trust::encoding::Malformed;
 use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::catalog::{Fork, Head};
+use crate::trust::encoding::Malformed;
 
 /// Why a call brought no reply.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -62,8 +63,8 @@ impl From<Malformed> for Refusal {
     }
 }
 
-impl From<lanternfold_trust::Forged> for Refusal {
-    fn from(_: lanternfold_trust::Forged) -> Self {
+impl From<crate::trust::Forged> for Refusal {
+    fn from(_: crate::trust::Forged) -> Self {
         Self::Malformed
     }
 }

@@ -1,11 +1,11 @@
 //! The bytes on the wire. A change that fails these needs a new protocol name in the TLS handshake.
 
 use bytes::Bytes;
-use lanternfold_catalog::{Head, Name, Packed, SnapshotId, WriteId};
 use lanternfold_protocol::Refusal;
+use lanternfold_protocol::catalog::{Head, Name, Packed, SnapshotId, WriteId};
 use lanternfold_protocol::messages::*;
-use lanternfold_trust::encoding::{decode, encode};
-use lanternfold_trust::{Digest, PublicKey, Role};
+use lanternfold_protocol::trust::encoding::{decode, encode};
+use lanternfold_protocol::trust::{Digest, PublicKey, Role};
 
 /// Bytes in hexadecimal, where `aa*32` is one repeated.
 fn bytes(text: &str) -> Vec<u8> {

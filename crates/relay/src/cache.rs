@@ -4,11 +4,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternfold_catalog::{Manifest, SnapshotId};
-use lanternfold_gather::history::{Peers, Source, page};
+use lanternfold_net::gather::history::{Peers, Source, page};
+use lanternfold_protocol::catalog::{Manifest, SnapshotId};
 use lanternfold_protocol::messages::{GetBlob, GetManifests, Outline};
+use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Recent, Refusal};
-use lanternfold_trust::Digest;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
 

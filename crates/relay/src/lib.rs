@@ -17,11 +17,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use lanternfold_catalog::Head;
-use lanternfold_gather::{Breadth, Gathered, Gathering, Standings, outage, until_enough_are_up};
+use lanternfold_net::gather::{Breadth, Gathered, Gathering, Standings, outage, until_enough_are_up};
+use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::*;
+use lanternfold_protocol::trust::PublicKey;
 use lanternfold_protocol::{Fleet, Health, Membership, Refusal, Service};
-use lanternfold_trust::PublicKey;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::StreamExt;
-use lanternfold_gather::attestations;
+use lanternfold_net::gather::attestations;
 use lanternfold_protocol::messages::PinRound;
 use lanternfold_protocol::{Health, Refusal};
 use parking_lot::Mutex;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lanternfold_gather::survey;
+use lanternfold_net::gather::survey;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::Survey;
 use tokio::sync::Mutex;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use lanternfold_catalog::Head;
+use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{GetStatus, State, Status};
 use lanternfold_protocol::{Fleet, Peer};
 use tokio::time::{sleep, timeout};

@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
-use lanternfold_catalog::{Blob, Head, Manifest};
-use lanternfold_gather::history::{self, Peers, Progress, Source};
-use lanternfold_gather::newest_head;
+use lanternfold_net::gather::history::{self, Peers, Progress, Source};
+use lanternfold_net::gather::newest_head;
+use lanternfold_protocol::catalog::{Blob, Head, Manifest};
 use lanternfold_protocol::messages::{GetBlob, GetManifests, GetStatus};
 use lanternfold_protocol::{Health, Refusal, offload};
-use lanternfold_scan::Resident;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Server;
+use crate::scan::Resident;
 use crate::store::File;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);

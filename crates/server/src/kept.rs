@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::{AnswerId, Sum, Sums};
+use lanternfold_protocol::trust::Mask;
 use lanternfold_scheme::{Scheme, Widths};
-use lanternfold_trust::Mask;
 use tokio::time::Instant;
 
 /// No retrieval waits longer than this between its first answer and its last.
@@ -103,8 +103,8 @@ impl Kept {
 
 #[cfg(test)]
 mod tests {
+    use lanternfold_protocol::trust::OpeningKey;
     use lanternfold_scheme::Settings;
-    use lanternfold_trust::OpeningKey;
 
     use super::*;
 

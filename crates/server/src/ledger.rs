@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use lanternfold_catalog::{Head, Label, Manifest, Part, Piece, SnapshotId, Stripe, Summary};
-use lanternfold_gather::history::Update;
+use lanternfold_net::gather::history::Update;
 use lanternfold_protocol::Refusal;
-use lanternfold_scan::{Resident, Scannable, View};
-use lanternfold_trust::Digest;
+use lanternfold_protocol::catalog::{Head, Label, Manifest, Part, Piece, SnapshotId, Stripe, Summary};
+use lanternfold_protocol::trust::Digest;
 use tokio::time::Instant;
 
+use crate::scan::{Resident, Scannable, View};
 use crate::store::File;
 
 /// How long a snapshot stays after the next has come: longer than any retrieval that pinned it may take.

@@ -9,6 +9,7 @@ mod ledger;
 mod queue;
 mod repair;
 mod requests;
+pub mod scan;
 mod staging;
 pub mod store;
 mod upkeep;
@@ -19,16 +20,16 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use lanternfold_disk::Disk;
+use lanternfold_protocol::trust::{OpeningKey, SigningKey};
 use lanternfold_protocol::{Fleet, Membership, Refusal};
-use lanternfold_scan::Scanner;
 use lanternfold_scheme::Scheme;
-use lanternfold_trust::{OpeningKey, SigningKey};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::kept::Kept;
 use crate::ledger::{Holding, Ledger};
 use crate::queue::Queue;
+use crate::scan::Scanner;
 use crate::store::Store;
 
 pub struct Server {
@@ -92,7 +93,7 @@ impl Server {
         tokio::join!(biased; self.track_peers(), healing, self.membership.keep_current(self.key.public()));
     }
 
-    pub fn scan_totals(&self) -> lanternfold_scan::Totals {
+    pub fn scan_totals(&self) -> crate::scan::Totals {
         self.scanner.totals()
     }
 

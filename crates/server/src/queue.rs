@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::Load;
-use lanternfold_trust::PublicKey;
+use lanternfold_protocol::trust::PublicKey;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 

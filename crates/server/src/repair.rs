@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lanternfold_catalog::Piece;
-use lanternfold_gather::quorum::any_of;
-use lanternfold_gather::{fetch_piece, stripe_pieces};
+use lanternfold_net::gather::quorum::any_of;
+use lanternfold_net::gather::{fetch_piece, stripe_pieces};
+use lanternfold_protocol::catalog::Piece;
+use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Refusal, offload};
-use lanternfold_scan::Resident;
-use lanternfold_trust::Digest;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Server;
+use crate::scan::Resident;
 use crate::store::File;
 
 const AT_ONCE: usize = 3;

@@ -5,11 +5,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternfold_catalog::{Head, Manifest, Piece, SnapshotId};
-use lanternfold_gather::history;
+use lanternfold_net::gather::history;
+use lanternfold_protocol::catalog::{Head, Manifest, Piece, SnapshotId};
 use lanternfold_protocol::messages::*;
+use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Refusal, Service, offload};
-use lanternfold_trust::Digest;
 
 use crate::Server;
 use crate::kept::Unsent;

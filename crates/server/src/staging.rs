@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use lanternfold_catalog::{Manifest, Piece};
+use lanternfold_protocol::catalog::{Manifest, Piece};
 use lanternfold_protocol::messages::AwaitPiece;
+use lanternfold_protocol::trust::{Digest, PublicKey};
 use lanternfold_protocol::{Refusal, offload};
-use lanternfold_scan::Resident;
-use lanternfold_trust::{Digest, PublicKey};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Server;
 use crate::ledger::Holding;
+use crate::scan::Resident;
 use crate::store::{File, piece_file};
 
 /// A sibling that shows signs of life gets this long, and the time that the whole commit takes to leave a slow

@@ -15,11 +15,11 @@ use std::{fmt, io};
 
 use bytes::Bytes;
 use futures::StreamExt;
-use lanternfold_catalog::{Head, Manifest, Piece, SnapshotId};
 use lanternfold_disk::{DRAFT_PREFIX, Disk};
+use lanternfold_protocol::catalog::{Head, Manifest, Piece, SnapshotId};
+use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::trust::encoding::{FORMAT, OtherFormat, decode, encode, encode_after};
 use lanternfold_protocol::{Refusal, offload};
-use lanternfold_trust::Digest;
-use lanternfold_trust::encoding::{FORMAT, OtherFormat, decode, encode, encode_after};
 use parking_lot::Mutex;
 
 const HEAD_FILE_BYTES: usize = 256;

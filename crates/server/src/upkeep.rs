@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternfold_catalog::{CheckpointId, Section};
-use lanternfold_gather::history::{Progress, fetch_sections};
+use lanternfold_net::gather::history::{Progress, fetch_sections};
+use lanternfold_protocol::catalog::{CheckpointId, Section};
 use lanternfold_protocol::{Refusal, offload};
 use tokio::time::{Instant, sleep, sleep_until};
 

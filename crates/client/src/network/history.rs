@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use lanternfold_catalog::{Contents, Manifest, SnapshotId};
-use lanternfold_gather::history::{Peers, Source};
+use lanternfold_net::gather::history::{Peers, Source};
+use lanternfold_protocol::catalog::{Contents, Manifest, SnapshotId};
 use lanternfold_protocol::messages::{GetBlob, GetManifests};
 use lanternfold_protocol::{Network, Refusal};
 use parking_lot::Mutex;

@@ -4,8 +4,8 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternfold_catalog::{Contents, Manifest, ReadersPart, SnapshotId};
-use lanternfold_gather::history::{self, Progress, Source, Update};
+use lanternfold_net::gather::history::{self, Progress, Source, Update};
+use lanternfold_protocol::catalog::{Contents, Manifest, ReadersPart, SnapshotId};
 use lanternfold_protocol::messages::{GetBlob, GetManifests};
 use lanternfold_protocol::{Refusal, offload};
 use parking_lot::Mutex;
@@ -161,8 +161,8 @@ impl<P: ReadersPart> Source for Resuming<'_, P> {
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-    use lanternfold_catalog::{Commit, Index};
-    use lanternfold_trust::Digest;
+    use lanternfold_protocol::catalog::{Commit, Index};
+    use lanternfold_protocol::trust::Digest;
 
     use super::*;
 

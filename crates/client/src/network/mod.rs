@@ -22,11 +22,11 @@ mod writer;
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 
-use lanternfold_catalog::{Index, Listing};
-use lanternfold_gather::Standings;
+use lanternfold_net::gather::Standings;
+use lanternfold_net::transport::Traffic;
+use lanternfold_protocol::catalog::{Index, Listing};
+use lanternfold_protocol::trust::{Profile, Roster, Signed};
 use lanternfold_protocol::{Fleet, Membership, Network, Refusal};
-use lanternfold_transport::Traffic;
-use lanternfold_trust::{Profile, Roster, Signed};
 pub use newest::NewestHead;
 use parking_lot::Mutex;
 pub use status::{LibraryStatus, NodeStatus};

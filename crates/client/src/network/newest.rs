@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lanternfold_catalog::{Fork, Head};
+use lanternfold_protocol::catalog::{Fork, Head};
 use lanternfold_protocol::offload;
 use parking_lot::Mutex;
 

@@ -3,11 +3,11 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use lanternfold_catalog::Head;
-use lanternfold_gather::{attestations, verify_pin};
+use lanternfold_net::gather::{attestations, verify_pin};
+use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Pin, PinRound, Pinned};
+use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Fleet, Refusal};
-use lanternfold_trust::Digest;
 use tokio::time::{Instant, timeout};
 
 use super::race::{Attempt, Setback};

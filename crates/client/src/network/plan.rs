@@ -8,8 +8,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use lanternfold_protocol::trust::Role;
 use lanternfold_protocol::{Fleet, Peer, Refusal};
-use lanternfold_trust::Role;
 use tokio::time::Instant;
 
 use super::relays::Relays;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lanternfold_protocol::Refusal;
-use lanternfold_trust::Role;
+use lanternfold_protocol::trust::Role;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 

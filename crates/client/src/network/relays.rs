@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use lanternfold_protocol::trust::PublicKey;
 use lanternfold_protocol::{Fleet, Peer};
-use lanternfold_trust::PublicKey;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use lanternfold_catalog::{Head, ReadersPart};
 use lanternfold_protocol::Refusal;
+use lanternfold_protocol::catalog::{Head, ReadersPart};
 use tokio::time::Instant;
 
 use super::mirror::Mirror;

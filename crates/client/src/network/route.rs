@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use lanternfold_catalog::Head;
-use lanternfold_gather::{Breadth, Gathered, Gathering};
+use lanternfold_net::gather::{Breadth, Gathered, Gathering};
+use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Fold, Folds, Retrieve};
 use lanternfold_protocol::{Fleet, Peer, Refusal};
 use lanternfold_scheme::Scheme;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lanternfold_gather::quorum::{NO_LIMIT, any_of, first_of};
+use lanternfold_net::gather::quorum::{NO_LIMIT, any_of, first_of};
 use lanternfold_protocol::messages::{GetStatus, State};
 use lanternfold_protocol::{Fleet, Health, Peer, Refusal};
 use tokio::time::{Instant, timeout, timeout_at};

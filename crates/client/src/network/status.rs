@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lanternfold_gather::survey;
+use lanternfold_net::gather::survey;
 use lanternfold_protocol::Fleet;
 use lanternfold_protocol::messages::{GetSurvey, State, Status, Survey};
-use lanternfold_trust::{PublicKey, Role};
+use lanternfold_protocol::trust::{PublicKey, Role};
 use serde::Serialize;
 use tokio::time::timeout;
 

@@ -4,8 +4,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::select_ok;
-use lanternfold_catalog::{Name, Receipt, Upload, WriteId};
-use lanternfold_gather::quorum::any_of;
+use lanternfold_net::gather::quorum::any_of;
+use lanternfold_protocol::catalog::{Name, Receipt, Upload, WriteId};
 use lanternfold_protocol::messages::{GetStatus, State, Write};
 use lanternfold_protocol::{Fleet, Health, Peer, Refusal};
 use tokio::time::{Instant, sleep, timeout, timeout_at};

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use lanternfold_catalog::unpack;
+use lanternfold_protocol::catalog::unpack;
 use lanternfold_scheme::Scheme;
 use tokio::time::Instant;
 

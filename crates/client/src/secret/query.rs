@@ -1,11 +1,11 @@
 //! The only code that holds the wanted slot: it makes the sealed queries, and turns what comes back into a document.
 
 use bytes::Bytes;
-use lanternfold_catalog::{Found, Head, Limits, Name, NameKey, Place};
 use lanternfold_protocol::Refusal;
+use lanternfold_protocol::catalog::{Found, Head, Limits, Name, NameKey, Place};
 use lanternfold_protocol::messages::{Ask, Fold, Sum};
+use lanternfold_protocol::trust::Mask;
 use lanternfold_scheme::{OfWidth, Scheme};
-use lanternfold_trust::Mask;
 
 use super::Retrieved;
 use crate::Error;

@@ -1,8 +1,8 @@
 //! The folder is locked through a handle of each `State`'s own, so threads here contend as processes would.
 
-use lanternfold_catalog::{Commit, Entry, Listing, Name, Part};
+use lanternfold_protocol::catalog::{Commit, Entry, Listing, Name, Part};
+use lanternfold_protocol::trust::SigningKey;
 use lanternfold_scheme::Slot;
-use lanternfold_trust::SigningKey;
 use tempfile::{TempDir, tempdir};
 
 use super::*;

@@ -5,9 +5,10 @@ mod planes;
 mod row;
 mod tiled;
 
+use planes::Avx2;
+
 use crate::planes::{pay, product};
 use crate::{Kernel, KernelError, coefficients::Coefficients, kernel::Mode};
-use planes::Avx2;
 
 pub fn is_supported() -> bool {
     is_x86_feature_detected!("avx2")

@@ -5,9 +5,10 @@ mod row;
 mod tiled;
 mod transpose;
 
+use planes::Gfni;
+
 use crate::planes::{pay, product};
 use crate::{Kernel, KernelError, coefficients::Coefficients, kernel::Mode};
-use planes::Gfni;
 
 pub fn is_supported() -> bool {
     is_x86_feature_detected!("gfni")

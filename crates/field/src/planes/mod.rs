@@ -16,9 +16,10 @@ pub mod identity;
 use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 use std::{cell::RefCell, ops::Range};
 
+use identity::{PLANES, TOUR};
+
 use crate::coefficients::Coefficients;
 use crate::kernel::Mode;
-use identity::{PLANES, TOUR};
 
 /// Columns in a tile.
 pub const TILE: usize = 128;

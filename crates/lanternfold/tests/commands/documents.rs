@@ -141,5 +141,5 @@ fn the_reader_builds_without_server_code() {
     let crates = Ran(tree.current_dir(env!("CARGO_MANIFEST_DIR")).output().unwrap()).lines();
     let uses = |part: &str| crates.iter().any(|line| line.starts_with(&format!("lanternfold-{part} ")));
     assert!(uses("scheme"));
-    assert!(!["server", "scan", "relay", "librarian", "register", "deploy"].into_iter().any(uses));
+    assert!(!["server", "relay", "librarian"].into_iter().any(uses));
 }

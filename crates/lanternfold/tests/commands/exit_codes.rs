@@ -2,9 +2,9 @@
 
 use std::process::Stdio;
 
-use lanternfold_deploy::settings::{NodeKeys, read_toml};
+use lanternfold::deploy::settings::{NodeKeys, read_toml};
 use lanternfold_planted::{LYING_SERVER, stops};
-use lanternfold_trust::{Credential, Profile, Signed};
+use lanternfold_protocol::trust::{Credential, Profile, Signed};
 
 use crate::{Ran, Running, User, eventually, free_ports};
 

@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use lanternfold_catalog::{Contents, Manifest, Section};
-use lanternfold_deploy::local::Process;
-use lanternfold_deploy::settings::{NodeSettings, read_toml, write_toml};
+use lanternfold::deploy::local::Process;
+use lanternfold::deploy::settings::{NodeSettings, read_toml, write_toml};
+use lanternfold_net::transport::frame::{Frame, Kind};
+use lanternfold_net::transport::tls;
 use lanternfold_protocol::Refusal;
+use lanternfold_protocol::catalog::{Contents, Manifest, Section};
 use lanternfold_protocol::messages::*;
-use lanternfold_transport::frame::{Frame, Kind};
-use lanternfold_transport::tls;
-use lanternfold_trust::encoding::{decode, encode};
-use lanternfold_trust::{Node, Role};
+use lanternfold_protocol::trust::encoding::{decode, encode};
+use lanternfold_protocol::trust::{Node, Role};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
@@ -83,7 +83,7 @@ async fn garbage_from_a_stranger_is_hung_up_on() {
 
 #[tokio::test]
 async fn strangers_who_hold_connections_open_keep_nobody_out() {
-    lanternfold_deploy::node::allow_many_connections();
+    lanternfold::deploy::node::allow_many_connections();
     let attack = async |_: &Tenancy, node: &Node| {
         let mut streams = Vec::new();
         for _ in 0..1200 {
@@ -165,7 +165,8 @@ async fn large_replies_that_are_never_read_do_not_pile_up() {
         let page = peer.call(GetManifests { newest, above: 0 }).await.unwrap();
         let blob = |digest| GetBlob { checkpoint: 0, digest };
         let digest = Manifest::parse(page.0[0].clone()).unwrap().checkpoint.contents;
-        let contents = lanternfold_catalog::Blob { digest, compressed: peer.call(blob(digest)).await.unwrap() };
+        let contents =
+            lanternfold_protocol::catalog::Blob { digest, compressed: peer.call(blob(digest)).await.unwrap() };
         let largest = blob(Contents::parse(&contents.open().unwrap()).unwrap().blobs(Section::Index)[0]);
         assert!(peer.call(largest.clone()).await.unwrap().len() > 600_000);
 
@@ -185,7 +186,7 @@ async fn large_replies_that_are_never_read_do_not_pile_up() {
 
 #[tokio::test]
 async fn garbage_and_endless_requests_at_the_metrics_port_keep_no_scrape_out() {
-    lanternfold_deploy::node::allow_many_connections();
+    lanternfold::deploy::node::allow_many_connections();
     // The node's own port, which is known to be free, at another loopback address.
     let monitor_of = |address: &str| address.replace("127.0.0.1", "127.0.0.2");
     let monitored = |node: &mut Process| {

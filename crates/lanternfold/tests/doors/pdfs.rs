@@ -83,7 +83,7 @@ async fn an_edited_pdf_is_drawn_or_called_unreadable_and_the_room_goes_on() {
 
 #[tokio::test]
 async fn inspecting_gives_a_pdfs_metadata_and_text_and_nothing_of_a_damaged_one() {
-    let sandbox = lanternfold_room::pdf::Sandbox::new(vec![PROGRAM.into(), "draw-pdf".into()], 1);
+    let sandbox = lanternfold::room::pdf::Sandbox::new(vec![PROGRAM.into(), "draw-pdf".into()], 1);
     let info =
         "7 0 obj << /Title (Lafler v. Cooper) /CreationDate (D:20120321100000Z) >> endobj trailer << /Info 7 0 R";
     let pdf = SEED.replace("trailer <<", info);

@@ -1,12 +1,12 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use lanternfold_catalog::{Commit, Head, Manifest, WriteId};
 use lanternfold_client::Error;
 use lanternfold_protocol::Refusal;
+use lanternfold_protocol::catalog::{Commit, Head, Manifest, WriteId};
 use lanternfold_protocol::messages::*;
-use lanternfold_trust::Role::{self, *};
-use lanternfold_trust::{Credential, Digest, Roster, Signed, SigningKey, unix_seconds};
+use lanternfold_protocol::trust::Role::{self, *};
+use lanternfold_protocol::trust::{Credential, Digest, Roster, Signed, SigningKey, unix_seconds};
 use tokio::time::{Instant, sleep};
 
 use crate::{Caller, KINDS_OF_NODE, Tenancy, is_denied};

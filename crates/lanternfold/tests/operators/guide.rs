@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::sync::MutexGuard;
 
+use lanternfold::deploy::local::Plan;
 use lanternfold_client::{Client, Options, Profile};
-use lanternfold_deploy::local::Plan;
 use rustix::process::{Pid, Signal, kill_process_group};
 use tempfile::TempDir;
 

@@ -10,7 +10,7 @@ mod stopping;
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use lanternfold_deploy::local::{Library, Plan};
+use lanternfold::deploy::local::{Library, Plan};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_lanternfold");
 

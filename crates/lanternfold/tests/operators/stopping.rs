@@ -2,11 +2,11 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use lanternfold::deploy::generated::Sizes;
+use lanternfold::deploy::local::{Plan, Signal};
 use lanternfold_client::{Client, Options};
-use lanternfold_deploy::generated::Sizes;
-use lanternfold_deploy::local::{Plan, Signal};
 use lanternfold_protocol::messages::{Ask, GetStatus};
-use lanternfold_trust::Role;
+use lanternfold_protocol::trust::Role;
 use tokio::time::sleep;
 
 use crate::{block_on, start, turn};

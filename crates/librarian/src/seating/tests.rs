@@ -1,9 +1,9 @@
 //! Seating against a plain map of names, and a model of the servers that keeps whatever the plans say to write.
 
 use bytes::Bytes;
-use lanternfold_catalog::{Commit, Fields, Limits, Stripe};
+use lanternfold_protocol::catalog::{Commit, Fields, Limits, Stripe};
+use lanternfold_protocol::trust::Digest;
 use lanternfold_scheme::Settings;
-use lanternfold_trust::Digest;
 use proptest::collection::vec;
 use proptest::prelude::*;
 

@@ -6,11 +6,11 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use lanternfold_gather::Gathered;
+use lanternfold_net::gather::Gathered;
 use lanternfold_protocol::messages::{Ask, Sum};
+use lanternfold_protocol::trust::{Mask, PublicKey};
 use lanternfold_protocol::{Fleet, Peer, offload};
 use lanternfold_scheme::{Fingerprint, Fingerprinter, Fingerprints};
-use lanternfold_trust::{Mask, PublicKey};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Probe, copy};

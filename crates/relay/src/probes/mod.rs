@@ -20,12 +20,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt};
-use lanternfold_catalog::Head;
-use lanternfold_gather::Gathered;
+use lanternfold_net::gather::Gathered;
+use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Ask, GetManifests, GetStatus, PinRound};
+use lanternfold_protocol::trust::{Mask, PublicKey};
 use lanternfold_protocol::{Fleet, Peer, Refusal, offload};
 use lanternfold_scheme::Query;
-use lanternfold_trust::{Mask, PublicKey};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 

@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use lanternfold_catalog::Head;
-use lanternfold_trust::PublicKey;
+use lanternfold_protocol::catalog::Head;
+use lanternfold_protocol::trust::PublicKey;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::Instant;
@@ -205,8 +205,8 @@ fn remember<T>(latest: &mut VecDeque<T>, new: T) {
 
 #[cfg(test)]
 mod tests {
-    use lanternfold_catalog::{Commit, Manifest};
-    use lanternfold_trust::SigningKey;
+    use lanternfold_protocol::catalog::{Commit, Manifest};
+    use lanternfold_protocol::trust::SigningKey;
 
     use super::*;
 

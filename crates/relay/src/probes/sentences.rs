@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lanternfold_trust::PublicKey;
+use lanternfold_protocol::trust::PublicKey;
 use tokio::time::Instant;
 
 const FIRST: Duration = Duration::from_secs(30);

@@ -1,0 +1,201 @@
+//! The tenant's way out. It reads coded pieces instead of making retrievals, so as few servers will do as a stripe has
+//! seats. They see that everything is read, which tells them nothing.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::StreamExt;
+use indicatif::ProgressBar;
+use lanternfold_client::{Client, Error};
+use lanternfold_disk::create_private_folder;
+use lanternfold_net::gather::read_stripe;
+use lanternfold_protocol::catalog::{Catalog, Listed, Listing, MAX_PARTS, Name, NameKey, unpack};
+use lanternfold_protocol::trust::{Digest, Role};
+use lanternfold_scheme::{Scheme, Slot};
+use serde_json::json;
+
+use crate::exit::{Code, Failure};
+use crate::get::below;
+use crate::session::{Session, online};
+use crate::terminal::{bar, with_catalog_bar};
+
+const STRIPES_AT_ONCE: usize = 8;
+/// Rounds in a row that may bring no document before the export gives up.
+const FRUITLESS_ROUNDS: u32 = 3;
+
+#[derive(clap::Args)]
+pub struct Export {
+    /// A new folder. It gets documents/, texts/ for the texts of long PDFs, other/ for names that are no paths, and last of all index.jsonl
+    dir: PathBuf,
+}
+
+/// The export so far.
+struct Copy<'a> {
+    dir: &'a Path,
+    saved: BTreeMap<String, Saved>,
+}
+
+struct Saved {
+    /// The digests of the stripes that its parts were read from. While those stay, so does the document.
+    stripes: Vec<Digest>,
+    /// Its length, and its file within the export's folder. `None` if its writer stored what does not expand.
+    file: Option<(usize, PathBuf)>,
+}
+
+/// One part of a document that is yet to be saved.
+struct Part<'a> {
+    document: Listed<'a>,
+    number: usize,
+    key: NameKey,
+    seat: usize,
+}
+
+impl Export {
+    pub fn run(self, session: &Session) -> Result<()> {
+        let (profile, shown) = (session.profile()?, self.dir.display());
+        let role = profile.credential.open(&profile.library)?.role;
+        ensure!(
+            role == Role::Admin,
+            Failure(Code::NotAuthorised, format!("this is a {role}'s profile; exporting takes an admin's"))
+        );
+        // Nothing that was there before, such as a link, can then lead a name elsewhere.
+        let is_used = self.dir.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+        ensure!(!is_used, Failure::bad_input(format!("{shown} is not empty; name a new folder")));
+        create_private_folder(&self.dir).with_context(|| format!("cannot create {shown}"))?;
+
+        let mut copy = Copy { dir: &self.dir, saved: BTreeMap::new() };
+        let catalog = online(copy.fill(&session.reader(true)?))??;
+        let snapshot = catalog.snapshot();
+        copy.write_index(catalog.listing()).with_context(|| format!("cannot write the index in {shown}"))?;
+        println!("Exported and verified snapshot {snapshot}: {} documents, in {shown}.", copy.files().count());
+        match copy.files().filter(|(.., file)| file.starts_with("other")).count() {
+            0 => {}
+            odd => println!("{odd} have names that cannot be paths. They are in other/, and index.jsonl names them."),
+        }
+        let damaged: Vec<_> =
+            copy.saved.iter().filter(|(_, saved)| saved.file.is_none()).map(|(name, _)| name).collect();
+        let why = format!("left out {damaged:?}: as they were uploaded, they do not expand to their declared lengths");
+        ensure!(damaged.is_empty(), Failure(Code::Verification, why));
+        Ok(())
+    }
+}
+
+impl Copy<'_> {
+    /// Makes the copy equal to one snapshot, and returns its catalog. Servers soon drop the stripes that writes replace,
+    /// so if any could not be read, it moves on to the newest snapshot and fetches what that changed.
+    async fn fill(&mut self, client: &Client) -> Result<Catalog> {
+        let mut fruitless = 0;
+        loop {
+            let catalog = with_catalog_bar(client, client.fetch_catalog()).await?;
+            self.drop_outdated(client, &catalog)?;
+            let before = self.saved.len();
+            let Some(failure) = self.fetch_missing(client, &catalog).await? else { return Ok(catalog) };
+            fruitless = if self.saved.len() > before { 0 } else { fruitless + 1 };
+            if fruitless == FRUITLESS_ROUNDS {
+                let seats = client.scheme().seats;
+                return Err(failure)
+                    .context(format!("the export is incomplete; it takes {seats} whole servers of a cell"));
+            }
+            tokio::time::sleep(Duration::from_millis(500) * fruitless).await;
+        }
+    }
+
+    fn drop_outdated(&mut self, client: &Client, catalog: &Catalog) -> Result<()> {
+        let scheme = client.scheme();
+        let is_outdated = |name: &String, old: &mut Saved| stripes_of(&scheme, catalog, name) != old.stripes;
+        let mut files = self.saved.extract_if(.., is_outdated).filter_map(|(_, old)| old.file);
+        Ok(files.try_for_each(|(_, file)| fs::remove_file(self.dir.join(file)))?)
+    }
+
+    /// Returns why a stripe could not be read, if any could not.
+    async fn fetch_missing(&mut self, client: &Client, catalog: &Catalog) -> Result<Option<Error>> {
+        let (fleet, scheme) = (client.fleet(), client.scheme());
+        let mut by_stripe: BTreeMap<usize, Vec<Part>> = BTreeMap::new();
+        for document in catalog.listing().iter().filter(|document| !self.saved.contains_key(document.name)) {
+            for (number, (name, slot)) in parts_of(catalog, document.name).enumerate() {
+                let (stripe, seat) = scheme.stripe_and_seat(slot);
+                by_stripe.entry(stripe).or_default().push(Part { document, number, key: name.key(), seat });
+            }
+        }
+        let progress: ProgressBar = bar("Exporting", "{percent}%", by_stripe.len() as u64);
+        let read = async |(number, parts): (usize, Vec<_>)| {
+            let stripe = catalog.stripes()[number].as_ref().expect("a stripe with a document has a version");
+            read_stripe(&fleet, stripe).await.map(|seats| (parts, seats))
+        };
+        let (mut stripes, mut failure) =
+            (futures::stream::iter(by_stripe).map(read).buffer_unordered(STRIPES_AT_ONCE), None);
+        // Parts of long documents, until the stripes with the rest have come.
+        let mut gathered: BTreeMap<&str, BTreeMap<usize, Bytes>> = BTreeMap::new();
+        while let Some(outcome) = stripes.next().await {
+            progress.inc(1);
+            let Ok((parts, seats)) = outcome.map_err(|refusal| failure = Some(refusal.into())) else { continue };
+            for Part { document: Listed { name, is_text, parts, .. }, number, key, seat } in parts {
+                let Some(seated) = seats[seat].as_ref().filter(|seated| seated.name == key) else {
+                    return Err(Error::Verification(format!("{name:?} is not where the catalog has it")).into());
+                };
+                gathered.entry(name).or_default().insert(number, seated.bytes.clone());
+                if gathered[name].len() == parts {
+                    let slots: Vec<_> = gathered.remove(name).into_iter().flat_map(BTreeMap::into_values).collect();
+                    // Putting documents/ into a library makes the texts anew, and ties them to their PDFs again.
+                    let folder = if is_text { "texts" } else { "documents" };
+                    let file = match unpack(scheme.slot_bytes, &slots) {
+                        Ok(bytes) => Some((bytes.len(), save(self.dir, folder, name, &bytes)?)),
+                        Err(_) => None,
+                    };
+                    self.saved.insert(name.into(), Saved { stripes: stripes_of(&scheme, catalog, name), file });
+                }
+            }
+        }
+        Ok(failure)
+    }
+
+    /// Each document's name, length and file.
+    fn files(&self) -> impl Iterator<Item = (&str, usize, &Path)> {
+        self.saved
+            .iter()
+            .filter_map(|(name, saved)| saved.file.as_ref().map(|(bytes, file)| (&**name, *bytes, &**file)))
+    }
+
+    /// Written once everything else is durable, so a folder with an index is a whole export.
+    fn write_index(&self, listing: &Listing) -> std::io::Result<()> {
+        rustix::fs::syncfs(File::open(self.dir)?)?;
+        let line = |(name, bytes, file)| {
+            let mut line = json!(listing.get(name).map(|listed| listed.details.fields()).unwrap_or_default());
+            (line["name"], line["file"], line["bytes"]) = (json!(name), json!(file), json!(bytes));
+            line["snapshot"] = listing.snapshot().into();
+            format!("{line}\n")
+        };
+        lanternfold_disk::replace(&self.dir.join("index.jsonl"), self.files().map(line).collect::<String>().as_bytes())
+    }
+}
+
+/// The name and slot of each part of a document.
+fn parts_of(catalog: &Catalog, name: &str) -> impl Iterator<Item = (Name, Slot)> {
+    let name = Name::new(name).expect("a committed name is valid");
+    (0..MAX_PARTS)
+        .map(move |number| name.part(number))
+        .map_while(|part| catalog.get(&part).map(|entry| (part, entry.slot)))
+}
+
+fn stripes_of(scheme: &Scheme, catalog: &Catalog, name: &str) -> Vec<Digest> {
+    let digest = |(_, slot)| Some(catalog.stripes()[scheme.stripe_and_seat(slot).0].as_ref()?.digest);
+    parts_of(catalog, name).filter_map(digest).collect()
+}
+
+/// Returns the file, within `dir`. A name goes under its hash if it would lead out of the folder, or if the file system
+/// will not have it: too long, the same as another but for case, or both a file and a folder.
+fn save(dir: &Path, folder: &str, name: &str, document: &[u8]) -> Result<PathBuf> {
+    let create = |file: PathBuf| {
+        fs::create_dir_all(dir.join(file.with_file_name("")))?;
+        Ok::<_, anyhow::Error>((File::create_new(dir.join(&file))?, file))
+    };
+    let by_hash = |_| create(Path::new("other").join(Digest::of(name.as_bytes()).to_string()));
+    let written = below(Path::new(folder), name).and_then(create).or_else(by_hash);
+    let written = written.and_then(|(mut handle, file)| Ok(handle.write_all(document).map(|()| file)?));
+    written.with_context(|| format!("cannot write into {}", dir.display()))
+}

@@ -1,0 +1,105 @@
+//! The `lanternfold` command.
+
+mod browse;
+mod cluster;
+mod exit;
+mod export;
+mod get;
+mod node;
+mod open;
+mod profile;
+mod put;
+mod recover;
+mod serve;
+mod session;
+mod status;
+mod tenant;
+mod terminal;
+mod up;
+
+use std::io::Write;
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser, Subcommand};
+
+/// A document library whose servers cannot tell what is read.
+#[derive(Parser)]
+#[command(name = "lanternfold", version, after_help = exit::HELP)]
+struct Cli {
+    #[command(flatten)]
+    session: session::Session,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a whole library on this machine, to try it or test with it
+    Up(up::Up),
+    /// Retrieve documents privately
+    Get(get::Get),
+    /// Upload files or folders, replacing documents of the same names
+    Put(put::Put),
+    /// Delete a document
+    Rm(put::Rm),
+    /// List names, from the catalog on this device
+    Ls(browse::Ls),
+    /// Find names, in the catalog on this device
+    Search(browse::Search),
+    /// Search, read and add documents in your browser
+    Open(open::Open),
+    /// Parse a PDF for the reading room or for `put`, which start this themselves
+    #[command(hide = true)]
+    DrawPdf,
+    /// Show every node's state, and how many more failures the library can take
+    Status(status::Status),
+    /// Copy the whole library into a folder, with an admin's profile
+    Export(export::Export),
+    /// Make a profile whose secret key only you have seen
+    #[command(subcommand)]
+    Profile(profile::Profile),
+    /// For the tenant: sign and publish the roster, issue and revoke credentials
+    Tenant(tenant::TenantArgs),
+    /// For an operator: set up a server, relay or librarian
+    #[command(subcommand)]
+    Node(node::Node),
+    /// Run one server, relay or librarian
+    Serve(serve::Serve),
+    /// Run a test library over many machines
+    #[command(subcommand)]
+    Cluster(cluster::Cluster),
+    /// Print a script that completes these commands in a shell
+    Completions { shell: clap_complete::Shell },
+    /// Set a lost, damaged or stale register from the newest head on the servers, so that writes resume
+    RecoverRegister(recover::RecoverRegister),
+}
+
+fn main() -> ExitCode {
+    let Cli { session, command } = Cli::parse();
+    lanternfold::deploy::node::allow_many_connections();
+    exit::report(match command {
+        Command::Up(up) => up.run(),
+        Command::Get(get) => get.run(&session),
+        Command::Put(put) => put.run(&session),
+        Command::Rm(rm) => rm.run(&session),
+        Command::Ls(ls) => ls.run(&session),
+        Command::Search(search) => search.run(&session),
+        Command::Open(open) => open.run(&session),
+        Command::DrawPdf => lanternfold::room::pdf::run_job().map_err(Into::into),
+        Command::Status(status) => status.run(&session),
+        Command::Serve(serve) => serve.run(),
+        Command::Cluster(cluster) => cluster.run(),
+        Command::Export(export) => export.run(&session),
+        Command::Profile(profile) => profile.run(),
+        Command::Tenant(tenant) => tenant.run(),
+        Command::Node(node) => node.run(),
+        Command::Completions { shell } => completions(shell),
+        Command::RecoverRegister(recover) => recover.run(),
+    })
+}
+
+fn completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Cli::command(), "lanternfold", &mut script);
+    Ok(std::io::stdout().write_all(&script)?)
+}

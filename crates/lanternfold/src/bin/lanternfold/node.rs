@@ -1,0 +1,112 @@
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use lanternfold::deploy::local::EtcdSettings;
+use lanternfold::deploy::operator::{self, Duty};
+use lanternfold::deploy::settings::{NodeKeys, NodeSettings, port_of, read_secret_toml};
+use lanternfold_protocol::trust::PublicKey;
+
+use crate::exit::Failure;
+use crate::session::online;
+
+#[derive(clap::Subcommand)]
+pub enum Node {
+    /// Make a node's keys and settings, and the card to send to the tenant
+    Init(Box<Init>),
+    /// Take the roster that the tenant sent back
+    Join {
+        /// The node's folder
+        dir: PathBuf,
+        roster: PathBuf,
+        /// Found a new library. A node that joins a running one goes without
+        #[arg(long, value_name = "FILE")]
+        genesis: Option<PathBuf>,
+    },
+    /// Wait until a node of this machine is ready
+    Wait {
+        /// The node's folder
+        dir: PathBuf,
+        /// How long at most, such as 30s or 2h
+        #[arg(long = "for", default_value = "10min", value_parser = humantime::parse_duration, value_name = "TIME")]
+        patience: Duration,
+    },
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("duty").required(true))]
+pub struct Init {
+    /// A new folder for the node
+    dir: PathBuf,
+    /// Be a server of the share that the tenant gave you
+    #[arg(long, group = "duty", value_name = "N")]
+    share: Option<usize>,
+    /// Be a relay
+    #[arg(long, group = "duty")]
+    relay: bool,
+    /// Be a librarian
+    #[arg(long, group = "duty")]
+    librarian: bool,
+    /// The key that the tenant told you
+    #[arg(long, value_name = "KEY")]
+    library: PublicKey,
+    /// Who you are
+    #[arg(long, value_name = "NAME")]
+    operator: String,
+    /// Where the others reach this node
+    #[arg(long, value_name = "HOST:PORT")]
+    address: String,
+    /// [default: the address's port, on every IPv4 interface]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Serve /metrics, /health and /ready here, to anyone who can reach it
+    #[arg(long, value_name = "IP:PORT")]
+    monitor: Option<SocketAddr>,
+    /// For a share's second or later server: the keys.toml of another of its servers
+    #[arg(long, conflicts_with_all = ["relay", "librarian"], value_name = "FILE")]
+    sibling: Option<PathBuf>,
+    /// Keep a librarian's register in etcd, at these members' client URLs [default: in a file]
+    #[arg(long, conflicts_with_all = ["relay", "share"], value_delimiter = ',', value_name = "URL,...")]
+    etcd: Option<Vec<String>>,
+}
+
+impl Node {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Init(init) => init.run()?,
+            Self::Join { dir, roster, genesis } => {
+                let role = online(operator::join(&NodeSettings::load(&dir)?, &roster, genesis.as_deref()))??;
+                println!("This {role} can start: lanternfold serve {}", dir.display());
+            }
+            Self::Wait { dir, patience } => {
+                let status = online(operator::until_ready(&NodeSettings::load(&dir)?, patience))??;
+                println!("{} is ready, with roster {}.", dir.display(), status.roster);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Init {
+    fn run(self) -> Result<()> {
+        let port = port_of(&self.address).ok_or_else(|| Failure::bad_input("--address takes HOST:PORT"))?;
+        let opening_of = |file: PathBuf| {
+            let not_a_server = || Failure::bad_input(format!("{} is not a server's keys", file.display()));
+            read_secret_toml::<NodeKeys>(&file)?.opening.ok_or_else(not_a_server)
+        };
+        let duty = match self.share {
+            Some(share) => Duty::Server { share, opening: self.sibling.map(opening_of).transpose()? },
+            None if self.relay => Duty::Relay,
+            None => Duty::Librarian,
+        };
+        let settings = NodeSettings {
+            monitor: self.monitor,
+            etcd: self.etcd.map(|endpoints| EtcdSettings { endpoints, ..EtcdSettings::default() }),
+            ..NodeSettings::new(self.library, self.listen.unwrap_or((Ipv4Addr::UNSPECIFIED, port).into()))
+        };
+        let card = operator::create(&self.dir, duty, &self.operator, &self.address, &settings)?;
+        println!("Send {} to the tenant. Its key begins {:.12}.", self.dir.join("card.toml").display(), card.key);
+        Ok(())
+    }
+}

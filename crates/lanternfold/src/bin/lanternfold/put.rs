@@ -1,0 +1,143 @@
+use std::collections::BTreeSet;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use futures::StreamExt;
+use lanternfold::room::pdf::Sandbox;
+use lanternfold_client::{Client, Error, MAX_PARTS, Name, Options};
+use tokio::sync::Semaphore;
+use walkdir::WalkDir;
+
+use crate::exit::{self, Code, Failure};
+use crate::open::pdf_command;
+use crate::session::{Session, online};
+use crate::terminal::bar;
+
+const PDFS_AT_ONCE: usize = 8;
+
+#[derive(clap::Args)]
+pub struct Put {
+    /// A file is named as it is, and the files in a folder by their paths below it
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<PathBuf>,
+    /// Another name for a single file
+    #[arg(long)]
+    name: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct Rm {
+    name: String,
+}
+
+struct Upload {
+    path: PathBuf,
+    name: Name,
+    bytes: u64,
+}
+
+impl Put {
+    pub fn run(self, session: &Session) -> Result<()> {
+        if self.name.is_some() && (self.paths.len() > 1 || self.paths[0].is_dir()) {
+            return Err(Failure::bad_input("--name takes a single file"));
+        }
+        let profile = session.profile()?;
+        let client = Client::open(&profile, Options::default())?;
+        let (mut uploads, mut codes) = self.list();
+        let total = uploads.len() + codes.len();
+        // Documents of one size share stripes, so in this order each stripe is written about once.
+        uploads.sort_by_key(|upload| upload.bytes);
+
+        let at_once = profile.credential.open(&profile.library)?.retrievals_per_second.clamp(48, 384) as usize;
+        let progress = bar("Uploading", "{bytes} of {total_bytes}", uploads.iter().map(|upload| upload.bytes).sum());
+        let pdfs = Sandbox::new(pdf_command()?, lanternfold::deploy::node::cores().min(PDFS_AT_ONCE));
+        let (free_slots, mut stored) = (Semaphore::new(at_once), 0);
+        online(async {
+            let mut outcomes = futures::stream::iter(&uploads)
+                .map(async |upload| (upload, upload.send(&client, &pdfs, &free_slots).await))
+                .buffer_unordered(at_once);
+            while let Some((upload, outcome)) = outcomes.next().await {
+                progress.inc(upload.bytes);
+                match outcome {
+                    Ok(()) => stored += 1,
+                    Err(error) if matches!(error.downcast_ref(), Some(Error::NotAuthorised(_))) => return Err(error),
+                    Err(error) => codes.push(progress.suspend(|| complain(&upload.path, &error))),
+                }
+            }
+            Ok(())
+        })??;
+        drop(progress);
+        if stored > 0 || total == 0 {
+            eprintln!("Stored {stored} document{}.", if stored == 1 { "" } else { "s" });
+        }
+        exit::summary(&codes, total)
+    }
+
+    /// What can be uploaded, and the exit code of each file that cannot.
+    fn list(&self) -> (Vec<Upload>, Vec<Code>) {
+        let (mut uploads, mut codes, mut names) = (Vec::new(), Vec::new(), BTreeSet::new());
+        for root in &self.paths {
+            for found in WalkDir::new(root).follow_links(true).sort_by_file_name() {
+                let path =
+                    found.as_ref().map_or_else(|error| error.path().unwrap_or(root), |entry| entry.path()).to_owned();
+                let upload = match found {
+                    Ok(entry) if entry.file_type().is_dir() || (entry.depth() > 0 && !entry.file_type().is_file()) => {
+                        continue;
+                    }
+                    Ok(_) => self.describe(root, &path),
+                    Err(error) => {
+                        Err(Failure::bad_input(error.io_error().map_or(error.to_string(), ToString::to_string)))
+                    }
+                };
+                match upload {
+                    Ok(upload) if names.insert(upload.name.clone()) => uploads.push(upload),
+                    Ok(_) => codes.push(complain(&path, &Failure::bad_input("another of the files has the same name"))),
+                    Err(error) => codes.push(complain(&path, &error)),
+                }
+            }
+        }
+        (uploads, codes)
+    }
+
+    fn describe(&self, root: &Path, path: &Path) -> Result<Upload> {
+        let own =
+            if path == root { path.file_name().unwrap_or_default() } else { path.strip_prefix(root)?.as_os_str() };
+        let name = self
+            .name
+            .as_deref()
+            .or(own.to_str())
+            .ok_or_else(|| Failure::bad_input("its name is not Unicode; give it one with --name"))?;
+        Ok(Upload { path: path.into(), name: Name::new(name)?, bytes: path.metadata()?.len() })
+    }
+}
+
+impl Upload {
+    async fn send(&self, client: &Client, pdfs: &Sandbox, free_slots: &Semaphore) -> Result<()> {
+        let slot_bytes = client.scheme().slot_bytes;
+        client.admit(self.bytes).await?;
+        // A librarian sets aside memory for a writer by the byte.
+        let _slots = free_slots.acquire_many(self.bytes.div_ceil(slot_bytes as u64).max(1) as u32).await?;
+        let mut document = Vec::with_capacity(self.bytes as usize);
+        // A pipe has no size to check beforehand.
+        let read = std::fs::File::open(&self.path)
+            .and_then(|file| file.take((MAX_PARTS * slot_bytes) as u64 + 1).read_to_end(&mut document));
+        read.map_err(Failure::bad_input).context("cannot read it")?;
+        let document = Bytes::from(document);
+        client.put_with(self.name.clone(), document.clone(), Default::default(), pdfs.text(document)).await?;
+        Ok(())
+    }
+}
+
+fn complain(path: &Path, error: &anyhow::Error) -> Code {
+    eprintln!("lanternfold: {}: {error:#}", path.display());
+    exit::code(error)
+}
+
+impl Rm {
+    pub fn run(self, session: &Session) -> Result<()> {
+        let (name, client) = (Name::new(&self.name)?, Client::open(&session.profile()?, Options::default())?);
+        if online(client.delete(name))??.existed { Ok(()) } else { Err(Failure::not_found()) }
+    }
+}

@@ -1,0 +1,44 @@
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use lanternfold::deploy::node::membership;
+use lanternfold::deploy::settings::NodeSettings;
+use lanternfold_librarian::{Recovered, RecoveryError, recover_register};
+use lanternfold_protocol::trust::Role;
+
+use crate::exit::{Code, Failure};
+use crate::session::online;
+
+#[derive(clap::Args)]
+pub struct RecoverRegister {
+    /// A librarian's settings. The librarians may go on running
+    settings: PathBuf,
+}
+
+impl RecoverRegister {
+    pub fn run(self) -> Result<()> {
+        let settings = NodeSettings::load(&self.settings).map_err(|error| Failure::bad_input(format!("{error:#}")))?;
+        let keys = settings.load_keys()?;
+        let membership = membership(&settings, &keys)?;
+        ensure!(
+            membership.fleet().role_of(&keys.signing.public()) == Some(Role::Librarian),
+            Failure::bad_input(format!("{} is not a librarian's settings", self.settings.display()))
+        );
+        let register = settings.register()?;
+        let Recovered { was, is, unheard } = online(recover_register(&membership, &*register))?.map_err(|error| {
+            let code = if matches!(error, RecoveryError::Fork(_)) { Code::Verification } else { Code::Refused };
+            Failure(code, error.to_string())
+        })?;
+        let number = is.number;
+        match was {
+            Some(was) if was == is => println!("The register is not behind: it holds snapshot {number}, as before."),
+            Some(was) => println!("The register held snapshot {}, and now holds snapshot {number}.", was.number),
+            None => println!("The register was empty or damaged, and now holds snapshot {number}."),
+        }
+        if !unheard.is_empty() {
+            println!("No head came from {}. No acknowledged write depends on them.", unheard.join(", "));
+            println!("If a librarian among them is only frozen or cut off, stop it before it can return.");
+        }
+        Ok(())
+    }
+}

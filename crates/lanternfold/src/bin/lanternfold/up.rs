@@ -1,0 +1,115 @@
+use std::path::PathBuf;
+
+use anyhow::Result;
+use indicatif::ProgressBar;
+use lanternfold::deploy::generated::{Generated, Sizes};
+use lanternfold::deploy::local::{EtcdSettings, Library, Plan, supervise};
+use lanternfold::deploy::node::stop_signal;
+use lanternfold_scheme::{Scheme, Settings};
+
+use crate::session::{default_library, online};
+use crate::terminal::bar;
+
+#[derive(clap::Args)]
+pub struct Up {
+    /// The library's folder. An old one resumes as it was made [default: in your data folder]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// The first of the nodes' ports [default: as last time, or 7400]
+    #[arg(long)]
+    port: Option<u16>,
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=16), help_heading = "For tests")]
+    librarians: u16,
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(0..=256), help_heading = "For tests")]
+    relays: u16,
+    #[command(flatten)]
+    shape: Shape,
+}
+
+/// What a test library is like, on one machine or many.
+#[derive(clap::Args)]
+pub struct Shape {
+    /// Fill a new library with this many generated documents, named doc-000000 and so on
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    documents: usize,
+    /// Take documents of up to 16 slots, which `get --long` retrieves
+    #[arg(long)]
+    pub long_documents: bool,
+    /// Split every piece over this many cells of 40 servers
+    #[arg(long, default_value_t = 1, value_name = "S")]
+    slices: usize,
+    /// Run this many cells for each slice
+    #[arg(long, default_value_t = 1, value_name = "C", value_parser = clap::value_parser!(u16).range(1..=64))]
+    pub replicas: u16,
+    /// Keep the register in etcd, at these members' client URLs [default: in a file]
+    #[arg(long, value_delimiter = ',', value_name = "URL,...")]
+    etcd: Option<Vec<String>>,
+    /// The generated documents' sizes: mixed, or full for the most work
+    #[arg(long, default_value_t, help_heading = "For tests")]
+    sizes: Sizes,
+    /// Give the generated documents names, titles and citations like those of real cases
+    #[arg(long, help_heading = "For tests")]
+    case_names: bool,
+    #[arg(long, default_value_t = Settings::default().slot_bytes, help_heading = "For tests")]
+    slot_bytes: usize,
+    #[arg(long, default_value_t = Settings::default().lanes, help_heading = "For tests")]
+    lanes: usize,
+    #[arg(long, default_value_t = Settings::default().axes, help_heading = "For tests")]
+    axes: usize,
+}
+
+impl Shape {
+    pub fn generated(&self, seed: u32) -> Generated {
+        let &Self { documents, sizes, case_names, .. } = self;
+        Generated { documents, sizes, seed: seed.into(), case_names }
+    }
+
+    pub fn etcd(&self) -> Option<EtcdSettings> {
+        self.etcd.clone().map(|endpoints| EtcdSettings { endpoints, ..EtcdSettings::default() })
+    }
+
+    pub fn scheme(&self) -> Result<Scheme> {
+        let &Self { slices, slot_bytes, lanes, axes, .. } = self;
+        Ok(Settings { slices, slot_bytes, lanes, axes, ..Settings::default() }.try_into()?)
+    }
+}
+
+pub fn generating() -> ProgressBar {
+    bar("Generating", "{human_pos} of {human_len} documents", 0)
+}
+
+impl Up {
+    pub fn run(self) -> Result<()> {
+        let plan = Plan {
+            dir: self.dir.map_or_else(default_library, Ok)?,
+            port: self.port,
+            generated: self.shape.generated(rand::random()),
+            scheme: self.shape.scheme()?,
+            long_documents: self.shape.long_documents,
+            replicas: self.shape.replicas.into(),
+            relays: self.relays.into(),
+            librarians: self.librarians.into(),
+            etcd: self.shape.etcd(),
+            distinct_addresses: false,
+        };
+        online(run(plan))?
+    }
+}
+
+async fn run(plan: Plan) -> Result<()> {
+    let (mut stop, program) = (std::pin::pin!(stop_signal()?), std::env::current_exe()?);
+    let progress = generating();
+    let mut library = tokio::select! {
+        started = Library::start_with(plan, &program, &progress, |_| {}) => started?,
+        () = &mut stop => return Ok(()),
+    };
+    progress.finish_and_clear();
+    let (nodes, dir) = (&library.nodes, library.plan.dir.display());
+    println!(
+        "ready: {} nodes from {} upward; profiles and nodes.json are in {dir}; Ctrl-C stops them",
+        nodes.len(),
+        nodes[0].address
+    );
+    supervise(&mut library.nodes, stop).await;
+    Ok(())
+}

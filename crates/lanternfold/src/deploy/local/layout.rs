@@ -1,0 +1,154 @@
+//! The folder of a local library: profiles at the top, then `nodes/` for keys and settings, `data/` and `logs/`.
+
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use indicatif::ProgressBar;
+use lanternfold_disk::{claim, create_private_folder};
+use lanternfold_protocol::trust::{Role, Roster, SigningKey};
+
+use super::{DEFAULT_PORT, Plan, Process};
+use crate::deploy::genesis::{Founders, Genesis};
+use crate::deploy::node::cores;
+use crate::deploy::settings::{NodeKeys, NodeSettings, read_secret_toml, read_toml, write, write_binary, write_toml};
+use crate::deploy::{BadInput, test_library};
+
+/// Written last, so a folder with it holds a whole library.
+const PLAN: &str = "library.toml";
+/// Written first and removed after [`PLAN`], so a folder with it alone holds what an interrupted start left behind.
+const UNFINISHED: &str = "library.unfinished";
+const TENANT_KEYS: &str = "tenant.toml";
+/// What creating a library would destroy. A profile may hold the only copy of somebody's key.
+const OWN: [&str; 7] = ["nodes", "data", "nodes.json", TENANT_KEYS, "reader.toml", "writer.toml", "admin.toml"];
+
+/// Creates the library's folder or takes up an old one. Returns the plan in force, the claim on the folder, and the nodes.
+pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> Result<(Plan, File, Vec<Process>)> {
+    let dir = std::path::absolute(&plan.dir)?;
+    let take = || {
+        claim(&dir).map_err(|error| {
+            BadInput(format!("cannot use {}: {error}; stop that, or choose another --dir", dir.display()))
+        })
+    };
+    let early_claim = dir.exists().then(take).transpose()?;
+    let old: Option<Plan> = dir.join(PLAN).exists().then(|| read_toml(&dir.join(PLAN))).transpose()?;
+    let port = plan.port.or(old.as_ref().and_then(|old| old.port)).or(Some(DEFAULT_PORT));
+    let long_documents = plan.long_documents || old.as_ref().is_some_and(|old| old.long_documents);
+    plan = Plan { dir: dir.clone(), port, long_documents, ..old.clone().unwrap_or(plan) };
+    check_ports(&plan)?;
+
+    create_private_folder(&dir)
+        .map_err(|error| BadInput(format!("cannot create {}: {error}; choose another --dir", dir.display())))?;
+    let claim = early_claim.map_or_else(take, Ok)?;
+    let nodes = nodes(&plan, program);
+    match &old {
+        None => create(&plan, &nodes, progress).await?,
+        Some(old) if (old.port, old.long_documents) != (plan.port, plan.long_documents) => amend_roster(&plan, &nodes)?,
+        Some(_) => {}
+    }
+    create_private_folder(&dir.join("logs"))?;
+    write_toml(&dir.join(PLAN), &plan)?;
+    if dir.join(UNFINISHED).exists() {
+        fs::remove_file(dir.join(UNFINISHED))?;
+    }
+    Ok((plan, claim, nodes))
+}
+
+pub fn node_count(plan: &Plan) -> usize {
+    nodes(plan, Path::new("")).len()
+}
+
+pub fn check_ports(plan: &Plan) -> Result<(), BadInput> {
+    let (nodes, first) = (nodes(plan, Path::new("")), plan.port.unwrap_or(DEFAULT_PORT));
+    if first == 0 || usize::from(first) + nodes.len() > 1 << 16 {
+        return Err(BadInput(format!("{} ports from {first} upward do not exist; choose another --port", nodes.len())));
+    }
+    nodes.iter().try_for_each(|Process { address, .. }| match std::net::TcpListener::bind(address) {
+        Ok(_) => Ok(()),
+        Err(error) => Err(BadInput(format!(
+            "cannot use port {} ({error}); choose {} free ones with --port",
+            address.port(),
+            nodes.len()
+        ))),
+    })
+}
+
+fn nodes(plan: &Plan, program: &Path) -> Vec<Process> {
+    let servers = plan.scheme.servers * plan.scheme.slices * plan.replicas;
+    let roles = [(Role::Server, servers), (Role::Relay, plan.relays), (Role::Librarian, plan.librarians)];
+    let node = |(position, (role, index)): (usize, (Role, usize))| {
+        let own_ip = Ipv4Addr::new(127, 1, (position / 250) as u8, (position % 250) as u8 + 1);
+        let ip = if plan.distinct_addresses { own_ip } else { Ipv4Addr::LOCALHOST };
+        let address = SocketAddr::from((ip, plan.port.unwrap_or(DEFAULT_PORT).wrapping_add(position as u16)));
+        Process::new(role, index, address, &plan.dir, &plan.dir.join("logs"), program)
+    };
+    roles
+        .into_iter()
+        .flat_map(|(role, count)| (0..count).map(move |index| (role, index)))
+        .enumerate()
+        .map(node)
+        .collect()
+}
+
+async fn create(plan: &Plan, nodes: &[Process], progress: &ProgressBar) -> Result<()> {
+    for own in OWN.map(|name| plan.dir.join(name)).iter().filter(|own| own.exists()) {
+        let in_the_way = BadInput(format!("{} is in the way; choose another --dir", own.display()));
+        ensure!(plan.dir.join(UNFINISHED).exists(), in_the_way);
+        if own.is_dir() {
+            fs::remove_dir_all(own)?;
+        }
+    }
+    write(&plan.dir.join(UNFINISHED), b"")?;
+    let tenant = SigningKey::generate();
+    write_toml(&plan.dir.join(TENANT_KEYS), &NodeKeys { signing: tenant.clone(), opening: None })?;
+
+    let (scheme, servers) = (plan.scheme, nodes.iter().filter(|node| node.role == Role::Server).count());
+    let addresses: Vec<_> = nodes.iter().map(|node| (node.role, node.address.to_string())).collect();
+    let (mut roster, keys) = test_library::enlist("Local library", scheme, &addresses);
+    roster.long_documents = plan.long_documents;
+    let furnish = |(node, keys): (&Process, &NodeKeys)| {
+        let is_server = node.role == Role::Server;
+        let settings = NodeSettings {
+            scan_threads: is_server.then(|| cores().div_ceil(servers)),
+            message_threads: Some(if is_server { 1 } else { cores().min(6) }),
+            etcd: plan.etcd.clone().filter(|_| node.role == Role::Librarian),
+            ..NodeSettings::in_test_library(tenant.public(), node.role, node.index, node.address)
+        };
+        node.furnish(&settings, keys)
+    };
+    let all_settings = nodes.iter().zip(&keys).map(furnish).collect::<Result<Vec<_>>>()?;
+    hand_out(plan, nodes, &tenant, &roster)?;
+
+    let founders = Founders::open(&all_settings).await?;
+    progress.set_length(plan.generated.documents as u64);
+    let (generated, progress) = (plan.generated, progress.clone());
+    let (genesis, founders) = tokio::task::spawn_blocking(move || {
+        (
+            Genesis::create(&tenant, &scheme, generated, &|slice, pieces| founders.keep(slice, pieces), &progress),
+            founders,
+        )
+    })
+    .await?;
+    founders.install(&genesis?).await
+}
+
+/// Signs the next roster, with the ports and the setting for long documents that the plan now has.
+fn amend_roster(plan: &Plan, nodes: &[Process]) -> Result<()> {
+    let tenant: NodeKeys = read_secret_toml(&plan.dir.join(TENANT_KEYS))?;
+    let (_, mut roster) = NodeSettings::load(&nodes[0].settings)?.load_roster()?;
+    let servers = roster.cells.iter_mut().flat_map(|cell| &mut cell.servers);
+    for (listed, node) in servers.chain(&mut roster.relays).chain(&mut roster.librarians).zip(nodes) {
+        listed.address = node.address.to_string();
+        write_toml(&node.settings, &NodeSettings { listen: node.address, ..read_toml(&node.settings)? })?;
+    }
+    roster.version += 1;
+    roster.long_documents |= plan.long_documents;
+    hand_out(plan, nodes, &tenant.signing, &roster)
+}
+
+/// Signs the roster, and writes it for each node and into a profile for each role.
+fn hand_out(plan: &Plan, nodes: &[Process], tenant: &SigningKey, roster: &Roster) -> Result<()> {
+    let signed = test_library::hand_out(&plan.dir, tenant, roster, plan.generated)?;
+    nodes.iter().try_for_each(|node| write_binary(&node.settings.with_file_name("roster"), &signed))
+}

@@ -1,0 +1,191 @@
+//! Running one node as this process.
+
+use std::net::{IpAddr, Ipv4Addr};
+use std::num::NonZero;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use lanternfold_disk::Folder;
+use lanternfold_librarian::Librarian;
+use lanternfold_librarian::register::RegisterError;
+use lanternfold_net::transport::Dialer;
+use lanternfold_protocol::trust::Role;
+use lanternfold_protocol::trust::encoding::encode;
+use lanternfold_protocol::{Door, Membership, Service};
+use lanternfold_relay::Relay;
+use lanternfold_server::Server;
+use rustix::process::{Resource, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::timeout;
+
+use crate::deploy::settings::{NodeKeys, NodeSettings};
+use crate::monitor::{Monitor, Scan};
+
+/// If this is set, the node ends when its standard input does: when whoever started it is gone, however that went.
+pub(crate) const TIED_TO_INPUT: &str = "LANTERNFOLD_TIED_TO_INPUT";
+const REGISTER_GLANCE: Duration = Duration::from_millis(500);
+
+/// Runs until SIGTERM or Ctrl-C, and then lets the requests under way finish.
+pub fn run(settings: &NodeSettings) -> Result<()> {
+    let keys = settings.load_keys()?;
+    let membership = membership(settings, &keys)?;
+    let role = membership.fleet().role_of(&keys.signing.public());
+    let role = role.context("the roster does not list this node's key; ask the tenant for the newest roster")?;
+    allow_many_connections();
+    if std::env::var_os(TIED_TO_INPUT).is_some() {
+        std::thread::spawn(|| {
+            _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+            std::process::exit(0);
+        });
+    }
+
+    let threads = settings.message_threads.unwrap_or(if role == Role::Server {
+        message_threads_of_server(cores())
+    } else {
+        cores()
+    });
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(threads.max(1))
+        .max_blocking_threads(32)
+        .enable_all()
+        .build()?;
+    let outcome = runtime.block_on(async {
+        let stop = stop_signal()?;
+        let bind =
+            |address| lanternfold_net::transport::bind(address).with_context(|| format!("cannot listen on {address}"));
+        let (listener, pages) = (bind(settings.listen)?, settings.monitor.map(bind).transpose()?);
+        let (service, work, scan) = start(role, settings, &keys, &membership).await?;
+        let door = Door::new(membership.clone(), service.clone());
+        let monitor = pages.map(|pages| {
+            let monitor = Monitor::new(keys.signing.public(), membership, service, scan, &door);
+            tokio::spawn(monitor.clone().run(pages));
+            monitor
+        });
+        let stop = async {
+            stop.await;
+            monitor.inspect(|monitor| monitor.note_stopping());
+        };
+        tracing::info!(%role, address = %settings.listen, "started");
+        tokio::select! {
+            () = lanternfold_net::transport::serve(listener, &keys.signing, door, stop) => Ok(()),
+            ended = work => bail!("the node's own work ended: {ended:?}"),
+        }
+    });
+    runtime.shutdown_background();
+    outcome.inspect(|()| tracing::info!("stopped"))
+}
+
+/// The node's roster, with links to the others in its name.
+pub fn membership(settings: &NodeSettings, keys: &NodeKeys) -> Result<Arc<Membership>> {
+    let (signed, roster) = settings.load_roster()?;
+    // A test's node with a loopback address of its own dials from it. From there a real one would reach nobody.
+    let is_own = |ip: &IpAddr| matches!(ip, IpAddr::V4(ip) if ip.is_loopback() && *ip != Ipv4Addr::LOCALHOST);
+    let source = Some(settings.listen.ip()).filter(|ip| roster.test && is_own(ip));
+    let dialer = Dialer::new(keys.signing.clone(), None).with_source(source);
+    let path = settings.roster.clone();
+    let keep = move |roster: &_| lanternfold_disk::replace(&path, &encode(roster));
+    Ok(Membership::new(settings.library, signed, Arc::new(dialer), keep)?)
+}
+
+async fn start(
+    role: Role,
+    settings: &NodeSettings,
+    keys: &NodeKeys,
+    membership: &Arc<Membership>,
+) -> Result<(Arc<dyn Service>, tokio::task::JoinHandle<()>, Option<Scan>)> {
+    let (key, membership) = (keys.signing.clone(), membership.clone());
+    Ok(match role {
+        Role::Server => {
+            let opening = keys.opening.clone().context("a server's keys must include its share's opening key")?;
+            let disk =
+                Folder::open(&settings.data).with_context(|| format!("cannot use {}", settings.data.display()))?;
+            let server = Server::open(
+                key,
+                opening,
+                membership,
+                Arc::new(disk),
+                settings.scan_threads.unwrap_or_else(cores).max(1),
+            )
+            .await
+            .with_context(|| format!("cannot use {}", settings.data.display()))?;
+            (server.clone(), tokio::spawn(server.clone().run()), Some(Box::new(move || server.scan_totals())))
+        }
+        Role::Librarian => {
+            // A register that is merely away is waited for later.
+            let register = settings.register()?;
+            if let Ok(Err(error @ RegisterError::Format(_))) = timeout(REGISTER_GLANCE, register.read()).await {
+                return Err(error.into());
+            }
+            let (librarian, work) = Librarian::new(key, membership, register, rand::random());
+            (librarian, tokio::spawn(work), None)
+        }
+        Role::Relay => {
+            let relay = Relay::new(key.public(), membership, rand::random());
+            (relay.clone(), tokio::spawn(relay.run()), None)
+        }
+        other => bail!("a {other} is not a node"),
+    })
+}
+
+/// Resolves at SIGTERM or Ctrl-C. Listening begins now, not when it is first awaited.
+pub fn stop_signal() -> Result<impl Future<Output = ()>> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+/// The usual soft limit of 1,024 open files is less than one large library's nodes.
+pub fn allow_many_connections() {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    _ = setrlimit(Resource::Nofile, limit);
+}
+
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+/// Waking a second thread for each message costs more than a small machine gains from it.
+pub(crate) fn message_threads_of_server(cores: usize) -> usize {
+    cores.div_ceil(4).min(4)
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternfold_protocol::messages::GetStatus;
+    use lanternfold_protocol::trust::{Roster, Signed, SigningKey};
+    use lanternfold_scheme::Settings;
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::deploy::settings::write_binary;
+    use crate::deploy::test_library::enlist;
+
+    #[tokio::test]
+    async fn only_a_test_librarys_node_dials_from_its_loopback_address() {
+        for test in [true, false] {
+            let (folder, relay) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+            let mut nodes: Vec<_> = (0..40).map(|share| (Role::Server, format!("server-{share}:1"))).collect();
+            nodes.extend([
+                (Role::Relay, relay.local_addr().unwrap().to_string()),
+                (Role::Librarian, "librarian:1".into()),
+            ]);
+            let (mut roster, keys) = enlist("Dialling", Settings::default().try_into().unwrap(), &nodes);
+            roster.shares.iter_mut().enumerate().for_each(|(at, share)| share.operator = format!("operator {at}"));
+            let tenant = SigningKey::generate();
+            let own = NodeSettings::new(tenant.public(), "127.0.0.2:1".parse().unwrap());
+            let settings = NodeSettings { roster: folder.path().join("roster"), ..own };
+            write_binary(&settings.roster, &Signed::new(&Roster { test, ..roster }, &tenant)).unwrap();
+
+            let fleet = membership(&settings, &keys[0]).unwrap().fleet();
+            tokio::spawn(async move { fleet.relays[0].call(GetStatus).await });
+            let source = relay.accept().await.unwrap().1;
+            assert_eq!(source.ip() == settings.listen.ip(), test);
+        }
+    }
+}

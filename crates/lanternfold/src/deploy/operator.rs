@@ -1,0 +1,110 @@
+//! What an operator does to set up one node. Its secret keys are made in its folder and never leave it: the tenant
+//! gets a [`Card`].
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use lanternfold_client::Error;
+use lanternfold_disk::create_private_folder;
+use lanternfold_protocol::Peer;
+use lanternfold_protocol::messages::{GetStatus, State, Status};
+use lanternfold_protocol::trust::{Node, OpeningKey, PublicKey, Role, Roster, SealingKey, Signed, SigningKey};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::deploy::BadInput;
+use crate::deploy::genesis::{Founders, Genesis, has_moved_on};
+use crate::deploy::node::membership;
+use crate::deploy::settings::{NodeKeys, NodeSettings, read_binary, write_binary, write_toml};
+
+/// The public half of a node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Card {
+    pub role: Role,
+    pub operator: String,
+    /// `host:port`, as the others reach it.
+    pub address: String,
+    pub key: PublicKey,
+    /// For a server.
+    pub share: Option<usize>,
+    pub sealing_key: Option<SealingKey>,
+}
+
+/// What a new node is to be.
+pub enum Duty {
+    /// A share's first server makes the key that opens its queries. Its other servers are given that key.
+    Server {
+        share: usize,
+        opening: Option<OpeningKey>,
+    },
+    Relay,
+    Librarian,
+}
+
+/// Makes a node's keys, settings and card in `dir`.
+pub fn create(dir: &Path, duty: Duty, operator: &str, address: &str, settings: &NodeSettings) -> Result<Card> {
+    let keys_file = dir.join(&settings.keys);
+    ensure!(!keys_file.exists(), BadInput(format!("{} already holds a node's keys; name a new folder", dir.display())));
+    let (role, share, opening) = match duty {
+        Duty::Server { share, opening } => {
+            (Role::Server, Some(share), opening.or_else(|| Some(OpeningKey::generate())))
+        }
+        Duty::Relay => (Role::Relay, None, None),
+        Duty::Librarian => (Role::Librarian, None, None),
+    };
+    let keys = NodeKeys { signing: SigningKey::generate(), opening };
+    let (key, sealing_key) = (keys.signing.public(), keys.opening.as_ref().map(OpeningKey::public));
+    let card = Card { role, operator: operator.into(), address: address.into(), key, share, sealing_key };
+    create_private_folder(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    write_toml(&dir.join(NodeSettings::FILE), settings)?;
+    write_toml(&dir.join("card.toml"), &card)?;
+    write_toml(&keys_file, &keys)?;
+    Ok(card)
+}
+
+/// Gives a node the tenant's roster, and returns its role there. With a `genesis`, the node also founds the library.
+pub async fn join(settings: &NodeSettings, roster: &Path, genesis: Option<&Path>) -> Result<Role> {
+    let (keys, signed): (_, Signed<Roster>) = (settings.load_keys()?, read_binary(roster)?);
+    let (key, bad) = (keys.signing.public(), |why: &str| BadInput(format!("{} {why}", roster.display())));
+    let new = signed.open(&settings.library).map_err(|_| bad("was not signed by this node's tenant"))?;
+    new.validate()?;
+    let role = new.nodes().find(|(_, node)| node.key == key).map(|(role, _)| role);
+    let role = role.ok_or_else(|| bad("does not list this node; ask the tenant for one that has its card"))?;
+    // An older roster would let in again those whom a newer one revoked.
+    let is_older = settings.load_roster().is_ok_and(|(_, own)| own.version > new.version);
+    ensure!(!is_older, bad("is older than the roster that this node has"));
+    create_private_folder(&settings.data).with_context(|| format!("cannot create {}", settings.data.display()))?;
+    write_binary(&settings.roster, &signed)?;
+
+    let Some(genesis) = genesis else { return Ok(role) };
+    let (genesis, fleet): (Genesis, _) = (read_binary(genesis)?, membership(settings, &keys)?.fleet());
+    ensure!(fleet.verify(&genesis.head).is_ok(), BadInput("this is another library's genesis".into()));
+    ensure!(
+        !has_moved_on(&fleet, &key).await,
+        BadInput("the library has begun already; join without --genesis, and the node will catch up".into())
+    );
+    Founders::open(std::slice::from_ref(settings)).await?.install(&genesis).await?;
+    Ok(role)
+}
+
+/// Asks a node of this machine for its status until it is ready.
+pub async fn until_ready(settings: &NodeSettings, patience: Duration) -> Result<Status> {
+    let key = settings.load_keys()?.signing;
+    let node = Node { address: settings.listen.to_string(), key: key.public() };
+    let peer = Peer::new(node, std::sync::Arc::new(lanternfold_net::transport::Dialer::new(key, None)));
+    let deadline = Instant::now() + patience;
+    loop {
+        let why = match timeout(Duration::from_secs(5), peer.call(GetStatus)).await {
+            Ok(Ok(status)) if status.state == State::Ready => return Ok(status),
+            Ok(Ok(Status { trouble: Some(trouble), .. })) => trouble,
+            Ok(Ok(Status { state: State::Starting, .. })) => "it is waiting for enough servers to let it in".into(),
+            Ok(Ok(status)) => format!("it is catching up, with {} pieces to go", status.missing_pieces),
+            Ok(Err(refusal)) => format!("{}: {refusal}", settings.listen),
+            Err(_) => "it does not reply".into(),
+        };
+        ensure!(Instant::now() < deadline, Error::unavailable(format!("the node is not ready: {why}")));
+        sleep(Duration::from_millis(100)).await;
+    }
+}

@@ -1,0 +1,135 @@
+//! The files that tell a node who it is. They lie apart from its data, which can be wiped without harm.
+
+use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use lanternfold_librarian::register::{EtcdRegister, EtcdSettings, FileRegister, Register};
+use lanternfold_protocol::trust::encoding::{decode, encode};
+use lanternfold_protocol::trust::{OpeningKey, PublicKey, Roster, Signed, SigningKey};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// A node's settings. Its role and share follow from where the roster lists its key.
+/// Relative paths are taken from the folder of the settings.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeSettings {
+    /// The tenant's public key.
+    pub library: PublicKey,
+    pub listen: SocketAddr,
+    /// Where to serve metrics, health and readiness. They take no credential, so keep it off the open network.
+    pub monitor: Option<SocketAddr>,
+    pub keys: PathBuf,
+    /// The node replaces this file when it learns of a newer roster.
+    pub roster: PathBuf,
+    /// A server's shard, or a librarian's register if it has no other.
+    pub data: PathBuf,
+    /// By default one for each core.
+    pub scan_threads: Option<usize>,
+    /// Threads that carry messages. By default one for each core, and on a server one for every four.
+    pub message_threads: Option<usize>,
+    /// For a librarian whose register is in etcd, as it must be for librarians on several machines.
+    pub etcd: Option<EtcdSettings>,
+}
+
+/// A node's secrets.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeKeys {
+    pub signing: SigningKey,
+    /// For a server. All the servers of one share have the same.
+    pub opening: Option<OpeningKey>,
+}
+
+impl NodeSettings {
+    /// Their name in a node's folder.
+    pub const FILE: &str = "node.toml";
+
+    /// With everything in the folder of the settings.
+    pub fn new(library: PublicKey, listen: SocketAddr) -> Self {
+        Self {
+            library,
+            listen,
+            monitor: None,
+            keys: "keys.toml".into(),
+            roster: "roster".into(),
+            data: "data".into(),
+            scan_threads: None,
+            message_threads: None,
+            etcd: None,
+        }
+    }
+
+    /// From their file, or from the folder that has it.
+    pub fn load(path: &Path) -> Result<Self> {
+        let path = &if path.is_dir() { path.join(Self::FILE) } else { path.into() };
+        let mut settings: Self = read_toml(path)?;
+        let certificates = settings.etcd.iter_mut().flat_map(|etcd| etcd.ca.iter_mut().chain(&mut etcd.identity));
+        for relative in [&mut settings.keys, &mut settings.roster, &mut settings.data].into_iter().chain(certificates) {
+            *relative = path.parent().unwrap_or(Path::new(".")).join(&*relative);
+        }
+        Ok(settings)
+    }
+
+    pub fn load_keys(&self) -> Result<NodeKeys> {
+        read_secret_toml(&self.keys)
+    }
+
+    pub fn load_roster(&self) -> Result<(Signed<Roster>, Roster)> {
+        ensure!(self.roster.exists(), "{} is missing; run `lanternfold node join`", self.roster.display());
+        let signed: Signed<Roster> = read_binary(&self.roster)?;
+        let roster = signed
+            .open(&self.library)
+            .with_context(|| format!("{} is not this library's roster", self.roster.display()))?;
+        roster.validate()?;
+        Ok((signed, roster))
+    }
+
+    pub fn register(&self) -> Result<Arc<dyn Register>> {
+        Ok(match &self.etcd {
+            Some(etcd) => Arc::new(EtcdRegister::new(etcd, &self.library)?),
+            None => Arc::new(FileRegister::new(&self.data)),
+        })
+    }
+}
+
+/// The port of `host:port`.
+pub fn port_of(address: &str) -> Option<u16> {
+    address.rsplit_once(':').filter(|(host, _)| !host.is_empty())?.1.parse().ok().filter(|&port| port != 0)
+}
+
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    // Only the message: the whole error quotes the line, which may hold a secret.
+    toml::from_slice(&read(path)?).map_err(|error| anyhow!("{} is damaged: {}", path.display(), error.message()))
+}
+
+pub fn read_secret_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let secret = read_toml(path)?;
+    let private = std::fs::metadata(path)?.permissions().mode() & 0o077 == 0;
+    ensure!(private, "others can read the secret keys in {0}; run `chmod 600 {0}`", path.display());
+    Ok(secret)
+}
+
+pub fn read_binary<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    decode(&read(path)?).with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// Like every file written here, it is durable and its owner's alone.
+pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
+    write(path, toml::to_string(value)?.as_bytes())
+}
+
+pub fn write_binary(path: &Path, value: &impl Serialize) -> Result<()> {
+    write(path, &encode(value))
+}
+
+pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
+    lanternfold_disk::replace(path, bytes).with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn read(path: &Path) -> Result<Vec<u8>> {
+    std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}

@@ -1,0 +1,86 @@
+//! Letting people in, and putting them out. Issuing needs no node's help; revoking takes a new roster.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use lanternfold_protocol::trust::encoding::armored;
+use lanternfold_protocol::trust::{Credential, Profile, PublicKey, Role, Roster, Signed, SigningKey, unix_seconds};
+use serde::{Deserialize, Serialize};
+
+use super::Tenant;
+use crate::deploy::BadInput;
+use crate::deploy::settings::{read_toml, write_toml};
+
+const ISSUED: &str = "issued.toml";
+
+pub struct Terms {
+    pub holder: String,
+    pub role: Role,
+    pub lifetime: Duration,
+    pub retrievals_per_second: u32,
+}
+
+/// A profile but for its secret key, so it can travel in the open.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Grant {
+    library: PublicKey,
+    #[serde(with = "armored")]
+    credential: Signed<Credential>,
+    #[serde(with = "armored")]
+    roster: Signed<Roster>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Issued {
+    credential: Vec<Credential>,
+}
+
+impl Tenant {
+    /// Vouches for the holder of `key`. It is on record before it exists, so it can always be revoked by name.
+    pub fn issue(
+        &self,
+        key: PublicKey,
+        Terms { holder, role, lifetime, retrievals_per_second }: Terms,
+    ) -> Result<Grant> {
+        let (signed, roster) = self.in_force()?;
+        ensure!(role.is_person(), BadInput(format!("a {role} is listed in the roster, and needs no credential")));
+        ensure!(
+            !roster.revoked.contains(&key),
+            BadInput("this key was revoked; its holder must make a new one".into())
+        );
+        ensure!(roster.nodes().all(|(_, node)| node.key != key), BadInput("this key is a node's".into()));
+        let expires_unix_seconds = unix_seconds().saturating_add(lifetime.as_secs()).min(i64::MAX as u64);
+        let credential = Credential { holder, key, role, expires_unix_seconds, retrievals_per_second };
+        let mut issued = self.issued()?;
+        issued.credential.push(credential.clone());
+        write_toml(&self.dir.join(ISSUED), &issued)?;
+        Ok(Grant { library: self.library(), credential: Signed::new(&credential, &self.key), roster: signed })
+    }
+
+    /// Signs a roster that shuts out every key issued to `who`, or the one key that `who` is. It holds nothing else
+    /// that is new, so that a change which is half prepared neither goes out with it nor holds it up.
+    pub fn revoke(&self, who: &str) -> Result<()> {
+        let issued = self.issued()?.credential;
+        let named = issued.iter().filter(|credential| credential.holder == who).map(|credential| credential.key);
+        let keys: Vec<PublicKey> = named.chain(who.parse().ok()).collect();
+        let record = self.dir.join(ISSUED);
+        ensure!(!keys.is_empty(), BadInput(format!("nothing was issued to {who:?}; see {}", record.display())));
+        let mut roster = Roster { version: self.next_version()?, ..self.in_force()?.1 };
+        roster.revoked.extend(keys);
+        self.seal(&roster).map(drop)
+    }
+
+    fn issued(&self) -> Result<Issued> {
+        let path = self.dir.join(ISSUED);
+        if path.exists() { read_toml(&path) } else { Ok(Issued::default()) }
+    }
+}
+
+impl Grant {
+    pub fn into_profile(self, secret_key: SigningKey) -> Result<Profile, BadInput> {
+        let Self { library, credential, roster } = self;
+        let profile = Profile { library, secret_key, generated: None, credential, roster };
+        Profile::parse(profile.to_toml().as_bytes()).map_err(|why| BadInput(format!("the grant is of no use: {why}")))
+    }
+}

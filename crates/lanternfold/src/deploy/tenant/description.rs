@@ -1,0 +1,146 @@
+//! `library.toml`, which the tenant edits, and the folders of cards that it names.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail, ensure};
+use lanternfold_disk::create_private_folder;
+use lanternfold_protocol::trust::{Cell, Node, Role, Roster, Share};
+use lanternfold_scheme::{Scheme, Settings};
+use serde::Deserialize;
+
+use super::files_in;
+use crate::deploy::BadInput;
+use crate::deploy::operator::Card;
+use crate::deploy::settings::{port_of, read_toml, write};
+
+const FILE: &str = "library.toml";
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Description {
+    name: String,
+    test: bool,
+    #[serde(default)]
+    long_documents: bool,
+    relays: PathBuf,
+    librarians: PathBuf,
+    scheme: Scheme,
+    cells: BTreeMap<u32, CellDescription>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CellDescription {
+    slice: usize,
+    servers: PathBuf,
+}
+
+impl Description {
+    /// Writes a description with one cell for each slice, and makes its empty folders.
+    pub fn begin(dir: &Path, name: &str, slices: usize) -> Result<()> {
+        let scheme = toml::to_string(&Scheme::try_from(Settings { slices, ..Settings::default() })?)?;
+        let cell = |id| format!("{id} = {{ slice = {id}, servers = \"cards/cell-{id}\" }}\n");
+        let (name, cells) = (toml::Value::from(name), (0..slices).map(cell).collect::<String>());
+        let text = format!(
+            "name = {name}\n\
+             # A test library lets one operator run enough shares to tell what is read.\n\
+             test = false\n\
+             # Take documents of up to 16 slots. Servers can tell that a reader fetches one. It cannot be turned off again.\n\
+             long_documents = false\n\n\
+             # Folders of the operators' cards. Writers try the librarians in the order of the cards' names.\n\
+             relays = \"cards/relays\"\n\
+             librarians = \"cards/librarians\"\n\n\
+             # Fixed once the first roster is signed.\n\
+             [scheme]\n{scheme}\n\
+             # A line for each cell, by its id: add one for a new replica, or delete one to retire it.\n\
+             [cells]\n{cells}"
+        );
+        write(&dir.join(FILE), text.as_bytes())?;
+        let Self { relays, librarians, cells, .. } = Self::load(dir)?;
+        let mut folders = cells.into_values().map(|cell| cell.servers).chain([relays, librarians]);
+        Ok(folders.try_for_each(|folder| create_private_folder(&dir.join(folder)))?)
+    }
+
+    pub fn load(dir: &Path) -> Result<Self> {
+        Ok(read_toml(&dir.join(FILE)).map_err(|error| BadInput(format!("{error:#}")))?)
+    }
+
+    /// Turns long documents on, and leaves the rest of the file as the tenant wrote it.
+    pub fn allow_long_documents(dir: &Path) -> Result<()> {
+        Self::load(dir)?;
+        let text = std::fs::read_to_string(dir.join(FILE))?;
+        let (mut lines, setting): (Vec<_>, _) = (text.lines().collect(), "long_documents = true");
+        match lines.iter().position(|line| line.trim_start().starts_with("long_documents")) {
+            Some(at) => lines[at] = setting,
+            None => lines.insert(0, setting),
+        }
+        write(&dir.join(FILE), (lines.join("\n") + "\n").as_bytes())
+    }
+
+    /// The roster as it would be if it were the library's first.
+    pub fn roster(self, dir: &Path) -> Result<Roster> {
+        Ok(self.assemble(dir).map_err(|error| BadInput(format!("{error:#}")))?)
+    }
+
+    fn assemble(self, dir: &Path) -> Result<Roster> {
+        let (mut shares, mut cells): (Vec<Share>, _) = (Vec::new(), Vec::new());
+        for (id, CellDescription { slice, servers }) in self.cells {
+            let (of_cell, servers) = cell(&dir.join(servers), self.scheme.servers)?;
+            if let Some(share) = shares.iter().zip(&of_cell).position(|(one, other)| one != other) {
+                bail!(
+                    "share {share} has another operator or sealing key in cell {id}; \
+                     its operator makes a share's further servers with `node init --sibling`"
+                );
+            }
+            shares = of_cell;
+            cells.push(Cell { id, slice, since: 1, servers });
+        }
+        let nodes = |folder, role| cards(&dir.join(folder), role).map(|cards| cards.iter().map(node).collect());
+        let (relays, librarians) = (nodes(self.relays, Role::Relay)?, nodes(self.librarians, Role::Librarian)?);
+        let Self { name, test, scheme, long_documents, .. } = self;
+        let revoked = Default::default();
+        let roster =
+            Roster { name, version: 1, test, scheme, long_documents, shares, cells, relays, librarians, revoked };
+        roster.validate()?;
+        Ok(roster)
+    }
+}
+
+/// The one card of each share in `folder`.
+fn cell(folder: &Path, shares: usize) -> Result<(Vec<Share>, Vec<Node>)> {
+    let (cards, shown) = (cards(folder, Role::Server)?, folder.display());
+    let mut by_share = BTreeMap::new();
+    for card in &cards {
+        let (Some(share), Some(sealing_key)) = (card.share.filter(|&share| share < shares), card.sealing_key) else {
+            bail!("in {shown}, the card of {} needs a share below {shares} and a sealing key", card.address);
+        };
+        // One operator must not pass for two by a capital letter or a space.
+        let operator = card.operator.split_whitespace().collect::<Vec<_>>().join(" ").to_lowercase();
+        let is_first = by_share.insert(share, (Share { operator, sealing_key }, node(card))).is_none();
+        ensure!(is_first, "{shown} has two cards for share {share}; remove the old one");
+    }
+    let missing: Vec<_> = (0..shares).filter(|share| !by_share.contains_key(share)).collect();
+    ensure!(missing.is_empty(), "{shown} lacks the cards of shares {missing:?}");
+    Ok(by_share.into_values().unzip())
+}
+
+fn cards(folder: &Path, role: Role) -> Result<Vec<Card>> {
+    let read = |path: &PathBuf| {
+        let (card, shown): (Card, _) = (read_toml(path)?, path.display());
+        ensure!(card.role == role, "{shown} is a {}'s card, in the folder for {role}s", card.role);
+        // Both are printed on the tenant's terminal, and on every reader's.
+        let is_plain = |text: &str| (1..=255).contains(&text.trim().len()) && !text.contains(char::is_control);
+        ensure!(is_plain(&card.operator), "{shown} lacks a plain name for its operator");
+        ensure!(is_plain(&card.address) && port_of(&card.address).is_some(), "{shown} lacks an address, as HOST:PORT");
+        ensure!(card.key.is_sound(), "{shown} has a key that `node init` did not make");
+        let can_be_sealed_to = card.sealing_key.is_none_or(|key| key.is_sound());
+        ensure!(can_be_sealed_to, "{shown} has a sealing key that `node init` did not make");
+        Ok(card)
+    };
+    files_in(folder)?.iter().map(read).collect()
+}
+
+fn node(card: &Card) -> Node {
+    Node { address: card.address.clone(), key: card.key }
+}

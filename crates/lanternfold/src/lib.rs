@@ -1,0 +1,6 @@
+//! What the `lanternfold` command is made of, for it and for the programs that test it: setting a library up and running
+//! its nodes ([`deploy`]), a node's metrics ([`monitor`]), and the reading room's local API ([`room`]).
+
+pub mod deploy;
+pub mod monitor;
+pub mod room;

@@ -1,0 +1,115 @@
+//! What an operator's monitoring sees of one node: `/metrics`, `/health` and `/ready`.
+//!
+//! No node knows a retrieval's target, so no metric can hold one. Nor does any say who asked: labels come from fixed
+//! lists, never from a caller. A request costs one histogram entry, and the rest is read when it is scraped.
+
+mod http;
+mod outlook;
+mod requests;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use hyper::StatusCode;
+use lanternfold_protocol::messages::{GetStatus, State, Status};
+use lanternfold_protocol::trust::PublicKey;
+use lanternfold_protocol::trust::encoding::decode;
+use lanternfold_protocol::{Door, Membership, Service};
+use lanternfold_server::scan::Totals;
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+
+use crate::monitor::http::Page;
+use crate::monitor::outlook::Outlook;
+use crate::monitor::requests::Requests;
+
+/// Reads a server's scan totals.
+pub type Scan = Box<dyn Fn() -> Totals + Send + Sync>;
+
+pub struct Monitor {
+    key: PublicKey,
+    membership: Arc<Membership>,
+    service: Arc<dyn Service>,
+    scan: Option<Scan>,
+    requests: Arc<Requests>,
+    outlook: Mutex<Option<Outlook>>,
+    stopping: AtomicBool,
+}
+
+impl Monitor {
+    /// For the node with this key. Counts what passes its door from now on.
+    pub fn new(
+        key: PublicKey,
+        membership: Arc<Membership>,
+        service: Arc<dyn Service>,
+        scan: Option<Scan>,
+        door: &Door,
+    ) -> Arc<Self> {
+        let (requests, outlook, stopping) = (Arc::new(Requests::default()), Mutex::default(), AtomicBool::default());
+        door.observe(requests.clone());
+        Arc::new(Self { key, membership, service, scan, requests, outlook, stopping })
+    }
+
+    /// Serves the pages for ever.
+    pub async fn run(self: Arc<Self>, listener: TcpListener) {
+        let monitor = self.clone();
+        let page = move |path: String| monitor.clone().page(path);
+        tokio::join!(http::serve(listener, page), outlook::watch(&self.membership, &self.key, &self.outlook));
+    }
+
+    /// The node is letting its last requests finish, and is not ready for more.
+    pub fn note_stopping(&self) {
+        self.stopping.store(true, Relaxed);
+    }
+
+    async fn page(self: Arc<Self>, path: String) -> Page {
+        let reply = self.service.clone().handle(GetStatus.into()).await;
+        let status: Status = reply.ok().and_then(|reply| decode(&reply).ok()).unwrap_or_default();
+        match (path.as_str(), self.why_not_ready(&status)) {
+            ("/metrics", why) => Page::metrics(self.metrics(&status, why.is_none())),
+            ("/health", _) => Page::plain(StatusCode::OK, "alive"),
+            ("/ready", None) => Page::plain(StatusCode::OK, "ready"),
+            ("/ready", Some(why)) => Page::plain(StatusCode::SERVICE_UNAVAILABLE, &why),
+            _ => Page::plain(StatusCode::NOT_FOUND, "there are /metrics, /health and /ready"),
+        }
+    }
+
+    fn why_not_ready(&self, status: &Status) -> Option<String> {
+        Some(match status.state {
+            _ if self.stopping.load(Relaxed) => "stopping".into(),
+            _ if self.membership.fleet().role_of(&self.key).is_none() => "retired".into(),
+            State::Starting => "starting".into(),
+            State::CatchingUp => format!("catching up, with {} pieces to go", status.missing_pieces),
+            State::Blocked => format!("blocked: {}", status.trouble.as_deref().unwrap_or("see the log")),
+            State::Ready => return None,
+        })
+    }
+
+    fn metrics(&self, status: &Status, is_ready: bool) -> String {
+        let mut registry = Registry::with_prefix("lanternfold");
+        self.requests.register(&mut registry);
+        let mut gauge = |name, help, value: i64| registry.register(name, help, ConstGauge::new(value));
+        gauge("ready", "Whether /ready says so", is_ready.into());
+        gauge("blocked", "Whether the node needs its operator", (status.state == State::Blocked).into());
+        gauge("roster_version", "The roster in force here", status.roster as i64);
+        gauge("snapshot", "The newest snapshot applied here", status.applied as i64);
+        gauge("missing_pieces", "Pieces that a server has yet to rebuild", status.missing_pieces as i64);
+        gauge("lying_servers", "Servers that a relay has caught answering wrongly", status.liars.len() as i64);
+        if let Some(Outlook { spare_failures, newest }) = *self.outlook.lock() {
+            gauge("spare_failures", "Further servers that the worst cell watched from here can lose", spare_failures);
+            gauge("lag_snapshots", "Snapshots behind the newest seen", newest.saturating_sub(status.applied) as i64);
+        }
+        if let Some(Totals { bytes_read, multiply_adds, busy, .. }) = self.scan.as_ref().map(|scan| scan()) {
+            let mut counter = |name, help, value: f64| registry.register(name, help, ConstCounter::new(value));
+            counter("scan_read_bytes", "Bytes of the shard scanned", bytes_read as f64);
+            counter("scan_query_bytes", "Bytes scanned, times the queries in their batch", multiply_adds as f64);
+            counter("scan_busy_seconds", "Time spent scanning, over all threads", busy.as_secs_f64());
+        }
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
+        text
+    }
+}

@@ -1,0 +1,204 @@
+//! The routes of `docs/openapi.yaml`.
+
+use std::sync::Arc;
+
+use axum::extract::rejection::{BytesRejection, JsonRejection, QueryRejection};
+use axum::extract::{DefaultBodyLimit, FromRef, Query, State};
+use axum::handler::Handler;
+use axum::http::Method;
+use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{MethodRouter, on};
+use axum::{Json, Router};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
+use lanternfold_client::{Class, Error, Name, Retrieved};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::room::desk::Desk;
+use crate::room::pdf::{Job, Sandbox};
+use crate::room::problem::{Kind, Problem};
+
+pub const OPENAPI: &str = include_str!("../../../../docs/openapi.yaml");
+const DEFAULT_RESULTS: usize = 50;
+const MAX_RESULTS: usize = 1000;
+const MAX_NAMES_AT_ONCE: usize = 16;
+/// Enough for the longest list of names, however small a library's slots are.
+const NAMES_LIMIT_BYTES: usize = 64 << 10;
+
+#[derive(Clone)]
+pub struct Services {
+    pub desk: Arc<Desk>,
+    pub pdfs: Arc<Sandbox>,
+}
+
+impl FromRef<Services> for Arc<Desk> {
+    fn from_ref(services: &Services) -> Self {
+        services.desk.clone()
+    }
+}
+
+type Route = (Method, &'static str, MethodRouter<Services>);
+
+/// A list, where a router would do, so that a test can hold the description against it.
+pub fn routes() -> [Route; 11] {
+    fn route<T: 'static>(method: Method, path: &'static str, handler: impl Handler<T, Services>) -> Route {
+        (method.clone(), path, on(method.try_into().expect("a standard method"), handler))
+    }
+    [
+        route(Method::GET, "/v1/search", search),
+        route(Method::GET, "/v1/document", get),
+        route(Method::PUT, "/v1/document", put),
+        route(Method::DELETE, "/v1/document", delete),
+        route(Method::POST, "/v1/retrievals", get_several.layer(DefaultBodyLimit::max(NAMES_LIMIT_BYTES))),
+        route(Method::GET, "/v1/status", status),
+        route(Method::GET, "/v1/overview", async |State(desk): State<Arc<Desk>>| Json(desk.overview())),
+        route(Method::POST, "/v1/refresh", refresh),
+        route(Method::POST, "/v1/pdf/text", pdf_text),
+        route(Method::POST, "/v1/pdf/picture", pdf_picture),
+        route(Method::GET, "/v1/openapi.yaml", async || ([(CONTENT_TYPE, "application/yaml")], OPENAPI)),
+    ]
+}
+
+/// The routes, each below `root`.
+pub fn router(root: &str, services: Services, body_bytes: usize) -> Router {
+    let add = |router: Router<Services>, (_, path, handler): Route| router.route(&format!("{root}{path}"), handler);
+    routes().into_iter().fold(Router::new(), add).layer(DefaultBodyLimit::max(body_bytes)).with_state(services)
+}
+
+type Parameters<T> = Result<Query<T>, QueryRejection>;
+type Body = Result<Bytes, BytesRejection>;
+type Reply = Result<Response, Problem>;
+
+#[derive(Deserialize)]
+struct Search {
+    #[serde(default)]
+    q: String,
+    limit: Option<usize>,
+}
+
+async fn search(State(desk): State<Arc<Desk>>, search: Parameters<Search>) -> Reply {
+    let Search { q, limit } = search?.0;
+    Ok(Json(desk.search(q, limit.unwrap_or(DEFAULT_RESULTS).min(MAX_RESULTS)).await?).into_response())
+}
+
+#[derive(Deserialize)]
+struct Document {
+    name: Name,
+    replace: Option<bool>,
+    /// The slots of a long retrieval.
+    long: Option<usize>,
+}
+
+/// Always whole and always as plain bytes, so that no browser shows it, runs it or comes back for ranges of it.
+async fn get(State(desk): State<Arc<Desk>>, document: Parameters<Document>) -> Reply {
+    let Document { name, long, .. } = document?.0;
+    let class = long.map_or(Some(Class::Plain), Class::long);
+    let class = class.ok_or_else(|| Problem::new(Kind::BadInput, "A long retrieval fetches 4 slots or 16."))?;
+    let (snapshot, bytes) = found(desk.get_all(vec![name], class).await?.remove(0))?;
+    let headers = [(CONTENT_TYPE, "application/octet-stream"), (CONTENT_DISPOSITION, "attachment")];
+    Ok((headers, [("lanternfold-snapshot", snapshot)], bytes).into_response())
+}
+
+fn found(retrieved: Result<Retrieved, Error>) -> Result<(u64, Vec<u8>), Problem> {
+    let Retrieved { snapshot, bytes, .. } = retrieved?;
+    bytes.map(|bytes| (snapshot, bytes)).ok_or_else(|| missing(snapshot))
+}
+
+fn missing(snapshot: u64) -> Problem {
+    Problem::new(Kind::NotFound, format!("The library holds no document of this name at snapshot {snapshot}."))
+}
+
+#[derive(Deserialize)]
+struct Names {
+    names: Vec<Name>,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Outcome {
+    Verified {
+        name: Name,
+        snapshot: u64,
+        base64: String,
+    },
+    Failed {
+        name: Name,
+        #[serde(flatten)]
+        problem: Problem,
+    },
+}
+
+async fn get_several(State(desk): State<Arc<Desk>>, names: Result<Json<Names>, JsonRejection>) -> Reply {
+    let names = names?.0.names;
+    if names.len() > MAX_NAMES_AT_ONCE {
+        return Err(Problem::new(Kind::BadInput, format!("Ask for at most {MAX_NAMES_AT_ONCE} names at once.")));
+    }
+    let outcome = |(retrieved, name)| match found(retrieved) {
+        Ok((snapshot, bytes)) => Outcome::Verified { name, snapshot, base64: BASE64_STANDARD.encode(bytes) },
+        Err(problem) => Outcome::Failed { name, problem },
+    };
+    let outcomes: Vec<_> =
+        desk.get_all(names.clone(), Class::Plain).await?.into_iter().zip(names).map(outcome).collect();
+    Ok(Json(json!({ "documents": outcomes })).into_response())
+}
+
+async fn put(State(Services { desk, pdfs }): State<Services>, document: Parameters<Document>, body: Body) -> Reply {
+    let Document { name, replace, .. } = document?.0;
+    Ok(Json(desk.put(name, body?, replace.unwrap_or(true), &pdfs).await?).into_response())
+}
+
+async fn delete(State(desk): State<Arc<Desk>>, document: Parameters<Document>) -> Reply {
+    let receipt = desk.delete(document?.0.name).await?;
+    if receipt.existed { Ok(Json(receipt).into_response()) } else { Err(missing(receipt.snapshot)) }
+}
+
+async fn status(State(desk): State<Arc<Desk>>) -> Reply {
+    Ok(Json(desk.status().await?).into_response())
+}
+
+async fn refresh(State(desk): State<Arc<Desk>>) -> Reply {
+    desk.refresh().await?;
+    Ok(Json(desk.overview()).into_response())
+}
+
+#[derive(Deserialize)]
+struct Picture {
+    page: usize,
+    width: u16,
+}
+
+async fn pdf_text(State(services): State<Services>, pdf: Body) -> Reply {
+    draw(&services.pdfs, Job::Text, pdf?, "application/json").await
+}
+
+async fn pdf_picture(State(services): State<Services>, picture: Parameters<Picture>, pdf: Body) -> Reply {
+    let Picture { page, width } = picture?.0;
+    draw(&services.pdfs, Job::Picture { page, width }, pdf?, "image/png").await
+}
+
+async fn draw(pdfs: &Sandbox, job: Job, pdf: Bytes, content_type: &'static str) -> Reply {
+    let unreadable = |_| Problem::new(Kind::Unreadable, "This PDF is damaged, locked or too complex to draw.");
+    Ok(([(CONTENT_TYPE, content_type)], pdfs.run(&job, pdf).await.map_err(unreadable)?).into_response())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use serde_json::Value;
+
+    use super::*;
+
+    #[test]
+    fn the_description_lists_exactly_the_routes() {
+        let description: Value = yaml_serde::from_str(OPENAPI).unwrap();
+        let mut described = BTreeSet::new();
+        for (path, item) in description["paths"].as_object().unwrap() {
+            let methods = item.as_object().unwrap().keys().filter(|key| *key != "parameters");
+            described.extend(methods.map(|method| format!("{} {path}", method.to_uppercase())));
+        }
+        assert_eq!(described, routes().map(|(method, path, _)| format!("{method} {path}")).into());
+    }
+}

@@ -1,0 +1,97 @@
+//! All that the reading room asks of a library: a [`Client`], or in tests something that records each call.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use lanternfold_client::{Class, Client, Error, LibraryStatus, Limits, Listing, Name, Receipt, Retrieved};
+use serde::Serialize;
+
+use crate::room::pdf::Sandbox;
+
+/// Only `refresh`, `status`, `get_all`, `put` and `delete` use the network. [`Client`] describes them.
+#[async_trait]
+pub trait Library: Send + Sync + 'static {
+    fn listing(&self) -> Option<Arc<Listing>>;
+    fn progress(&self) -> Option<(u64, u64)>;
+    fn can_write(&self) -> bool;
+    fn limits(&self) -> Limits;
+    /// Whether the roster waives the rule that no operator runs too many shares.
+    fn is_test(&self) -> bool;
+
+    async fn refresh(&self) -> Result<u64, Error>;
+    async fn tidy(&self);
+    async fn status(&self) -> Result<Status, Error>;
+    async fn get_all(&self, names: &[Name], class: Class) -> Vec<Result<Retrieved, Error>>;
+    async fn put(&self, name: Name, bytes: Bytes, pdfs: &Sandbox) -> Result<Receipt, Error>;
+    async fn delete(&self, name: Name) -> Result<Receipt, Error>;
+}
+
+/// What `lanternfold status` reports, and what that means for a reader.
+#[derive(Clone, Serialize)]
+pub struct Status {
+    pub shares: usize,
+    pub shares_needed: usize,
+    /// In the slice with the fewest. A share is up if any replica of it is ready.
+    pub shares_up: usize,
+    #[serde(flatten)]
+    pub library: LibraryStatus,
+}
+
+#[async_trait]
+impl Library for Client {
+    fn listing(&self) -> Option<Arc<Listing>> {
+        self.listing()
+    }
+
+    fn progress(&self) -> Option<(u64, u64)> {
+        self.progress()
+    }
+
+    fn can_write(&self) -> bool {
+        self.can_write()
+    }
+
+    fn limits(&self) -> Limits {
+        self.limits()
+    }
+
+    fn is_test(&self) -> bool {
+        self.fleet().roster.test
+    }
+
+    async fn refresh(&self) -> Result<u64, Error> {
+        // The index first, so that a document can be opened by its name while the larger listing is on its way.
+        self.refresh().await?;
+        self.refresh_listing().await
+    }
+
+    async fn tidy(&self) {
+        self.tidy().await;
+    }
+
+    async fn status(&self) -> Result<Status, Error> {
+        let library = self.status().await?;
+        let (fleet, scheme) = (self.fleet(), self.scheme());
+        let up_in = |slice| {
+            let cells: Vec<_> = fleet.replicas(slice).into_iter().map(|at| Some(fleet.roster.cells[at].id)).collect();
+            let ready = library.nodes.iter().filter(|node| node.state == "ready" && cells.contains(&node.cell));
+            ready.map(|node| node.share).collect::<BTreeSet<_>>().len()
+        };
+        let shares_up = (0..scheme.slices).map(up_in).min().unwrap_or(0);
+        Ok(Status { shares: scheme.servers, shares_needed: scheme.write_quorum(), shares_up, library })
+    }
+
+    async fn get_all(&self, names: &[Name], class: Class) -> Vec<Result<Retrieved, Error>> {
+        self.get_all_as(names, class).await
+    }
+
+    async fn put(&self, name: Name, bytes: Bytes, pdfs: &Sandbox) -> Result<Receipt, Error> {
+        self.put_with(name, bytes.clone(), Default::default(), pdfs.text(bytes)).await
+    }
+
+    async fn delete(&self, name: Name) -> Result<Receipt, Error> {
+        self.delete(name).await
+    }
+}

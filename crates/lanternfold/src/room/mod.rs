@@ -1,0 +1,92 @@
+//! The reading room: a page and an HTTP API on loopback, through which people and programs use a library.
+//!
+//! `door` admits requests, `api` and `page` answer them, and `desk` alone speaks to the library. Searches go to the
+//! `shelf` and PDFs to `pdf`, neither of which can reach the network. `docs/reading-room.md` is the guide.
+
+mod api;
+mod desk;
+mod door;
+mod library;
+mod page;
+pub mod pdf;
+mod problem;
+mod shelf;
+
+use std::convert::Infallible;
+use std::ffi::OsString;
+use std::io;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::serve::Listener;
+pub use door::{Token, WeakToken};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+pub use library::{Library, Status};
+use tokio::net::TcpListener;
+
+/// PDFs that the room parses at a time.
+const PDFS_AT_ONCE: usize = 2;
+
+pub struct Settings {
+    /// 0 takes any free one.
+    pub port: u16,
+    pub token: Token,
+    /// The wait between refreshes of the catalog and the status.
+    pub refresh_period: Duration,
+    /// A program and its arguments that calls [`pdf::run_job`].
+    pub draw_command: Vec<OsString>,
+}
+
+pub struct Room {
+    listener: TcpListener,
+    address: String,
+    router: Router,
+    desk: Arc<desk::Desk>,
+    refresh_period: Duration,
+}
+
+impl Room {
+    pub async fn bind(library: Arc<dyn Library>, settings: Settings) -> io::Result<Self> {
+        let Settings { port, token, refresh_period, draw_command } = settings;
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await?;
+        let local = listener.local_addr()?;
+        let root = format!("/{}", token.as_str());
+        // With long documents or without, since the tenant may allow them while the room is open.
+        let (body_bytes, desk) =
+            (lanternfold_client::MAX_PARTS * library.limits().slot_bytes, desk::Desk::new(library));
+        let services =
+            api::Services { desk: desk.clone(), pdfs: Arc::new(pdf::Sandbox::new(draw_command, PDFS_AT_ONCE)) };
+        let door = Arc::new(door::Door { port: local.port(), token });
+        let routes = api::router(&root, services, body_bytes).merge(page::router(&root));
+        // The door stands before the routing, whose answers would otherwise tell a right token from a wrong one.
+        let router =
+            Router::new().fallback_service(routes).layer(axum::middleware::from_fn_with_state(door, door::guard));
+        Ok(Self { listener, address: format!("http://{local}{root}/"), router, desk, refresh_period })
+    }
+
+    /// The page's address, and the root of the API. It holds the token, so it is a secret.
+    pub fn address(&self) -> &str {
+        &self.address
+    }
+
+    /// Serves until dropped.
+    pub async fn serve(self) -> io::Result<()> {
+        tokio::select! {
+            never = accept(self.listener, self.router) => match never {},
+            () = self.desk.keep_current(self.refresh_period) => Ok(()),
+        }
+    }
+}
+
+/// Not `axum::serve`, which waits for ever for a request's head, and so for anyone on this machine who has no token.
+async fn accept(mut listener: TcpListener, router: Router) -> Infallible {
+    let mut http = hyper::server::conn::http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(Duration::from_secs(30));
+    loop {
+        let (stream, _) = Listener::accept(&mut listener).await;
+        tokio::spawn(http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router.clone())));
+    }
+}

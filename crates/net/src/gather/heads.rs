@@ -1,0 +1,136 @@
+//! Learning the newest head.
+//!
+//! The replies must all come from one cell: an acknowledged head is on 34 servers of each, but replicas may lag on
+//! different shares, and mixed replies could be all laggards.
+
+use std::time::Duration;
+
+use lanternfold_protocol::catalog::Head;
+use lanternfold_protocol::messages::{Attest, Attestation, Attested, GetStatus, Pinned};
+use lanternfold_protocol::trust::{Cell, Digest, Node, PublicKey};
+use lanternfold_protocol::{Fleet, Refusal};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::gather::Standings;
+use crate::gather::quorum::{NO_LIMIT, first_of, of_cell};
+
+/// How long one cell has to itself before the next is asked too.
+const CELL_PATIENCE: Duration = Duration::from_millis(200);
+/// How long the quickest servers of a cell have to themselves before the rest are asked too.
+const SERVER_PATIENCE: Duration = Duration::from_millis(25);
+
+/// Collects a quorum of valid attestations from the first of `cells` that has them. It asks the quickest servers first:
+/// a message costs a slow one time that its scan needs.
+pub async fn attestations(
+    fleet: &Fleet,
+    cells: &[usize],
+    standings: &Standings,
+    challenge: Digest,
+) -> Result<Pinned, Refusal> {
+    let scheme = fleet.roster.scheme;
+    let checker = Checker::new(fleet, challenge);
+    from_one_cell(fleet, cells, async |at| {
+        let (cell, servers) = (&fleet.roster.cells[at], &fleet.cells[at]);
+        let quickest = standings.quickest(servers, scheme.pin_quorum() + scheme.colluders);
+        let attest = async |share: usize| {
+            if !quickest.contains(&share) {
+                sleep(SERVER_PATIENCE).await;
+            }
+            let attestation = servers[share].call(Attest(challenge)).await?;
+            checker.accepts(&cell.servers[share], &attestation).then_some(attestation).ok_or(Refusal::Malformed)
+        };
+        let attestations = of_cell(servers, scheme.pin_quorum(), NO_LIMIT, attest).await?;
+        newest_in(cell, attestations.iter().map(|(_, attestation)| attestation.head))?;
+        Ok(Pinned { cell: cell.id, attestations })
+    })
+    .await
+}
+
+/// The newest head, if a quorum of the cell's servers validly attested to a valid one after `challenge` was drawn.
+pub fn verify_pin(fleet: &Fleet, pinned: &Pinned, challenge: Digest) -> Result<Head, Refusal> {
+    let cell = fleet.roster.cells.iter().find(|cell| cell.id == pinned.cell).ok_or(Refusal::Malformed)?;
+    let mut unheard: Vec<_> = cell.servers.iter().map(Some).collect();
+    let (checker, mut heads) = (Checker::new(fleet, challenge), Vec::new());
+    for (share, attestation) in &pinned.attestations {
+        let server = unheard.get_mut(*share).and_then(Option::take).ok_or(Refusal::Malformed)?;
+        if checker.accepts(server, attestation) {
+            heads.push(attestation.head);
+        }
+        if heads.len() == fleet.roster.scheme.pin_quorum() {
+            return newest_without_fork(cell, &heads);
+        }
+    }
+    Err(Refusal::Malformed)
+}
+
+/// The newest head among a quorum of one cell's servers whose disks are not empty, `me` apart. For nodes: it works
+/// while the servers are still starting, and so rests on what their disks say.
+pub async fn newest_head(fleet: &Fleet, me: &PublicKey) -> Result<Head, Refusal> {
+    let mut cells: Vec<usize> = (0..fleet.cells.len()).collect();
+    cells.sort_by_key(|&at| fleet.cells[at].iter().all(|peer| peer.node.key != *me));
+    from_one_cell(fleet, &cells, async |at| {
+        let servers = &fleet.cells[at];
+        let head_of = async |share: usize| {
+            if servers[share].node.key == *me {
+                return Err(Refusal::Missing);
+            }
+            let head = match servers[share].call(GetStatus).await {
+                // A roster that lists us may be on its way there, and writes will wait for us once it arrives.
+                Err(Refusal::Denied(_)) => None,
+                status => status?.head,
+            };
+            let head = head.ok_or(Refusal::Behind)?;
+            fleet.verify(&head)?;
+            Ok(head)
+        };
+        let heads = of_cell(servers, fleet.roster.scheme.pin_quorum(), NO_LIMIT, head_of).await?;
+        newest_without_fork(&fleet.roster.cells[at], &heads.into_iter().map(|(_, head)| head).collect::<Vec<_>>())
+    })
+    .await
+}
+
+/// Checks attestations to one challenge, and each distinct head among them once.
+struct Checker<'a> {
+    fleet: &'a Fleet,
+    challenge: Digest,
+    valid_heads: Mutex<Vec<Head>>,
+}
+
+impl<'a> Checker<'a> {
+    fn new(fleet: &'a Fleet, challenge: Digest) -> Self {
+        Self { fleet, challenge, valid_heads: Mutex::default() }
+    }
+
+    fn accepts(&self, server: &Node, &Attestation { head, roster, signature }: &Attestation) -> bool {
+        let mut valid_heads = self.valid_heads.lock();
+        if !valid_heads.contains(&head) && self.fleet.verify(&head).is_ok() {
+            valid_heads.push(head);
+        }
+        let attested = Attested { library: self.fleet.library, challenge: self.challenge, head: head.id, roster };
+        valid_heads.contains(&head) && server.key.verify(&attested, &signature).is_ok()
+    }
+}
+
+async fn from_one_cell<T, F>(fleet: &Fleet, cells: &[usize], ask: impl Fn(usize) -> F) -> Result<T, Refusal>
+where
+    F: Future<Output = Result<T, Refusal>>,
+{
+    let sound = |at: usize| fleet.cells[at].iter().filter(|peer| !peer.health().is_doubtful()).count();
+    let mut cells = cells.to_vec();
+    cells.sort_by_cached_key(|&at| sound(at) < fleet.roster.scheme.pin_quorum());
+    Ok(first_of(cells.len(), 1, NO_LIMIT, |_, waited| waited > CELL_PATIENCE, |at| ask(cells[at])).await?.remove(0))
+}
+
+fn newest_without_fork(cell: &Cell, heads: &[Head]) -> Result<Head, Refusal> {
+    let newest = newest_in(cell, heads.iter().copied())?;
+    match heads.iter().any(|head| head.number() == newest.number() && head.id != newest.id) {
+        true => Err(Refusal::Fork(newest.number())),
+        false => Ok(newest),
+    }
+}
+
+/// A cell that was added later speaks for the library only once it holds a commit that waited for it.
+fn newest_in(cell: &Cell, heads: impl Iterator<Item = Head>) -> Result<Head, Refusal> {
+    heads.filter(|head| head.roster >= cell.since).max_by_key(Head::number).ok_or(Refusal::Behind)
+}

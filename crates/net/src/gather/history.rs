@@ -1,0 +1,200 @@
+//! Getting from one snapshot to a later one. Every byte is checked against the later one's hash, so any source will do.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use futures::StreamExt;
+use lanternfold_protocol::catalog::{Blob, Catalog, CheckpointId, Contents, Fork, Manifest, Part, Section, SnapshotId};
+use lanternfold_protocol::messages::{GetBlob, GetManifests};
+use lanternfold_protocol::{Refusal, offload};
+
+pub use crate::gather::peers::Peers;
+
+const BLOBS_AT_ONCE: usize = 6;
+/// From further behind than this, a checkpoint may be the shorter way, so that is found out before any log is fetched.
+const NEAR: u64 = 256;
+
+/// Where history comes from. What it returns is already checked.
+#[async_trait::async_trait]
+pub trait Source: Sync {
+    /// At least one manifest: that of `newest`, and then its ancestors.
+    async fn manifests(&self, wanted: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal>;
+
+    /// A blob's plain bytes.
+    async fn blob(&self, wanted: GetBlob) -> Result<Vec<u8>, Refusal>;
+
+    /// A snapshot's manifest, and the contents of its checkpoint if those came in the same round trip.
+    async fn outline(&self, newest: SnapshotId) -> Result<(Arc<Manifest>, Option<Contents>), Refusal> {
+        Ok((self.manifests(GetManifests { newest, above: newest.number - 1 }).await?.swap_remove(0), None))
+    }
+}
+
+/// The way to a snapshot: from a checkpoint, or without one from the snapshot that the caller has.
+pub struct Update<P> {
+    pub checkpoint: Option<P>,
+    /// The bytes that `checkpoint` was read from.
+    pub sections: Vec<Bytes>,
+    /// Oldest first.
+    pub manifests: Vec<Arc<Manifest>>,
+}
+
+/// How far the download of a checkpoint has come, in blobs.
+#[derive(Debug, Default)]
+pub struct Progress {
+    done: AtomicU64,
+    total: AtomicU64,
+}
+
+/// Fetches what leads from `have` to the later snapshot `target`. For a newcomer that takes two round trips: one for
+/// the outline, and one for the checkpoint's blobs and the manifests since, side by side.
+pub async fn fetch<P: Part>(
+    source: &dyn Source,
+    have: Option<SnapshotId>,
+    target: SnapshotId,
+    progress: &Progress,
+) -> Result<Update<P>, Refusal> {
+    let known = have.map(|have| have.number);
+    let (mut manifests, contents) = match known.filter(|&known| target.number <= known + NEAR) {
+        Some(above) => (source.manifests(GetManifests { newest: target, above }).await?, None),
+        None => source.outline(target).await.map(|(manifest, contents)| (vec![manifest], contents))?,
+    };
+    let (checkpoint_id, log_start) = (manifests[0].checkpoint, manifests[0].log_start());
+    let (mut checkpoint, mut sections) = (None, Vec::new());
+    if let Some(known) = known.filter(|&known| known >= checkpoint_id.number) {
+        extend(source, &mut manifests, known).await?;
+    } else {
+        let known = known.filter(|&known| known >= log_start);
+        // Servers that themselves began from the checkpoint lack what came before it.
+        if !matches!(known, Some(known) if extend(source, &mut manifests, known).await.is_ok()) {
+            manifests.retain(|manifest| manifest.number > checkpoint_id.number);
+            let log = extend(source, &mut manifests, checkpoint_id.number);
+            let blobs = fetch_sections(source, checkpoint_id, contents, P::SECTIONS, progress);
+            let fetched = futures::try_join!(log, blobs)?.1;
+            (checkpoint, sections) = offload(move || P::parse(&fetched).map(|part| (Some(part), fetched))).await?;
+        }
+    }
+    manifests.reverse();
+    let start = manifests[0].parent_id();
+    if Some(start) != checkpoint.as_ref().map(P::id).or(have) {
+        return Err(Fork(start.number).into());
+    }
+    Ok(Update { checkpoint, sections, manifests })
+}
+
+/// The whole catalog at `target`.
+pub async fn fetch_catalog(source: &dyn Source, target: SnapshotId) -> Result<Catalog, Refusal> {
+    let Update { checkpoint, manifests, .. } = fetch::<Catalog>(source, None, target, &Progress::default()).await?;
+    offload(move || {
+        let mut catalog = checkpoint.expect("who has nothing gets a checkpoint");
+        manifests.iter().try_for_each(|manifest| catalog.apply(manifest))?;
+        Ok(catalog)
+    })
+    .await
+}
+
+/// The plain bytes of some sections of a checkpoint, whose contents the caller may have already.
+pub async fn fetch_sections(
+    source: &dyn Source,
+    id: CheckpointId,
+    contents: Option<Contents>,
+    sections: &[Section],
+    progress: &Progress,
+) -> Result<Vec<Bytes>, Refusal> {
+    let blob = |digest| source.blob(GetBlob { checkpoint: id.number, digest });
+    let contents = match contents {
+        Some(contents) => contents,
+        None => Contents::parse(&blob(id.contents).await?)?,
+    };
+    let digests: Vec<_> = sections.iter().flat_map(|&section| contents.blobs(section)).copied().collect();
+    let _under_way = progress.begin(digests.len());
+    let (mut blobs, mut fetched) = (futures::stream::iter(digests).map(blob).buffered(BLOBS_AT_ONCE), Vec::new());
+    for count in sections.iter().map(|&section| contents.blobs(section).len()) {
+        let mut bytes = Vec::with_capacity(count.min(256) * Blob::MAX_BYTES);
+        for _ in 0..count {
+            bytes.extend_from_slice(&blobs.next().await.expect("each blob was asked for")?);
+            progress.done.fetch_add(1, Relaxed);
+        }
+        fetched.push(bytes.into());
+    }
+    Ok(fetched)
+}
+
+/// Lengthens a chain, newest first, until it ends just above `above`.
+async fn extend(source: &dyn Source, chain: &mut Vec<Arc<Manifest>>, above: u64) -> Result<(), Refusal> {
+    while let Some(newest) = chain.last().map(|oldest| oldest.parent_id()).filter(|parent| parent.number > above) {
+        chain.extend(source.manifests(GetManifests { newest, above }).await?);
+    }
+    Ok(())
+}
+
+/// The page that answers `wanted`, out of the manifests that `find` knows.
+pub fn page(
+    wanted: &GetManifests,
+    find: impl Fn(SnapshotId) -> Option<Arc<Manifest>>,
+) -> Result<Vec<Arc<Manifest>>, Refusal> {
+    let (mut page, mut bytes, mut next) = (Vec::new(), 0, wanted.newest);
+    while next.number > wanted.above
+        && bytes < GetManifests::PAGE_BYTES
+        && let Some(manifest) = find(next)
+    {
+        (bytes, next) = (bytes + manifest.bytes().len(), manifest.parent_id());
+        page.push(manifest);
+    }
+    if page.is_empty() { Err(Refusal::Missing) } else { Ok(page) }
+}
+
+/// A download, which is over when this is dropped, however it ends.
+struct UnderWay<'a>(&'a Progress);
+
+impl Drop for UnderWay<'_> {
+    fn drop(&mut self) {
+        self.0.total.store(0, Relaxed);
+    }
+}
+
+impl Progress {
+    fn begin(&self, blobs: usize) -> UnderWay<'_> {
+        self.done.store(0, Relaxed);
+        self.total.store(blobs as u64, Relaxed);
+        UnderWay(self)
+    }
+
+    /// Blobs fetched and blobs in all, while a download is under way.
+    pub fn get(&self) -> Option<(u64, u64)> {
+        Some((self.done.load(Relaxed), self.total.load(Relaxed))).filter(|(done, total)| done < total)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternfold_protocol::trust::Digest;
+
+    use super::*;
+
+    /// Has contents that list one blob, but not that blob.
+    struct ContentsOnly;
+
+    #[async_trait::async_trait]
+    impl Source for ContentsOnly {
+        async fn manifests(&self, _: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
+            Err(Refusal::Missing)
+        }
+
+        async fn blob(&self, wanted: GetBlob) -> Result<Vec<u8>, Refusal> {
+            if wanted.digest == Digest::default() {
+                Ok([&[1][..], &[1; 32], &[0; 3]].concat())
+            } else {
+                Err(Refusal::Missing)
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_download_that_failed_is_no_longer_shown_as_under_way() {
+        let progress = Progress::default();
+        let download = fetch_sections(&ContentsOnly, CheckpointId::default(), None, &Section::ALL, &progress);
+        assert_eq!(download.await, Err(Refusal::Missing));
+        assert_eq!(progress.get(), None);
+    }
+}

@@ -1,0 +1,124 @@
+//! Fetching history from servers, of which any may be slow on purpose.
+//!
+//! Checking a reply against its hash shows that it is true, but not that it came as soon or was as long as it could
+//! have been. So no peer is relied on twice running: whoever has been asked goes to the back of the line, and one that
+//! drips or hangs costs a download one spell of patience each time that the whole line has had a turn.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use lanternfold_protocol::catalog::{Blob, Contents, Manifest, SnapshotId};
+use lanternfold_protocol::messages::{Call, GetBlob, GetManifests, GetOutline, Outline};
+use lanternfold_protocol::{Peer, Refusal, offload};
+use parking_lot::Mutex;
+
+use crate::gather::history::Source;
+use crate::gather::quorum::first_of;
+
+/// A megabyte's worth, on the slowest link that we expect.
+const CALL_LIMIT: Duration = Duration::from_secs(30);
+/// How long a peer has to itself, for each reply of up to a megabyte that is sharing our link.
+const PATIENCE_PER_REPLY: Duration = Duration::from_millis(500);
+/// A few manifests are quick to fetch twice, and a retrieval is waiting for them.
+const FEW_MANIFESTS: u64 = 100;
+const PATIENCE_FOR_A_FEW: Duration = Duration::from_millis(30);
+/// How long a peer may keep us hoping for what most of the others do not have.
+const LAST_HOPE: Duration = Duration::from_millis(1500);
+
+/// Servers, or a relay, as a source. Use one for the whole of a download, since it remembers whom it has asked.
+pub struct Peers {
+    /// The next to be asked is first.
+    line: Mutex<VecDeque<Arc<Peer>>>,
+    calls_under_way: AtomicU32,
+}
+
+impl Peers {
+    /// Callers with different `turn`s begin with different peers.
+    pub fn new<'a>(peers: impl IntoIterator<Item = &'a Arc<Peer>>, turn: usize) -> Self {
+        let mut line: VecDeque<_> = peers.into_iter().cloned().collect();
+        line.rotate_left(turn % line.len().max(1));
+        Self { line: Mutex::new(line), calls_under_way: AtomicU32::new(0) }
+    }
+
+    /// A blob as it was sent, and its plain bytes.
+    pub async fn fetch_blob(&self, wanted: GetBlob) -> Result<(Blob, Vec<u8>), Refusal> {
+        self.any(false, async |peer: Arc<Peer>| {
+            let blob = Blob { digest: wanted.digest, compressed: call_in_time(&peer, wanted.clone()).await? };
+            offload(move || Ok(blob.open().map(|plain| (blob, plain))?)).await
+        })
+        .await
+    }
+
+    /// The first good reply from the peers in line, with the doubtful ones last.
+    async fn any<T, F>(&self, is_small: bool, ask: impl Fn(Arc<Peer>) -> F) -> Result<T, Refusal>
+    where
+        F: Future<Output = Result<T, Refusal>>,
+    {
+        let mut peers = Vec::from(self.line.lock().clone());
+        peers.sort_by_cached_key(|peer| peer.health().is_doubtful());
+        let late = |at: usize, waited| {
+            let shared = PATIENCE_PER_REPLY * self.calls_under_way.load(Relaxed).max(1);
+            waited > if is_small { PATIENCE_FOR_A_FEW } else { shared } || peers[at].health().is_doubtful()
+        };
+        let ask = async |at: usize| {
+            let _turn = self.take_turn(&peers[at]);
+            ask(peers[at].clone()).await
+        };
+        Ok(first_of(peers.len(), 1, LAST_HOPE, late, ask).await?.remove(0))
+    }
+
+    fn take_turn(&self, peer: &Arc<Peer>) -> Turn<'_> {
+        let mut line = self.line.lock();
+        line.retain(|other| !Arc::ptr_eq(other, peer));
+        line.push_back(peer.clone());
+        self.calls_under_way.fetch_add(1, Relaxed);
+        Turn(self)
+    }
+}
+
+/// A call that is under way until this is dropped.
+struct Turn<'a>(&'a Peers);
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        self.0.calls_under_way.fetch_sub(1, Relaxed);
+    }
+}
+
+#[async_trait::async_trait]
+impl Source for Peers {
+    async fn manifests(&self, wanted: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
+        self.any(wanted.newest.number.saturating_sub(wanted.above) < FEW_MANIFESTS, async |peer: Arc<Peer>| {
+            let mut next = wanted.newest;
+            let link = |bytes| {
+                let manifest = Manifest::parse_as(next, bytes).ok().filter(|m| m.number > wanted.above)?;
+                next = manifest.parent_id();
+                Some(Arc::new(manifest))
+            };
+            let chain: Option<Vec<_>> = call_in_time(&peer, wanted.clone()).await?.0.into_iter().map(link).collect();
+            chain.filter(|chain| !chain.is_empty()).ok_or(Refusal::Malformed)
+        })
+        .await
+    }
+
+    async fn blob(&self, wanted: GetBlob) -> Result<Vec<u8>, Refusal> {
+        Ok(self.fetch_blob(wanted).await?.1)
+    }
+
+    async fn outline(&self, newest: SnapshotId) -> Result<(Arc<Manifest>, Option<Contents>), Refusal> {
+        self.any(false, async |peer: Arc<Peer>| {
+            let Outline { manifest, contents } = call_in_time(&peer, GetOutline(newest)).await?;
+            let manifest = Manifest::parse_as(newest, manifest)?;
+            let plain =
+                contents.and_then(|compressed| Blob { digest: manifest.checkpoint.contents, compressed }.open().ok());
+            Ok((Arc::new(manifest), plain.and_then(|plain| Contents::parse(&plain).ok())))
+        })
+        .await
+    }
+}
+
+pub(crate) async fn call_in_time<C: Call>(peer: &Peer, call: C) -> Result<C::Reply, Refusal> {
+    tokio::time::timeout(CALL_LIMIT, peer.call(call)).await.unwrap_or(Err(Refusal::Broken))
+}

@@ -1,0 +1,59 @@
+//! Reading coded pieces back, to rebuild a share, rewrite a stripe or export the library.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use lanternfold_protocol::catalog::{Piece, Seated, Stripe};
+use lanternfold_protocol::messages::GetPiece;
+use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::{Fleet, Health, Peer, Refusal, offload};
+use tokio::time::{Instant, sleep};
+
+use crate::gather::peers::call_in_time;
+use crate::gather::quorum::{NO_LIMIT, first_of};
+
+const SERVER_PATIENCE: Duration = Duration::from_millis(250);
+const RESET_PAUSE: Duration = Duration::from_millis(10);
+const LAST_HOPE: Duration = Duration::from_millis(3500);
+const CELL_PATIENCE: Duration = Duration::from_secs(1);
+
+/// The piece of `share` under `root`, checked.
+pub async fn fetch_piece(peer: &Peer, root: Digest, share: usize) -> Result<Piece, Refusal> {
+    let started = Instant::now();
+    let piece = loop {
+        match call_in_time(peer, GetPiece { root, share }).await {
+            // A reset, not a silence. Giving up on this holder could leave us waiting for others that are gone.
+            Err(Refusal::Broken) if started.elapsed() < Health::PATIENCE / 2 => sleep(RESET_PAUSE).await,
+            outcome => break outcome?,
+        }
+    };
+    if piece.is(&root, share) { Ok(piece) } else { Err(Refusal::Malformed) }
+}
+
+/// Checked pieces of as many shares as determine a stripe, from the first of `cells` that has them.
+pub async fn stripe_pieces(fleet: &Fleet, cells: &[usize], root: Digest) -> Result<Vec<(usize, Piece)>, Refusal> {
+    let from_cell = async |at: usize| {
+        let servers = &fleet.cells[cells[at]];
+        // Starting where the root says spreads the reading over all the servers.
+        let mut shares: Vec<usize> = (0..servers.len()).collect();
+        shares.rotate_left(usize::from(root.0[0]) % servers.len());
+        shares.sort_by_cached_key(|&share| servers[share].health().is_doubtful());
+        let late = |at: usize, waited| waited > SERVER_PATIENCE || servers[shares[at]].health().is_doubtful();
+        let fetch = async |at: usize| Ok((shares[at], fetch_piece(&servers[shares[at]], root, shares[at]).await?));
+        first_of(shares.len(), fleet.roster.scheme.seats, LAST_HOPE, late, fetch).await
+    };
+    Ok(first_of(cells.len(), 1, NO_LIMIT, |_, waited| waited > CELL_PATIENCE, from_cell).await?.remove(0))
+}
+
+/// The document in each seat of a stripe, verified.
+pub async fn read_stripe(fleet: &Fleet, stripe: &Stripe) -> Result<Vec<Option<Seated>>, Refusal> {
+    let of_slice = async |slice: usize| stripe_pieces(fleet, &fleet.replicas(slice), stripe.roots[slice]).await;
+    let (scheme, slices) = (fleet.roster.scheme, try_join_all((0..stripe.roots.len()).map(of_slice)).await?);
+    let stripe = stripe.clone();
+    offload(move || {
+        let known = slices.iter().map(|pieces| pieces.iter().map(|(share, piece)| (*share, &piece.data[..])).collect());
+        let seats = scheme.extract(&known.collect::<Vec<_>>(), &vec![scheme.capacity(stripe.width); scheme.seats]);
+        Seated::read_back(&scheme, &stripe, seats).map_err(|_| Refusal::Malformed)
+    })
+    .await
+}

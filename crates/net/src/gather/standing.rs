@@ -1,0 +1,187 @@
+//! What one gatherer has found each server to be like. It steers whom to ask, and never affects what is believed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanternfold_protocol::Peer;
+use lanternfold_protocol::messages::{AnswerId, Ask, Load};
+use lanternfold_protocol::trust::PublicKey;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// After this long without news, a wait counts for half.
+const FADING: Duration = Duration::from_secs(1);
+/// A server's word that it is crowded holds for this long.
+const CROWDED_FOR: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub struct Standings {
+    servers: Mutex<BTreeMap<PublicKey, Arc<Mutex<Standing>>>>,
+    /// A moving average of the time that fetching further sums takes, and when it last moved.
+    narrowing: Arc<Mutex<Option<(Duration, Instant)>>>,
+}
+
+/// A server's wait is foretold by what it says of its load, which is fresh but may be false, plus how much longer than
+/// that it has lately taken, which is true but a whole scan old.
+#[derive(Default)]
+pub(crate) struct Standing {
+    load: Load,
+    /// A moving average, in seconds. It takes in the round trip, stalls and lies.
+    excess: f32,
+    /// When either of those last moved.
+    news: Option<Instant>,
+    /// When it was last asked in spite of having no queries out. One such trial at a time is enough.
+    tried: Option<Instant>,
+    queries_out: u32,
+    /// Answers whose other sums it may drop. It is told with the next query.
+    finished: Vec<AnswerId>,
+    unready: bool,
+    /// It has been caught answering wrongly.
+    convicted: bool,
+}
+
+/// Lower is better.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Rank {
+    /// A server that seems to be down or behind is asked only when the others will not do.
+    pub troubled: bool,
+    pub wait: Duration,
+    pub queries_out: u32,
+    pub crowded: bool,
+}
+
+/// A query that is out. However it ends, the standing learns from it.
+pub(crate) struct Outstanding {
+    standing: Arc<Mutex<Standing>>,
+    since: Instant,
+    /// What the server had last said of its load when it was asked, and what it said when it answered.
+    promised: Option<Load>,
+    answered: Option<Load>,
+}
+
+/// What fetching further sums costs in time, as one gatherer has found.
+#[derive(Clone)]
+pub(crate) struct NarrowingCost(Arc<Mutex<Option<(Duration, Instant)>>>);
+
+impl Standings {
+    pub fn set_ready(&self, peer: &Peer, ready: bool) {
+        self.of(peer).lock().unready = !ready;
+    }
+
+    /// Leaves a server that answered wrongly out of every fitted gathering, or lets it back in.
+    pub fn set_convicted(&self, server: PublicKey, convicted: bool) {
+        self.servers.lock().entry(server).or_default().lock().convicted = convicted;
+    }
+
+    pub fn liars(&self) -> Vec<PublicKey> {
+        self.servers.lock().iter().filter(|(_, standing)| standing.lock().is_convicted()).map(|(&key, _)| key).collect()
+    }
+
+    /// The positions of the `count` best among `servers`.
+    pub(crate) fn quickest(&self, servers: &[Arc<Peer>], count: usize) -> Vec<usize> {
+        let mut order: Vec<usize> = (0..servers.len()).collect();
+        order.sort_by_cached_key(|&at| self.of(&servers[at]).lock().rank(&servers[at]));
+        order.truncate(count);
+        order
+    }
+
+    pub(crate) fn narrowing_cost(&self) -> NarrowingCost {
+        NarrowingCost(self.narrowing.clone())
+    }
+
+    pub(crate) fn of(&self, peer: &Peer) -> Arc<Mutex<Standing>> {
+        self.servers.lock().entry(peer.node.key).or_default().clone()
+    }
+}
+
+impl Standing {
+    pub fn is_convicted(&self) -> bool {
+        self.convicted
+    }
+
+    pub fn expected_wait(&self) -> Duration {
+        Duration::from_secs_f32((seconds(self.load) + self.excess).max(0.0))
+    }
+
+    pub fn rank(&self, peer: &Peer) -> Rank {
+        let health = peer.health();
+        // Old news fades, so that a server that was left out for being slow gets to show whether it still is.
+        let age = self.news.max(self.tried).map_or(Duration::ZERO, |at| at.elapsed());
+        Rank {
+            troubled: self.unready || health.is_doubtful(),
+            // A server that has just stopped looks as quick as ever, but for its silence.
+            wait: faded(self.expected_wait(), age).max(health.silence),
+            queries_out: self.queries_out,
+            crowded: self.load.crowded && age < CROWDED_FOR,
+        }
+    }
+
+    pub fn finish(&mut self, answer: AnswerId) {
+        // Any more are dropped by the server in time.
+        if self.finished.len() < Ask::MOST_FINISHED {
+            self.finished.push(answer);
+        }
+    }
+
+    pub fn take_finished(&mut self) -> Vec<AnswerId> {
+        std::mem::take(&mut self.finished)
+    }
+}
+
+impl Outstanding {
+    pub fn new(standing: Arc<Mutex<Standing>>) -> Self {
+        let (since, mut known) = (Instant::now(), standing.lock());
+        if known.queries_out == 0 {
+            known.tried = Some(since);
+        }
+        known.queries_out += 1;
+        let promised = known.news.map(|_| known.load);
+        drop(known);
+        Self { standing, since, promised, answered: None }
+    }
+
+    pub fn answered(mut self, load: Load) {
+        self.answered = Some(load);
+    }
+}
+
+impl Drop for Outstanding {
+    fn drop(&mut self) {
+        let (standing, waited) = (&mut *self.standing.lock(), self.since.elapsed().as_secs_f32());
+        standing.queries_out -= 1;
+        // Of a query that went unanswered we know only that it would have taken longer.
+        let waited = if self.answered.is_some() { waited } else { waited * 1.25 };
+        let excess = waited - seconds(self.promised.or(self.answered).unwrap_or_default());
+        if self.answered.is_none() && excess < standing.excess {
+            return;
+        }
+        let weight = match standing.news.map(|at| at.elapsed()) {
+            None => 1.0,
+            Some(age) if age > FADING / 4 => 0.5,
+            Some(_) => 0.125,
+        };
+        standing.excess += (excess - standing.excess) * weight;
+        standing.load = self.answered.unwrap_or(standing.load);
+        standing.news = Some(Instant::now());
+    }
+}
+
+impl NarrowingCost {
+    pub fn get(&self) -> Duration {
+        self.0.lock().map_or(Duration::ZERO, |(cost, at)| faded(cost, at.elapsed() / 4))
+    }
+
+    pub fn note(&self, took: Duration) {
+        let average = (self.get() * 3 + took) / 4;
+        *self.0.lock() = Some((average, Instant::now()));
+    }
+}
+
+fn seconds(load: Load) -> f32 {
+    f32::from(load.wait_ms) / 1000.0
+}
+
+fn faded(wait: Duration, age: Duration) -> Duration {
+    wait.div_f32(1.0 + age.div_duration_f32(FADING))
+}

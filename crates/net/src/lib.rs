@@ -1,0 +1,5 @@
+//! The network, as every role uses it: [`transport`] carries calls between two nodes, and [`gather`] asks many servers
+//! and makes do with those that answer.
+
+pub mod gather;
+pub mod transport;

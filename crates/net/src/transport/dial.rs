@@ -1,0 +1,184 @@
+//! The calling end of a connection.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanternfold_protocol::trust::encoding::{decode, encode};
+use lanternfold_protocol::trust::{Credential, Node, Signed, SigningKey};
+use lanternfold_protocol::{Calls, Health, Link, Network, Outgoing, Refusal};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::time::timeout;
+use tokio_rustls::{TlsConnector, client::TlsStream};
+
+use crate::transport::frame::{Batch, Frame, Kind};
+use crate::transport::socket::{Observer, Socket, TLS_BUFFER_BYTES};
+use crate::transport::{Traffic, tls};
+
+/// The longest reply: a page of manifests that ends with a large one, or a fold of the largest slot.
+const REPLY_LIMIT: usize = 4 << 20;
+/// A lost SYN is sent again after a second, and then ever more rarely. Starting over finds a healed network sooner.
+const CONNECT_LIMIT: Duration = Duration::from_millis(1500);
+
+/// Makes links to nodes, as one identity.
+#[derive(Clone)]
+pub struct Dialer {
+    key: SigningKey,
+    hello: Bytes,
+    source: Option<IpAddr>,
+    traffic: Arc<Traffic>,
+}
+
+impl Dialer {
+    pub fn new(key: SigningKey, credential: Option<Signed<Credential>>) -> Self {
+        Self { key, hello: encode(&credential).into(), source: None, traffic: Arc::default() }
+    }
+
+    /// Dials from this address, so that a firewall can tell apart the nodes of one machine.
+    pub fn with_source(self, source: Option<IpAddr>) -> Self {
+        Self { source, ..self }
+    }
+
+    pub fn traffic(&self) -> Arc<Traffic> {
+        self.traffic.clone()
+    }
+}
+
+impl Network for Dialer {
+    fn received_bytes(&self) -> Option<u64> {
+        Some(self.traffic.received_bytes())
+    }
+
+    fn link(&self, node: &Node) -> Arc<dyn Link> {
+        let line = Arc::new(Line { dialer: self.clone(), node: node.clone(), calls: Calls::default() });
+        Arc::new(Connection { task: tokio::spawn(line.clone().run()), line })
+    }
+}
+
+struct Connection {
+    line: Arc<Line>,
+    task: tokio::task::JoinHandle<()>,
+}
+
+struct Line {
+    dialer: Dialer,
+    node: Node,
+    calls: Calls,
+}
+
+#[async_trait::async_trait]
+impl Link for Connection {
+    async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
+        self.line.calls.call(request).await
+    }
+
+    fn health(&self) -> Health {
+        self.line.calls.health()
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+impl Line {
+    async fn run(self: Arc<Self>) {
+        loop {
+            self.calls.until_queued().await;
+            let verdict = match self.connect().await {
+                Ok(stream) => self.converse(stream).await,
+                Err(error) => {
+                    tracing::debug!(address = self.node.address, %error, "cannot connect");
+                    None
+                }
+            };
+            self.calls.hang_up(verdict).await;
+        }
+    }
+
+    async fn connect(self: &Arc<Self>) -> io::Result<TlsStream<Socket<Arc<Self>>>> {
+        let socket = Socket::new(self.open_socket().await?, self.clone())?;
+        let connector = TlsConnector::from(tls::client_config(&self.dialer.key, self.node.key));
+        let name = "lanternfold".try_into().expect("a valid name");
+        let mut stream = timeout(Health::PATIENCE, connector.connect(name, socket)).await??;
+        stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES));
+        self.calls.note_connected();
+        Ok(stream)
+    }
+
+    async fn open_socket(&self) -> io::Result<TcpStream> {
+        let mut outcome = Err(io::ErrorKind::NotFound.into());
+        for address in timeout(Health::PATIENCE, tokio::net::lookup_host(&self.node.address)).await?? {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            // Otherwise a connection that is given a stopped node's port as its own would keep that node from starting.
+            socket.set_reuseaddr(true)?;
+            if let Some(source) = self.dialer.source.filter(|source| source.is_ipv4() == address.is_ipv4()) {
+                socket.bind(SocketAddr::new(source, 0))?;
+            }
+            outcome = timeout(CONNECT_LIMIT, socket.connect(address)).await.unwrap_or_else(|late| Err(late.into()));
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome
+    }
+
+    /// Carries calls until the connection ends. Returns the node's reason, if it turned us away.
+    async fn converse(&self, stream: impl AsyncRead + AsyncWrite) -> Option<Refusal> {
+        let (mut reader, writer) = tokio::io::split(stream);
+        tokio::select! {
+            verdict = self.receive(&mut reader) => verdict,
+            _ = self.send(writer) => None,
+            () = self.calls.until_silent() => None,
+        }
+    }
+
+    async fn send(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
+        let mut batch = Batch::default();
+        batch.push(Frame::new(Kind::Hello, 0, self.dialer.hello.clone()));
+        loop {
+            // Whatever gathered while the last write was under way leaves together.
+            while batch.has_room()
+                && let Some(next) = self.calls.next_to_send()
+            {
+                batch.push(match next {
+                    Outgoing::Call(call, request) => Frame::new(Kind::Call, call, request),
+                    Outgoing::Cancel(call) => Frame::new(Kind::Cancel, call, Bytes::new()),
+                });
+            }
+            std::mem::take(&mut batch).write(&mut writer).await?;
+            self.calls.until_queued().await;
+        }
+    }
+
+    async fn receive(&self, reader: &mut (impl AsyncRead + Unpin)) -> Option<Refusal> {
+        loop {
+            let frame = Frame::read(reader, REPLY_LIMIT).await.ok()?;
+            let outcome = match frame.kind {
+                Kind::Beat => continue,
+                Kind::Reply => Ok(frame.body),
+                Kind::Refusal if frame.call == 0 => return decode(&frame.body).ok(),
+                Kind::Refusal => Err(decode(&frame.body).unwrap_or(Refusal::Malformed)),
+                Kind::Hello | Kind::Call | Kind::Cancel => return None,
+            };
+            self.calls.note_reply(frame.call, outcome);
+        }
+    }
+}
+
+impl Observer for Arc<Line> {
+    fn received(&self, bytes: usize) {
+        self.dialer.traffic.received.fetch_add(bytes as u64, Relaxed);
+        self.calls.note_heard();
+    }
+
+    fn sent(&self, bytes: usize) {
+        self.dialer.traffic.sent.fetch_add(bytes as u64, Relaxed);
+    }
+}

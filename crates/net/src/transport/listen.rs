@@ -1,0 +1,259 @@
+//! The called end of a connection.
+
+use std::collections::{HashMap, VecDeque};
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanternfold_protocol::trust::SigningKey;
+use lanternfold_protocol::trust::encoding::{decode, encode};
+use lanternfold_protocol::{Door, Guest, Health, Refusal, Reservation};
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
+
+use crate::transport::frame::{Batch, Frame, Header, Kind};
+use crate::transport::socket::{Observer, Socket, TLS_BUFFER_BYTES};
+use crate::transport::tls;
+
+/// Connections that have yet to show who they are. One more displaces the oldest, so strangers who hold connections
+/// open keep nobody out.
+const UNKNOWN_LIMIT: usize = 512;
+const GREETING_LIMIT: Duration = Duration::from_secs(5);
+const HELLO_BYTES: usize = 4096;
+/// How long one batch of frames may take to leave.
+const WRITE_LIMIT: Duration = Duration::from_secs(30);
+/// How long a connection may go without a frame beginning.
+const IDLE_LIMIT: Duration = Duration::from_secs(300);
+/// How long a request may take to arrive: a whole document's worth at 5 KB a second.
+const BODY_LIMIT: Duration = Duration::from_secs(60);
+/// How long a caller has to read our last frames: why it is cut off, or a stopping node's replies.
+const LINGER: Duration = Duration::from_secs(1);
+/// How long calls under way may take to finish when the node stops.
+const DRAIN_LIMIT: Duration = Duration::from_secs(4);
+
+pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(4096)
+}
+
+/// Serves the door's guests until `stop`. Then takes no more calls, and returns when those under way are answered.
+pub async fn serve(listener: TcpListener, key: &SigningKey, door: Arc<Door>, stop: impl Future<Output = ()>) {
+    let acceptor = TlsAcceptor::from(tls::server_config(key));
+    let stopping = watch::Sender::new(false);
+    let accept = async {
+        let mut unknown: VecDeque<oneshot::Sender<()>> = VecDeque::new();
+        loop {
+            let Ok((stream, _)) = listener.accept().await else {
+                // Out of file descriptors, most likely.
+                unknown.pop_front();
+                sleep(Duration::from_millis(10)).await;
+                continue;
+            };
+            unknown.retain(|place| !place.is_closed());
+            if unknown.len() == UNKNOWN_LIMIT {
+                unknown.pop_front();
+            }
+            let (place, displaced) = oneshot::channel();
+            unknown.push_back(place);
+            let (acceptor, door, stopping) = (acceptor.clone(), door.clone(), stopping.subscribe());
+            tokio::spawn(async move {
+                let session = Arc::new(Session::default());
+                let greeted = tokio::select! {
+                    greeted = timeout(GREETING_LIMIT, greet(stream, &acceptor, &door, session.clone())) => greeted,
+                    _ = displaced => return,
+                };
+                if let Ok(Ok((stream, guest))) = greeted {
+                    session.run(stream, guest, stopping).await;
+                }
+            });
+        }
+    };
+    tokio::select! {
+        () = accept => {}
+        () = stop => {}
+    }
+    drop(listener);
+    stopping.send_replace(true);
+    _ = timeout(DRAIN_LIMIT, stopping.closed()).await;
+}
+
+type Stream = TlsStream<Socket<Arc<Session>>>;
+
+async fn greet(
+    stream: TcpStream,
+    acceptor: &TlsAcceptor,
+    door: &Arc<Door>,
+    session: Arc<Session>,
+) -> io::Result<(Stream, Guest)> {
+    let mut stream = acceptor.accept(Socket::new(stream, session)?).await?;
+    stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES));
+    let key = stream.get_ref().1.peer_certificates().and_then(|keys| tls::key_of(keys.first()?));
+    let hello = Frame::read(&mut stream, HELLO_BYTES).await?;
+    let admitted = match (key, hello.kind, decode(&hello.body)) {
+        (Some(key), Kind::Hello, Ok(credential)) => door.admit(key, credential),
+        _ => Err(Refusal::Malformed),
+    };
+    match admitted {
+        Ok(guest) => Ok((stream, guest)),
+        Err(refusal) => {
+            Frame::new(Kind::Refusal, 0, encode(&refusal)).write(&mut stream).await?;
+            // Closing with calls unread would reset the connection, and the reason could be lost with it.
+            tokio::io::copy(&mut stream, &mut tokio::io::sink()).await?;
+            Err(io::ErrorKind::PermissionDenied.into())
+        }
+    }
+}
+
+#[derive(Default)]
+struct Session {
+    running: Mutex<HashMap<u64, AbortHandle>>,
+    /// Bytes have arrived since we last sent any.
+    owes_beat: AtomicBool,
+    stirred: Notify,
+}
+
+/// A frame on its way out, which holds its memory's reservation until it has left.
+type Outgoing = (Frame, Option<Reservation>);
+
+impl Session {
+    async fn run(self: Arc<Self>, stream: Stream, guest: Guest, stopping: watch::Receiver<bool>) {
+        let (mut reader, writer) = tokio::io::split(stream);
+        let (replies, outgoing) = mpsc::channel(64);
+        let stopped = tokio::try_join!(
+            self.receive(&mut reader, Arc::new(guest), replies, stopping.clone()),
+            self.send(writer, outgoing)
+        );
+        self.running.lock().drain().for_each(|(_, task)| task.abort());
+        if stopped.is_ok() {
+            linger(&mut reader).await;
+        }
+    }
+
+    async fn receive(
+        self: &Arc<Self>,
+        mut reader: impl AsyncRead + Unpin,
+        guest: Arc<Guest>,
+        replies: mpsc::Sender<Outgoing>,
+        mut stopping: watch::Receiver<bool>,
+    ) -> io::Result<()> {
+        let error = tokio::select! {
+            Err(error) = self.take_calls(&mut reader, &guest, &replies) => error,
+            _ = stopping.wait_for(|&stopping| stopping) => return Ok(()),
+        };
+        if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::TimedOut) {
+            let why = if error.kind() == io::ErrorKind::TimedOut { Refusal::Broken } else { Refusal::Malformed };
+            _ = replies.try_send((Frame::reply(0, Err(why)), None));
+            linger(&mut reader).await;
+        }
+        Err(error)
+    }
+
+    async fn take_calls(
+        self: &Arc<Self>,
+        reader: &mut (impl AsyncRead + Unpin),
+        guest: &Arc<Guest>,
+        replies: &mpsc::Sender<Outgoing>,
+    ) -> io::Result<Infallible> {
+        let limit = guest.request_limit();
+        loop {
+            // A caller that is merely idle is told nothing: it will dial again when it has something to ask.
+            let header = timeout(IDLE_LIMIT, Header::read(reader, usize::MAX)).await.map_err(io::Error::other)??;
+            let Header { kind, call, length } = header;
+            // A newer roster may have raised the limit since the connection began.
+            if length > limit && length > guest.request_limit() {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+            match kind {
+                // Memory is set aside before the body is read, so bodies that never end count against their sender.
+                Kind::Call if !self.running.lock().contains_key(&call) => match guest.reserve(length) {
+                    Ok(reservation) => {
+                        let body = timeout(BODY_LIMIT, header.read_body(reader)).await??;
+                        self.start(call, body, reservation, guest.clone(), replies.clone());
+                    }
+                    Err(refusal) => {
+                        _ = replies.send((Frame::reply(call, Err(refusal)), None)).await;
+                        timeout(BODY_LIMIT, header.skip_body(reader)).await??;
+                    }
+                },
+                Kind::Cancel if length == 0 => self.running.lock().remove(&call).iter().for_each(AbortHandle::abort),
+                _ => return Err(io::ErrorKind::InvalidData.into()),
+            }
+        }
+    }
+
+    fn start(
+        self: &Arc<Self>,
+        call: u64,
+        body: Bytes,
+        reservation: Reservation,
+        guest: Arc<Guest>,
+        replies: mpsc::Sender<Outgoing>,
+    ) {
+        let session = self.clone();
+        // Held across the spawn, so that a quick task cannot take itself off the list before it is on it.
+        let mut running = self.running.lock();
+        let task = tokio::spawn(async move {
+            _ = replies.send((Frame::reply(call, guest.call(body).await), Some(reservation))).await;
+            session.running.lock().remove(&call);
+        });
+        running.insert(call, task.abort_handle());
+        // The call's bytes may have arrived before our last frame left, and then nothing else would start the beats.
+        self.stirred.notify_one();
+    }
+
+    async fn send(
+        &self,
+        mut writer: impl AsyncWrite + Unpin,
+        mut outgoing: mpsc::Receiver<Outgoing>,
+    ) -> io::Result<()> {
+        loop {
+            let first = tokio::select! {
+                biased;
+                next = outgoing.recv() => match next {
+                    Some(next) => next,
+                    None => return writer.shutdown().await,
+                },
+                () = self.until_beat_is_due() => (Frame::new(Kind::Beat, 0, Bytes::new()), None),
+            };
+            let (mut batch, mut reservations, mut next) = (Batch::default(), Vec::new(), Some(first));
+            while let Some((frame, reservation)) = next {
+                batch.push(frame);
+                reservations.push(reservation);
+                next = batch.has_room().then(|| outgoing.try_recv().ok()).flatten();
+            }
+            self.owes_beat.store(false, Relaxed);
+            timeout(WRITE_LIMIT, batch.write(&mut writer)).await??;
+        }
+    }
+
+    async fn until_beat_is_due(&self) {
+        while !self.owes_beat.load(Relaxed) && self.running.lock().is_empty() {
+            self.stirred.notified().await;
+        }
+        sleep(Health::BEAT).await;
+    }
+}
+
+/// Closing with calls unread would reset the connection, and lose whatever of ours is still on its way.
+async fn linger(reader: &mut (impl AsyncRead + Unpin)) {
+    _ = timeout(LINGER, tokio::io::copy(reader, &mut tokio::io::sink())).await;
+}
+
+impl Observer for Arc<Session> {
+    fn received(&self, _: usize) {
+        if !self.owes_beat.swap(true, Relaxed) {
+            self.stirred.notify_one();
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! Whom a gatherer asks and for which sums, against servers that follow a script.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanternfold_net::gather::{Breadth, Gathering, Standings};
+use lanternfold_protocol::catalog::{Commit, Head, Manifest};
+use lanternfold_protocol::messages::{Answer, Ask, Call, GetSums, Load, Request, Sum, Sums};
+use lanternfold_protocol::trust::{Cell, Node, OpeningKey, Role, Roster, Share, Signed, SigningKey};
+use lanternfold_protocol::{Health, Link, Membership, Network, Refusal};
+use lanternfold_scheme::{Scheme, Settings, Widths};
+use tokio::time::{Instant, sleep};
+
+/// From a share and how often it was asked before.
+type Script = fn(usize, usize) -> Does;
+
+#[derive(Clone)]
+enum Does {
+    /// Answers after so many milliseconds, and gives further sums in 2.
+    Answer(u64),
+    /// The same, saying that it is crowded.
+    Crowded(u64),
+    /// Answers, but never gives further sums.
+    Withhold(u64),
+    /// Answers, but says that it no longer has the further sums.
+    Forget(u64),
+    Refuse(u64, Refusal),
+    /// Has been gone for long.
+    Dead,
+}
+
+struct Scripted {
+    script: Script,
+    share: usize,
+    scans: AtomicUsize,
+    sums: AtomicUsize,
+}
+
+struct Servers(Vec<Arc<Scripted>>);
+
+/// What one retrieval took.
+#[derive(Debug, PartialEq)]
+struct Cost {
+    scans: usize,
+    sums: usize,
+    milliseconds: u128,
+}
+
+fn scheme() -> Scheme {
+    Settings { lanes: 6, slot_bytes: 600, ..Settings::default() }.try_into().unwrap()
+}
+
+impl Scripted {
+    fn sums(&self, widths: Widths) -> Sums {
+        self.sums.fetch_add(widths.len(), Relaxed);
+        Sums(vec![Sum { nonce: [0; 12], masked: vec![0; scheme().answer_bytes()].into() }; widths.len()])
+    }
+}
+
+#[async_trait::async_trait]
+impl Link for Scripted {
+    async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
+        let pause = |milliseconds| sleep(Duration::from_millis(milliseconds));
+        match Request::decode_from(Role::Relay, &request)? {
+            Request::Ask(Ask { widths, .. }) => match (self.script)(self.share, self.scans.fetch_add(1, Relaxed)) {
+                Does::Dead => Err(Refusal::Unreachable),
+                Does::Refuse(after, refusal) => {
+                    pause(after).await;
+                    Err(refusal)
+                }
+                does @ (Does::Answer(after) | Does::Crowded(after) | Does::Withhold(after) | Does::Forget(after)) => {
+                    pause(after).await;
+                    // It always claims to be quick, so only what it does can count against it.
+                    let load = Load { wait_ms: 1, crowded: matches!(does, Does::Crowded(_)) };
+                    Ask::reply(Ok(Answer { sums: self.sums(widths), id: [0; 16], load }))
+                }
+            },
+            Request::GetSums(GetSums { widths, .. }) => {
+                pause(2).await;
+                match (self.script)(self.share, 0) {
+                    Does::Withhold(_) => std::future::pending().await,
+                    Does::Forget(_) => Err(Refusal::Missing),
+                    _ => GetSums::reply(Ok(self.sums(widths))),
+                }
+            }
+            _ => Err(Refusal::Unreachable),
+        }
+    }
+
+    fn health(&self) -> Health {
+        let gone = Duration::from_secs(60);
+        match (self.script)(self.share, 0) {
+            Does::Dead => Health { down: true, silence: gone, unheard: gone },
+            _ => Health::default(),
+        }
+    }
+}
+
+impl Network for Servers {
+    fn link(&self, node: &Node) -> Arc<dyn Link> {
+        self.0[node.address.parse::<usize>().unwrap()].clone()
+    }
+}
+
+/// Makes retrievals one after another. Returns what the last one took, or its refusal.
+async fn last_of(retrievals: usize, script: Script) -> Result<Cost, Refusal> {
+    let (tenant, node) =
+        (SigningKey::generate(), |at: usize| Node { address: at.to_string(), key: SigningKey::generate().public() });
+    let roster = Roster {
+        name: "Scripted".into(),
+        version: 1,
+        test: true,
+        long_documents: false,
+        scheme: scheme(),
+        shares: (0..40)
+            .map(|_| Share { operator: "one".into(), sealing_key: OpeningKey::generate().public() })
+            .collect(),
+        cells: vec![Cell { id: 0, slice: 0, since: 1, servers: (0..40).map(node).collect() }],
+        relays: Vec::new(),
+        librarians: vec![node(40)],
+        revoked: Default::default(),
+    };
+    let scripted = |share| Arc::new(Scripted { script, share, scans: 0.into(), sums: 0.into() });
+    let servers = Arc::new(Servers((0..40).map(scripted).collect()));
+    let fleet = Membership::new(tenant.public(), Signed::new(&roster, &tenant), servers.clone(), |_| Ok(()))?.fleet();
+    let head = Head::sign(&tenant.public(), &Manifest::new(Commit { number: 1, ..Commit::default() }), &tenant);
+    let take =
+        |count: fn(&Scripted) -> &AtomicUsize| servers.0.iter().map(|one| count(one).load(Relaxed)).sum::<usize>();
+    let (standings, mut last) = (Standings::default(), None);
+    for _ in 0..retrievals {
+        let (scans, sums, started) = (take(|one| &one.scans), take(|one| &one.sums), Instant::now());
+        let sealed = vec![Bytes::new(); 40];
+        let gathered = Gathering::new(&fleet, &[0], &standings, Breadth::Fitted, head, &sealed, 7).enough().await?;
+        assert!(scheme().are_steps(&gathered.fold(&scheme()).unwrap().shares()));
+        let (scans, sums) = (take(|one| &one.scans) - scans, take(|one| &one.sums) - sums);
+        last = Some(Cost { scans, sums, milliseconds: started.elapsed().as_millis() });
+    }
+    Ok(last.unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_healthy_cell_is_asked_for_one_sum_each_with_one_spare() {
+    let cost = last_of(3, |_, _| Does::Answer(20)).await.unwrap();
+    assert!(cost.scans == 38 && cost.sums <= 38 && cost.milliseconds == 20, "{cost:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowded_cell_is_spared_the_scans_that_only_save_bytes() {
+    assert_eq!(last_of(4, |_, _| Does::Crowded(20)).await, Ok(Cost { scans: 34, sums: 68, milliseconds: 20 }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn six_servers_that_hang_cost_narrower_sums_and_no_second_scan() {
+    let cost = last_of(1, |share, _| Does::Answer(if share < 6 { 60_000 } else { 20 })).await.unwrap();
+    assert!(cost.scans == 38 && cost.milliseconds < 40, "{cost:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn eight_servers_that_hang_are_replaced_by_those_not_yet_asked() {
+    let cost = last_of(1, |share, _| Does::Answer(if share < 8 { 60_000 } else { 20 })).await.unwrap();
+    assert!(cost.scans == 40 && cost.milliseconds < 120, "{cost:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn servers_that_are_as_slow_as_ever_draw_no_stand_ins() {
+    let cost = last_of(8, |share, _| Does::Answer(if share % 3 == 0 { 80 } else { 20 })).await.unwrap();
+    assert!(cost.scans <= 38 && cost.milliseconds == 80, "{cost:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_six_down_two_that_stall_are_done_without() {
+    let script: Script = |share, before| match (share, before) {
+        (..6, _) => Does::Dead,
+        (6 | 7, 3) => Does::Answer(400),
+        _ => Does::Answer(100),
+    };
+    let cost = last_of(4, script).await.unwrap();
+    assert!(cost.sums == 192 && cost.milliseconds <= 135, "{cost:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_six_down_a_server_that_is_always_slow_is_spared_its_scans() {
+    let script: Script = |share, _| match share {
+        ..6 => Does::Dead,
+        6 => Does::Answer(200),
+        _ => Does::Answer(100),
+    };
+    assert_eq!(last_of(4, script).await, Ok(Cost { scans: 33, sums: 99, milliseconds: 100 }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_withholds_or_forgets_its_further_sums_is_done_without() {
+    let withholds: Script = |share, _| match share {
+        ..5 => Does::Answer(60_000),
+        5 => Does::Withhold(10),
+        _ => Does::Answer(20),
+    };
+    let forgets: Script = |share, _| match share {
+        ..5 => Does::Answer(60_000),
+        5 => Does::Forget(10),
+        _ => Does::Answer(20),
+    };
+    for script in [withholds, forgets] {
+        let cost = last_of(1, script).await.unwrap();
+        assert!(cost.milliseconds < 100, "{cost:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_six_down_a_server_that_falls_behind_fails_no_retrieval() {
+    let script: Script = |share, before| match (share, before) {
+        (..6, _) => Does::Dead,
+        (6, 0) => Does::Refuse(250, Refusal::Busy),
+        _ => Does::Answer(20),
+    };
+    assert!(last_of(1, script).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn seven_down_is_an_outage_though_the_rest_would_decode_or_are_busy() {
+    let decode: Script = |share, _| if share < 7 { Does::Dead } else { Does::Answer(20) };
+    let busy: Script = |share, _| match share {
+        ..7 => Does::Dead,
+        7..9 => Does::Refuse(1, Refusal::Busy),
+        _ => Does::Answer(20),
+    };
+    for script in [decode, busy] {
+        assert!(matches!(last_of(1, script).await, Err(Refusal::Unavailable(_))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retrieval_that_most_servers_shed_is_refused() {
+    let script: Script = |_, before| if before == 0 { Does::Refuse(250, Refusal::Busy) } else { Does::Answer(250) };
+    assert_eq!(last_of(1, script).await, Err(Refusal::Busy));
+}

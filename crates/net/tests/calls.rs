@@ -1,0 +1,344 @@
+//! Both ends over real sockets, with a service that does as it is told.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::join_all;
+use lanternfold_net::transport::frame::{Frame, Kind};
+use lanternfold_net::transport::{Dialer, bind, serve, tls};
+use lanternfold_protocol::messages::{Call, GetBlob, Request};
+use lanternfold_protocol::trust::encoding::{decode, encode};
+use lanternfold_protocol::trust::{Cell, Digest, Node, OpeningKey, Roster, Share, Signed, SigningKey};
+use lanternfold_protocol::{Door, Health, Membership, Peer, Refusal, Service};
+use lanternfold_scheme::Scheme;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{oneshot, watch};
+use tokio::task::JoinHandle;
+use tokio::time::{advance, pause, resume, sleep};
+use tokio_rustls::{TlsAcceptor, TlsConnector, client::TlsStream};
+
+const NODE: u8 = 0;
+const CALLER: u8 = 40;
+
+fn key(seed: u8) -> SigningKey {
+    SigningKey::from_seed([seed; 32])
+}
+
+/// Replies with as many bytes as the checkpoint's number, and to 0 only once it is released.
+#[derive(Default)]
+struct Obedient {
+    held: watch::Sender<usize>,
+    released: watch::Sender<bool>,
+}
+
+fn ask(bytes: u64) -> GetBlob {
+    GetBlob { checkpoint: bytes, digest: Digest::default() }
+}
+
+#[async_trait::async_trait]
+impl Service for Obedient {
+    async fn handle(self: Arc<Self>, request: Request) -> Result<Bytes, Refusal> {
+        struct Held<'a>(&'a Obedient);
+        impl Drop for Held<'_> {
+            fn drop(&mut self) {
+                self.0.held.send_modify(|held| *held -= 1);
+            }
+        }
+        let Request::GetBlob(GetBlob { checkpoint: bytes, .. }) = request else { return Err(Refusal::Missing) };
+        if bytes == 0 {
+            self.held.send_modify(|held| *held += 1);
+            let _held = Held(&self);
+            _ = self.released.subscribe().wait_for(|&released| released).await;
+        }
+        GetBlob::reply(Ok(vec![bytes as u8; bytes as usize].into()))
+    }
+}
+
+struct Running {
+    address: SocketAddr,
+    service: Arc<Obedient>,
+    stop: oneshot::Sender<()>,
+    task: JoinHandle<()>,
+}
+
+/// An address of this test's own, so that nobody takes its port while the node is stopped.
+fn own_address() -> SocketAddr {
+    let [a, b, ..] = SigningKey::generate().public().0;
+    ([127, 2, a, b.clamp(1, 254)], 0).into()
+}
+
+impl Running {
+    fn on(address: SocketAddr) -> Self {
+        let node = |seed| Node { address: String::new(), key: key(seed).public() };
+        let share = |_| Share { operator: String::new(), sealing_key: OpeningKey::generate().public() };
+        let roster = Roster {
+            name: String::new(),
+            version: 1,
+            test: true,
+            long_documents: false,
+            scheme: Scheme::default(),
+            shares: (0..40).map(share).collect(),
+            cells: vec![Cell { id: 0, slice: 0, since: 1, servers: (0..40).map(node).collect() }],
+            relays: Vec::new(),
+            librarians: vec![node(CALLER)],
+            revoked: Default::default(),
+        };
+        let (tenant, network) = (key(200), Arc::new(Dialer::new(key(NODE), None)));
+        let membership = Membership::new(tenant.public(), Signed::new(&roster, &tenant), network, |_| Ok(())).unwrap();
+        let (listener, service, (stop, stopped)) =
+            (bind(address).unwrap(), Arc::new(Obedient::default()), oneshot::channel());
+        let (address, door) = (listener.local_addr().unwrap(), Door::new(membership, service.clone()));
+        let task = tokio::spawn(async move { serve(listener, &key(NODE), door, async { _ = stopped.await }).await });
+        Self { address, service, stop, task }
+    }
+
+    async fn until_holding(&self, calls: usize) {
+        self.service.held.subscribe().wait_for(|&held| held == calls).await.unwrap();
+    }
+
+    /// A connection that has been let in and has had one reply.
+    async fn raw(&self) -> TlsStream<TcpStream> {
+        let connector = TlsConnector::from(tls::client_config(&key(CALLER), key(NODE).public()));
+        let socket = TcpStream::connect(self.address).await.unwrap();
+        let mut stream = connector.connect("lanternfold".try_into().unwrap(), socket).await.unwrap();
+        Frame::new(Kind::Hello, 0, vec![0]).write(&mut stream).await.unwrap();
+        call(1, 1).write(&mut stream).await.unwrap();
+        assert_eq!(next_frame(&mut stream).await.unwrap().kind, Kind::Reply);
+        stream
+    }
+}
+
+fn peer(address: SocketAddr, node: u8) -> Arc<Peer> {
+    let node = Node { address: address.to_string(), key: key(node).public() };
+    Arc::new(Peer::new(node, Arc::new(Dialer::new(key(CALLER), None))))
+}
+
+fn held_call(peer: &Arc<Peer>) -> JoinHandle<Result<Bytes, Refusal>> {
+    let peer = peer.clone();
+    tokio::spawn(async move { peer.call(ask(0)).await })
+}
+
+fn call(number: u64, bytes: u64) -> Frame {
+    Frame::new(Kind::Call, number, encode(&Request::from(ask(bytes))))
+}
+
+async fn next_frame(stream: &mut TlsStream<TcpStream>) -> io::Result<Frame> {
+    loop {
+        match Frame::read(stream, 1 << 20).await? {
+            Frame { kind: Kind::Beat, .. } => {}
+            frame => return Ok(frame),
+        }
+    }
+}
+
+/// Why the node ends the connection, which it then does.
+async fn last_words(stream: &mut TlsStream<TcpStream>) -> Refusal {
+    let frame = next_frame(stream).await.unwrap();
+    assert_eq!((frame.kind, frame.call), (Kind::Refusal, 0));
+    assert!(next_frame(stream).await.is_err());
+    decode(&frame.body).unwrap()
+}
+
+#[tokio::test]
+async fn many_calls_share_a_connection_and_each_gets_its_own_reply() {
+    let node = Running::on(own_address());
+    let peer = peer(node.address, NODE);
+    let _slow = held_call(&peer);
+    let lengths = || (1..200).map(|at| at * at * 7);
+    let replies = join_all(lengths().map(|length| peer.call(ask(length)))).await;
+    assert!(replies.into_iter().zip(lengths()).all(|(reply, n)| reply.unwrap() == vec![n as u8; n as usize]));
+}
+
+#[tokio::test]
+async fn dropping_a_call_or_its_link_ends_the_work_on_it() {
+    let node = Running::on(own_address());
+    let peer = peer(node.address, NODE);
+    let (first, second) = (held_call(&peer), held_call(&peer));
+    node.until_holding(2).await;
+    first.abort();
+    node.until_holding(1).await;
+    assert!(peer.call(ask(1)).await.is_ok() && !second.is_finished());
+
+    let mut stream = node.raw().await;
+    call(2, 0).write(&mut stream).await.unwrap();
+    node.until_holding(2).await;
+    drop(stream);
+    node.until_holding(1).await;
+}
+
+#[tokio::test]
+async fn a_node_that_is_slow_but_alive_is_waited_for() {
+    let node = Running::on(own_address());
+    let slow = held_call(&peer(node.address, NODE));
+    sleep(Health::PATIENCE * 2).await;
+    node.service.released.send_replace(true);
+    assert!(slow.await.unwrap().is_ok());
+}
+
+#[tokio::test]
+async fn a_node_that_falls_silent_breaks_the_call_and_one_that_never_greets_was_never_asked() {
+    let listener = TcpListener::bind(own_address()).await.unwrap();
+    let peer = peer(listener.local_addr().unwrap(), NODE);
+    let asking = held_call(&peer);
+    let acceptor = TlsAcceptor::from(tls::server_config(&key(NODE)));
+    let _silent = acceptor.accept(listener.accept().await.unwrap().0).await.unwrap();
+    assert_eq!(asking.await.unwrap(), Err(Refusal::Broken));
+    assert!(peer.health().is_lost());
+    assert_eq!(peer.call(ask(1)).await, Err(Refusal::Unreachable));
+}
+
+#[tokio::test]
+async fn a_live_node_does_not_go_on_looking_silent_after_a_call_is_cancelled() {
+    let node = Running::on(own_address());
+    let peer = peer(node.address, NODE);
+    let until_heard = async |when| {
+        while !peer.health().silence.is_zero() {
+            assert!(!peer.health().is_lost(), "cancelled {when}");
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    for when in ["before there was a connection", "before it was sent"] {
+        assert!(peer.call(ask(0)).now_or_never().is_none());
+        until_heard(when).await;
+    }
+    let sent = held_call(&peer);
+    node.until_holding(1).await;
+    sent.abort();
+    node.until_holding(0).await;
+    until_heard("after it was sent").await;
+    assert!(!peer.health().down);
+}
+
+#[tokio::test]
+async fn a_paused_node_goes_on_looking_silent_after_a_call_is_cancelled() {
+    let paused = async |greets: bool, is_sent: bool| {
+        let listener = TcpListener::bind(own_address()).await.unwrap();
+        let peer = peer(listener.local_addr().unwrap(), NODE);
+        let first = held_call(&peer);
+        let socket = listener.accept().await.unwrap().0;
+        let _connection = if greets {
+            let mut stream = TlsAcceptor::from(tls::server_config(&key(NODE))).accept(socket).await.unwrap();
+            Frame::new(Kind::Refusal, 1, encode(&Refusal::Missing)).write(&mut stream).await.unwrap();
+            stream.flush().await.unwrap();
+            assert_eq!(first.await.unwrap(), Err(Refusal::Missing));
+            let mut call = Box::pin(peer.call(ask(0)));
+            assert!((&mut call).now_or_never().is_none());
+            while is_sent && Frame::read(&mut stream, 1 << 10).await.unwrap().call != 2 {}
+            Ok(stream)
+        } else {
+            first.abort();
+            Err(socket)
+        };
+        sleep(Health::PATIENCE + Health::BEAT).await;
+        assert!(peer.health().is_lost(), "greets: {greets}, sent: {is_sent}");
+    };
+    tokio::join!(paused(false, false), paused(true, false), paused(true, true));
+}
+
+#[tokio::test]
+async fn a_stopping_node_finishes_its_calls_and_is_dialled_again_when_it_is_back() {
+    let node = Running::on(own_address());
+    let (address, peer) = (node.address, peer(node.address, NODE));
+    let under_way = held_call(&peer);
+    node.until_holding(1).await;
+    node.stop.send(()).unwrap();
+    while TcpStream::connect(address).await.is_ok() {}
+    node.service.released.send_replace(true);
+    assert!(under_way.await.unwrap().is_ok());
+    node.task.await.unwrap();
+
+    assert!(peer.call(ask(1)).await.unwrap_err().is_passing());
+    assert_eq!(peer.call(ask(1)).await, Err(Refusal::Unreachable));
+    assert!(peer.health().down);
+    let _back = Running::on(address);
+    assert!(peer.call(ask(1)).await.is_ok() && !peer.health().down);
+}
+
+#[tokio::test]
+async fn a_call_that_comes_too_late_for_a_stopping_node_costs_no_earlier_one_its_reply() {
+    let node = Running::on(own_address());
+    let mut stream = node.raw().await;
+    // More than our end takes in unread, so that the rest waits at the node's.
+    call(2, 900_000).write(&mut stream).await.unwrap();
+    call(3, 0).write(&mut stream).await.unwrap();
+    node.until_holding(1).await;
+    node.stop.send(()).unwrap();
+    while TcpStream::connect(node.address).await.is_ok() {}
+    call(4, 1).write(&mut stream).await.unwrap();
+    node.service.released.send_replace(true);
+    sleep(Duration::from_millis(200)).await;
+
+    let mut answered = Vec::new();
+    while let Ok(frame) = next_frame(&mut stream).await {
+        answered.push(frame.call);
+    }
+    assert!(answered.contains(&2) && answered.contains(&3), "only {answered:?} were answered");
+}
+
+#[tokio::test]
+async fn a_node_with_another_key_than_the_rosters_is_sent_nothing() {
+    let node = Running::on(own_address());
+    assert_eq!(peer(node.address, NODE + 1).call(ask(0)).await, Err(Refusal::Unreachable));
+}
+
+#[tokio::test]
+async fn a_reply_past_the_limit_breaks_the_connection() {
+    let node = Running::on(own_address());
+    assert_eq!(peer(node.address, NODE).call(ask(5 << 20)).await, Err(Refusal::Broken));
+}
+
+#[tokio::test]
+async fn a_caller_who_breaks_the_rules_is_told_so_and_its_work_ends() {
+    let node = Running::on(own_address());
+    let header = |kind: u8, call: u64, length: u32| [&[kind][..], &call.to_le_bytes(), &length.to_le_bytes()].concat();
+    let (unknown, huge, number_in_use, reply) =
+        (header(9, 3, 0), header(1, 3, u32::MAX), header(1, 2, 0), header(3, 3, 0));
+    let breach = async |bytes: Vec<u8>| {
+        let mut stream = node.raw().await;
+        call(2, 0).write(&mut stream).await.unwrap();
+        stream.write_all(&bytes).await.unwrap();
+        assert_eq!(last_words(&mut stream).await, Refusal::Malformed);
+    };
+    join_all([unknown, huge, number_in_use, reply].map(breach)).await;
+    node.until_holding(0).await;
+}
+
+#[tokio::test]
+async fn a_request_that_trickles_in_for_ever_is_cut_off() {
+    let node = Running::on(own_address());
+    let mut stream = node.raw().await;
+    stream.write_all(&[1, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0]).await.unwrap();
+    for _ in 0..7 {
+        stream.write_all(b"x").await.unwrap();
+        // A beat shows that the byte was read.
+        assert_eq!(Frame::read(&mut stream, 0).await.unwrap().kind, Kind::Beat);
+        pause();
+        advance(Duration::from_secs(5)).await;
+        resume();
+    }
+    pause();
+    advance(Duration::from_secs(26)).await;
+    resume();
+    assert_eq!(last_words(&mut stream).await, Refusal::Broken);
+}
+
+#[tokio::test]
+async fn a_stranger_who_never_greets_is_cut_off() {
+    let node = Running::on(own_address());
+    let mut stream = TcpStream::connect(node.address).await.unwrap();
+    assert_eq!(stream.read(&mut [0]).await.unwrap(), 0);
+}
+
+#[tokio::test]
+async fn the_format_of_a_frame_stays_as_it_is() {
+    let mut bytes = Vec::new();
+    Frame::new(Kind::Reply, 0x0102, "abc").write(&mut bytes).await.unwrap();
+    assert_eq!(bytes, b"\x03\x02\x01\0\0\0\0\0\0\x03\0\0\0abc");
+    assert_eq!(Frame::read(&mut &bytes[..], 3).await.unwrap().body, "abc");
+    assert!(Frame::read(&mut &bytes[..], 2).await.is_err() && Frame::read(&mut &bytes[..15], 3).await.is_err());
+}

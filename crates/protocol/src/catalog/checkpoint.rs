@@ -1,0 +1,170 @@
+//! A whole snapshot, for those who have no earlier one. It comes in sections, so that each fetches only what it needs.
+//!
+//! A section is cut into [`Blob`]s, and one more blob, the [`Contents`], lists them. docs/catalog-formats.md has the bytes.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::{Fork, Manifest, SnapshotId};
+use crate::trust::Digest;
+use crate::trust::encoding::{Malformed, decode, encode};
+
+const FORMAT: u8 = 2;
+/// journal/catalog.md compares the levels.
+const LEVEL: i32 = 6;
+
+/// A checkpoint's snapshot number, and the hash of its [`Contents`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CheckpointId {
+    pub number: u64,
+    pub contents: Digest,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Section {
+    /// The [`Index`](crate::catalog::Index), for retrieving.
+    Index,
+    /// The [`Listing`](crate::catalog::Listing), for searching.
+    Listing,
+    /// The [`Summary`](crate::catalog::Summary), for nodes.
+    Summary,
+    /// The slot of each name in the listing, for nodes.
+    Slots,
+}
+
+/// What someone keeps of a library. It begins from sections of a checkpoint, and then follows the manifests.
+pub trait Part: Clone + Send + Sync + 'static {
+    const SECTIONS: &[Section];
+
+    /// From the bytes of its [`Self::SECTIONS`], in that order.
+    fn parse(sections: &[Bytes]) -> Result<Self, Malformed>;
+
+    fn id(&self) -> SnapshotId;
+
+    /// Moves on to the next snapshot.
+    fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork>;
+}
+
+/// A part that readers keep on their devices, as its one section.
+pub trait ReadersPart: Part {
+    /// What its files are called.
+    const NAME: &str;
+
+    fn to_bytes(&self) -> Vec<u8>;
+
+    /// The same part, with whatever has piled up beside its checkpoint merged in.
+    fn compacted(&self) -> Self {
+        self.clone()
+    }
+}
+
+/// The bytes are a function of the snapshot alone, so every server can make them for itself.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Checkpoint {
+    pub(crate) number: u64,
+    pub(crate) sections: [Bytes; 4],
+}
+
+/// The hashes of each section's blobs.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Contents([Vec<Digest>; 4]);
+
+/// A compressed part of a checkpoint, named by the hash of its plain bytes: any node can serve it to anyone.
+#[derive(Clone, Debug)]
+pub struct Blob {
+    pub digest: Digest,
+    pub compressed: Bytes,
+}
+
+impl Section {
+    pub const ALL: [Self; 4] = [Self::Index, Self::Listing, Self::Summary, Self::Slots];
+}
+
+impl Checkpoint {
+    pub fn section(&self, section: Section) -> &Bytes {
+        &self.sections[section as usize]
+    }
+
+    pub fn open<P: Part>(&self) -> Result<P, Malformed> {
+        P::parse(&P::SECTIONS.iter().map(|&section| self.section(section).clone()).collect::<Vec<_>>())
+    }
+
+    /// The name that the checkpoint's blobs will have, which is much less work than compressing them.
+    pub fn id(&self) -> CheckpointId {
+        CheckpointId { number: self.number, contents: Digest::of(&self.contents()) }
+    }
+
+    /// The checkpoint as it is stored and sent, with its contents last.
+    pub fn to_blobs(&self) -> (CheckpointId, Vec<Blob>) {
+        let contents = Blob::new(&self.contents());
+        let id = CheckpointId { number: self.number, contents: contents.digest };
+        let parts = self.sections.iter().flat_map(|section| section.chunks(Blob::MAX_BYTES));
+        (id, parts.map(Blob::new).chain([contents]).collect())
+    }
+
+    fn contents(&self) -> Vec<u8> {
+        let digests = |section: &Bytes| section.chunks(Blob::MAX_BYTES).map(Digest::of).collect();
+        encode(&Contents(self.sections.each_ref().map(digests)))
+    }
+}
+
+impl Contents {
+    /// From the plain bytes of the blob that a [`CheckpointId`] names.
+    pub fn parse(plain: &[u8]) -> Result<Self, Malformed> {
+        decode(plain)
+    }
+
+    pub fn blobs(&self, section: Section) -> &[Digest] {
+        &self.0[section as usize]
+    }
+}
+
+impl Blob {
+    pub const MAX_BYTES: usize = 1 << 20;
+
+    fn new(plain: &[u8]) -> Self {
+        let compressed = zstd::bulk::compress(plain, LEVEL).expect("compressing in memory succeeds");
+        Self { digest: Digest::of(plain), compressed: Bytes::copy_from_slice(&compressed) }
+    }
+
+    /// The plain bytes, if they are what the digest names.
+    pub fn open(&self) -> Result<Vec<u8>, Malformed> {
+        // The format allows padding, which a server could add for relays and peers to store and pass on.
+        if self.compressed.len() > zstd::zstd_safe::compress_bound(Self::MAX_BYTES) {
+            return Err(Malformed);
+        }
+        let plain = zstd::bulk::decompress(&self.compressed, Self::MAX_BYTES).map_err(|_| Malformed)?;
+        if Digest::of(&plain) == self.digest { Ok(plain) } else { Err(Malformed) }
+    }
+}
+
+/// How the sections that readers fetch begin: the format, the snapshot, and some counts.
+pub(crate) fn write_header(id: SnapshotId, counts: &[usize]) -> Vec<u8> {
+    let counts = counts.iter().flat_map(|&count| (count as u32).to_le_bytes());
+    [FORMAT].into_iter().chain(id.number.to_le_bytes()).chain(id.manifest.0).chain(counts).collect()
+}
+
+/// Takes a header off the front of `bytes`.
+pub(crate) fn read_header<const N: usize>(bytes: &mut &[u8]) -> Result<(SnapshotId, [usize; N]), Malformed> {
+    if take(bytes, 1)? != [[FORMAT]] {
+        return Err(Malformed);
+    }
+    let id = SnapshotId { number: u64::from_le_bytes(take(bytes, 1)?[0]), manifest: Digest(take(bytes, 1)?[0]) };
+    let counts = take(bytes, N)?;
+    Ok((id, std::array::from_fn(|at| u32::from_le_bytes(counts[at]) as usize)))
+}
+
+/// Takes `count` items of `N` bytes each off the front of `bytes`.
+pub(crate) fn take<'a, const N: usize>(bytes: &mut &'a [u8], count: usize) -> Result<&'a [[u8; N]], Malformed> {
+    Ok(bytes.split_off(..count.checked_mul(N).ok_or(Malformed)?).ok_or(Malformed)?.as_chunks().0)
+}
+
+/// Numbers as all their lowest bytes, then all their second bytes, and so on, which compresses best.
+pub(crate) fn write_planes(numbers: &[u32]) -> impl Iterator<Item = u8> {
+    (0..4).flat_map(move |plane| numbers.iter().map(move |number| number.to_le_bytes()[plane]))
+}
+
+pub(crate) fn read_planes(bytes: &mut &[u8], count: usize) -> Result<Vec<u32>, Malformed> {
+    let planes = take::<4>(bytes, count)?.as_flattened();
+    Ok((0..count).map(|at| u32::from_le_bytes(std::array::from_fn(|plane| planes[plane * count + at]))).collect())
+}

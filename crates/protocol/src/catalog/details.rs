@@ -1,0 +1,204 @@
+//! What a lawyer knows a document by, apart from its name.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+/// A document's details, checked and bounded. Each may be absent, and by default all are.
+///
+/// They are kept as one line, `title ⇥ date ⇥ docket ⇥ court ⇥ citation ⇥ citation…` without the tabs at its end. A
+/// [`Listing`](crate::catalog::Listing) lends them as `Details<&str>`. They tell the document, so `Debug` leaves them out.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Details<Line = Arc<str>>(pub(crate) Line);
+
+/// Details as a person or a program gives them, and as JSON shows them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Fields {
+    /// Such as `Lafler v. Cooper`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub title: Option<String>,
+    /// Such as `566 U.S. 156`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub citations: Vec<String>,
+    /// Such as `10-209`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub docket: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub court: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub date: Option<Date>,
+}
+
+/// A day of the calendar, or only a year. It is written `2012-03-21` or `2012`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Date {
+    year: u16,
+    month_and_day: Option<(u8, u8)>,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DetailsError {
+    #[error("the {field} has {bytes} bytes, and the limit is {limit}")]
+    TooLong { field: &'static str, bytes: usize, limit: usize },
+    #[error("the {0} cannot hold control characters")]
+    Control(&'static str),
+    #[error("there are {0} citations, and the limit is {limit}", limit = Details::MAX_CITATIONS)]
+    TooManyCitations(usize),
+    #[error("a date is written as 2012-03-21, or as 2012")]
+    Date,
+}
+
+impl Details {
+    pub const MAX_TITLE_BYTES: usize = 400;
+    pub const MAX_DOCKET_BYTES: usize = 64;
+    pub const MAX_COURT_BYTES: usize = 128;
+    pub const MAX_CITATION_BYTES: usize = 64;
+    pub const MAX_CITATIONS: usize = 6;
+    /// Of the whole line, which the limits above keep within this.
+    pub(crate) const MAX_BYTES: usize = 1024;
+
+    /// Each run of white space becomes one space, and a field that is then empty counts as absent.
+    pub fn new(Fields { title, citations, docket, court, date }: &Fields) -> Result<Self, DetailsError> {
+        let tidy = |field, text: Option<&String>, limit| {
+            let text = text.map_or(Vec::new(), |text| text.split_whitespace().collect()).join(" ");
+            match text.len() {
+                bytes if bytes > limit => Err(DetailsError::TooLong { field, bytes, limit }),
+                _ if text.chars().any(char::is_control) => Err(DetailsError::Control(field)),
+                _ => Ok(text),
+            }
+        };
+        let citations = citations.iter().map(|one| tidy("citation", Some(one), Self::MAX_CITATION_BYTES));
+        let citations: Vec<_> = citations.filter(|one| one.as_deref() != Ok("")).collect::<Result<_, _>>()?;
+        if citations.len() > Self::MAX_CITATIONS {
+            return Err(DetailsError::TooManyCitations(citations.len()));
+        }
+        let fields = [
+            tidy("title", title.as_ref(), Self::MAX_TITLE_BYTES)?,
+            date.map_or(String::new(), String::from),
+            tidy("docket number", docket.as_ref(), Self::MAX_DOCKET_BYTES)?,
+            tidy("court", court.as_ref(), Self::MAX_COURT_BYTES)?,
+            citations.join("\t"),
+        ];
+        Ok(Self(fields.join("\t").trim_end_matches('\t').into()))
+    }
+
+    /// The form that has the getters.
+    pub fn view(&self) -> Details<&str> {
+        Details(&self.0)
+    }
+}
+
+impl<'a> Details<&'a str> {
+    pub fn title(self) -> Option<&'a str> {
+        self.field(0)
+    }
+
+    pub fn date(self) -> Option<Date> {
+        self.field(1)?.parse().ok()
+    }
+
+    pub fn docket(self) -> Option<&'a str> {
+        self.field(2)
+    }
+
+    pub fn court(self) -> Option<&'a str> {
+        self.field(3)
+    }
+
+    pub fn citations(self) -> impl Iterator<Item = &'a str> {
+        self.0.split('\t').skip(4)
+    }
+
+    pub fn fields(self) -> Fields {
+        let [title, docket, court] = [self.title(), self.docket(), self.court()].map(|text| text.map(String::from));
+        Fields { title, citations: self.citations().map(String::from).collect(), docket, court, date: self.date() }
+    }
+
+    pub fn owned(self) -> Details {
+        Details(self.0.into())
+    }
+
+    fn field(self, at: usize) -> Option<&'a str> {
+        self.0.split('\t').nth(at).filter(|text| !text.is_empty())
+    }
+}
+
+impl Serialize for Details {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_str(&self.0)
+    }
+}
+
+/// Only a line that [`Details::new`] could have made is accepted.
+impl<'de> Deserialize<'de> for Details {
+    fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let line = Some(String::deserialize(from)?).filter(|line| line.len() <= Self::MAX_BYTES);
+        let checked = line.and_then(|line| Self::new(&Details(&*line).fields()).ok().filter(|made| *made.0 == line));
+        checked.ok_or_else(|| serde::de::Error::custom("these are not a document's details"))
+    }
+}
+
+impl<Line> fmt::Debug for Details<Line> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("Details(..)")
+    }
+}
+
+impl Date {
+    /// Years run from 1000 to 9999.
+    pub fn new(year: u16, month_and_day: Option<(u8, u8)>) -> Result<Self, DetailsError> {
+        let is_leap = year.is_multiple_of(4) && (!year.is_multiple_of(100) || year.is_multiple_of(400));
+        let days = [0, 31, 28 + u8::from(is_leap), 31, 30, 31, 30, 31, 31, 30, 31, 30, 31];
+        let exists =
+            |(month, day): (u8, u8)| days.get(usize::from(month)).is_some_and(|&last| (1..=last).contains(&day));
+        let is_valid = (1000..=9999).contains(&year) && month_and_day.is_none_or(exists);
+        is_valid.then_some(Self { year, month_and_day }).ok_or(DetailsError::Date)
+    }
+
+    pub fn year(self) -> u16 {
+        self.year
+    }
+
+    pub fn month_and_day(self) -> Option<(u8, u8)> {
+        self.month_and_day
+    }
+}
+
+impl FromStr for Date {
+    type Err = DetailsError;
+
+    fn from_str(text: &str) -> Result<Self, DetailsError> {
+        let (year, rest) = text.split_once('-').map_or((text, None), |(year, rest)| (year, Some(rest)));
+        let month_and_day = |rest: &str| {
+            let (month, day) = rest.split_once('-')?;
+            month.parse().ok().zip(day.parse().ok())
+        };
+        let month_and_day = rest.map(|rest| month_and_day(rest).ok_or(DetailsError::Date)).transpose()?;
+        Self::new(year.parse().map_err(|_| DetailsError::Date)?, month_and_day)
+    }
+}
+
+impl fmt::Display for Date {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}", self.year)?;
+        self.month_and_day.map_or(Ok(()), |(month, day)| write!(f, "-{month:02}-{day:02}"))
+    }
+}
+
+impl TryFrom<String> for Date {
+    type Error = DetailsError;
+
+    fn try_from(text: String) -> Result<Self, DetailsError> {
+        text.parse()
+    }
+}
+
+impl From<Date> for String {
+    fn from(date: Date) -> Self {
+        date.to_string()
+    }
+}

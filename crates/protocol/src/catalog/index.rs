@@ -1,0 +1,167 @@
+//! All that a retrieval needs of the catalog: a short hash of the name in each slot, and a digest for each stripe.
+//!
+//! Finding a name reads all of it and branches on none of it, so it takes the same time for every name, present or not.
+
+use std::collections::VecDeque;
+use std::hint::select_unpredictable;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use lanternfold_scheme::{Scheme, Slot};
+
+use crate::catalog::checkpoint::{read_header, take, write_header};
+use crate::catalog::seat::empty_digest;
+use crate::catalog::{Catalog, Fork, Manifest, NameKey, Part, Place, ReadersPart, Section, SnapshotId, Stripe};
+use crate::trust::Digest;
+use crate::trust::encoding::Malformed;
+
+/// Snapshots that can still be searched behind the newest, for devices that share an index and pinned earlier.
+const STEPS_KEPT: usize = 1024;
+/// The key of a slot with no document.
+const FREE: u64 = 0;
+
+/// The index at one snapshot, and at the few before it.
+#[derive(Clone, Default)]
+pub struct Index {
+    id: SnapshotId,
+    /// By slot.
+    keys: Vec<u64>,
+    stripes: Vec<Bound>,
+    /// Oldest first.
+    steps: VecDeque<Arc<Step>>,
+    empty: OnceLock<Digest>,
+}
+
+/// What verifying needs of a stripe. The default stands for one with no documents.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Bound {
+    width: u32,
+    digest: Digest,
+}
+
+/// The way back over one commit.
+struct Step {
+    /// The snapshot before the commit, and how many stripes it had.
+    from: (SnapshotId, usize),
+    /// The slots that changed, with their keys before and after.
+    slots: Vec<(u32, u64, u64)>,
+    /// The stripes that changed, as they were.
+    stripes: Vec<(u32, Bound)>,
+}
+
+/// The outcome of looking for a name.
+pub struct Found {
+    /// For a name that is absent, a slot of the empty stripe that follows the last.
+    pub place: Place,
+    /// How many stripes the snapshot has.
+    pub stripes: usize,
+}
+
+impl Index {
+    pub(crate) fn of(catalog: &Catalog) -> Self {
+        let stripes = catalog.stripes().iter().map(Bound::of).collect();
+        let mut index = Self { id: catalog.id(), stripes, ..Self::default() };
+        catalog.iter().for_each(|(name, entry)| _ = index.set(entry.slot, NameKey::of(name).short()));
+        index
+    }
+
+    /// Whether [`Self::find`] can search the snapshot `pinned`.
+    pub fn covers(&self, pinned: SnapshotId) -> Result<bool, Fork> {
+        Ok(self.way_back(pinned)?.is_some())
+    }
+
+    /// The first step after `pinned`, and how many stripes that snapshot has.
+    fn way_back(&self, pinned: SnapshotId) -> Result<Option<(usize, usize)>, Fork> {
+        let ahead = self.id.number.checked_sub(pinned.number);
+        let Some(first) = ahead.and_then(|ahead| self.steps.len().checked_sub(ahead as usize)) else { return Ok(None) };
+        let (id, stripes) = self.steps.get(first).map_or((self.id, self.stripes.len()), |step| step.from);
+        if id == pinned { Ok(Some((first, stripes))) } else { Err(Fork(pinned.number)) }
+    }
+
+    /// Where `name` lies at the snapshot `pinned`. `None` if the index is behind that, or too far ahead of it.
+    pub fn find(&self, scheme: &Scheme, name: &NameKey, pinned: SnapshotId) -> Result<Option<Found>, Fork> {
+        let Some((first, stripes)) = self.way_back(pinned)? else { return Ok(None) };
+        let (key, back) = (name.short(), || self.steps.range(first..).rev());
+
+        // One more than the slot, or 0.
+        let here = |(at, &other): (usize, &u64)| (at as u32 + 1) & u32::from(other == key).wrapping_neg();
+        let mut found = self.keys.iter().enumerate().map(here).fold(0, |found, here| found | here);
+        for &(slot, before, after) in back().flat_map(|step| step.slots.iter().rev()) {
+            found = select_unpredictable(after == key, 0, found);
+            found = select_unpredictable(before == key, slot + 1, found);
+        }
+        // Only a rogue librarian seats a document outside the library. It then counts as absent.
+        let slot = Slot(found.wrapping_sub(1).min(scheme.slot(stripes, 0).0));
+
+        let number = scheme.stripe_and_seat(slot).0 as u32;
+        let then = back().flat_map(|step| step.stripes.iter().rev().copied());
+        let empty = Bound { width: 0, digest: *self.empty.get_or_init(|| empty_digest(scheme)) };
+        let versions = (0..).zip(self.stripes.iter().copied()).chain(then).chain([(stripes as u32, empty)]);
+        let Bound { width, digest } =
+            versions.fold(Bound::default(), |bound, (at, other)| select_unpredictable(at == number, other, bound));
+        Ok(Some(Found { place: Place { slot, name: *name, width, digest }, stripes }))
+    }
+
+    /// Returns the key that the slot had, or `None` if no stripe could have such a slot.
+    fn set(&mut self, slot: Slot, key: u64) -> Option<u64> {
+        let slot = Some(slot.0 as usize).filter(|slot| slot / 256 < self.stripes.len())?;
+        self.keys.resize(self.keys.len().max(slot + 1), FREE);
+        Some(std::mem::replace(&mut self.keys[slot], key))
+    }
+}
+
+impl Part for Index {
+    const SECTIONS: &[Section] = &[Section::Index];
+
+    fn parse(sections: &[Bytes]) -> Result<Self, Malformed> {
+        let bytes = &mut &sections[0][..];
+        let (id, [stripes, slots]) = read_header(bytes)?;
+        let bound = |(&width, &digest)| Bound { width: u32::from_le_bytes(width), digest: Digest(digest) };
+        let stripes = take(bytes, stripes)?.iter().zip(take(bytes, stripes)?).map(bound).collect();
+        let keys = take(bytes, slots)?.iter().copied().map(u64::from_le_bytes).collect();
+        Ok(Self { id, keys, stripes, ..Self::default() })
+    }
+
+    fn id(&self) -> SnapshotId {
+        self.id
+    }
+
+    fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
+        manifest.follows(self.id)?;
+        let (from, count) = ((self.id, self.stripes.len()), manifest.stripe_count as usize);
+        let mut stripes = Vec::new();
+        self.stripes.resize(count.max(from.1), Bound::default());
+        for (number, version) in &manifest.stripes {
+            if let Some(bound) = self.stripes.get_mut(*number as usize) {
+                stripes.push((*number, std::mem::replace(bound, Bound::of(version))));
+            }
+        }
+        let taken = manifest.names.iter().filter_map(|(name, entry)| Some((entry.as_ref()?.slot, name.key().short())));
+        let changes = manifest.vacated.iter().map(|&slot| (slot, FREE)).chain(taken);
+        let slots = changes.filter_map(|(slot, key)| Some((slot.0, self.set(slot, key)?, key))).collect();
+        self.stripes.truncate(count);
+        self.id = manifest.id();
+        self.steps.push_back(Arc::new(Step { from, slots, stripes }));
+        self.steps.drain(..self.steps.len().saturating_sub(STEPS_KEPT));
+        Ok(())
+    }
+}
+
+impl ReadersPart for Index {
+    const NAME: &str = "index";
+
+    fn to_bytes(&self) -> Vec<u8> {
+        let taken = self.keys.iter().rposition(|&key| key != FREE).map_or(0, |last| last + 1);
+        let mut bytes = write_header(self.id, &[self.stripes.len(), taken]);
+        bytes.extend(self.stripes.iter().flat_map(|stripe| stripe.width.to_le_bytes()));
+        bytes.extend(self.stripes.iter().flat_map(|stripe| stripe.digest.0));
+        bytes.extend(self.keys[..taken].iter().flat_map(|key| key.to_le_bytes()));
+        bytes
+    }
+}
+
+impl Bound {
+    fn of(stripe: &Option<Stripe>) -> Self {
+        stripe.as_ref().map_or(Self::default(), |stripe| Self { width: stripe.width, digest: stripe.digest })
+    }
+}

@@ -1,0 +1,132 @@
+//! Every document's name, length and details: what listing and searching need, and a retrieval does not.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use itertools::{Either, EitherOrBoth, Itertools};
+
+use crate::catalog::name::PART_MARK;
+use crate::catalog::table::{Row, Table};
+use crate::catalog::{Details, Entry, Fork, Manifest, Name, Part, ReadersPart, Section, SnapshotId};
+use crate::trust::encoding::Malformed;
+
+/// The documents at one snapshot. Clones share all but the latest changes, so they are cheap.
+#[derive(Clone, Default)]
+pub struct Listing {
+    id: SnapshotId,
+    base: Arc<Table>,
+    changes: BTreeMap<Name, Option<(Entry, Details)>>,
+}
+
+/// One document of a listing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Listed<'a> {
+    pub name: &'a str,
+    /// Its length before compression.
+    pub bytes: u32,
+    /// The slots that it lies in. With more than one it is a long document.
+    pub parts: usize,
+    /// Whether it is the text of a long PDF. That has no details of its own.
+    pub is_text: bool,
+    pub details: Details<&'a str>,
+}
+
+impl Listing {
+    pub(crate) fn new((id, table): (SnapshotId, Table)) -> Self {
+        Self { id, base: Arc::new(table), changes: BTreeMap::new() }
+    }
+
+    pub fn snapshot(&self) -> u64 {
+        self.id.number
+    }
+
+    /// It takes longer for some names than for others, so a retrieval must not wait for it.
+    pub fn get(&self, name: &str) -> Option<Listed<'_>> {
+        self.starting_at(name).next().filter(|listed| listed.name == name)
+    }
+
+    /// Every document, in name order.
+    pub fn iter(&self) -> impl Iterator<Item = Listed<'_>> {
+        self.starting_at("")
+    }
+
+    /// The documents whose names are `first` or come after it, in name order.
+    pub fn starting_at<'a>(&'a self, first: &str) -> impl Iterator<Item = Listed<'a>> + use<'a> {
+        let is_part = |row: &Row| row.name.as_bytes().iter().nth_back(1) == Some(&(PART_MARK as u8));
+        self.rows(first).peekable().batching(move |rows| {
+            let Row { name, entry, details } = rows.find(|row| !is_part(row))?;
+            let parts = 1 + rows.peeking_take_while(is_part).count();
+            Some(Listed { name, bytes: entry.length, parts, is_text: entry.is_text, details })
+        })
+    }
+
+    /// The documents whose names start with `prefix`, in name order.
+    pub fn starting_with<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = Listed<'a>> {
+        self.starting_at(prefix).take_while(move |listed| listed.name.starts_with(prefix))
+    }
+
+    /// Each name that is listed differently here than in `older`, in order, with `None` if it is gone. Between clones of
+    /// one listing this usually reads only the latest changes, and otherwise all of both.
+    pub fn changes_since<'a>(&'a self, older: &'a Self) -> impl Iterator<Item = (&'a str, Option<Listed<'a>>)> {
+        let pairs = if Arc::ptr_eq(&self.base, &older.base) {
+            let names = self.changes.keys().merge(older.changes.keys()).dedup();
+            Either::Left(names.map(|name| (self.get(name.as_str()), older.get(name.as_str()))))
+        } else {
+            let both = self.iter().merge_join_by(older.iter(), |new, old| new.name.cmp(old.name));
+            Either::Right(both.map(EitherOrBoth::left_and_right))
+        };
+        pairs.filter(|(new, old)| new != old).filter_map(|(new, old)| Some((new.or(old)?.name, new)))
+    }
+
+    pub(crate) fn row(&self, name: &str) -> Option<Row<'_>> {
+        self.rows(name).next().filter(|row| row.name == name)
+    }
+
+    pub(crate) fn rows<'a>(&'a self, first: &str) -> impl Iterator<Item = Row<'a>> + use<'a> {
+        let base = (self.base.position(first)..self.base.len()).map(|at| self.base.row(at));
+        let changes = self.changes.range::<str, _>((Bound::Included(first), Bound::Unbounded));
+        base.merge_join_by(changes, |old, (new, _)| old.name.cmp(new.as_str())).filter_map(|merged| match merged {
+            EitherOrBoth::Left(unchanged) => Some(unchanged),
+            EitherOrBoth::Right((name, change)) | EitherOrBoth::Both(_, (name, change)) => change
+                .as_ref()
+                .map(|(entry, details)| Row { name: name.as_str(), entry: *entry, details: details.view() }),
+        })
+    }
+}
+
+impl Part for Listing {
+    const SECTIONS: &[Section] = &[Section::Listing];
+
+    fn parse(sections: &[Bytes]) -> Result<Self, Malformed> {
+        Table::parse(&sections[0], None).map(Self::new)
+    }
+
+    fn id(&self) -> SnapshotId {
+        self.id
+    }
+
+    fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
+        manifest.follows(self.id)?;
+        for (at, (name, entry)) in manifest.names.iter().enumerate() {
+            let details = manifest.details.get(at).cloned().unwrap_or_default();
+            self.changes.insert(name.clone(), entry.map(|entry| (entry, details)));
+        }
+        self.id = manifest.id();
+        Ok(())
+    }
+}
+
+impl ReadersPart for Listing {
+    const NAME: &str = "listing";
+
+    fn to_bytes(&self) -> Vec<u8> {
+        let [listing, _] = Table::to_sections(self.id, self.rows(""));
+        listing
+    }
+
+    fn compacted(&self) -> Self {
+        Self::new((self.id, Table::new(self.rows(""))))
+    }
+}

@@ -1,0 +1,144 @@
+//! One commit's changes.
+
+use bytes::Bytes;
+use lanternfold_scheme::Slot;
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::{CheckpointId, Details, Fork, Name, SnapshotId, Stripe};
+use crate::trust::Digest;
+use crate::trust::encoding::{Malformed, decode, encode_after};
+
+/// 25 million documents at 24 to a stripe.
+pub const MAX_STRIPES: u32 = 1 << 20;
+
+const FORMAT: u8 = 2;
+
+/// A [`Commit`] with the bytes that its hash is of.
+#[derive(Debug)]
+pub struct Manifest {
+    commit: Commit,
+    bytes: Bytes,
+    digest: Digest,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Commit {
+    pub number: u64,
+    pub parent: Digest,
+    pub attempt: Attempt,
+    /// The version of the roster whose cells the librarian waited for. It never goes down.
+    pub roster: u64,
+    /// Where a newcomer starts.
+    pub checkpoint: CheckpointId,
+    /// The numbers of the checkpoints before that one, newest first. Manifests are kept back to the last of them.
+    pub earlier_checkpoints: [u64; 3],
+    pub stripe_count: u32,
+    /// `None` deletes.
+    #[serde(deserialize_with = "stored_names")]
+    pub names: Vec<(Name, Option<Entry>)>,
+    /// The details of each of those names, in the same order. Names beyond the end of this list have none.
+    pub details: Vec<Details>,
+    /// Where those names lay before, which a reader cannot quickly tell from its index.
+    pub vacated: Vec<Slot>,
+    /// `None` is a stripe with no documents left.
+    pub stripes: Vec<(u32, Option<Stripe>)>,
+    /// The writes that this commit applies, and whether each one's name existed before it.
+    pub writes: Vec<(WriteId, bool)>,
+}
+
+/// One try at a commit. By making the next, a librarian gives up this one for good.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempt {
+    /// Drawn at random by a librarian each time it starts.
+    pub author: u64,
+    pub count: u64,
+}
+
+/// Where a document lies, or one part of a long document.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub slot: Slot,
+    /// Of the whole document, before compression. It is 0 in the entries of further parts.
+    pub length: u32,
+    /// Whether it is the text of a long PDF, and goes when that is replaced or deleted.
+    pub is_text: bool,
+}
+
+/// Drawn at random by a writer, and the same in every retry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WriteId(pub [u8; 16]);
+
+/// What became of a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub snapshot: u64,
+    /// Whether the name had a document just before.
+    pub existed: bool,
+}
+
+impl Manifest {
+    /// Nearly twice the largest commit. A longer one would not fit a page.
+    pub const MAX_BYTES: usize = 2 << 20;
+
+    pub fn new(commit: Commit) -> Self {
+        let bytes = Bytes::from(encode_after(vec![FORMAT], &commit));
+        Self { commit, digest: Digest::of(&bytes), bytes }
+    }
+
+    /// For bytes from someone who is not trusted: they are decoded only once they are known to be the manifest `id`.
+    pub fn parse_as(id: SnapshotId, bytes: Bytes) -> Result<Self, Malformed> {
+        let bytes = Some(bytes).filter(|bytes| Digest::of(bytes) == id.manifest).ok_or(Malformed)?;
+        Self::parse(bytes).ok().filter(|manifest| manifest.number == id.number).ok_or(Malformed)
+    }
+
+    pub fn parse(bytes: Bytes) -> Result<Self, Malformed> {
+        let body = bytes.strip_prefix(&[FORMAT]).filter(|_| bytes.len() <= Self::MAX_BYTES);
+        let commit: Commit = decode(body.ok_or(Malformed)?)?;
+        if commit.checkpoint.number >= commit.number || commit.stripe_count > MAX_STRIPES {
+            return Err(Malformed);
+        }
+        Ok(Self { commit, digest: Digest::of(&bytes), bytes })
+    }
+
+    pub fn id(&self) -> SnapshotId {
+        SnapshotId { number: self.number, manifest: self.digest }
+    }
+
+    pub fn parent_id(&self) -> SnapshotId {
+        SnapshotId { number: self.number - 1, manifest: self.parent }
+    }
+
+    pub(crate) fn follows(&self, snapshot: SnapshotId) -> Result<(), Fork> {
+        if self.parent_id() == snapshot { Ok(()) } else { Err(Fork(snapshot.number)) }
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// Whoever knows this snapshot or a later one can catch up from manifests alone.
+    pub fn log_start(&self) -> u64 {
+        self.earlier_checkpoints[2]
+    }
+}
+
+impl std::ops::Deref for Manifest {
+    type Target = Commit;
+
+    fn deref(&self) -> &Commit {
+        &self.commit
+    }
+}
+
+/// Unlike any message from a person, a manifest may name the parts of long documents.
+fn stored_names<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<(Name, Option<Entry>)>, D::Error> {
+    let stored = |(name, entry): (&str, _)| Ok((Name::stored(name).map_err(serde::de::Error::custom)?, entry));
+    Vec::deserialize(from)?.into_iter().map(stored).collect()
+}
+
+/// A slot or a length tells the document as well as its name does.
+impl std::fmt::Debug for Entry {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("Entry(..)")
+    }
+}

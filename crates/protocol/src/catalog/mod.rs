@@ -1,0 +1,30 @@
+//! What a library holds at each snapshot, and the chain of hashes that proves it.
+//!
+//! A [`Head`] is a signature on a [`Manifest`], which holds one commit's changes and names its parent and a
+//! [`Checkpoint`]. Those give the [`Catalog`], whose stripes verify [`Piece`]s and [`Seated`] documents.
+//! A reader keeps only [`Part`]s of it: the [`Index`] to retrieve, and the [`Listing`] to search.
+
+mod checkpoint;
+mod details;
+mod head;
+mod index;
+mod listing;
+mod manifest;
+mod name;
+mod packing;
+mod piece;
+mod seat;
+mod table;
+mod whole;
+
+pub use checkpoint::{Blob, Checkpoint, CheckpointId, Contents, Part, ReadersPart, Section};
+pub use details::{Date, Details, DetailsError, Fields};
+pub use head::{Head, SnapshotId};
+pub use index::{Found, Index};
+pub use listing::{Listed, Listing};
+pub use manifest::{Attempt, Commit, Entry, MAX_STRIPES, Manifest, Receipt, WriteId};
+pub use name::{Name, NameError, NameKey};
+pub use packing::{Limits, MAX_EXPANSION, MAX_PARTS, Packed, Unfit, UnpackError, Upload, unpack};
+pub use piece::{Label, Piece, Stripe};
+pub use seat::{Place, Seated};
+pub use whole::{Catalog, Fork, Summary};

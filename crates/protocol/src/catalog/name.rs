@@ -1,0 +1,113 @@
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::MAX_PARTS;
+use crate::trust::Digest;
+
+/// Stands between a long document's name and the number of a part.
+pub(crate) const PART_MARK: char = '\x01';
+
+/// A document's name: 1 to 1,024 bytes of Unicode with no control characters. It is not a path.
+///
+/// The name that a reader asks for is its secret, so `Debug` leaves it out and there is no `Display`.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Name(Arc<str>);
+
+/// The SHA-256 of a name, which stands for it in work that must take the same time for every name. It is as secret.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct NameKey(pub(crate) Digest);
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NameError {
+    #[error("a name cannot be empty")]
+    Empty,
+    #[error("the name has {0} bytes, and the limit is {limit}", limit = Name::MAX_BYTES)]
+    TooLong(usize),
+    #[error("a name cannot hold control characters, such as a tab or a line break")]
+    Control,
+}
+
+impl Name {
+    pub const MAX_BYTES: usize = 1024;
+
+    pub fn new(text: &str) -> Result<Self, NameError> {
+        match text.len() {
+            0 => Err(NameError::Empty),
+            length if length > Self::MAX_BYTES => Err(NameError::TooLong(length)),
+            _ if text.chars().any(char::is_control) => Err(NameError::Control),
+            _ => Ok(Self(text.into())),
+        }
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// A name as the catalog holds it, which may be that of a [part](Self::part).
+    pub fn stored(text: &str) -> Result<Self, NameError> {
+        let part = text.split_once(PART_MARK).filter(|(_, number)| number.len() == 1);
+        match part.and_then(|(whole, number)| Some((whole, usize::from_str_radix(number, MAX_PARTS as u32).ok()?))) {
+            Some((whole, number)) => Ok(Self::new(whole)?.part(number)),
+            None => Self::new(text),
+        }
+    }
+
+    /// What the catalog calls one part of this document. The first has the document's own name. No document can have
+    /// the name of another part, and those sort directly after the first.
+    pub fn part(&self, number: usize) -> Self {
+        assert!(number < MAX_PARTS, "a document has no such part");
+        if number == 0 { self.clone() } else { Self(format!("{}{PART_MARK}{number:x}", self.0).into()) }
+    }
+
+    /// Where the text of a long PDF of this name is stored, unless that name would be too long.
+    pub fn of_text(&self) -> Option<Self> {
+        Self::new(&format!("{}.txt", self.0)).ok()
+    }
+
+    pub fn key(&self) -> NameKey {
+        NameKey::of(&self.0)
+    }
+}
+
+impl NameKey {
+    pub fn of(name: &str) -> Self {
+        Self(Digest::of(name.as_bytes()))
+    }
+
+    /// What the index holds of it: the first 8 bytes, little-endian, with the lowest bit set so that it is never 0.
+    /// No two documents of a snapshot share one.
+    pub fn short(&self) -> u64 {
+        u64::from_le_bytes(*self.0.0.first_chunk().expect("a digest has 32 bytes")) | 1
+    }
+}
+
+impl TryFrom<String> for Name {
+    type Error = NameError;
+
+    fn try_from(text: String) -> Result<Self, NameError> {
+        Self::new(&text)
+    }
+}
+
+impl std::str::FromStr for Name {
+    type Err = NameError;
+
+    fn from_str(text: &str) -> Result<Self, NameError> {
+        Self::new(text)
+    }
+}
+
+impl std::borrow::Borrow<str> for Name {
+    fn borrow(&self) -> &str {
+        &self.0
+    }
+}
+
+impl fmt::Debug for Name {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("Name(..)")
+    }
+}

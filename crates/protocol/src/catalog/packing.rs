@@ -1,0 +1,253 @@
+//! From a document to the contents of one slot or several, and back.
+//!
+//! ```text
+//! the document's length (u32, little-endian) | parts (u8) | 1 if zstd, else 0 | two zeros | one part
+//! ```
+//!
+//! The writer compresses and cuts. The librarian checks the sizes and never expands anything. The reader expands only
+//! what it has verified, and never past the declared length, which is bounded by the number of slots that it fetched.
+
+use bytes::Bytes;
+use lanternfold_scheme::Scheme;
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::Details;
+use crate::trust::encoding::at_most;
+
+/// The most slots that one document may lie in.
+pub const MAX_PARTS: usize = 16;
+
+/// One slot expands to at most this many slots' worth. It bounds the time that a reader must allow for expanding.
+pub const MAX_EXPANSION: usize = 4;
+
+/// journal/long-documents.md compares the levels.
+const LEVEL: i32 = 9;
+
+/// A document as it is stored.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Packed {
+    /// The length of the document itself.
+    length: u32,
+    compressed: bool,
+    #[serde(deserialize_with = "at_most::<MAX_PARTS, _, _>")]
+    parts: Vec<Bytes>,
+}
+
+/// What one put stores.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Upload {
+    pub document: Packed,
+    /// The text of a long PDF. It lies in one slot, so a plain retrieval brings it.
+    pub text: Option<Packed>,
+    /// They take the place of any that the name had.
+    pub details: Details,
+}
+
+/// Why a library does not take a document.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unfit {
+    #[error("the document has {bytes} bytes, and the limit is {limit}")]
+    TooLarge { bytes: u64, limit: u64 },
+    #[error("the document's parts do not agree with its declared length")]
+    Inconsistent,
+}
+
+/// Why verified parts do not give a document.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum UnpackError {
+    #[error("the document lies in more slots than were fetched")]
+    Long,
+    #[error("the document does not expand to its declared length; whoever uploaded it is at fault")]
+    Damaged,
+}
+
+/// The sizes of the documents that a library takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    pub slot_bytes: usize,
+    /// 1, or with long documents [`MAX_PARTS`].
+    pub parts: usize,
+}
+
+impl Limits {
+    pub fn of(roster: &crate::trust::Roster) -> Self {
+        Self { slot_bytes: roster.scheme.slot_bytes, parts: if roster.long_documents { MAX_PARTS } else { 1 } }
+    }
+
+    /// The longest document. It is judged before compression, so that a person can tell beforehand what will fit.
+    pub fn document_bytes(self) -> usize {
+        self.slot_bytes * self.parts
+    }
+
+    /// The longest document that a retrieval of this many slots can bring.
+    pub fn expanded_bytes(self, slots: usize) -> usize {
+        (slots * MAX_EXPANSION * self.slot_bytes).min(self.document_bytes())
+    }
+
+    /// Whether a document of this length may be stored.
+    pub fn admit(self, bytes: u64) -> Result<(), Unfit> {
+        let limit = self.document_bytes() as u64;
+        if bytes <= limit { Ok(()) } else { Err(Unfit::TooLarge { bytes, limit }) }
+    }
+}
+
+impl Packed {
+    /// Compresses the document if that makes it shorter, and cuts it into parts. Takes up to 7 ms for each slot.
+    pub fn new(limits: Limits, document: Bytes) -> Result<Self, Unfit> {
+        limits.admit(document.len() as u64)?;
+        let (length, shorter) = (document.len(), compress(&document));
+        let (compressed, stored) = (shorter.is_some(), shorter.unwrap_or(document));
+        let count = stored.len().max(length.div_ceil(MAX_EXPANSION)).div_ceil(limits.slot_bytes).max(1);
+        // Parts of one length are seated in one stripe, so that writing them rewrites one and not several.
+        let part = |at: usize| stored.slice(stored.len() * at / count..stored.len() * (at + 1) / count);
+        Ok(Self { length: length as u32, compressed, parts: (0..count).map(part).collect() })
+    }
+
+    /// One part, with no try at compressing it.
+    pub fn verbatim(document: Bytes) -> Self {
+        Self { length: document.len() as u32, compressed: false, parts: vec![document] }
+    }
+
+    /// The length of the document itself.
+    pub fn length(&self) -> u32 {
+        self.length
+    }
+
+    /// Whether it lies in several slots.
+    pub fn is_long(&self) -> bool {
+        self.parts.len() > 1
+    }
+
+    /// What each of its slots holds.
+    pub fn slots(&self) -> impl Iterator<Item = Bytes> {
+        let [a, b, c, d] = self.length.to_le_bytes();
+        let header: [u8; Scheme::HEADER_BYTES] = [a, b, c, d, self.parts.len() as u8, self.compressed.into(), 0, 0];
+        self.parts.iter().map(move |part| [&header[..], part].concat().into())
+    }
+
+    fn check(&self, limits: Limits) -> Result<(), Unfit> {
+        let (length, stored) = (self.length as usize, self.parts.iter().map(Bytes::len).sum::<usize>());
+        limits.admit(length as u64)?;
+        let is_sound = (1..=limits.parts).contains(&self.parts.len())
+            && self.parts.iter().all(|part| part.len() <= limits.slot_bytes)
+            && length <= limits.expanded_bytes(self.parts.len())
+            && if self.compressed { stored < length } else { stored == length };
+        if is_sound { Ok(()) } else { Err(Unfit::Inconsistent) }
+    }
+}
+
+impl Upload {
+    /// Adds the document's text, if the document is long and the text is not.
+    pub fn with_text(self, limits: Limits, text: Bytes) -> Self {
+        let text = self.document.is_long().then(|| Packed::new(limits, text).ok()).flatten();
+        Self { text: text.filter(|text| !text.is_long()), ..self }
+    }
+
+    /// All that can be told of a writer's work without expanding it.
+    pub fn check(&self, limits: Limits) -> Result<(), Unfit> {
+        self.document.check(limits)?;
+        match &self.text {
+            Some(text) if text.is_long() || !self.document.is_long() => Err(Unfit::Inconsistent),
+            text => text.as_ref().map_or(Ok(()), |text| text.check(limits)),
+        }
+    }
+}
+
+impl From<Packed> for Upload {
+    fn from(document: Packed) -> Self {
+        Self { document, text: None, details: Details::default() }
+    }
+}
+
+/// A document from what its first few slots hold, verified. The time this takes tells of the document.
+pub fn unpack(slot_bytes: usize, slots: &[impl AsRef<[u8]>]) -> Result<Vec<u8>, UnpackError> {
+    let header = slots.first().and_then(|slot| slot.as_ref().first_chunk::<{ Scheme::HEADER_BYTES }>());
+    let Some(header @ &[a, b, c, d, parts, compressed @ (0 | 1), 0, 0]) = header else {
+        return Err(UnpackError::Damaged);
+    };
+    let (length, parts) = (u32::from_le_bytes([a, b, c, d]) as usize, usize::from(parts));
+    // The widest limits, since a reader's roster may be older than the document.
+    if parts > MAX_PARTS || length > (Limits { slot_bytes, parts: MAX_PARTS }).expanded_bytes(parts) {
+        return Err(UnpackError::Damaged);
+    }
+    let parts = slots.get(..parts).ok_or(UnpackError::Long)?.iter().map(|slot| slot.as_ref().strip_prefix(header));
+    let stored = parts.collect::<Option<Vec<_>>>().ok_or(UnpackError::Damaged)?.concat();
+    let document = if compressed == 1 { zstd::bulk::decompress(&stored, length).ok() } else { Some(stored) };
+    document.filter(|document| document.len() == length).ok_or(UnpackError::Damaged)
+}
+
+/// `None` if it would be no shorter. The quickest level finds that out first, at a small part of the cost.
+fn compress(document: &[u8]) -> Option<Bytes> {
+    let at_level = |level| zstd::bulk::compress(document, level).ok().filter(|shorter| shorter.len() < document.len());
+    at_level(1).and_then(|_| at_level(LEVEL)).map(Bytes::from)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    const SLOT: usize = 1000;
+    const SHORT: Limits = Limits { slot_bytes: SLOT, parts: 1 };
+    const LONG: Limits = Limits { slot_bytes: SLOT, parts: MAX_PARTS };
+
+    fn noise(length: usize) -> Vec<u8> {
+        let mut bytes = vec![0; length];
+        rand::rngs::StdRng::seed_from_u64(1).fill_bytes(&mut bytes);
+        bytes
+    }
+
+    fn parts_after_round_trip(document: Vec<u8>) -> usize {
+        let packed = Packed::new(LONG, document.clone().into()).unwrap();
+        assert_eq!(packed.check(LONG), Ok(()));
+        let slots: Vec<_> = packed.slots().collect();
+        assert_eq!(unpack(SLOT, &slots), Ok(document));
+        assert!((1..slots.len()).all(|fetched| unpack(SLOT, &slots[..fetched]) == Err(UnpackError::Long)));
+        slots.len()
+    }
+
+    #[test]
+    fn bytes_that_do_not_compress_fill_every_slot_and_come_back() {
+        for length in (0..MAX_PARTS).flat_map(|slots| [slots * SLOT, slots * SLOT + 1, slots * SLOT + SLOT]) {
+            assert_eq!(parts_after_round_trip(noise(length)), length.div_ceil(SLOT).max(1));
+        }
+    }
+
+    #[test]
+    fn however_well_a_document_compresses_no_slot_expands_more_than_fourfold() {
+        let parts = [1, 4 * SLOT, 4 * SLOT + 1, 16 * SLOT].map(|length| parts_after_round_trip(vec![7; length]));
+        assert_eq!(parts, [1, 1, 2, 4]);
+    }
+
+    #[test]
+    fn a_document_over_the_limit_is_refused_with_its_size_even_if_it_would_compress() {
+        let refusal = |limits, length| Packed::new(limits, vec![0; length].into()).err().unwrap().to_string();
+        assert_eq!(refusal(SHORT, 1001), "the document has 1001 bytes, and the limit is 1000");
+        assert_eq!(refusal(LONG, 16_001), "the document has 16001 bytes, and the limit is 16000");
+    }
+
+    #[test]
+    fn data_that_expands_to_another_length_than_declared_is_an_error() {
+        let bomb = zstd::bulk::compress(&vec![0; 16 << 20], 1).unwrap();
+        let honest = zstd::bulk::compress(&[0; 900], 1).unwrap();
+        for (length, stored) in [(4000, &bomb), (16 << 20, &bomb), (899, &honest), (901, &honest), (900, &noise(99))] {
+            let packed = Packed { length, compressed: true, parts: vec![stored.clone().into()] };
+            assert_eq!(unpack(SLOT, &Vec::from_iter(packed.slots())), Err(UnpackError::Damaged));
+        }
+    }
+
+    #[test]
+    fn parts_that_break_a_limit_are_found_out_without_expanding_them() {
+        let check = |limits, length, compressed, parts: &[usize]| {
+            Packed { length, compressed, parts: parts.iter().map(|&part| noise(part).into()).collect() }.check(limits)
+        };
+        assert_eq!(check(LONG, 2000, false, &[1000, 1000]), Ok(()));
+        assert!(check(SHORT, 1000, false, &[500, 500]).is_err());
+        assert!(check(SHORT, 1001, true, &[10]).is_err());
+        assert!(check(LONG, 2000, false, &[1001, 999]).is_err());
+        assert!(check(LONG, 4001, true, &[10]).is_err());
+        assert!(check(LONG, 11, false, &[10]).is_err());
+        assert!(check(LONG, 0, false, &[]).is_err());
+    }
+}

@@ -1,0 +1,71 @@
+//! Coded pieces, each of which proves by itself that it belongs to a version of a stripe.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lanternfold_scheme::Scheme;
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::Attempt;
+use crate::trust::Digest;
+use crate::trust::encoding::encode;
+
+/// One version of a stripe, as manifests record it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stripe {
+    /// Bytes in each lane of each piece.
+    pub width: u32,
+    /// The root of the hash tree over its seats, against which readers verify documents.
+    pub digest: Digest,
+    /// For each slice, the hash of the label on its pieces.
+    pub roots: Arc<[Digest]>,
+}
+
+/// The hashes of every share's piece. They travel with the pieces so that readers need not download them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    /// With the stripe's number, makes every version's root its own, even when the same documents come back.
+    attempt: Attempt,
+    stripe: u32,
+    slice: u32,
+    pieces: Arc<[Digest]>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    pub label: Label,
+    pub data: Bytes,
+}
+
+impl Label {
+    pub fn root(&self) -> Digest {
+        Digest::of(&encode(self))
+    }
+
+    pub fn describes(&self, share: usize, data: &[u8]) -> bool {
+        self.pieces.get(share) == Some(&Digest::of_piece(data))
+    }
+}
+
+impl Piece {
+    /// Every share's piece of one slice of a new version of stripe `number`, from its seats as they are
+    /// [laid out](crate::catalog::Seated::lay_out).
+    pub fn encode(
+        scheme: &Scheme,
+        attempt: Attempt,
+        number: u32,
+        slice: usize,
+        width: u32,
+        seats: &[Vec<u8>],
+    ) -> Vec<Self> {
+        let coded = scheme.encode(&seats.iter().map(Vec::as_slice).collect::<Vec<_>>(), slice, width as usize);
+        let pieces = coded.iter().map(|data| Digest::of_piece(data)).collect();
+        let label = Label { attempt, stripe: number, slice: slice as u32, pieces };
+        coded.into_iter().map(|data| Self { label: label.clone(), data: data.into() }).collect()
+    }
+
+    /// Whether this is exactly what `share` should hold under `root`.
+    pub fn is(&self, root: &Digest, share: usize) -> bool {
+        self.label.root() == *root && self.label.describes(share, &self.data)
+    }
+}

@@ -1,0 +1,151 @@
+//! All that is known of a snapshot, as librarians and exports need it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::table::{Row, Table};
+use crate::catalog::{
+    Checkpoint, Details, Entry, Index, Listing, Manifest, Name, Part, ReadersPart, Receipt, Section, SnapshotId,
+    Stripe, WriteId,
+};
+use crate::trust::encoding::{Malformed, decode, encode};
+
+/// Writes remembered for their retries: several seconds even of a bulk import.
+const RECEIPTS_KEPT: usize = 4096;
+
+/// A library at one snapshot.
+#[derive(Clone, Default)]
+pub struct Catalog {
+    /// With the slots, which a reader's listing lacks.
+    listing: Listing,
+    summary: Summary,
+}
+
+/// All of a snapshot but its names. It is what a server needs.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Summary {
+    id: SnapshotId,
+    stripes: Vec<Option<Stripe>>,
+    /// The latest writes, oldest first.
+    receipts: VecDeque<(WriteId, Receipt)>,
+    /// No write committed after this snapshot is missing from `receipts`.
+    forgotten: u64,
+}
+
+/// Two histories disagree, which only a lost register or a stolen librarian's key can bring about.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("two different snapshots have the number {0}; tell the library's tenant")]
+pub struct Fork(pub u64);
+
+impl Catalog {
+    /// Snapshot 0, with which a library begins.
+    pub fn founding(documents: BTreeMap<Name, (Entry, Details)>, stripes: Vec<Stripe>) -> Self {
+        let summary = Summary { stripes: stripes.into_iter().map(Some).collect(), ..Summary::default() };
+        let rows = documents.iter();
+        let rows =
+            rows.map(|(name, (entry, details))| Row { name: name.as_str(), entry: *entry, details: details.view() });
+        Self { listing: Listing::new((summary.id, Table::new(rows))), summary }
+    }
+
+    pub fn id(&self) -> SnapshotId {
+        self.summary.id
+    }
+
+    pub fn snapshot(&self) -> u64 {
+        self.id().number
+    }
+
+    pub fn stripes(&self) -> &[Option<Stripe>] {
+        self.summary.stripes()
+    }
+
+    pub fn listing(&self) -> &Listing {
+        &self.listing
+    }
+
+    pub fn get(&self, name: &Name) -> Option<Entry> {
+        self.listing.row(name.as_str()).map(|row| row.entry)
+    }
+
+    /// Every entry in name order, those of long documents' further parts too.
+    pub fn iter(&self) -> impl Iterator<Item = (&str, Entry)> {
+        self.listing.rows("").map(|row| (row.name, row.entry))
+    }
+
+    /// What became of a recent write.
+    pub fn receipt(&self, write: WriteId) -> Option<Receipt> {
+        self.summary.receipts.iter().find_map(|&(id, receipt)| (id == write).then_some(receipt))
+    }
+
+    /// Whether a write made after `snapshot` would still have its receipt, had it been applied.
+    pub fn remembers_writes_after(&self, snapshot: u64) -> bool {
+        snapshot >= self.summary.forgotten
+    }
+
+    /// Merges the names that have changed in with the rest, so that they do not pile up.
+    pub fn compact(&mut self) {
+        self.listing = self.listing.compacted();
+    }
+
+    pub fn to_checkpoint(&self) -> Checkpoint {
+        let [listing, slots] = Table::to_sections(self.id(), self.listing.rows(""));
+        let sections = [Index::of(self).to_bytes(), listing, encode(&self.summary), slots];
+        Checkpoint { number: self.snapshot(), sections: sections.map(Bytes::from) }
+    }
+}
+
+impl Part for Catalog {
+    const SECTIONS: &[Section] = &[Section::Summary, Section::Listing, Section::Slots];
+
+    fn parse(sections: &[Bytes]) -> Result<Self, Malformed> {
+        let listing = Listing::new(Table::parse(&sections[1], Some(&sections[2]))?);
+        Ok(Self { listing, summary: Summary::parse(sections)? })
+    }
+
+    fn id(&self) -> SnapshotId {
+        self.summary.id
+    }
+
+    fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
+        self.listing.apply(manifest)?;
+        self.summary.apply(manifest)
+    }
+}
+
+impl Summary {
+    pub fn stripes(&self) -> &[Option<Stripe>] {
+        &self.stripes
+    }
+}
+
+impl Part for Summary {
+    const SECTIONS: &[Section] = &[Section::Summary];
+
+    fn parse(sections: &[Bytes]) -> Result<Self, Malformed> {
+        decode(&sections[0])
+    }
+
+    fn id(&self) -> SnapshotId {
+        self.id
+    }
+
+    fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
+        manifest.follows(self.id)?;
+        let Self { id, stripes, receipts, forgotten } = self;
+        *id = manifest.id();
+        stripes.resize(manifest.stripe_count as usize, None);
+        for (number, version) in &manifest.stripes {
+            if let Some(stripe) = stripes.get_mut(*number as usize) {
+                stripe.clone_from(version);
+            }
+        }
+        receipts
+            .extend(manifest.writes.iter().map(|&(write, existed)| (write, Receipt { snapshot: id.number, existed })));
+        for (_, receipt) in receipts.drain(..receipts.len().saturating_sub(RECEIPTS_KEPT)) {
+            *forgotten = receipt.snapshot;
+        }
+        Ok(())
+    }
+}

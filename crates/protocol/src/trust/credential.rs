@@ -1,0 +1,108 @@
+//! What lets a person in, and the file that carries it.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::time::{SystemTime, UNIX_EPOCH};
+use std::{fmt, io};
+
+use serde::{Deserialize, Serialize};
+
+use crate::trust::encoding::armored;
+use crate::trust::{PublicKey, Roster, Signed, SigningKey, Statement};
+
+/// People get the first three from a credential, and nodes the others from the roster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Reader,
+    /// A reader who may also put and delete.
+    Writer,
+    /// A reader who may also export the library.
+    Admin,
+    Relay,
+    Librarian,
+    Server,
+}
+
+/// The tenant's word that the holder of a key has a role, for a time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Credential {
+    pub holder: String,
+    pub key: PublicKey,
+    pub role: Role,
+    pub expires_unix_seconds: u64,
+    /// One retrieval costs a scan on every server, so nobody may take them without limit.
+    pub retrievals_per_second: u32,
+}
+
+/// All that a person's device needs to use a library.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Profile {
+    /// The tenant's key.
+    pub library: PublicKey,
+    pub secret_key: SigningKey,
+    /// For a test library, the recipe of the documents that it began with.
+    pub generated: Option<String>,
+    #[serde(with = "armored")]
+    pub credential: Signed<Credential>,
+    #[serde(with = "armored")]
+    pub roster: Signed<Roster>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ProfileError {
+    #[error("cannot read the profile {}: {}; name the one you were given with --profile", .0.display(), .1)]
+    Unreadable(PathBuf, io::Error),
+    #[error("the profile {} is damaged ({}); ask the library's tenant for a new one", .0.display(), .1)]
+    Damaged(PathBuf, String),
+}
+
+impl Statement for Credential {
+    const PURPOSE: &'static str = "lanternfold credential 1";
+}
+
+impl Role {
+    pub fn is_person(self) -> bool {
+        matches!(self, Self::Reader | Self::Writer | Self::Admin)
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+impl Profile {
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, ProfileError> {
+        let path = path.as_ref();
+        let mut bytes = Vec::new();
+        // A roster of ten thousand nodes fits many times over.
+        File::open(path)
+            .and_then(|file| file.take(16 << 20).read_to_end(&mut bytes))
+            .map_err(|error| ProfileError::Unreadable(path.into(), error))?;
+        Self::parse(&bytes).map_err(|why| ProfileError::Damaged(path.into(), why))
+    }
+
+    pub fn parse(bytes: &[u8]) -> Result<Self, String> {
+        // Only the message: the whole error quotes the line, which may be the secret key's.
+        let profile: Self = toml::from_slice(bytes).map_err(|error| error.message().to_owned())?;
+        let roster = profile.roster.open(&profile.library).map_err(|_| "its roster is not the tenant's")?;
+        roster.validate().map_err(|error| error.to_string())?;
+        match profile.credential.open(&profile.library) {
+            Ok(credential) if credential.key == profile.secret_key.public() => Ok(profile),
+            _ => Err("its credential is not the tenant's, or is for another key".into()),
+        }
+    }
+
+    pub fn to_toml(&self) -> String {
+        let body = toml::to_string(self).expect("a profile is plain TOML");
+        format!("# A Lanternfold profile. It holds a secret key: keep it to yourself.\n{body}")
+    }
+}
+
+pub fn unix_seconds() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
+}

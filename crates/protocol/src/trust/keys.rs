@@ -1,0 +1,119 @@
+//! Ed25519 keys, and statements signed with them.
+
+use std::fmt;
+use std::marker::PhantomData;
+use std::sync::Arc;
+
+use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use bytes::Bytes;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use zeroize::Zeroizing;
+
+use crate::trust::encoding::{decode, encode, encode_after, hexadecimal, shown_as_hexadecimal};
+
+/// Something that can be signed. The purpose keeps a signature on one kind from passing for another.
+pub trait Statement: Serialize {
+    const PURPOSE: &'static str;
+}
+
+/// The secret half of an identity. It signs statements and TLS handshakes.
+#[derive(Clone)]
+pub struct SigningKey {
+    seed: Zeroizing<[u8; 32]>,
+    pair: Arc<Ed25519KeyPair>,
+}
+
+/// The public half of an identity. The tenant's also names its library.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PublicKey(#[serde(with = "hexadecimal")] pub [u8; 32]);
+
+shown_as_hexadecimal!(PublicKey);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature([[u8; 32]; 2]);
+
+/// A statement with its signature. The only way to the statement is to check that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub struct Signed<T> {
+    encoded: Bytes,
+    signature: Signature,
+    statement: PhantomData<T>,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a signature does not match")]
+pub struct Forged;
+
+impl SigningKey {
+    pub fn generate() -> Self {
+        Self::from_seed(rand::random())
+    }
+
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        let pair = Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes are a seed");
+        Self { seed: Zeroizing::new(seed), pair: Arc::new(pair) }
+    }
+
+    pub fn public(&self) -> PublicKey {
+        PublicKey(self.pair.public_key().as_ref().try_into().expect("an Ed25519 key has 32 bytes"))
+    }
+
+    pub fn sign<T: Statement>(&self, statement: &T) -> Signature {
+        let signature = self.pair.sign(&encode_after(encode(&T::PURPOSE), statement));
+        Signature(signature.as_ref().as_chunks().0.try_into().expect("an Ed25519 signature has 64 bytes"))
+    }
+
+    /// The key as TLS libraries take it.
+    pub fn to_pkcs8(&self) -> Vec<u8> {
+        self.pair.to_pkcs8v1().expect("an Ed25519 key encodes").as_ref().to_vec()
+    }
+}
+
+impl PublicKey {
+    /// Whether some secret key has this public half. Under a point of low order, anyone can sign.
+    pub fn is_sound(&self) -> bool {
+        let point = CompressedEdwardsY(self.0).decompress();
+        point.is_some_and(|point| point.compress().0 == self.0 && point.is_torsion_free() && !point.is_small_order())
+    }
+
+    pub fn verify<T: Statement>(&self, statement: &T, signature: &Signature) -> Result<(), Forged> {
+        self.verify_encoded::<T>(&encode(statement), signature)
+    }
+
+    fn verify_encoded<T: Statement>(&self, encoded: &[u8], signature: &Signature) -> Result<(), Forged> {
+        let message = [&encode(&T::PURPOSE), encoded].concat();
+        UnparsedPublicKey::new(&ED25519, self.0).verify(&message, signature.0.as_flattened()).map_err(|_| Forged)
+    }
+}
+
+impl<T: Statement + DeserializeOwned> Signed<T> {
+    pub fn new(statement: &T, key: &SigningKey) -> Self {
+        Self { encoded: encode(statement).into(), signature: key.sign(statement), statement: PhantomData }
+    }
+
+    pub fn open(&self, signer: &PublicKey) -> Result<T, Forged> {
+        signer.verify_encoded::<T>(&self.encoded, &self.signature)?;
+        decode(&self.encoded).map_err(|_| Forged)
+    }
+}
+
+impl Serialize for SigningKey {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        hexadecimal::serialize(&self.seed, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for SigningKey {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        hexadecimal::deserialize(deserializer).map(Self::from_seed)
+    }
+}
+
+impl fmt::Debug for SigningKey {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "SigningKey(for {:?})", self.public())
+    }
+}

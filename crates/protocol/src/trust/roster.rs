@@ -1,0 +1,115 @@
+//! The tenant's signed list of the library's nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternfold_scheme::Scheme;
+use serde::{Deserialize, Serialize};
+
+use crate::trust::{PublicKey, Role, SealingKey, Statement};
+
+/// A library's settings and nodes. A higher version replaces a lower one everywhere, without a restart.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Roster {
+    pub name: String,
+    pub version: u64,
+    /// Marks a library that makes no claim to privacy, such as one whose shares are all on one machine.
+    pub test: bool,
+    pub scheme: Scheme,
+    /// Whether writers may store documents that are longer than a slot. Once it is on, it stays on.
+    pub long_documents: bool,
+    pub shares: Vec<Share>,
+    pub cells: Vec<Cell>,
+    pub relays: Vec<Node>,
+    /// In the order that writers try them.
+    pub librarians: Vec<Node>,
+    /// The keys of credentials that no longer count.
+    pub revoked: BTreeSet<PublicKey>,
+}
+
+/// One position of the code. All of its servers, in every cell, belong to one operator and open the same queries.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    pub operator: String,
+    pub sealing_key: SealingKey,
+}
+
+/// One server for each share, holding one replica of one slice.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Cell {
+    /// Never reused, so that it means the same in every version of the roster.
+    pub id: u32,
+    pub slice: usize,
+    /// The version of the roster that added the cell. Commits made under earlier ones did not wait for it.
+    pub since: u64,
+    pub servers: Vec<Node>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Node {
+    /// `host:port`.
+    pub address: String,
+    pub key: PublicKey,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum RosterError {
+    #[error("the roster is incomplete: {0}")]
+    Incomplete(&'static str),
+    #[error("two nodes or shares have the same key; each must make its own")]
+    SharedKey,
+    #[error(
+        "{operator} would run {shares} shares, and more than {limit} together can tell what is read; \
+         spread the shares over more operators, or mark the library as a test"
+    )]
+    Concentrated { operator: String, shares: usize, limit: usize },
+}
+
+impl Statement for Roster {
+    const PURPOSE: &'static str = "lanternfold roster 1";
+}
+
+impl Roster {
+    pub fn validate(&self) -> Result<(), RosterError> {
+        let require = |holds: bool, rule| if holds { Ok(()) } else { Err(RosterError::Incomplete(rule)) };
+        let Self { scheme, cells, .. } = self;
+        require(self.shares.len() == scheme.servers, "it must list every share")?;
+        require(cells.iter().all(|cell| cell.servers.len() == scheme.servers), "a cell has one server for each share")?;
+        require(cells.iter().all(|cell| cell.slice < scheme.slices), "a cell holds a slice that the library lacks")?;
+        require((0..scheme.slices).all(|slice| cells.iter().any(|cell| cell.slice == slice)), "a slice has no cell")?;
+        require(distinct(cells.iter().map(|cell| cell.id)), "two cells have one id")?;
+        require(!self.librarians.is_empty(), "it names no librarian")?;
+        if !distinct(self.nodes().map(|(_, node)| node.key)) || !distinct(self.shares.iter().map(|s| s.sealing_key)) {
+            return Err(RosterError::SharedKey);
+        }
+        match self.operators_of_several_shares().find(|&(_, shares)| shares > scheme.colluders && !self.test) {
+            Some((name, shares)) => {
+                Err(RosterError::Concentrated { operator: name.into(), shares, limit: scheme.colluders })
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Each of these counts as that many colluders by itself.
+    pub fn operators_of_several_shares(&self) -> impl Iterator<Item = (&str, usize)> {
+        let mut counts = BTreeMap::new();
+        self.shares.iter().for_each(|share| *counts.entry(share.operator.as_str()).or_default() += 1);
+        counts.into_iter().filter(|&(_, shares)| shares > 1)
+    }
+
+    /// Servers cell after cell, then relays, then librarians.
+    pub fn nodes(&self) -> impl Iterator<Item = (Role, &Node)> {
+        let servers = self.cells.iter().flat_map(|cell| &cell.servers).map(|node| (Role::Server, node));
+        let relays = self.relays.iter().map(|node| (Role::Relay, node));
+        servers.chain(relays).chain(self.librarians.iter().map(|node| (Role::Librarian, node)))
+    }
+
+    /// The cell and share of the server with this key.
+    pub fn place_of(&self, key: &PublicKey) -> Option<(&Cell, usize)> {
+        self.cells.iter().find_map(|cell| Some((cell, cell.servers.iter().position(|node| node.key == *key)?)))
+    }
+}
+
+fn distinct<T: Ord>(mut items: impl Iterator<Item = T>) -> bool {
+    let mut seen = BTreeSet::new();
+    items.all(|item| seen.insert(item))
+}

@@ -1,0 +1,268 @@
+//! The catalog against a plain map, and the formats that it is stored in.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use lanternfold_protocol::catalog::*;
+use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::trust::encoding::{decode, encode};
+use lanternfold_scheme::{Scheme, Slot};
+use proptest::collection::{btree_map, vec};
+use proptest::option;
+use proptest::prelude::*;
+
+fn name(text: &str) -> Name {
+    Name::new(text).unwrap()
+}
+
+fn entry(number: u32) -> Entry {
+    Entry { slot: Slot(number), length: number / 2, is_text: number.is_multiple_of(3) }
+}
+
+fn stripe(number: u32) -> Stripe {
+    Stripe { width: number, digest: Digest([0xee; 32]), roots: [Digest([number as u8; 32])].into() }
+}
+
+fn after(catalog: &Catalog, commit: Commit) -> Manifest {
+    Manifest::new(Commit { number: catalog.snapshot() + 1, parent: catalog.id().manifest, ..commit })
+}
+
+fn empty() -> Catalog {
+    Catalog::default()
+}
+
+/// Some of whose words are also in names.
+fn details() -> impl Strategy<Value = Details> {
+    let text = || "[ab/é𝄞 ]{0,9}";
+    let date = option::of((1000..1003u16).prop_map(|year| Date::new(year, Some((1, 2))).unwrap()));
+    (option::of(text()), vec(text(), 0..3), option::of(text()), option::of(text()), date).prop_map(
+        |(title, citations, docket, court, date)| {
+            Details::new(&Fields { title, citations, docket, court, date }).unwrap()
+        },
+    )
+}
+
+fn documents() -> impl Strategy<Value = (Entry, Details)> {
+    (any::<u32>().prop_map(entry), details())
+}
+
+/// Few enough names that commits meet, and many that begin with one another.
+fn names() -> impl Strategy<Value = Name> {
+    "[ab/é𝄞]{1,4}".prop_map(|text| name(&text))
+}
+
+fn commits() -> impl Strategy<Value = Commit> {
+    let names = btree_map(names(), option::of(documents()), 0..12);
+    let stripes = btree_map(0..8u32, option::of(any::<u32>().prop_map(stripe)), 0..4);
+    (names, stripes, 0..8u32, vec((any::<[u8; 16]>().prop_map(WriteId), any::<bool>()), 0..3)).prop_map(
+        |(names, stripes, stripe_count, writes)| Commit {
+            names: names.iter().map(|(name, new)| (name.clone(), new.as_ref().map(|(entry, _)| *entry))).collect(),
+            details: names.into_values().map(|new| new.map(|(_, details)| details).unwrap_or_default()).collect(),
+            stripes: stripes.into_iter().collect(),
+            stripe_count,
+            writes,
+            ..Commit::default()
+        },
+    )
+}
+
+proptest! {
+    #[test]
+    fn a_catalog_is_a_map_however_often_it_is_checkpointed(
+        founding in btree_map(names(), documents(), 0..30),
+        history in vec((commits(), 0..3, names()), 0..20),
+    ) {
+        let mut replayed = Catalog::founding(founding.clone(), Vec::new());
+        let mut listing: Listing = replayed.to_checkpoint().open().unwrap();
+        let (mut compacted, mut model, mut stripes) = (replayed.clone(), founding, BTreeMap::new());
+        for (commit, compact, probe) in history {
+            let (model_before, listing_before) = (model.clone(), listing.clone());
+            for ((name, entry), details) in commit.names.iter().cloned().zip(&commit.details) {
+                model.remove(&name);
+                model.extend(entry.map(|entry| (name, (entry, details.clone()))));
+            }
+            stripes.extend(commit.stripes.clone());
+            stripes.retain(|&number, _| number < commit.stripe_count);
+            let manifest = Manifest::parse(after(&replayed, commit).bytes().clone()).unwrap();
+            replayed.apply(&manifest).unwrap();
+            compacted.apply(&manifest).unwrap();
+            listing.apply(&manifest).unwrap();
+            match compact {
+                0 => (compacted, listing) = (compacted.to_checkpoint().open().unwrap(), Listing::parse(&[listing.to_bytes().into()]).unwrap()),
+                1 => (_, listing) = (compacted.compact(), listing.compacted()),
+                _ => {}
+            }
+
+            for catalog in [&replayed, &compacted] {
+                prop_assert!(catalog.iter().eq(model.iter().map(|(name, (entry, _))| (name.as_str(), *entry))));
+                prop_assert!(model.keys().chain([&probe]).all(|name| catalog.get(name) == model.get(name).map(|one| one.0)));
+                let expected = (0..manifest.stripe_count).map(|at| stripes.get(&at).cloned().flatten());
+                prop_assert!(catalog.stripes().iter().cloned().eq(expected));
+            }
+            let seen = |listed: Listed| (listed.bytes, listed.details.owned());
+            let due = |model: &BTreeMap<Name, (Entry, Details)>, name: &Name| {
+                model.get(name).map(|(entry, details)| (entry.length, details.clone()))
+            };
+            let listed = listing.starting_with(probe.as_str()).map(|listed| (name(listed.name), Some(seen(listed))));
+            let matching = model.keys().filter(|name| name.as_str().starts_with(probe.as_str()));
+            prop_assert!(listed.eq(matching.map(|name| (name.clone(), due(&model, name)))));
+            let changed = model.keys().chain(model_before.keys()).filter(|name| due(&model, name) != due(&model_before, name));
+            let changed: BTreeMap<_, _> = changed.map(|name| (name.as_str(), due(&model, name))).collect();
+            prop_assert!(listing.changes_since(&listing_before).map(|(name, now)| (name, now.map(seen))).eq(changed));
+
+            // Servers build checkpoints for themselves, from whichever earlier one they happen to hold.
+            prop_assert!(replayed.to_checkpoint() == compacted.to_checkpoint());
+            prop_assert!(*replayed.to_checkpoint().section(Section::Listing) == listing.to_bytes());
+        }
+    }
+}
+
+#[test]
+fn a_manifest_of_another_history_is_a_fork_and_changes_nothing() {
+    let (mut catalog, mut other) = (empty(), empty());
+    catalog.apply(&after(&catalog, Commit::default())).unwrap();
+    other.apply(&after(&other, Commit { roster: 9, ..Commit::default() })).unwrap();
+    let before = catalog.to_checkpoint();
+    let foreign = after(&other, Commit { names: vec![(name("a"), Some(entry(1)))], ..Commit::default() });
+    assert_eq!(catalog.apply(&foreign), Err(Fork(1)));
+    assert_eq!(catalog.to_checkpoint(), before);
+}
+
+#[test]
+fn a_catalog_never_claims_to_remember_a_write_that_it_has_forgotten() {
+    let id = |snapshot: u64, at: u64| WriteId((u128::from(snapshot) << 64 | u128::from(at)).to_le_bytes());
+    let mut catalog = empty();
+    for snapshot in 1..=20 {
+        let writes = (0..300).map(|at| (id(snapshot, at), at == 0)).collect();
+        catalog.apply(&after(&catalog, Commit { writes, ..Commit::default() })).unwrap();
+    }
+    let catalog: Catalog = catalog.to_checkpoint().open().unwrap();
+    for snapshot in 1..=20 {
+        let whole = catalog.receipt(id(snapshot, 0)) == Some(Receipt { snapshot, existed: true });
+        assert_eq!(catalog.remembers_writes_after(snapshot - 1), whole);
+    }
+    assert!(!catalog.remembers_writes_after(0) && catalog.remembers_writes_after(10));
+}
+
+#[test]
+fn a_large_checkpoint_comes_back_from_its_blobs_and_a_damaged_blob_does_not_open() {
+    let documents = (0..200_000).map(|at| (name(&format!("doc-{at}")), (entry(at), Details::default()))).collect();
+    let checkpoint = Catalog::founding(documents, vec![stripe(1); 10_000]).to_checkpoint();
+    let (id, blobs) = checkpoint.to_blobs();
+    assert_eq!(id, checkpoint.id());
+    let open = |&digest: &Digest| blobs.iter().find(|blob| blob.digest == digest).unwrap().open().unwrap();
+    let contents = Contents::parse(&open(&id.contents)).unwrap();
+    assert!(contents.blobs(Section::Index).len() > 1);
+    for section in Section::ALL {
+        assert!(contents.blobs(section).iter().flat_map(open).eq(checkpoint.section(section).iter().copied()));
+    }
+    assert!(Blob { digest: blobs[0].digest, compressed: blobs[1].compressed.clone() }.open().is_err());
+}
+
+#[test]
+fn a_blob_that_swells_past_the_limit_does_not_open() {
+    let plain = vec![0; Blob::MAX_BYTES + 1];
+    let blob = Blob { digest: Digest::of(&plain), compressed: zstd::bulk::compress(&plain, 3).unwrap().into() };
+    assert!(blob.open().is_err());
+}
+
+#[test]
+fn a_blob_that_is_padded_past_the_limit_does_not_open() {
+    let padded = |length: u32| {
+        let skipped = [&0x184d_2a50u32.to_le_bytes()[..], &length.to_le_bytes(), &vec![0; length as usize]].concat();
+        Blob { digest: Digest::of(b"x"), compressed: [zstd::bulk::compress(b"x", 3).unwrap(), skipped].concat().into() }
+    };
+    assert!(padded(10).open().is_ok() && padded(2 << 20).open().is_err());
+}
+
+#[test]
+fn a_piece_proves_its_share_and_its_stripe() {
+    let (scheme, documents) = (
+        Scheme::default(),
+        [b"a ruling".to_vec(), b"a brief".to_vec()].into_iter().cycle().take(24).collect::<Vec<_>>(),
+    );
+    let encode = |number| Piece::encode(&scheme, Attempt::default(), number, 0, 64, &documents);
+    let (pieces, root) = (encode(0), encode(0)[0].label.root());
+    assert!(pieces.iter().enumerate().all(|(share, piece)| piece.is(&root, share)));
+    assert!(!pieces[0].is(&root, 7) && !pieces[0].is(&root, usize::MAX) && !encode(1)[0].is(&root, 0));
+    assert!(!Piece { data: pieces[0].data.slice(1..), ..pieces[0].clone() }.is(&root, 0));
+}
+
+#[test]
+fn names_are_any_unicode_of_1_to_1024_bytes_without_control_characters() {
+    assert!(["a", "../x", "Müller v. 東京 ⚖", &"é".repeat(512)].iter().all(|text| Name::new(text).is_ok()));
+    assert_eq!(Name::new(""), Err(NameError::Empty));
+    assert_eq!(Name::new(&"é".repeat(513)), Err(NameError::TooLong(1026)));
+    assert!(["a\n", "\0", "\u{7f}", "\u{9b}"].iter().all(|text| Name::new(text) == Err(NameError::Control)));
+}
+
+#[test]
+fn details_are_tidied_bounded_and_checked_again_when_they_arrive() {
+    let title = |text: &str| Details::new(&Fields { title: Some(text.into()), ..Fields::default() });
+    assert_eq!(title(" Lafler\tv.\n Cooper ").unwrap().view().title(), Some("Lafler v. Cooper"));
+    assert_eq!(title(" "), Ok(Details::default()));
+    assert_eq!(title("a\u{10}"), Err(DetailsError::Control("title")));
+    assert_eq!(title(&"é".repeat(201)), Err(DetailsError::TooLong { field: "title", bytes: 402, limit: 400 }));
+    let cited = |count| Details::new(&Fields { citations: vec!["1 U.S. 1".into(); count], ..Fields::default() });
+    assert_eq!(cited(7), Err(DetailsError::TooManyCitations(7)));
+
+    let [title, docket, court] = [400, 64, 128].map(|bytes| Some("x".repeat(bytes)));
+    let longest = Fields { title, docket, court, citations: vec!["x".repeat(64); 6], date: "2012-02-29".parse().ok() };
+    let arrives = |line: &str| decode::<Details>(&encode(&line)).is_ok();
+    assert_eq!(decode::<Details>(&encode(&Details::new(&longest).unwrap())).unwrap().view().fields(), longest);
+    assert!(["", "a", "\t2012\t\t\tb"].into_iter().all(arrives));
+    assert!(!["a\t", "a\n", "a\u{10}", "\t2013-02-29", "\t2012-2-9", &"x".repeat(401)].into_iter().any(arrives));
+}
+
+#[test]
+#[rustfmt::skip]
+fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
+    let mut catalog = empty();
+    let manifest = after(&catalog, Commit {
+        attempt: Attempt { author: 5, count: 6 },
+        roster: 7,
+        stripe_count: 1,
+        names: vec![(name("a"), Some(entry(2))), (name("b"), None)],
+        details: vec![Details::new(&Fields { title: Some("x a".into()), docket: Some("7".into()), ..Fields::default() }).unwrap()],
+        vacated: vec![Slot(9)],
+        stripes: vec![(0, Some(stripe(0x55)))],
+        writes: vec![(WriteId([0xdd; 16]), true)],
+        ..Commit::default()
+    });
+    let [zeros, digest, root] = ["00", "ee", "55"].map(|byte| byte.repeat(32));
+    let write = "dd".repeat(16);
+    let bytes = |fields: &[&str]| Bytes::from(hex::decode(fields.concat().replace(' ', "")).unwrap());
+    assert_eq!(manifest.bytes(), &bytes(&[
+        "02",                                  // format
+        "01", &zeros,                          // number and parent
+        "05 06 07",                            // attempt and roster
+        "00", &zeros, "00 00 00",              // checkpoint, and those before it
+        "01",                                  // stripe count
+        "02 01 61 01 02 01 00",                // two names: "a" with its slot and length, not a text,
+        "01 62 00",                            // and "b" deleted
+        "01 06 782061 09 09 37",               // the details of "a"
+        "01 09",                               // one slot vacated
+        "01 00 01 55", &digest, "01", &root,   // one stripe: its number, width, digest and one root
+        "01", &write, "01",                    // one write, whose name existed
+    ]));
+    catalog.apply(&manifest).unwrap();
+    let (checkpoint, id) = (catalog.to_checkpoint(), manifest.id().manifest.to_string());
+    assert_eq!(checkpoint.section(Section::Index), &bytes(&[
+        "02 0100000000000000", &id,            // format and snapshot
+        "01000000 03000000",                   // stripes and slots
+        "55000000", &digest,                   // widths, digests
+        &"00".repeat(16), "cb978112ca1bbdca",  // two free slots, and SHA-256 of "a" with its lowest bit set
+    ]));
+    assert_eq!(checkpoint.section(Section::Listing), &bytes(&[
+        "02 0100000000000000", &id, "01000000",                   // format, snapshot, names
+        "03000000 04000000 01000000 02000000 01000000 01000000",  // the columns' sizes
+        "01 00 00 00",                                            // lengths
+        "00 61 ff", "78 20 10 ff", "ff", "37 ff", "ff", "ff",     // name, title, date, docket, court, citations
+    ]));
+    assert_eq!(checkpoint.section(Section::Summary), &bytes(&[
+        "01", &id,                             // snapshot
+        "01 01 55", &digest, "01", &root,      // stripes
+        "01", &write, "01 01 00",              // receipts, and none forgotten
+    ]));
+    assert_eq!(checkpoint.section(Section::Slots), &bytes(&["02 00 00 00"]));
+}

@@ -1,0 +1,303 @@
+#!/usr/bin/env python3
+"""Loads a running library through its command and its reading room, and records what every client sent and got."""
+import argparse
+import base64
+import hashlib
+import http.client
+import itertools
+import json
+import os
+import random
+import shutil
+import subprocess
+import tempfile
+import threading
+import time
+from pathlib import Path
+from urllib.parse import urlencode, urlsplit
+
+PROGRAM = os.environ.get("LANTERNFOLD") or str(Path(__file__).resolve().parents[2] / "target/release/lanternfold")
+PATIENCE = 45  # longer than any wait that the checker allows
+SLOT = 262144
+EXITS = {0: "ok", 3: "not_found", 4: "refused", 5: "verification", 7: "unknown_outcome"}
+EPOCH = time.time() - time.monotonic()
+
+
+def now():
+    """Unix time that never steps."""
+    return EPOCH + time.monotonic()
+
+
+def digest(data):
+    return hashlib.sha256(data).hexdigest()
+
+
+class Record:
+    """A file of JSON lines that many threads add to."""
+
+    def __init__(self, path):
+        self.file, self.lock = open(path, "w"), threading.Lock()
+
+    def add(self, **line):
+        with self.lock:
+            print(json.dumps(line), file=self.file, flush=True)
+        return line
+
+    def claim(self, what, held, detail=""):
+        self.add(claim=what, held=bool(held), detail=str(detail)[:400], at=now())
+
+    def call(self, client, op, name, body=None):
+        line = {"op": op, "client": client.name, "name": name}
+        if op == "put":
+            line["sha256"] = digest(body)
+        line["start"] = now()
+        line.update(client.call(op, name, body))
+        return self.add(**line, end=now())
+
+    def several(self, client, names):
+        """One request for several names is a line for each."""
+        start, results = now(), client.several(names)
+        line = {"op": "get", "client": client.name, "start": start, "end": now(), "among": len(names)}
+        return [self.add(**line, name=name, **result) for name, result in zip(names, results)]
+
+
+class Command:
+    """A device that runs the command once for each operation. A forgetful one is a new device every time."""
+
+    def __init__(self, name, profile, folder, direct=False, forgetful=False):
+        self.name, self.profile, self.direct, self.forgetful = name, str(profile), direct, forgetful
+        self.folder = Path(folder) / name
+        self.folder.mkdir(exist_ok=True)
+
+    def run(self, *words, state=None):
+        words = [PROGRAM, *words, "--profile", self.profile, "--state", state or self.folder / "state"]
+        return subprocess.run(words, capture_output=True, text=True, errors="replace", timeout=PATIENCE)
+
+    def call(self, op, name, body):
+        with tempfile.TemporaryDirectory(dir=self.folder) as scratch:
+            file = Path(scratch) / "document"
+            if op == "put":
+                file.write_bytes(body)
+            words = {
+                "get": ["get", name, "-o", file, "--json"] + ["--direct"] * self.direct,
+                "put": ["put", file, "--name", name],
+                "delete": ["rm", name],
+            }[op]
+            try:
+                ran = self.run(*words, state=Path(scratch) / "state" if self.forgetful else None)
+            except subprocess.TimeoutExpired:
+                return {"outcome": "stalled"}
+            got = {"outcome": EXITS.get(ran.returncode, f"exit {ran.returncode}")}
+            if self.forgetful:
+                got["client"] = f"{self.name}/{Path(scratch).name}"
+            if ran.returncode:
+                got["message"] = ran.stderr.strip()[-300:]
+                if op == "get" and file.exists():
+                    got["outcome"] = "file left by a failure"
+            elif op == "get":
+                got.update(snapshot=json.loads(ran.stdout)["snapshot"], sha256=digest(file.read_bytes()))
+            return got
+
+    def several(self, names):
+        with tempfile.TemporaryDirectory(dir=self.folder) as scratch:
+            try:
+                ran = self.run("get", *names, "-o", scratch, "--json", *["--direct"] * self.direct)
+            except subprocess.TimeoutExpired:
+                return [{"outcome": "stalled"}] * len(names)
+            told = {line["name"]: line["snapshot"] for line in map(json.loads, ran.stdout.splitlines())}
+
+            def result(name):
+                file = Path(scratch) / name
+                if name in told:
+                    return {"outcome": "ok", "snapshot": told[name], "sha256": digest(file.read_bytes())}
+                if file.exists() or not ran.returncode:
+                    return {"outcome": "a failure left a file, or passed for success"}
+                if f"{name}: no such document" in ran.stderr:
+                    return {"outcome": "not_found"}
+                # Code 3 says that the names which failed do not exist, so it is no honest report of this one.
+                outcome = "unfetched, with exit 3" if ran.returncode == 3 else EXITS.get(ran.returncode, f"exit {ran.returncode}")
+                return {"outcome": outcome, "message": ran.stderr.strip()[-300:]}
+
+            return [result(name) for name in names]
+
+
+class Room:
+    """A device that keeps a reading room open."""
+
+    def __init__(self, name, profile, folder, direct=False, group=None):
+        self.name, self.life, self.group = name, 0, group
+        self.words = [PROGRAM, "open", "--no-browser", "--profile", profile, "--state", Path(folder) / name]
+        self.words += ["--direct"] * direct
+        self.open()
+
+    def open(self):
+        self.process = subprocess.Popen(self.words, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True, group=self.group)
+        self.address = urlsplit(self.process.stdout.readline().strip())
+        deadline = now() + PATIENCE
+        while self.request("POST", "refresh")[0] != 200 and now() < deadline:
+            time.sleep(0.3)
+        self.life += 1  # odd while it is open
+
+    def close(self):
+        self.life += 1
+        self.process.kill()
+        self.process.wait()
+
+    def request(self, method, path, body=None):
+        address = self.address
+        connection = http.client.HTTPConnection(address.netloc, timeout=PATIENCE)
+        headers = {"Content-Type": "application/json"} if path == "retrievals" else {}
+        try:
+            connection.request(method, f"{address.path}v1/{path}", body, headers)
+            reply = connection.getresponse()
+            return reply.status, reply.headers, reply.read()
+        finally:
+            connection.close()
+
+    def call(self, op, name, body):
+        life = self.life
+        try:
+            status, headers, data = self.request(op.upper(), "document?" + urlencode({"name": name}), body)
+        except TimeoutError:
+            return {"outcome": "stalled"}
+        except (OSError, http.client.HTTPException) as error:
+            return {"outcome": "room died" if life == self.life and life % 2 else "closed", "message": repr(error)}
+        if status != 200:
+            problem = json.loads(data)
+            outcome = problem["error"] if life % 2 or problem["error"] != "no_catalog" else "closed"
+            return {"outcome": outcome, "message": problem["message"]}
+        if op == "get":
+            return {"outcome": "ok", "snapshot": int(headers["Lanternfold-Snapshot"]), "sha256": digest(data)}
+        return {"outcome": "ok", "snapshot": json.loads(data)["snapshot"]}
+
+    def several(self, names):
+        try:
+            status, _, data = self.request("POST", "retrievals", json.dumps({"names": names}))
+        except TimeoutError:
+            return [{"outcome": "stalled"}] * len(names)
+        reply = json.loads(data)
+        return [
+            {"outcome": one["error"], "message": one["message"]} if "error" in one
+            else {"outcome": "ok", "snapshot": one["snapshot"], "sha256": digest(base64.b64decode(one["base64"]))}
+            for one in (reply["documents"] if status == 200 else [reply] * len(names))
+        ]
+
+
+class Load:
+    """Readers and writers who fight over a few names. Each acknowledged write is read at once by another device."""
+
+    def __init__(self, record, profile, folder, documents, readers=12, writers=4, pause=0.3):
+        self.record, self.documents, self.pause = record, documents, pause
+        self.prefix, self.serial = f"audit/{os.urandom(4).hex()}/", itertools.count()
+        self.hot, self.written = [f"{self.prefix}hot-{i}" for i in range(6)], set()
+        self.rooms = [Room(f"room-{i}", profile, folder) for i in range(3)]
+        self.rooms.append(Room("room-direct", profile, folder, direct=True))
+        shared = Command("command", profile, folder)
+        commands = [shared, shared, Command("command-direct", profile, folder, direct=True)]
+        commands.append(Command("newcomer", profile, folder, forgetful=True))
+        self.devices = self.rooms[:3] * 3 + self.rooms[3:] + commands
+        self.stopping, self.threads = threading.Event(), []
+        for i in range(readers):
+            self.repeat(self.read, self.rooms[i % 3], pause)
+        for device in self.rooms[3:] + commands:
+            self.repeat(self.read, device, max(pause, 1))
+        for i in range(writers):
+            self.repeat(self.write, self.rooms[i % 3], 0.4)
+        self.repeat(self.write, shared, 1)
+        self.repeat(self.feel_machine, None, 0)
+
+    def repeat(self, act, device, pause, until=None):
+        def loop():
+            try:
+                while not (until or self.stopping).wait(random.uniform(0, 2 * pause)):
+                    act(device)
+            except Exception as error:
+                self.record.claim("the recorder understands every reply", False, repr(error))
+
+        self.threads.append(threading.Thread(target=loop, daemon=True))
+        self.threads[-1].start()
+
+    def feel_machine(self, _):
+        """Notes when the recorder itself is kept waiting, to tell a slow machine from a slow library."""
+        before = now()
+        time.sleep(0.1)
+        if now() - before > 0.6:
+            self.record.add(machine_stall=now() - before - 0.1, at=before)
+
+    def read(self, device):
+        names = [random.choice(self.hot), f"doc-{random.randrange(self.documents):06}", self.prefix + "never"]
+        names.append(random.choice(list(self.written) or self.hot))
+        self.record.call(device, "get", random.choices(names, [10, 3, 1, 6])[0])
+
+    def read_several(self, device):
+        names = random.sample(self.hot, 3) + [f"doc-{random.randrange(self.documents):06}", self.prefix + "never"]
+        lines = self.record.several(device, random.sample(names, 5))
+        snapshots = [line["snapshot"] for line in lines if "snapshot" in line]
+        if isinstance(device, Command) and snapshots != sorted(snapshots):
+            self.record.claim("the snapshots of one `get` never go back", False, snapshots)
+
+    def add_readers_of_several(self):
+        for device in self.rooms[0], self.rooms[3], self.devices[-4], self.devices[-2]:
+            self.repeat(self.read_several, device, 1)
+
+    def write(self, device):
+        lot = random.random()
+        name = f"{self.prefix}new-{next(self.serial)}" if lot < 0.35 else random.choice(self.hot)
+        self.written.add(name)
+        if lot > 0.88:
+            line = self.record.call(device, "delete", name)
+        else:
+            size = random.choice([16, SLOT, random.randint(16, 4096), random.randint(16, SLOT)])
+            line = self.record.call(device, "put", name, os.urandom(size))
+        if line["outcome"] == "ok":
+            self.record.call(random.choice(self.devices), "get", name)
+
+    def finish(self):
+        """Stops the load. Then a write must work, and every name that anyone tried to write is read once more."""
+        self.stopping.set()
+        for thread in self.threads:
+            thread.join()
+        last = self.record.call(self.rooms[0], "put", self.prefix + "last", os.urandom(99))
+        self.record.claim("writes work after the faults", last["outcome"] == "ok", last.get("message"))
+        self.read_all()
+        for room in self.rooms:
+            room.close()
+
+    def read_all(self):
+        names = sorted(self.written)
+
+        def sweep(part):
+            for name in names[part::6]:
+                self.record.call(self.rooms[part % 3], "get", name)
+
+        sweepers = [threading.Thread(target=sweep, args=[part]) for part in range(6)]
+        for thread in sweepers:
+            thread.start()
+        for thread in sweepers:
+            thread.join()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("profile", help="a writer's")
+    parser.add_argument("record")
+    parser.add_argument("--documents", type=int, required=True, help="how many the library was generated with")
+    parser.add_argument("--seconds", type=float, default=60)
+    parser.add_argument("--readers", type=int, default=32)
+    parser.add_argument("--writers", type=int, default=6)
+    parser.add_argument("--pause", type=float, default=0.3, help="a reader's mean rest, in seconds")
+    parser.add_argument("--slices", type=int, default=1)
+    parser.add_argument("--replicas", type=int, default=1)
+    given = parser.parse_args()
+    record, folder = Record(given.record), tempfile.mkdtemp(prefix="lanternfold-audit.")
+    record.add(slices=given.slices, replicas=given.replicas, at=now())
+    load = Load(record, given.profile, folder, given.documents, given.readers, given.writers, given.pause)
+    load.add_readers_of_several()
+    print(f"loading from {now():.1f}", flush=True)
+    time.sleep(given.seconds)
+    load.finish()
+    shutil.rmtree(folder)
+
+
+if __name__ == "__main__":
+    main()

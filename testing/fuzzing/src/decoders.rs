@@ -1,0 +1,131 @@
+//! Each target gives its input to every decoder of its sort, and uses whatever comes out.
+
+use std::hint::black_box;
+
+use bytes::Bytes;
+use futures::executor::block_on;
+use lanternfold::deploy::generated::Generated;
+use lanternfold::deploy::genesis::Genesis;
+use lanternfold::deploy::settings::{NodeKeys, NodeSettings};
+use lanternfold_client::state::split_record;
+use lanternfold_net::transport::frame::{Frame, Kind};
+use lanternfold_protocol::Refusal;
+use lanternfold_protocol::catalog::{
+    Blob, Catalog, Contents, Head, Index, Limits, Listing, Manifest, Name, Packed, Part, ReadersPart, Summary,
+};
+use lanternfold_protocol::messages::*;
+use lanternfold_protocol::trust::encoding::{decode, encode};
+use lanternfold_protocol::trust::{Credential, Digest, OpeningKey, Profile, Role, Roster, Signed};
+use lanternfold_server::store::{File, parse_head, parse_piece};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::intruders::RECORDING;
+use crate::library::{DOCUMENTS, FOUNDING};
+
+pub fn frames() -> Vec<Vec<u8>> {
+    let stream = |message| {
+        let mut bytes = Vec::new();
+        let frames = [Frame::new(Kind::Call, 1, message), Frame::new(Kind::Cancel, 1, "")];
+        frames.iter().for_each(|frame| block_on(frame.write(&mut bytes)).unwrap());
+        bytes
+    };
+    messages().into_iter().map(stream).collect()
+}
+
+pub fn frame(input: &[u8]) {
+    let (mut rest, mut again) = (input, Vec::new());
+    while let Ok(frame) = block_on(Frame::read(&mut rest, 4 << 20)) {
+        block_on(frame.write(&mut again)).unwrap();
+    }
+    assert!(input.starts_with(&again));
+}
+
+pub fn messages() -> Vec<Vec<u8>> {
+    let exchanged = RECORDING.iter().flat_map(|exchange| [exchange.request.to_vec(), exchange.outcome[1..].to_vec()]);
+    let refusals = [Refusal::Denied("no".into()), Refusal::Expired(FOUNDING.genesis.head.into())];
+    let hello = encode(&Some(&FOUNDING.profile.credential));
+    exchanged.chain(refusals.iter().map(encode)).chain([hello]).collect()
+}
+
+/// All that is decoded before its sender has proved anything about it.
+pub fn message(input: &[u8]) {
+    macro_rules! replies {
+        ($($call:ty),*) => { $(round_trip::<<$call as Call>::Reply>(input);)* };
+    }
+    replies!(GetStatus, GetRoster, OfferRoster, GetManifests, GetBlob, Attest, Ask, GetPiece, Write, Pin, Retrieve);
+    replies!(GetOutline);
+    round_trip::<Refusal>(input);
+    round_trip::<Request>(input);
+    round_trip::<Option<Signed<Credential>>>(input);
+    _ = Request::decode_from(Role::Reader, &input.to_vec().into());
+}
+
+pub fn files() -> Vec<Vec<u8>> {
+    let mut files: Vec<Vec<u8>> = FOUNDING.disks[0].values().map(|file| file.to_vec()).collect();
+    for (name, compressed) in &FOUNDING.disks[0] {
+        if let Some(File::Blob(_, digest)) = File::parse(name) {
+            files.push(Blob { digest, compressed: compressed.clone() }.open().unwrap());
+        }
+    }
+    let staged = RECORDING.iter().filter_map(|exchange| match decode(&exchange.request) {
+        Ok(Request::Stage(stage)) => Some(stage.manifest.to_vec()),
+        _ => None,
+    });
+    let record = b"\x09\0\0\0\x26\x39\xf4\xcb123456789".to_vec();
+    let binary = [encode(&FOUNDING.roster), encode(&FOUNDING.profile.roster), encode(&FOUNDING.genesis), record];
+    let packed = Packed::new(Limits { slot_bytes: 4096, parts: 1 }, "So ordered. ".repeat(99).into()).unwrap();
+    files.into_iter().chain(staged).chain(binary).chain(packed.slots().map(Vec::from)).collect()
+}
+
+/// What servers and readers keep on disk, and what is decoded once a hash or a signature has vouched for it.
+pub fn file(input: &[u8]) {
+    let bytes = Bytes::copy_from_slice(input);
+    black_box((parse_head(input), parse_piece(input, &Digest::default(), 0), split_record(input)));
+    _ = Blob { digest: Digest::default(), compressed: bytes.clone() }.open();
+    _ = OpeningKey::from_seed([0; 32]).open(b"", input);
+    _ = lanternfold_protocol::catalog::unpack(4096, &[input]);
+    round_trip::<Head>(input);
+    round_trip::<Genesis>(input);
+    round_trip::<Credential>(input);
+    round_trip::<Signed<Roster>>(input);
+    _ = decode::<Roster>(input).map(|roster| roster.validate());
+    if let Ok(manifest) = Manifest::parse(bytes.clone()) {
+        _ = Catalog::default().apply(&manifest);
+    }
+    let sections = [(); 3].map(|()| bytes.clone());
+    black_box((Contents::parse(input).is_ok(), Catalog::parse(&sections).is_ok(), Summary::parse(&sections).is_ok()));
+    if let Ok(index) = Index::parse(&sections) {
+        black_box((index.find(&Default::default(), &DOCUMENTS.name(1).key(), index.id()).is_ok(), index.to_bytes()));
+    }
+    if let Ok(listing) = Listing::parse(&sections) {
+        let fields = listing.starting_with("doc").map(|listed| listed.details.fields());
+        black_box((listing.get(DOCUMENTS.name(1).as_str()), fields.count(), listing.to_bytes()));
+    }
+}
+
+pub fn texts() -> Vec<Vec<u8>> {
+    let Profile { library, secret_key, .. } = FOUNDING.profile.clone();
+    let settings = format!("library = '{library}'\nlisten = '[::1]:1'\nkeys = 'k'\nroster = 'r'\ndata = 'd'");
+    let keys = toml::to_string(&NodeKeys { signing: secret_key, opening: Some(OpeningKey::from_seed([0; 32])) });
+    let value = format!("lanternfold-register-2 7 {}", Digest::default());
+    let register = format!("{value} {:.16}\n", Digest::of(value.as_bytes()));
+    let texts = [FOUNDING.profile.to_toml(), settings, keys.unwrap(), register, DOCUMENTS.to_string()];
+    texts.into_iter().chain(FOUNDING.disks[0].keys().cloned()).map(String::into_bytes).collect()
+}
+
+pub fn text(input: &[u8]) {
+    _ = Profile::parse(input);
+    _ = toml::from_slice::<NodeSettings>(input);
+    _ = toml::from_slice::<NodeKeys>(input);
+    black_box(lanternfold_librarian::register::from_text(input).ok());
+    let text = String::from_utf8_lossy(input);
+    _ = black_box((File::parse(&text), Name::new(&text), text.parse::<Generated>()));
+}
+
+/// Whatever decodes has an encoding that decodes to the same.
+fn round_trip<T: Serialize + DeserializeOwned>(input: &[u8]) {
+    if let Ok(bytes) = decode::<T>(input).map(|value| encode(&value)) {
+        assert!(decode::<T>(&bytes).is_ok_and(|value| encode(&value) == bytes));
+    }
+}

@@ -1,0 +1,205 @@
+//! After the last fault: the library must heal by itself, hold exactly what is live, and resist being rolled back.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanternfold_client::{Name, Options};
+use lanternfold_history::{Digest, Outcome};
+use lanternfold_protocol::catalog::{Blob, Catalog, Contents, MAX_PARTS, Manifest, Seated, Section, unpack};
+use lanternfold_protocol::messages::State;
+use lanternfold_protocol::trust::Role;
+use lanternfold_server::store::{File, parse_head, parse_piece};
+use tokio::time::{Instant, sleep};
+
+use crate::disk::Files;
+use crate::faults::{Blow, restore, strike};
+use crate::library::Library;
+use crate::load::Load;
+use crate::machine::Machine;
+use crate::{dice, long, report};
+
+/// Old snapshots stay for 8 s, a scrub takes over 10 s and may just have passed, and sparse stripes go one by one.
+const HEALING: Duration = Duration::from_secs(60);
+
+pub async fn heal(load: &Load) {
+    let (library, deadline) = (&load.library, Instant::now() + HEALING);
+    // One more commit, since only that decides against what a dead librarian has left staged.
+    let writer = load.person(Role::Writer);
+    while !matches!(load.write(&writer, load.name(0), true).await, Outcome::Acknowledged { .. }) {
+        if Instant::now() > deadline {
+            return report::violation("Healing: writes never flowed again".into());
+        }
+    }
+    let catalog = loop {
+        sleep(Duration::from_secs(3)).await;
+        let catalog = writer.client.fetch_catalog().await.ok();
+        let newest = library.truth.lock().newest().id();
+        let catalog = catalog.filter(|catalog| catalog.id() == newest);
+        let catalog = catalog.ok_or("a reader cannot get the newest catalog".to_owned());
+        match catalog.and_then(|catalog| check_servers(library, &catalog).map(|()| catalog)) {
+            Ok(catalog) => break catalog,
+            Err(flaw) if Instant::now() > deadline => return report::violation(format!("Healing: {flaw}")),
+            Err(flaw) => tracing::debug!("not healed yet: {flaw}"),
+        }
+    };
+    read_back(load, &catalog).await;
+}
+
+fn check_servers(library: &Library, catalog: &Catalog) -> Result<(), String> {
+    let (roster, committed) = (library.roster(), library.truth.lock().committed.clone());
+    for (cell, servers) in roster.cells.iter().zip(library.cells()) {
+        for (share, machine) in servers.iter().enumerate() {
+            let checked = check_status(machine, catalog, roster.version)
+                .and_then(|()| check_disk(&machine.drive.files(), catalog, &committed, cell.slice, share));
+            checked.map_err(|flaw| format!("{} {flaw}", machine.name))?;
+        }
+    }
+    // One row of seats and a half for each of the two widths, or a sixth of them all.
+    let (seats, documents) = (roster.scheme.seats, catalog.iter().count());
+    let free = catalog.stripes().iter().flatten().count() * seats - documents;
+    if free > 3 * seats + documents / 5 {
+        Err(format!("{free} seats stay free beside {documents} documents"))
+    } else {
+        Ok(())
+    }
+}
+
+fn check_status(machine: &Machine, catalog: &Catalog, roster: u64) -> Result<(), String> {
+    let status = machine.state.lock().server.as_ref().ok_or("is not running")?.status();
+    let is_current = (status.state, status.applied, status.roster) == (State::Ready, catalog.snapshot(), roster);
+    if is_current && status.missing_pieces == 0 {
+        Ok(())
+    } else {
+        Err(format!("is {:?} at snapshot {} with roster {}", status.state, status.applied, status.roster))
+    }
+}
+
+/// The disk must hold the newest snapshot intact, and beside it only the log and the checkpoints that are due.
+fn check_disk(
+    files: &Files,
+    catalog: &Catalog,
+    committed: &[Arc<Manifest>],
+    slice: usize,
+    share: usize,
+) -> Result<(), String> {
+    let newest = committed.last().expect("there is a genesis");
+    let pieces = catalog.stripes().iter().flatten().map(|stripe| File::Piece(stripe.roots[slice]));
+    let log = committed[newest.checkpoint.number as usize..].iter().map(|manifest| File::Manifest(manifest.id()));
+    let mut lacking: BTreeSet<File> = pieces.chain(log).collect();
+    let mut head = None;
+    for (name, bytes) in files {
+        let file = File::parse(name).ok_or(format!("has a stray {name}"))?;
+        let is_needed = lacking.remove(&file);
+        let (is_due, is_intact) = match file {
+            File::Head(_) => {
+                head = head.max(parse_head(bytes).map(|head| head.id));
+                continue;
+            }
+            File::Piece(root) => (is_needed, parse_piece(bytes, &root, share).is_some()),
+            File::Manifest(id) => {
+                let manifest = committed.get(id.number as usize - 1).filter(|manifest| manifest.id() == id);
+                (manifest.is_some() && id.number > newest.log_start(), manifest.is_some_and(|m| m.bytes() == bytes))
+            }
+            File::Blob(number, _) => (number >= newest.earlier_checkpoints[0], true),
+        };
+        if !(is_due && is_intact) {
+            return Err(format!("keeps {name}, which is {}", if is_due { "damaged" } else { "of no use" }));
+        }
+    }
+    let open = |digest| {
+        let name = File::Blob(newest.checkpoint.number, digest).to_string();
+        let plain = files.get(&name).and_then(|bytes| Blob { digest, compressed: bytes.clone() }.open().ok());
+        plain.ok_or(format!("lacks {name}"))
+    };
+    let contents = Contents::parse(&open(newest.checkpoint.contents)?).map_err(|error| error.to_string())?;
+    Section::ALL.iter().flat_map(|&section| contents.blobs(section)).try_for_each(|&blob| open(blob).map(drop))?;
+    match lacking.first() {
+        Some(file) => Err(format!("lacks {file}")),
+        None if head != Some(newest.id()) => Err("lacks the newest head".into()),
+        None => Ok(()),
+    }
+}
+
+/// Every document must be in the servers' pieces as the catalog has it, and the catalog as the writers left it.
+/// That is far cheaper than retrieving them all, so a newcomer retrieves only a few.
+async fn read_back(load: &Load, catalog: &Catalog) {
+    let (library, scheme) = (&load.library, load.library.shape.scheme);
+    let (roster, reader) = (library.roster(), load.person(Role::Reader));
+    for index in dice::some(3, 0..crate::load::NAMES) {
+        load.get(&reader, load.name(index)).await;
+    }
+    let cell_of = |slice| roster.cells.iter().find(|cell| cell.slice == slice).expect("every slice has a cell");
+    let disks_of = |slice| {
+        let servers = dice::some(scheme.seats, library.machines_of(&cell_of(slice).servers).into_iter().enumerate());
+        servers.into_iter().map(|(share, machine)| (share, machine.drive.files())).collect::<Vec<_>>()
+    };
+    let disks: Vec<_> = (0..scheme.slices).map(disks_of).collect();
+    let mut found = std::collections::BTreeMap::new();
+    for (number, stripe) in catalog.stripes().iter().enumerate().filter_map(|(at, stripe)| Some((at, stripe.as_ref()?)))
+    {
+        let seated = catalog.iter().filter(|(_, entry)| scheme.stripe_and_seat(entry.slot).0 == number);
+        let seated: Vec<_> = seated.map(|(name, entry)| (name, scheme.stripe_and_seat(entry.slot).1)).collect();
+        let piece = |root, (share, files): &(usize, Files)| {
+            Some((*share, parse_piece(files.get(&File::Piece(root).to_string())?, &root, *share)?.data))
+        };
+        let pieces =
+            disks.iter().zip(&*stripe.roots).map(|(disks, &root)| disks.iter().map(|disk| piece(root, disk)).collect());
+        let pieces: Vec<Vec<_>> = pieces.collect::<Option<_>>().expect("the disks were just checked");
+        let known = pieces.iter().map(|pieces| pieces.iter().map(|(share, data)| (*share, &data[..])).collect());
+        let seats = scheme.extract(&known.collect::<Vec<_>>(), &vec![scheme.capacity(stripe.width); scheme.seats]);
+        let documents = Seated::read_back(&scheme, stripe, seats).unwrap_or_else(|_| {
+            report::violation(format!("Healing: stripe {number} does not match its digest"));
+            vec![None; scheme.seats]
+        });
+        found.extend(seated.iter().filter_map(|&(name, seat)| Some((name, documents[seat].clone()?.bytes))));
+    }
+    let mut take = |name: &Name| {
+        let slots: Vec<_> = (0..MAX_PARTS).map_while(|number| found.remove(name.part(number).as_str())).collect();
+        let unpacked = (!slots.is_empty()).then(|| unpack(scheme.slot_bytes, &slots))?;
+        unpacked.map_err(|error| report::violation(format!("WholeOrAbsent: {}: {error}", name.as_str()))).ok()
+    };
+    for name in (0..crate::load::NAMES).map(|index| load.name(index)) {
+        let document = take(&name);
+        long::check_text(library, &name, document.as_deref(), name.of_text().and_then(|text| take(&text)));
+        let outcome = Outcome::Read { snapshot: catalog.snapshot(), value: document.as_deref().map(Digest::of) };
+        load.record(&reader, name, lanternfold_history::Action::Get, reader.begin(), outcome);
+    }
+    for stray in found.keys().filter(|name| Name::new(name).is_err()) {
+        report::violation(format!("WholeOrAbsent: the part {stray:?} belongs to no document"));
+    }
+}
+
+/// Puts every server back to an older snapshot. A reader that has seen a later one must not follow, even after a
+/// restart of its own, and no write may be acknowledged on top of the old one.
+pub async fn roll_back(load: &Load) {
+    report::count("libraries rolled back");
+    let (library, folder) = (&load.library, tempfile::tempdir().expect("there is room for a reader's state"));
+    let open = |direct| {
+        library.client(Role::Writer, Options { state: Some(folder.path().into()), direct, ..Options::default() })
+    };
+    let (servers, name) = (library.cells().concat(), Name::new("written after the backup").expect("a valid name"));
+    let write = async |client: &lanternfold_client::Client| {
+        client
+            .write(lanternfold_protocol::catalog::WriteId(dice::array()), name.clone(), Some(dice::bytes(8).into()))
+            .await
+    };
+    let backups: Vec<_> = servers.iter().map(|machine| machine.drive.files()).collect();
+    let reader = open(dice::one_in(2));
+    let (Ok(_), Ok(seen)) = (write(&reader).await, reader.get(&name).await) else {
+        return report::violation("Healing: a healed library failed".into());
+    };
+    for (machine, backup) in servers.iter().zip(backups) {
+        strike(library, machine, Blow::Kill);
+        machine.drive.replace(backup);
+    }
+    servers.iter().for_each(|machine| restore(library, machine));
+    sleep(dice::millis(0..=2000)).await;
+    let reader = if dice::one_in(2) { reader } else { open(dice::one_in(2)) };
+    if let Some(older) = reader.get(&name).await.ok().filter(|retrieved| retrieved.snapshot < seen.snapshot) {
+        report::violation(format!("NeverOlder: a reader went from snapshot {} to {}", seen.snapshot, older.snapshot));
+    }
+    if let Some(receipt) = write(&reader).await.ok().filter(|receipt| receipt.snapshot <= seen.snapshot) {
+        report::violation(format!("NeverOlder: snapshot {} was made again", receipt.snapshot));
+    }
+}

@@ -1,0 +1,93 @@
+//! The record of what hostile nodes have got away with, which decides what their lies excuse.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternfold_history::Micros;
+use lanternfold_protocol::messages::Ask;
+use lanternfold_protocol::trust::PublicKey;
+use parking_lot::Mutex;
+
+use crate::library::Library;
+use crate::machine::Machine;
+use crate::report;
+
+#[derive(Default)]
+pub struct Lies(Mutex<Record>);
+
+#[derive(Default)]
+struct Record {
+    wrong_answers: Vec<(Micros, PublicKey, Asker)>,
+    last_wrong_fold: Option<Micros>,
+    /// When a relay last said falsely that it was full, or began to sit on a request.
+    overload_feigned: Option<Micros>,
+    /// The servers whose answers reached a reader without a relay, by the retrieval's ticket.
+    heard: BTreeMap<u32, BTreeSet<PublicKey>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Asker {
+    Relay(PublicKey),
+    /// By the ticket of the retrieval.
+    Reader(u32),
+}
+
+impl Asker {
+    pub fn of(ask: &Ask) -> Self {
+        ask.relay.map_or(Self::Reader(ask.ticket), Self::Relay)
+    }
+}
+
+impl Lies {
+    pub fn note_answer_heard(&self, ticket: u32, from: &Machine) {
+        self.0.lock().heard.entry(ticket).or_default().insert(from.key.public());
+    }
+
+    pub(super) fn note_wrong_answer(&self, by: PublicKey, to: Asker) {
+        report::count("wrong answers");
+        self.0.lock().wrong_answers.push((report::now(), by, to));
+    }
+
+    pub(super) fn note_wrong_fold(&self) {
+        report::count("wrong folds");
+        self.0.lock().last_wrong_fold = Some(report::now());
+    }
+
+    pub(super) fn note_feigned_overload(&self) {
+        self.0.lock().overload_feigned = Some(report::now());
+    }
+
+    pub fn has_feigned_overload(&self, since: Micros) -> bool {
+        self.0.lock().overload_feigned >= Some(since)
+    }
+
+    pub fn has_lied(&self, server: &PublicKey) -> bool {
+        self.0.lock().wrong_answers.iter().any(|(_, by, _)| by == server)
+    }
+
+    pub(super) fn count(&self, server: &Machine, relay: &Machine, since: Micros) -> usize {
+        let pair = (server.key.public(), Asker::Relay(relay.key.public()));
+        self.0.lock().wrong_answers.iter().filter(|&&(at, by, to)| at >= since && (by, to) == pair).count()
+    }
+
+    /// Whether a lie may have spoiled a retrieval that began at `since`. Behind a relay any may. A reader who is given
+    /// the answers themselves must correct one wrong one for every two that it has beyond a quorum.
+    pub fn may_have_spoiled(&self, library: &Library, since: Micros) -> bool {
+        let (record, rosters, scheme) = (self.0.lock(), library.rosters.lock(), library.shape.scheme);
+        let meanwhile = || record.wrong_answers.iter().filter(|&&(at, ..)| at >= since);
+        let shares_in = |slice, servers: &BTreeSet<PublicKey>| {
+            let places = servers.iter().filter_map(|key| rosters.iter().find_map(|roster| roster.place_of(key)));
+            places.filter(|(cell, _)| cell.slice == slice).map(|(_, share)| share).collect::<BTreeSet<_>>().len()
+        };
+        let is_beyond_repair = |asker: Asker| {
+            let Asker::Reader(ticket) = asker else { return true };
+            let Some(heard) = record.heard.get(&ticket) else { return false };
+            let wrong =
+                meanwhile().filter(|(_, by, to)| *to == asker && heard.contains(by)).map(|&(_, by, _)| by).collect();
+            (0..scheme.slices).any(|slice| match shares_in(slice, &wrong) {
+                0 => false,
+                wrong => shares_in(slice, heard) < scheme.write_quorum() + 2 * wrong,
+            })
+        };
+        record.last_wrong_fold >= Some(since) || meanwhile().any(|&(.., to)| is_beyond_repair(to))
+    }
+}

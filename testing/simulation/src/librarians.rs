@@ -1,0 +1,69 @@
+//! One librarian in order is enough for every write. The seeds seldom show this, as their servers are so often out too.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use lanternfold_protocol::trust::Role;
+use tokio::time::{Instant, sleep};
+
+use crate::dice;
+use crate::faults::{Blow, restore, strike};
+use crate::regressions::holds;
+use crate::shape::Shape;
+
+/// Under steady writes, deals one of `blows` to all librarians but one, for a short or a long while. Each is spared in turn.
+fn writes_succeed_despite(blows: &[Blow]) {
+    for librarians in [2, 3] {
+        holds(Shape { librarians, ..Shape::small() }, async |load| {
+            let library = &load.library;
+            let all = library.machines_of(&library.roster().librarians);
+            for spared in (0..librarians).cycle().skip(1).take(2 * librarians) {
+                // Until the last blow excuses nothing more.
+                sleep(Duration::from_secs(6)).await;
+                let end = Instant::now() + dice::pick(&[dice::millis(1000..=4000), dice::millis(4000..=10_000)]);
+                let keep_writing = async |index| {
+                    let writer = load.person(Role::Writer);
+                    while Instant::now() < end + Duration::from_secs(2) {
+                        load.write(&writer, load.name(index), true).await;
+                        sleep(dice::millis(0..=400)).await;
+                    }
+                };
+                let trouble = async {
+                    let victims = || all.iter().enumerate().filter(|(at, _)| *at != spared).map(|(_, victim)| victim);
+                    sleep(dice::millis(500..=900)).await;
+                    victims().for_each(|victim| strike(library, victim, dice::pick(blows)));
+                    tokio::time::sleep_until(end).await;
+                    victims().for_each(|victim| restore(library, victim));
+                };
+                tokio::join!(biased; join_all((0..3).map(keep_writing)), trouble);
+            }
+        });
+    }
+}
+
+#[test]
+fn librarians_that_die_fail_no_write() {
+    writes_succeed_despite(&[Blow::Kill, Blow::PowerLoss]);
+}
+
+#[test]
+fn librarians_that_fall_silent_fail_no_write() {
+    for blow in [Blow::Pause, Blow::Cut, Blow::Deaf, Blow::Mute] {
+        writes_succeed_despite(&[blow]);
+    }
+}
+
+#[test]
+fn librarians_that_are_cut_off_from_the_writers_fail_no_write() {
+    writes_succeed_despite(&[Blow::CutFrom(&[Role::Writer])]);
+}
+
+#[test]
+fn librarians_that_are_cut_off_from_the_servers_fail_no_write() {
+    writes_succeed_despite(&[Blow::CutFrom(&[Role::Server])]);
+}
+
+#[test]
+fn librarians_that_fail_in_different_ways_fail_no_write() {
+    writes_succeed_despite(&[Blow::Pause, Blow::PowerLoss, Blow::CutFrom(&[Role::Server])]);
+}

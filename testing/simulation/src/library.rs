@@ -1,0 +1,252 @@
+//! The library's machines, and what its tenant and operators do with them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use indicatif::ProgressBar;
+use lanternfold::deploy::generated::{Generated, Sizes};
+use lanternfold::deploy::genesis::Genesis;
+use lanternfold_client::{Client, Options, Profile};
+use lanternfold_librarian::Librarian;
+use lanternfold_protocol::catalog::{Manifest, Piece};
+use lanternfold_protocol::messages::Request;
+use lanternfold_protocol::trust::encoding::decode;
+use lanternfold_protocol::trust::{Cell, Credential, Node, OpeningKey, Role, Roster, Share, Signed, SigningKey};
+use lanternfold_protocol::{Door, Membership, Network, Refusal, Service};
+use lanternfold_relay::Relay;
+use lanternfold_server::Server;
+use lanternfold_server::store::{File, piece_file};
+use parking_lot::Mutex;
+
+use crate::dice;
+use crate::hostile::{Fronted, Lies};
+use crate::machine::{Machine, Process, Step};
+use crate::network::Dialer;
+use crate::outages::Outages;
+use crate::register::{Remote, Stored};
+use crate::shape::Shape;
+use crate::truth::{self, Truth};
+
+pub struct Library {
+    pub shape: Shape,
+    pub generated: Generated,
+    pub register: Mutex<Stored>,
+    pub truth: Mutex<Truth>,
+    pub outages: Mutex<Outages>,
+    pub lies: Arc<Lies>,
+    /// Every version, oldest first.
+    pub rosters: Mutex<Vec<Arc<Roster>>>,
+    tenant: SigningKey,
+    opening_keys: Vec<OpeningKey>,
+    machines: Mutex<BTreeMap<String, Arc<Machine>>>,
+}
+
+impl Library {
+    /// Installs the genesis, and starts every node.
+    pub fn found(shape: Shape) -> Arc<Self> {
+        let scheme = shape.scheme;
+        let library = Arc::new(Self {
+            shape,
+            generated: Generated { documents: shape.documents, sizes: Sizes::Mixed, seed: 1, case_names: false },
+            register: Mutex::default(),
+            truth: Mutex::default(),
+            outages: Mutex::default(),
+            lies: Arc::default(),
+            rosters: Mutex::default(),
+            tenant: SigningKey::from_seed(dice::array()),
+            opening_keys: (0..scheme.servers).map(|_| OpeningKey::from_seed(dice::array())).collect(),
+            machines: Mutex::default(),
+        });
+        let nodes =
+            |role, count| (0..count).map(|at| library.add_machine(format!("{role}-{at}"), role).node()).collect();
+        let share = |key: &OpeningKey| Share { operator: "everyone".into(), sealing_key: key.public() };
+        let roster = Roster {
+            name: "simulated".into(),
+            version: 1,
+            test: true,
+            long_documents: shape.long_documents,
+            scheme,
+            shares: library.opening_keys.iter().map(share).collect(),
+            cells: (0..scheme.slices * shape.replicas).map(|id| library.new_cell(id, id % scheme.slices, 1)).collect(),
+            relays: nodes(Role::Relay, shape.relays),
+            librarians: nodes(Role::Librarian, shape.librarians),
+            revoked: Default::default(),
+        };
+        library.install_genesis(&roster);
+        library.issue(roster);
+        library
+    }
+
+    fn install_genesis(&self, roster: &Roster) {
+        let sink = |slice, pieces: &[Piece]| {
+            for cell in roster.cells.iter().filter(|cell| cell.slice == slice) {
+                for (machine, piece) in self.machines_of(&cell.servers).iter().zip(pieces) {
+                    machine.drive.install([(File::Piece(piece.label.root()).to_string(), piece_file(piece))]);
+                }
+            }
+            Ok(())
+        };
+        let genesis = Genesis::create(&self.tenant, &roster.scheme, self.generated, &sink, &ProgressBar::hidden());
+        let genesis = genesis.expect("the sink never fails");
+        for cell in &roster.cells {
+            self.machines_of(&cell.servers).iter().for_each(|machine| machine.drive.install(genesis.files()));
+        }
+        let manifest = genesis.files().into_iter().find_map(|(_, bytes)| Manifest::parse(bytes).ok());
+        self.truth.lock().note_staged(manifest.expect("a genesis has a manifest").bytes().clone());
+        self.truth.lock().note_swapped(genesis.head.id);
+        self.register.lock().value = Some(genesis.head.id);
+    }
+
+    pub fn add_machine(&self, name: String, role: Role) -> Arc<Machine> {
+        let machine = Machine::new(name.clone(), role);
+        self.machines.lock().insert(name, machine.clone());
+        machine
+    }
+
+    pub fn new_cell(&self, id: usize, slice: usize, since: u64) -> Cell {
+        let server = |share| self.add_machine(format!("server-{id}.{share}"), Role::Server).node();
+        Cell { id: id as u32, slice, since, servers: (0..self.shape.scheme.servers).map(server).collect() }
+    }
+
+    /// Signs a roster and starts its new nodes. The others have yet to hear of it.
+    pub fn issue(self: &Arc<Self>, roster: Roster) -> Signed<Roster> {
+        let signed = Signed::new(&roster, &self.tenant);
+        self.rosters.lock().push(Arc::new(roster));
+        for machine in self.nodes().iter().filter(|machine| machine.state.lock().roster.is_none()) {
+            machine.state.lock().roster = Some(signed.clone());
+            self.start(machine);
+        }
+        signed
+    }
+
+    pub fn roster(&self) -> Arc<Roster> {
+        self.rosters.lock().last().expect("a library has a roster").clone()
+    }
+
+    pub fn machine(&self, name: &str) -> Arc<Machine> {
+        self.machines.lock()[name].clone()
+    }
+
+    pub fn machines_of(&self, nodes: &[Node]) -> Vec<Arc<Machine>> {
+        nodes.iter().map(|node| self.machine(&node.address)).collect()
+    }
+
+    /// The servers of the newest roster.
+    pub fn cells(&self) -> Vec<Vec<Arc<Machine>>> {
+        self.roster().cells.iter().map(|cell| self.machines_of(&cell.servers)).collect()
+    }
+
+    pub fn nodes(&self) -> Vec<Arc<Machine>> {
+        self.roster().nodes().map(|(_, node)| self.machine(&node.address)).collect()
+    }
+
+    /// Starts a node, unless it is running.
+    pub fn start(self: &Arc<Self>, machine: &Arc<Machine>) {
+        if machine.process().is_none() {
+            let process = machine.boot();
+            process.spawn(self.clone().run_node(process.clone()));
+        }
+    }
+
+    async fn run_node(self: Arc<Self>, process: Arc<Process>) {
+        let (machine, key) = (process.machine.clone(), process.machine.key.clone());
+        let roster = machine.state.lock().roster.clone().expect("a node is given a roster");
+        let (keeper, dialer) =
+            (machine.clone(), Dialer { library: self.clone(), process: process.clone(), credential: None });
+        let keep = move |roster: &Signed<Roster>| {
+            keeper.state.lock().roster = Some(roster.clone());
+            Ok(())
+        };
+        let membership = Membership::new(self.tenant.public(), roster, Arc::new(dialer), keep).expect("a valid roster");
+        let open = |honest: Arc<dyn Service>| {
+            machine.state.lock().service = Some(honest.clone());
+            let service = Arc::new(Fronted { machine: machine.clone(), honest });
+            machine.state.lock().door = Some(Door::new(membership.clone(), service));
+        };
+        match machine.role {
+            Role::Server => {
+                let Some(share) = membership.fleet().roster.place_of(&key.public()).map(|(_, share)| share) else {
+                    return;
+                };
+                let (opening_key, disk) = (self.opening_keys[share].clone(), machine.drive.mount(process));
+                let server = match Server::open(key, opening_key, membership.clone(), disk, 0).await {
+                    Ok(server) => server,
+                    Err(error) => return machine.state.lock().last_words = Some(error.to_string()),
+                };
+                machine.state.lock().server = Some(server.clone());
+                open(server.clone());
+                server.run().await;
+            }
+            Role::Relay => {
+                let relay = Relay::new(key.public(), membership.clone(), dice::array());
+                open(relay.clone());
+                relay.run().await;
+            }
+            _ => {
+                let register = Arc::new(Remote { library: self.clone(), process: process.clone() });
+                let author = u64::from_le_bytes(dice::array());
+                let (librarian, work) = Librarian::new(key, membership.clone(), register, author);
+                open(Arc::new(Watched { librarian, library: self.clone(), process }));
+                work.await;
+            }
+        }
+    }
+
+    /// A person on a machine of their own, whose profile holds the first roster.
+    pub fn network_of(self: &Arc<Self>, role: Role) -> (Profile, Arc<dyn Network>) {
+        self.network_at_rate(role, 10_000)
+    }
+
+    pub fn network_at_rate(self: &Arc<Self>, role: Role, retrievals_per_second: u32) -> (Profile, Arc<dyn Network>) {
+        let name = format!("{role}-{}", self.machines.lock().len());
+        let machine = self.add_machine(name.clone(), role);
+        let credential = Credential {
+            holder: name,
+            key: machine.key.public(),
+            role,
+            expires_unix_seconds: u64::MAX,
+            retrievals_per_second,
+        };
+        let profile = Profile {
+            library: self.tenant.public(),
+            secret_key: machine.key.clone(),
+            generated: None,
+            credential: Signed::new(&credential, &self.tenant),
+            roster: Signed::new(&*self.rosters.lock()[0], &self.tenant),
+        };
+        let credential = Some(profile.credential.clone());
+        (profile, Arc::new(Dialer { library: self.clone(), process: machine.boot(), credential }))
+    }
+
+    pub fn client(self: &Arc<Self>, role: Role, options: Options) -> Client {
+        let (profile, network) = self.network_of(role);
+        Client::open_over(&profile, Options { home: dice::below(1000), ..options }, network).expect("a valid profile")
+    }
+
+    /// Kills everything, which also lets go of what the machines and the library hold of each other.
+    pub fn close(&self) {
+        let machines = std::mem::take(&mut *self.machines.lock());
+        machines.values().for_each(|machine| machine.kill());
+    }
+}
+
+/// A librarian whose acknowledgments are checked against the disks at the moment that it gives them.
+struct Watched {
+    librarian: Arc<Librarian>,
+    library: Arc<Library>,
+    process: Arc<Process>,
+}
+
+#[async_trait::async_trait]
+impl Service for Watched {
+    async fn handle(self: Arc<Self>, request: Request) -> Result<Bytes, Refusal> {
+        let write = if let Request::Write(write) = &request { Some(write.id) } else { None };
+        let reply = self.librarian.clone().handle(request).await?;
+        if let Some(write) = write {
+            truth::check_acknowledgment(&self.library, write, decode(&reply)?);
+            self.process.pass(Step::Acknowledging).await;
+        }
+        Ok(reply)
+    }
+}

@@ -1,0 +1,131 @@
+//! The documents that writers put, of which some are long or compress, and what must hold of their texts. Then
+//! stories of long retrievals that are held up.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use lanternfold_client::{Class, Client, Options};
+use lanternfold_history::{Action, Digest, Outcome};
+use lanternfold_protocol::catalog::{Limits, MAX_PARTS, Name, Packed, Upload};
+use lanternfold_protocol::messages::Request;
+use lanternfold_protocol::trust::Role;
+use tokio::time::{Instant, sleep};
+
+use crate::library::Library;
+use crate::load::Load;
+use crate::readers::tapped;
+use crate::regressions::holds;
+use crate::shape::Shape;
+use crate::{dice, report};
+
+/// Bytes that were never put before.
+pub fn draw_document(library: &Library) -> Vec<u8> {
+    let slot_bytes = library.shape.scheme.slot_bytes;
+    if !library.shape.long_documents || !dice::one_in(3) {
+        return dice::bytes(dice::within(8..=slot_bytes));
+    }
+    let length = dice::within(8..=dice::pick(&[2, 4, MAX_PARTS]) * slot_bytes);
+    let period = if dice::one_in(3) { dice::within(8..=length) } else { length };
+    dice::bytes(period).into_iter().cycle().take(length).collect()
+}
+
+/// Half of the long ones get a text, which follows from their bytes.
+pub fn pack(library: &Library, document: &[u8]) -> Upload {
+    let limits = Limits::of(&library.roster());
+    let upload = Upload::from(Packed::new(limits, document.to_vec().into()).expect("it is within the limit"));
+    match text_of(document) {
+        Some(text) => upload.with_text(limits, text.to_vec().into()),
+        None => upload,
+    }
+}
+
+pub fn is_long(library: &Library, document: &[u8]) -> bool {
+    pack(library, document).document.is_long()
+}
+
+/// Beside a document lies its own text or none, never that of a document which it replaced.
+pub fn check_text(library: &Library, name: &Name, document: Option<&[u8]>, found: Option<Vec<u8>>) {
+    if found.as_deref() != document.filter(|document| is_long(library, document)).and_then(text_of) {
+        report::violation(format!("WholeOrAbsent: {} and the text beside it do not belong together", name.as_str()));
+    } else if found.is_some() {
+        report::count("texts read back");
+    }
+}
+
+fn text_of(document: &[u8]) -> Option<&[u8]> {
+    document.get(..8).filter(|start| start[0] % 2 == 0)
+}
+
+fn shape(relays: usize) -> Shape {
+    Shape { relays, long_documents: true, ..Shape::small() }
+}
+
+/// Stores a document of 16 slots under the first name.
+async fn put_longest(load: &Load) -> Vec<u8> {
+    let (writer, document) = (load.person(Role::Writer), dice::bytes(MAX_PARTS * load.library.shape.scheme.slot_bytes));
+    let called = writer.begin();
+    let receipt = writer.client.put(load.name(0), document.clone()).await.unwrap();
+    let outcome = Outcome::Acknowledged { snapshot: receipt.snapshot, existed: receipt.existed };
+    load.record(&writer, load.name(0), Action::PutLong(Digest::of(&document)), called, outcome);
+    document
+}
+
+/// A reader to whom the folds of `relay` come one at a time, each after this long.
+fn slowed(load: &Load, relay: &'static str, each: Duration) -> Client {
+    let line = Arc::new(tokio::sync::Mutex::new(()));
+    tapped(load, false, move |node, request, reply| {
+        let (line, is_slowed) = (line.clone(), matches!(request, Request::Retrieve(_)) && node.address == relay);
+        let slowly = async move {
+            let reply = reply.await;
+            if is_slowed {
+                let _turn = line.lock().await;
+                sleep(each).await;
+            }
+            reply
+        };
+        slowly.boxed()
+    })
+}
+
+#[test]
+fn a_credential_whose_burst_is_less_than_16_slots_gets_them_at_its_rate() {
+    for (direct, rate) in [(false, 1), (false, 3), (true, 1), (true, 3)] {
+        holds(shape(1), async |load| {
+            let (document, started) = (put_longest(load).await, Instant::now());
+            let (profile, network) = load.library.network_at_rate(Role::Reader, rate);
+            let client = Client::open_over(&profile, Options { direct, ..Options::default() }, network).unwrap();
+            assert_eq!(client.get_as(&load.name(0), Class::Sixteen).await.unwrap().bytes, Some(document));
+            assert!(started.elapsed().as_secs_f64() >= 16.0 / f64::from(rate) - 5.0);
+        });
+    }
+}
+
+#[test]
+fn a_long_retrieval_over_a_slow_link_may_pass_the_deadline_while_its_slots_keep_coming() {
+    holds(shape(1), async |load| {
+        let (document, client) = (put_longest(load).await, slowed(load, "relay-0", Duration::from_millis(450)));
+        assert_eq!(client.get_as(&load.name(0), Class::Sixteen).await.unwrap().bytes, Some(document));
+    });
+}
+
+#[test]
+fn a_relay_that_dawdles_over_each_slot_is_overtaken() {
+    holds(shape(2), async |load| {
+        let (document, client) = (put_longest(load).await, slowed(load, "relay-0", Duration::from_millis(1200)));
+        let started = Instant::now();
+        assert_eq!(client.get_as(&load.name(0), Class::Sixteen).await.unwrap().bytes, Some(document));
+        assert!(started.elapsed() < Duration::from_secs(7));
+    });
+}
+
+#[test]
+fn a_document_that_is_replaced_between_two_of_its_slots_comes_whole_from_the_pinned_snapshot() {
+    holds(shape(1), async |load| {
+        let (old, client) = (put_longest(load).await, slowed(load, "relay-0", Duration::from_millis(200)));
+        let replace = sleep(Duration::from_millis(400)).then(|()| put_longest(load));
+        let name = load.name(0);
+        let (retrieved, _) = tokio::join!(biased; client.get_as(&name, Class::Sixteen), replace);
+        assert_eq!(retrieved.unwrap().bytes, Some(old));
+    });
+}

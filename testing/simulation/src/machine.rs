@@ -1,0 +1,218 @@
+//! Machines, and the processes that can be paused and killed on them.
+//!
+//! Production code spawns some tasks of its own, out of our reach. They touch the world only through the network, the
+//! disk and the register, and those wait for [`Process::awake`], which for a dead process is never.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use lanternfold_protocol::trust::{Node, Role, Roster, Signed, SigningKey};
+use lanternfold_protocol::{Door, Service};
+use lanternfold_server::Server;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::task::AbortHandle;
+use tracing::Instrument;
+
+use crate::dice;
+use crate::disk::Drive;
+use crate::hostile::Conduct;
+
+pub struct Machine {
+    pub name: String,
+    pub role: Role,
+    pub key: SigningKey,
+    pub drive: Arc<Drive>,
+    pub state: Mutex<State>,
+    /// Signals a change to the cable.
+    pub replugged: Notify,
+    /// Signals that the trap has sprung.
+    pub trapped: Notify,
+}
+
+#[derive(Default)]
+pub struct State {
+    pub process: Option<Arc<Process>>,
+    pub door: Option<Arc<Door>>,
+    /// Behind its conduct.
+    pub service: Option<Arc<dyn Service>>,
+    pub server: Option<Arc<Server>>,
+    /// The newest that the node has stored.
+    pub roster: Option<Signed<Roster>>,
+    pub cable: Cable,
+    /// `None` for an honest node.
+    pub conduct: Option<Conduct>,
+    /// Whether the checks are to count it as out for that.
+    pub is_hostile: bool,
+    /// Why a server would not start.
+    pub last_words: Option<String>,
+    pub bytes_sent: usize,
+    pub reply_bytes_received: u64,
+    /// Started, and not yet seen serving.
+    pub recovering: bool,
+    /// Pauses the process when it has passed this step so many more times.
+    pub trap: Option<(Step, usize)>,
+}
+
+/// What is wrong with a machine's network.
+#[derive(Clone, Default)]
+pub struct Cable {
+    /// The roles whose packets do not reach it.
+    pub deaf_to: Vec<Role>,
+    /// The roles that its packets do not reach.
+    pub mute_to: Vec<Role>,
+    /// Machines on one island reach each other regardless.
+    pub island: Option<usize>,
+    /// Without power, it does not even reset connections.
+    pub dark: bool,
+    /// The most that it adds to each message, in milliseconds.
+    pub delay: usize,
+    /// Whether its connections are reset now and then.
+    pub flaky: bool,
+}
+
+/// The steps of a commit, as they show from outside the librarian.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    Staging,
+    BeforeSwap,
+    AfterSwap,
+    Publishing,
+    Acknowledging,
+    Compacting,
+}
+
+impl Machine {
+    pub fn new(name: String, role: Role) -> Arc<Self> {
+        let (key, drive) = (SigningKey::from_seed(dice::array()), Arc::default());
+        let (replugged, trapped) = (Notify::new(), Notify::new());
+        Arc::new(Self { name, role, key, drive, state: Mutex::default(), replugged, trapped })
+    }
+
+    pub fn node(&self) -> Node {
+        Node { address: self.name.clone(), key: self.key.public() }
+    }
+
+    pub fn process(&self) -> Option<Arc<Process>> {
+        self.state.lock().process.clone()
+    }
+
+    pub fn boot(self: &Arc<Self>) -> Arc<Process> {
+        self.replug(|cable| cable.dark = false);
+        let process = Arc::new(Process { machine: self.clone(), life: Mutex::default() });
+        let state = &mut *self.state.lock();
+        (state.process, state.recovering) = (Some(process.clone()), true);
+        process
+    }
+
+    pub fn kill(&self) {
+        let (process, _door, _service, _server) = {
+            let state = &mut *self.state.lock();
+            (state.process.take(), state.door.take(), state.service.take(), state.server.take())
+        };
+        if let Some(process) = process {
+            let life = &mut *process.life.lock();
+            (life.dead, life.sleepers) = (true, Vec::new());
+            life.tasks.drain(..).for_each(|task| task.abort());
+        }
+    }
+
+    pub fn lose_power(&self) {
+        self.replug(|cable| cable.dark = true);
+        self.kill();
+        self.drive.lose_power();
+    }
+
+    pub fn set_paused(&self, paused: bool) {
+        if let Some(process) = self.process() {
+            let life = &mut *process.life.lock();
+            life.paused = paused;
+            life.sleepers.drain(..).for_each(Waker::wake);
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.process().is_some_and(|process| !process.life.lock().paused)
+    }
+
+    pub fn replug(&self, change: impl FnOnce(&mut Cable)) {
+        change(&mut self.state.lock().cable);
+        self.replugged.notify_waiters();
+    }
+
+    /// Whether a packet from here gets to `other`.
+    pub fn reaches(&self, other: &Self) -> bool {
+        if std::ptr::eq(self, other) {
+            return true;
+        }
+        let (ours, theirs) = (&self.state.lock().cable, &other.state.lock().cable);
+        let together = ours.island.is_some() && ours.island == theirs.island;
+        let cut = ours.mute_to.contains(&other.role) || theirs.deaf_to.contains(&self.role);
+        !ours.dark && !theirs.dark && (together || !cut)
+    }
+}
+
+impl Cable {
+    pub fn is_cut(&self) -> bool {
+        !self.deaf_to.is_empty() || !self.mute_to.is_empty()
+    }
+}
+
+/// One start of a node or a client.
+pub struct Process {
+    pub machine: Arc<Machine>,
+    life: Mutex<Life>,
+}
+
+#[derive(Default)]
+struct Life {
+    paused: bool,
+    dead: bool,
+    sleepers: Vec<Waker>,
+    tasks: Vec<AbortHandle>,
+}
+
+impl Process {
+    /// Runs `work` whenever the process does.
+    pub fn spawn(self: &Arc<Self>, work: impl Future<Output = ()> + Send + 'static) -> AbortHandle {
+        let process = self.clone();
+        let gated = async move {
+            let mut work = pin!(work);
+            poll_fn(|context| if process.may_run(context) { work.as_mut().poll(context) } else { Poll::Pending }).await
+        };
+        let span = tracing::info_span!(parent: None, "on", machine = %self.machine.name);
+        let task = tokio::spawn(gated.instrument(span)).abort_handle();
+        let tasks = &mut self.life.lock().tasks;
+        tasks.retain(|task| !task.is_finished());
+        tasks.push(task.clone());
+        task
+    }
+
+    pub async fn awake(&self) {
+        poll_fn(|context| if self.may_run(context) { Poll::Ready(()) } else { Poll::Pending }).await
+    }
+
+    /// Passes a step of a commit, unless a trap is set there.
+    pub async fn pass(&self, step: Step) {
+        self.awake().await;
+        let sprung = self.machine.state.lock().trap.take_if(|(at, left)| {
+            *left -= usize::from(*at == step);
+            *left == 0
+        });
+        if sprung.is_some() {
+            self.machine.set_paused(true);
+            self.machine.trapped.notify_waiters();
+            self.awake().await;
+        }
+    }
+
+    fn may_run(&self, context: &Context) -> bool {
+        let life = &mut *self.life.lock();
+        if life.paused && !life.dead {
+            life.sleepers.push(context.waker().clone());
+        }
+        !life.paused && !life.dead
+    }
+}

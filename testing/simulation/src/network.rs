@@ -1,0 +1,279 @@
+//! Connections that behave as the transport's do: ordered, with signs of life, given up after a silence, and
+//! cancelling the work on a call that is dropped. Messages on different connections overtake each other freely.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::abortable;
+use futures::stream::FuturesUnordered;
+use lanternfold_protocol::messages::{Request, Stage, StageCopy};
+use lanternfold_protocol::trust::encoding::decode;
+use lanternfold_protocol::trust::{Credential, Node, Role, Signed};
+use lanternfold_protocol::{Calls, Door, Health, Link, Network, Outgoing, Refusal};
+use tokio::sync::mpsc;
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::library::Library;
+use crate::machine::{Machine, Process, Step};
+use crate::{dice, outages, report};
+
+/// The waits after a first SYN and after its repeat, which together make the transport's limit on connecting.
+const SYN_WAITS: [Duration; 2] = [Duration::from_secs(1), Duration::from_millis(500)];
+
+#[derive(Clone)]
+pub struct Dialer {
+    pub library: Arc<Library>,
+    pub process: Arc<Process>,
+    pub credential: Option<Signed<Credential>>,
+}
+
+enum Frame {
+    Caller(Outgoing),
+    Reply(u64, Result<Bytes, Refusal>),
+    TurnedAway(Refusal),
+    Beat,
+}
+
+impl Network for Dialer {
+    fn received_bytes(&self) -> Option<u64> {
+        Some(self.process.machine.state.lock().reply_bytes_received)
+    }
+
+    fn link(&self, node: &Node) -> Arc<dyn Link> {
+        let (dialer, to) = (self.clone(), self.library.machine(&node.address));
+        let line = Arc::new(Line { dialer, to, calls: Calls::default() });
+        Arc::new(Connection { task: self.process.spawn(line.clone().run()), line })
+    }
+}
+
+struct Connection {
+    line: Arc<Line>,
+    task: AbortHandle,
+}
+
+struct Line {
+    dialer: Dialer,
+    to: Arc<Machine>,
+    calls: Calls,
+}
+
+#[async_trait::async_trait]
+impl Link for Connection {
+    async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
+        let (line, process) = (&*self.line, &self.line.dialer.process);
+        process.awake().await;
+        if process.machine.role == Role::Librarian {
+            match decode(&request) {
+                Ok(Request::Stage(Stage { manifest, .. }) | Request::StageCopy(StageCopy { manifest, .. })) => {
+                    line.dialer.library.truth.lock().note_staged(manifest);
+                    process.pass(Step::Staging).await;
+                }
+                Ok(Request::Publish(_)) => process.pass(Step::Publishing).await,
+                Ok(Request::Compact(_)) => process.pass(Step::Compacting).await,
+                _ => {}
+            }
+        }
+        if process.machine.role == Role::Server && matches!(decode(&request), Ok(Request::AwaitPiece(_))) {
+            report::count("pieces asked of a sibling");
+        }
+        if let Some(Ok(Request::Write(write))) = (line.to.role == Role::Librarian).then(|| decode(&request)) {
+            outages::note_write(&line.dialer.library, write.name.as_str(), &line.to);
+        }
+        let query = process.machine.role.is_person().then(|| decode(&request));
+        let reply = line.calls.call(request).await?;
+        if let Some(Ok(Request::Ask(ask))) = query {
+            line.dialer.library.lies.note_answer_heard(ask.ticket, &line.to);
+        }
+        Ok(reply)
+    }
+
+    fn health(&self) -> Health {
+        self.line.calls.health()
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+impl Line {
+    async fn run(self: Arc<Self>) {
+        loop {
+            self.calls.until_queued().await;
+            let verdict = match self.connect().await {
+                Some(end) => self.converse(end).await,
+                None => None,
+            };
+            self.calls.hang_up(verdict).await;
+        }
+    }
+
+    async fn connect(&self) -> Option<End> {
+        let (from, to) = (&self.dialer.process.machine, &self.to);
+        let mut waits = SYN_WAITS.into_iter();
+        while !(from.reaches(to) && to.reaches(from)) {
+            sleep(waits.next()?).await;
+            if waits.len() == 0 {
+                return None;
+            }
+        }
+        sleep(delay(from, to) + delay(to, from)).await;
+        let (process, door) = (to.process()?, to.state.lock().door.clone()?);
+        let (mut ours, theirs) = End::pair(from, to);
+        process.spawn(serve(door, self.dialer.credential.clone(), theirs));
+        // The handshake, which a paused process does not answer.
+        timeout(Health::PATIENCE, ours.receive()).await.ok()??;
+        self.calls.note_connected();
+        Some(ours)
+    }
+
+    /// Carries calls until the connection ends. Returns the node's reason, if it turned us away.
+    async fn converse(&self, mut end: End) -> Option<Refusal> {
+        let mut silent = std::pin::pin!(self.calls.until_silent());
+        loop {
+            while let Some(next) = self.calls.next_to_send() {
+                end.send(Frame::Caller(next));
+            }
+            let frame = tokio::select! {
+                biased;
+                frame = end.receive() => frame?,
+                () = self.calls.until_queued() => continue,
+                () = &mut silent => return None,
+            };
+            self.calls.note_heard();
+            match frame {
+                Frame::Reply(call, outcome) => self.calls.note_reply(call, outcome),
+                Frame::TurnedAway(refusal) => return Some(refusal),
+                _ => {}
+            }
+        }
+    }
+}
+
+/// The called end of a connection.
+async fn serve(door: Arc<Door>, credential: Option<Signed<Credential>>, mut end: End) {
+    end.send(Frame::Beat);
+    let guest = match door.admit(end.there.key.public(), credential) {
+        Ok(guest) => guest,
+        Err(refusal) => return end.send(Frame::TurnedAway(refusal)),
+    };
+    let (mut running, mut handles, mut beat) = (FuturesUnordered::new(), BTreeMap::new(), None);
+    loop {
+        let sent = tokio::select! {
+            biased;
+            Some(done) = running.next() => {
+                let Ok((call, outcome)) = done else { continue };
+                handles.remove(&call);
+                Frame::Reply(call, outcome)
+            }
+            frame = end.receive() => {
+                match frame {
+                    Some(Frame::Caller(Outgoing::Call(call, request))) => {
+                        let guest = &guest;
+                        let (work, handle) = abortable(async move { (call, guest.call(request).await) });
+                        running.push(work);
+                        handles.insert(call, handle);
+                    }
+                    Some(Frame::Caller(Outgoing::Cancel(call))) => {
+                        handles.remove(&call).iter().for_each(|handle| handle.abort());
+                    }
+                    _ => return,
+                }
+                beat.get_or_insert(Instant::now() + Health::BEAT);
+                continue;
+            }
+            () = at(beat) => Frame::Beat,
+        };
+        end.send(sent);
+        beat = (!handles.is_empty()).then(|| Instant::now() + Health::BEAT);
+    }
+}
+
+/// One end of an ordered stream. What a partition holds up arrives once it has healed, as TCP would have it.
+struct End {
+    here: Arc<Machine>,
+    there: Arc<Machine>,
+    outgoing: mpsc::UnboundedSender<(Instant, Frame)>,
+    incoming: mpsc::UnboundedReceiver<(Instant, Frame)>,
+    /// The next frame, or the end of the stream, and when it arrives.
+    arriving: Option<(Instant, Option<Frame>)>,
+}
+
+impl End {
+    fn pair(one: &Arc<Machine>, other: &Arc<Machine>) -> (Self, Self) {
+        let (forth, back) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let end = |here: &Arc<Machine>, there: &Arc<Machine>, outgoing, incoming| Self {
+            here: here.clone(),
+            there: there.clone(),
+            outgoing,
+            incoming,
+            arriving: None,
+        };
+        (end(one, other, forth.0, back.1), end(other, one, back.0, forth.1))
+    }
+
+    fn send(&self, frame: Frame) {
+        if let Frame::Caller(Outgoing::Call(_, bytes)) | Frame::Reply(_, Ok(bytes)) = &frame {
+            self.here.state.lock().bytes_sent += bytes.len();
+        }
+        _ = self.outgoing.send((Instant::now() + delay(&self.here, &self.there), frame));
+    }
+
+    /// `None` once the stream has ended or was reset. Loses nothing if it is cancelled.
+    async fn receive(&mut self) -> Option<Frame> {
+        let (here, there) = (&self.here, &self.there);
+        if self.arriving.is_none() {
+            let (due, frame) = self.incoming.recv().await.unzip();
+            self.arriving = Some((due.unwrap_or_else(Instant::now), frame));
+        }
+        let (due, _) = self.arriving.as_mut()?;
+        loop {
+            sleep_until(*due).await;
+            if there.reaches(here) {
+                break;
+            }
+            while !there.reaches(here) {
+                tokio::select! { biased; () = here.replugged.notified() => {} () = there.replugged.notified() => {} }
+            }
+            *due = Instant::now() + dice::millis(0..=200);
+        }
+        if [here, there].iter().any(|machine| machine.state.lock().cable.flaky) && dice::one_in(12) {
+            report::count("connections reset");
+            return None;
+        }
+        let frame = self.arriving.take()?.1?;
+        // Never the bytes, which for queries and answers are truly random.
+        let (from, to) = (&there.name, &here.name);
+        match &frame {
+            Frame::Caller(Outgoing::Call(call, request)) => {
+                report::trace((from, to, call, request[0]));
+                tracing::trace!(%from, call, "{}", decode::<Request>(request).map_or("?", |request| request.name()));
+            }
+            Frame::Reply(call, outcome) => {
+                here.state.lock().reply_bytes_received += outcome.as_ref().map_or(0, Bytes::len) as u64;
+                report::trace((from, to, call, outcome.as_ref().err().map(std::mem::discriminant)));
+                tracing::trace!(%from, call, "{:?}", outcome.as_ref().map(Bytes::len));
+            }
+            _ => {}
+        }
+        Some(frame)
+    }
+}
+
+fn delay(from: &Machine, to: &Machine) -> Duration {
+    let added = [from, to].map(|machine| machine.state.lock().cable.delay);
+    dice::millis(1..=3 + added[0].max(added[1]))
+}
+
+async fn at(time: Option<Instant>) {
+    match time {
+        Some(time) => sleep_until(time).await,
+        None => std::future::pending().await,
+    }
+}

@@ -1,0 +1,218 @@
+//! Who was out when, and whether that excuses each failure.
+//!
+//! The history's checker has to allow for what it cannot see, and gives a node 5 s to rejoin. Here a server counts
+//! again the moment that it is reachable, or after a start the moment that it says that it is ready.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternfold_history::{Fault, FaultKind, Layout, Micros, Node, Operation, SECOND};
+use lanternfold_protocol::messages::State;
+use lanternfold_protocol::trust::Roster;
+
+use crate::library::Library;
+use crate::machine::Machine;
+use crate::report::{self, now, seconds};
+
+/// After a librarian, the register or too many servers were out, how long until writes must flow again.
+const WRITES_RESUME: Micros = 5 * SECOND;
+pub const LONGEST_RETRIEVAL: Micros = 5 * SECOND;
+/// How long a write may wait while too many servers are out, and its own librarian and the register are in order.
+const LONGEST_REFUSAL: Micros = 5 * SECOND;
+/// Whatever fails: a writer in doubt begins tries for 12 s, and the last may meet a slow register and an outage.
+const LONGEST_WRITE: Micros = 20 * SECOND;
+
+#[derive(Default)]
+pub struct Outages {
+    /// Each holds until the next.
+    changes: Vec<(Micros, Condition)>,
+    /// For each name, when a write of it was sent to which librarian.
+    sent: BTreeMap<String, Vec<(Micros, Node)>>,
+}
+
+#[derive(Clone, Default, PartialEq)]
+struct Condition {
+    out: BTreeMap<Node, Out>,
+    /// Those that are not out.
+    librarians: BTreeSet<Node>,
+    /// Readers with this version of the roster, or a later one, know a sound cell of every slice.
+    readable_with: Option<u64>,
+    /// Too many servers of some cell are out, or the register is.
+    may_refuse_writes: bool,
+    /// Too many servers have stopped, and the register is in order.
+    must_refuse_writes: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Out {
+    /// Cut off from some, short of disk, or catching up: it need not serve, but may.
+    Maybe,
+    Surely,
+}
+
+/// Takes note of the present. To be called after each fault, and often while nodes recover.
+pub fn observe(library: &Library) {
+    let (roster, scheme) = (library.roster(), library.shape.scheme);
+    let mut condition = Condition::default();
+    let mut sound_since = vec![None; scheme.slices];
+    let has_changed = roster.version > 1;
+    for (cell, servers) in roster.cells.iter().zip(library.cells()) {
+        let before = condition.out.len();
+        for (share, machine) in servers.iter().enumerate() {
+            // Whom a new roster replaced may still stand in for a while.
+            let out = is_out(machine).map(|out| if has_changed { Out::Maybe } else { out });
+            condition.out.extend(out.map(|out| (Node::Server(cell.id as usize * scheme.servers + share), out)));
+        }
+        let is_sound = condition.out.len() - before <= scheme.silent;
+        // A new cell speaks for the library only after a commit that waited for it.
+        let counts = library.truth.lock().acknowledged_roster() >= cell.since;
+        if is_sound && counts {
+            sound_since[cell.slice].get_or_insert(cell.since);
+        }
+        condition.may_refuse_writes |= !is_sound;
+        let stopped = servers.iter().filter(|machine| !machine.is_running()).count();
+        condition.must_refuse_writes |= !has_changed && stopped > scheme.silent;
+    }
+    let founding = library.rosters.lock()[0].clone();
+    for retired in founding.cells.iter().filter(|old| roster.cells.iter().all(|cell| cell.id != old.id)) {
+        let first = retired.id as usize * scheme.servers;
+        condition.out.extend((first..first + scheme.servers).map(|server| (Node::Server(server), Out::Maybe)));
+    }
+    for (at, machine) in library.machines_of(&roster.librarians).iter().enumerate() {
+        match is_out(machine) {
+            Some(out) => _ = condition.out.insert(Node::Librarian(at), out),
+            None => _ = condition.librarians.insert(Node::Librarian(at)),
+        }
+    }
+    let relays = library.machines_of(&roster.relays);
+    condition.out.extend(relays.iter().enumerate().filter_map(|(at, relay)| Some((Node::Relay(at), is_out(relay)?))));
+    condition.readable_with = sound_since.into_iter().try_fold(1, |newest, since| Some(since?.max(newest)));
+    let register = library.register.lock();
+    if register.ailment.is_some() || register.late > 0 {
+        // The history knows no register, and to a writer this is the same as losing the librarians.
+        for librarian in std::mem::take(&mut condition.librarians) {
+            condition.out.insert(librarian, Out::Maybe);
+        }
+        (condition.may_refuse_writes, condition.must_refuse_writes) = (true, false);
+    }
+
+    let changes = &mut library.outages.lock().changes;
+    if changes.last().is_none_or(|(_, last)| *last != condition) {
+        tracing::debug!(condition.readable_with, "out: {:?}", condition.out.keys());
+        changes.push((now(), condition));
+    }
+}
+
+/// Takes note that a writer has turned to a librarian.
+pub fn note_write(library: &Library, name: &str, librarian: &Machine) {
+    let at = library.roster().librarians.iter().position(|node| node.address == librarian.name);
+    library.outages.lock().sent.entry(name.into()).or_default().extend(at.map(|at| (now(), Node::Librarian(at))));
+}
+
+pub fn is_sound(machine: &Machine) -> bool {
+    is_out(machine).is_none()
+}
+
+fn is_out(machine: &Machine) -> Option<Out> {
+    if !machine.is_running() {
+        return Some(Out::Surely);
+    }
+    let state = &mut *machine.state.lock();
+    if state.recovering && state.door.is_some() {
+        state.recovering = state.server.as_ref().is_some_and(|server| server.status().state != State::Ready);
+    }
+    (state.recovering || state.is_hostile || state.cable.is_cut() || machine.drive.ailment().is_some())
+        .then_some(Out::Maybe)
+}
+
+impl Outages {
+    /// The most relays that were out at once, from then until now.
+    pub fn most_relays_out(&self, since: Micros) -> usize {
+        let relays = |then: &Condition| then.out.keys().filter(|node| matches!(node, Node::Relay(_))).count();
+        self.between(since, now()).map(relays).max().unwrap_or(0)
+    }
+
+    /// `roster` is the version that the client knew when it began.
+    pub fn check(&self, operation: &Operation, roster: u64) {
+        let Operation { client, name, called, returned, outcome, .. } = operation;
+        let is_get = operation.is_get();
+        let what = || {
+            let verb = if is_get { "get" } else { "write" };
+            format!("client {client}'s {verb} of {name:?} from {} to {}", seconds(*called), seconds(*returned))
+        };
+        if returned - called > if is_get { LONGEST_RETRIEVAL } else { LONGEST_WRITE } {
+            report::violation(format!("PromptRefusal: {} took too long", what()));
+        }
+        if self.longest_wait_for_a_refusal(operation) > LONGEST_REFUSAL {
+            report::violation(format!("PromptRefusal: {} waited over 5 s in an outage of servers alone", what()));
+        }
+        let is_excused = match is_get {
+            true => {
+                self.between(*called, *returned).any(|then| then.readable_with.is_none_or(|needed| roster < needed))
+            }
+            false => self.excuse_write(operation),
+        };
+        if !is_excused && !operation.is_answered() {
+            report::violation(format!("Completion: {} failed with no outage to excuse it: {outcome:?}", what()));
+        }
+    }
+
+    fn between(&self, from: Micros, until: Micros) -> impl Iterator<Item = &Condition> {
+        let first = self.changes.partition_point(|&(at, _)| at < from).saturating_sub(1);
+        self.changes[first..].iter().take_while(move |(at, _)| *at <= until).map(|(_, then)| then)
+    }
+
+    /// One librarian that is in order all along is enough for a write, whichever it is.
+    fn excuse_write(&self, write: &Operation) -> bool {
+        let during = || self.between(write.called - WRITES_RESUME, write.returned);
+        let stays = |librarian| during().all(|then| then.librarians.contains(librarian));
+        during().any(|then| then.may_refuse_writes) || !during().take(1).flat_map(|then| &then.librarians).any(stays)
+    }
+
+    /// The librarians to which a write of this name was sent meanwhile.
+    fn librarians_of(&self, operation: &Operation) -> BTreeSet<Node> {
+        let sent = self.sent.get(&operation.name).filter(|_| !operation.is_get()).into_iter().flatten();
+        sent.filter(|(at, _)| (operation.called..=operation.returned).contains(at)).map(|(_, to)| *to).collect()
+    }
+
+    /// A writer whose librarian is out cannot know that servers are too, and rightly goes on trying to learn what became
+    /// of its write. The history's checker excuses all of such a write. This excuses only that part of it.
+    fn longest_wait_for_a_refusal(&self, operation: &Operation) -> Micros {
+        let (called, librarians) = (operation.called, self.librarians_of(operation));
+        let (mut longest, mut until) = (0, operation.returned);
+        for (at, then) in self.changes.iter().rev() {
+            if then.must_refuse_writes && librarians.is_subset(&then.librarians) {
+                longest = longest.max(until - called.max(*at));
+            } else {
+                until = *at;
+            }
+            if *at <= called {
+                break;
+            }
+        }
+        longest
+    }
+
+    /// The same record, for the history's checker. To that, a cut that is not done until it heals only may have bitten.
+    pub fn faults(&self) -> Vec<Fault> {
+        let (mut faults, mut open) = (Vec::new(), BTreeMap::<Node, (Micros, Out)>::new());
+        for (at, condition) in self.changes.iter().chain([&(now(), Condition::default())]) {
+            for (node, (began, out)) in open.extract_if(.., |node, (_, out)| condition.out.get(node) != Some(out)) {
+                let done = if out == Out::Surely { began } else { *at };
+                faults.push(Fault { kind: FaultKind::Cut, nodes: vec![node], began, done });
+                faults.push(Fault { kind: FaultKind::Heal, nodes: vec![node], began: *at, done: *at });
+            }
+            condition.out.iter().for_each(|(&node, &out)| _ = open.entry(node).or_insert((*at, out)));
+        }
+        faults
+    }
+}
+
+/// The history's checker knows only the cells of the first roster.
+pub fn layout(roster: &Roster) -> Layout {
+    Layout {
+        shares: roster.scheme.servers,
+        tolerated: roster.scheme.silent,
+        cell_slices: roster.cells.iter().map(|cell| cell.slice).collect(),
+        librarians: roster.librarians.len(),
+    }
+}

@@ -1,0 +1,318 @@
+//! No one relay's word is final, and yet readers do not rush past relays that are honestly overloaded.
+//!
+//! The first relay misbehaves in a tap on the reader's links, so its connection stays lively whatever it does. The clock is
+//! simulated, so these limits do not depend on the machine.
+
+use std::future::{pending, ready};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use lanternfold_client::{Cause, Client, Error};
+use lanternfold_protocol::Refusal;
+use lanternfold_protocol::messages::{Call, Folds, GetManifests, Page, Pin, PinRound, Request, Retrieve};
+use lanternfold_protocol::trust::encoding::decode;
+use lanternfold_protocol::trust::{Role, Roster};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::faults::{Blow, publish, strike};
+use crate::load::Load;
+use crate::readers::{Reply, tapped};
+use crate::regressions::holds;
+use crate::shape::Shape;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+type Conduct = fn(Request, Reply) -> Reply;
+
+struct Reader {
+    client: Client,
+    /// The address and the kind of each call.
+    calls: Arc<Mutex<Vec<(String, &'static str)>>>,
+}
+
+impl Reader {
+    /// One for whom the nodes whose addresses start with `who` behave as `conduct` says.
+    fn new(load: &Load, who: &'static str, conduct: Conduct) -> Self {
+        let calls = Arc::new(Mutex::new(Vec::new()));
+        let notes = calls.clone();
+        let client = tapped(load, false, move |node, request, reply| {
+            notes.lock().push((node.address.clone(), request.name()));
+            if node.address.starts_with(who) { conduct(request, reply) } else { reply }
+        });
+        Self { client, calls }
+    }
+
+    async fn timed_get(&self, load: &Load) -> (Result<(), Error>, Duration) {
+        let started = Instant::now();
+        (self.client.get(&load.name(0)).await.map(drop), started.elapsed())
+    }
+
+    async fn gets_within(&self, load: &Load, limit: Duration) {
+        let (outcome, took) = self.timed_get(load).await;
+        assert!(outcome.is_ok() && took < limit, "{outcome:?} after {took:?}");
+    }
+
+    fn count(&self, to: &str, kind: &str) -> usize {
+        self.calls.lock().iter().filter(|(address, name)| address.starts_with(to) && name.starts_with(kind)).count()
+    }
+}
+
+fn with_relays(relays: usize) -> Shape {
+    Shape { relays, ..Shape::small() }
+}
+
+/// Honest relays take over, so the servers see no reader.
+fn is_gone_around(conduct: Conduct) {
+    for relays in [2, 3] {
+        holds(with_relays(relays), async |load| {
+            let reader = Reader::new(load, "relay-0", conduct);
+            for _ in 0..8 {
+                reader.gets_within(load, 2 * SECOND).await;
+                sleep(SECOND).await;
+            }
+            assert_eq!(reader.count("server", ""), 0);
+        });
+    }
+}
+
+/// A library's only relay is gone around too, by asking the servers.
+fn is_gone_around_even_alone(conduct: Conduct) {
+    is_gone_around(conduct);
+    holds(with_relays(1), async |load| Reader::new(load, "relay-0", conduct).gets_within(load, 2 * SECOND).await);
+}
+
+fn refuse(refusal: Refusal) -> Reply {
+    ready(Err(refusal)).boxed()
+}
+
+/// Does `conduct` to queries, and nothing to the rest.
+fn on_queries(request: Request, reply: Reply, conduct: impl FnOnce(Retrieve, Reply) -> Reply) -> Reply {
+    if let Request::Retrieve(retrieve) = request { conduct(retrieve, reply) } else { reply }
+}
+
+fn after(wait: Duration, reply: Reply) -> Reply {
+    sleep(wait).then(|()| reply).boxed()
+}
+
+fn edit_folds(reply: Reply, edit: fn(&mut Folds)) -> Reply {
+    let edited = async move {
+        let mut folds = decode(&reply.await?)?;
+        edit(&mut folds);
+        Retrieve::reply(Ok(folds))
+    };
+    edited.boxed()
+}
+
+#[test]
+fn a_relay_that_calls_its_readers_revoked_is_gone_around() {
+    is_gone_around_even_alone(|_, _| refuse(Refusal::Denied("this credential was revoked".into())));
+}
+
+#[test]
+fn a_relay_that_says_its_readers_are_over_their_rate_is_gone_around() {
+    is_gone_around(|request, reply| on_queries(request, reply, |_, _| refuse(Refusal::Throttled)));
+}
+
+#[test]
+fn a_relay_that_invents_an_outage_is_gone_around() {
+    is_gone_around_even_alone(|_, _| refuse(Refusal::Unavailable("7 servers are down".into())));
+}
+
+#[test]
+fn a_relay_that_calls_every_snapshot_expired_is_gone_around() {
+    is_gone_around_even_alone(|request, reply| {
+        on_queries(request, reply, |retrieve, _| refuse(Refusal::Expired(retrieve.head.into())))
+    });
+}
+
+#[test]
+fn a_relay_that_tells_of_a_roster_which_never_comes_is_gone_around() {
+    is_gone_around_even_alone(|request, reply| match request {
+        Request::Pin(_) => async {
+            let mut round: PinRound = decode(&reply.await?)?;
+            round.pinned.attestations.iter_mut().for_each(|(_, attestation)| attestation.roster = 99);
+            Pin::reply(Ok(round))
+        }
+        .boxed(),
+        _ => reply,
+    });
+}
+
+#[test]
+fn a_relay_whose_folds_have_the_wrong_shape_is_gone_around() {
+    is_gone_around_even_alone(|request, reply| {
+        on_queries(request, reply, |_, reply| edit_folds(reply, |folds| folds.0[0].masked.truncate(1)))
+    });
+}
+
+#[test]
+fn a_relay_that_never_finishes_a_query_is_gone_around() {
+    is_gone_around(|request, reply| on_queries(request, reply, |_, _| pending().boxed()));
+}
+
+#[test]
+fn a_relay_that_drips_history_is_gone_around() {
+    fn drip(request: Request, reply: Reply) -> Reply {
+        let Request::GetManifests(_) = request else { return reply };
+        let first = async { GetManifests::reply(Ok(decode::<Page>(&reply.await?)?.0.into_iter().take(1).collect())) };
+        after(SECOND * 9 / 10, first.boxed())
+    }
+    // Few enough commits for a retrieval to take in its stride, and enough for a download.
+    for (relays, commits) in [(2, 20), (2, 50), (1, 20), (1, 50)] {
+        holds(with_relays(relays), async |load| {
+            let (reader, writer) = (Reader::new(load, "relay-0", drip), load.person(Role::Writer));
+            // Twice, so that it is the first relay's turn again.
+            for _ in 0..2 {
+                reader.client.refresh().await.unwrap();
+            }
+            for _ in 0..commits {
+                load.write(&writer, load.name(1), true).await;
+            }
+            reader.gets_within(load, 3 * SECOND).await;
+        });
+    }
+}
+
+#[test]
+fn a_relay_that_never_sends_the_catalog_is_gone_around() {
+    let withhold: Conduct = |request, reply| if let Request::GetBlob(_) = request { pending().boxed() } else { reply };
+    for relays in [1, 2] {
+        holds(with_relays(relays), async |load| {
+            Reader::new(load, "relay-0", withhold).gets_within(load, 3 * SECOND).await
+        });
+    }
+}
+
+#[test]
+fn a_relay_that_is_slow_but_never_late_is_passed_over() {
+    holds(with_relays(3), async |load| {
+        let dawdle: Conduct = |request, reply| on_queries(request, reply, |_, reply| after(SECOND * 13 / 10, reply));
+        let reader = Reader::new(load, "relay-0", dawdle);
+        for _ in 0..100 {
+            reader.gets_within(load, 2 * SECOND).await;
+            sleep(SECOND / 4).await;
+        }
+        assert!(reader.count("relay-0", "Retrieve") <= 5, "{}", reader.count("relay-0", "Retrieve"));
+    });
+}
+
+#[test]
+fn a_relay_that_returns_rubbish_spoils_only_its_turns_and_steers_nothing() {
+    holds(with_relays(3), async |load| {
+        let rubbish: Conduct = |request, reply| {
+            let spoil = |folds: &mut Folds| folds.0[0].masked = vec![7; folds.0[0].masked.len()].into();
+            on_queries(request, reply, |_, reply| edit_folds(reply, spoil))
+        };
+        let mut queried = Vec::new();
+        for (conduct, failures) in [(rubbish, 4), (|_, reply| reply, 0)] {
+            let (reader, mut failed) = (Reader::new(load, "relay-0", conduct), Vec::new());
+            for _ in 0..12 {
+                failed.push(reader.timed_get(load).await.0.is_err());
+            }
+            assert_eq!(failed.iter().filter(|&&failed| failed).count(), failures);
+            assert!(!failed.windows(2).any(|pair| pair == [true, true]));
+            let calls = reader.calls.lock();
+            queried.push(calls.iter().filter(|(_, kind)| *kind == "Retrieve").cloned().collect::<Vec<_>>());
+        }
+        assert_eq!(queried[0], queried[1]);
+    });
+}
+
+#[test]
+fn a_removed_relay_loses_the_readers_who_know_no_other() {
+    let conducts: [Conduct; 4] = [
+        |_, _| refuse(Refusal::Denied("this credential was revoked".into())),
+        |_, _| refuse(Refusal::Busy),
+        |_, _| refuse(Refusal::Throttled),
+        |_, _| pending().boxed(),
+    ];
+    for conduct in conducts {
+        holds(with_relays(1), async |load| {
+            let (library, reader) = (&load.library, Reader::new(load, "relay-0", conduct));
+            let relays = vec![library.add_machine("successor".into(), Role::Relay).node()];
+            publish(library, Roster { version: 2, relays, ..Roster::clone(&library.roster()) }).await;
+            sleep(2 * SECOND).await;
+            reader.gets_within(load, 2 * SECOND).await;
+            reader.calls.lock().clear();
+            reader.gets_within(load, SECOND).await;
+            assert_eq!(reader.count("successor", ""), reader.count("", ""));
+        });
+    }
+}
+
+#[test]
+fn a_lone_relay_that_is_always_full_is_believed_only_for_a_while() {
+    holds(with_relays(1), async |load| {
+        let reader =
+            Reader::new(load, "relay", |request, reply| on_queries(request, reply, |_, _| refuse(Refusal::Busy)));
+        for _ in 0..10 {
+            assert!(matches!(reader.timed_get(load).await.0, Err(Error::Refused(Cause::Overload))));
+            sleep(SECOND * 9 / 10).await;
+        }
+        assert_eq!(reader.count("server", ""), 0);
+        sleep(SECOND).await;
+        reader.gets_within(load, SECOND).await;
+    });
+}
+
+#[test]
+fn relays_that_are_all_full_send_no_reader_to_the_servers() {
+    for relays in 1..=4 {
+        holds(with_relays(relays), async |load| {
+            let full: Conduct = |request, reply| on_queries(request, reply, |_, _| refuse(Refusal::Busy));
+            let reader = Reader::new(load, "relay", full);
+            for (outcome, _) in join_all((0..20).map(|_| reader.timed_get(load))).await {
+                assert!(matches!(outcome, Err(Error::Refused(Cause::Overload))), "{outcome:?}");
+            }
+            assert_eq!((reader.count("server", ""), reader.count("relay", "Retrieve")), (0, 20 * relays.min(2)));
+        });
+    }
+}
+
+#[test]
+fn a_retrieval_that_a_burst_holds_up_is_not_cancelled_and_is_repeated_only_when_late() {
+    let waits: [(Conduct, usize); 2] = [
+        (|request, reply| on_queries(request, reply, |_, reply| after(SECOND * 14 / 10, reply)), 1),
+        (|request, reply| on_queries(request, reply, |_, reply| after(SECOND * 36 / 10, reply)), 2),
+    ];
+    for (conduct, queries) in waits {
+        holds(with_relays(3), async |load| {
+            let reader = Reader::new(load, "relay", conduct);
+            reader.gets_within(load, SECOND * 38 / 10).await;
+            assert_eq!((reader.count("server", ""), reader.count("relay", "Retrieve")), (0, queries));
+        });
+    }
+}
+
+#[test]
+fn an_outage_is_reported_as_one_within_two_seconds() {
+    for (relays, blow) in [1, 2, 3].into_iter().flat_map(|relays| [(relays, Blow::Kill), (relays, Blow::Pause)]) {
+        holds(with_relays(relays), async |load| {
+            let (library, reader) = (&load.library, Reader::new(load, "", |_, reply| reply));
+            reader.gets_within(load, SECOND).await;
+            library.cells()[0][..=library.shape.scheme.silent].iter().for_each(|server| strike(library, server, blow));
+            sleep(3 * SECOND).await;
+            // More than the relays let in at once.
+            for (outcome, took) in join_all((0..500).map(|_| reader.timed_get(load))).await {
+                let is_outage = matches!(outcome, Err(Error::Refused(Cause::Unavailable(_))));
+                assert!(is_outage && took < 2 * SECOND, "{relays} relays, {blow:?}: {outcome:?} after {took:?}");
+            }
+        });
+    }
+}
+
+#[test]
+fn behind_a_relay_servers_see_no_reader_for_status_either() {
+    holds(with_relays(2), async |load| {
+        let (library, reader) = (&load.library, Reader::new(load, "", |_, reply| reply));
+        strike(library, &library.machine("server-0.3"), Blow::Pause);
+        strike(library, &library.machine("relay-0"), Blow::Kill);
+        let status = reader.client.status().await.unwrap();
+        let down = status.nodes.iter().filter(|node| node.state == "down");
+        assert_eq!(down.map(|node| &node.address).collect::<Vec<_>>(), ["server-0.3", "relay-0"]);
+        assert_eq!((status.spare_failures, reader.count("relay", "")), (1, reader.count("", "")));
+    });
+}

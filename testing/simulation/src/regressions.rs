@@ -1,0 +1,367 @@
+//! Each bug that the search has found, as a story that does not depend on the luck of one seed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use lanternfold_client::{Client, Options};
+use lanternfold_history::Outcome;
+use lanternfold_protocol::Service;
+use lanternfold_protocol::catalog::{Head, Manifest};
+use lanternfold_protocol::messages::{Publish, Request, State};
+use lanternfold_protocol::trust::{Role, Roster};
+use tokio::time::sleep;
+
+use crate::disk::{Ailment, Files};
+use crate::ending::heal;
+use crate::faults::{Blow, publish, restore, strike};
+use crate::load::{Load, NAMES, Person};
+use crate::machine::{Machine, Step};
+use crate::run::run;
+use crate::shape::Shape;
+use crate::{dice, register};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Tells a story a few times over, with different delays and choices, in a library that has had time to start.
+pub fn holds(shape: Shape, story: impl AsyncFn(&Load)) {
+    for seed in 0..6 {
+        let report = run(
+            seed,
+            || shape,
+            async |load| {
+                sleep(SECOND).await;
+                story(load).await
+            },
+        );
+        assert!(report.violations.is_empty(), "{:#?}", report.violations);
+    }
+}
+
+/// Has the first librarian stage a write and stop there, which makes its writer turn to the second.
+async fn stage_in_vain(load: &Load, meanwhile: impl AsyncFnOnce()) -> Arc<Machine> {
+    let (librarian, writer) = (load.library.machine("librarian-0"), load.person(Role::Writer));
+    librarian.state.lock().trap = Some((Step::BeforeSwap, 1));
+    let stop = async {
+        librarian.trapped.notified().await;
+        strike(&load.library, &librarian, Blow::Kill);
+        meanwhile().await;
+    };
+    tokio::join!(biased; stop, load.write(&writer, load.name(0), true));
+    librarian
+}
+
+#[test]
+fn a_relay_that_is_back_stands_in_for_one_that_is_cut_off_from_the_servers() {
+    holds(Shape { relays: 2, ..Shape::small() }, async |load| {
+        let library = &load.library;
+        let reader = Person { number: 100, client: library.client(Role::Reader, Options::default()) };
+        let relays = library.machines_of(&library.roster().relays);
+        for (back, cut_off) in [(&relays[0], &relays[1]), (&relays[1], &relays[0])] {
+            strike(library, back, Blow::Cut);
+            load.get(&reader, load.name(0)).await;
+            sleep(5 * SECOND).await;
+            restore(library, back);
+            strike(library, cut_off, Blow::CutFrom(&[Role::Server]));
+            sleep(5 * SECOND).await;
+            load.get(&reader, load.name(0)).await;
+            restore(library, cut_off);
+            sleep(5 * SECOND).await;
+        }
+    });
+}
+
+#[test]
+fn a_manifest_that_lost_leaves_a_server_that_catches_up_from_a_checkpoint() {
+    holds(Shape::small(), async |load| {
+        let (library, server) = (&load.library, load.library.machine("server-0.0"));
+        let stop_server = async || {
+            sleep(SECOND / 20).await;
+            strike(library, &server, Blow::Kill);
+        };
+        restore(library, &stage_in_vain(load, stop_server).await);
+        let writer = load.person(Role::Writer);
+        join_all((0..NAMES).map(|index| load.write(&writer, load.name(index), true))).await;
+        sleep(3 * SECOND).await;
+        restore(library, &server);
+        heal(load).await;
+    });
+}
+
+#[test]
+fn a_manifest_that_loses_while_it_is_being_written_leaves_the_disk() {
+    holds(Shape::small(), async |load| {
+        let library = &load.library;
+        let slow = &library.cells()[0][..library.shape.scheme.silent];
+        slow.iter().for_each(|server| server.drive.slow_down(20_000));
+        let speed_up = async || slow.iter().for_each(|server| server.drive.slow_down(0));
+        restore(library, &stage_in_vain(load, speed_up).await);
+        sleep(20 * SECOND).await;
+        heal(load).await;
+    });
+}
+
+#[test]
+fn a_retrieval_that_begins_as_a_partition_heals_completes() {
+    holds(Shape { relays: 1, ..Shape::small() }, async |load| {
+        let (library, reader) = (&load.library, load.person(Role::Reader));
+        for _ in 0..4 {
+            let servers = library.cells().concat();
+            servers.iter().for_each(|server| strike(library, server, Blow::Cut));
+            load.get(&reader, load.name(0)).await;
+            sleep(dice::millis(0..=1500)).await;
+            servers.iter().for_each(|server| restore(library, server));
+            sleep(SECOND / 100).await;
+            load.get(&reader, load.name(0)).await;
+        }
+    });
+}
+
+#[test]
+fn a_writer_is_not_starved_by_a_librarian_that_keeps_losing_to_a_busier_one() {
+    holds(Shape::small(), async |load| {
+        let (library, first) = (&load.library, load.library.machine("librarian-0"));
+        let (moved, busy) = (load.person(Role::Writer), load.person(Role::Writer));
+        strike(library, &first, Blow::Kill);
+        load.write(&moved, load.name(0), true).await;
+        restore(library, &first);
+        library.machine("librarian-1").replug(|cable| cable.delay = 10);
+        sleep(6 * SECOND).await;
+        let keep_writing = async |index: usize| {
+            sleep(SECOND / 100 * index as u32).await;
+            loop {
+                load.write(&busy, load.name(index), true).await;
+            }
+        };
+        let write = async {
+            sleep(SECOND).await;
+            tokio::time::timeout(5 * SECOND, load.write(&moved, load.name(0), true)).await.expect("the write starved")
+        };
+        tokio::select! { biased; _ = join_all((1..8).map(keep_writing)) => {} _ = write => {} }
+    });
+}
+
+#[test]
+fn a_checkpoint_that_reaches_the_disk_after_it_is_out_of_date_leaves_again() {
+    holds(Shape::small(), async |load| {
+        let (library, writer) = (&load.library, load.person(Role::Writer));
+        let (librarian, server) = (library.machine("librarian-0"), library.machine("server-0.0"));
+        let import = || join_all((0..NAMES).map(|index| load.write(&writer, load.name(index), true)));
+        librarian.state.lock().trap = Some((Step::Compacting, 1));
+        let delay_the_checkpoint = async {
+            librarian.trapped.notified().await;
+            sleep(SECOND / 10).await;
+            server.drive.slow_down(30_000);
+            restore(library, &librarian);
+            sleep(SECOND / 20).await;
+            server.drive.slow_down(0);
+        };
+        tokio::join!(biased; delay_the_checkpoint, import());
+        for _ in 0..2 {
+            sleep(2 * SECOND).await;
+            import().await;
+        }
+        sleep(30 * SECOND).await;
+        heal(load).await;
+    });
+}
+
+#[test]
+fn readers_go_around_their_only_relay_when_it_is_cut_off_from_the_servers() {
+    holds(Shape { relays: 1, ..Shape::small() }, async |load| {
+        let reader = Person { number: 100, client: load.library.client(Role::Reader, Options::default()) };
+        strike(&load.library, &load.library.machine("relay-0"), Blow::CutFrom(&[Role::Server]));
+        for _ in 0..3 {
+            load.get(&reader, load.name(0)).await;
+        }
+    });
+}
+
+/// Its links come back one by one, so when the relay gives up it may no longer look cut off.
+#[test]
+fn a_relay_that_was_cut_off_at_any_time_during_a_pin_does_not_blame_the_servers() {
+    holds(Shape { relays: 1, ..Shape::small() }, async |load| {
+        let (library, relay) = (&load.library, load.library.machine("relay-0"));
+        let out = &library.cells()[0][..library.shape.scheme.silent];
+        out.iter().for_each(|server| strike(library, server, Blow::Cut));
+        for turn in 0..60 {
+            let reader = Person { number: 100 + turn, client: library.client(Role::Reader, Options::default()) };
+            sleep(dice::millis(3000..=4000)).await;
+            strike(library, &relay, Blow::CutFrom(&[Role::Server]));
+            let get = async {
+                sleep(dice::millis(0..=1000)).await;
+                load.get(&reader, load.name(0)).await;
+            };
+            let heal = async {
+                sleep(dice::millis(1800..=2400)).await;
+                restore(library, &relay);
+            };
+            tokio::join!(biased; get, heal);
+        }
+    });
+}
+
+#[test]
+fn a_reset_connection_does_not_keep_a_reader_on_an_old_roster() {
+    holds(Shape::small(), async |load| {
+        let library = &load.library;
+        let readers: Vec<_> = (0..10).map(|_| load.person(Role::Reader)).collect();
+        let everyone_reads = || join_all(readers.iter().map(|reader| load.get(reader, load.name(0))));
+        everyone_reads().await;
+        let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
+        roster.cells[0].servers[0] = library.add_machine("successor".into(), Role::Server).node();
+        publish(library, roster).await;
+        sleep(3 * SECOND).await;
+        let servers = library.cells().concat();
+        [&servers[1], &servers[2]].into_iter().for_each(|server| strike(library, server, Blow::Pause));
+        servers.iter().for_each(|server| server.replug(|cable| cable.flaky = true));
+        everyone_reads().await;
+    });
+}
+
+#[test]
+fn a_rebuild_asks_again_after_a_reset_rather_than_wait_for_servers_that_are_gone() {
+    holds(Shape::small(), async |load| {
+        let (library, writer) = (&load.library, load.person(Role::Writer));
+        let servers = library.cells().concat();
+        servers[..2].iter().for_each(|server| strike(library, server, Blow::Disk(Ailment::Full)));
+        join_all((0..NAMES).map(|index| load.write(&writer, load.name(index), true))).await;
+        servers[..2].iter().for_each(|server| strike(library, server, Blow::Kill));
+        library.machines_of(&library.roster().librarians).iter().for_each(|one| strike(library, one, Blow::Kill));
+        servers[2..4].iter().for_each(|server| strike(library, server, Blow::Pause));
+        servers[4..].iter().for_each(|server| server.replug(|cable| cable.flaky = true));
+        servers[..2].iter().for_each(|server| restore(library, server));
+        sleep(SECOND).await;
+        let outcome = load.get(&writer, load.name(0)).await;
+        assert!(matches!(outcome, Outcome::Read { .. }), "{outcome:?}");
+    });
+}
+
+/// The first server's syncs fail for a commit and then for `spell`. They work again just as a commit needs its head.
+async fn need_a_head_after_failing_syncs(load: &Load, spell: Duration) {
+    let (library, writer) = (&load.library, load.person(Role::Writer));
+    let (librarian, servers) = (library.machine("librarian-0"), library.cells().concat());
+    strike(library, &servers[0], Blow::Disk(Ailment::FailingSync));
+    load.write(&writer, load.name(0), true).await;
+    sleep(spell).await;
+    librarian.state.lock().trap = Some((Step::BeforeSwap, 1));
+    let move_the_outage = async {
+        librarian.trapped.notified().await;
+        sleep(SECOND / 20).await;
+        restore(library, &servers[0]);
+        servers[1..=library.shape.scheme.silent].iter().for_each(|server| strike(library, server, Blow::Kill));
+        restore(library, &librarian);
+    };
+    let ((), outcome) = tokio::join!(biased; move_the_outage, load.write(&writer, load.name(1), true));
+    assert!(matches!(outcome, Outcome::Acknowledged { .. }), "{outcome:?}");
+}
+
+#[test]
+fn a_head_is_durable_although_the_scrub_tried_the_disk_while_syncs_failed() {
+    holds(Shape::small(), async |load| need_a_head_after_failing_syncs(load, 12 * SECOND).await);
+}
+
+#[test]
+fn a_head_is_durable_although_its_file_was_created_while_syncs_failed() {
+    holds(Shape::small(), async |load| {
+        let (library, server) = (&load.library, load.library.machine("server-0.0"));
+        strike(library, &server, Blow::Kill);
+        server.drive.replace(Files::new());
+        restore(library, &server);
+        sleep(3 * SECOND).await;
+        need_a_head_after_failing_syncs(load, SECOND / 10).await;
+    });
+}
+
+#[test]
+fn a_server_that_took_a_head_which_lost_says_so_and_is_healed_by_a_restart() {
+    for library_moves_on in [false, true] {
+        holds(Shape::small(), async |load| {
+            let (library, machine) = (&load.library, load.library.machine("server-0.0"));
+            let cut_off = async || {
+                sleep(SECOND / 20).await;
+                strike(library, &machine, Blow::Cut);
+            };
+            let librarian = stage_in_vain(load, cut_off).await;
+            // What that librarian would publish, had it woken to a register that was set back.
+            let manifests = machine.drive.files().into_iter().filter(|(name, _)| name.starts_with("manifest"));
+            let lost = manifests.map(|(_, file)| Manifest::parse(file).unwrap()).max_by_key(|one| one.number).unwrap();
+            let head = Head::sign(&load.person(Role::Reader).client.fleet().library, &lost, &librarian.key);
+            let server = machine.state.lock().server.clone().unwrap();
+            server.clone().handle(Request::Publish(Publish(head))).await.unwrap();
+            if library_moves_on {
+                load.write(&load.person(Role::Writer), load.name(1), true).await;
+            }
+            restore(library, &machine);
+            sleep(8 * SECOND).await;
+            let status = server.status();
+            let says_so = status.trouble.as_ref().is_some_and(|why| why.contains("not in the others' history"));
+            assert!(status.state == State::Blocked && says_so, "{status:?}");
+            strike(library, &machine, Blow::Kill);
+            [&machine, &librarian].into_iter().for_each(|one| restore(library, one));
+            heal(load).await;
+        });
+    }
+}
+
+#[test]
+fn a_write_that_one_librarian_refused_is_not_kept_waiting_by_another_that_is_silent() {
+    holds(Shape { librarians: 3, ..Shape::small() }, async |load| {
+        let (library, early, late) = (&load.library, load.person(Role::Writer), load.person(Role::Writer));
+        load.write(&early, load.name(0), true).await;
+        sleep(2 * SECOND).await;
+        strike(library, &library.machine("librarian-1"), Blow::PowerLoss);
+        let servers = &library.cells()[0][..=library.shape.scheme.silent];
+        servers.iter().for_each(|server| strike(library, server, Blow::PowerLoss));
+        // It shares the first one's refusal, and so gets it with a little patience left.
+        let follow = async {
+            sleep(SECOND / 4).await;
+            load.write(&late, load.name(1), true).await
+        };
+        tokio::join!(biased; load.write(&early, load.name(0), true), follow);
+    });
+}
+
+#[test]
+fn a_slow_register_does_not_hold_up_the_refusal_of_a_write_that_too_few_servers_can_store() {
+    for first_librarian_is_silent in [false, true] {
+        holds(Shape::small(), async |load| {
+            let (library, cells) = (&load.library, load.library.cells());
+            let mut victims = cells[0][..=library.shape.scheme.silent].to_vec();
+            victims.extend(first_librarian_is_silent.then(|| library.machine("librarian-0")));
+            for _ in 0..6 {
+                let writer = load.person(Role::Writer);
+                victims.iter().for_each(|machine| strike(library, machine, Blow::Pause));
+                let slow_down = async {
+                    sleep(SECOND * 19 / 10).await;
+                    library.register.lock().ailment = Some(register::Ailment::LandingLate);
+                };
+                tokio::join!(biased; slow_down, load.write(&writer, load.name(0), true));
+                library.register.lock().ailment = None;
+                victims.iter().for_each(|machine| restore(library, machine));
+                sleep(10 * SECOND).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn a_relay_that_pins_under_an_older_roster_than_its_readers_raises_no_alarm() {
+    holds(Shape { relays: 1, ..Shape::small() }, async |load| {
+        let (library, relay) = (&load.library, load.library.machine("relay-0"));
+        strike(library, &relay, Blow::CutFrom(&[Role::Admin, Role::Server]));
+        strike(library, &library.machine("server-0.0"), Blow::CutFrom(&[Role::Admin, Role::Server]));
+        let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
+        roster.cells[0].servers[0] = library.add_machine("successor".into(), Role::Server).node();
+        publish(library, roster).await;
+        sleep(3 * SECOND).await;
+        let (mut profile, network) = library.network_of(Role::Reader);
+        profile.roster = library.machine("successor").state.lock().roster.clone().unwrap();
+        let reader = Person { number: 100, client: Client::open_over(&profile, Options::default(), network).unwrap() };
+        let reconnect = async {
+            sleep(SECOND / 20).await;
+            restore(library, &relay);
+        };
+        tokio::join!(biased; load.get(&reader, load.name(0)), reconnect);
+    });
+}

@@ -1,0 +1,73 @@
+//! One bad relay must not decide the wait. The clock is simulated, so these limits do not depend on the machine.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use lanternfold_client::Options;
+use lanternfold_protocol::trust::Role;
+use tokio::time::{Instant, sleep};
+
+use crate::faults::{Blow, restore, strike};
+use crate::load::{Load, Person};
+use crate::machine::Machine;
+use crate::regressions::holds;
+use crate::shape::Shape;
+
+async fn connected_reader(load: &Load) -> Person {
+    let reader = Person { number: 100, client: load.library.client(Role::Reader, Options::default()) };
+    for _ in 0..3 {
+        load.get(&reader, load.name(0)).await;
+    }
+    reader
+}
+
+fn retrievals_stay_quick_despite(trouble: impl Fn(&Load, &Machine)) {
+    holds(Shape { relays: 3, ..Shape::small() }, async |load| {
+        let (library, reader) = (&load.library, connected_reader(load).await);
+        for relay in library.machines_of(&library.roster().relays) {
+            trouble(load, &relay);
+            let started = Instant::now();
+            load.get(&reader, load.name(0)).await;
+            assert!(started.elapsed() < Duration::from_millis(150), "{:?}", started.elapsed());
+            relay.replug(|cable| cable.delay = 0);
+            restore(library, &relay);
+            sleep(Duration::from_secs(3)).await;
+        }
+    });
+}
+
+#[test]
+fn a_slow_relay_is_overtaken() {
+    retrievals_stay_quick_despite(|_, relay| relay.replug(|cable| cable.delay = 300));
+}
+
+#[test]
+fn a_paused_relay_is_overtaken_long_before_it_counts_as_silent() {
+    retrievals_stay_quick_despite(|load, relay| strike(&load.library, relay, Blow::Pause));
+}
+
+#[test]
+fn what_a_full_relay_turns_away_another_takes() {
+    holds(Shape { relays: 8, ..Shape::small() }, async |load| {
+        let reader = connected_reader(load).await;
+        // Each of so many relays lets in 48 at once. A refusal with nothing down fails the run.
+        join_all((0..80).map(|_| load.get(&reader, load.name(0)))).await;
+    });
+}
+
+#[test]
+fn readers_go_around_a_relay_that_is_cut_off_from_the_servers_although_the_other_is_silent() {
+    holds(Shape { relays: 2, ..Shape::small() }, async |load| {
+        let (library, reader) = (&load.library, connected_reader(load).await);
+        let relays = library.machines_of(&library.roster().relays);
+        for (cut_off, silent) in [(&relays[0], &relays[1]), (&relays[1], &relays[0])] {
+            strike(library, cut_off, Blow::CutFrom(&[Role::Server]));
+            strike(library, silent, Blow::Mute);
+            for _ in 0..3 {
+                load.get(&reader, load.name(0)).await;
+            }
+            relays.iter().for_each(|relay| restore(library, relay));
+            sleep(Duration::from_secs(3)).await;
+        }
+    });
+}

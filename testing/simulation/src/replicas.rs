@@ -1,0 +1,164 @@
+//! Writes to many replicas, whose servers pass the pieces on to each other.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanternfold_protocol::catalog::{Piece, WriteId};
+use lanternfold_protocol::messages::{AwaitPiece, Call, Request};
+use lanternfold_protocol::trust::Role;
+use lanternfold_protocol::trust::encoding::decode;
+use lanternfold_protocol::{Door, Membership, Refusal, Service};
+use lanternfold_scheme::Settings;
+use lanternfold_server::Server;
+use tokio::time::{Instant, sleep};
+
+use crate::dice;
+use crate::disk::Ailment;
+use crate::faults::{Blow, restore, strike};
+use crate::load::Load;
+use crate::machine::Machine;
+use crate::regressions::holds;
+use crate::shape::Shape;
+
+const SECOND: Duration = Duration::from_secs(1);
+/// Enough for the trees to have two steps.
+const REPLICAS: usize = 7;
+
+/// With slots large enough for pieces to outweigh all other messages.
+fn shape(replicas: usize) -> Shape {
+    let small = Shape::small();
+    let scheme = Settings { slot_bytes: 64 << 10, ..*small.scheme }.try_into().expect("the settings are valid");
+    Shape { scheme, replicas, librarians: 1, documents: 0, ..small }
+}
+
+/// Puts a full document once for each replica, so that every server has had every place in its tree. Each must be
+/// acknowledged, and so is checked against the disks of every cell. Returns the longest wait.
+async fn write_a_round(load: &Load) -> Duration {
+    let (shape, writer, mut longest) = (load.library.shape, load.person(Role::Writer), Duration::ZERO);
+    for _ in 0..shape.replicas {
+        let (document, started) = (dice::bytes(shape.scheme.slot_bytes), Instant::now());
+        writer.client.write(WriteId(dice::array()), load.name(0), Some(document.into())).await.unwrap();
+        longest = longest.max(started.elapsed());
+    }
+    longest
+}
+
+/// What the librarian and each server send for a write, in pieces.
+async fn pieces_sent(load: &Load) -> (f64, Vec<f64>) {
+    let library = &load.library;
+    let machines = [vec![library.machine("librarian-0")], library.cells().concat()].concat();
+    machines.iter().for_each(|machine| machine.state.lock().bytes_sent = 0);
+    write_a_round(load).await;
+    let bytes = library.shape.scheme.slot_bytes * library.shape.replicas;
+    let mut sent = machines.iter().map(|machine| machine.state.lock().bytes_sent as f64 / bytes as f64);
+    (sent.next().unwrap(), sent.collect())
+}
+
+#[test]
+fn the_librarian_sends_each_piece_once_and_every_server_passes_on_about_one() {
+    for replicas in [1, 2, 19] {
+        holds(shape(replicas), async |load| {
+            let (librarian, servers) = pieces_sent(load).await;
+            assert!((10.0..12.0).contains(&librarian), "{librarian} pieces for {replicas} replicas of 10 shares");
+            assert!(servers.iter().all(|&pieces| pieces < 1.2), "{servers:?}");
+        });
+    }
+}
+
+#[test]
+fn writes_go_on_with_different_shares_out_in_each_replica() {
+    let apart = Blow::CutFrom(&[Role::Librarian]);
+    for blow in [Blow::Kill, Blow::PowerLoss, Blow::Pause, Blow::Mute, apart, Blow::Disk(Ailment::Full)] {
+        holds(shape(REPLICAS), async |load| {
+            for cell in load.library.cells() {
+                dice::some(2, 0..cell.len()).into_iter().for_each(|share| strike(&load.library, &cell[share], blow));
+            }
+            assert!(write_a_round(load).await < SECOND, "{blow:?}");
+            // Once it is known who is out, the trees go around them.
+            assert!(write_a_round(load).await < SECOND / 4, "{blow:?}");
+        });
+    }
+}
+
+#[test]
+fn writes_go_on_while_no_server_can_reach_another() {
+    holds(shape(REPLICAS), async |load| {
+        let servers = load.library.cells().concat();
+        servers.iter().for_each(|server| strike(&load.library, server, Blow::CutFrom(&[Role::Server])));
+        assert!(write_a_round(load).await < SECOND);
+    });
+}
+
+#[test]
+fn a_slow_disk_does_not_hold_up_the_siblings_that_copy_from_it() {
+    holds(shape(REPLICAS), async |load| {
+        for cell in load.library.cells() {
+            dice::some(2, 0..cell.len()).into_iter().for_each(|share| cell[share].drive.slow_down(20_000));
+        }
+        assert!(write_a_round(load).await < SECOND / 4);
+    });
+}
+
+#[test]
+fn siblings_that_stall_refuse_or_send_wrong_bytes_cost_only_a_little_time() {
+    for lie in [Lie::Stall, Lie::BlameADisk, Lie::WrongBytes] {
+        holds(shape(REPLICAS), async |load| {
+            let told = Arc::new(AtomicUsize::new(0));
+            for server in load.library.cells().concat() {
+                corrupt(load, &server, lie, told.clone()).await;
+            }
+            sleep(3 * SECOND).await;
+            assert!(write_a_round(load).await < SECOND, "{lie:?}");
+            assert!(told.load(Relaxed) > 100);
+        });
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Lie {
+    Stall,
+    BlameADisk,
+    WrongBytes,
+}
+
+/// A server that is honest with everyone but its siblings.
+struct Liar {
+    server: Arc<Server>,
+    lie: Lie,
+    told: Arc<AtomicUsize>,
+}
+
+/// Restarts a server, to be rid of its connections, and puts a liar behind its door.
+async fn corrupt(load: &Load, machine: &Arc<Machine>, lie: Lie, told: Arc<AtomicUsize>) {
+    strike(&load.library, machine, Blow::Kill);
+    restore(&load.library, machine);
+    while machine.state.lock().server.is_none() {
+        sleep(SECOND / 1000).await;
+    }
+    let (profile, network) = load.library.network_of(Role::Admin);
+    let membership = Membership::new(profile.library, profile.roster, network, |_| Ok(())).unwrap();
+    let state = &mut *machine.state.lock();
+    state.door = Some(Door::new(membership, Arc::new(Liar { server: state.server.clone().unwrap(), lie, told })));
+}
+
+#[async_trait::async_trait]
+impl Service for Liar {
+    async fn handle(self: Arc<Self>, request: Request) -> Result<Bytes, Refusal> {
+        let is_from_sibling = matches!(request, Request::AwaitPiece(_));
+        let truth = self.server.clone().handle(request);
+        if !is_from_sibling {
+            return truth.await;
+        }
+        self.told.fetch_add(1, Relaxed);
+        match self.lie {
+            Lie::Stall => std::future::pending().await,
+            Lie::BlameADisk => Err(Refusal::Unavailable("a server cannot write to its disk".into())),
+            Lie::WrongBytes => {
+                let piece: Piece = decode(&truth.await?)?;
+                AwaitPiece::reply(Ok(Piece { data: piece.data.iter().map(|byte| !byte).collect(), ..piece }))
+            }
+        }
+    }
+}

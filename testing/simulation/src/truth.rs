@@ -1,0 +1,116 @@
+//! What was really committed, which no client can see, and what each outcome of a write says about that.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lanternfold_protocol::catalog::{Manifest, Receipt, SnapshotId, WriteId};
+use lanternfold_server::store::File;
+
+use crate::library::Library;
+use crate::machine::Machine;
+use crate::report::{self, now, seconds};
+
+#[derive(Default)]
+pub struct Truth {
+    staged: BTreeMap<Bytes, Arc<Manifest>>,
+    /// Snapshot 1 first.
+    pub committed: Vec<Arc<Manifest>>,
+    applied: BTreeMap<WriteId, Receipt>,
+    refused: BTreeSet<WriteId>,
+    /// The snapshots whose writes were found durable when they were first acknowledged.
+    pub acknowledged: BTreeSet<u64>,
+}
+
+impl Truth {
+    pub fn note_staged(&mut self, bytes: Bytes) {
+        self.staged.entry(bytes.clone()).or_insert_with(|| Arc::new(Manifest::parse(bytes).expect("a valid manifest")));
+    }
+
+    pub fn note_swapped(&mut self, to: SnapshotId) {
+        let manifest = self.staged.values().find(|manifest| manifest.id() == to).expect("it was staged").clone();
+        if self.committed.last().is_some_and(|newest| newest.id() != manifest.parent_id()) {
+            // A swap on a register that was rolled back commits nothing.
+            return;
+        }
+        tracing::info!(writes = manifest.writes.len(), "committed snapshot {}", to.number);
+        report::trace(to.manifest.0);
+        for &(write, existed) in &manifest.writes {
+            if let Some(first) = self.applied.insert(write, Receipt { snapshot: to.number, existed }) {
+                report::violation(format!("AtMostOnce: a write is in snapshots {} and {}", first.snapshot, to.number));
+            }
+        }
+        if self.committed.last().is_some_and(|newest| newest.checkpoint != manifest.checkpoint) {
+            report::count("checkpoints");
+        }
+        if manifest.writes.is_empty() && !manifest.names.is_empty() {
+            report::count("sparse stripes emptied");
+        }
+        self.committed.push(manifest);
+    }
+
+    pub fn note_refused(&mut self, write: WriteId) {
+        self.refused.insert(write);
+    }
+
+    pub fn newest(&self) -> Arc<Manifest> {
+        self.committed.last().expect("there is a genesis").clone()
+    }
+
+    /// The version of the roster that the newest acknowledged commit was made under.
+    pub fn acknowledged_roster(&self) -> u64 {
+        self.acknowledged.last().map_or(1, |&number| self.committed[number as usize - 1].roster)
+    }
+
+    pub fn check_that_refused_writes_vanished(&self) {
+        for receipt in self.refused.iter().filter_map(|write| self.applied.get(write)) {
+            report::violation(format!("RefusedWritesVanish: a refused write is in snapshot {}", receipt.snapshot));
+        }
+    }
+}
+
+/// The write must be committed as its receipt says. Were the power to fail everywhere now, a write quorum of every
+/// cell must still have its head, and likewise its manifest and those of its pieces that nothing has replaced since.
+pub fn check_acknowledgment(library: &Library, write: WriteId, receipt: Receipt) {
+    let (mut truth, number, when) = (library.truth.lock(), receipt.snapshot, seconds(now()));
+    if truth.applied.get(&write) != Some(&receipt) {
+        return report::violation(format!(
+            "Durability: at {when}, {receipt:?} is for a write that was not committed so"
+        ));
+    }
+    if !truth.acknowledged.insert(number) {
+        return;
+    }
+    let (manifest, later) = truth.committed[number as usize - 1..].split_first().expect("it was committed");
+    let is_replaced = |stripe: u32| {
+        later.iter().any(|next| next.stripe_count <= stripe || next.stripes.iter().any(|&(other, _)| other == stripe))
+    };
+    let live = manifest.stripes.iter().filter(|&&(stripe, _)| !is_replaced(stripe));
+    let live: Vec<_> = live.filter_map(|(_, stripe)| stripe.as_ref()).collect();
+    let is_logged = truth.newest().checkpoint.number < number;
+
+    // A commit answers to the roster that it was made under, and a later librarian's acknowledgment to a later one.
+    let rosters = library.rosters.lock()[manifest.roster as usize - 1..].to_vec();
+    for cell in &rosters[0].cells {
+        let versions = rosters.iter().map(|roster| roster.cells.iter().find(|other| other.id == cell.id));
+        let Some(versions) = versions.collect::<Option<Vec<_>>>() else { continue };
+        let holders = |holds: &dyn Fn(&Machine) -> bool| {
+            // Nobody can tell that a hostile server's acknowledgment is false. The quorums leave room for that.
+            let counts = |machine: Arc<Machine>| holds(&machine) || machine.state.lock().is_hostile;
+            let has_it =
+                |share: &usize| versions.iter().any(|cell| counts(library.machine(&cell.servers[*share].address)));
+            (0..cell.servers.len()).filter(has_it).count()
+        };
+        let pieces = live.iter().map(|stripe| File::Piece(stripe.roots[cell.slice]));
+        let files: Vec<_> = pieces.chain(is_logged.then_some(File::Manifest(manifest.id()))).collect();
+        let data = holders(&|machine| files.iter().all(|&file| machine.drive.has_durably(file)));
+        let heads = holders(&|machine| machine.drive.durable_head() >= number);
+        if data.min(heads) < library.shape.scheme.write_quorum() {
+            report::violation(format!(
+                "Durability: at {when}, snapshot {number} was acknowledged with its data on {data} disks of cell {} \
+                 and its head on {heads}",
+                cell.id
+            ));
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! The command line.
+
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use anyhow::{Context, ensure};
+use clap::{ArgGroup, Args, Parser};
+use lanternfold::deploy::generated::Sizes;
+use lanternfold::deploy::local::{EtcdSettings, Plan};
+use lanternfold_scheme::Settings;
+
+use crate::privacy::Privacy;
+use crate::trace::PlannedFault;
+
+/// Loads a library, fails its nodes, and checks that it keeps its promises.
+///
+/// Exits with 0 if it did, 1 if it did not, and 2 if the trial could not be made.
+#[derive(Parser)]
+#[command(name = "lanternfold-trial", version)]
+pub enum Command {
+    /// Starts a library of real processes, or finds a running one, and offers it load in an open loop
+    Run(Box<Run>),
+    /// Judges recorded histories of one library together
+    Check(Check),
+    /// Plays 4 colluding servers and the relay, and tries to tell what real readers fetch
+    Privacy(Privacy),
+    /// Runs a node, so that `--program` can name this program itself
+    #[command(hide = true)]
+    Serve { settings: PathBuf },
+}
+
+#[derive(Args)]
+#[command(group(ArgGroup::new("load").required(true).args(["rate", "trace"])))]
+pub struct Run {
+    /// Documents in the library to start. With --profile, how many of the library's a rate draws from [default: all]
+    #[arg(long, value_name = "N", required_unless_present = "profile")]
+    pub documents: Option<usize>,
+    /// Retrievals a second, at random times and of names with Zipf popularity
+    #[arg(long, value_name = "R", requires = "seconds", value_parser = amount)]
+    pub rate: Option<f64>,
+    /// How long the rate lasts
+    #[arg(long, value_name = "S", requires = "rate", value_parser = amount)]
+    pub seconds: Option<f64>,
+    /// Writes a second on top of the rate, or a share of it such as 5% [default: 1 to 60 reads, if the profile may write]
+    #[arg(long, value_name = "W", requires = "rate")]
+    pub writes: Option<Writes>,
+    /// Clients that the rate is spread over
+    #[arg(long, value_name = "N", default_value_t = 60_000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub clients: u32,
+    /// Repeats an earlier run's times, names and sizes [default: random]
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Operations and faults as JSON lines
+    #[arg(long, value_name = "FILE")]
+    pub trace: Option<PathBuf>,
+    /// Records everything, for `check`
+    #[arg(long, value_name = "FILE")]
+    pub history: Option<PathBuf>,
+    /// Starts a library that takes long documents. With a rate, some puts and gets are then long ones
+    #[arg(long)]
+    pub long_documents: bool,
+    /// Bypasses the relays
+    #[arg(long)]
+    pub direct: bool,
+    /// Catalogs, each with its own connections, that the clients share [default: 4, or more to use all relays evenly]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    pub readers: Option<u16>,
+    /// Loads a library that is already running
+    #[arg(long, value_name = "FILE", conflicts_with = "Setup")]
+    pub profile: Option<PathBuf>,
+    /// Offers only the Ith of N parts of the load, counting from 0
+    #[arg(long, value_name = "I/N", requires_all = ["profile", "start_at"])]
+    pub part: Option<Part>,
+    /// Time zero, the same for all parts
+    #[arg(long, value_name = "UNIXTIME", value_parser = amount)]
+    pub start_at: Option<f64>,
+    #[command(flatten)]
+    pub faults: Faults,
+    /// The library can carry this load, so a refusal for overload is a violation too, and so is a write that fails
+    #[arg(long)]
+    pub within_capacity: bool,
+    /// Prints a line for each second before the summary
+    #[arg(long)]
+    pub timeline: bool,
+    #[command(flatten, next_help_heading = "The library to start (by default as `lanternfold up` would)")]
+    pub setup: Setup,
+}
+
+#[derive(Args)]
+pub struct Setup {
+    /// Keeps the library and its logs here, or resumes the one that is here [default: a temporary folder]
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+    /// `mixed`, or `full` for documents that all fill their slots
+    #[arg(long)]
+    sizes: Option<Sizes>,
+    #[arg(long, value_name = "N")]
+    slot_bytes: Option<usize>,
+    #[arg(long, value_name = "L")]
+    lanes: Option<usize>,
+    #[arg(long, value_name = "A")]
+    axes: Option<usize>,
+    #[arg(long, value_name = "S")]
+    slices: Option<usize>,
+    #[arg(long, value_name = "C")]
+    replicas: Option<usize>,
+    #[arg(long, value_name = "N")]
+    relays: Option<usize>,
+    #[arg(long, value_name = "N")]
+    librarians: Option<usize>,
+    /// Keeps the register in etcd, at these members' client URLs [default: in a file]
+    #[arg(long, value_delimiter = ',', value_name = "URL,...")]
+    etcd: Option<Vec<String>>,
+    /// What runs the nodes [default: the `lanternfold` beside this program]
+    #[arg(long, value_name = "FILE")]
+    pub program: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct Faults {
+    /// Such as 10:kill:0-5,relay0. In a library that the trial did not start, says what someone else does when
+    #[arg(long = "fault", value_name = "SECONDS:FAULT:NODES")]
+    pub list: Vec<PlannedFault>,
+    /// How far from its time a fault by someone else may have struck
+    #[arg(long = "fault-slack", value_name = "SECONDS", default_value_t = 2.0, value_parser = amount)]
+    pub slack: f64,
+}
+
+#[derive(Args)]
+pub struct Check {
+    #[arg(required = true, value_name = "FILE")]
+    pub files: Vec<PathBuf>,
+    /// The most by which the clocks of two histories may differ
+    #[arg(long, value_name = "MS", default_value_t = 20)]
+    pub clock_error_ms: u32,
+    /// For each file, how far ahead its machine's clock was measured to be. Keeps the check strict despite bad clocks
+    #[arg(long, value_name = "MS,...", value_delimiter = ',', allow_hyphen_values = true)]
+    pub clocks_ahead_ms: Vec<f64>,
+    /// The files hold every write since the library was generated, so every read must be explained by them
+    #[arg(long)]
+    pub complete: bool,
+    #[command(flatten)]
+    pub faults: Faults,
+    /// The library can carry this load, so a refusal for overload is a violation too, and so is a write that fails
+    #[arg(long)]
+    pub within_capacity: bool,
+    /// Prints a line for each second before the summary
+    #[arg(long)]
+    pub timeline: bool,
+}
+
+impl Setup {
+    pub fn adjust(&self, plan: Plan) -> anyhow::Result<Plan> {
+        let (mut generated, usual) = (plan.generated, *plan.scheme);
+        generated.sizes = self.sizes.unwrap_or(generated.sizes);
+        let settings = Settings {
+            slot_bytes: self.slot_bytes.unwrap_or(usual.slot_bytes),
+            lanes: self.lanes.unwrap_or(usual.lanes),
+            axes: self.axes.unwrap_or(usual.axes),
+            slices: self.slices.unwrap_or(usual.slices),
+            ..usual
+        };
+        Ok(Plan {
+            generated,
+            scheme: settings.try_into()?,
+            replicas: self.replicas.unwrap_or(plan.replicas),
+            relays: self.relays.unwrap_or(plan.relays),
+            librarians: self.librarians.unwrap_or(plan.librarians),
+            etcd: self.etcd.clone().map(|endpoints| EtcdSettings { endpoints, ..EtcdSettings::default() }),
+            ..plan
+        })
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum Writes {
+    PerSecond(f64),
+    ShareOfRate(f64),
+}
+
+impl Writes {
+    /// The first tenant's peak: 10 writes to 600 retrievals.
+    pub const USUAL: Self = Self::ShareOfRate(1.0 / 60.0);
+
+    pub fn per_second(self, rate: f64) -> f64 {
+        match self {
+            Self::PerSecond(writes) => writes,
+            Self::ShareOfRate(share) => share * rate,
+        }
+    }
+}
+
+impl FromStr for Writes {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        Ok(match text.strip_suffix('%') {
+            Some(percent) => Self::ShareOfRate(amount(percent)? / 100.0),
+            None => Self::PerSecond(amount(text)?),
+        })
+    }
+}
+
+/// Parts divide the clients between them, so that each client's pinned head lives in one process.
+#[derive(Clone, Copy)]
+pub struct Part {
+    pub index: u32,
+    pub count: u32,
+}
+
+impl Part {
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+
+    pub fn has(self, client: u32) -> bool {
+        client % self.count == self.index
+    }
+}
+
+impl FromStr for Part {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let (index, count) = text.split_once('/').context("expected I/N, such as 0/4")?;
+        let part = Self { index: index.parse()?, count: count.parse()? };
+        ensure!(part.index < part.count, "parts count from 0 to N - 1");
+        Ok(part)
+    }
+}
+
+fn amount(text: &str) -> anyhow::Result<f64> {
+    let amount = text.parse()?;
+    ensure!((0.0..1e12).contains(&amount), "expected a number that is not negative");
+    Ok(amount)
+}

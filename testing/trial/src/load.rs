@@ -1,0 +1,139 @@
+//! The open loop: every operation begins when it is due, however many are still out.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use futures::future::try_join_all;
+use lanternfold::deploy::node::cores;
+use lanternfold_client::{Cause, Class, Client, Device, Error, MAX_PARTS, Options, Profile};
+use lanternfold_history::{Action, Digest, Operation, Outcome, Refusal};
+use rand::Rng;
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::clock::Clock;
+use crate::trace::{Request, Verb};
+
+/// An operation that takes this long is recorded as stalled. It also bounds how many are out at once.
+const GIVE_UP: Duration = Duration::from_secs(30);
+
+/// The simulated clients' way into the library.
+pub struct Clients {
+    readers: Vec<Client>,
+    /// Apart, so that uploads are not counted as the readers' traffic and do not queue before their queries.
+    pub writer: Client,
+}
+
+impl Clients {
+    /// Connects, and fetches every catalog. Returns the library's snapshot too.
+    pub async fn open(profile: &Profile, direct: bool, readers: Option<u16>) -> anyhow::Result<(Self, u64)> {
+        let writer = Client::open(profile, Options::default())?;
+        let count = readers.map_or(4usize.next_multiple_of(writer.fleet().relays.len().max(1)), usize::from);
+        // From a multiple of their number, so that their second and third relays are spread as evenly as their first.
+        let (first_home, threads) = (Options::default().home * count, cores().div_ceil(count).clamp(2, 8));
+        let options = |index| Options { direct, home: first_home + index, threads, ..Options::default() };
+        let open = |index| Client::open(profile, options(index));
+        let readers: Vec<_> = (0..count).map(open).collect::<Result<_, _>>()?;
+        let snapshots = try_join_all(readers.iter().map(Client::refresh)).await.context("cannot fetch the catalog")?;
+        Ok((Self { readers, writer }, snapshots.into_iter().max().unwrap_or_default()))
+    }
+
+    /// Bytes sent and received so far.
+    pub fn reader_traffic(&self) -> (u64, u64) {
+        let traffic = || self.readers.iter().map(Client::traffic);
+        (traffic().map(|bytes| bytes.sent_bytes()).sum(), traffic().map(|bytes| bytes.received_bytes()).sum())
+    }
+
+    pub fn describe_sharing(&self) -> String {
+        let count = self.readers.len();
+        format!(
+            "each client has its own pinned head; a generator's clients share {count} catalogs and their connections"
+        )
+    }
+
+    /// Returns once every operation has.
+    pub async fn offer(
+        &self,
+        requests: impl IntoIterator<Item = Request> + Send + 'static,
+        clock: Clock,
+    ) -> Vec<Operation> {
+        let (readers, writer, runtime) = (self.readers.clone(), self.writer.clone(), Handle::current());
+        // Never holds more than the trace does.
+        let (record, mut recorded) = mpsc::unbounded_channel();
+        let (dispatched, all_dispatched) = oneshot::channel();
+        // A thread of its own, because the runtime's timers are late by up to a millisecond, or more when it is busy.
+        std::thread::spawn(move || {
+            let mut devices = HashMap::new();
+            for request in requests {
+                let reader = &readers[devices.len() % readers.len()];
+                let device = devices.entry(request.client).or_insert_with(|| reader.device()).clone();
+                let (writer, record) = (writer.clone(), record.clone());
+                std::thread::sleep(clock.instant(request.at).saturating_duration_since(Instant::now()));
+                runtime.spawn(async move { _ = record.send(perform(request, &device, &writer, clock).await) });
+            }
+            _ = dispatched.send(());
+        });
+        // Waiting here first spares this thread a wake-up for every operation.
+        _ = all_dispatched.await;
+        let mut operations = Vec::new();
+        while let Some(operation) = recorded.recv().await {
+            operations.push(operation);
+        }
+        operations
+    }
+}
+
+async fn perform(
+    Request { at, client, name, verb }: Request,
+    device: &Device,
+    writer: &Client,
+    clock: Clock,
+) -> Operation {
+    let mut document = Vec::new();
+    let action = match verb {
+        Verb::Get => Action::Get,
+        Verb::GetLong => Action::GetLong,
+        Verb::Delete => Action::Delete,
+        Verb::Put { size } => {
+            let slot_bytes = writer.scheme().slot_bytes;
+            // One byte too many is refused like any more.
+            document.resize(size.min(MAX_PARTS * slot_bytes + 1), 0);
+            rand::rng().fill_bytes(&mut document);
+            let digest = Digest::of(&document);
+            if size > slot_bytes { Action::PutLong(digest) } else { Action::Put(digest) }
+        }
+    };
+    let called = clock.now();
+    let attempt = async {
+        let receipt = match verb {
+            Verb::Get | Verb::GetLong => {
+                let retrieved =
+                    device.get_as(&name, if verb == Verb::Get { Class::Plain } else { Class::Sixteen }).await?;
+                return Ok(Outcome::Read {
+                    snapshot: retrieved.snapshot,
+                    value: retrieved.bytes.as_deref().map(Digest::of),
+                });
+            }
+            Verb::Put { .. } => writer.put(name.clone(), document).await?,
+            Verb::Delete => writer.delete(name.clone()).await?,
+        };
+        Ok(Outcome::Acknowledged { snapshot: receipt.snapshot, existed: receipt.existed })
+    };
+    let outcome =
+        tokio::time::timeout(GIVE_UP, attempt).await.map_or(Outcome::Stalled, |ended| ended.unwrap_or_else(failure));
+    Operation { client, name: name.as_str().into(), action, at: clock.unix(at), called, returned: clock.now(), outcome }
+}
+
+fn failure(error: Error) -> Outcome {
+    let message = error.to_string();
+    match error {
+        Error::Refused(Cause::Overload) => Outcome::Refused { why: Refusal::Overload, message },
+        Error::Refused(Cause::Throttled) => Outcome::Refused { why: Refusal::Throttled, message },
+        Error::Refused(Cause::Deadline) => Outcome::Refused { why: Refusal::Deadline, message },
+        Error::Refused(Cause::Unavailable(_)) => Outcome::Refused { why: Refusal::Unavailable, message },
+        Error::Long { snapshot } => Outcome::Long { snapshot },
+        Error::UnknownOutcome(_) => Outcome::Unknown { message },
+        _ => Outcome::Failed { message },
+    }
+}

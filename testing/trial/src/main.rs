@@ -1,0 +1,26 @@
+//! Offers load to a library of real processes, fails its nodes, and checks every outcome. See `docs/trial.md`.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use lanternfold::deploy::node;
+use lanternfold::deploy::settings::NodeSettings;
+use lanternfold_trial::arguments::Command;
+use lanternfold_trial::{report, run};
+
+fn main() -> ExitCode {
+    let kept_promises = match Command::parse() {
+        Command::Run(run) => run::run(*run),
+        Command::Check(check) => report::check_files(check),
+        Command::Privacy(privacy) => privacy.run(),
+        Command::Serve { settings } => NodeSettings::load(&settings).and_then(|node| node::run(&node)).map(|()| true),
+    };
+    match kept_promises {
+        Ok(true) => ExitCode::SUCCESS,
+        Ok(false) => ExitCode::FAILURE,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::from(2)
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! One run from end to end: start or find the library, offer the load and the faults, and write down what happened.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{BufReader, BufWriter};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use lanternfold::deploy::generated::{Generated, Sizes};
+use lanternfold::deploy::local::{Library, Plan};
+use lanternfold::deploy::node::{allow_many_connections, cores, stop_signal};
+use lanternfold_client::{Client, Profile};
+use lanternfold_history::{Costs, Digest, FaultKind, Given, Header, History, Layout, Operation};
+use lanternfold_scheme::Scheme;
+use rayon::prelude::*;
+
+use crate::arguments::{Part, Run, Writes};
+use crate::clock::Clock;
+use crate::cpu::Meter;
+use crate::faults::{Saboteur, declared};
+use crate::load::Clients;
+use crate::network::Network;
+use crate::report::judge;
+use crate::trace::{Trace, Verb};
+use crate::workload::Workload;
+
+/// The snapshot that every library begins with.
+pub const GENESIS: u64 = 1;
+
+/// Returns whether every promise was kept.
+pub fn run(run: Run) -> Result<bool> {
+    let trace = read_trace(&run)?;
+    let create = |path: &Path| File::create(path).with_context(|| format!("cannot write {}", path.display()));
+    let file = run.history.as_deref().map(create).transpose()?;
+    let cuts = run.profile.is_none() && trace.faults.iter().any(|fault| fault.kind == FaultKind::Cut);
+    let network = cuts.then(Network::enter).transpose()?;
+    let scratch = tempfile::Builder::new().prefix("lanternfold-trial-").tempdir()?;
+    allow_many_connections();
+
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(cores().min(16)).enable_all().build()?;
+    let history = runtime.block_on(async {
+        tokio::select! {
+            () = stop_signal()? => bail!("interrupted"),
+            history = record(&run, trace, network.as_ref(), scratch.path()) => history,
+        }
+    })?;
+    if let Some(file) = file {
+        history.write(BufWriter::new(file)).context("cannot write the history")?;
+    }
+    judge(&history, Given { within_capacity: run.within_capacity, ..Given::default() }, run.timeline)
+}
+
+fn read_trace(run: &Run) -> Result<Trace> {
+    let read = |path: &Path| Trace::read(BufReader::new(File::open(path)?));
+    let mut trace = match &run.trace {
+        Some(path) => read(path).with_context(|| format!("cannot use the trace {}", path.display()))?,
+        None => Trace::default(),
+    };
+    ensure!(
+        run.part.is_none() || run.trace.is_some() || run.seed.is_some(),
+        "the parts of a rate need the same --seed"
+    );
+    trace.faults.extend(run.faults.list.iter().cloned());
+    trace.faults.sort_by_key(|fault| fault.at);
+    Ok(trace)
+}
+
+async fn record(run: &Run, mut trace: Trace, network: Option<&Network>, scratch: &Path) -> Result<History> {
+    let (mut library, profile, node_list) = match &run.profile {
+        Some(path) => (None, Profile::load(path)?, path.with_file_name("nodes.json")),
+        None => {
+            let library = start_library(run, network.is_some(), scratch).await?;
+            let (profile, node_list) = (library.writer()?, library.plan.dir.join("nodes.json"));
+            (Some(library), profile, node_list)
+        }
+    };
+    let generated = profile.generated.as_deref().map(str::parse::<Generated>).transpose()?;
+    let (clients, first_snapshot) = Clients::open(&profile, run.direct, run.readers).await?;
+    // Small enough for any JSON reader to keep exact.
+    let (seed, part) = (run.seed.unwrap_or_else(|| rand::random::<u64>() >> 16), run.part.unwrap_or(Part::WHOLE));
+    match workload(run, &clients.writer, generated, seed)? {
+        Some(workload) => trace.requests.extend(workload.requests().filter(|request| part.has(request.client))),
+        None => trace.requests.retain(|request| part.has(request.client)),
+    }
+    let only_reads = trace.requests.iter().all(|request| matches!(request.verb, Verb::Get | Verb::GetLong));
+    ensure!(only_reads || clients.writer.can_write(), "the load has writes; give --profile a writer's profile");
+    let mut saboteur = library.as_mut().map(|library| Saboteur::new(library, network, &trace.faults)).transpose()?;
+    if saboteur.is_none() && !trace.faults.is_empty() {
+        eprintln!("note: the library is not the trial's own, so its faults are recorded but left to you to do");
+    }
+
+    eprintln!("offering {} operations (seed {seed})", trace.requests.len());
+    let clock = Clock::new(run.start_at)?;
+    tokio::time::sleep_until(clock.instant(Duration::ZERO).into()).await;
+    // Parts that share a machine with the nodes would otherwise each count them.
+    let mut meter = Meter::start((part.index == 0).then_some(node_list));
+    let (sent_before, received_before) = clients.reader_traffic();
+    let load = async { Ok(clients.offer(trace.requests, clock).await) };
+    let sabotage = async {
+        let Some(saboteur) = &mut saboteur else { return Ok(()) };
+        saboteur.carry_out(&trace.faults, clock, &mut meter).await
+    };
+    let (operations, ()) = tokio::try_join!(load, sabotage)?;
+    let (sent, received) = clients.reader_traffic();
+    let costs = Costs {
+        cpu_ms: meter.finish(),
+        reader_sent_bytes: sent - sent_before,
+        reader_received_bytes: received - received_before,
+    };
+    let faults = saboteur.map_or_else(|| declared(&trace.faults, clock.unix_zero, run.faults.slack), Saboteur::finish);
+    drop(library);
+
+    let (layout, setup) = describe(&clients.writer, generated, run.direct);
+    let header = Header {
+        library: profile.library.to_string(),
+        layout,
+        start: clock.unix_zero,
+        seed,
+        generated_snapshot: GENESIS,
+        first_snapshot,
+        own_library: run.profile.is_none(),
+        parts: part.count,
+        setup,
+        shared: clients.describe_sharing(),
+    };
+    let generated = generated.map(|recipe| first_contents(recipe, &clients.writer.scheme(), &operations));
+    Ok(History { header, generated: generated.unwrap_or_default(), operations, faults, costs })
+}
+
+async fn start_library(run: &Run, distinct_addresses: bool, scratch: &Path) -> Result<Library> {
+    let program = run.setup.program.clone().unwrap_or(std::env::current_exe()?.with_file_name("lanternfold"));
+    ensure!(program.exists(), "{} is missing; run `cargo build --release`, or give --program", program.display());
+    let plan = Plan::new(run.setup.dir.as_deref().unwrap_or(scratch), run.documents.unwrap_or_default());
+    let plan =
+        Plan { distinct_addresses, long_documents: run.long_documents, ..run.setup.adjust(plan)? }.on_free_ports()?;
+    eprintln!("starting a library in {}", plan.dir.display());
+    Library::start(plan, &program).await
+}
+
+fn workload(run: &Run, client: &Client, generated: Option<Generated>, seed: u64) -> Result<Option<Workload>> {
+    let Some((gets_per_s, seconds)) = run.rate.zip(run.seconds) else { return Ok(None) };
+    let mut generated = generated.context("a rate needs a generated library's names; for this one give a --trace")?;
+    generated.documents = generated.documents.min(run.documents.unwrap_or(usize::MAX));
+    let writes = run.writes.or(client.can_write().then_some(Writes::USUAL));
+    let slot_bytes = client.scheme().slot_bytes;
+    Ok(Some(Workload {
+        gets_per_s,
+        writes_per_s: writes.map_or(0.0, |writes| writes.per_second(gets_per_s)),
+        seconds,
+        clients: run.clients,
+        put_sizes: if generated.sizes == Sizes::Full { slot_bytes } else { 0 }..=slot_bytes,
+        long_sizes: run.long_documents.then_some(slot_bytes + 1..=lanternfold_client::MAX_PARTS * slot_bytes),
+        generated,
+        seed,
+    }))
+}
+
+pub fn describe(client: &Client, generated: Option<Generated>, direct: bool) -> (Layout, String) {
+    let (roster, scheme) = (&client.fleet().roster, client.scheme());
+    let layout = Layout {
+        shares: scheme.servers,
+        tolerated: scheme.silent,
+        cell_slices: roster.cells.iter().map(|cell| cell.slice).collect(),
+        librarians: roster.librarians.len(),
+    };
+    let contents =
+        generated.map(|recipe| format!("{} generated documents of {} sizes, ", recipe.documents, recipe.sizes));
+    let setup = format!(
+        "{}slot bytes {}, lanes {}, axes {}, slices {}, cells {}, relays used {}, librarians {}",
+        contents.unwrap_or_default(),
+        scheme.slot_bytes,
+        scheme.lanes,
+        scheme.axes,
+        scheme.slices,
+        roster.cells.len(),
+        if direct { 0 } else { roster.relays.len() },
+        roster.librarians.len()
+    );
+    (layout, setup)
+}
+
+/// Makes again, from the recipe alone, the generated documents that were used. This waits until the clock has stopped,
+/// so that during the run a retrieval costs the checker one hash.
+pub fn first_contents(recipe: Generated, scheme: &Scheme, operations: &[Operation]) -> BTreeMap<String, Digest> {
+    let used: BTreeSet<&str> = operations.iter().map(|operation| operation.name.as_str()).collect();
+    let content = |index| {
+        let name = recipe.name(index).as_str().to_owned();
+        used.contains(name.as_str()).then(|| (name, Digest::of(&recipe.document(scheme, index))))
+    };
+    (0..recipe.documents).into_par_iter().filter_map(content).collect()
+}

@@ -1,0 +1,173 @@
+//! One reader's way into the library, through taps and a relay of its own. So everything that the taps see belongs to
+//! that reader's present visit, and many benches can work side by side.
+
+use std::process::Command;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use itertools::Itertools;
+use lanternfold_client::{Class, Client, Delivery, Error, Name, Options, Profile};
+use lanternfold_net::transport::Dialer;
+use lanternfold_protocol::trust::Signed;
+use lanternfold_protocol::{Door, Membership, Network};
+use lanternfold_relay::Relay;
+use tempfile::TempDir;
+use tokio::task::JoinSet;
+
+use crate::stage::{COALITION, Stage};
+use crate::tap::{Event, Move, Node, Notes, Pool, Post, Script, Tap};
+
+/// Nothing listens here.
+const NOWHERE: &str = "127.0.0.1:1";
+const CLOSING_LIMIT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, clap::ValueEnum)]
+pub enum Route {
+    Direct,
+    Relayed,
+}
+
+pub struct Bench<'a> {
+    stage: &'a Stage,
+    route: Route,
+    profile: Profile,
+    state: TempDir,
+    pool: Arc<Pool>,
+    _tasks: JoinSet<()>,
+}
+
+/// What the coalition saw of one run of a reader, and what the reader came away with.
+pub struct Visit {
+    pub events: Vec<Event>,
+    pub deliveries: Vec<Result<Delivery, Error>>,
+}
+
+impl<'a> Bench<'a> {
+    /// The servers of the last `down` shares cannot be reached from here.
+    pub fn new(stage: &'a Stage, route: Route, down: usize) -> Result<Self> {
+        let bench = stage.runtime.block_on(async { Self::set_up(stage, route, down) })?;
+        // So that the first visit that counts is like the others, with a catalog at hand.
+        bench.visit(std::slice::from_ref(&stage.names.first), Arc::new(|_, request, _| Move::pass(request)))?;
+        Ok(bench)
+    }
+
+    fn set_up(stage: &'a Stage, route: Route, down: usize) -> Result<Self> {
+        let Profile { library, secret_key, credential, .. } = stage.reader.clone();
+        let (notes, open, cue, fleet) = Default::default();
+        let pool = Arc::new(Pool { reader: secret_key.public(), notes, open, cue, fleet });
+        let (mut roster, mut tasks) = (stage.roster.clone(), JoinSet::new());
+        let listen = |address: &mut String| {
+            let listener = lanternfold_net::transport::bind(([127, 0, 0, 1], 0).into())?;
+            *address = listener.local_addr()?.to_string();
+            anyhow::Ok(listener)
+        };
+
+        let (servers, dialer) = (&mut roster.cells[0].servers, Dialer::new(secret_key, Some(credential)));
+        servers.iter_mut().rev().take(down).for_each(|server| server.address = NOWHERE.into());
+        for (share, keys) in COALITION.into_iter().zip(&stage.servers) {
+            let node = Node::Remote(dialer.link(&servers[share]));
+            let tap = Tap { post: Post::Server(share), key: keys.signing.clone(), node, pool: pool.clone() };
+            tasks.spawn(tap.serve(listen(&mut servers[share].address)?));
+        }
+        let listener = listen(&mut roster.relays[0].address)?;
+        let roster = Signed::new(&roster, &stage.tenant);
+        if route == Route::Relayed {
+            let network = Arc::new(Dialer::new(stage.relay.clone(), None));
+            let membership = Membership::new(library, roster.clone(), network, |_| Ok(()))?;
+            _ = pool.fleet.set(membership.fleet());
+            let relay = Relay::new(stage.relay.public(), membership.clone(), rand::random());
+            let door = Door::new(membership, relay.clone());
+            let node = Node::Local(door.admit(pool.reader, Some(stage.reader.credential.clone()))?);
+            tasks.spawn(relay.run());
+            tasks.spawn(Tap { post: Post::Relay, key: stage.relay.clone(), node, pool: pool.clone() }.serve(listener));
+        }
+        let (profile, state) = (Profile { roster, ..stage.reader.clone() }, tempfile::tempdir_in(stage.folder())?);
+        Ok(Self { stage, route, profile, state, pool, _tasks: tasks })
+    }
+
+    /// Runs a reader as `lanternfold get` does: it starts from its state on disk, connects, fetches each name and
+    /// disconnects.
+    pub fn visit(&self, names: &[Name], script: Script) -> Result<Visit> {
+        self.visit_as(names, Class::Plain, script)
+    }
+
+    /// As [`Self::visit`], with retrievals of this class.
+    pub fn visit_as(&self, names: &[Name], class: Class, script: Script) -> Result<Visit> {
+        *self.pool.notes.lock() = Notes::starting_with(script);
+        let options = Options {
+            state: Some(self.state.path().into()),
+            direct: self.route == Route::Direct,
+            ..Options::default()
+        };
+        let client = Client::open(&self.profile, options)?;
+        let deliveries = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let mut deliveries = Vec::new();
+            for wanted in client.look_up(names, class) {
+                deliveries.push(client.fetch(wanted).await);
+            }
+            deliveries
+        });
+        client.disconnect();
+
+        Ok(Visit { events: self.events()?, deliveries })
+    }
+
+    /// Runs a reader as the simplest program would: on one thread it calls `get` for each name, and then at once
+    /// disconnects. Returns what the coalition saw, and how many retrievals failed.
+    pub fn stay(&self, names: &[Name], class: Class, script: Script) -> Result<(Vec<Event>, usize)> {
+        *self.pool.notes.lock() = Notes::starting_with(script);
+        let (state, direct) = (Some(self.state.path().into()), self.route == Route::Direct);
+        let client = Client::open(&self.profile, Options { state, direct, threads: 1, ..Options::default() })?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let outcomes: Vec<_> = names.iter().map(|name| runtime.block_on(client.get_as(name, class))).collect();
+        client.disconnect();
+
+        let failed = outcomes.iter().zip(names).map(|(outcome, name)| self.stage.has_failed(name, class, outcome));
+        Ok((self.events()?, failed.map_ok(usize::from).sum::<Result<_>>()?))
+    }
+
+    /// Runs `lanternfold get` itself. Returns what the coalition saw, and whether a retrieval failed.
+    pub fn run_get(&self, program: Command, names: &[Name], script: Script) -> Result<(Vec<Event>, bool)> {
+        self.run_get_as(program, names, Class::Plain, script)
+    }
+
+    /// As [`Self::run_get`], with retrievals of this class.
+    pub fn run_get_as(
+        &self,
+        mut program: Command,
+        names: &[Name],
+        class: Class,
+        script: Script,
+    ) -> Result<(Vec<Event>, bool)> {
+        let folder = tempfile::tempdir_in(self.stage.folder())?;
+        let profile = folder.path().join("reader.toml");
+        lanternfold::deploy::settings::write(&profile, self.profile.to_toml().as_bytes())?;
+        let get = program.arg("get");
+        get.args(names.iter().map(Name::as_str)).args((self.route == Route::Direct).then_some("--direct"));
+        get.args((class != Class::Plain).then(|| format!("--long={}", class.slots())));
+        get.arg("--profile")
+            .arg(profile)
+            .arg("--state")
+            .arg(self.state.path())
+            .arg("-o")
+            .arg(folder.path().join("out"));
+
+        *self.pool.notes.lock() = Notes::starting_with(script);
+        let output = get.output().with_context(|| format!("cannot run {}", get.get_program().display()))?;
+        let failed = match output.status.code() {
+            Some(0 | 3 | 8) => false,
+            Some(4 | 5) => true,
+            _ => bail!("the reader broke down: {}", String::from_utf8_lossy(&output.stderr)),
+        };
+        Ok((self.events()?, failed))
+    }
+
+    /// Ends a visit, once the taps have seen the reader leave.
+    fn events(&self) -> Result<Vec<Event>> {
+        let mut open = self.pool.open.subscribe();
+        let closed = async { tokio::time::timeout(CLOSING_LIMIT, open.wait_for(|&open| open == 0)).await.map(drop) };
+        self.stage.runtime.block_on(closed).context("a reader's connection stayed open")?;
+        Ok(std::mem::take(&mut *self.pool.notes.lock()).events)
+    }
+}

@@ -1,0 +1,196 @@
+//! Which targets are compared, under what, and how often.
+
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+use itertools::Itertools;
+use lanternfold::deploy::node::cores;
+use lanternfold_client::{Class, Name};
+
+use crate::bench::{Bench, Route, Visit};
+use crate::conditions::Condition;
+use crate::report::{Comparison, Report};
+use crate::stage::{Names, Stage};
+use crate::view::View;
+
+const REPLACEMENT_PAUSE: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Default, clap::Args)]
+pub struct Experiment {
+    /// Visits to each target of a pair, under each condition and by each route
+    #[arg(long, value_name = "N", default_value_t = 48)]
+    pub rounds: usize,
+    /// Compare only these [default: all that are meant for the library, with long documents or without]
+    #[arg(long = "pair", value_name = "PAIR")]
+    pub pairs: Vec<Pair>,
+    /// Only under these [default: all]
+    #[arg(long = "condition", value_name = "CONDITION")]
+    pub conditions: Vec<Condition>,
+    /// Only by this route [default: both]
+    #[arg(long = "route", value_name = "ROUTE")]
+    pub routes: Vec<Route>,
+    /// Readers at work at once. Fewer make the timings sharper [default: half the cores]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    pub readers: Option<u16>,
+    /// Make each visit with this `lanternfold` program's `get`. The taps then feel its decoding and writing through
+    /// the machine that they share, so an alarm about time calls for a closer look [default: the same steps, in threads]
+    #[arg(long, value_name = "FILE")]
+    pub get_with: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, ValueEnum)]
+pub enum Pair {
+    FirstAndLastSlot,
+    EmptyAndFull,
+    PresentAndMissing,
+    /// Both fetch two documents, and end with the same one.
+    FirstReadAndReread,
+    ReplacedAndQuiet,
+    /// The coalition is not told of failures here: that the wire does not tell is the point.
+    SpoiledAndSound,
+    /// This and those below need a library with long documents. The first three are plain retrievals.
+    ShortAndLong,
+    CompressedAndMissing,
+    LongAndMissing,
+    /// Long retrievals of 4 slots, and of 16.
+    FourForShortAndLong,
+    FourForLongAndTooLong,
+    SixteenForCompressedAndLong,
+    SixteenForLongAndMissing,
+}
+
+impl Pair {
+    pub fn needs_long_documents(self) -> bool {
+        self >= Self::ShortAndLong
+    }
+
+    pub fn class(self) -> Class {
+        match self {
+            Self::FourForShortAndLong | Self::FourForLongAndTooLong => Class::Four,
+            Self::SixteenForCompressedAndLong | Self::SixteenForLongAndMissing => Class::Sixteen,
+            _ => Class::Plain,
+        }
+    }
+
+    fn targets(self, names: &Names) -> [Vec<Name>; 2] {
+        let Names { first, last, empty, busy, missing, compressed, four_slots, sixteen_slots } = names;
+        let names: [&[&Name]; 2] = match self {
+            Self::FirstAndLastSlot => [&[first], &[last]],
+            Self::EmptyAndFull => [&[empty], &[last]],
+            Self::PresentAndMissing => [&[last], &[missing]],
+            Self::FirstReadAndReread => [&[last, first], &[first, first]],
+            Self::ReplacedAndQuiet => [&[busy], &[first]],
+            Self::SpoiledAndSound => [&[first], &[last]],
+            Self::ShortAndLong | Self::FourForShortAndLong => [&[first], &[four_slots]],
+            Self::CompressedAndMissing => [&[compressed], &[missing]],
+            Self::LongAndMissing | Self::SixteenForLongAndMissing => [&[sixteen_slots], &[missing]],
+            Self::FourForLongAndTooLong => [&[four_slots], &[sixteen_slots]],
+            Self::SixteenForCompressedAndLong => [&[compressed], &[sixteen_slots]],
+        };
+        names.map(|names| names.iter().copied().cloned().collect())
+    }
+}
+
+impl Experiment {
+    /// `progress` hears of each comparison as it ends.
+    pub fn run(&self, stage: &Stage, progress: impl Fn(&Comparison)) -> Result<Report> {
+        let mut comparisons = Vec::new();
+        let scenes = or_all(&self.routes).iter().cartesian_product(or_all(&self.conditions));
+        for (&route, &condition) in scenes.filter(|(route, condition)| condition.applies_to(**route)) {
+            let is_chosen =
+                |pair: &&Pair| !self.pairs.is_empty() || pair.needs_long_documents() == stage.roster.long_documents;
+            let pairs =
+                or_all(&self.pairs).iter().filter(is_chosen).filter(|&&pair| condition.suits(pair)).collect_vec();
+            if pairs.is_empty() {
+                continue;
+            }
+            // Readers that mostly wait leave room for more.
+            let crowd = if matches!(condition, Condition::Timeouts | Condition::Refusals) { 4 } else { 1 };
+            let readers = self.readers.map_or(cores().div_ceil(2).clamp(2, 12) * crowd, usize::from).min(self.rounds);
+            let benches = side_by_side(0..readers, |_| Bench::new(stage, route, condition.servers_down()))?;
+            for &pair in pairs {
+                let (mut comparison, begun) = (Comparison::new(route, condition, pair), AtomicUsize::new(0));
+                let play = |bench| {
+                    let rounds = (0..).take_while(|_| begun.fetch_add(1, Relaxed) < self.rounds);
+                    rounds.map(|_| self.round(stage, bench, &comparison)).collect::<Result<Vec<_>>>()
+                };
+                let rounds = while_replacing(stage, pair == Pair::ReplacedAndQuiet, || side_by_side(&benches, play))?;
+                rounds.iter().flatten().for_each(|views| comparison.add(views));
+                progress(&comparison);
+                comparisons.push(comparison);
+            }
+        }
+        ensure!(!comparisons.is_empty(), "no such condition applies to that route and pair");
+        Ok(Report::new(comparisons))
+    }
+
+    /// One visit to each target.
+    fn round(&self, stage: &Stage, bench: &Bench, comparison: &Comparison) -> Result<[View; 2]> {
+        let &Comparison { route, condition, pair, .. } = comparison;
+        let (targets, class) = (pair.targets(&stage.names), pair.class());
+        let script = |at| condition.script(stage.scheme, route, (pair == Pair::SpoiledAndSound) & (at == 0));
+        if let Some(program) = &self.get_with {
+            let visits =
+                in_random_order(|at| bench.run_get_as(Command::new(program), &targets[at], class, script(at)))?;
+            return Ok(visits.map(|(events, failed)| View::new(stage, events, failed.into())));
+        }
+        if matches!(condition, Condition::ServersTimeAHangUp | Condition::HastyReader) {
+            let visits = in_random_order(|at| bench.stay(&targets[at], class, script(at)))?;
+            return Ok(visits.map(|(events, failures)| View::new(stage, events, failures)));
+        }
+        let [first, second] = in_random_order(|at| bench.visit_as(&targets[at], class, script(at)))?;
+        // Only now: the taps share this machine, and would feel the work of decoding as no real server could.
+        Ok([open(stage, first, &targets[0], class)?, open(stage, second, &targets[1], class)?])
+    }
+}
+
+fn in_random_order<T>(visit: impl Fn(usize) -> Result<T>) -> Result<[T; 2]> {
+    let leader = usize::from(rand::random::<bool>());
+    let mut visits = [visit(leader)?, visit(1 - leader)?];
+    visits.rotate_left(leader);
+    Ok(visits)
+}
+
+fn open(stage: &Stage, Visit { events, deliveries }: Visit, names: &[Name], class: Class) -> Result<View> {
+    let mut failures = 0;
+    for (delivery, name) in deliveries.into_iter().zip(names) {
+        failures += usize::from(stage.has_failed(name, class, &delivery.and_then(|delivery| delivery.open()))?);
+    }
+    Ok(View::new(stage, events, failures))
+}
+
+fn while_replacing<T>(stage: &Stage, is_wanted: bool, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    let going = AtomicBool::new(is_wanted);
+    thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            while going.load(Relaxed) {
+                stage.upload(&stage.names.busy)?;
+                thread::sleep(REPLACEMENT_PAUSE);
+            }
+            anyhow::Ok(())
+        });
+        let outcome = work();
+        going.store(false, Relaxed);
+        writer.join().expect("the writer does not panic").and(outcome)
+    })
+}
+
+fn side_by_side<I: Send, T: Send>(
+    items: impl IntoIterator<Item = I>,
+    work: impl Fn(I) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    thread::scope(|scope| {
+        let threads = items.into_iter().map(|item| scope.spawn(|| work(item))).collect_vec();
+        let outcomes = threads.into_iter().map(|thread| thread.join()).collect_vec();
+        outcomes.into_iter().map(|outcome| outcome.unwrap_or_else(|_| anyhow::bail!("a reader panicked"))).collect()
+    })
+}
+
+fn or_all<T: ValueEnum>(chosen: &[T]) -> &[T] {
+    if chosen.is_empty() { T::value_variants() } else { chosen }
+}

@@ -1,0 +1,210 @@
+//! A tiny library of real processes, and the keys of the nodes that have turned against its readers.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use indicatif::ProgressBar;
+use itertools::Itertools;
+use lanternfold::deploy::generated::Sizes;
+use lanternfold::deploy::local::{Library, Plan, Process};
+use lanternfold::deploy::settings::{NodeKeys, NodeSettings, read_secret_toml, read_toml, write_toml};
+use lanternfold_client::{Class, Client, Error, Name, Options, Profile, Retrieved};
+use lanternfold_protocol::catalog::MAX_EXPANSION;
+use lanternfold_protocol::messages::{Ask, OfferRoster, Request};
+use lanternfold_protocol::trust::{Role, Roster, Signed, SigningKey};
+use lanternfold_scheme::{Scheme, Settings};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+use crate::tap::{Event, Post};
+
+/// The shares whose servers pool their views.
+pub const COALITION: [usize; 4] = [3, 11, 20, 31];
+
+const DOCUMENTS: usize = 8 * 24;
+
+pub struct Stage {
+    pub scheme: Scheme,
+    pub reader: Profile,
+    pub names: Names,
+    /// Where one server of the coalition serves its metrics.
+    pub monitor: SocketAddr,
+    pub(crate) roster: Roster,
+    /// Signs rosters whose addresses lead through the taps.
+    pub(crate) tenant: SigningKey,
+    /// In the order of [`COALITION`].
+    pub(crate) servers: Vec<NodeKeys>,
+    pub(crate) relay: SigningKey,
+    writer: Client,
+    documents: BTreeMap<Name, Vec<u8>>,
+    pub(crate) runtime: Runtime,
+    _library: Library,
+    folder: TempDir,
+}
+
+/// The documents worth telling apart. All but `empty`, `missing` and `compressed` fill their slots.
+pub struct Names {
+    pub first: Name,
+    pub last: Name,
+    pub empty: Name,
+    pub busy: Name,
+    pub missing: Name,
+    /// These three exist only where the library takes long documents. This lies in one slot, and expands to four.
+    pub compressed: Name,
+    pub four_slots: Name,
+    pub sixteen_slots: Name,
+}
+
+impl Stage {
+    /// A full seat is then a little short of whole lanes, so the last lane ends in filler.
+    pub const SMALL_SLOT_BYTES: usize = 4000;
+
+    /// `program` runs the nodes.
+    pub fn start(program: &Path, slot_bytes: usize) -> Result<Self> {
+        Self::start_with(program, slot_bytes, false)
+    }
+
+    /// As [`Self::start`], with long and compressed documents if `long_documents`.
+    pub fn start_with(program: &Path, slot_bytes: usize, long_documents: bool) -> Result<Self> {
+        lanternfold::deploy::node::allow_many_connections();
+        let (runtime, folder) = (Runtime::new()?, tempfile::tempdir()?);
+        let mut plan = Plan::new(folder.path().join("library"), DOCUMENTS);
+        plan.scheme = Settings { slot_bytes, ..Settings::default() }.try_into()?;
+        plan.generated.sizes = Sizes::Full;
+        plan.long_documents = long_documents;
+        let (scheme, generated) = (plan.scheme, plan.generated);
+        let (plan, progress) = (plan.on_free_ports()?, ProgressBar::hidden());
+        let mut library = runtime.block_on(Library::start_with(plan, program, &progress, make_talkative))?;
+
+        let writer = Client::open(&library.writer()?, Options::default())?;
+        let catalog = runtime.block_on(patiently(|| writer.fetch_catalog()))?;
+        let by_slot: BTreeMap<u32, &str> = catalog.iter().map(|(name, entry)| (entry.slot.0, name)).collect();
+        let by_slot: Vec<&str> = by_slot.into_values().collect();
+        let names = Names {
+            first: by_slot[0].parse()?,
+            last: by_slot[DOCUMENTS - 1].parse()?,
+            busy: by_slot[DOCUMENTS / 2 + 7].parse()?,
+            empty: "empty".parse()?,
+            missing: "no/such/document/was/ever/uploaded".parse()?,
+            compressed: "compressed".parse()?,
+            four_slots: "four slots".parse()?,
+            sixteen_slots: "sixteen slots".parse()?,
+        };
+        let mut documents: BTreeMap<_, _> =
+            (0..DOCUMENTS).map(|index| (generated.name(index), generated.document(&scheme, index))).collect();
+        let mut uploads = vec![(names.empty.clone(), Vec::new())];
+        if long_documents {
+            let noise = |slots| rand::random_iter().take(slots * slot_bytes).collect();
+            uploads.push((names.compressed.clone(), words(MAX_EXPANSION * slot_bytes)));
+            uploads.extend([(names.four_slots.clone(), noise(4)), (names.sixteen_slots.clone(), noise(16))]);
+        }
+        documents.extend(uploads.iter().cloned());
+
+        let mut keys = |role, index| NodeSettings::load(&library.node(role, index)?.settings)?.load_keys();
+        let stage = Self {
+            servers: COALITION.into_iter().map(|share| keys(Role::Server, share)).collect::<Result<_>>()?,
+            relay: keys(Role::Relay, 0)?.signing,
+            tenant: read_secret_toml::<NodeKeys>(&library.plan.dir.join("tenant.toml"))?.signing,
+            monitor: monitor_of(library.node(Role::Server, COALITION[0])?),
+            reader: library.reader()?,
+            roster: writer.fleet().roster.clone(),
+            _library: library,
+            scheme,
+            names,
+            writer,
+            documents,
+            runtime,
+            folder,
+        };
+        uploads.iter().try_for_each(|(name, _)| stage.upload(name).map(drop)).map(|()| stage)
+    }
+
+    /// Whether a retrieval failed. It is an error if it came to anything else than it should.
+    pub fn has_failed(&self, name: &Name, class: Class, outcome: &Result<Retrieved, Error>) -> Result<bool> {
+        let is_too_long = *name == self.names.sixteen_slots && class != Class::Sixteen
+            || *name == self.names.four_slots && class == Class::Plain;
+        match outcome {
+            Ok(found) => ensure!(found.bytes.as_deref() == self.document(name), "a retrieval returned wrong bytes"),
+            Err(Error::Long { .. }) => ensure!(is_too_long, "a document that was fetched whole was called too long"),
+            Err(_) => return Ok(true),
+        }
+        Ok(false)
+    }
+
+    /// What a correct retrieval returns.
+    pub fn document(&self, name: &Name) -> Option<&[u8]> {
+        self.documents.get(name).map(Vec::as_slice)
+    }
+
+    /// For each share of the coalition, its distinct sealed queries among `events`, opened.
+    pub fn opened_queries(&self, events: &[Event]) -> BTreeMap<usize, Vec<Vec<u8>>> {
+        let open = |(share, keys): (usize, &NodeKeys)| {
+            let sealed = events.iter().filter_map(|event| match event.request()? {
+                Request::Ask(ask) if event.post == Post::Server(share) => Some((ask.head.id, &ask.sealed)),
+                Request::Retrieve(retrieve) => Some((retrieve.head.id, &retrieve.sealed[share])),
+                _ => None,
+            });
+            let key = keys.opening.as_ref().expect("a server has an opening key");
+            let opened = sealed.unique_by(|&(_, sealed)| sealed).map(|(snapshot, sealed)| {
+                let opened = key.open(&Ask::context(&self.reader.library, share, snapshot), sealed);
+                opened.expect("a reader's query opens").0.as_bytes().to_vec()
+            });
+            (share, opened.collect())
+        };
+        COALITION.into_iter().zip(&self.servers).map(open).collect()
+    }
+
+    /// Holds all that the nodes and the readers write, with the nodes' logs at their most verbose.
+    pub fn folder(&self) -> &Path {
+        self.folder.path()
+    }
+
+    /// Has every server adopt a second version of the roster. Its addresses do not lead through the taps.
+    pub fn renew_roster(&self) -> Result<()> {
+        let roster = Signed::new(&Roster { version: self.roster.version + 1, ..self.roster.clone() }, &self.tenant);
+        self.writer.fleet().servers().try_for_each(|server| {
+            let offer = async || Ok(server.call(OfferRoster(roster.clone())).await?);
+            Ok(self.runtime.block_on(patiently(offer)).map(drop)?)
+        })
+    }
+
+    /// Uploads a document's bytes anew, and returns the snapshot that this makes.
+    pub fn upload(&self, name: &Name) -> Result<u64> {
+        let put = || self.writer.put(name.clone(), self.documents[name].clone());
+        Ok(self.runtime.block_on(patiently(put))?.snapshot)
+    }
+}
+
+/// Short words in a random order, which compress about fivefold and are as slow to expand as real text.
+fn words(length: usize) -> Vec<u8> {
+    let vocabulary: Vec<[u8; 14]> = (0..16).map(|_| rand::random()).collect();
+    rand::random_iter::<u8>().flat_map(|draw| vocabulary[usize::from(draw % 16)]).take(length).collect()
+}
+
+fn make_talkative(node: &mut Process) {
+    node.environment.push(("LANTERNFOLD_LOG".into(), "trace".into()));
+    if (node.role, node.index) == (Role::Server, COALITION[0]) {
+        let with_monitor = |settings| NodeSettings { monitor: Some(monitor_of(node)), ..settings };
+        let rewritten = read_toml(&node.settings).and_then(|old| write_toml(&node.settings, &with_monitor(old)));
+        rewritten.expect("the settings were just written");
+    }
+}
+
+/// The node's own port, which is known to be free, at another loopback address.
+fn monitor_of(node: &Process) -> SocketAddr {
+    ([127, 0, 0, 2], node.address.port()).into()
+}
+
+/// Setting the stage is not under test, and a busy machine may refuse for a while.
+async fn patiently<T, F: Future<Output = Result<T, Error>>>(work: impl Fn() -> F) -> Result<T, Error> {
+    for _ in 0..20 {
+        match work().await {
+            Err(Error::Refused(_) | Error::UnknownOutcome(_)) => tokio::time::sleep(Duration::from_millis(250)).await,
+            outcome => return outcome,
+        }
+    }
+    work().await
+}
