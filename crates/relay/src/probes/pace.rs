@@ -12,11 +12,11 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::Instant;
 
-/// Probes a second for each cell, half of each kind. A server that lies to a tenth of either kind is missed for 30 s
+/// Probes a second for each cell, up to half of them twins. A server that lies to a tenth of either kind is missed for 30 s
 /// about once in 2,000 times, and one that lies to a tenth of both about once in 3 million.
 const BUDGET: f64 = 5.0;
 /// The same for a relay that has had no reader for [`READERS_GONE`]. It is enough to show operators a damaged server.
-const IDLE_BUDGET: f64 = 1.0;
+const IDLE_BUDGET: f64 = 0.5;
 const READERS_GONE: Duration = Duration::from_secs(30);
 /// However few readers a relay has, it takes this part of an equal share.
 const LEAST_SHARE: f64 = 0.25;
@@ -105,8 +105,8 @@ impl Pace {
     /// A reader's retrieval has come. Returns its timing and, if it is to have a twin, whether that goes first.
     pub fn note_reader(&mut self, head: &Head) -> (Timing, Option<bool>) {
         self.last_reader = Some(Instant::now());
-        let per_second = self.readers.add(1.0) / MEMORY.as_secs_f64();
-        let chance = (self.rate_of_each_kind() / per_second).min(0.5);
+        let readers = self.readers.add(1.0) / MEMORY.as_secs_f64();
+        let chance = self.twins_per_second(readers) / readers;
         let timing = Timing {
             pin: self.last_pin,
             delay: self.last_pin.map_or(Duration::ZERO, |at| at.elapsed().min(LONGEST_DELAY)),
@@ -138,7 +138,9 @@ impl Pace {
     pub fn next_visit(&mut self) -> (Duration, bool) {
         let mean_length =
             self.visits.iter().map(Vec::len).sum::<usize>().max(1) as f64 / self.visits.len().max(1) as f64;
-        let pause = -(1.0 - self.rng.random::<f64>()).ln() * mean_length / self.rate_of_each_kind();
+        let readers = self.readers.add(0.0) / MEMORY.as_secs_f64();
+        let rate = self.probes_per_second() - self.twins_per_second(readers);
+        let pause = -(1.0 - self.rng.random::<f64>()).ln() * mean_length / rate;
         if pause < RETHINK.as_secs_f64() { (Duration::from_secs_f64(pause), true) } else { (RETHINK, false) }
     }
 
@@ -174,11 +176,16 @@ impl Pace {
         }
     }
 
-    fn rate_of_each_kind(&self) -> f64 {
+    /// At most every other retrieval has a twin. Lone probes take what that leaves of the budget.
+    fn twins_per_second(&self, readers_per_second: f64) -> f64 {
+        self.probes_per_second().min(readers_per_second) / 2.0
+    }
+
+    fn probes_per_second(&self) -> f64 {
         let has_readers = self.last_reader.is_some_and(|at| at.elapsed() < READERS_GONE);
         let is_hinted = self.hinted_until.is_some_and(|until| Instant::now() < until);
         let budget = if has_readers { BUDGET } else { IDLE_BUDGET };
-        budget / 2.0 * self.cells * if is_hinted { 1.0 } else { self.share }
+        budget * self.cells * if is_hinted { 1.0 } else { self.share }
     }
 
     fn note_head(&mut self, head: Head) {
