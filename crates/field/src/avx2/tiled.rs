@@ -3,7 +3,7 @@
 use std::arch::x86_64::*;
 
 use super::row::{add, load};
-use crate::{coefficients::Coefficients, mul};
+use crate::{coefficients::Coefficients, mul, planes::upcoming};
 
 /// Registers side by side in a tile: one output's sums fill half of the sixteen.
 const VECTORS: usize = 8;
@@ -17,21 +17,22 @@ type Row = [__m256i; VECTORS];
 pub fn product(coefficients: &Coefficients, inputs: &[&[u8]], outputs: &mut [&mut [u8]]) {
     let mut tables = vec![[_mm_setzero_si128(); 2]; outputs.len() * inputs.len().min(BLOCK)];
     let mut nibbles = [[[_mm256_setzero_si256(); VECTORS]; 2]; BLOCK];
-    let share = BLOCK.div_ceil(outputs.len());
+    let (width, share) = (outputs[0].len(), BLOCK.div_ceil(outputs.len()));
     for (first, block) in (0..).step_by(BLOCK).zip(inputs.chunks(BLOCK)) {
         for (output, tables) in tables.chunks_exact_mut(block.len()).take(outputs.len()).enumerate() {
             for (input, tables) in (first..).zip(tables) {
                 *tables = nibble_tables(coefficients.get(output, input));
             }
         }
-        for at in (0..outputs[0].len()).step_by(TILE) {
+        for at in (0..width).step_by(TILE) {
             for (nibbles, input) in nibbles.iter_mut().zip(block) {
                 *nibbles = split(load(input, at));
             }
-            let mut shares = block.chunks(share);
+            let later = upcoming(inputs, first..first + BLOCK, 0..width.next_multiple_of(TILE), at + 2 * TILE);
+            let mut shares = later.rows.chunks(share);
             for (output, tables) in outputs.iter_mut().zip(tables.chunks_exact(block.len())) {
                 let ahead = shares.next().unwrap_or_default();
-                add(output, at, look_up(tables, &nibbles, ahead, at + 2 * TILE));
+                add(output, at, look_up(tables, &nibbles, ahead, later.at));
             }
         }
     }
@@ -57,8 +58,8 @@ fn look_up(tables: &[[__m128i; 2]], nibbles: &[[Row; 2]], ahead: &[&[u8]], later
     for (i, (&table, nibbles)) in tables.as_flattened().iter().zip(nibbles.as_flattened()).enumerate() {
         if let Some(row) = ahead.get(i / 2) {
             let half = row.as_ptr().wrapping_add(later + i % 2 * TILE / 2);
-            _mm_prefetch::<_MM_HINT_T1>(half.cast());
-            _mm_prefetch::<_MM_HINT_T1>(half.wrapping_add(64).cast());
+            _mm_prefetch::<_MM_HINT_T0>(half.cast());
+            _mm_prefetch::<_MM_HINT_T0>(half.wrapping_add(64).cast());
         }
         let table = _mm256_broadcastsi128_si256(table);
         for (sum, &nibbles) in sums.iter_mut().zip(nibbles) {

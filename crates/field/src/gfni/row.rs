@@ -55,13 +55,13 @@ pub fn add<const N: usize>(row: &mut [u8], at: usize, vectors: [__m512i; N]) {
     }
 }
 
-/// Starts `N` cache lines of `row` on their way from memory to the L2 cache.
+/// Starts `N` cache lines of `row` on their way from memory to the L1 cache.
 #[inline]
 #[target_feature(enable = "avx512f")]
 pub fn prefetch<const N: usize>(row: &[u8], at: usize) {
     if at < row.len() {
         for v in 0..N {
-            _mm_prefetch::<_MM_HINT_T1>(row.as_ptr().wrapping_add(at + v * 64).cast());
+            _mm_prefetch::<_MM_HINT_T0>(row.as_ptr().wrapping_add(at + v * 64).cast());
         }
     }
 }

@@ -27,9 +27,10 @@ pub fn product(coefficients: &Coefficients, inputs: &[&[u8]], outputs: &mut [&mu
     let share = BLOCK.div_ceil(outputs.len().div_ceil(GROUP));
     let mut factors = vec![[0; BLOCK]; outputs.len()];
     for (first, block) in (0..).step_by(BLOCK).zip(inputs.chunks(BLOCK)) {
-        for (output, factors) in factors.iter_mut().enumerate() {
-            for (input, factor) in (first..inputs.len()).zip(factors) {
-                *factor = i32::from_ne_bytes([coefficients.get(output, input); 4]);
+        for (i, input) in (first..first + block.len()).enumerate() {
+            let index = coefficients.index(input);
+            for (output, factors) in factors.iter_mut().enumerate() {
+                factors[i] = i32::from_ne_bytes([coefficients.list(output, input)[index]; 4]);
             }
         }
         for at in columns.clone().step_by(TILE) {
