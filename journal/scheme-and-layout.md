@@ -54,7 +54,8 @@ Instead a query spans one stripe more than the snapshot has. That stripe is empt
 with a known hash.
 
 It paid off twice. A relay's probe asks for the same stripe: with the outcome known the answers have no poles, which
-leaves 9 spare answers rather than 6, and so names 4 liars rather than 3.
+leaves 9 spare answers rather than 6, and so names 4 liars rather than 3. (That was true of 40 answers alone. With fewer, liars
+could [have honest servers named](naming-liars.md).)
 
 ## One hash over every decoded byte
 

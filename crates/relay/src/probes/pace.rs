@@ -12,8 +12,8 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::Instant;
 
-/// Probes a second for each cell, up to half of them twins. A server that lies to a tenth of either kind is missed for 30 s
-/// about once in 2,000 times, and one that lies to a tenth of both about once in 3 million.
+/// Probes a second for each cell, up to half of them twins. A server that lies to a tenth of them is missed for
+/// 30 s about once in 3 million times. If it lies to a tenth of one kind alone, that is once in 2,000 at worst.
 const BUDGET: f64 = 5.0;
 /// The same for a relay that has had no reader for [`READERS_GONE`]. It is enough to show operators a damaged server.
 const IDLE_BUDGET: f64 = 0.5;
