@@ -32,10 +32,10 @@ export class Library {
   dir = mkdtempSync(join(tmpdir(), "lanternfold-room-"));
   #children = [];
 
-  /** Starts one that holds `documents`, a map from name to bytes. */
-  static async holding(documents) {
+  /** Starts one that holds `documents`, a map from name to bytes. `options` are for `up`. */
+  static async holding(documents, options = []) {
     const library = new Library();
-    await library.#up();
+    await library.#up(options);
     const folder = join(library.dir, "documents");
     mkdirSync(folder);
     for (const [name, bytes] of Object.entries(documents)) writeFileSync(join(folder, name), bytes);
@@ -44,11 +44,11 @@ export class Library {
   }
 
   /** Tries other ports if some are taken. */
-  async #up() {
+  async #up(options) {
     for (let attempt = 0; attempt < 3; attempt += 1) {
       this.home = join(this.dir, `library-${attempt}`);
       const port = 10_000 + 100 * randomInt(200);
-      const up = await start(["up", "--dir", this.home, "--documents", "0", "--port", port], /^ready/);
+      const up = await start(["up", "--dir", this.home, "--documents", "0", "--port", port, ...options], /^ready/);
       if (up) return this.#children.push(up.child);
     }
     throw new Error("the library did not start");

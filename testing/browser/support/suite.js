@@ -6,8 +6,8 @@ import { after, afterEach } from "node:test";
 import { launch, linger, visit } from "./browser.js";
 import { Library } from "./library.js";
 
-export async function suite(documents) {
-  const library = await Library.holding(documents);
+export async function suite(documents, options) {
+  const library = await Library.holding(documents, options);
   const browser = await launch(join(library.dir, "browser"));
   const pages = [];
   afterEach(async () => {
