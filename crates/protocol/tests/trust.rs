@@ -1,5 +1,5 @@
 use bytes::Bytes;
-use lanternfold_protocol::trust::encoding::{decode, decode_sharing, encode, shared_list};
+use lanternfold_protocol::trust::encoding::{FORMAT, OtherFormat, decode, decode_sharing, encode, shared_list};
 use lanternfold_protocol::trust::*;
 use lanternfold_scheme::{Query, Scheme};
 use serde::{Deserialize, Serialize};
@@ -67,6 +67,19 @@ fn a_signature_for_one_purpose_does_not_pass_for_another() {
     }
     let passed_off: Signed<Credential> = decode(&encode(&Signed::new(&Lookalike(credential()), &tenant()))).unwrap();
     assert!(passed_off.open(&tenant().public()).is_err());
+}
+
+#[test]
+fn a_roster_in_another_format_is_told_from_a_forged_one() {
+    #[derive(Serialize, Deserialize)]
+    struct Later(u8);
+    impl Statement for Later {
+        const PURPOSE: &'static str = "lanternfold roster 9";
+    }
+    let later: Signed<Roster> = decode(&encode(&Signed::new(&Later(0), &tenant()))).unwrap();
+    assert_eq!(later.other_format(&tenant().public()), Some(OtherFormat(9)));
+    assert_eq!(later.other_format(&key(100).public()), None);
+    assert_eq!(Roster::PURPOSE, format!("lanternfold roster {FORMAT}"));
 }
 
 #[test]

@@ -10,7 +10,8 @@ use lanternfold_client::{Client, Name, Options};
 use lanternfold_history::Outcome;
 use lanternfold_net::gather::history::{Peers, Source};
 use lanternfold_protocol::catalog::{SnapshotId, WriteId};
-use lanternfold_protocol::messages::{GetManifests, GetPiece, GetStatus, Request, State, Write};
+use lanternfold_protocol::messages::{Answer, Ask, Call, GetManifests, GetPiece, GetStatus, Request, State, Write};
+use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Digest, Role, Roster};
 use lanternfold_protocol::{Network, Peer, Refusal, Service};
 use lanternfold_scheme::Settings;
@@ -21,7 +22,7 @@ use crate::dice;
 use crate::disk::Ailment;
 use crate::ending::heal;
 use crate::faults::{Blow, publish, restore, strike};
-use crate::hostile::Reply;
+use crate::hostile::{Reply, garble};
 use crate::load::{Load, Person};
 use crate::network::Dialer;
 use crate::regressions::holds;
@@ -198,6 +199,28 @@ fn a_server_that_lies_only_in_further_sums_does_not_spoil_a_direct_read_that_can
         });
         load.get(&direct_reader(load, 1), load.name(0)).await;
         assert!(lies.load(Relaxed) > 0, "the reader asked for no further sums");
+    });
+}
+
+#[test]
+fn a_server_that_never_answers_does_not_cost_a_direct_reader_the_spare_answers_that_came() {
+    let scheme = Settings { slot_bytes: 100, ..Settings::default() }.try_into().unwrap();
+    holds(Shape { scheme, ..Shape::small() }, async |load| {
+        for (share, server) in load.library.cells().concat().iter().enumerate() {
+            server.misbehave(move |honest, request| async move {
+                let Request::Ask(_) = request else { return honest.handle(request).await };
+                let mut answer: Answer = decode(&honest.handle(request).await?)?;
+                match share {
+                    0 => answer.sums.0[0].masked = garble(&answer.sums.0[0].masked),
+                    1 => pending().await,
+                    // The scans are slow, so the reader would wait long for the last spare answer.
+                    _ => sleep(SECOND / 2).await,
+                }
+                Ask::reply(Ok(answer))
+            });
+        }
+        let read = direct_reader(load, 2).client.get(&load.name(0)).await.unwrap();
+        assert_eq!(read.liars, ["server-0.0"]);
     });
 }
 

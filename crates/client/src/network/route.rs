@@ -5,12 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use lanternfold_net::gather::{Breadth, Gathered, Gathering};
+use lanternfold_net::gather::{Breadth, Gathering};
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Fold, Folds, Retrieve};
 use lanternfold_protocol::{Fleet, Peer, Refusal};
 use lanternfold_scheme::Scheme;
-use tokio::time::timeout;
 
 use super::NetworkHalf;
 use super::race::Attempt;
@@ -29,7 +28,7 @@ pub enum Route {
 pub enum Answered {
     ByRelay(Vec<Fold>),
     /// For each slice its first answers, and the queries that are still out.
-    Directly(Vec<Gathered>, Vec<Gathering>),
+    Directly(Vec<Gathering>),
 }
 
 impl Route {
@@ -59,8 +58,8 @@ impl NetworkHalf {
             Gathering::new(fleet, &cells, &self.standings, Breadth::Everyone, head, &sealed, ticket)
         };
         let mut slices: Vec<_> = (0..scheme.slices).map(gather).collect();
-        let first = try_join_all(slices.iter_mut().map(Gathering::enough)).await?;
-        Ok(Answered::Directly(first, slices))
+        try_join_all(slices.iter_mut().map(Gathering::enough)).await?;
+        Ok(Answered::Directly(slices))
     }
 }
 
@@ -72,15 +71,14 @@ fn is_well_formed(scheme: &Scheme, fold: &Fold) -> bool {
 impl Answered {
     /// Spare answers are waited for whether or not they turn out to be needed, which this half never learns.
     pub async fn with_spares(self) -> Replies {
-        let (first, slices) = match self {
+        let slices = match self {
             Self::ByRelay(folds) => return Replies::Folds(folds),
-            Self::Directly(first, slices) => (first, slices),
+            Self::Directly(slices) => slices,
         };
-        let collect = async |(first, slice): (_, Gathering)| {
-            let (answers, servers) =
-                timeout(SPARES_LIMIT, slice.with_spares()).await.unwrap_or((first, Default::default()));
+        let collect = async |slice: Gathering| {
+            let (answers, servers) = slice.with_spares(SPARES_LIMIT).await;
             (answers, servers.iter().map(|(&share, server)| (share, server.node.address.clone())).collect())
         };
-        Replies::Answers(join_all(first.into_iter().zip(slices).map(collect)).await)
+        Replies::Answers(join_all(slices.into_iter().map(collect)).await)
     }
 }

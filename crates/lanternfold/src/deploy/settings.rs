@@ -81,9 +81,7 @@ impl NodeSettings {
     pub fn load_roster(&self) -> Result<(Signed<Roster>, Roster)> {
         ensure!(self.roster.exists(), "{} is missing; run `lanternfold node join`", self.roster.display());
         let signed: Signed<Roster> = read_binary(&self.roster)?;
-        let roster = signed
-            .open(&self.library)
-            .with_context(|| format!("{} is not this library's roster", self.roster.display()))?;
+        let roster = open_roster(&signed, &self.library, &self.roster)?;
         roster.validate()?;
         Ok((signed, roster))
     }
@@ -111,6 +109,14 @@ pub fn read_secret_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let private = std::fs::metadata(path)?.permissions().mode() & 0o077 == 0;
     ensure!(private, "others can read the secret keys in {0}; run `chmod 600 {0}`", path.display());
     Ok(secret)
+}
+
+/// The roster that was read from `path`, if it is this library's and in our format.
+pub(crate) fn open_roster(signed: &Signed<Roster>, library: &PublicKey, path: &Path) -> Result<Roster> {
+    signed.open(library).map_err(|_| match signed.other_format(library) {
+        Some(other) => anyhow::anyhow!("cannot use {}: {other}", path.display()),
+        None => anyhow::anyhow!("{} is not this library's roster", path.display()),
+    })
 }
 
 pub fn read_binary<T: DeserializeOwned>(path: &Path) -> Result<T> {

@@ -174,10 +174,10 @@ impl Gathering {
         Ok(self.gathered.clone())
     }
 
-    /// Waits for the spare answers of servers that show signs of life, about as long again.
+    /// Waits for the spare answers of servers that show signs of life, about as long again, up to `limit`.
     /// Returns all the sums, and by share who gave them.
-    pub async fn with_spares(mut self) -> (Gathered, BTreeMap<usize, Arc<Peer>>) {
-        let until = Instant::now() + self.times.started.elapsed().max(Duration::from_millis(300));
+    pub async fn with_spares(mut self, limit: Duration) -> (Gathered, BTreeMap<usize, Arc<Peer>>) {
+        let until = Instant::now() + self.times.started.elapsed().max(Duration::from_millis(300)).min(limit);
         let is_awaited = |share: &Share| !share.replicas.iter().any(Replica::has_answered) && share.is_engaged();
         while Instant::now() < until && self.shares.iter().any(is_awaited) {
             _ = self.take_reply(until.min(Instant::now() + TICK)).await;

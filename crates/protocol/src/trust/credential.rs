@@ -8,7 +8,7 @@ use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
 
-use crate::trust::encoding::armored;
+use crate::trust::encoding::{OtherFormat, armored};
 use crate::trust::{PublicKey, Roster, Signed, SigningKey, Statement};
 
 /// People get the first three from a credential, and nodes the others from the roster.
@@ -57,6 +57,8 @@ pub enum ProfileError {
     Unreadable(PathBuf, io::Error),
     #[error("the profile {} is damaged ({}); ask the library's tenant for a new one", .0.display(), .1)]
     Damaged(PathBuf, String),
+    #[error("cannot use the profile {}: {}", .0.display(), .1)]
+    Format(PathBuf, OtherFormat),
 }
 
 impl Statement for Credential {
@@ -83,7 +85,11 @@ impl Profile {
         File::open(path)
             .and_then(|file| file.take(16 << 20).read_to_end(&mut bytes))
             .map_err(|error| ProfileError::Unreadable(path.into(), error))?;
-        Self::parse(&bytes).map_err(|why| ProfileError::Damaged(path.into(), why))
+        let other_format = || toml::from_slice(&bytes).ok().and_then(|it: Self| it.roster.other_format(&it.library));
+        Self::parse(&bytes).map_err(|why| match other_format() {
+            Some(other) => ProfileError::Format(path.into(), other),
+            None => ProfileError::Damaged(path.into(), why),
+        })
     }
 
     pub fn parse(bytes: &[u8]) -> Result<Self, String> {

@@ -80,11 +80,11 @@ impl PublicKey {
     }
 
     pub fn verify<T: Statement>(&self, statement: &T, signature: &Signature) -> Result<(), Forged> {
-        self.verify_encoded::<T>(&encode(statement), signature)
+        self.verify_encoded(T::PURPOSE, &encode(statement), signature)
     }
 
-    fn verify_encoded<T: Statement>(&self, encoded: &[u8], signature: &Signature) -> Result<(), Forged> {
-        let message = [&encode(&T::PURPOSE), encoded].concat();
+    fn verify_encoded(&self, purpose: &str, encoded: &[u8], signature: &Signature) -> Result<(), Forged> {
+        let message = [&encode(&purpose), encoded].concat();
         UnparsedPublicKey::new(&ED25519, self.0).verify(&message, signature.0.as_flattened()).map_err(|_| Forged)
     }
 }
@@ -95,8 +95,12 @@ impl<T: Statement + DeserializeOwned> Signed<T> {
     }
 
     pub fn open(&self, signer: &PublicKey) -> Result<T, Forged> {
-        signer.verify_encoded::<T>(&self.encoded, &self.signature)?;
+        signer.verify_encoded(T::PURPOSE, &self.encoded, &self.signature)?;
         decode(&self.encoded).map_err(|_| Forged)
+    }
+
+    pub(crate) fn is_signed_for(&self, purpose: &str, signer: &PublicKey) -> bool {
+        signer.verify_encoded(purpose, &self.encoded, &self.signature).is_ok()
     }
 }
 

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternfold_scheme::Scheme;
 use serde::{Deserialize, Serialize};
 
-use crate::trust::{PublicKey, Role, SealingKey, Statement};
+use crate::trust::encoding::{FORMAT, OtherFormat};
+use crate::trust::{PublicKey, Role, SealingKey, Signed, Statement};
 
 /// A library's settings and nodes. A higher version replaces a lower one everywhere, without a restart.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,7 +66,17 @@ pub enum RosterError {
 }
 
 impl Statement for Roster {
-    const PURPOSE: &'static str = "lanternfold roster 1";
+    /// Ends in the [`FORMAT`].
+    const PURPOSE: &'static str = "lanternfold roster 2";
+}
+
+impl Signed<Roster> {
+    /// For a roster that does not open: its format, if the tenant signed it in another. A roster is the first thing that a
+    /// node or a reader reads, so this is where most of them meet another version's files.
+    pub fn other_format(&self, library: &PublicKey) -> Option<OtherFormat> {
+        let mut others = (1..64).filter(|&format| format != FORMAT);
+        others.find(|format| self.is_signed_for(&format!("lanternfold roster {format}"), library)).map(OtherFormat)
+    }
 }
 
 impl Roster {

@@ -82,7 +82,7 @@ fn drip(request: &mut Request) -> Duration {
 }
 
 /// Flips the last bit, which leaves a reply well formed.
-fn garble(bytes: &[u8]) -> Bytes {
+pub fn garble(bytes: &[u8]) -> Bytes {
     let mut bytes = bytes.to_vec();
     bytes.last_mut().into_iter().for_each(|last| *last ^= 1);
     bytes.into()

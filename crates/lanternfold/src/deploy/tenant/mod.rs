@@ -23,7 +23,7 @@ use self::description::Description;
 use crate::deploy::BadInput;
 use crate::deploy::generated::{Generated, Sizes};
 use crate::deploy::genesis::Genesis;
-use crate::deploy::settings::{NodeKeys, read_binary, read_secret_toml, write_binary, write_toml};
+use crate::deploy::settings::{NodeKeys, open_roster, read_binary, read_secret_toml, write_binary, write_toml};
 
 const KEYS: &str = "tenant.toml";
 /// The newest signed roster, for operators.
@@ -128,7 +128,7 @@ impl Tenant {
 
     fn read_roster(&self, path: &Path) -> Result<(Signed<Roster>, Roster)> {
         let signed: Signed<Roster> = read_binary(path)?;
-        let roster = signed.open(&self.library()).with_context(|| format!("{} is not our roster", path.display()))?;
+        let roster = open_roster(&signed, &self.library(), path)?;
         Ok((signed, roster))
     }
 }
