@@ -44,6 +44,7 @@ what we guessed wrongly. Where a loser was built, its commit is named.
 | --- | --- |
 | [trial-and-checkers](trial-and-checkers.md) | Load and faults on real processes, and how a history is judged |
 | [simulation](simulation.md) | A thousand seeds, and the bugs that they found |
+| [hostile-seeds](hostile-seeds.md) | Servers and relays that lie, drip, equivocate and accuse, drawn from a seed |
 | [privacy-evidence](privacy-evidence.md) | The exact test, the wiretap, and three real leaks |
 | [checking-the-checkers](checking-the-checkers.md) | Planted bugs outside the product; excuses that hid a real failure |
 | [audit](audit.md) | What an independent audit and a newcomer's reading found |

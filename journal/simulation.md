@@ -138,7 +138,8 @@ put in by hand, once, and run against seeds 0 to 19:
 
 ## What it does not cover
 
-Overload, since computing takes no simulated time. Servers that lie, but for the planted bug and a replica's parent. etcd and
+Overload, since computing takes no simulated time. A hostile librarian; hostile servers and relays have
+[seeds of their own](hostile-seeds.md). etcd and
 `recover-register`: the register is a model, and its operator knows the right value. Loss of data on more shares than
 may be silent. Skewed clocks: all nodes share one, and only a credential's expiry reads the time of day.
 

@@ -14,6 +14,8 @@
 //! - after the last fault a node does not heal, a document does not read back, or a disk holds anything but the
 //!   live library ([ending]);
 //! - anything panics.
+//!
+//! The seeds of `seeds_with_hostile_nodes` also draw [hostile] servers and a hostile relay, and have further checks.
 #![cfg(test)]
 
 mod cut_off;

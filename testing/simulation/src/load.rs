@@ -226,7 +226,7 @@ impl Load {
     }
 }
 
-/// Nothing here is overloaded and nobody lies, so no failure gets the excuses that go with those.
+/// Nothing here is overloaded, and what lies excuse is settled before this, so no failure gets those excuses.
 fn failure(error: Error) -> Outcome {
     if let Error::Refused(cause) = error {
         return Outcome::Refused { why: Refusal::Unavailable, message: cause.to_string() };

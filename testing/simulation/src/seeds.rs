@@ -97,6 +97,9 @@ fn a_seed_replays_exactly() {
     let first = fingerprints();
     assert_eq!(first, fingerprints());
     assert_ne!(first[0], first[1]);
+
+    let hostile = || on_all_cores(0..12, hostile::run::at_random).values().map(Report::fingerprint).collect::<Vec<_>>();
+    assert_eq!(hostile(), hostile());
 }
 
 #[test]

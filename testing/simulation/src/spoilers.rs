@@ -1,4 +1,4 @@
-//! Ways in which one server, card or writer could once stop or stall the others.
+//! Ways in which one server, relay, card or writer could once stop or stall the others.
 
 use std::future::pending;
 use std::sync::Arc;

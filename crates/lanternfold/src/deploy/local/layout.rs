@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use indicatif::ProgressBar;
 use lanternfold_disk::{claim, create_private_folder};
-use lanternfold_protocol::trust::{Role, Roster, SigningKey};
+use lanternfold_protocol::trust::{Profile, ProfileError, Role, Roster, SigningKey};
 
 use super::{DEFAULT_PORT, Plan, Process};
 use crate::deploy::genesis::{Founders, Genesis};
@@ -32,6 +32,10 @@ pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> 
         })
     };
     let early_claim = dir.exists().then(take).transpose()?;
+    // Another version's plan would only look damaged.
+    if let Err(other @ ProfileError::Format(..)) = Profile::load(dir.join("reader.toml")) {
+        return Err(other.into());
+    }
     let old: Option<Plan> = dir.join(PLAN).exists().then(|| read_toml(&dir.join(PLAN))).transpose()?;
     let port = plan.port.or(old.as_ref().and_then(|old| old.port)).or(Some(DEFAULT_PORT));
     let long_documents = plan.long_documents || old.as_ref().is_some_and(|old| old.long_documents);
