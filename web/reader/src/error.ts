@@ -1,0 +1,29 @@
+/** Why an operation failed. */
+export type ErrorKind =
+  /** The caller's mistake, such as a name with a line break or a document that is too large. */
+  | "input"
+  /** Refused. A write that was refused was not applied, and never will be. */
+  | "overload"
+  | "throttled"
+  | "deadline"
+  | "unavailable"
+  /** Something did not verify, or the library shows another history than this device has seen. */
+  | "verification"
+  /** The sign-in has run out, and could not be renewed. Signing in again will help. */
+  | "sign-in-expired"
+  | "not-authorised"
+  /** A write may or may not have been applied. */
+  | "unknown-outcome"
+  /** The device's storage failed, so the newest head could not be kept. */
+  | "storage";
+
+/** The only error that this package throws. Its message never holds a name that was asked for, so it is safe to log. */
+export class ReaderError extends Error {
+  override readonly name = "ReaderError";
+  readonly kind: ErrorKind;
+
+  constructor(kind: ErrorKind, message: string) {
+    super(message);
+    this.kind = kind;
+  }
+}

@@ -1,0 +1,112 @@
+/** The plain values that callers give and get. */
+
+/** The `config.json` of docs/web-api.md. It must come from the tenant, never from a relay or a server. */
+export interface Config {
+  /** The tenant's key, in hexadecimal. */
+  library: string;
+  /** A signed roster, in base64. */
+  roster: string;
+  signIn?: SignInSettings | null;
+  /** An absolute address that forwards calls to the nodes, as `lanternfold open` does. */
+  via?: string;
+  /** The role of whoever is behind `via`. */
+  role?: Role;
+}
+
+export interface SignInSettings {
+  issuer: string;
+  clientId: string;
+  scope: string;
+  rolesClaim: string;
+  readers: string[];
+  writers: string[];
+}
+
+export type Role = "reader" | "writer";
+
+/** How many slots a retrieval fetches. Peers see it, so it is the person's choice, and never follows from the name. */
+export type Slots = 1 | 4 | 16;
+
+/** A retrieval that was verified. */
+export type Retrieved = { snapshot: number } & (
+  | { outcome: "found"; bytes: Uint8Array<ArrayBuffer> }
+  | { outcome: "missing" }
+  /** The document lies in more slots than were fetched. Only a person may decide to ask again with more. */
+  | { outcome: "long"; parts: number }
+);
+
+/** What a lawyer knows a document by, apart from its name. */
+export interface Details {
+  title?: string;
+  /** `2012-03-21`, or `2012`. */
+  date?: string;
+  docket?: string;
+  court?: string;
+  citations?: string[];
+}
+
+/** One document of a listing. */
+export interface Listed {
+  name: string;
+  /** Its length before compression. */
+  bytes: number;
+  /** The slots that it lies in. With more than one it is a long document. */
+  parts: number;
+  /** Whether it is the text of the long PDF whose name is this one without its `.txt`. It has no details. */
+  isText: boolean;
+  details: Details;
+}
+
+export interface PutOptions {
+  details?: Details;
+  /** Called only if the document turns out to be long. Its text is stored in the same commit, as `NAME.txt`. */
+  text?: () => Promise<string | undefined>;
+}
+
+/** A write that 34 servers of every cell hold. */
+export interface Receipt {
+  snapshot: number;
+  /** Whether the name was in the library before. */
+  existed: boolean;
+}
+
+/** What the newest roster that the reader knows says of the library. */
+export interface About {
+  name: string;
+  slotBytes: number;
+  /** The longest document that may be stored. It is above `slotBytes` if the tenant allows long documents. */
+  documentBytes: number;
+}
+
+/** Blobs done and blobs in all, while a whole index or listing is being downloaded. */
+export interface Progress {
+  of: "index" | "listing";
+  done: number;
+  total: number;
+}
+
+export interface LibraryStatus {
+  name: string;
+  /** The newest that any server has. */
+  snapshot: number;
+  /** How many more servers the worst cell can lose. */
+  spareFailures: number;
+  nodes: NodeStatus[];
+}
+
+export interface NodeStatus {
+  role: "server" | "relay" | "librarian";
+  /** Among the nodes of its role. */
+  index: number;
+  address: string;
+  cell?: number;
+  share?: number;
+  operator?: string;
+  state: "ready" | "starting" | "catching-up" | "blocked" | "lying" | "down";
+  snapshot?: number;
+  /** Snapshots behind the newest. */
+  behind: number;
+  missingPieces: number;
+  retrievals: number;
+  trouble?: string;
+}
