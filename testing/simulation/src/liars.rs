@@ -178,7 +178,8 @@ fn a_reader_without_a_relay_corrects_and_names_as_many_liars_as_half_its_spare_a
             cell.take_down(down);
             FOUR[..liars].iter().for_each(|&liar| cell.corrupt(liar, liar as u8, |_| true));
             let named = cell.admin.get(&cell.load.name(0)).await.unwrap().liars;
-            assert_eq!(named, FOUR[..liars].iter().map(|liar| format!("server-0.{liar}")).collect::<Vec<_>>());
+            let guilty: BTreeSet<_> = FOUR[..liars].iter().map(|liar| format!("server-0.{liar}")).collect();
+            assert_eq!(named, Vec::from_iter(guilty));
             cell.corrupt(FOUR[liars], 1, |_| true);
             assert!(matches!(cell.admin.get(&cell.load.name(0)).await, Err(Error::Verification(_))));
         });
