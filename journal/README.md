@@ -28,7 +28,8 @@ what we guessed wrongly. Where a loser was built, its commit is named.
 | Entry | Decides or measures |
 | --- | --- |
 | [baseline](baseline.md) | The first version against the present one |
-| [scan-kernel](scan-kernel.md) | Strassen's and Winograd's tricks on the field's multiplier |
+| [scan-kernel](scan-kernel.md) | Strassen's and Winograd's tricks on the field's multiplier, since replaced |
+| [scan-planes](scan-planes.md) | The product in 24 bit planes, units that own their columns, and rests on a shared machine |
 | [scan-schedule](scan-schedule.md) | A circular scan, against back-to-back passes |
 | [relay](relay.md) | Whom to ask, and hedges that fed on themselves |
 | [choosing-a-relay](choosing-a-relay.md) | A late pin goes to a second relay |

@@ -1,5 +1,7 @@
 # The scan's kernel
 
+This entry describes the kernel and its benchmark up to 88e7430. Large batches now run [in 24 bit planes](scan-planes.md).
+
 Nearly all of a library's CPU time is one matrix product over GF(2^8): queries × pieces (`crates/field`). A MAC is one
 multiply-add on one byte, always counted as the plain product would need them.
 

@@ -47,8 +47,8 @@ impl<'a> Coefficients<'a> {
     #[inline]
     #[cfg(target_arch = "x86_64")]
     pub(crate) fn step(&self, input: usize) -> Option<usize> {
-        let step = self.index(input).checked_sub(self.index(input - 1))?;
-        (step > 0 && input != self.picks.len()).then_some(step)
+        // The matrix's first input has index 0, so there is never a step from a pick to it.
+        self.index(input).checked_sub(self.index(input - 1)).filter(|&step| step > 0)
     }
 
     #[inline]
