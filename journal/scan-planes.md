@@ -28,9 +28,10 @@ One thread over 0.22 GB, in G MAC/s. Each kernel has the bands that suit it: 11,
 | AVX2, new | 11 (10–12) | 33 (31–35) | | 37 (35–39) | 57 (54–69) | 72 (68–112) | | |
 | Ratio | 1.1 | 1.06 | | 1.03 | 1.54 | **1.8** | | |
 
-**The GFNI targets were missed:** 2.2 times at 128, and 1.6 at 32. In an earlier set on one machine at its higher
-speed (ce72e81) the ratios were the same, 667 to 690 against 349 to 350 and 361 to 369 against 269 to 278. Batches under
-16 run the old loop, and are level within the noise. The AVX2 target, 1.8 at 64, was just met.
+**The GFNI targets were missed:** 2.2 times at 128, and 1.6 at 32. In an earlier set (ce72e81), on one machine that mostly ran at its higher
+speed, the three pairs gave 1.98, 1.91 and 1.78 at 128, and 1.37, 1.30 and 1.22 at 32. Batches under 16 run the old loop, and are
+level within the noise. The AVX2 target, 1.8 at 64, was just met, on Zen 5; it has not been timed on a processor
+that lacks GFNI.
 
 The live scan, on eight threads over 4.4 GB, with ten commits a second and no messages. For 88e7430 the benchmark was
 given that commit's interface and three lanes.
@@ -114,7 +115,7 @@ Each cell has the median of three runs on each machine; the two halves of the ta
 | keeps to its own mean share of a core, to the power of 1.5 | 133, 166, 100 | 644, 550, 844 |
 
 The rest was chosen (331db8f, `scan/rest.rs`). A shortest turn gave more capacity and a cap of 0.6 slightly shorter waits, but
-each is a number that fits this machine and shard alone. A scan that was given every core never rests, nor does one with 192 riders.
+each is a number that fits this machine and shard alone. It has not been compared with no rest on 32 cores. A scan that was given every core never rests, nor does one with 192 riders.
 With everything above, this layout went from 451 (425–522) to 762 (697–834) queries a second, and its p99 at 400/s from 838
 (590–1,045) to 121 ms (94–132).
 
