@@ -38,10 +38,10 @@ function show(typed, results) {
   choose(Math.max(kept, 0));
 }
 
-export function summary(typed, { total, partial, documents }) {
+export function summary(typed, { total, documents }) {
   if (total === 0) return typed ? "No name matches. Try fewer words, or the docket number." : "The library is empty.";
   const cut = documents.length < total ? `, ${typed ? "best" : "first"} ${documents.length} shown` : "";
-  if (partial) return `No name has every word. ${number(total)} with all but one${cut}`;
+  if (documents[0]?.near === "words") return `No name has every word. ${number(total)} with most of them${cut}`;
   return `${counted(total, "document")}${typed ? " found" : " in the library"}${cut}`;
 }
 

@@ -237,7 +237,13 @@ async fn several_names_go_to_the_library_together() {
 async fn searching_the_overview_and_a_crash_while_drawing_ask_the_library_nothing() {
     let mut visit = Visit::start(true, 0).await;
     let found = visit.ask("GET", "search?q=adler+reyes", "").await.json();
-    assert_eq!(found["documents"], json!([{ "name": "Reyes-v-Alder.txt", "bytes": 8, "slots": 1, "text": null }]));
+    let hit = json!({ "name": "Reyes-v-Alder.txt", "near": "spelling", "bytes": 8, "slots": 1, "text": null });
+    assert_eq!(found["documents"], json!([hit]));
+    let first = visit.ask("GET", "search?limit=1&court=&year=", "").await.json();
+    let second = visit.ask("GET", &format!("search?after={}", first["next"].as_str().unwrap()), "").await.json();
+    assert_eq!([&first["documents"][0]["name"], &second["documents"][0]["name"]], ["Reyes-v-Alder.txt", "spoiled.txt"]);
+    assert_eq!((&second["total"], &second["next"]), (&json!(2), &Value::Null));
+    assert_eq!(visit.ask("GET", "search?year=soon", "").await.json()["error"], "bad_input");
     assert_eq!(visit.ask("POST", "pdf/text", "%PDF-").await.json()["error"], "unreadable");
     assert_eq!(visit.ask("GET", "overview", "").await.json()["catalog"], json!({ "snapshot": 0, "documents": 2 }));
     visit.expect_no_more().await;

@@ -1,116 +1,123 @@
-//! Search over a library's names that forgives word order, punctuation, accents and small typos.
+//! Search over a library's names, titles, citations and docket numbers, as `docs/search.md` describes it.
 //!
-//! It does no I/O, so what a reader types cannot leave their machine through it. A search compares each typed term
-//! with every distinct word once, then makes one pass over the names as lists of word numbers.
-//!
-//! ```
-//! let index = lanternfold_client::search::Index::new(["Ashcroft-v-Iqbal_No-07-1015.txt", "Bell-v-Kelly_No-07-1223.txt"]);
-//! assert_eq!(index.search("iqbal vs. ashcorft", 10).hits[0].name, "Ashcroft-v-Iqbal_No-07-1015.txt");
-//! ```
+//! It does no I/O, so what a reader types cannot leave their machine through it. `typed` understands a query, `phrases`
+//! compares it with every distinct word once, and `segment` makes one pass over the documents, which `matcher` judges.
 
-mod terms;
+mod matcher;
+mod phrases;
+mod query;
+mod segment;
 #[cfg(test)]
 mod tests;
+mod typed;
 mod typos;
 mod words;
 
-use std::collections::BinaryHeap;
-use std::ops::Range;
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use terms::Terms;
-use words::{Vocabulary, WordId};
+pub use self::query::{Cursor, Hit, Near, Page, Query, QueryError, Years};
+use self::segment::{Match, Segment};
+use self::typed::Typed;
+use crate::Listing;
 
-/// The names of one snapshot, ready to be searched.
-#[derive(Default)]
+/// When more names than this have changed, an update builds the whole index anew.
+const MOST_CHANGES: usize = if cfg!(test) { 4 } else { 10_000 };
+
+/// The documents of one snapshot, ready to be searched. An update makes a new index, so no search waits for one.
 pub struct Index {
-    vocabulary: Vocabulary,
-    names: Names,
-}
-
-/// What a search found.
-#[derive(Debug, Default, PartialEq, Eq)]
-pub struct Found<'index> {
-    /// The best names, best first. Equally good ones keep the order they were given in.
-    pub hits: Vec<Hit<'index>>,
-    /// How many names matched, shown or not.
-    pub total: usize,
-    /// No name held every term, so these lack one.
-    pub partial: bool,
-}
-
-#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Hit<'index> {
-    /// Its place among the names as they were given, from 0.
-    pub position: usize,
-    pub name: &'index str,
+    listing: Arc<Listing>,
+    /// The documents of some earlier snapshot, and in the last segment those that were written since.
+    segments: Vec<Arc<Segment>>,
+    /// The names that were written or deleted since.
+    changed: BTreeSet<String>,
+    /// For each segment, where it has outdated documents.
+    hidden: Vec<Vec<u32>>,
 }
 
 impl Index {
-    pub fn new(names: impl IntoIterator<Item = impl AsRef<str>>) -> Self {
-        let mut index = Self::default();
-        index.update(names);
-        index
+    /// An index for many searches.
+    pub fn new(listing: Arc<Listing>) -> Self {
+        Self::with_threads(listing, 1)
     }
 
-    /// Replaces the names. If they come in ascending order, as a catalog's do, only new ones are cut into words.
-    pub fn update(&mut self, names: impl IntoIterator<Item = impl AsRef<str>>) {
-        let before = std::mem::take(&mut self.names);
-        let mut known = (0..before.places.len()).map(|position| before.name(position)).zip(before.words()).peekable();
-        for name in names {
-            let (name, words_before) = (name.as_ref(), self.names.words.len());
-            while known.next_if(|(old, _)| *old < name).is_some() {}
-            match known.next_if(|(old, _)| *old == name) {
-                Some((_, words)) => self.names.words.extend_from_slice(words),
-                None => words::split(name, |word| self.names.words.push(self.vocabulary.intern(word))),
-            }
-            self.names.word_counts.push((self.names.words.len() - words_before) as u32);
-            self.names.places.push(self.names.text.len()..self.names.text.len() + name.len());
-            self.names.text.push_str(name);
+    /// Each thread indexes some of the documents with a vocabulary of its own. That is quicker to build and slower to
+    /// search, so it suits a single search.
+    pub fn with_threads(listing: Arc<Listing>, threads: usize) -> Self {
+        let documents: Vec<_> = listing.iter().collect();
+        let base = std::thread::scope(|scope| {
+            let chunks = documents.chunks(documents.len() / threads.max(1) + 1);
+            let building: Vec<_> = chunks.map(|chunk| scope.spawn(|| Segment::new(chunk.iter().copied()))).collect();
+            building.into_iter().map(|thread| Arc::new(thread.join().expect("indexing does not panic"))).collect()
+        });
+        Self::assemble(listing, base, BTreeSet::new())
+    }
+
+    /// The index of another snapshot, which shares most of this one.
+    pub fn updated(&self, listing: Arc<Listing>) -> Self {
+        let mut changed = self.changed.clone();
+        changed.extend(listing.changes_since(&self.listing).take(MOST_CHANGES + 1).map(|(name, _)| name.to_owned()));
+        if changed.len() > MOST_CHANGES {
+            return Self::new(listing);
         }
+        Self::assemble(listing, self.segments[..self.segments.len() - 1].into(), changed)
     }
 
-    /// The best `limit` names for what was typed. If that holds no word, every name matches.
-    pub fn search(&self, typed: &str, limit: usize) -> Found<'_> {
-        let terms = Terms::new(typed, &self.vocabulary);
-        let found = self.best(&terms, 0, limit);
-        // One wrong word among several should not hide a case, but one right word of two says too little.
-        if found.total == 0 && terms.count() >= 3 { self.best(&terms, 1, limit) } else { found }
+    fn assemble(listing: Arc<Listing>, mut segments: Vec<Arc<Segment>>, changed: BTreeSet<String>) -> Self {
+        let outdated = |segment: &Arc<Segment>| changed.iter().filter_map(|name| segment.position(name)).collect();
+        let hidden = segments.iter().map(outdated).chain([Vec::new()]).collect();
+        segments.push(Arc::new(Segment::new(changed.iter().filter_map(|name| listing.get(name)))));
+        Self { listing, segments, changed, hidden }
     }
 
-    fn best(&self, terms: &Terms, may_lack: u32, limit: usize) -> Found<'_> {
-        let mut worst_first = BinaryHeap::new();
-        let (mut total, mut to_beat) = (0, u32::MAX);
-        for (position, words) in self.names.words().enumerate() {
-            let Some(cost) = terms.cost(words, may_lack, to_beat) else { continue };
-            total += 1;
-            if cost < to_beat {
-                worst_first.push((cost, position));
-                if worst_first.len() > limit {
-                    to_beat = worst_first.pop().map_or(0, |(cost, _)| cost);
-                }
+    /// The snapshot that it indexes.
+    pub fn snapshot(&self) -> u64 {
+        self.listing.snapshot()
+    }
+
+    /// How many documents it holds.
+    pub fn documents(&self) -> usize {
+        self.segments.iter().zip(&self.hidden).map(|(segment, hidden)| segment.len() as usize - hidden.len()).sum()
+    }
+
+    /// One page of the results of a search.
+    pub fn search(&self, query: &Query) -> Page {
+        let matches = self.matches(query);
+        let total = matches.iter().map(Vec::len).sum();
+        let found = matches.iter().flatten().filter(|one| one.near.is_none()).count();
+        let (end, mut best, mut left) = (query.offset.saturating_add(query.limit), Vec::new(), 0);
+        for (segment, mut matches) in self.segments.iter().zip(matches) {
+            if let Some(Cursor { rank, name }) = &query.after {
+                let first = (*rank, segment.count_up_to(name));
+                matches.retain(|one| (one.rank, one.position) >= first);
             }
+            left += matches.len();
+            if end < matches.len() {
+                matches.select_nth_unstable(end);
+                matches.truncate(end);
+            }
+            matches.sort_unstable();
+            best.extend(matches.iter().map(|one| (one.rank, segment.name(one.position), one.near)));
         }
-        let hit = |(_, position)| Hit { position, name: self.names.name(position) };
-        let hits = worst_first.into_sorted_vec().into_iter().map(hit).collect();
-        Found { hits, total, partial: may_lack > 0 && total > 0 }
-    }
-}
-
-/// Every name and its words, end to end, so that a search reads memory in order.
-#[derive(Default)]
-struct Names {
-    text: String,
-    places: Vec<Range<usize>>,
-    words: Vec<WordId>,
-    word_counts: Vec<u32>,
-}
-
-impl Names {
-    fn name(&self, position: usize) -> &str {
-        &self.text[self.places[position].clone()]
+        // This sort merges the runs that are in order already.
+        best.sort();
+        let shown = &best[query.offset.min(best.len())..end.min(best.len())];
+        let next = shown.last().filter(|_| end < left).map(|&(rank, name, _)| Cursor { rank, name: name.into() });
+        let documents = shown.iter().map(|&(_, name, near)| Hit::new(&self.listing, name, near)).collect();
+        Page { snapshot: self.snapshot(), total, found, next, documents }
     }
 
-    fn words(&self) -> impl Iterator<Item = &[WordId]> {
-        self.word_counts.iter().scan(&self.words[..], |rest, &count| rest.split_off(..count as usize))
+    /// Those of each segment.
+    fn matches(&self, query: &Query) -> Vec<Vec<Match>> {
+        let typed = Typed::new(&query.text);
+        let court = query.court.as_deref().filter(|court| !court.trim().is_empty()).map(Typed::new);
+        let years = query.years.filter(|years| *years != Years::ANY);
+        let scans: Vec<_> = self.segments.iter().map(|segment| segment.scan(&typed, court.as_ref(), years)).collect();
+        let pass = |is_lenient| -> Vec<_> {
+            scans.iter().zip(&self.hidden).map(|(scan, hidden)| scan.matches(hidden, is_lenient)).collect()
+        };
+        let strict = pass(false);
+        // A wrong word among several should not hide a case. Beside better results, such matches would only be noise.
+        if typed.terms.len() >= 3 && strict.iter().all(Vec::is_empty) { pass(true) } else { strict }
     }
 }

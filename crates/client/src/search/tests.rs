@@ -1,117 +1,119 @@
+use std::collections::BTreeMap;
+
+use proptest::collection::btree_map;
+use serde::Deserialize;
+
 use super::*;
+use crate::{Catalog, Details, Entry, Fields, Name};
 
-const IQBAL: &str = "Ashcroft-v-Iqbal_2009_No-07-1015.txt";
-const NAMES: [&str; 11] = [
-    "ATandT-Mobility-LLC-v-Concepcion_2011_No-09-893.pdf",
-    IQBAL,
-    "Ashcroft-v-al-Kidd_2011_No-10-98.txt",
-    "DeShaney v. Winnebago County, No. 87-154.pdf",
-    "Doe-v-Roe_2015_No-1015-07.txt",
-    "Smith-v-United-States_1993_No-91-8674.txt",
-    "Smithson-v-Ohio_1999_No-98-12.txt",
-    "Smyth-v-Ames_1898_No-49.txt",
-    "United-States-v-Smith_1991_No-89-1646.txt",
-    "Wal-Mart-Stores-Inc-v-Dukes_2011_No-10-277.pdf",
-    "housing/O’Brien v. Peña (1:19-cv-01234).pdf",
-];
-
-fn hits<const N: usize>(positions: [usize; N]) -> Vec<Hit<'static>> {
-    positions.map(|position| Hit { position, name: NAMES[position] }).into()
+fn listing(documents: impl IntoIterator<Item = (String, Fields)>) -> Arc<Listing> {
+    let entry = Entry { slot: lanternfold_scheme::Slot(0), length: 1, is_text: false };
+    let row = |(name, fields): (String, _)| (Name::new(&name).unwrap(), (entry, Details::new(&fields).unwrap()));
+    Arc::new(Catalog::founding(documents.into_iter().map(row).collect(), Vec::new()).listing().clone())
 }
 
-#[track_caller]
-fn assert_first(typed: &str, part_of_name: &str) {
-    let index = Index::new(NAMES);
-    let found = index.search(typed, 5);
-    assert!(!found.partial && found.hits.first().is_some_and(|hit| hit.name.contains(part_of_name)), "{found:?}");
+fn titled(titles: &BTreeMap<String, String>) -> Arc<Listing> {
+    listing(titles.clone().into_iter().map(|(name, title)| (name, Fields { title: Some(title), ..Fields::default() })))
 }
 
+fn names(page: &Page) -> Vec<String> {
+    page.documents.iter().map(|hit| hit.name.clone()).collect()
+}
+
+/// `cases.json` is for every implementation of `docs/search.md`.
 #[test]
-fn word_order_case_and_punctuation_do_not_matter() {
-    for typed in ["iqbal ashcroft", "Ashcroft v. Iqbal", "ASHCROFT vs IQBAL", "(2009) iqbal,", IQBAL] {
-        assert_first(typed, IQBAL);
+fn each_recorded_search_gives_its_results_in_order_and_with_their_marks() {
+    #[derive(Deserialize)]
+    struct Cases {
+        documents: Vec<Document>,
+        searches: BTreeMap<String, Vec<Search>>,
     }
-}
-
-#[test]
-fn small_typos_are_forgiven() {
-    for typed in ["ashcorft iqbal", "ashcrof ikbal", "iqbl", "iqball", "aschrofft iqbal", "iqbal ashcor"] {
-        assert_first(typed, IQBAL);
+    #[derive(Deserialize)]
+    struct Document {
+        name: String,
+        #[serde(flatten)]
+        fields: Fields,
     }
-}
-
-#[test]
-fn a_docket_number_is_found_however_it_is_written() {
-    for typed in ["07-1015", "No. 07–1015", "07 1015", "071015", "07-1051", "07-101"] {
-        assert_first(typed, IQBAL);
+    #[derive(Deserialize)]
+    struct Search {
+        #[serde(flatten)]
+        query: Query,
+        results: Vec<(String, Option<Near>)>,
     }
-    assert_first("1:19-cv-1234", "Peña");
-    assert_first("19cv01234", "Peña");
+    let Cases { documents, searches } = serde_json::from_str(include_str!("cases.json")).unwrap();
+    let index = Index::new(listing(documents.into_iter().map(|Document { name, fields }| (name, fields))));
+    let mut wrong = Vec::new();
+    for (behaviour, searches) in searches {
+        for Search { query, results } in searches {
+            let got: Vec<_> = index.search(&query).documents.into_iter().map(|hit| (hit.name, hit.near)).collect();
+            wrong.extend((got != results).then(|| format!("{behaviour}: {:?} gave {got:?}", query.text)));
+        }
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
 }
 
 #[test]
-fn accents_apostrophes_and_spaces_inside_a_name_are_forgiven() {
-    assert_first("obrien pena", "Peña");
-    assert_first("o brien", "Peña");
-    assert_first("Concepción", "Concepcion");
-    assert_first("AT&T", "ATandT");
-    assert_first("walmart", "Wal-Mart");
-    assert_first("de shaney", "DeShaney");
-}
-
-#[test]
-fn the_order_typed_tells_two_cases_apart() {
-    assert_first("smith v united states", "Smith-v-United");
-    assert_first("united states v smith", "States-v-Smith");
-}
-
-#[test]
-fn whole_words_come_before_beginnings_and_those_before_typos() {
-    let index = Index::new(NAMES);
-    assert_eq!(index.search("smith", 9).hits, hits([5, 8, 6, 7]));
-}
-
-#[test]
-fn one_wrong_word_among_several_gives_results_marked_partial() {
-    let index = Index::new(NAMES);
-    assert_eq!(index.search("ashcroft iqbal pleading", 9), Found { hits: hits([1]), total: 1, partial: true });
-    assert_eq!(index.search("ashcroft pleading", 9), Found::default());
-    assert_eq!(index.search("zebra v quagga", 9), Found::default());
-}
-
-#[test]
-fn the_limit_cuts_the_names_and_not_the_total() {
-    let index = Index::new(NAMES);
-    assert_eq!(index.search("smith", 1), Found { hits: hits([5]), total: 4, partial: false });
-    assert_eq!(index.search(" . ", 2), Found { hits: hits([0, 1]), total: NAMES.len(), partial: false });
+fn years_that_are_no_years_or_run_backwards_are_refused() {
+    for text in ["12", "soon", "2014-2010", "2010-2012-2014"] {
+        assert_eq!(text.parse::<Years>(), Err(QueryError::Years), "{text}");
+    }
 }
 
 proptest::proptest! {
     #[test]
-    fn an_updated_index_answers_like_a_new_one(
-        before in proptest::collection::btree_set("[ab1 ]{1,6}", 0..20),
-        after in proptest::collection::btree_set("[ab1 ]{1,6}", 0..20),
-        typed in "[ab1 ]{0,6}",
+    fn an_index_answers_the_same_however_it_was_built(
+        libraries in proptest::collection::vec(btree_map("[ab1]{1,2}", "(a|b|a 1)", 0..6), 1..5),
+        text in "[ab1 ]{0,4}",
+        threads in 1..4usize,
     ) {
-        let mut updated = Index::new(&before);
-        updated.update(&after);
-        assert_eq!(updated.search(&typed, 20), Index::new(&after).search(&typed, 20));
+        let query = Query { text, limit: 3, ..Query::default() };
+        let mut index = Index::with_threads(titled(&libraries[0]), threads);
+        for library in &libraries {
+            index = index.updated(titled(library));
+            assert!(index.search(&query) == Index::new(titled(library)).search(&query));
+            assert_eq!(index.documents(), library.len());
+        }
     }
 
     #[test]
-    fn a_short_list_is_the_beginning_of_the_long_one(
-        names in proptest::collection::btree_set("[ab1 ]{1,12}", 0..40),
-        typed in "[ab1 ]{0,8}",
-        limit in 0..6usize,
+    fn pages_by_offset_or_by_cursor_add_up_to_the_whole_list(
+        library in btree_map("[ab1]{1,4}", "[ab1 ]{0,8}", 0..40),
+        text in "[ab1 ]{0,5}",
+        limit in 1..6usize,
     ) {
-        let index = Index::new(&names);
-        let mut all = index.search(&typed, names.len());
-        all.hits.truncate(limit);
-        assert_eq!(index.search(&typed, limit), all);
+        let (index, query) = (Index::with_threads(titled(&library), 3), Query { text, limit, ..Query::default() });
+        let whole = index.search(&Query { limit: usize::MAX, ..query.clone() });
+        let (mut paged, mut after) = (Vec::new(), None);
+        loop {
+            let page = index.search(&Query { after, ..query.clone() });
+            assert!(page == index.search(&Query { offset: paged.len(), ..query.clone() }));
+            paged.extend(names(&page));
+            let Some(next) = page.next else { break };
+            after = Some(next.to_string().parse().unwrap());
+        }
+        assert_eq!((paged.len(), paged), (whole.total, names(&whole)));
     }
 
     #[test]
-    fn any_name_finds_itself(name in "\\PC{1,80}") {
-        assert_eq!(Index::new([&name]).search(&name, 1).hits, [Hit { position: 0, name: &name }]);
+    fn paging_by_cursor_lists_once_each_document_that_stays_while_others_come_and_go(
+        staying in btree_map("[a-c]{1,3}", "a [ab ]{0,4}", 0..12),
+        passing in proptest::collection::vec(btree_map("[a-c]{1,3}x", "a [ab ]{0,4}", 0..4), 1..5),
+    ) {
+        let (mut query, mut paged) = (Query { text: "a".into(), limit: 2, ..Query::default() }, Vec::new());
+        for others in passing.iter().cycle() {
+            let page = Index::new(titled(&staying.clone().into_iter().chain(others.clone()).collect())).search(&query);
+            paged.extend(names(&page).into_iter().filter(|name| staying.contains_key(name)));
+            let Some(next) = page.next else { break };
+            query.after = Some(next);
+        }
+        paged.sort();
+        assert!(paged.iter().eq(staying.keys()));
+    }
+
+    #[test]
+    fn any_name_finds_itself(name in "a\\PC{0,80}|(v|No|U|S|d|cv|at|[0-9]{1,4}|2012|[-:.,() ]){1,14}") {
+        let index = Index::new(listing([(name.clone(), Fields::default())]));
+        let page = index.search(&Query { text: name.clone(), ..Query::default() });
+        assert_eq!(names(&page), [name]);
     }
 }

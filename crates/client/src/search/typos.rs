@@ -2,11 +2,10 @@
 
 /// How many slips to forgive in a term. In a short one, a slip would match almost anything.
 pub fn allowed(term: &str) -> u32 {
-    let numeric = term.starts_with(|first: char| first.is_ascii_digit());
-    match (term.len(), numeric) {
-        (0..=2, _) | (3, false) => 0,
-        (8.., false) => 2,
-        _ => 1,
+    match term.len() {
+        ..=3 => 0,
+        4..=7 => 1,
+        8.. => 2,
     }
 }
 

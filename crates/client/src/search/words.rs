@@ -1,63 +1,88 @@
-//! Cuts names and typed text into the same plain words, and numbers the distinct ones.
+//! Cuts documents and typed text into the same plain words, and numbers the distinct ones.
 
-use std::collections::HashMap;
 use std::ops::Range;
+
+use foldhash::HashMap;
 
 pub type WordId = u32;
 
-/// Calls `found` with each word: a run of lower-case ASCII letters, or a run of digits.
-pub fn split(text: &str, mut found: impl FnMut(&str)) {
-    let mut word = String::new();
-    let mut finish = |word: &mut String| {
-        match word.as_str() {
-            "" => {}
-            "vs" | "versus" => found("v"),
-            other => found(other),
-        }
+/// How an ordinal may end, and how it is kept: lawyers write both 2nd and 2d.
+const ORDINALS: [(&str, &str); 5] = [("st", "st"), ("nd", "d"), ("rd", "d"), ("d", "d"), ("th", "th")];
+
+/// Calls `found` with each word and the text that follows it. A word is a run of letters in lower-case ASCII, a number
+/// without its leading zeros, or an ordinal such as `9th`.
+pub fn split(text: &str, mut found: impl FnMut(&str, &str)) {
+    let text = deunicode::deunicode_with_tofu_cow(text, " ");
+    let bytes = text.as_bytes();
+    let end_of = |start: usize, is_in: fn(&u8) -> bool| start + bytes[start..].iter().take_while(|b| is_in(b)).count();
+    let (mut at, mut word) = (0, String::with_capacity(32));
+    while let Some(&first) = bytes.get(at) {
+        let start = at;
         word.clear();
-    };
-    for character in deunicode::deunicode_with_tofu_cow(text, " ").chars() {
-        match character {
+        if first.is_ascii_alphabetic() {
             // O'Brien and Ass'n are one word each.
-            '\'' => {}
-            '&' => {
-                finish(&mut word);
-                word.push_str("and");
-                finish(&mut word);
+            at = end_of(start, |byte| byte.is_ascii_alphabetic() || *byte == b'\'');
+            word.extend(bytes[start..at].iter().filter(|&&b| b != b'\'').map(|b| char::from(b.to_ascii_lowercase())));
+            found(if matches!(&*word, "vs" | "versus") { "v" } else { &word }, &text[at..]);
+        } else if first.is_ascii_digit() {
+            at = end_of(start, u8::is_ascii_digit);
+            word.push_str(&text[end_of(start, |byte| *byte == b'0').min(at - 1)..at]);
+            let letters = &text[at..end_of(at, u8::is_ascii_alphabetic)];
+            if let Some((_, ending)) = ORDINALS.iter().find(|(written, _)| letters.eq_ignore_ascii_case(written)) {
+                word.push_str(ending);
+                at += letters.len();
             }
-            _ if character.is_ascii_alphanumeric() => {
-                if word.ends_with(|last: char| last.is_ascii_digit() != character.is_ascii_digit()) {
-                    finish(&mut word);
-                }
-                word.push(character.to_ascii_lowercase());
+            found(&word, &text[at..]);
+        } else {
+            at += 1;
+            if first == b'&' {
+                found("and", &text[at..]);
             }
-            _ => finish(&mut word),
         }
     }
-    finish(&mut word);
 }
 
-/// One bit for each character that occurs in a word.
-pub fn characters(word: &str) -> u64 {
-    word.bytes().fold(0, |set, byte| set | 1 << if byte.is_ascii_digit() { byte - b'0' } else { byte - b'a' + 10 })
+pub fn is_number(word: &str) -> bool {
+    word.ends_with(|last: char| last.is_ascii_digit())
 }
 
-/// Every distinct word seen so far. Words of deleted names stay: they match nothing and cost a few bytes.
+/// Words that no text has, which the index puts between a document's own.
+pub mod marker {
+    /// Ends a field, so that no phrase runs on into the next.
+    pub const END: &str = "#";
+    pub const DOCKET: &str = "#-";
+    pub const YEAR: &str = "#@";
+
+    /// One word for all spellings of a reporter, from its words run together: `S. Ct.`, `S.Ct.` and `Sup. Ct.`.
+    pub fn reporter(joined: &str) -> String {
+        const SHORTER: [(&str, &str); 4] =
+            [("supct", "sct"), ("fedapp", "fapp"), ("fedsupp", "fsupp"), ("lawed", "led")];
+        let shortened = SHORTER.iter().find_map(|(long, short)| Some([END, short, joined.strip_prefix(long)?]));
+        shortened.unwrap_or([END, joined, ""]).concat()
+    }
+}
+
+/// One bit for each letter of a word. A word that begins with anything else has none.
+pub fn letters(word: &str) -> u32 {
+    word.bytes().take_while(u8::is_ascii_lowercase).fold(0, |set, letter| set | 1 << (letter - b'a'))
+}
+
+/// Every distinct word of some documents.
 #[derive(Default)]
 pub struct Vocabulary {
     ids: HashMap<Box<str>, WordId>,
     text: String,
-    places: Vec<Range<usize>>,
-    characters: Vec<u64>,
+    ends: Vec<usize>,
+    letters: Vec<u32>,
 }
 
 impl Vocabulary {
     pub fn intern(&mut self, word: &str) -> WordId {
         self.id(word).unwrap_or_else(|| {
-            let id = WordId::try_from(self.places.len()).expect("a catalog holds fewer than 2^32 distinct words");
-            self.places.push(self.text.len()..self.text.len() + word.len());
+            let id = WordId::try_from(self.ends.len()).expect("a catalog holds fewer than 2^32 distinct words");
             self.text.push_str(word);
-            self.characters.push(characters(word));
+            self.ends.push(self.text.len());
+            self.letters.push(letters(word));
             self.ids.insert(word.into(), id);
             id
         })
@@ -68,11 +93,16 @@ impl Vocabulary {
     }
 
     pub fn word(&self, id: WordId) -> &str {
-        &self.text[self.places[id as usize].clone()]
+        &self.text[span(&self.ends, id as usize)]
     }
 
-    /// The [`characters`] of each word, in the order of their numbers.
-    pub fn characters(&self) -> &[u64] {
-        &self.characters
+    /// The [`letters`] of each word, in the order of their numbers.
+    pub fn letters(&self) -> &[u32] {
+        &self.letters
     }
+}
+
+/// Where item `at` lies among items that were put end to end.
+pub fn span(ends: &[usize], at: usize) -> Range<usize> {
+    at.checked_sub(1).map_or(0, |before| ends[before])..ends[at]
 }

@@ -21,7 +21,6 @@ use crate::room::pdf::{Job, Sandbox};
 use crate::room::problem::{Kind, Problem};
 
 pub const OPENAPI: &str = include_str!("../../../../docs/openapi.yaml");
-const DEFAULT_RESULTS: usize = 50;
 const MAX_RESULTS: usize = 1000;
 const MAX_NAMES_AT_ONCE: usize = 16;
 /// Enough for the longest list of names, however small a library's slots are.
@@ -71,16 +70,10 @@ type Parameters<T> = Result<Query<T>, QueryRejection>;
 type Body = Result<Bytes, BytesRejection>;
 type Reply = Result<Response, Problem>;
 
-#[derive(Deserialize)]
-struct Search {
-    #[serde(default)]
-    q: String,
-    limit: Option<usize>,
-}
-
-async fn search(State(desk): State<Arc<Desk>>, search: Parameters<Search>) -> Reply {
-    let Search { q, limit } = search?.0;
-    Ok(Json(desk.search(q, limit.unwrap_or(DEFAULT_RESULTS).min(MAX_RESULTS)).await?).into_response())
+async fn search(State(desk): State<Arc<Desk>>, query: Parameters<lanternfold_client::search::Query>) -> Reply {
+    let mut query = query?.0;
+    query.limit = query.limit.min(MAX_RESULTS);
+    Ok(Json(desk.search(query).await?).into_response())
 }
 
 #[derive(Deserialize)]

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use lanternfold_client::search::{Page, Query};
 use lanternfold_client::{Class, Error, Name, Receipt, Retrieved};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -15,7 +16,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use crate::room::library::{Library, Status};
 use crate::room::pdf::Sandbox;
 use crate::room::problem::{Kind, Problem};
-use crate::room::shelf::{Results, Shelf, Stock};
+use crate::room::shelf::{Shelf, Stock};
 
 /// Until there is a catalog nothing can be searched, so the first one is tried for more often.
 const FIRST_CATALOG_RETRY: Duration = Duration::from_secs(5);
@@ -87,8 +88,8 @@ impl Desk {
         }
     }
 
-    pub async fn search(self: Arc<Self>, typed: String, limit: usize) -> Result<Results, Problem> {
-        let results = spawn_blocking(move || self.shelf.search(&typed, limit)).await?;
+    pub async fn search(self: Arc<Self>, query: Query) -> Result<Page, Problem> {
+        let results = spawn_blocking(move || self.shelf.search(&query)).await?;
         results.ok_or_else(|| Problem::new(Kind::NoCatalog, "The catalog has not arrived yet. Try again shortly."))
     }
 

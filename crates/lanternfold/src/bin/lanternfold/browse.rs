@@ -4,11 +4,14 @@ use std::io::{BufWriter, Write};
 use std::sync::Arc;
 
 use anyhow::Result;
-use lanternfold_client::search::Index;
+use lanternfold_client::search::{Cursor, Index, Page, Query, Years};
 use lanternfold_client::{Error, Listed, Listing};
 
 use crate::session::{Session, online};
 use crate::terminal::with_catalog_bar;
+
+/// Beyond this, what more threads save in indexing is lost in searching their vocabularies.
+const MOST_THREADS: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Ls {
@@ -21,12 +24,30 @@ pub struct Ls {
 
 #[derive(clap::Args)]
 pub struct Search {
-    /// In any order, and small typos are forgiven
-    #[arg(required = true)]
+    /// A case's name, a citation, a docket number, or all of them as they are cited. Small typos are forgiven
+    #[arg(required_unless_present_any = ["court", "year"])]
     words: Vec<String>,
-    /// The most names to show
-    #[arg(long, default_value_t = 1000)]
-    limit: usize,
+    /// Only this court, such as "9th Cir." or "Supreme Court of Ohio"
+    #[arg(long)]
+    court: Option<String>,
+    /// Only this year, or years such as 2010-2014, 2010- or -2014
+    #[arg(long, allow_hyphen_values = true)]
+    year: Option<Years>,
+    /// List near misses after the matches [default: only if nothing matches]
+    #[arg(long)]
+    near: bool,
+    /// The most names to show [default: all]
+    #[arg(long)]
+    limit: Option<usize>,
+    /// How many names to skip
+    #[arg(long, default_value_t = 0)]
+    offset: usize,
+    /// Go on after the page that gave this as `next`, whatever was added or deleted since
+    #[arg(long, value_name = "NEXT")]
+    after: Option<Cursor>,
+    /// Print the results with their details, near misses included and marked, as one JSON object
+    #[arg(long)]
+    json: bool,
 }
 
 impl Ls {
@@ -43,9 +64,34 @@ impl Ls {
 
 impl Search {
     pub fn run(self, session: &Session) -> Result<()> {
-        let index = Index::new(catalog(session)?.iter().map(|listed| listed.name));
-        print(index.search(&self.words.join(" "), self.limit).hits.iter().map(|hit| hit.name))
+        let Self { words, court, year: years, near, limit, offset, after, json } = self;
+        let query = Query { text: words.join(" "), court, years, after, offset, limit: limit.unwrap_or(usize::MAX) };
+        let index = Index::with_threads(catalog(session)?, lanternfold::deploy::node::cores().min(MOST_THREADS));
+        let page = index.search(&query);
+        // The process is about to end, which frees it much sooner than dropping each word would.
+        std::mem::forget(index);
+        if json {
+            return print([serde_json::to_string(&page)?.as_str()].into_iter());
+        }
+        print_names(&page, offset, near || page.found == 0)
     }
+}
+
+/// Standard output gets names alone. What a person should know about them goes to standard error.
+fn print_names(page: &Page, offset: usize, with_near_misses: bool) -> Result<()> {
+    let (found, near) = page.documents.split_at(page.documents.partition_point(|hit| hit.near.is_none()));
+    print(found.iter().map(|hit| &*hit.name))?;
+    if page.total == 0 {
+        eprintln!("Nothing matches.");
+    } else if with_near_misses && !near.is_empty() {
+        eprintln!("{}Near misses:", if page.found == 0 { "Nothing matches exactly. " } else { "" });
+        print(near.iter().map(|hit| &*hit.name))?;
+    }
+    let (all, end) = (if with_near_misses { page.total } else { page.found }, offset + page.documents.len());
+    if page.next.is_some() && end < all {
+        eprintln!("There are {all} in all. For the next ones, use --offset {end}.");
+    }
+    Ok(())
 }
 
 /// The newest catalog, or when the library cannot be reached the one that this device has.

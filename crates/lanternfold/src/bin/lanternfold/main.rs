@@ -44,7 +44,7 @@ enum Command {
     Rm(put::Rm),
     /// List names, from the catalog on this device
     Ls(browse::Ls),
-    /// Find names, in the catalog on this device
+    /// Find documents by name, title, citation or docket number, in the catalog on this device
     Search(browse::Search),
     /// Search, read and add documents in your browser
     Open(open::Open),

@@ -1,0 +1,176 @@
+//! What a search asks for, and what it answers. Both are the forms of the HTTP API too.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Fields, Listing, Name};
+
+/// A search, and the page of its results that is wanted. It has no `Debug`, since it tells what a reader is after.
+#[derive(Clone, Deserialize)]
+#[serde(default)]
+pub struct Query {
+    /// What was typed. If it holds no word, every document is found, in name order.
+    #[serde(rename = "q")]
+    pub text: String,
+    /// Only documents whose court has these words, such as `9th Cir.`.
+    pub court: Option<String>,
+    /// Only documents dated in these years.
+    #[serde(rename = "year")]
+    pub years: Option<Years>,
+    /// Where the page before this one ended.
+    pub after: Option<Cursor>,
+    /// How many results to skip, from there or from the start.
+    pub offset: usize,
+    /// The most results on the page.
+    pub limit: usize,
+}
+
+impl Default for Query {
+    fn default() -> Self {
+        Self { text: String::new(), court: None, years: None, after: None, offset: 0, limit: 50 }
+    }
+}
+
+/// One page of results.
+#[derive(Serialize, PartialEq)]
+pub struct Page {
+    /// The snapshot that was searched.
+    pub snapshot: u64,
+    /// How many documents are listed on all pages together.
+    pub total: usize,
+    /// How many of those match what was typed. They come first, and the rest are near misses.
+    pub found: usize,
+    /// Where the next page starts, if there is one.
+    pub next: Option<Cursor>,
+    /// Best first. Equally good ones are in name order.
+    pub documents: Vec<Hit>,
+}
+
+/// A document on a page of results.
+#[derive(Serialize, PartialEq)]
+pub struct Hit {
+    /// What to retrieve it by.
+    pub name: String,
+    /// Why it is only a near miss. `None` if it matches.
+    pub near: Option<Near>,
+    /// Those of its details that are known.
+    #[serde(flatten)]
+    pub details: Fields,
+    /// Its length.
+    pub bytes: u32,
+    /// With more than one it is a long document.
+    pub slots: usize,
+    /// For a long PDF, the name of the document that holds its text.
+    pub text: Option<Name>,
+}
+
+impl Hit {
+    pub(super) fn new(listing: &Listing, name: &str, near: Option<Near>) -> Self {
+        let listed = listing.get(name).expect("an index holds only what its listing does");
+        let is_text = |text: &Name| listed.parts > 1 && listing.get(text.as_str()).is_some_and(|it| it.is_text);
+        let text = Name::new(name).ok().and_then(|name| name.of_text()).filter(is_text);
+        let (details, bytes, slots) = (listed.details.fields(), listed.bytes, listed.parts);
+        Self { name: name.into(), near, details, bytes, slots, text }
+    }
+}
+
+/// Why a document is only a near miss. If several hold, the last one here is given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Near {
+    /// A typed word is only the beginning of one of its words.
+    Beginning,
+    /// A typed word is spelled a little differently in it.
+    Spelling,
+    /// It does not bear out the typed citation, docket number or year.
+    Details,
+    /// It lacks some of the typed words.
+    Words,
+}
+
+/// A part of a query that cannot be read.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum QueryError {
+    /// See [`Years`].
+    #[error("years are written as 2012, 2010-2014, 2010- or -2014")]
+    Years,
+    /// See [`Cursor`].
+    #[error("this is not the `next` of a page of results")]
+    Cursor,
+}
+
+/// A year or a span of years, ends included: `2012`, `2010-2014`, `2010-` or `-2014`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Years(u16, u16);
+
+impl Years {
+    /// What an empty field of a form gives. It is no filter, so it passes undated documents too.
+    pub(super) const ANY: Self = Self(u16::MIN, u16::MAX);
+
+    pub(super) fn contains(self, year: u16) -> bool {
+        (self.0..=self.1).contains(&year)
+    }
+}
+
+impl FromStr for Years {
+    type Err = QueryError;
+
+    fn from_str(text: &str) -> Result<Self, QueryError> {
+        let (first, last) = text.split_once('-').or(text.split_once("..")).unwrap_or((text, text));
+        let year = |text: &str, if_open| match text.trim() {
+            "" => Some(if_open),
+            text => text.parse().ok().filter(|year| (1000..=9999).contains(year)),
+        };
+        let ends = year(first, u16::MIN).zip(year(last, u16::MAX)).filter(|(first, last)| first <= last);
+        ends.map(|(first, last)| Self(first, last)).ok_or(QueryError::Years)
+    }
+}
+
+impl TryFrom<String> for Years {
+    type Error = QueryError;
+
+    fn try_from(text: String) -> Result<Self, QueryError> {
+        text.parse()
+    }
+}
+
+/// A place in the order of one search's results. A document's rank does not depend on the others, so paging by cursor
+/// neither repeats nor skips a document while others are added and deleted.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Cursor {
+    pub(super) rank: u32,
+    pub(super) name: String,
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}.{}", self.rank, self.name)
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = QueryError;
+
+    fn from_str(text: &str) -> Result<Self, QueryError> {
+        let (rank, name) = text.split_once('.').ok_or(QueryError::Cursor)?;
+        Ok(Self { rank: rank.parse().map_err(|_| QueryError::Cursor)?, name: name.into() })
+    }
+}
+
+impl TryFrom<String> for Cursor {
+    type Error = QueryError;
+
+    fn try_from(text: String) -> Result<Self, QueryError> {
+        text.parse()
+    }
+}
+
+impl From<Cursor> for String {
+    fn from(cursor: Cursor) -> Self {
+        cursor.to_string()
+    }
+}
