@@ -115,7 +115,7 @@ impl Visit {
         let (sender, calls) = mpsc::unbounded_channel();
         let library = Arc::new(Recorder { has_catalog, calls: sender, answers: Semaphore::new(answers) });
         let (token, refresh_period) = (TOKEN.parse().unwrap(), Duration::from_secs(3600));
-        let settings = Settings { port: 0, token, refresh_period, draw_command: vec!["false".into()] };
+        let settings = Settings { port: 0, token, refresh_period, draw_command: vec!["false".into()], page: None };
         let room = Room::bind(library.clone(), settings).await.unwrap();
         let mut visit = Self { host: room.address().split('/').nth(2).unwrap().to_owned(), library, calls };
         tokio::spawn(room.serve());

@@ -121,6 +121,7 @@ async fn last_of(retrievals: usize, script: Script) -> Result<Cost, Refusal> {
         relays: Vec::new(),
         librarians: vec![node(40)],
         revoked: Default::default(),
+        web: Default::default(),
     };
     let scripted = |share| Arc::new(Scripted { script, share, scans: 0.into(), sums: 0.into() });
     let servers = Arc::new(Servers((0..40).map(scripted).collect()));

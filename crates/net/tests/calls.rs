@@ -87,6 +87,7 @@ impl Running {
             relays: Vec::new(),
             librarians: vec![node(CALLER)],
             revoked: Default::default(),
+            web: Default::default(),
         };
         let (tenant, network) = (key(200), Arc::new(Dialer::new(key(NODE), None)));
         let membership = Membership::new(tenant.public(), Signed::new(&roster, &tenant), network, |_| Ok(())).unwrap();

@@ -27,8 +27,8 @@ pub struct Account {
     pub writes: Semaphore,
     /// For a server.
     bytes_per_second: Option<f64>,
-    /// A person's retrievals or a server's bytes that may be had at once, and when that was worked out.
-    allowance: Mutex<(f64, Instant)>,
+    /// A person's retrievals or a server's bytes.
+    pub allowance: Allowance,
 }
 
 impl Account {
@@ -45,13 +45,37 @@ impl Account {
             kibibytes: Arc::new(Semaphore::new(mebibytes * 1024)),
             writes: Semaphore::new(WRITES_UNDER_WAY),
             bytes_per_second: (role == Role::Server).then_some(bytes_per_second),
-            allowance: Mutex::new((f64::INFINITY, Instant::now())),
+            allowance: Allowance::default(),
         }
     }
 
-    /// Refuses a person who is over their rate.
+    /// Makes a server that is over its rate wait. A refusal would fail an honest repair, and cost a flood nothing;
+    /// a request that waits holds its share of the account's memory, which bounds how many can.
+    pub async fn pace(&self, bytes: usize) {
+        let Some(rate) = self.bytes_per_second else { return };
+        let debt = self.allowance.spend(rate, |left| {
+            *left -= bytes as f64;
+            -*left
+        });
+        if debt > 0.0 {
+            sleep(Duration::from_secs_f64(debt / rate)).await;
+        }
+    }
+}
+
+/// What may be had at once, which grows back at some rate; and when that was worked out.
+pub struct Allowance(Mutex<(f64, Instant)>);
+
+impl Default for Allowance {
+    fn default() -> Self {
+        Self(Mutex::new((f64::INFINITY, Instant::now())))
+    }
+}
+
+impl Allowance {
+    /// Refuses what would exceed the rate.
     pub fn charge(&self, cost: f64, rate: f64) -> Result<(), Refusal> {
-        self.with_allowance(rate, |left| {
+        self.spend(rate, |left| {
             if *left < cost {
                 return Err(Refusal::Throttled);
             }
@@ -60,21 +84,8 @@ impl Account {
         })
     }
 
-    /// Makes a server that is over its rate wait. A refusal would fail an honest repair, and cost a flood nothing;
-    /// a request that waits holds its share of the account's memory, which bounds how many can.
-    pub async fn pace(&self, bytes: usize) {
-        let Some(rate) = self.bytes_per_second else { return };
-        let debt = self.with_allowance(rate, |left| {
-            *left -= bytes as f64;
-            -*left
-        });
-        if debt > 0.0 {
-            sleep(Duration::from_secs_f64(debt / rate)).await;
-        }
-    }
-
-    fn with_allowance<T>(&self, rate: f64, spend: impl FnOnce(&mut f64) -> T) -> T {
-        let (left, at) = &mut *self.allowance.lock();
+    fn spend<T>(&self, rate: f64, spend: impl FnOnce(&mut f64) -> T) -> T {
+        let (left, at) = &mut *self.0.lock();
         let now = Instant::now();
         *left = (*left + rate * (now - *at).as_secs_f64()).min(rate * BURST_SECONDS);
         *at = now;

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::account::{Account, LARGEST_ACCOUNT_MIB};
 use crate::messages::{Ask, Call, GetManifests, GetRoster, OfferRoster, Request};
-use crate::trust::{Credential, PublicKey, Role, Signed, unix_seconds};
+use crate::trust::{Credential, Digest, PublicKey, Role, Signed, unix_seconds};
 use crate::{Membership, Refusal};
 
 /// A server, relay or librarian. It sees only requests that their sender's role permits, and never which person sent them.
@@ -22,6 +22,11 @@ pub trait Service: Send + Sync {
 
     /// For a server, the share that it holds.
     fn share(&self) -> Option<usize> {
+        None
+    }
+
+    /// For a relay, a blob of the catalog that it has at hand.
+    fn held_blob(&self, _digest: &Digest) -> Option<Bytes> {
         None
     }
 }
@@ -42,14 +47,14 @@ pub struct Door {
     people_kibibytes: Arc<Semaphore>,
 }
 
-/// One admitted connection.
+/// One admitted connection, or one call from a page.
 pub struct Guest {
     door: Arc<Door>,
     key: PublicKey,
     role: Role,
     credential: Option<Credential>,
     account: Arc<Account>,
-    _connection: OwnedSemaphorePermit,
+    _connection: Option<OwnedSemaphorePermit>,
 }
 
 /// Memory that is set aside until this is dropped.
@@ -83,7 +88,21 @@ impl Door {
 
     /// Lets in the holder of `key`, who has proved that it is theirs. A node needs no credential.
     pub fn admit(self: &Arc<Self>, key: PublicKey, credential: Option<Signed<Credential>>) -> Result<Guest, Refusal> {
-        self.identify(key, credential).inspect_err(|refusal| self.note("Connect", refusal))
+        self.identify(key, credential).inspect_err(|refusal| self.note_turned_away(refusal))
+    }
+
+    /// Lets in, for one call, a person whose pass the front has checked.
+    pub fn admit_vouched(self: &Arc<Self>, credential: Credential) -> Result<Guest, Refusal> {
+        let admitted = match credential.role.is_person() {
+            true => self.guest(credential.key, credential.role, Some(credential)),
+            false => Err(Refusal::Denied("this credential is not a person's".into())),
+        };
+        admitted.inspect_err(|refusal| self.note_turned_away(refusal))
+    }
+
+    /// Tells the observer of somebody who was not let in.
+    pub fn note_turned_away(&self, refusal: &Refusal) {
+        self.note("Connect", refusal);
     }
 
     fn identify(self: &Arc<Self>, key: PublicKey, credential: Option<Signed<Credential>>) -> Result<Guest, Refusal> {
@@ -92,16 +111,26 @@ impl Door {
         let credential = credential.filter(|credential| credential.key == key && credential.role.is_person());
         let role = credential.as_ref().map(|credential| credential.role).or_else(|| fleet.role_of(&key));
         let role = role.ok_or_else(|| Refusal::Denied("this key is not known to the library".into()))?;
+        let guest = self.guest(key, role, credential)?;
+        Ok(Guest { _connection: Some(guest.take_connection()?), ..guest })
+    }
+
+    fn guest(self: &Arc<Self>, key: PublicKey, role: Role, credential: Option<Credential>) -> Result<Guest, Refusal> {
+        let fleet = self.membership.fleet();
         let is_sibling = || fleet.roster.place_of(&key).is_some_and(|(_, share)| Some(share) == self.service.share());
         let open = || Arc::new(Account::new(role, credential.as_ref(), is_sibling()));
         let account = self.accounts.lock().entry(key).or_insert_with(open).clone();
-        let connection = account.connections.clone().try_acquire_owned().map_err(|_| Refusal::Throttled)?;
-        let guest = Guest { door: self.clone(), key, role, credential, account, _connection: connection };
+        let guest = Guest { door: self.clone(), key, role, credential, account, _connection: None };
         guest.still_welcome().map(|()| guest)
     }
 }
 
 impl Guest {
+    /// One of the connections that this guest's account allows, until it is dropped.
+    pub fn take_connection(&self) -> Result<OwnedSemaphorePermit, Refusal> {
+        self.account.connections.clone().try_acquire_owned().map_err(|_| Refusal::Throttled)
+    }
+
     /// The longest request that this guest's role has a use for.
     pub fn request_limit(&self) -> usize {
         let roster = &self.door.membership.fleet().roster;
@@ -142,7 +171,7 @@ impl Guest {
 
     async fn serve(&self, request: Request) -> Result<Bytes, Refusal> {
         if let Some(credential) = &self.credential {
-            self.account.charge(cost(&request), credential.retrievals_per_second.into())?;
+            self.account.allowance.charge(cost(&request), credential.retrievals_per_second.into())?;
         }
         let membership = &self.door.membership;
         match request {

@@ -14,6 +14,7 @@ mod recent;
 mod refusal;
 pub mod trust;
 
+pub use account::Allowance;
 pub use calls::{Calls, Outgoing};
 pub use door::{Door, Guest, Observer, Reservation, Service};
 pub use fleet::{Fleet, Membership};

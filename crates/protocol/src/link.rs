@@ -76,8 +76,12 @@ impl Peer {
 
     pub async fn call<C: Call>(&self, call: C) -> Result<C::Reply, Refusal> {
         let request = encode(&call.into());
-        let reply = self.link.get_or_init(|| self.network.link(&self.node)).call(request.into()).await?;
-        Ok(decode_sharing(&reply)?)
+        Ok(decode_sharing(&self.call_encoded(request.into()).await?)?)
+    }
+
+    /// For passing on somebody else's request.
+    pub async fn call_encoded(&self, request: Bytes) -> Result<Bytes, Refusal> {
+        self.link.get_or_init(|| self.network.link(&self.node)).call(request).await
     }
 
     pub fn health(&self) -> Health {

@@ -33,6 +33,12 @@ impl Default for Cache {
     }
 }
 
+impl Cache {
+    pub fn blob(&self, digest: &Digest) -> Option<Bytes> {
+        self.blobs.lock().get(digest)
+    }
+}
+
 impl Relay {
     /// As full a page as can be had in time. What is cached may end early, which would cost the reader a round trip.
     pub(crate) async fn manifests(&self, wanted: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
@@ -69,7 +75,7 @@ impl Relay {
     }
 
     pub(crate) async fn blob(&self, wanted: GetBlob) -> Result<Bytes, Refusal> {
-        if let Some(compressed) = self.cache.blobs.lock().get(&wanted.digest) {
+        if let Some(compressed) = self.cache.blob(&wanted.digest) {
             return Ok(compressed);
         }
         let (blob, _) = self.peers(wanted.digest).fetch_blob(wanted).await?;

@@ -20,7 +20,7 @@ use futures::future::try_join_all;
 use lanternfold_net::gather::{Breadth, Gathered, Gathering, Standings, outage, until_enough_are_up};
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::*;
-use lanternfold_protocol::trust::PublicKey;
+use lanternfold_protocol::trust::{Digest, PublicKey};
 use lanternfold_protocol::{Fleet, Health, Membership, Refusal, Service};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -166,6 +166,10 @@ impl Relay {
 
 #[async_trait::async_trait]
 impl Service for Relay {
+    fn held_blob(&self, digest: &Digest) -> Option<Bytes> {
+        self.cache.blob(digest)
+    }
+
     async fn handle(self: Arc<Self>, request: Request) -> Result<Bytes, Refusal> {
         // Asked all along: a partition can begin just before this request, and heal just too late for it.
         let (mut reply, mut was_cut_off) = (pin!(self.reply(request)), false);

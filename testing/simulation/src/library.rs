@@ -72,6 +72,7 @@ impl Library {
             relays: nodes(Role::Relay, shape.relays),
             librarians: nodes(Role::Librarian, shape.librarians),
             revoked: Default::default(),
+            web: Default::default(),
         };
         library.install_genesis(&roster);
         library.issue(roster);

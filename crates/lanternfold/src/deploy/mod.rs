@@ -17,6 +17,6 @@ mod test_library;
 #[error("{0}")]
 pub struct BadInput(pub String);
 
-fn require(holds: bool, why: String) -> Result<(), BadInput> {
+pub(crate) fn require(holds: bool, why: String) -> Result<(), BadInput> {
     if holds { Ok(()) } else { Err(BadInput(why)) }
 }

@@ -5,7 +5,9 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use futures::FutureExt;
+use futures::future::{OptionFuture, join};
 use lanternfold_disk::Folder;
 use lanternfold_librarian::Librarian;
 use lanternfold_librarian::register::RegisterError;
@@ -20,6 +22,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 
 use crate::deploy::settings::{NodeKeys, NodeSettings};
+use crate::front::Front;
 use crate::monitor::{Monitor, Scan};
 
 /// If this is set, the node ends when its standard input does: when whoever started it is gone, however that went.
@@ -32,6 +35,10 @@ pub fn run(settings: &NodeSettings) -> Result<()> {
     let membership = membership(settings, &keys)?;
     let role = membership.fleet().role_of(&keys.signing.public());
     let role = role.context("the roster does not list this node's key; ask the tenant for the newest roster")?;
+    ensure!(
+        role != Role::Server || settings.web.is_none(),
+        "pages do not call servers; remove [web] from the settings"
+    );
     allow_many_connections();
     if std::env::var_os(TIED_TO_INPUT).is_some() {
         std::thread::spawn(|| {
@@ -57,6 +64,10 @@ pub fn run(settings: &NodeSettings) -> Result<()> {
         let (listener, pages) = (bind(settings.listen)?, settings.monitor.map(bind).transpose()?);
         let (service, work, scan) = start(role, settings, &keys, &membership).await?;
         let door = Door::new(membership.clone(), service.clone());
+        let front = settings.web.as_ref().map(|web| {
+            let kept_keys = settings.roster.with_file_name("provider-keys.json");
+            Front::bind(web, keys.signing.public(), membership.clone(), service.clone(), door.clone(), kept_keys)
+        });
         let monitor = pages.map(|pages| {
             let monitor = Monitor::new(keys.signing.public(), membership, service, scan, &door);
             tokio::spawn(monitor.clone().run(pages));
@@ -65,10 +76,12 @@ pub fn run(settings: &NodeSettings) -> Result<()> {
         let stop = async {
             stop.await;
             monitor.inspect(|monitor| monitor.note_stopping());
-        };
+        }
+        .shared();
+        let front = OptionFuture::from(front.transpose()?.map(|front| front.serve(stop.clone())));
         tracing::info!(%role, address = %settings.listen, "started");
         tokio::select! {
-            () = lanternfold_net::transport::serve(listener, &keys.signing, door, stop) => Ok(()),
+            _ = join(lanternfold_net::transport::serve(listener, &keys.signing, door, stop), front) => Ok(()),
             ended = work => bail!("the node's own work ended: {ended:?}"),
         }
     });

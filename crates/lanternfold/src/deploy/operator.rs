@@ -30,6 +30,8 @@ pub struct Card {
     /// For a server.
     pub share: Option<usize>,
     pub sealing_key: Option<SealingKey>,
+    /// For a relay or librarian that pages reach: the address of its front, such as `https://relay.example.org`.
+    pub web: Option<String>,
 }
 
 /// What a new node is to be.
@@ -44,7 +46,14 @@ pub enum Duty {
 }
 
 /// Makes a node's keys, settings and card in `dir`.
-pub fn create(dir: &Path, duty: Duty, operator: &str, address: &str, settings: &NodeSettings) -> Result<Card> {
+pub fn create(
+    dir: &Path,
+    duty: Duty,
+    operator: &str,
+    address: &str,
+    web: Option<String>,
+    settings: &NodeSettings,
+) -> Result<Card> {
     let keys_file = dir.join(&settings.keys);
     ensure!(!keys_file.exists(), BadInput(format!("{} already holds a node's keys; name a new folder", dir.display())));
     let (role, share, opening) = match duty {
@@ -56,7 +65,7 @@ pub fn create(dir: &Path, duty: Duty, operator: &str, address: &str, settings: &
     };
     let keys = NodeKeys { signing: SigningKey::generate(), opening };
     let (key, sealing_key) = (keys.signing.public(), keys.opening.as_ref().map(OpeningKey::public));
-    let card = Card { role, operator: operator.into(), address: address.into(), key, share, sealing_key };
+    let card = Card { role, operator: operator.into(), address: address.into(), key, share, sealing_key, web };
     create_private_folder(dir).with_context(|| format!("cannot create {}", dir.display()))?;
     write_toml(&dir.join(NodeSettings::FILE), settings)?;
     write_toml(&dir.join("card.toml"), &card)?;

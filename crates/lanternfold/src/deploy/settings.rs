@@ -12,6 +12,8 @@ use lanternfold_protocol::trust::{OpeningKey, PublicKey, Roster, Signed, Signing
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::front::FrontSettings;
+
 /// A node's settings. Its role and share follow from where the roster lists its key.
 /// Relative paths are taken from the folder of the settings.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,6 +35,8 @@ pub struct NodeSettings {
     pub message_threads: Option<usize>,
     /// For a librarian whose register is in etcd, as it must be for librarians on several machines.
     pub etcd: Option<EtcdSettings>,
+    /// For a relay or librarian that pages reach.
+    pub web: Option<FrontSettings>,
 }
 
 /// A node's secrets.
@@ -60,6 +64,7 @@ impl NodeSettings {
             scan_threads: None,
             message_threads: None,
             etcd: None,
+            web: None,
         }
     }
 
@@ -68,6 +73,7 @@ impl NodeSettings {
         let path = &if path.is_dir() { path.join(Self::FILE) } else { path.into() };
         let mut settings: Self = read_toml(path)?;
         let certificates = settings.etcd.iter_mut().flat_map(|etcd| etcd.ca.iter_mut().chain(&mut etcd.identity));
+        let certificates = certificates.chain(settings.web.iter_mut().flat_map(FrontSettings::paths));
         for relative in [&mut settings.keys, &mut settings.roster, &mut settings.data].into_iter().chain(certificates) {
             *relative = path.parent().unwrap_or(Path::new(".")).join(&*relative);
         }

@@ -14,10 +14,9 @@ const CONTENT_POLICY: &str = "default-src 'none'; script-src 'self'; style-src '
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'; trusted-types 'none'";
 
-const ON_EVERY_RESPONSE: [(&str, &str); 7] = [
+const ON_EVERY_RESPONSE: [(&str, &str); 6] = [
     // A cached document would spare a retrieval, which servers would notice, and would stay on disk.
     ("cache-control", "no-store"),
-    ("content-security-policy", CONTENT_POLICY),
     ("cross-origin-opener-policy", "same-origin"),
     ("cross-origin-resource-policy", "same-origin"),
     ("referrer-policy", "no-referrer"),
@@ -81,6 +80,8 @@ pub(crate) async fn guard(State(door): State<Arc<Door>>, request: Request, next:
     } else {
         Problem::new(Kind::Forbidden, "Use the whole address that `lanternfold open` printed.").into_response()
     };
+    // The page brings its own.
+    response.headers_mut().entry(header::CONTENT_SECURITY_POLICY).or_insert(HeaderValue::from_static(CONTENT_POLICY));
     for (name, value) in ON_EVERY_RESPONSE {
         response.headers_mut().insert(HeaderName::from_static(name), HeaderValue::from_static(value));
     }

@@ -6,6 +6,7 @@
 mod api;
 mod desk;
 mod door;
+pub mod forward;
 mod library;
 mod page;
 pub mod pdf;
@@ -38,6 +39,8 @@ pub struct Settings {
     pub refresh_period: Duration,
     /// A program and its arguments that calls [`pdf::run_job`].
     pub draw_command: Vec<OsString>,
+    /// The page and the routes that it calls, in place of the one that is compiled in.
+    pub page: Option<Router>,
 }
 
 pub struct Room {
@@ -50,7 +53,7 @@ pub struct Room {
 
 impl Room {
     pub async fn bind(library: Arc<dyn Library>, settings: Settings) -> io::Result<Self> {
-        let Settings { port, token, refresh_period, draw_command } = settings;
+        let Settings { port, token, refresh_period, draw_command, page } = settings;
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await?;
         let local = listener.local_addr()?;
         let root = format!("/{}", token.as_str());
@@ -60,7 +63,9 @@ impl Room {
         let services =
             api::Services { desk: desk.clone(), pdfs: Arc::new(pdf::Sandbox::new(draw_command, PDFS_AT_ONCE)) };
         let door = Arc::new(door::Door { port: local.port(), token });
-        let routes = api::router(&root, services, body_bytes).merge(page::router(&root));
+        let page =
+            page.map_or_else(|| page::router(&root), |page| Router::new().nest_service(&format!("{root}/"), page));
+        let routes = api::router(&root, services, body_bytes).merge(page);
         // The door stands before the routing, whose answers would otherwise tell a right token from a wrong one.
         let router =
             Router::new().fallback_service(routes).layer(axum::middleware::from_fn_with_state(door, door::guard));

@@ -8,9 +8,11 @@ mod hpke;
 mod keys;
 mod roster;
 mod sealing;
+mod web;
 
 pub use credential::{Credential, Profile, ProfileError, Role, unix_seconds};
 pub use digest::Digest;
 pub use keys::{Forged, PublicKey, Signature, Signed, SigningKey, Statement};
 pub use roster::{Cell, Node, Roster, RosterError, Share};
 pub use sealing::{Mask, MaskNonce, OpeningKey, Sealer, SealingKey};
+pub use web::{Pass, SignIn, Voucher, Web};

@@ -6,7 +6,7 @@ use lanternfold_scheme::Scheme;
 use serde::{Deserialize, Serialize};
 
 use crate::trust::encoding::{FORMAT, OtherFormat};
-use crate::trust::{PublicKey, Role, SealingKey, Signed, Statement};
+use crate::trust::{PublicKey, Role, SealingKey, Signed, Statement, Web};
 
 /// A library's settings and nodes. A higher version replaces a lower one everywhere, without a restart.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,6 +25,7 @@ pub struct Roster {
     pub librarians: Vec<Node>,
     /// The keys of credentials that no longer count.
     pub revoked: BTreeSet<PublicKey>,
+    pub web: Web,
 }
 
 /// One position of the code. All of its servers, in every cell, belong to one operator and open the same queries.
@@ -58,6 +59,8 @@ pub enum RosterError {
     Incomplete(&'static str),
     #[error("two nodes or shares have the same key; each must make its own")]
     SharedKey,
+    #[error("{0}")]
+    Web(String),
     #[error(
         "{operator} would run {shares} shares, and more than {limit} together can tell what is read; \
          spread the shares over more operators, or mark the library as a test"
@@ -89,6 +92,7 @@ impl Roster {
         require((0..scheme.slices).all(|slice| cells.iter().any(|cell| cell.slice == slice)), "a slice has no cell")?;
         require(distinct(cells.iter().map(|cell| cell.id)), "two cells have one id")?;
         require(!self.librarians.is_empty(), "it names no librarian")?;
+        self.web.check(self.test).map_err(RosterError::Web)?;
         if !distinct(self.nodes().map(|(_, node)| node.key)) || !distinct(self.shares.iter().map(|s| s.sealing_key)) {
             return Err(RosterError::SharedKey);
         }

@@ -6,7 +6,8 @@ use anyhow::Result;
 use lanternfold::deploy::local::EtcdSettings;
 use lanternfold::deploy::operator::{self, Duty};
 use lanternfold::deploy::settings::{NodeKeys, NodeSettings, port_of, read_secret_toml};
-use lanternfold_protocol::trust::PublicKey;
+use lanternfold::front::FrontSettings;
+use lanternfold_protocol::trust::{PublicKey, Web};
 
 use crate::exit::Failure;
 use crate::session::online;
@@ -69,6 +70,19 @@ pub struct Init {
     /// Keep a librarian's register in etcd, at these members' client URLs [default: in a file]
     #[arg(long, conflicts_with_all = ["relay", "share"], value_delimiter = ',', value_name = "URL,...")]
     etcd: Option<Vec<String>>,
+    /// Where pages reach this relay or librarian, such as https://relay.example.org
+    #[arg(long, conflicts_with = "share", requires = "certificate", value_name = "URL", help_heading = "For pages")]
+    #[arg(value_parser = |url: &str| Web::origin(url, false).ok_or("it must be like https://relay.example.org"))]
+    web: Option<String>,
+    /// [default: that address's port, on every IPv4 interface]
+    #[arg(long, requires = "web", value_name = "IP:PORT", help_heading = "For pages")]
+    web_listen: Option<SocketAddr>,
+    /// That address's certificate and chain, in PEM. It is read again when it is renewed
+    #[arg(long, requires_all = ["web", "certificate_key"], value_name = "FILE", help_heading = "For pages")]
+    certificate: Option<PathBuf>,
+    /// The certificate's private key, in PEM
+    #[arg(long, requires = "certificate", value_name = "FILE", help_heading = "For pages")]
+    certificate_key: Option<PathBuf>,
 }
 
 impl Node {
@@ -100,12 +114,24 @@ impl Init {
             None if self.relay => Duty::Relay,
             None => Duty::Librarian,
         };
+        let mut front = self.web.as_ref().map(|web| {
+            let listen = self.web_listen.unwrap_or((Ipv4Addr::UNSPECIFIED, port_of(web).unwrap_or(443)).into());
+            FrontSettings {
+                certificate: self.certificate,
+                certificate_key: self.certificate_key,
+                ..FrontSettings::plain(listen)
+            }
+        });
+        for path in front.iter_mut().flat_map(FrontSettings::paths) {
+            *path = std::path::absolute(&*path)?;
+        }
         let settings = NodeSettings {
+            web: front,
             monitor: self.monitor,
             etcd: self.etcd.map(|endpoints| EtcdSettings { endpoints, ..EtcdSettings::default() }),
             ..NodeSettings::new(self.library, self.listen.unwrap_or((Ipv4Addr::UNSPECIFIED, port).into()))
         };
-        let card = operator::create(&self.dir, duty, &self.operator, &self.address, &settings)?;
+        let card = operator::create(&self.dir, duty, &self.operator, &self.address, self.web, &settings)?;
         println!("Send {} to the tenant. Its key begins {:.12}.", self.dir.join("card.toml").display(), card.key);
         Ok(())
     }

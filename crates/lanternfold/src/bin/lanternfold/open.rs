@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lanternfold::deploy::node::stop_signal;
-use lanternfold::room::{Room, Settings, Token};
+use lanternfold::room::{Room, Settings, Token, forward};
 use tempfile::NamedTempFile;
 
 use crate::exit::Failure;
@@ -35,13 +35,16 @@ pub struct Open {
 impl Open {
     pub fn run(self, session: &Session) -> Result<()> {
         let token = std::env::var(TOKEN_VARIABLE).map_or_else(|_| Ok(Token::random()), |token| token.parse());
+        let token = token.map_err(Failure::bad_input)?;
+        let client = Arc::new(session.reader(self.direct)?);
+        let site = forward::page(&client)?;
         let settings = Settings {
+            page: site.check_built().is_ok().then(|| site.router().merge(forward::router(client.clone()))),
             port: self.port.unwrap_or(0),
-            token: token.map_err(Failure::bad_input)?,
+            token,
             refresh_period: Duration::from_secs(self.refresh_seconds.into()),
             draw_command: pdf_command()?,
         };
-        let client = Arc::new(session.reader(self.direct)?);
         online(async {
             let stop = stop_signal()?;
             let room = Room::bind(client, settings).await.context("cannot listen there; try another --port")?;

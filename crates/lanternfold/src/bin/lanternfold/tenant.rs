@@ -5,7 +5,7 @@ use anyhow::{Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use lanternfold::deploy::settings::{write, write_toml};
 use lanternfold::deploy::tenant::{Published, Tenant, Terms};
-use lanternfold_protocol::trust::{PublicKey, Role, SigningKey};
+use lanternfold_protocol::trust::{PublicKey, Role, SigningKey, Web};
 
 use crate::exit::Failure;
 use crate::session::online;
@@ -45,6 +45,18 @@ enum Action {
     Revoke {
         #[arg(value_name = "HOLDER|KEY")]
         who: String,
+        /// It is instead the subject (`sub`) that the sign-in provider gives a person. This cannot be undone
+        #[arg(long)]
+        subject: bool,
+    },
+    /// Write the reader's page for this library, as files for any web server
+    Page {
+        /// A new folder
+        #[arg(value_name = "DIR")]
+        output: PathBuf,
+        /// Also let the page connect to this origin, as it must if the provider's token endpoint is not at its issuer's
+        #[arg(long, value_name = "URL", value_parser = |url: &str| Web::origin(url, false).ok_or("it must be https"))]
+        connect: Vec<String>,
     },
 }
 
@@ -95,9 +107,17 @@ impl TenantArgs {
             Action::Sign => sign(&tenant()?, &self.dir),
             Action::Publish { gone } => publish(&tenant()?, gone),
             Action::Issue(issue) => issue.run(&tenant()?),
-            Action::Revoke { who } => {
+            Action::Revoke { who, subject } => {
                 let tenant = tenant()?;
-                tenant.revoke(&who).and_then(|()| publish(&tenant, false))
+                if subject { tenant.revoke_subject(&who) } else { tenant.revoke(&who) }?;
+                publish(&tenant, false)
+            }
+            Action::Page { output, connect } => {
+                let mut site = tenant()?.site()?;
+                site.connect.extend(connect);
+                site.write(&output)?;
+                println!("Serve {} over HTTPS, with the headers in its file _headers.", output.display());
+                Ok(())
             }
         }
     }

@@ -1,10 +1,13 @@
-use std::path::PathBuf;
+use std::io::Write;
+use std::path::{PathBuf, absolute};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use lanternfold::deploy::generated::{Generated, Sizes};
-use lanternfold::deploy::local::{EtcdSettings, Library, Plan, supervise};
+use lanternfold::deploy::local::{EtcdSettings, Library, Plan, WebPlan, supervise};
 use lanternfold::deploy::node::stop_signal;
+use lanternfold::deploy::settings::{read_toml, write};
+use lanternfold::site::{Site, sign_in_fragment};
 use lanternfold_scheme::{Scheme, Settings};
 
 use crate::session::{default_library, online};
@@ -22,6 +25,15 @@ pub struct Up {
     librarians: u16,
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(0..=256), help_heading = "For tests")]
     relays: u16,
+    /// Also let pages sign in through an OpenID Connect provider: a TOML file like [sign_in] in docs/web.md
+    #[arg(long, value_name = "FILE", help_heading = "For tests")]
+    sign_in: Option<PathBuf>,
+    /// Have the fronts speak HTTPS, with this certificate for 127.0.0.1 in PEM
+    #[arg(long, requires = "certificate_key", value_name = "FILE", help_heading = "For tests")]
+    certificate: Option<PathBuf>,
+    /// The certificate's private key, in PEM
+    #[arg(long, requires = "certificate", value_name = "FILE", help_heading = "For tests")]
+    certificate_key: Option<PathBuf>,
     #[command(flatten)]
     shape: Shape,
 }
@@ -80,6 +92,14 @@ pub fn generating() -> ProgressBar {
 
 impl Up {
     pub fn run(self) -> Result<()> {
+        let web = WebPlan {
+            sign_in: self.sign_in.as_deref().map(read_toml).transpose()?,
+            certificate: self
+                .certificate
+                .map(absolute)
+                .transpose()?
+                .zip(self.certificate_key.map(absolute).transpose()?),
+        };
         let plan = Plan {
             dir: self.dir.map_or_else(default_library, Ok)?,
             port: self.port,
@@ -91,6 +111,7 @@ impl Up {
             librarians: self.librarians.into(),
             etcd: self.shape.etcd(),
             distinct_addresses: false,
+            web,
         };
         online(run(plan))?
     }
@@ -104,12 +125,31 @@ async fn run(plan: Plan) -> Result<()> {
         () = &mut stop => return Ok(()),
     };
     progress.finish_and_clear();
+    let page = serve_page(&library)?;
     let (nodes, dir) = (&library.nodes, library.plan.dir.display());
     println!(
         "ready: {} nodes from {} upward; profiles and nodes.json are in {dir}; Ctrl-C stops them",
         nodes.len(),
         nodes[0].address
     );
+    // Whoever waited for the first line may have stopped reading.
+    _ = writeln!(std::io::stdout(), "{page}");
     supervise(&mut library.nodes, stop).await;
     Ok(())
+}
+
+/// Serves the page from now on, and writes the addresses that sign it in. Returns what to tell the user.
+fn serve_page(library: &Library) -> Result<String> {
+    let (reader, address) = (library.reader()?, library.plan.page_address());
+    let listener = lanternfold_net::transport::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+    let url = |profile: &_| sign_in_fragment(profile).map(|fragment| format!("http://{address}/{fragment}\n"));
+    write(&library.plan.dir.join("page.url"), url(&reader)?.as_bytes())?;
+    write(&library.plan.dir.join("writer-page.url"), url(&library.writer()?)?.as_bytes())?;
+    let site = Site::new(reader.library, &reader.roster)?;
+    let news = match site.check_built() {
+        Ok(()) => format!("The page, signed in as a test reader: {}", url(&reader)?.trim_end()),
+        Err(why) => format!("The commands work, but {why}. Then open the address in page.url."),
+    };
+    tokio::spawn(axum::serve(listener, site.router()).into_future());
+    Ok(news)
 }

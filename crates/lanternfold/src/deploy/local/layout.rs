@@ -7,13 +7,14 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use indicatif::ProgressBar;
 use lanternfold_disk::{claim, create_private_folder};
-use lanternfold_protocol::trust::{Profile, ProfileError, Role, Roster, SigningKey};
+use lanternfold_protocol::trust::{Profile, ProfileError, Role, Roster, SigningKey, Web};
 
 use super::{DEFAULT_PORT, Plan, Process};
 use crate::deploy::genesis::{Founders, Genesis};
 use crate::deploy::node::cores;
 use crate::deploy::settings::{NodeKeys, NodeSettings, read_secret_toml, read_toml, write, write_binary, write_toml};
 use crate::deploy::{BadInput, test_library};
+use crate::front::FrontSettings;
 
 /// Written last, so a folder with it holds a whole library.
 const PLAN: &str = "library.toml";
@@ -39,7 +40,7 @@ pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> 
     let old: Option<Plan> = dir.join(PLAN).exists().then(|| read_toml(&dir.join(PLAN))).transpose()?;
     let port = plan.port.or(old.as_ref().and_then(|old| old.port)).or(Some(DEFAULT_PORT));
     let long_documents = plan.long_documents || old.as_ref().is_some_and(|old| old.long_documents);
-    plan = Plan { dir: dir.clone(), port, long_documents, ..old.clone().unwrap_or(plan) };
+    plan = Plan { dir: dir.clone(), port, long_documents, web: plan.web.clone(), ..old.clone().unwrap_or(plan) };
     check_ports(&plan)?;
 
     create_private_folder(&dir)
@@ -48,7 +49,9 @@ pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> 
     let nodes = nodes(&plan, program);
     match &old {
         None => create(&plan, &nodes, progress).await?,
-        Some(old) if (old.port, old.long_documents) != (plan.port, plan.long_documents) => amend_roster(&plan, &nodes)?,
+        Some(old) if (old.port, old.long_documents, &old.web) != (plan.port, plan.long_documents, &plan.web) => {
+            amend_roster(&plan, &nodes)?
+        }
         Some(_) => {}
     }
     create_private_folder(&dir.join("logs"))?;
@@ -59,33 +62,39 @@ pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> 
     Ok((plan, claim, nodes))
 }
 
-pub fn node_count(plan: &Plan) -> usize {
-    nodes(plan, Path::new("")).len()
+/// One for each node, then one for each front, then one for the page.
+pub fn port_count(plan: &Plan) -> usize {
+    server_count(plan) + 2 * (plan.relays + plan.librarians) + 1
+}
+
+fn server_count(plan: &Plan) -> usize {
+    plan.scheme.servers * plan.scheme.slices * plan.replicas
 }
 
 pub fn check_ports(plan: &Plan) -> Result<(), BadInput> {
-    let (nodes, first) = (nodes(plan, Path::new("")), plan.port.unwrap_or(DEFAULT_PORT));
-    if first == 0 || usize::from(first) + nodes.len() > 1 << 16 {
-        return Err(BadInput(format!("{} ports from {first} upward do not exist; choose another --port", nodes.len())));
+    let (nodes, count, first) = (nodes(plan, Path::new("")), port_count(plan), plan.port.unwrap_or(DEFAULT_PORT));
+    if first == 0 || usize::from(first) + count > 1 << 16 {
+        return Err(BadInput(format!("{count} ports from {first} upward do not exist; choose another --port")));
     }
-    nodes.iter().try_for_each(|Process { address, .. }| match std::net::TcpListener::bind(address) {
+    let addresses = nodes.iter().flat_map(|node| [Some(node.address), node.front]).flatten();
+    addresses.chain([plan.page_address()]).try_for_each(|address| match std::net::TcpListener::bind(address) {
         Ok(_) => Ok(()),
-        Err(error) => Err(BadInput(format!(
-            "cannot use port {} ({error}); choose {} free ones with --port",
-            address.port(),
-            nodes.len()
-        ))),
+        Err(error) => {
+            Err(BadInput(format!("cannot use port {} ({error}); choose {count} free ones with --port", address.port())))
+        }
     })
 }
 
 fn nodes(plan: &Plan, program: &Path) -> Vec<Process> {
-    let servers = plan.scheme.servers * plan.scheme.slices * plan.replicas;
-    let roles = [(Role::Server, servers), (Role::Relay, plan.relays), (Role::Librarian, plan.librarians)];
+    let roles = [(Role::Server, server_count(plan)), (Role::Relay, plan.relays), (Role::Librarian, plan.librarians)];
     let node = |(position, (role, index)): (usize, (Role, usize))| {
         let own_ip = Ipv4Addr::new(127, 1, (position / 250) as u8, (position % 250) as u8 + 1);
         let ip = if plan.distinct_addresses { own_ip } else { Ipv4Addr::LOCALHOST };
         let address = SocketAddr::from((ip, plan.port.unwrap_or(DEFAULT_PORT).wrapping_add(position as u16)));
-        Process::new(role, index, address, &plan.dir, &plan.dir.join("logs"), program)
+        let mut node = Process::new(role, index, address, &plan.dir, &plan.dir.join("logs"), program);
+        let front = (ip, address.port().wrapping_add((plan.relays + plan.librarians) as u16));
+        node.front = (role != Role::Server).then(|| front.into());
+        node
     };
     roles
         .into_iter()
@@ -117,12 +126,13 @@ async fn create(plan: &Plan, nodes: &[Process], progress: &ProgressBar) -> Resul
             scan_threads: is_server.then(|| cores().div_ceil(servers)),
             message_threads: Some(if is_server { 1 } else { cores().min(6) }),
             etcd: plan.etcd.clone().filter(|_| node.role == Role::Librarian),
+            web: front_settings(plan, node),
             ..NodeSettings::in_test_library(tenant.public(), node.role, node.index, node.address)
         };
         node.furnish(&settings, keys)
     };
     let all_settings = nodes.iter().zip(&keys).map(furnish).collect::<Result<Vec<_>>>()?;
-    hand_out(plan, nodes, &tenant, &roster)?;
+    hand_out(plan, nodes, &tenant, roster)?;
 
     let founders = Founders::open(&all_settings).await?;
     progress.set_length(plan.generated.documents as u64);
@@ -137,22 +147,34 @@ async fn create(plan: &Plan, nodes: &[Process], progress: &ProgressBar) -> Resul
     founders.install(&genesis?).await
 }
 
-/// Signs the next roster, with the ports and the setting for long documents that the plan now has.
+/// Signs the next roster, with the ports and the settings that the plan now has.
 fn amend_roster(plan: &Plan, nodes: &[Process]) -> Result<()> {
     let tenant: NodeKeys = read_secret_toml(&plan.dir.join(TENANT_KEYS))?;
     let (_, mut roster) = NodeSettings::load(&nodes[0].settings)?.load_roster()?;
     let servers = roster.cells.iter_mut().flat_map(|cell| &mut cell.servers);
     for (listed, node) in servers.chain(&mut roster.relays).chain(&mut roster.librarians).zip(nodes) {
         listed.address = node.address.to_string();
-        write_toml(&node.settings, &NodeSettings { listen: node.address, ..read_toml(&node.settings)? })?;
+        write_toml(
+            &node.settings,
+            &NodeSettings { listen: node.address, web: front_settings(plan, node), ..read_toml(&node.settings)? },
+        )?;
     }
     roster.version += 1;
     roster.long_documents |= plan.long_documents;
-    hand_out(plan, nodes, &tenant.signing, &roster)
+    hand_out(plan, nodes, &tenant.signing, roster)
 }
 
-/// Signs the roster, and writes it for each node and into a profile for each role.
-fn hand_out(plan: &Plan, nodes: &[Process], tenant: &SigningKey, roster: &Roster) -> Result<()> {
-    let signed = test_library::hand_out(&plan.dir, tenant, roster, plan.generated)?;
+fn front_settings(plan: &Plan, node: &Process) -> Option<FrontSettings> {
+    let (certificate, certificate_key) = plan.web.certificate.clone().unzip();
+    node.front.map(|listen| FrontSettings { certificate, certificate_key, ..FrontSettings::plain(listen) })
+}
+
+/// Lists the fronts in the roster, signs it, and writes it for each node and into a profile for each role.
+fn hand_out(plan: &Plan, nodes: &[Process], tenant: &SigningKey, mut roster: Roster) -> Result<()> {
+    let scheme = if plan.web.certificate.is_some() { "https" } else { "http" };
+    let listed = roster.nodes().zip(nodes);
+    let fronts = listed.filter_map(|((_, listed), node)| Some((listed.key, format!("{scheme}://{}", node.front?))));
+    roster.web = Web { fronts: fronts.collect(), sign_in: plan.web.sign_in.clone() };
+    let signed = test_library::hand_out(&plan.dir, tenant, &roster, plan.generated)?;
     nodes.iter().try_for_each(|node| write_binary(&node.settings.with_file_name("roster"), &signed))
 }

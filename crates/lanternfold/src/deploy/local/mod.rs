@@ -6,7 +6,7 @@ mod processes;
 
 use std::fs::File;
 use std::io;
-use std::net::{Ipv4Addr, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use anyhow::{Context, Result, bail};
 use indicatif::ProgressBar;
 use lanternfold_client::{Client, Options};
 pub use lanternfold_librarian::register::EtcdSettings;
-use lanternfold_protocol::trust::{Profile, Role};
+use lanternfold_protocol::trust::{Profile, Role, SignIn};
 use lanternfold_scheme::Scheme;
 pub(crate) use processes::list;
 pub use processes::{Process, Signal, supervise};
@@ -28,7 +28,7 @@ pub const DEFAULT_PORT: u16 = 7400;
 /// With enough servers ready, how long the others are waited for.
 const STRAGGLER_PATIENCE: Duration = Duration::from_secs(20);
 
-/// What to start. For a folder that already holds a library, only `dir`, `port` and turning on `long_documents` count.
+/// What to start. For a folder that already holds a library, only `dir`, `port`, `web` and turning on `long_documents` count.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Plan {
     #[serde(skip)]
@@ -45,6 +45,15 @@ pub struct Plan {
     pub distinct_addresses: bool,
     /// Where the register is, if not in a file.
     pub etcd: Option<EtcdSettings>,
+    pub web: WebPlan,
+}
+
+/// How pages get in. By default over plain HTTP, and only with a credential.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WebPlan {
+    pub sign_in: Option<SignIn>,
+    /// The fronts' certificate and its key.
+    pub certificate: Option<(PathBuf, PathBuf)>,
 }
 
 /// A running library. Dropping it kills the nodes.
@@ -73,7 +82,14 @@ impl Plan {
             librarians: 1,
             distinct_addresses: false,
             etcd: None,
+            web: WebPlan::default(),
         }
+    }
+
+    /// The port after the nodes' and their fronts', which is kept for the page.
+    pub fn page_address(&self) -> SocketAddr {
+        let offset = layout::port_count(self) as u16 - 1;
+        (Ipv4Addr::LOCALHOST, self.port.unwrap_or(DEFAULT_PORT).wrapping_add(offset)).into()
     }
 
     /// Picks a run of ports that are free now, below those that the system hands to connections.
@@ -85,7 +101,7 @@ impl Plan {
         for _ in 0..200 {
             let first = rand::random_range(10_000 / BLOCK..30_000 / BLOCK) * BLOCK;
             self.port = Some(first);
-            let blocks = (first..=u16::MAX).take(layout::node_count(&self)).step_by(BLOCK.into());
+            let blocks = (first..=u16::MAX).take(layout::port_count(&self)).step_by(BLOCK.into());
             let marks: io::Result<Vec<_>> = blocks.map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port))).collect();
             if marks.is_ok() && layout::check_ports(&self).is_ok() {
                 std::mem::forget(marks);

@@ -26,6 +26,8 @@ pub struct Process {
     /// Of its latest start.
     pub pid: u32,
     pub address: SocketAddr,
+    /// Where a relay's or librarian's front listens.
+    pub front: Option<SocketAddr>,
     pub data: PathBuf,
     pub command: Vec<PathBuf>,
     pub settings: PathBuf,
@@ -47,6 +49,7 @@ impl Process {
             index,
             pid: 0,
             address,
+            front: None,
             data: dir.join(data_folder(role, index)),
             command: vec![program.into(), "serve".into(), settings.clone()],
             settings,

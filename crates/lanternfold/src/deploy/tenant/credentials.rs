@@ -66,6 +66,17 @@ impl Tenant {
         let keys: Vec<PublicKey> = named.chain(who.parse().ok()).collect();
         let record = self.dir.join(ISSUED);
         ensure!(!keys.is_empty(), BadInput(format!("nothing was issued to {who:?}; see {}", record.display())));
+        self.shut_out(keys)
+    }
+
+    /// As [`Self::revoke`], for the person whose tokens from the sign-in provider have this subject.
+    pub fn revoke_subject(&self, subject: &str) -> Result<()> {
+        let sign_in = self.in_force()?.1.web.sign_in;
+        let sign_in = sign_in.ok_or_else(|| BadInput("this library has no sign-in provider".into()))?;
+        self.shut_out(vec![sign_in.person(subject)])
+    }
+
+    fn shut_out(&self, keys: Vec<PublicKey>) -> Result<()> {
         let mut roster = Roster { version: self.next_version()?, ..self.in_force()?.1 };
         roster.revoked.extend(keys);
         self.seal(&roster).map(drop)

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use lanternfold_disk::create_private_folder;
-use lanternfold_protocol::trust::{Cell, Node, Role, Roster, Share};
+use lanternfold_protocol::trust::{Cell, Node, Role, Roster, Share, SignIn, Web};
 use lanternfold_scheme::{Scheme, Settings};
 use serde::Deserialize;
 
@@ -27,6 +27,7 @@ pub struct Description {
     librarians: PathBuf,
     scheme: Scheme,
     cells: BTreeMap<u32, CellDescription>,
+    sign_in: Option<SignIn>,
 }
 
 #[derive(Deserialize)]
@@ -96,12 +97,15 @@ impl Description {
             shares = of_cell;
             cells.push(Cell { id, slice, since: 1, servers });
         }
-        let nodes = |folder, role| cards(&dir.join(folder), role).map(|cards| cards.iter().map(node).collect());
-        let (relays, librarians) = (nodes(self.relays, Role::Relay)?, nodes(self.librarians, Role::Librarian)?);
+        let relays = cards(&dir.join(self.relays), Role::Relay)?;
+        let librarians = cards(&dir.join(self.librarians), Role::Librarian)?;
+        let fronts = relays.iter().chain(&librarians).filter_map(|card| Some((card.key, card.web.clone()?))).collect();
+        let web = Web { fronts, sign_in: self.sign_in };
+        let (relays, librarians) = (relays.iter().map(node).collect(), librarians.iter().map(node).collect());
         let Self { name, test, scheme, long_documents, .. } = self;
         let revoked = Default::default();
         let roster =
-            Roster { name, version: 1, test, scheme, long_documents, shares, cells, relays, librarians, revoked };
+            Roster { name, version: 1, test, scheme, long_documents, shares, cells, relays, librarians, revoked, web };
         roster.validate()?;
         Ok(roster)
     }

@@ -24,6 +24,7 @@ use crate::deploy::BadInput;
 use crate::deploy::generated::{Generated, Sizes};
 use crate::deploy::genesis::Genesis;
 use crate::deploy::settings::{NodeKeys, open_roster, read_binary, read_secret_toml, write_binary, write_toml};
+use crate::site::Site;
 
 const KEYS: &str = "tenant.toml";
 /// The newest signed roster, for operators.
@@ -85,6 +86,16 @@ impl Tenant {
         self.seal(&roster)?;
         let changes = succession::changes(in_force, &roster);
         Ok((roster, changes))
+    }
+
+    /// The page, for the roster in force.
+    pub fn site(&self) -> Result<Site> {
+        let (signed, roster) = self.in_force()?;
+        let has_front = roster.relays.iter().any(|relay| roster.web.fronts.contains_key(&relay.key));
+        let advice = "docs/web.md says what to add; then sign and publish";
+        ensure!(has_front, BadInput(format!("no relay in the roster has a web address; {advice}")));
+        ensure!(roster.web.sign_in.is_some(), BadInput(format!("the roster names no sign-in provider; {advice}")));
+        Site::new(self.library(), &signed)
     }
 
     /// Has the next roster that is signed allow long documents.

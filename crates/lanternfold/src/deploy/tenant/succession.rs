@@ -86,6 +86,8 @@ fn lines(roster: &Roster, other: &Roster) -> BTreeSet<String> {
     }
     lines.extend(roster.relays.iter().map(|relay| node("relay", relay)));
     lines.extend(roster.librarians.iter().map(|librarian| node("librarian", librarian)));
+    lines.extend(roster.web.fronts.iter().map(|(key, front)| format!("front at {front}, for key {key:.12}")));
+    lines.extend(roster.web.sign_in.iter().map(|sign_in| format!("{sign_in:?}")));
     lines
 }
 

@@ -1,0 +1,108 @@
+//! Reading a call: a pass, and then a request, each after its length.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, BodyDataStream};
+use axum::http::StatusCode;
+use axum::response::Response;
+use bytes::{Buf, Bytes};
+use futures::StreamExt;
+use lanternfold_protocol::trust::Pass;
+use lanternfold_protocol::{Guest, Refusal, Reservation};
+use tokio::time::timeout;
+
+use super::Routes;
+use super::listen::Connection;
+use super::respond::{self, Rejection};
+
+/// How long a pass may take to arrive.
+const PASS_LIMIT: Duration = Duration::from_secs(10);
+/// How long a request may take to arrive: a whole document's worth at 5 KB a second.
+const BODY_LIMIT: Duration = Duration::from_secs(60);
+/// How long the rest of a rejected call is read and thrown away.
+const LINGER: Duration = Duration::from_secs(5);
+
+impl Routes {
+    pub(super) async fn call(&self, body: Body, connection: Arc<Connection>) -> Response {
+        let mut upload = Upload::new(body);
+        match self.receive(&mut upload, &connection).await {
+            Ok((guest, request, reservation)) => {
+                let outcome = async move { guest.call(request).await };
+                respond::stream(outcome, || true, reservation, connection.hang_up.clone())
+            }
+            Err(rejection) => upload.reject(rejection).await,
+        }
+    }
+
+    async fn receive(
+        &self,
+        upload: &mut Upload,
+        connection: &Connection,
+    ) -> Result<(Guest, Bytes, Reservation), Rejection> {
+        let admit = async {
+            let length = upload.length(Pass::MOST_BYTES).await?;
+            let _unchecked = connection.unchecked_bytes.try_acquire_many(length as u32).map_err(|_| Refusal::Busy)?;
+            let credential = self.passes.check(&upload.bytes(length).await?).await;
+            let credential = credential.inspect_err(|Rejection(_, refusal)| self.door.note_turned_away(refusal))?;
+            Ok::<_, Rejection>(self.door.admit_vouched(credential)?)
+        };
+        let guest = timeout(PASS_LIMIT, admit).await.map_err(|_| Refusal::Broken)??;
+        connection.note_guest(&guest);
+        // Memory is set aside before the body is read, so bodies that never end count against their sender.
+        let read = async {
+            let length = upload.length(guest.request_limit()).await?;
+            let reservation = guest.reserve(length)?;
+            Ok::<_, Rejection>((upload.last_bytes(length).await?, reservation))
+        };
+        let (request, reservation) = timeout(BODY_LIMIT, read).await.map_err(|_| Refusal::Broken)??;
+        Ok((guest, request, reservation))
+    }
+}
+
+/// A request's body, taken a part at a time.
+pub struct Upload {
+    chunks: BodyDataStream,
+    unread: Bytes,
+}
+
+impl Upload {
+    pub fn new(body: Body) -> Self {
+        Self { chunks: body.into_data_stream(), unread: Bytes::new() }
+    }
+
+    /// The length of the next part.
+    pub async fn length(&mut self, most: usize) -> Result<usize, Rejection> {
+        let length = self.bytes(4).await?.get_u32_le() as usize;
+        let too_long = || Refusal::Invalid(format!("{length} bytes are more than the {most} allowed"));
+        if length <= most { Ok(length) } else { Err(Rejection(StatusCode::PAYLOAD_TOO_LARGE, too_long())) }
+    }
+
+    /// Memory is taken as the bytes arrive, not as they are claimed.
+    pub async fn bytes(&mut self, length: usize) -> Result<Bytes, Refusal> {
+        let mut bytes = Vec::with_capacity(length.min(320 << 10));
+        while bytes.len() < length {
+            if self.unread.is_empty() {
+                self.unread = self.chunks.next().await.and_then(Result::ok).ok_or(Refusal::Malformed)?;
+            }
+            bytes.extend_from_slice(&self.unread.split_to(self.unread.len().min(length - bytes.len())));
+        }
+        Ok(bytes.into())
+    }
+
+    /// As [`Self::bytes`], with nothing after them.
+    pub async fn last_bytes(&mut self, length: usize) -> Result<Bytes, Refusal> {
+        let bytes = self.bytes(length).await?;
+        while self.unread.is_empty() {
+            let Some(chunk) = self.chunks.next().await else { return Ok(bytes) };
+            self.unread = chunk.map_err(|_| Refusal::Malformed)?;
+        }
+        Err(Refusal::Malformed)
+    }
+
+    /// A browser reads no response until it has sent all of its request, so the reason would be lost if we hung up.
+    pub async fn reject(mut self, rejection: Rejection) -> Response {
+        _ = timeout(LINGER, async { while let Some(Ok(_)) = self.chunks.next().await {} }).await;
+        rejection.into_response()
+    }
+}

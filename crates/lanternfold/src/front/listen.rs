@@ -1,0 +1,144 @@
+//! The front's connections, and the bounds on what a stranger can hold.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use hyper::Request;
+use hyper::body::Incoming;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto;
+use lanternfold_protocol::Guest;
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use super::Routes;
+
+/// Connections on which nobody has been let in. One more displaces the oldest, so that holding them keeps nobody out.
+const STRANGERS: usize = 512;
+/// The passes that one connection may have on their way in at once, in bytes.
+const UNCHECKED_BYTES: usize = 256 << 10;
+/// What HTTP/2 lets a caller send ahead of our reading. At a round trip of 30 ms it carries 130 Mbit/s.
+const WINDOW_BYTES: u32 = 512 << 10;
+const HEAD_BYTES: usize = 16 << 10;
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
+/// How long a connection may go without a request beginning. Pages refresh more often, so theirs stay open.
+const IDLE_LIMIT: Duration = Duration::from_secs(360);
+/// How long calls under way may take to finish when the node stops.
+const DRAIN_LIMIT: Duration = Duration::from_secs(4);
+
+pub struct Connection {
+    /// Ends the connection at once.
+    pub hang_up: Arc<Notify>,
+    pub unchecked_bytes: Semaphore,
+    /// One of the connections that a person's account allows, once somebody has been let in.
+    place: Mutex<Option<OwnedSemaphorePermit>>,
+    asked: Notify,
+}
+
+impl Connection {
+    /// Counts the connection as this guest's, unless it is somebody's already or they have all that they may.
+    pub fn note_guest(&self, guest: &Guest) {
+        let mut place = self.place.lock();
+        if place.is_none() {
+            *place = guest.take_connection().ok();
+        }
+    }
+}
+
+pub async fn serve(
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    routes: Arc<Routes>,
+    stop: impl Future<Output = ()>,
+) {
+    let stopping = watch::Sender::new(false);
+    let accept = async {
+        let mut strangers: VecDeque<std::sync::Weak<Connection>> = VecDeque::new();
+        loop {
+            let accepted = listener.accept().await;
+            strangers.retain(|stranger| stranger.upgrade().is_some_and(|open| open.place.lock().is_none()));
+            // A failure is most likely for want of file descriptors.
+            if (strangers.len() == STRANGERS || accepted.is_err())
+                && let Some(oldest) = strangers.pop_front().and_then(|oldest| oldest.upgrade())
+            {
+                oldest.hang_up.notify_one();
+            }
+            let Ok((stream, _)) = accepted else {
+                sleep(Duration::from_millis(10)).await;
+                continue;
+            };
+            let (hang_up, place, asked) = Default::default();
+            let connection =
+                Arc::new(Connection { hang_up, unchecked_bytes: Semaphore::new(UNCHECKED_BYTES), place, asked });
+            strangers.push_back(Arc::downgrade(&connection));
+            let talk = greet(stream, tls.clone(), routes.clone(), connection.clone(), stopping.subscribe());
+            tokio::spawn(async move {
+                tokio::select! {
+                    () = talk => {}
+                    () = connection.hang_up.notified() => {}
+                }
+            });
+        }
+    };
+    tokio::select! {
+        () = accept => {}
+        () = stop => {}
+    }
+    drop(listener);
+    stopping.send_replace(true);
+    _ = timeout(DRAIN_LIMIT, stopping.closed()).await;
+}
+
+async fn greet(
+    stream: TcpStream,
+    tls: Option<TlsAcceptor>,
+    routes: Arc<Routes>,
+    connection: Arc<Connection>,
+    stopping: watch::Receiver<bool>,
+) {
+    _ = stream.set_nodelay(true);
+    let Some(tls) = tls else { return talk(stream, routes, connection, stopping).await };
+    if let Ok(Ok(stream)) = timeout(HANDSHAKE_LIMIT, tls.accept(stream)).await {
+        talk(stream, routes, connection, stopping).await;
+    }
+}
+
+async fn talk(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    routes: Arc<Routes>,
+    connection: Arc<Connection>,
+    mut stopping: watch::Receiver<bool>,
+) {
+    let mut http = auto::Builder::new(TokioExecutor::new());
+    // Without `writev` a reply would be copied, and its reservation released before it had left.
+    http.http1().max_buf_size(4 * HEAD_BYTES).writev(true);
+    http.http2()
+        .timer(TokioTimer::new())
+        .max_concurrent_streams(64)
+        .max_header_list_size(HEAD_BYTES as u32)
+        .initial_stream_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(WINDOW_BYTES);
+    let service = service_fn(|request: Request<Incoming>| {
+        let (routes, connection) = (routes.clone(), connection.clone());
+        connection.asked.notify_one();
+        async move { Ok::<_, Infallible>(routes.answer(request.map(Body::new), connection).await) }
+    });
+    let idle = async { while timeout(IDLE_LIMIT, connection.asked.notified()).await.is_ok() {} };
+    let mut serving = pin!(http.serve_connection(TokioIo::new(stream), service));
+    tokio::select! {
+        _ = &mut serving => return,
+        _ = stopping.wait_for(|&stopping| stopping) => {}
+        () = idle => {}
+    }
+    serving.as_mut().graceful_shutdown();
+    _ = timeout(DRAIN_LIMIT, serving).await;
+}

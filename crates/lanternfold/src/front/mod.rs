@@ -1,0 +1,133 @@
+//! The front: a relay's or librarian's HTTPS port, through which pages make the calls that others make over mutual TLS.
+//!
+//! `listen` takes connections, with the `certificate`. A `call` is read, its pass is checked by `passes` against the
+//! keys of the `provider`, and it goes through the node's [`Door`] like any other. `respond` streams the outcome.
+//! `docs/web-api.md` is the specification.
+
+mod blobs;
+mod call;
+mod certificate;
+mod listen;
+mod passes;
+mod provider;
+pub(crate) mod respond;
+mod tokens;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use axum::body::Body;
+use axum::http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CACHE_CONTROL, X_CONTENT_TYPE_OPTIONS};
+use axum::http::{HeaderValue, Method, Request, StatusCode};
+use axum::response::{IntoResponse, Response};
+pub(crate) use call::Upload;
+use lanternfold_protocol::trust::PublicKey;
+use lanternfold_protocol::{Door, Membership, Service};
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+
+use self::blobs::Blobs;
+use self::certificate::Certificate;
+use self::listen::Connection;
+use self::passes::Passes;
+use self::provider::Provider;
+
+/// The `[web]` table of a node's settings.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FrontSettings {
+    pub listen: SocketAddr,
+    /// The certificate and its chain, in PEM. Without it the front speaks plain HTTP, which it does only on loopback.
+    pub certificate: Option<PathBuf>,
+    /// Its private key, in PEM. Both files are read again when they change.
+    pub certificate_key: Option<PathBuf>,
+    /// The only authority to trust for the sign-in provider, in PEM. By default those that the system trusts.
+    pub provider_ca: Option<PathBuf>,
+}
+
+pub struct Front {
+    door: Arc<Door>,
+    passes: Passes,
+    blobs: Blobs,
+    certificate: Option<Arc<Certificate>>,
+    listener: TcpListener,
+}
+
+impl FrontSettings {
+    pub fn plain(listen: SocketAddr) -> Self {
+        Self { listen, certificate: None, certificate_key: None, provider_ca: None }
+    }
+
+    pub fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        [&mut self.certificate, &mut self.certificate_key, &mut self.provider_ca].into_iter().flatten()
+    }
+}
+
+impl Front {
+    /// Listens as the node that has `key`. The provider's keys are kept in the file `kept_keys`.
+    pub fn bind(
+        settings: &FrontSettings,
+        key: PublicKey,
+        membership: Arc<Membership>,
+        service: Arc<dyn Service>,
+        door: Arc<Door>,
+        kept_keys: PathBuf,
+    ) -> Result<Self> {
+        let (listen, certificate) = match (&settings.certificate, &settings.certificate_key) {
+            (Some(chain), Some(key)) => (settings.listen, Some(Certificate::load(chain, key)?)),
+            (None, None) => (settings.listen, None),
+            _ => bail!("[web] needs both certificate and certificate_key"),
+        };
+        ensure!(certificate.is_some() || listen.ip().is_loopback(), "[web] needs a certificate to listen on {listen}");
+        let provider = Provider::new(membership.clone(), settings.provider_ca.as_deref(), kept_keys)?;
+        let listener =
+            lanternfold_net::transport::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
+        let (passes, blobs) = (Passes::new(key, membership, provider), Blobs::new(service));
+        Ok(Self { door, passes, blobs, certificate, listener })
+    }
+
+    /// Serves until `stop`. Then takes no more calls, and returns when those under way are answered.
+    pub async fn serve(self, stop: impl Future<Output = ()>) {
+        let Self { door, passes, blobs, certificate, listener } = self;
+        let routes = Arc::new(Routes { door, passes, blobs });
+        let renew = async {
+            match &certificate {
+                Some(certificate) => certificate.keep_current().await,
+                None => std::future::pending().await,
+            }
+        };
+        tokio::select! {
+            () = listen::serve(listener, certificate.clone().map(Certificate::acceptor), routes.clone(), stop) => {}
+            never = routes.passes.provider.keep_current() => match never {},
+            never = renew => match never {},
+        }
+    }
+}
+
+struct Routes {
+    door: Arc<Door>,
+    passes: Passes,
+    blobs: Blobs,
+}
+
+impl Routes {
+    async fn answer(&self, request: Request<Body>, connection: Arc<Connection>) -> Response {
+        let (head, body) = request.into_parts();
+        let mut response = match (head.method, head.uri.path()) {
+            (Method::POST, "/v1/call") => self.call(body, connection).await,
+            (Method::GET, "/v1/alive") => StatusCode::NO_CONTENT.into_response(),
+            (Method::GET, path) if let Some(digest) = path.strip_prefix("/v1/blob/") => {
+                self.blobs.get(digest, connection.hang_up.clone())
+            }
+            _ => StatusCode::NOT_FOUND.into_response(),
+        };
+        let headers = response.headers_mut();
+        // Any origin may ask, because nothing here rests on cookies or on where a request came from.
+        headers.insert(ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
+        headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+        headers.entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store, no-transform"));
+        response
+    }
+}

@@ -1,0 +1,111 @@
+//! A call's response: signs of life, and then the reply or the refusal.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use lanternfold_protocol::trust::encoding::encode;
+use lanternfold_protocol::{Health, Refusal};
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::{sleep, timeout};
+
+const BEAT: u8 = 0;
+const REPLY: u8 = 1;
+const REFUSAL: u8 = 2;
+/// How long a reply may take to leave.
+const WRITE_LIMIT: Duration = Duration::from_secs(30);
+/// The second asks a reverse proxy not to hold the signs of life back.
+const HEADERS: [(&str, &str); 2] = [("content-type", "application/octet-stream"), ("x-accel-buffering", "no")];
+
+/// Why a call was not carried out.
+#[derive(Debug)]
+pub struct Rejection(pub StatusCode, pub Refusal);
+
+impl Rejection {
+    /// Signing in again would help.
+    pub fn expired(why: &str) -> Self {
+        Self(StatusCode::UNAUTHORIZED, Refusal::Denied(why.into()))
+    }
+
+    pub fn forbidden(why: &str) -> Self {
+        Refusal::Denied(why.into()).into()
+    }
+
+    pub fn into_response(self) -> Response {
+        let (header, body) = frame(Err(self.1));
+        (self.0, HEADERS, [header, body].concat()).into_response()
+    }
+}
+
+impl From<Refusal> for Rejection {
+    fn from(refusal: Refusal) -> Self {
+        let status = match refusal {
+            Refusal::Denied(_) => StatusCode::FORBIDDEN,
+            Refusal::Broken => StatusCode::REQUEST_TIMEOUT,
+            Refusal::Malformed | Refusal::Invalid(_) => StatusCode::BAD_REQUEST,
+            _ => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        Self(status, refusal)
+    }
+}
+
+/// Responds at once, with a beat whenever one is due and `is_alive`, until the outcome follows. The work is dropped if
+/// the caller goes away. `held` is kept until the last byte has left.
+pub fn stream(
+    outcome: impl Future<Output = Result<Bytes, Refusal>> + Send + 'static,
+    is_alive: impl Fn() -> bool + Send + 'static,
+    held: impl Send + 'static,
+    hang_up: Arc<Notify>,
+) -> Response {
+    let (chunks, mut body) = mpsc::channel(3);
+    // A task of its own, or a caller who stopped reading could freeze its retrieval while that holds a place.
+    tokio::spawn(async move {
+        let mut outcome = pin!(outcome);
+        let outcome = loop {
+            tokio::select! {
+                biased;
+                () = chunks.closed() => return,
+                outcome = &mut outcome => break outcome,
+                // Beats leave room for the outcome's two chunks.
+                () = sleep(Health::BEAT) => if chunks.capacity() > 2 && is_alive() {
+                    _ = chunks.try_send(Bytes::from_static(&[BEAT]));
+                }
+            }
+        };
+        let (header, body) = frame(outcome);
+        _ = chunks.try_send(header);
+        _ = chunks.try_send(watched(body, held, hang_up));
+    });
+    let body =
+        futures::stream::poll_fn(move |context| body.poll_recv(context).map(|next| next.map(Ok::<_, Infallible>)));
+    (HEADERS, Body::from_stream(body)).into_response()
+}
+
+/// The same bytes, which keep `held` until they have left. If that takes too long, the connection is ended.
+pub fn watched(bytes: Bytes, held: impl Send + 'static, hang_up: Arc<Notify>) -> Bytes {
+    struct Leaving<T>(Bytes, T);
+
+    impl<T> AsRef<[u8]> for Leaving<T> {
+        fn as_ref(&self) -> &[u8] {
+            &self.0
+        }
+    }
+
+    let (leaving, left) = oneshot::channel::<()>();
+    tokio::spawn(async move {
+        if timeout(WRITE_LIMIT, left).await.is_err() {
+            hang_up.notify_one();
+        }
+    });
+    Bytes::from_owner(Leaving(bytes, (held, leaving)))
+}
+
+fn frame(outcome: Result<Bytes, Refusal>) -> (Bytes, Bytes) {
+    let (kind, body) = outcome.map_or_else(|refusal| (REFUSAL, encode(&refusal).into()), |reply| (REPLY, reply));
+    ([&[kind][..], &(body.len() as u32).to_le_bytes()].concat().into(), body)
+}

@@ -1,0 +1,130 @@
+//! The reader's page as a web site: the built files, a `config.json` for one library, and the headers to send.
+//!
+//! The files are found when the program runs, not compiled in, so that building it needs no Node.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use axum::extract::{Request, State};
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use base64::Engine;
+use base64::engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD};
+use lanternfold_protocol::trust::encoding::encode;
+use lanternfold_protocol::trust::{Profile, PublicKey, Roster, Signed, Voucher, Web};
+use serde_json::{Value, json};
+use tower_http::services::ServeDir;
+
+use crate::deploy::BadInput;
+
+/// Names the folder of the built page, in place of the source tree's.
+pub const VARIABLE: &str = "LANTERNFOLD_PAGE";
+/// For a page that brings no `csp.txt`.
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' blob:; \
+    connect-src 'self' {connect}; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+const OTHER_HEADERS: [(&str, &str); 5] = [
+    ("cache-control", "no-cache"),
+    ("cross-origin-opener-policy", "same-origin"),
+    ("referrer-policy", "no-referrer"),
+    ("x-content-type-options", "nosniff"),
+    ("x-dns-prefetch-control", "off"),
+];
+
+pub struct Site {
+    folder: PathBuf,
+    /// The page's `config.json`.
+    pub config: Value,
+    /// The origins that the page may connect to, besides its own.
+    pub connect: BTreeSet<String>,
+}
+
+impl Site {
+    /// The page of the library that has this roster.
+    pub fn new(library: PublicKey, signed: &Signed<Roster>) -> Result<Self> {
+        let Roster { web, test, .. } = signed.open(&library)?;
+        let sign_in = web.sign_in.as_ref().map(|sign_in| {
+            json!({
+                "issuer": sign_in.issuer, "clientId": sign_in.client_id, "scope": sign_in.scope,
+                "rolesClaim": sign_in.roles_claim, "readers": sign_in.readers, "writers": sign_in.writers,
+            })
+        });
+        let provider = web.sign_in.and_then(|sign_in| Web::origin(&sign_in.issuer, test));
+        let in_tree = || Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).expect("a crate is two deep");
+        Ok(Self {
+            folder: std::env::var_os(VARIABLE).map_or_else(|| in_tree().join("web/room/dist"), PathBuf::from),
+            config: json!({ "library": library, "roster": STANDARD.encode(encode(signed)), "signIn": sign_in }),
+            connect: web.fronts.into_values().chain(provider).collect(),
+        })
+    }
+
+    /// What to tell the user if the page has not been built.
+    pub fn check_built(&self) -> Result<(), BadInput> {
+        crate::deploy::require(
+            self.folder.join("index.html").exists(),
+            format!(
+                "the page is not built: {} has no index.html. Run `npm ci && npm run build` in web/, \
+                 or set {VARIABLE} to the folder of a built page",
+                self.folder.display()
+            ),
+        )
+    }
+
+    /// To be sent with every file.
+    pub fn headers(&self) -> Vec<(&'static str, String)> {
+        let policy = std::fs::read_to_string(self.folder.join("csp.txt")).unwrap_or_else(|_| POLICY.into());
+        let policy = policy.replace("{connect}", &Vec::from_iter(self.connect.iter().cloned()).join(" "));
+        let policy = ("content-security-policy", Vec::from_iter(policy.split_whitespace()).join(" "));
+        [policy].into_iter().chain(OTHER_HEADERS.map(|(name, value)| (name, value.into()))).collect()
+    }
+
+    /// Serves the site. The files are read at each request, so the page can be built or rebuilt meanwhile.
+    pub fn router(self) -> Router {
+        let files = ServeDir::new(&self.folder).precompressed_br().precompressed_gzip();
+        let config = get(Json(self.config.clone()));
+        Router::new()
+            .route("/config.json", config)
+            .fallback_service(files)
+            .layer(from_fn_with_state(self.into(), dress))
+    }
+
+    /// Copies the site into a new folder, for any web server to serve.
+    pub fn write(&self, to: &Path) -> Result<()> {
+        self.check_built()?;
+        ensure!(!to.exists(), BadInput(format!("{} exists; name a new folder", to.display())));
+        for entry in walkdir::WalkDir::new(&self.folder).follow_links(true) {
+            let entry = entry?;
+            let copy = to.join(entry.path().strip_prefix(&self.folder)?);
+            let is_folder = entry.file_type().is_dir();
+            let made =
+                if is_folder { std::fs::create_dir_all(&copy) } else { std::fs::copy(entry.path(), &copy).map(drop) };
+            made.with_context(|| format!("cannot write {}", copy.display()))?;
+        }
+        std::fs::write(to.join("config.json"), format!("{:#}\n", self.config))?;
+        let headers: String = self.headers().iter().map(|(name, value)| format!("  {name}: {value}\n")).collect();
+        Ok(std::fs::write(to.join("_headers"), format!("/*\n{headers}"))?)
+    }
+}
+
+/// The end of an address that signs the page in as the holder of a profile. It holds their secret key.
+pub fn sign_in_fragment(profile: &Profile) -> Result<String> {
+    let role = profile.credential.open(&profile.library)?.role;
+    let voucher = URL_SAFE_NO_PAD.encode(encode(&Voucher::Credential(profile.credential.clone())));
+    Ok(format!("#key={}&voucher={voucher}&role={role}", hex::encode(encode(&profile.secret_key))))
+}
+
+async fn dress(State(site): State<Arc<Site>>, request: Request, next: Next) -> Response {
+    let mut response = match site.check_built() {
+        Err(why) if request.uri().path() == "/" => (StatusCode::NOT_FOUND, format!("Sorry, {why}.\n")).into_response(),
+        _ => next.run(request).await,
+    };
+    for (name, value) in site.headers() {
+        let Ok(value) = HeaderValue::try_from(value) else { return StatusCode::INTERNAL_SERVER_ERROR.into_response() };
+        response.headers_mut().insert(header::HeaderName::from_static(name), value);
+    }
+    response
+}
