@@ -18,6 +18,7 @@ use lanternfold_protocol::{Door, Membership, Service};
 use lanternfold_relay::Relay;
 use lanternfold_server::Server;
 use rustix::process::{Resource, getrlimit, setrlimit};
+use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 
@@ -52,11 +53,9 @@ pub fn run(settings: &NodeSettings) -> Result<()> {
     } else {
         cores()
     });
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(threads.max(1))
-        .max_blocking_threads(32)
-        .enable_all()
-        .build()?;
+    // With one thread there is no work to steal, and the plain scheduler does less for each message.
+    let mut runtime = if threads > 1 { Builder::new_multi_thread() } else { Builder::new_current_thread() };
+    let runtime = runtime.worker_threads(threads.max(1)).max_blocking_threads(32).enable_all().build()?;
     let outcome = runtime.block_on(async {
         let stop = stop_signal()?;
         let bind =
