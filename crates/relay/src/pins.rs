@@ -12,8 +12,9 @@ use tokio::time::{sleep, timeout};
 
 use crate::Relay;
 
-/// The least time from the start of one round to the next, and so the most that sharing adds to a pin.
-const SPACING: Duration = Duration::from_millis(5);
+/// The time from the start of one round to the next, and so the most that sharing adds to a pin. See [`spacing`].
+const SHORTEST_SPACING: Duration = Duration::from_millis(5);
+const LONGEST_SPACING: Duration = Duration::from_millis(20);
 /// Every reader is sent its whole round's nonces.
 const LARGEST_ROUND: usize = 128;
 const MOST_WAITING: usize = 4096;
@@ -52,11 +53,23 @@ impl Pins {
     }
 }
 
+/// The pause after a round that served this many. A round costs some 50 messages and as many signatures made or checked,
+/// so above 400 pins a second, where processor time is scarce, rounds grow longer rather than more frequent.
+fn spacing(served: usize) -> Duration {
+    match served {
+        // More may be waiting.
+        LARGEST_ROUND => SHORTEST_SPACING,
+        _ => (SHORTEST_SPACING * served as u32 / 2).clamp(SHORTEST_SPACING, LONGEST_SPACING),
+    }
+}
+
 impl Relay {
     pub(crate) async fn serve_pins(&self) {
-        let rounds = futures::stream::unfold(0, async |turn: usize| {
-            sleep(SPACING).await;
-            Some(((turn, self.pins.next_round().await), turn.wrapping_add(1)))
+        let rounds = futures::stream::unfold((0, 0), async |(turn, served): (usize, usize)| {
+            sleep(spacing(served)).await;
+            let waiters = self.pins.next_round().await;
+            let next = (turn.wrapping_add(1), waiters.len());
+            Some(((turn, waiters), next))
         });
         rounds.for_each_concurrent(None, |(turn, waiters)| self.pin_round(turn, waiters)).await;
     }
