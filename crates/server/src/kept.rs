@@ -15,7 +15,7 @@ const LIFETIME: Duration = Duration::from_secs(4);
 /// Answers may take this many bytes, and a sixteenth of the shard more: larger shards have slower stragglers.
 const LEAST_BYTES: usize = 40 << 20;
 /// The most that is held in buffers which wait for another query.
-const SPARE_BYTES: usize = 16 << 20;
+const SPARE_BYTES: usize = 8 << 20;
 
 /// One query's lanes, from which each sum is made when it is asked for. Each is given once, so an answer costs no more
 /// than its lanes.
