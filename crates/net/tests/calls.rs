@@ -282,6 +282,19 @@ async fn a_call_that_comes_too_late_for_a_stopping_node_costs_no_earlier_one_its
 }
 
 #[tokio::test]
+async fn a_link_that_outlives_its_runtime_fails_its_calls() {
+    let node = Running::on(own_address());
+    let (peer, runtime) = (peer(node.address, NODE), tokio::runtime::Runtime::new().unwrap());
+    let first = peer.clone();
+    assert!(runtime.spawn(async move { first.call(ask(1)).await }).await.unwrap().is_ok());
+    let under_way = held_call(&peer);
+    node.until_holding(1).await;
+    runtime.shutdown_background();
+    assert_eq!(under_way.await.unwrap(), Err(Refusal::Broken));
+    assert_eq!(peer.call(ask(1)).await, Err(Refusal::Unreachable));
+}
+
+#[tokio::test]
 async fn a_node_with_another_key_than_the_rosters_is_sent_nothing() {
     let node = Running::on(own_address());
     assert_eq!(peer(node.address, NODE + 1).call(ask(0)).await, Err(Refusal::Unreachable));

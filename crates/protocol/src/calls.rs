@@ -34,6 +34,7 @@ struct State {
     silent_since: Option<Instant>,
     heard_at: Option<Instant>,
     down: bool,
+    closed: bool,
 }
 
 impl Calls {
@@ -42,6 +43,9 @@ impl Calls {
         let (sender, receiver) = oneshot::channel();
         let _cancel = {
             let state = &mut *self.state.lock();
+            if state.closed {
+                return Err(Refusal::Unreachable);
+            }
             state.last += 1;
             state.waiting.insert(state.last, sender);
             state.unsent.push_back(Outgoing::Call(state.last, request));
@@ -120,16 +124,26 @@ impl Calls {
     /// The connection, or the try at one, has ended; with the node's `verdict` if it turned us away. Fails every
     /// call, and waits until it is decent to dial again.
     pub async fn hang_up(&self, verdict: Option<Refusal>) {
-        {
-            let state = &mut *self.state.lock();
-            state.down = true;
-            state.unsent.clear();
-            for (call, caller) in std::mem::take(&mut state.waiting) {
-                let lost = if call > state.last_sent { Refusal::Unreachable } else { Refusal::Broken };
-                _ = caller.send(Err(verdict.clone().unwrap_or(lost)));
-            }
-        }
+        self.state.lock().fail_calls(verdict);
         sleep(REDIAL_PAUSE).await;
+    }
+
+    /// Nothing will carry calls any more. Fails those that wait, and all later ones.
+    pub fn close(&self) {
+        let mut state = self.state.lock();
+        state.closed = true;
+        state.fail_calls(None);
+    }
+}
+
+impl State {
+    fn fail_calls(&mut self, verdict: Option<Refusal>) {
+        self.down = true;
+        self.unsent.clear();
+        for (call, caller) in std::mem::take(&mut self.waiting) {
+            let lost = if call > self.last_sent { Refusal::Unreachable } else { Refusal::Broken };
+            _ = caller.send(Err(verdict.clone().unwrap_or(lost)));
+        }
     }
 }
 

@@ -20,7 +20,9 @@ fn at_sigterm_a_server_answers_every_query_that_it_has_taken() {
         let mut plan = Plan { relays: 0, ..Plan::new(folder.path().join("library"), 24 * 40) };
         plan.generated.sizes = Sizes::Full;
         let mut library = start(plan).await;
-        let fleet = Client::open(&library.reader().unwrap(), Options::default()).unwrap().fleet();
+        // The fleet's links last only as long as their client.
+        let client = Client::open(&library.reader().unwrap(), Options::default()).unwrap();
+        let fleet = client.fleet();
         let (server, scheme) = (&fleet.cells[0][0], fleet.roster.scheme);
         let head = server.call(GetStatus).await.unwrap().head.unwrap();
         let queries = scheme.query(scheme.slot(0, 0), Ask::stripes(40), &mut rand::rng());

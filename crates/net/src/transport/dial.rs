@@ -55,13 +55,29 @@ impl Network for Dialer {
 
     fn link(&self, node: &Node) -> Arc<dyn Link> {
         let line = Arc::new(Line { dialer: self.clone(), node: node.clone(), calls: Calls::default() });
-        Arc::new(Connection { task: tokio::spawn(line.clone().run()), line })
+        let carrier = Carrier(line.clone());
+        Arc::new(Connection {
+            task: tokio::spawn(async move {
+                carrier.0.clone().run().await;
+                drop(carrier)
+            }),
+            line,
+        })
     }
 }
 
 struct Connection {
     line: Arc<Line>,
     task: tokio::task::JoinHandle<()>,
+}
+
+/// Held by the task that carries a line's calls. If that ends with its runtime, the calls must not wait for it.
+struct Carrier(Arc<Line>);
+
+impl Drop for Carrier {
+    fn drop(&mut self) {
+        self.0.calls.close();
+    }
 }
 
 struct Line {
