@@ -8,9 +8,6 @@ use lanternfold::deploy::settings::NodeSettings;
 use lanternfold_trial::arguments::Command;
 use lanternfold_trial::{report, run};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 fn main() -> ExitCode {
     let kept_promises = match Command::parse() {
         Command::Run(run) => run::run(*run),

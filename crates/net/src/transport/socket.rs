@@ -56,9 +56,6 @@ pub(crate) struct Socket<O> {
 impl<O: Observer> Socket<O> {
     pub fn new(stream: TcpStream, observer: O) -> io::Result<Self> {
         stream.set_nodelay(true)?;
-        if let Ok(name) = std::env::var("TRY_CONGESTION") {
-            rustix::net::sockopt::set_tcp_congestion(&stream, &name)?;
-        }
         Ok(Self { stream, observer, read_ahead: None })
     }
 

@@ -74,9 +74,6 @@ enum Command {
     RecoverRegister(recover::RecoverRegister),
 }
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 fn main() -> ExitCode {
     let Cli { session, command } = Cli::parse();
     lanternfold::deploy::node::allow_many_connections();
