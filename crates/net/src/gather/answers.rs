@@ -251,7 +251,7 @@ impl Gathering {
     /// Once the stragglers are late, asks the servers at hand for the fewest sums that do without them.
     fn narrow(&mut self) {
         let Self { scheme, shares, gathered, times, .. } = self;
-        if times.narrow_at.is_none_or(|at| at > Instant::now()) {
+        if times.narrow_at.is_none_or(|at| at > Instant::now()) || lanternfold_protocol::tried!("NARROW", 1.0) == 0.0 {
             return;
         }
         let at_hand: Vec<Option<usize>> =

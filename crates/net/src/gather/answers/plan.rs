@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use lanternfold_protocol::tried;
 use lanternfold_scheme::{Scheme, Widths};
 
 use crate::gather::standing::Rank;
@@ -35,9 +36,12 @@ impl Plan {
             // Crowded servers are held against the median. Against one another, several of them would all look in time,
             // and fall ever further behind together.
             let others = if rank.crowded { ranks[fewest / 2].wait } else { last_needed.wait };
-            !rank.troubled && rank.wait <= patience(others, narrowing) && !(rank.crowded && at >= scheme.write_quorum())
+            !rank.troubled
+                && rank.wait <= patience(others, narrowing).mul_f32(tried!("ASK", 1.0))
+                && !(rank.crowded && at >= scheme.write_quorum())
         };
         let at_hand = fewest + ranks.iter().enumerate().skip(fewest).take_while(is_worth_asking).count();
+        let at_hand = at_hand.max(tried!("LEAST", 0.0) as usize).min(tried!("MOST", 255.0) as usize);
         let plan = Self::for_servers(scheme, at_hand);
         // A spare saves fetching narrower sums from everyone when one server is late.
         let has_spare = at_hand > plan.needed && ranks[..=plan.needed].iter().all(|rank| !rank.crowded);
@@ -54,5 +58,5 @@ impl Plan {
 /// How long a server is worth waiting for when enough others take `wait`, and doing without it takes `narrowing` more.
 /// The margin is for the bytes, which others wait behind.
 pub fn patience(wait: Duration, narrowing: Duration) -> Duration {
-    wait.mul_f32(1.2) + narrowing + LATENESS
+    wait.mul_f32(tried!("MARGIN", 1.2)) + narrowing + LATENESS
 }
