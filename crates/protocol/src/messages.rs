@@ -386,7 +386,7 @@ pub struct Retrieve {
     pub head: Head,
     #[serde(deserialize_with = "shared_list::<256, _>")]
     pub sealed: Vec<Bytes>,
-    /// Another relay is late with this retrieval, or was full. One that has a queue too then refuses at once, since
+    /// Another relay is late with this retrieval. One that has a queue too then refuses at once, since
     /// the trouble is the library's, and waiting twice would only lengthen the queues.
     pub second_try: bool,
 }

@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout};
 const TARGET: Duration = Duration::from_millis(750);
 /// A retrieval is refused if it is likely to wait here for longer. A burst of twice the capacity for 2 s waits less.
 pub const LONGEST_WAIT: Duration = Duration::from_millis(2400);
-/// The same for a retrieval that another relay already has, or has turned away.
+/// The same for a retrieval that another relay is already at work on.
 pub const LONGEST_SECOND_WAIT: Duration = Duration::from_millis(300);
 /// How much longer than was likely it may wait after all. With [`TARGET`], that is still within a reader's deadline.
 const MISJUDGED: Duration = Duration::from_millis(600);

@@ -89,7 +89,10 @@ impl Plan {
         };
         let overloaded = || attempts().filter(may_be_overloaded);
         match untried.filter(|_| attempts().count() < MOST_RELAYS) {
-            Some(relay) if overloaded().filter(|attempt| attempt.is_busy()).count() < MOST_BUSY_RELAYS => {
+            Some(relay)
+                if overloaded().filter(|attempt| attempt.is_full() || attempt.is_at_work()).count()
+                    < MOST_BUSY_RELAYS =>
+            {
                 Next::Try(Route::Relay(relay))
             }
             _ if overloaded().next().is_none() => Next::Try(Route::Direct),
@@ -144,9 +147,8 @@ impl Progress {
         matches!(self.refusal(), Some(Refusal::Busy | Refusal::Throttled | Refusal::Behind))
     }
 
-    /// Its relay was full, or is at work on it.
-    pub fn is_busy(&self) -> bool {
-        self.is_full() || (self.stage == Stage::Working && self.is_heard())
+    pub fn is_at_work(&self) -> bool {
+        self.stage == Stage::Working && self.is_heard()
     }
 
     pub fn is_heard(&self) -> bool {

@@ -148,9 +148,10 @@ impl Attempt<'_> {
         Ok(())
     }
 
-    /// Whether a relay that may be merely overloaded has had the operation before.
+    /// Whether another relay is still at work on the operation. One that refused it does not count, or its word would
+    /// be final whenever the next has a queue.
     pub fn is_a_second_try(&self) -> bool {
-        self.race.plan.lock().attempts[..self.number].iter().any(Progress::is_busy)
+        self.race.plan.lock().attempts[..self.number].iter().any(Progress::is_at_work)
     }
 
     /// One slot of a long retrieval has come. If `is_timely`, the time until the attempt is late starts anew.
