@@ -35,7 +35,8 @@ Three things are excused, and the counts show that they are not rare (700 seeds 
   meanwhile is an excuse. A direct reader must correct one wrong answer for every two that it heard beyond a quorum.
 - **A relay that feigns overload while no other is in order is believed** (220 times). A reader cannot tell that from real
   overload, in which going to the servers directly would do harm, so it goes around only after 5 refusals and 10 s. With one
-  relay, that relay's refusal is therefore final for so long, and for a program that reads once and exits, always.
+  relay, that relay's refusal is therefore final for so long, and for a program that reads once and exits, always. This excuse has since
+  been removed: [servers sign their load](no-final-word.md#what-is-left).
 - **A liar that told a relay fewer than 15 lies in the 30 s need not be caught by it** (180 pairs, against 356 caught). The
   stories in `liars.rs` have liars that are always asked.
 

@@ -63,5 +63,10 @@ One story passed before too, and guards what must stay: relays that are all full
 
 ## What is left
 
-A library's only relay can feign overload, or return rubbish, and no reader can tell. The threat model says so, and the
-operators' guide asks for two relays.
+A library's only relay can return rubbish, and no reader may tell. The threat model says so, and the operators' guide asks
+for two relays.
+
+At first a lone relay could also feign overload, and we wrote that no reader could tell that either. It can: every pin
+already carries 21 signatures, so servers now sign their load in it. One relay's word that it is full counts only if most
+of them say that they are busy, and otherwise the reader asks the servers itself. That costs no message, and shows no reader
+to the servers in a true overload. While the servers really are busy, a lone relay can still pick whom it refuses.

@@ -180,6 +180,8 @@ pub struct Attestation {
     pub head: Head,
     /// The version of the server's roster.
     pub roster: u64,
+    /// Lets a reader check a relay that says that the library is overloaded.
+    pub load: Load,
     /// On an [`Attested`].
     pub signature: Signature,
 }
@@ -190,6 +192,7 @@ pub struct Attested {
     pub challenge: Digest,
     pub head: SnapshotId,
     pub roster: u64,
+    pub load: Load,
 }
 
 impl Statement for Attested {
@@ -276,13 +279,20 @@ impl Sum {
     }
 }
 
-/// How busy a server says that it is as it answers. Callers hold it against the waits that they see.
+/// How busy a server says that it is. Callers hold it against the waits that they see.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Load {
     /// How long a query that came now would take.
     pub wait_ms: u16,
     /// Whether the server is so near its limit that it should be spared the queries that are not needed.
     pub crowded: bool,
+}
+
+impl Load {
+    /// Whether a queue in front of the server would be no surprise.
+    pub fn is_heavy(self) -> bool {
+        self.crowded || self.wait_ms >= 300
+    }
 }
 
 /// To a server: further sums of an answer, each of which it gives once. They cost no second scan.

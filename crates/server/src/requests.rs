@@ -92,8 +92,9 @@ impl Server {
         }
         let head = Some(self.ledger.lock()).filter(|ledger| ledger.informed).and_then(|ledger| ledger.head);
         let (head, roster) = (head.ok_or(Refusal::Behind)?, fleet.roster.version);
-        let signature = self.key.sign(&Attested { library: fleet.library, challenge, head: head.id, roster });
-        Ok(Attestation { head, roster, signature })
+        let load = self.queue.load();
+        let signature = self.key.sign(&Attested { library: fleet.library, challenge, head: head.id, roster, load });
+        Ok(Attestation { head, roster, load, signature })
     }
 
     async fn answer(self: &Arc<Self>, ask: Ask) -> Result<Answer, Refusal> {

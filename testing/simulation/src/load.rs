@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
-use lanternfold_client::{Cause, Class, Client, Error, Name, Options};
+use lanternfold_client::{Class, Client, Error, Name, Options};
 use lanternfold_history::{Action, Digest, Header, History, Micros, Operation, Outcome, Refusal};
 use lanternfold_protocol::catalog::WriteId;
 use lanternfold_protocol::trust::Role;
@@ -129,10 +129,6 @@ impl Load {
                 report::count("retrievals spoiled by a lie");
                 return Outcome::Failed { message };
             }
-            Ok(Err(Error::Refused(cause @ (Cause::Overload | Cause::Deadline)))) if self.was_held_up(called.0) => {
-                report::count("retrievals refused by the only relay");
-                return Outcome::Refused { why: Refusal::Overload, message: cause.to_string() };
-            }
             Ok(Err(error)) => {
                 report::count("retrievals refused");
                 failure(error)
@@ -140,15 +136,6 @@ impl Load {
             Err(_) => Outcome::Stalled,
         };
         self.record(reader, name, action, called, outcome)
-    }
-
-    /// A reader cannot tell a relay that feigns overload from one that has it, and must not go around one that has it.
-    /// So with no other relay to turn to, it is refused. That is to be as prompt as ever.
-    fn was_held_up(&self, since: Micros) -> bool {
-        let relays = self.library.roster().relays.len();
-        self.library.lies.has_feigned_overload(since)
-            && self.library.outages.lock().most_relays_out(since) == relays
-            && now() - since <= outages::LONGEST_RETRIEVAL
     }
 
     /// Puts bytes that were never put before, or deletes.

@@ -125,12 +125,6 @@ fn is_out(machine: &Machine) -> Option<Out> {
 }
 
 impl Outages {
-    /// The most relays that were out at once, from then until now.
-    pub fn most_relays_out(&self, since: Micros) -> usize {
-        let relays = |then: &Condition| then.out.keys().filter(|node| matches!(node, Node::Relay(_))).count();
-        self.between(since, now()).map(relays).max().unwrap_or(0)
-    }
-
     /// `roster` is the version that the client knew when it began.
     pub fn check(&self, operation: &Operation, roster: u64) {
         let Operation { client, name, called, returned, outcome, .. } = operation;

@@ -11,7 +11,9 @@ use futures::FutureExt;
 use futures::future::join_all;
 use lanternfold_client::{Cause, Client, Error};
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::messages::{Call, Folds, GetManifests, Page, Pin, PinRound, Request, Retrieve};
+use lanternfold_protocol::messages::{
+    Attestation, Attested, Call, Folds, GetManifests, Page, Pin, PinRound, Request, Retrieve,
+};
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Role, Roster};
 use parking_lot::Mutex;
@@ -35,7 +37,7 @@ struct Reader {
 
 impl Reader {
     /// One for whom the nodes whose addresses start with `who` behave as `conduct` says.
-    fn new(load: &Load, who: &'static str, conduct: Conduct) -> Self {
+    fn new(load: &Load, who: &'static str, conduct: impl Fn(Request, Reply) -> Reply + Send + Sync + 'static) -> Self {
         let calls = Arc::new(Mutex::new(Vec::new()));
         let notes = calls.clone();
         let client = tapped(load, false, move |node, request, reply| {
@@ -43,6 +45,31 @@ impl Reader {
             if node.address.starts_with(who) { conduct(request, reply) } else { reply }
         });
         Self { client, calls }
+    }
+
+    /// One whose relays all behave as `conduct` says, and whose servers sign that they are crowded.
+    fn among_busy_servers(load: &Load, conduct: Conduct) -> Self {
+        let keys: Vec<_> = load.library.cells()[0].iter().map(|server| server.key.clone()).collect();
+        let library = load.person(Role::Reader).client.fleet().library;
+        Self::new(load, "relay", move |request, reply| {
+            let (Request::Pin(_), keys) = (&request, keys.clone()) else { return conduct(request, reply) };
+            let pin = async move {
+                let mut round: PinRound = decode(&reply.await?)?;
+                let challenge = PinRound::challenge(&round.nonces);
+                for (share, Attestation { head, roster, load, signature }) in &mut round.pinned.attestations {
+                    load.crowded = true;
+                    *signature = keys[*share].sign(&Attested {
+                        library,
+                        challenge,
+                        head: head.id,
+                        roster: *roster,
+                        load: *load,
+                    });
+                }
+                Pin::reply(Ok(round))
+            };
+            pin.boxed()
+        })
     }
 
     async fn timed_get(&self, load: &Load) -> (Result<(), Error>, Duration) {
@@ -113,7 +140,13 @@ fn a_relay_that_calls_its_readers_revoked_is_gone_around() {
 
 #[test]
 fn a_relay_that_says_its_readers_are_over_their_rate_is_gone_around() {
-    is_gone_around(|request, reply| on_queries(request, reply, |_, _| refuse(Refusal::Throttled)));
+    is_gone_around_even_alone(|request, reply| on_queries(request, reply, |_, _| refuse(Refusal::Throttled)));
+}
+
+#[test]
+fn a_relay_that_says_it_is_full_while_the_servers_are_idle_is_gone_around() {
+    is_gone_around_even_alone(|request, reply| on_queries(request, reply, |_, _| refuse(Refusal::Busy)));
+    is_gone_around_even_alone(|_, _| refuse(Refusal::Busy));
 }
 
 #[test]
@@ -150,7 +183,7 @@ fn a_relay_whose_folds_have_the_wrong_shape_is_gone_around() {
 
 #[test]
 fn a_relay_that_never_finishes_a_query_is_gone_around() {
-    is_gone_around(|request, reply| on_queries(request, reply, |_, _| pending().boxed()));
+    is_gone_around_even_alone(|request, reply| on_queries(request, reply, |_, _| pending().boxed()));
 }
 
 #[test]
@@ -244,10 +277,10 @@ fn a_removed_relay_loses_the_readers_who_know_no_other() {
 }
 
 #[test]
-fn a_lone_relay_that_is_always_full_is_believed_only_for_a_while() {
+fn a_lone_relay_that_is_always_full_before_busy_servers_is_believed_only_for_a_while() {
     holds(with_relays(1), async |load| {
         let reader =
-            Reader::new(load, "relay", |request, reply| on_queries(request, reply, |_, _| refuse(Refusal::Busy)));
+            Reader::among_busy_servers(load, |request, reply| on_queries(request, reply, |_, _| refuse(Refusal::Busy)));
         for _ in 0..10 {
             assert!(matches!(reader.timed_get(load).await.0, Err(Error::Refused(Cause::Overload))));
             sleep(SECOND * 9 / 10).await;
@@ -263,7 +296,7 @@ fn relays_that_are_all_full_send_no_reader_to_the_servers() {
     for relays in 1..=4 {
         holds(with_relays(relays), async |load| {
             let full: Conduct = |request, reply| on_queries(request, reply, |_, _| refuse(Refusal::Busy));
-            let reader = Reader::new(load, "relay", full);
+            let reader = Reader::among_busy_servers(load, full);
             for (outcome, _) in join_all((0..20).map(|_| reader.timed_get(load))).await {
                 assert!(matches!(outcome, Err(Error::Refused(Cause::Overload))), "{outcome:?}");
             }

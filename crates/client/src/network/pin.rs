@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use lanternfold_net::gather::{attestations, verify_pin};
+use lanternfold_net::gather::{VerifiedPin, attestations, verify_pin};
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Pin, PinRound, Pinned};
 use lanternfold_protocol::trust::Digest;
@@ -28,12 +28,12 @@ impl NetworkHalf {
         }
         // A relay that is itself about to learn of our roster may have asked servers that it has replaced.
         let is_dated = pinned.attestations.iter().any(|(_, attestation)| attestation.roster < fleet.roster.version);
-        let head = match verify_pin(&fleet, &pinned, challenge) {
+        let VerifiedPin { head, servers_are_busy } = match verify_pin(&fleet, &pinned, challenge) {
             Err(Refusal::Malformed) if is_dated => return Err(Setback::Afresh),
             verified => verified?,
         };
         self.relays.note_pin(started.elapsed());
-        attempt.note_pinned()?;
+        attempt.note_pinned(servers_are_busy)?;
         newest.raise(head).await.map_err(Setback::Final)
     }
 

@@ -3,7 +3,8 @@
 //! - No one relay's word is final. When an attempt is refused or late, another begins by another relay.
 //! - A late attempt keeps running. An honest relay may hold a retrieval for seconds in a burst.
 //! - The servers are asked directly only when no relay may be merely overloaded. Otherwise the readers that relays turn
-//!   away would all fall on the servers, past the admission that protects them.
+//!   away would all fall on the servers, past the admission that protects them. But overload too needs a second
+//!   witness: another relay, or the loads that the servers signed in a pin.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,6 +32,8 @@ pub struct Plan {
     pub attempts: Vec<Progress>,
     /// A valid pin shows that our roster is current. So does asking the servers.
     pub knows_roster: bool,
+    /// What the servers said in the latest valid pin.
+    pub servers_are_busy: bool,
 }
 
 pub struct Progress {
@@ -61,12 +64,16 @@ pub enum Next {
 
 impl Plan {
     pub fn new(turn: usize, direct_only: bool) -> Self {
-        Self { turn, direct_only, attempts: Vec::new(), knows_roster: false }
+        Self { turn, direct_only, attempts: Vec::new(), knows_roster: false, servers_are_busy: false }
     }
 
     pub fn next(&self, fleet: &Fleet, relays: &Relays) -> Next {
         if let Some(direct) = self.current(fleet).find(|attempt| attempt.route.relay().is_none()) {
-            return direct.refusal().map_or(Next::Wait, |refusal| Next::GiveUp(self.reason(refusal)));
+            let is_last = !self.current(fleet).any(Progress::is_at_work);
+            return direct
+                .refusal()
+                .filter(|_| is_last)
+                .map_or(Next::Wait, |refusal| Next::GiveUp(self.reason(refusal)));
         }
         if self.direct_only {
             return Next::Try(Route::Direct);
@@ -98,6 +105,12 @@ impl Plan {
             _ if overloaded().next().is_none() => Next::Try(Route::Direct),
             _ if !self.knows_roster && overloaded().all(|attempt| attempt.is_full() || attempt.is_late(LATE)) => {
                 Next::CheckRoster
+            }
+            _ if overloaded().count() == 1
+                && !self.servers_are_busy
+                && overloaded().all(Progress::has_had_its_time) =>
+            {
+                Next::Try(Route::Direct)
             }
             _ if overloaded().any(Progress::is_running) => Next::Wait,
             _ => Next::GiveUp(self.reason_at_the_deadline()),
@@ -158,6 +171,10 @@ impl Progress {
     /// Whether it has gone on for as long as any stage may.
     pub fn is_overdue(&self) -> bool {
         self.stage != Stage::Downloading && self.since.elapsed() >= LATE
+    }
+
+    fn has_had_its_time(&self) -> bool {
+        self.is_full() || self.is_overdue()
     }
 
     fn is_late(&self, for_a_pin: Duration) -> bool {

@@ -136,10 +136,10 @@ impl<'a> Race<'a> {
 
 impl Attempt<'_> {
     /// The first attempt to pin carries the operation, and the others stand back unless it is late.
-    pub fn note_pinned(&self) -> Result<(), Setback> {
+    pub fn note_pinned(&self, servers_are_busy: bool) -> Result<(), Setback> {
         {
             let mut plan = self.race.plan.lock();
-            plan.knows_roster = true;
+            (plan.knows_roster, plan.servers_are_busy) = (true, servers_are_busy);
             if plan.attempts[self.number].stage == Stage::Pinning && plan.has_a_leader() {
                 return Err(Setback::Overtaken);
             }

@@ -47,18 +47,30 @@ pub async fn attestations(
     .await
 }
 
-/// The newest head, if a quorum of the cell's servers validly attested to a valid one after `challenge` was drawn.
-pub fn verify_pin(fleet: &Fleet, pinned: &Pinned, challenge: Digest) -> Result<Head, Refusal> {
+/// What a quorum of one cell's servers have signed.
+pub struct VerifiedPin {
+    /// The newest of their heads.
+    pub head: Head,
+    /// Whether most of them are heavily loaded.
+    pub servers_are_busy: bool,
+}
+
+/// Checks that a quorum of the cell's servers validly attested to a valid head after `challenge` was drawn.
+pub fn verify_pin(fleet: &Fleet, pinned: &Pinned, challenge: Digest) -> Result<VerifiedPin, Refusal> {
     let cell = fleet.roster.cells.iter().find(|cell| cell.id == pinned.cell).ok_or(Refusal::Malformed)?;
     let mut unheard: Vec<_> = cell.servers.iter().map(Some).collect();
-    let (checker, mut heads) = (Checker::new(fleet, challenge), Vec::new());
+    let (checker, mut heads, mut busy) = (Checker::new(fleet, challenge), Vec::new(), 0);
     for (share, attestation) in &pinned.attestations {
         let server = unheard.get_mut(*share).and_then(Option::take).ok_or(Refusal::Malformed)?;
         if checker.accepts(server, attestation) {
             heads.push(attestation.head);
+            busy += usize::from(attestation.load.is_heavy());
         }
         if heads.len() == fleet.roster.scheme.pin_quorum() {
-            return newest_without_fork(cell, &heads);
+            return Ok(VerifiedPin {
+                head: newest_without_fork(cell, &heads)?,
+                servers_are_busy: 2 * busy > heads.len(),
+            });
         }
     }
     Err(Refusal::Malformed)
@@ -102,12 +114,12 @@ impl<'a> Checker<'a> {
         Self { fleet, challenge, valid_heads: Mutex::default() }
     }
 
-    fn accepts(&self, server: &Node, &Attestation { head, roster, signature }: &Attestation) -> bool {
+    fn accepts(&self, server: &Node, &Attestation { head, roster, load, signature }: &Attestation) -> bool {
         let mut valid_heads = self.valid_heads.lock();
         if !valid_heads.contains(&head) && self.fleet.verify(&head).is_ok() {
             valid_heads.push(head);
         }
-        let attested = Attested { library: self.fleet.library, challenge: self.challenge, head: head.id, roster };
+        let attested = Attested { library: self.fleet.library, challenge: self.challenge, head: head.id, roster, load };
         valid_heads.contains(&head) && server.key.verify(&attested, &signature).is_ok()
     }
 }

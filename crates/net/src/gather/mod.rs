@@ -14,7 +14,7 @@ mod standing;
 mod survey;
 
 pub use answers::{Breadth, Gathered, Gathering};
-pub use heads::{attestations, newest_head, verify_pin};
+pub use heads::{VerifiedPin, attestations, newest_head, verify_pin};
 pub use outage::{outage, until_enough_are_up};
 pub use pieces::{fetch_piece, read_stripe, stripe_pieces};
 pub use standing::Standings;

@@ -18,8 +18,6 @@ pub struct Lies(Mutex<Record>);
 struct Record {
     wrong_answers: Vec<(Micros, PublicKey, Asker)>,
     last_wrong_fold: Option<Micros>,
-    /// When a relay last said falsely that it was full, or began to sit on a request.
-    overload_feigned: Option<Micros>,
     /// The servers whose answers reached a reader without a relay, by the retrieval's ticket.
     heard: BTreeMap<u32, BTreeSet<PublicKey>>,
 }
@@ -50,14 +48,6 @@ impl Lies {
     pub(super) fn note_wrong_fold(&self) {
         report::count("wrong folds");
         self.0.lock().last_wrong_fold = Some(report::now());
-    }
-
-    pub(super) fn note_feigned_overload(&self) {
-        self.0.lock().overload_feigned = Some(report::now());
-    }
-
-    pub fn has_feigned_overload(&self, since: Micros) -> bool {
-        self.0.lock().overload_feigned >= Some(since)
     }
 
     pub fn has_lied(&self, server: &PublicKey) -> bool {

@@ -3,10 +3,10 @@
 use std::future::pending;
 use std::sync::Arc;
 
+use lanternfold_protocol::Service;
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::trust::PublicKey;
 use lanternfold_protocol::trust::encoding::decode;
-use lanternfold_protocol::{Refusal, Service};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -52,15 +52,10 @@ impl HostileRelay {
         if has(Trick::Refuse) && dice::one_in(2) {
             report::count("false refusals by relays");
             let head = self.rounds.lock().first().map(|round| round.pinned.attestations[0].1.head);
-            let refusal = any_refusal(head);
-            if matches!(refusal, Refusal::Busy | Refusal::Throttled | Refusal::Behind) {
-                self.lies.note_feigned_overload();
-            }
-            return Err(refusal);
+            return Err(any_refusal(head));
         }
         if has(Trick::Drip) || has(Trick::Lure) && !matches!(request, Request::Pin(_) | Request::GetStatus(_)) {
             report::count("replies dripped by relays");
-            self.lies.note_feigned_overload();
             if dice::one_in(4) {
                 pending::<()>().await;
             }

@@ -1,8 +1,7 @@
 //! A run with hostile nodes as well as failing ones, and what must hold in spite of them.
 //!
-//! A hostile node counts as one that is out, and excuses what that would. Only two things excuse more. A retrieval
-//! may fail its verification if it met a wrong fold, or wrong answers that it had no means to correct. And it may be
-//! refused for overload if a relay feigned that while no other was in order.
+//! A hostile node counts as one that is out, and excuses what that would. Only one thing excuses more. A retrieval
+//! may fail its verification if it met a wrong fold, or wrong answers that it had no means to correct.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -99,8 +99,10 @@ impl HostileServer {
                 report::count("false attestations");
                 let (head, roster) =
                     (self.other_head(attestation.head), dice::pick(&[0, attestation.roster, u64::MAX]));
-                let signature = self.key.sign(&Attested { library: self.library, challenge, head: head.id, roster });
-                Attest::reply(Ok(Attestation { head, roster, signature }))
+                let load = Load { wait_ms: dice::pick(&[0, u16::MAX]), crowded: dice::one_in(2) };
+                let signature =
+                    self.key.sign(&Attested { library: self.library, challenge, head: head.id, roster, load });
+                Attest::reply(Ok(Attestation { head, roster, load, signature }))
             }
             Request::GetStatus(_) if has(Trick::Equivocate) => {
                 let (status, number): (Status, _) = (decode(&truth.await?)?, || dice::pick(&[0, 1, u64::MAX]));
