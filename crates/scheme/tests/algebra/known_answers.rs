@@ -1,68 +1,85 @@
-//! Every step of a retrieval, byte for byte as an independent implementation has it. See `vectors/generate.py`.
+//! The algebra of a retrieval, byte for byte as the independent implementation in `testing/vectors` has it.
+//! The client's known answers cover what lies around it.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 
 use lanternfold_scheme::{Scheme, Slot};
 use serde::Deserialize;
 
-use crate::{borrowed, of_shares, sums};
+use crate::{borrowed, sums};
 
 #[derive(Deserialize)]
-struct Vector {
+struct Vectors {
     settings: Scheme,
-    stripes: usize,
+    stripes: Vec<Stripe>,
+    retrievals: Vec<Retrieval>,
+}
+
+#[derive(Deserialize)]
+struct Stripe {
+    width: u32,
+    seats: BTreeMap<usize, String>,
+}
+
+#[derive(Deserialize)]
+struct Retrieval {
+    slots: Vec<Fetch>,
+}
+
+#[derive(Deserialize)]
+struct Fetch {
     slot: u32,
+    stripes: usize,
+    steps: Vec<Vec<usize>>,
     noise: String,
-    shard_of_last_share: Vec<String>,
     queries: Vec<String>,
-    answers: Vec<String>,
-    folded_shares: Vec<usize>,
-    fold: String,
-    unfolded: String,
+    unmasked: Vec<String>,
+    lanes: Vec<String>,
 }
 
 #[test]
-fn a_plain_query_vector_gives_the_known_answers() {
-    check(include_str!("../vectors/lanes-7-axes-1.json"));
+fn a_plain_query_vector_over_two_slices_gives_the_known_answers() {
+    check(include_str!("../../../../testing/vectors/sliced.json"));
 }
 
 #[test]
 fn a_factored_query_gives_the_known_answers() {
-    check(include_str!("../vectors/lanes-3-axes-2.json"));
+    check(include_str!("../../../../testing/vectors/standard.json"));
 }
 
 fn check(json: &str) {
-    let known: Vector = serde_json::from_str(json).unwrap();
-    let (scheme, slot) = (known.settings, Slot(known.slot));
-    let documents: Vec<_> = (0..known.stripes * scheme.seats).map(|slot| document(slot, scheme.seat_bytes())).collect();
-    let stripes: Vec<_> = documents
-        .chunks(scheme.seats)
-        .map(|stripe| scheme.encode(&borrowed(stripe), 0, scheme.answer_bytes()))
-        .collect();
-    let shard = |share: usize| stripes.iter().map(move |pieces| &pieces[share]);
-    assert_eq!(shard(scheme.servers - 1).map(hex::encode).collect::<Vec<_>>(), known.shard_of_last_share);
+    let Vectors { settings: scheme, stripes, retrievals } = serde_json::from_str(json).unwrap();
+    for slice in 0..scheme.slices {
+        let mut coded: Vec<_> = stripes.iter().map(|stripe| encode(&scheme, stripe, slice)).collect();
+        coded.push(vec![vec![0; scheme.lanes]; scheme.servers]);
+        for known in retrievals.iter().flat_map(|retrieval| &retrieval.slots) {
+            let mut noise = Replay(hex::decode(&known.noise).unwrap());
+            let queries = scheme.query(Slot(known.slot), known.stripes, &mut noise);
+            assert!(noise.0.is_empty(), "every byte of noise is used");
+            assert_eq!(queries.iter().map(|query| hex::encode(query.as_bytes())).collect::<Vec<_>>(), known.queries);
 
-    let mut noise = Replay(hex::decode(known.noise).unwrap());
-    let queries = scheme.query(slot, known.stripes, &mut noise);
-    assert!(noise.0.is_empty(), "every byte of noise is used");
-    assert_eq!(queries.iter().map(|query| hex::encode(query.as_bytes())).collect::<Vec<_>>(), known.queries);
-
-    let answers: Vec<_> =
-        queries.iter().enumerate().map(|(share, q)| sums(&scheme, q, shard(share)).pop().unwrap()).collect();
-    assert_eq!(answers.iter().map(hex::encode).collect::<Vec<_>>(), known.answers);
-
-    let fold = scheme.fold(&[of_shares(&known.folded_shares, &answers)]);
-    assert_eq!(hex::encode(&fold), known.fold);
-
-    let (unfolded, wanted) = (scheme.unfold(&[known.folded_shares], &fold, slot), &documents[slot.0 as usize]);
-    assert_eq!(hex::encode(&unfolded), known.unfolded);
-    assert!(scheme.assemble(&[unfolded], wanted.len()).starts_with(wanted));
+            let answer = |share: usize| sums(&scheme, &queries[share], coded.iter().map(|pieces| &pieces[share]));
+            let answers: Vec<_> = (0..scheme.servers).map(answer).collect();
+            let (mut steps, mut width) = (Vec::new(), scheme.lanes);
+            for shares in &known.steps {
+                steps.push(shares.iter().map(|&share| (share, &answers[share][width - 1][..])).collect());
+                width -= scheme.equations(shares.len());
+            }
+            let fold = scheme.fold(&steps);
+            assert_eq!(hex::encode(&fold), known.unmasked[slice]);
+            assert_eq!(hex::encode(scheme.unfold(&known.steps, &fold, Slot(known.slot))), known.lanes[slice]);
+        }
+    }
 }
 
-fn document(slot: usize, seat_bytes: usize) -> Vec<u8> {
-    let next = |state: &u32| Some(state.wrapping_mul(1_664_525).wrapping_add(1_013_904_223));
-    let states = std::iter::successors(Some(slot as u32 + 1), next).skip(1);
-    states.map(|state| (state >> 24) as u8).take(slot * 89 % (seat_bytes + 1)).collect()
+fn encode(scheme: &Scheme, stripe: &Stripe, slice: usize) -> Vec<Vec<u8>> {
+    let mut seats = vec![Vec::new(); scheme.seats];
+    for (&seat, bytes) in &stripe.seats {
+        seats[seat] = hex::decode(bytes).unwrap();
+        seats[seat].resize(scheme.capacity(stripe.width), 0);
+    }
+    scheme.encode(&borrowed(&seats), slice, stripe.width as usize)
 }
 
 /// Passes recorded bytes off as random ones.

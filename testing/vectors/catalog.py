@@ -1,0 +1,173 @@
+"""A library's contents as docs/protocol.md and docs/catalog-formats.md lay them out: seats, checkpoints and manifests."""
+
+import re
+from dataclasses import dataclass
+
+from primitives import blake3, le32, listed, option, sha256, string, uint, zstd
+from scheme import ceiling, cut
+
+FORMAT = b"\2"
+WORD = re.compile(rb"[0-9A-Za-z\x80-\xff]+")
+
+
+@dataclass
+class Row:
+    """One slot's worth of a document."""
+
+    slot: int
+    stored: bytes
+    length: int
+    is_text: bool
+    details: str
+
+    def entry(self):
+        return uint(self.slot, self.length, self.is_text)
+
+
+def part_name(name, part):
+    return f"{name}\x01{part:x}" if part else name
+
+
+def pack(scheme, document):
+    """What each of a document's slots stores."""
+    compressed = len(zstd(document)) < len(document)
+    data = zstd(document) if compressed else document
+    count = max(1, ceiling(max(len(data), ceiling(len(document), 4)), scheme.slot_bytes))
+    header = le32(len(document)) + bytes([count, compressed, 0, 0])
+    return [header + data[len(data) * at // count : len(data) * (at + 1) // count] for at in range(count)]
+
+
+def climb(scheme, seat, padded):
+    node = sha256(padded[32 * scheme.levels :])
+    for level, sibling in enumerate(cut(padded[: 32 * scheme.levels], 32)):
+        node = sha256(sibling + node if seat >> level & 1 else node + sibling)
+    return node
+
+
+class Stripe:
+    def __init__(self, scheme, number, rows, attempt):
+        own = {row.slot % scheme.seats: (name, row) for name, row in rows.items() if row.slot // scheme.seats == number}
+        self.width = scheme.width(max(len(row.stored) for _, row in own.values()))
+        bodies = {seat: sha256(name.encode()) + le32(len(row.stored)) + row.stored for seat, (name, row) in own.items()}
+        leaves = {seat: sha256(body.ljust(scheme.padded_bytes - 32 * scheme.levels, b"\0")) for seat, body in bodies.items()}
+        tree = [[leaves.get(seat, bytes(32)) for seat in range(1 << scheme.levels)]]
+        while len(tree[-1]) > 1:
+            tree.append([sha256(b"".join(pair)) for pair in cut(tree[-1], 2)])
+        self.digest = tree.pop()[0]
+
+        self.taken = {
+            seat: b"".join(level[seat >> height ^ 1] for height, level in enumerate(tree)) + body
+            for seat, body in sorted(bodies.items())
+        }
+        seats = [self.taken.get(seat, b"").ljust(self.width * scheme.runs, b"\0") for seat in range(scheme.seats)]
+        self.pieces = [
+            [scheme.piece(seats, self.width, slice_, share) for share in range(scheme.servers)]
+            for slice_ in range(scheme.slices)
+        ]
+        self.labels = [
+            attempt + uint(number, slice_) + listed(blake3(b"".join(piece)) for piece in pieces)
+            for slice_, pieces in enumerate(self.pieces)
+        ]
+
+    def encode(self):
+        return uint(self.width) + self.digest + listed(map(sha256, self.labels))
+
+
+def planes(numbers):
+    return b"".join(le32(*numbers)[plane::4] for plane in range(4))
+
+
+def columns(rows):
+    cells, previous = [b""] * 6, b""
+    for name, row in rows:
+        shared = next((at for at, (a, b) in enumerate(zip(previous, name)) if a != b), min(len(previous), len(name)))
+        cells[0] += bytes([min(shared, 255)]) + name[min(shared, 255) :] + b"\xff"
+        previous, words = name, WORD.findall(name)
+
+        def point(match):
+            if match[0] not in words[:16]:
+                return match[0]
+            skipped = words.index(match[0])
+            words[:] = words[skipped + 1 :] + words[: skipped + 1]
+            return bytes([0x10 + skipped])
+
+        for column, field in enumerate((row.details.encode().split(b"\t", 4) + [b""] * 5)[:5], 1):
+            cells[column] += WORD.sub(point, field) + b"\xff"
+    return cells
+
+
+class Library:
+    """Begins at snapshot 0, with a checkpoint of it. Commits follow."""
+
+    def __init__(self, scheme):
+        self.scheme, self.rows, self.documents, self.stripes = scheme, {}, {}, []
+        self.manifests, self.changed, self.vacated = [], [], []
+
+    def delete(self, name):
+        self.vacated.append(self.rows.pop(name).slot)
+        self.changed.append(name)
+        del self.documents[name]
+
+    def put(self, name, document, stripe, seat, details="", is_text=False):
+        if name in self.rows:
+            self.delete(name)
+        self.documents[name] = document
+        for part, stored in enumerate(pack(self.scheme, document)):
+            slot = stripe * self.scheme.seats + seat + part
+            row = Row(slot, stored, 0, False, "") if part else Row(slot, stored, len(document), is_text, details)
+            self.rows[part_name(name, part)] = row
+            self.changed.append(part_name(name, part))
+
+    def id(self):
+        return uint(len(self.manifests)) + (sha256(self.manifests[-1]) if self.manifests else bytes(32))
+
+    def header(self, *counts):
+        return FORMAT + len(self.manifests).to_bytes(8, "little") + self.id()[-32:] + le32(*counts)
+
+    def index(self):
+        keys = {row.slot: sha256(name.encode())[:8] for name, row in self.rows.items()}
+        keys = [bytes([keys[slot][0] | 1]) + keys[slot][1:] if slot in keys else bytes(8) for slot in range(max(keys) + 1)]
+        widths, digests = le32(*(one.width for one in self.stripes)), b"".join(one.digest for one in self.stripes)
+        return self.header(len(self.stripes), len(keys)) + widths + digests + b"".join(keys)
+
+    def sorted_rows(self):
+        return sorted((name.encode(), row) for name, row in self.rows.items())
+
+    def listing(self):
+        rows = self.sorted_rows()
+        lengths, cells = planes([row.length | row.is_text << 31 for _, row in rows]), columns(rows)
+        return self.header(len(rows), *map(len, cells)) + lengths + b"".join(cells)
+
+    def found(self):
+        """Ends snapshot 0."""
+        count = max(row.slot for row in self.rows.values()) // self.scheme.seats + 1
+        self.stripes = [Stripe(self.scheme, number, self.rows, uint(0, 0)) for number in range(count)]
+        summary = self.id() + listed(option(stripe.encode()) for stripe in self.stripes) + listed([]) + uint(0)
+        self.sections = [self.index(), self.listing(), summary, planes([row.slot for _, row in self.sorted_rows()])]
+        self.contents = b"".join(listed([sha256(section)]) for section in self.sections)
+        self.changed = []
+
+    def commit(self, roster, writes):
+        """Ends a later snapshot. `writes` are pairs of an id and whether the name existed."""
+        number, names = len(self.manifests) + 1, sorted(set(self.changed))
+        attempt = uint(0x0123456789ABCDEF, number)
+        slots = self.vacated + [self.rows[name].slot for name in names if name in self.rows]
+        stripes = sorted({slot // self.scheme.seats for slot in slots})
+        for at in stripes:
+            self.stripes[at : at + 1] = [Stripe(self.scheme, at, self.rows, attempt)]
+        self.manifests.append(
+            FORMAT
+            + uint(number)
+            + self.id()[-32:]
+            + attempt
+            + uint(roster)
+            + (uint(0) + sha256(self.contents))
+            + uint(0, 0, 0)
+            + uint(len(self.stripes))
+            + listed(string(name) + option(self.rows[name].entry() if name in self.rows else None) for name in names)
+            + listed(string(self.rows[name].details if name in self.rows else "") for name in names)
+            + listed(map(uint, self.vacated))
+            + listed(uint(at) + option(self.stripes[at].encode()) for at in stripes)
+            + listed(write + uint(existed) for write, existed in writes)
+        )
+        self.changed, self.vacated = [], []

@@ -1,0 +1,244 @@
+#!/usr/bin/env python3
+"""Writes the known answers beside this file. With --check it only says whether they are what it would write."""
+
+import json
+import sys
+from dataclasses import asdict
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+
+from catalog import Library, climb, pack, part_name
+from primitives import Identity, chosen, keystream, listed, option, seal, sealing_key, sha256, string, uint, zstd
+from scheme import Scheme, xor
+
+ROSTER_VERSION, UNTIL = 3, 4_102_444_800
+GET_MANIFESTS, GET_BLOB, ASK, PIN, RETRIEVE, GET_OUTLINE = map(uint, (3, 4, 6, 12, 13, 18))
+LAFLER, REPLACED, DELETED = "rulings/Lafler-v-Cooper.txt", "rulings/Lindqvist-v-Marsh.txt", "briefs/withdrawn.txt"
+ADDED, LONG = "rulings/In-re-Müller.txt", "records/transcript.pdf"
+
+
+def fill(scheme):
+    """A checkpoint and three commits, with every kind of change among them."""
+    library, full = Library(scheme), scheme.slot_bytes
+    details = "Lafler v. Cooper\t2012-03-21\t10-209\tSupreme Court\t566 U.S. 156\t132 S. Ct. 1376"
+    library.put(LAFLER, chosen(LAFLER, full), 2, scheme.seats - 1, details)
+    library.put(REPLACED, b"A first draft.", 0, 0, "Marsh v. Lindqvist\t1998")
+    library.put(DELETED, b"Filed in error.", 0, 1)
+    library.put("empty", b"", 0, 2)
+    library.put(LONG, chosen(LONG, 2 * full + 100), 1, 1, "Transcript")
+    library.put(LONG + ".txt", b"The text of the transcript.", 3, 3, is_text=True)
+    library.put("neighbour", chosen("neighbour", 300), 2, 0)
+    library.found()
+    library.commit(1, [])
+    library.put(REPLACED, b"Wages are owed." + b" " * 2 * full + b"So ordered.", 3, 1, "Lindqvist v. Marsh\t1999")
+    library.delete(DELETED)
+    library.commit(2, [(chosen("write 1", 16), True), (chosen("write 2", 16), True)])
+    library.put(ADDED, "Asylum is granted to Müller.".encode(), 4, 4, "In re Müller\t\tA-17")
+    library.commit(ROSTER_VERSION, [(chosen("write 3", 16), False)])
+    return library
+
+
+class World:
+    def __init__(self, scheme):
+        self.scheme, self.shares, self.library = scheme, range(scheme.servers), fill(scheme)
+        self.tenant, self.relay, self.librarian, self.reader = map(Identity, ["tenant", "relay", "librarian", "reader"])
+        self.cells = [[Identity(f"server {cell}.{share}") for share in self.shares] for cell in range(scheme.slices)]
+        self.opening_keys = [chosen(f"share {share}", 32) for share in self.shares]
+        self.head = self.head_of(len(self.library.manifests), ROSTER_VERSION)
+
+    def head_of(self, number, roster):
+        head = uint(number) + sha256(self.library.manifests[number - 1]) + uint(roster)
+        return head + self.librarian.public + self.librarian.sign("lanternfold head 1", self.tenant.public + head)
+
+    def roster(self):
+        def cell(at, servers):
+            nodes = (string(f"s{share}.example.org:{7000 + at}") + one.public for share, one in enumerate(servers))
+            return uint(at, at, 1) + listed(nodes)
+
+        roster = (
+            string("Known answers")
+            + uint(ROSTER_VERSION, False, *asdict(self.scheme).values(), True)
+            + listed(string(f"operator {share}") + sealing_key(key) for share, key in enumerate(self.opening_keys))
+            + listed(cell(*pair) for pair in enumerate(self.cells))
+            + listed([string("relay.example.org:7100") + self.relay.public])
+            + listed([string("librarian.example.org:7200") + self.librarian.public])
+            + listed([Identity("revoked").public])
+            + listed([self.relay.public + string("https://relay.example.org")])
+            + option(None)
+        )
+        return self.tenant.signed("lanternfold roster 2", roster)
+
+    def credential(self):
+        return self.tenant.signed("lanternfold credential 1", string("Ada") + self.reader.public + uint(0, UNTIL, 20))
+
+    def pass_(self):
+        voucher = uint(0) + self.credential()
+        signature = self.reader.sign("lanternfold pass 1", self.tenant.public + self.relay.public + voucher + uint(UNTIL))
+        return voucher + self.reader.public + uint(UNTIL) + signature
+
+    def pin(self):
+        """Exactly a quorum, of which the first two lag by one commit."""
+        nonces = [chosen(f"nonce {at}", 16) for at in range(3)]
+        challenge = sha256(b"".join(nonces))
+
+        def attest(at, share):
+            head = self.head_of(2, 2) if at < 2 else self.head
+            rest = uint(ROSTER_VERSION) + uint(10 * share, share == 2)
+            attested = self.tenant.public + challenge + head[:33] + rest
+            return uint(share) + head + rest + self.cells[0][share].sign("lanternfold attestation 1", attested)
+
+        attestations = listed(attest(*pair) for pair in enumerate(self.shares[1 : 1 + self.scheme.pin_quorum]))
+        reply = listed(nonces) + uint(0) + attestations
+        return {"nonce": nonces[1], "request": PIN + nonces[1], "reply": reply, "challenge": challenge}
+
+    def catching_up(self):
+        """A newcomer's calls for the index."""
+        library, index = self.library, self.library.sections[0]
+        calls = [
+            (GET_OUTLINE + library.id(), string(library.manifests[-1]) + option(string(zstd(library.contents)))),
+            (GET_BLOB + uint(0) + sha256(index), string(zstd(index))),
+            (GET_MANIFESTS + library.id() + uint(0), listed(map(string, reversed(library.manifests)))),
+        ]
+        return [{"request": request, "reply": reply} for request, reply in calls]
+
+    def fetch(self, label, name, steps):
+        """One slot, from the reader's randomness to the verified seat."""
+        scheme, library, row = self.scheme, self.library, self.library.rows.get(name)
+        slot, stripes = row.slot if row else len(library.stripes) * scheme.seats, len(library.stripes) + 1
+        noise = chosen(f"{label} noise", scheme.lanes * scheme.axes * scheme.colluders * scheme.side(stripes))
+        ephemeral, masks = chosen(f"{label} ephemeral", 32), [chosen(f"{label} mask {s}", 16) for s in self.shares]
+        queries = [scheme.query(slot, stripes, noise, share) for share in self.shares]
+
+        def sealed(share):
+            info = b"lanternfold query 2" + self.tenant.public + uint(share) + library.id()
+            return seal(ephemeral, sealing_key(self.opening_keys[share]), info, masks[share] + queries[share])
+
+        def nonce(slice_, share, width):
+            return chosen(f"{label} nonce {slice_} {share} {width}", 12)
+
+        def mask(slice_, share, width):
+            return keystream(masks[share], slice_, width, nonce(slice_, share, width), scheme.answer_bytes)
+
+        def masked(slice_, share, width):
+            shard = [stripe.pieces[slice_][share] for stripe in library.stripes]
+            return xor(scheme.sum(queries[share], shard, width), mask(slice_, share, width))
+
+        def each(of, slice_):
+            return [[of(slice_, share, width) for share in step] for step, width in zip(steps, scheme.widths(steps))]
+
+        folds, unmasked = [], []
+        for slice_ in range(scheme.slices):
+            fold = scheme.fold(steps, each(masked, slice_))
+            whose = (listed(uint(share) + one for share, one in zip(*pair)) for pair in zip(steps, each(nonce, slice_)))
+            folds.append(listed(whose) + string(fold))
+            unmasked.append(xor(fold, scheme.fold(steps, each(mask, slice_))))
+
+        lanes = [scheme.unfold(steps, fold, slot) for fold in unmasked]
+        if row:
+            stripe = library.stripes[slot // scheme.seats]
+            padded = scheme.assemble(lanes, stripe.width)
+            assert climb(scheme, slot % scheme.seats, padded) == stripe.digest
+            assert padded[scheme.binding_bytes :].startswith(row.stored)
+        else:
+            assert not any(b"".join(lanes))
+
+        share, reply = steps[0][0], listed(folds)
+        widths = [width for step, width in zip(steps, scheme.widths(steps)) if share in step]
+        ask = ASK + self.head + string(sealed(share)) + uint(77, sum(1 << width - 1 for width in widths)) + listed([])
+        sums = listed(nonce(0, share, width) + string(masked(0, share, width)) for width in widths)
+        return {
+            "slot": slot,
+            "stripes": stripes,
+            "steps": steps,
+            "noise": noise,
+            "ephemeral_secret": ephemeral,
+            "masks": masks,
+            "queries": queries,
+            "sealed": [sealed(share) for share in self.shares],
+            "request": RETRIEVE + self.head + listed(string(sealed(share)) for share in self.shares) + uint(False),
+            "ask": {"share": share, "request": ask, "reply": sums + chosen(f"{label} answer", 16) + uint(25, False)},
+            "reply": reply,
+            "unmasked": unmasked,
+            "lanes": lanes,
+            "damaged_reply": reply[:-1] + bytes([reply[-1] ^ 1]),
+        }
+
+    def retrieve(self, about, name, slots, most_servers):
+        """Each step takes as many servers as it can use, up to `most_servers`, and other ones than the step before."""
+        steps, left = [], self.scheme.lanes
+        while left:
+            lanes = min(left, most_servers - self.scheme.interference)
+            order = sorted(self.shares, key=lambda share: chosen(f"{about} {left} {share}", 4))
+            steps.append(sorted(order[: self.scheme.interference + lanes]))
+            left -= lanes
+        document = self.library.documents.get(name)
+        outcome = "missing" if document is None else "long" if len(pack(self.scheme, document)) > slots else "found"
+        return {
+            "about": about,
+            "name": name,
+            "outcome": outcome,
+            "document": document if outcome == "found" else None,
+            "slots": [self.fetch(f"{about} {part}", part_name(name, part), steps) for part in range(slots)],
+        }
+
+    def vectors(self):
+        scheme, library = self.scheme, self.library
+        usual, rows = scheme.servers - scheme.silent, library.rows
+        return {
+            "settings": asdict(scheme),
+            "library": self.tenant.public,
+            "secrets": {"tenant": self.tenant.secret, "reader": self.reader.secret, "opening_keys": self.opening_keys},
+            "roster": self.roster(),
+            "credential": self.credential(),
+            "pass": {"node": self.relay.public, "until_unix_seconds": UNTIL, "bytes": self.pass_()},
+            "pin": self.pin(),
+            "head": self.head,
+            "checkpoint": {
+                "blobs": [{"digest": sha256(b), "compressed": zstd(b)} for b in [*library.sections, library.contents]],
+                "index": library.sections[0],
+                "listing": library.sections[1],
+            },
+            "manifests": library.manifests,
+            "catching_up": self.catching_up(),
+            "index": library.index(),
+            "listing": library.listing(),
+            "documents": [
+                {
+                    "name": name,
+                    "bytes": len(document),
+                    "parts": len(pack(scheme, document)),
+                    "is_text": rows[name].is_text,
+                    "details": rows[name].details,
+                }
+                for name, document in sorted(library.documents.items())
+            ],
+            "stripes": [
+                {"width": one.width, "digest": one.digest, "seats": one.taken, "labels": one.labels}
+                for one in library.stripes
+            ],
+            "retrievals": [
+                self.retrieve("a full slot, with the silent servers down", LAFLER, 1, usual),
+                self.retrieve("a replaced and compressed document, from the fewest servers", REPLACED, 1, scheme.interference + 1),
+                self.retrieve("a document in a new stripe, with every server up", ADDED, 1, scheme.servers),
+                self.retrieve("an empty document", "empty", 1, usual),
+                self.retrieve("a deleted name", DELETED, 1, usual),
+                self.retrieve("a plain retrieval of a long document", LONG, 1, usual),
+                self.retrieve("a long retrieval", LONG, 4, usual),
+            ],
+        }
+
+
+SETTINGS = {
+    "standard": Scheme(servers=40, seats=24, colluders=4, silent=6, lanes=6, axes=2, slices=1, slot_bytes=1700),
+    "sliced": Scheme(servers=10, seats=5, colluders=1, silent=2, lanes=3, axes=1, slices=2, slot_bytes=1700),
+}
+
+if __name__ == "__main__":
+    for name, scheme in SETTINGS.items():
+        path = Path(__file__).with_name(f"{name}.json")
+        text = json.dumps(World(scheme).vectors(), indent=1, default=bytes.hex) + "\n"
+        if sys.argv[1:] != ["--check"]:
+            path.write_text(text)
+        elif path.read_text() != text:
+            sys.exit(f"{path} is not what {__file__} writes")

@@ -1,0 +1,153 @@
+"""The algebra of docs/protocol.md, written for clarity. It shares no code with the Rust crates, and takes secrets lightly."""
+
+from dataclasses import dataclass
+from functools import reduce
+from math import isqrt
+
+
+def _times(a, b):
+    return 0 if b == 0 else (a if b & 1 else 0) ^ _times(a << 1 ^ (0x11B if a & 0x80 else 0), b >> 1)
+
+
+MUL = [bytes(_times(a, b) for b in range(256)) for a in range(256)]
+INV = [0] + [MUL[a].index(1) for a in range(1, 256)]
+
+
+def product(factors):
+    return reduce(lambda a, b: MUL[a][b], factors, 1)
+
+
+def xor(*rows):
+    """The sum of rows of bytes. A short row counts as padded with zeros."""
+    total = reduce(lambda total, row: total ^ int.from_bytes(row, "little"), rows, 0)
+    return total.to_bytes(max(map(len, rows)), "little")
+
+
+def combine(weights, rows):
+    return xor(*(row.translate(MUL[weight]) for weight, row in zip(weights, rows, strict=True)))
+
+
+def interpolate(points, rows, x):
+    """The value at x of the polynomial of least degree that has these values at these points."""
+    return combine([product(MUL[x ^ q][INV[p ^ q]] for q in points if q != p) for p in points], rows)
+
+
+def solve(matrix, rows):
+    """Gaussian elimination."""
+    size = len(matrix)
+    both = [bytes(left) + right for left, right in zip(matrix, rows, strict=True)]
+    for at in range(size):
+        pivot = next(row for row in range(at, size) if both[row][at])
+        both[at], both[pivot] = both[pivot], both[at]
+        one = both[at].translate(MUL[INV[both[at][at]]])
+        both = [one if i == at else combine([1, row[at]], [row, one]) for i, row in enumerate(both)]
+    return [row[size:] for row in both]
+
+
+def ceiling(number, divisor):
+    return -(-number // divisor)
+
+
+def round_up(number, step):
+    return ceiling(number, step) * step
+
+
+def cut(data, size):
+    return [data[at : at + size] for at in range(0, len(data), size)]
+
+
+@dataclass
+class Scheme:
+    servers: int
+    seats: int
+    colluders: int
+    silent: int
+    lanes: int
+    axes: int
+    slices: int
+    slot_bytes: int
+
+    def __post_init__(self):
+        self.interference = self.seats + self.axes * self.colluders - 1
+        self.pin_quorum = max(self.servers - self.interference + self.colluders, self.servers // 2 + 1)
+        self.levels = (self.seats - 1).bit_length()
+        self.binding_bytes = 32 * self.levels + 36
+        self.runs = self.lanes * self.slices
+        self.answer_bytes = round_up(ceiling(self.binding_bytes + 8 + self.slot_bytes, self.runs), 64)
+        self.padded_bytes = self.answer_bytes * self.runs
+
+    def alpha(self, share):
+        return self.seats + share
+
+    def beta(self, seat, lane):
+        return (seat + lane) % self.seats
+
+    def width(self, stored_bytes):
+        step = round_up(ceiling(self.answer_bytes, 16), 256)
+        return min(round_up(ceiling(self.binding_bytes + stored_bytes, self.runs), step), self.answer_bytes)
+
+    def side(self, stripes):
+        return stripes if self.axes == 1 else isqrt(stripes - 1) + 1
+
+    def piece(self, seats, width, slice_, share):
+        """One share's lanes of a stripe, from the bytes of each of its seats."""
+
+        def lane_of(lane):
+            runs = [cut(seat, width)[slice_ * self.lanes + lane] for seat in seats]
+            return interpolate([self.beta(seat, lane) for seat in range(self.seats)], runs, self.alpha(share))
+
+        return [lane_of(lane) for lane in range(self.lanes)]
+
+    def query(self, slot, stripes, noise, share):
+        (stripe, seat), side = divmod(slot, self.seats), self.side(stripes)
+        digits = [stripe] if self.axes == 1 else divmod(stripe, side)
+        noise, query = iter(cut(noise, side)), b""
+        for lane in range(self.lanes):
+            gap = self.alpha(share) ^ self.beta(seat, lane)
+            for axis, digit in enumerate(digits):
+                terms = [bytes(at == digit for at in range(side))] + [next(noise) for _ in range(self.colluders)]
+                factor = combine([product([gap] * degree) for degree in range(len(terms))], terms)
+                query += factor.translate(MUL[INV[gap]]) if axis == 0 else factor
+        return query
+
+    def sum(self, query, shard, width):
+        """A server's sum over its first `width` lanes. The query spans one stripe more than the shard has."""
+        side, total = self.side(len(shard) + 1), bytes(self.answer_bytes)
+        for lane in range(width):
+            factors = cut(query, side)[lane * self.axes :][: self.axes]
+            for stripe, piece in enumerate(shard):
+                digits = [stripe] if self.axes == 1 else divmod(stripe, side)
+                coefficient = product(factor[digit] for factor, digit in zip(factors, digits))
+                total = combine([1, coefficient], [total, piece[lane]])
+        return total
+
+    def checks(self, shares):
+        points = [self.alpha(share) for share in shares]
+        first = [INV[product(p ^ q for q in points if q != p)] for p in points]
+        count = len(shares) - self.interference
+        return [[product([weight] + [p] * power) for weight, p in zip(first, points)] for power in range(count)]
+
+    def widths(self, steps):
+        """The width of the sums in each step."""
+        settled = [len(shares) - self.interference for shares in steps]
+        assert sum(settled) == self.lanes
+        return [self.lanes - sum(settled[:at]) for at in range(len(steps))]
+
+    def fold(self, steps, sums):
+        return b"".join(combine(check, own) for shares, own in zip(steps, sums) for check in self.checks(shares))
+
+    def unfold(self, steps, fold, slot):
+        def weight(shares, check, lane):
+            poles = [bytes([INV[self.alpha(share) ^ self.beta(slot % self.seats, lane)]]) for share in shares]
+            return combine(check, poles)[0]
+
+        matrix = [
+            [weight(shares, check, lane) if lane < width else 0 for lane in range(self.lanes)]
+            for shares, width in zip(steps, self.widths(steps))
+            for check in self.checks(shares)
+        ]
+        return b"".join(solve(matrix, cut(fold, self.answer_bytes)))
+
+    def assemble(self, slices, width):
+        runs = cut(b"".join(slices), self.answer_bytes)
+        return b"".join([run[:width] for run in runs] + [run[width:] for run in runs])
