@@ -11,6 +11,7 @@ what we guessed wrongly. Where a loser was built, its commit is named.
 | [query-shape](query-shape.md) | Two factors through a relay, against a plain vector and against asking directly |
 | [shard-format](shard-format.md) | A file for each piece; huge pages in memory |
 | [transport](transport.md) | Our own frames over TLS, against HTTP/2 |
+| [messages](messages.md) | What a retrieval costs apart from the scan: copies, keys, allocators, and above all bytes |
 | [catalog](catalog.md) | 400,000 names on every reader |
 | [long-documents](long-documents.md) | Compression, documents of several slots, and who chooses the class of a retrieval |
 | [register-and-failover](register-and-failover.md) | etcd, and librarians that need no election |
