@@ -18,30 +18,50 @@ paths:
   /v1/search:
     get:
       operationId: search
-      summary: Search the names in the local catalog
-      description: Forgives word order, punctuation, accents and small typos. Sends nothing to the library.
+      summary: Search or list the local catalog
+      description: |
+        Finds documents by name, title, citation or docket number, as `docs/search.md` describes. Sends nothing to the library.
+        To list the whole library, leave out `q` and pass each page's `next` as `after` until it is null.
       parameters:
-        - { name: q, in: query, schema: { type: string }, description: Without it every name matches. }
+        - { name: q, in: query, schema: { type: string }, description: "Without it every document matches, in name order." }
+        - { name: court, in: query, schema: { type: string }, description: "Only courts with these words, such as `9th Cir.`" }
+        - { name: year, in: query, schema: { type: string }, description: "`2012`, `2010-2014`, `2010-` or `-2014`" }
         - { name: limit, in: query, schema: { type: integer, minimum: 0, maximum: 1000, default: 50 } }
+        - { name: offset, in: query, schema: { type: integer, minimum: 0, default: 0 }, description: How many results to skip }
+        - name: after
+          in: query
+          schema: { type: string }
+          description: The `next` of the page before. No document is then repeated or skipped because others were added or deleted.
       responses:
         "200":
-          description: The best matches, best first
+          description: One page of results, best first
           content:
             application/json:
               schema:
                 type: object
-                required: [snapshot, total, partial, documents]
+                required: [snapshot, total, found, next, documents]
                 properties:
                   snapshot: { type: integer }
-                  total: { type: integer, description: "How many names matched, listed or not" }
-                  partial: { type: boolean, description: "No name had every word, so these lack one" }
+                  total: { type: integer, description: How many results there are on all pages }
+                  found: { type: integer, description: "How many of those match. They come first, and the rest are near misses." }
+                  next: { type: [string, "null"], description: "Where the next page starts, if there is one" }
                   documents:
                     type: array
                     items:
                       type: object
-                      required: [name, bytes, slots, text]
+                      required: [name, near, bytes, slots, text]
                       properties:
                         name: { type: string }
+                        near:
+                          enum: [null, beginning, spelling, details, words]
+                          description: |
+                            Why it is only a near miss: a typed word only begins one of its words, or is spelled differently;
+                            it does not bear out the typed citation, docket number or year; or it lacks some typed words.
+                        title: { type: string }
+                        citations: { type: array, items: { type: string } }
+                        docket: { type: string }
+                        court: { type: string }
+                        date: { type: string, description: "`2012-03-21`, or a year alone" }
                         bytes: { type: integer }
                         slots: { type: integer, description: "With more than 1 it is a long document, which takes `long`" }
                         text: { type: [string, "null"], description: The name of the ordinary document with a long PDF's text }
@@ -75,7 +95,13 @@ paths:
       description: |
         Needs a writer's profile. Writes are not private. The text of a long PDF is stored in the same commit, under
         its name with `.txt` added, unless another document has that name. Replacing or deleting the PDF takes its text along.
+        Details that are not given here are read from the document itself, as far as they can be.
       parameters:
+        - { name: title, in: query, schema: { type: string, maxLength: 400 } }
+        - { name: citations, in: query, schema: { type: string }, description: "Up to 6, with semicolons between them" }
+        - { name: docket, in: query, schema: { type: string, maxLength: 64 } }
+        - { name: court, in: query, schema: { type: string, maxLength: 128 } }
+        - { name: date, in: query, schema: { type: string }, description: "`2012-03-21`, or a year alone" }
         - name: replace
           in: query
           schema: { type: boolean, default: true }

@@ -1,8 +1,9 @@
 //! What the `lanternfold` command is made of, for it and for the programs that test it: setting a library up and running
 //! its nodes ([`deploy`]), a node's metrics ([`monitor`]) and its port for pages ([`front`]), the page's files ([`site`]),
-//! and the reading room's local API ([`room`]).
+//! the details of an upload ([`details`]), and the reading room's local API ([`room`]).
 
 pub mod deploy;
+pub mod details;
 pub mod front;
 pub mod monitor;
 pub mod room;

@@ -12,10 +12,11 @@ use axum::routing::{MethodRouter, on};
 use axum::{Json, Router};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
-use lanternfold_client::{Class, Error, Name, Retrieved};
+use lanternfold_client::{Class, Date, Error, Fields, Name, Retrieved};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use crate::details::split_citations;
 use crate::room::desk::Desk;
 use crate::room::pdf::{Job, Sandbox};
 use crate::room::problem::{Kind, Problem};
@@ -79,7 +80,6 @@ async fn search(State(desk): State<Arc<Desk>>, query: Parameters<lanternfold_cli
 #[derive(Deserialize)]
 struct Document {
     name: Name,
-    replace: Option<bool>,
     /// The slots of a long retrieval.
     long: Option<usize>,
 }
@@ -137,9 +137,22 @@ async fn get_several(State(desk): State<Arc<Desk>>, names: Result<Json<Names>, J
     Ok(Json(json!({ "documents": outcomes })).into_response())
 }
 
-async fn put(State(Services { desk, pdfs }): State<Services>, document: Parameters<Document>, body: Body) -> Reply {
-    let Document { name, replace, .. } = document?.0;
-    Ok(Json(desk.put(name, body?, replace.unwrap_or(true), &pdfs).await?).into_response())
+#[derive(Deserialize)]
+struct Upload {
+    name: Name,
+    replace: Option<bool>,
+    title: Option<String>,
+    #[serde(default)]
+    citations: String,
+    docket: Option<String>,
+    court: Option<String>,
+    date: Option<Date>,
+}
+
+async fn put(State(Services { desk, pdfs }): State<Services>, upload: Parameters<Upload>, body: Body) -> Reply {
+    let Upload { name, replace, title, citations, docket, court, date } = upload?.0;
+    let given = Fields { title, citations: split_citations(&citations), docket, court, date };
+    Ok(Json(desk.put(name, body?, given, replace.unwrap_or(true), &pdfs).await?).into_response())
 }
 
 async fn delete(State(desk): State<Arc<Desk>>, document: Parameters<Document>) -> Reply {

@@ -8,11 +8,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lanternfold_client::search::{Page, Query};
-use lanternfold_client::{Class, Error, Name, Receipt, Retrieved};
+use lanternfold_client::{Class, Error, Fields, Name, Receipt, Retrieved};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::task::{JoinHandle, spawn_blocking};
 
+use crate::details;
 use crate::room::library::{Library, Status};
 use crate::room::pdf::Sandbox;
 use crate::room::problem::{Kind, Problem};
@@ -117,17 +118,19 @@ impl Desk {
         self: &Arc<Self>,
         name: Name,
         bytes: Bytes,
+        given: Fields,
         may_replace: bool,
         pdfs: &Sandbox,
     ) -> Result<Receipt, Problem> {
         self.library.limits().admit(bytes.len() as u64).map_err(|unfit| Problem::new(Kind::TooLarge, unfit))?;
+        let details = details::complete(given, &bytes, pdfs).await.map_err(|why| Problem::new(Kind::BadInput, why))?;
         if !may_replace {
             self.library.refresh().await?;
             if self.library.listing().is_some_and(|listing| listing.get(name.as_str()).is_some()) {
                 return Err(Problem::new(Kind::Exists, "The library already holds a document of this name."));
             }
         }
-        Ok(self.show(self.library.put(name, bytes, pdfs).await?).await)
+        Ok(self.show(self.library.put(name, bytes, details, pdfs).await?).await)
     }
 
     pub async fn delete(self: &Arc<Self>, name: Name) -> Result<Receipt, Problem> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use lanternfold_client::{Class, Client, Error, LibraryStatus, Limits, Listing, Name, Receipt, Retrieved};
+use lanternfold_client::{Class, Client, Details, Error, LibraryStatus, Limits, Listing, Name, Receipt, Retrieved};
 use serde::Serialize;
 
 use crate::room::pdf::Sandbox;
@@ -24,7 +24,7 @@ pub trait Library: Send + Sync + 'static {
     async fn tidy(&self);
     async fn status(&self) -> Result<Status, Error>;
     async fn get_all(&self, names: &[Name], class: Class) -> Vec<Result<Retrieved, Error>>;
-    async fn put(&self, name: Name, bytes: Bytes, pdfs: &Sandbox) -> Result<Receipt, Error>;
+    async fn put(&self, name: Name, bytes: Bytes, details: Details, pdfs: &Sandbox) -> Result<Receipt, Error>;
     async fn delete(&self, name: Name) -> Result<Receipt, Error>;
 }
 
@@ -87,8 +87,8 @@ impl Library for Client {
         self.get_all_as(names, class).await
     }
 
-    async fn put(&self, name: Name, bytes: Bytes, pdfs: &Sandbox) -> Result<Receipt, Error> {
-        self.put_with(name, bytes.clone(), Default::default(), pdfs.text(bytes)).await
+    async fn put(&self, name: Name, bytes: Bytes, details: Details, pdfs: &Sandbox) -> Result<Receipt, Error> {
+        self.put_with(name, bytes.clone(), details, pdfs.text(bytes)).await
     }
 
     async fn delete(&self, name: Name) -> Result<Receipt, Error> {

@@ -5,6 +5,7 @@ mod documents;
 mod exit_codes;
 mod long;
 mod running;
+mod search;
 mod unplanted;
 
 use std::fs;

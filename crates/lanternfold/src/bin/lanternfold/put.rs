@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::StreamExt;
+use lanternfold::details::{self, List};
 use lanternfold::room::pdf::Sandbox;
-use lanternfold_client::{Client, Error, MAX_PARTS, Name, Options};
+use lanternfold_client::{Client, Error, Fields, MAX_PARTS, Name, Options};
 use tokio::sync::Semaphore;
 use walkdir::WalkDir;
 
@@ -25,6 +26,10 @@ pub struct Put {
     /// Another name for a single file
     #[arg(long)]
     name: Option<String>,
+    /// A CSV or JSON list with `name` and any of `title`, `citations`, `docket`, `court` and `date`, or an export's
+    /// index.jsonl. What it leaves out is read from the document itself
+    #[arg(long, value_name = "LIST")]
+    details: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -36,6 +41,8 @@ struct Upload {
     path: PathBuf,
     name: Name,
     bytes: u64,
+    /// What the list says of it, if it is in the list.
+    given: Option<Fields>,
 }
 
 impl Put {
@@ -45,7 +52,14 @@ impl Put {
         }
         let profile = session.profile()?;
         let client = Client::open(&profile, Options::default())?;
-        let (mut uploads, mut codes) = self.list();
+        let read =
+            |path: &Path| List::read(path).map_err(|why| Failure::bad_input(format!("{}: {why}", path.display())));
+        let details = self.details.as_deref().map(read).transpose()?;
+        let (mut uploads, mut codes) = self.list(details.as_ref());
+        let unlisted = uploads.iter().filter(|upload| upload.given.is_none()).count();
+        if details.is_some() && unlisted > 0 {
+            eprintln!("lanternfold: the list of details has no entry for {unlisted} of the {} files", uploads.len());
+        }
         let total = uploads.len() + codes.len();
         // Documents of one size share stripes, so in this order each stripe is written about once.
         uploads.sort_by_key(|upload| upload.bytes);
@@ -76,7 +90,7 @@ impl Put {
     }
 
     /// What can be uploaded, and the exit code of each file that cannot.
-    fn list(&self) -> (Vec<Upload>, Vec<Code>) {
+    fn list(&self, details: Option<&List>) -> (Vec<Upload>, Vec<Code>) {
         let (mut uploads, mut codes, mut names) = (Vec::new(), Vec::new(), BTreeSet::new());
         for root in &self.paths {
             for found in WalkDir::new(root).follow_links(true).sort_by_file_name() {
@@ -86,7 +100,7 @@ impl Put {
                     Ok(entry) if entry.file_type().is_dir() || (entry.depth() > 0 && !entry.file_type().is_file()) => {
                         continue;
                     }
-                    Ok(_) => self.describe(root, &path),
+                    Ok(_) => self.describe(root, &path, details),
                     Err(error) => {
                         Err(Failure::bad_input(error.io_error().map_or(error.to_string(), ToString::to_string)))
                     }
@@ -101,15 +115,14 @@ impl Put {
         (uploads, codes)
     }
 
-    fn describe(&self, root: &Path, path: &Path) -> Result<Upload> {
+    fn describe(&self, root: &Path, path: &Path, details: Option<&List>) -> Result<Upload> {
         let own =
             if path == root { path.file_name().unwrap_or_default() } else { path.strip_prefix(root)?.as_os_str() };
-        let name = self
-            .name
-            .as_deref()
-            .or(own.to_str())
-            .ok_or_else(|| Failure::bad_input("its name is not Unicode; give it one with --name"))?;
-        Ok(Upload { path: path.into(), name: Name::new(name)?, bytes: path.metadata()?.len() })
+        let row = details.and_then(|list| list.find(path, self.name.as_deref().or(own.to_str())));
+        let name = self.name.as_deref().or(row.and_then(|row| row.name.as_deref())).or(own.to_str());
+        let name = name.ok_or_else(|| Failure::bad_input("its name is not Unicode; give it one with --name"))?;
+        let given = row.map(|row| row.fields.clone());
+        Ok(Upload { path: path.into(), name: Name::new(name)?, bytes: path.metadata()?.len(), given })
     }
 }
 
@@ -125,7 +138,8 @@ impl Upload {
             .and_then(|file| file.take((MAX_PARTS * slot_bytes) as u64 + 1).read_to_end(&mut document));
         read.map_err(Failure::bad_input).context("cannot read it")?;
         let document = Bytes::from(document);
-        client.put_with(self.name.clone(), document.clone(), Default::default(), pdfs.text(document)).await?;
+        let details = details::complete(self.given.clone().unwrap_or_default(), &document, pdfs).await?;
+        client.put_with(self.name.clone(), document.clone(), details, pdfs.text(document)).await?;
         Ok(())
     }
 }
