@@ -1,7 +1,7 @@
 //! Times search at every keystroke over invented cases, also while the index is being built anew, and counts how often
 //! the wanted case is shown.
 //!
-//!     cargo run --release -p lanternfold --example search -- [DOCUMENTS] [CASES]
+//!     cargo run --release -p lanternfold --example search -- [DOCUMENTS] [CASES] [THREADS]
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -34,8 +34,8 @@ fn main() -> anyhow::Result<()> {
     let generated: Generated = format!("{documents}:mixed:0:cases").parse()?;
     let (older, listing) = (invented(&generated, documents - 100), invented(&generated, documents));
 
-    timed("indexing on 8 threads, as one `lanternfold search` does", || Index::with_threads(listing.clone(), 8));
-    let index = timed("indexing on one thread", || Index::new(older));
+    let threads = argument(3, 8)?;
+    let index = timed(&format!("indexing on {threads} threads"), || Index::with_threads(older, threads));
     let index = timed("updating it, when all of two listings must be compared", || index.updated(listing.clone()));
     for (text, offset) in [("v", 0), ("s", 0), ("United States v.", 0), ("v", documents / 2), ("", documents / 2)] {
         let query = Query { text: text.into(), offset, ..Query::default() };
@@ -46,7 +46,7 @@ fn main() -> anyhow::Result<()> {
     std::thread::scope(|scope| {
         scope.spawn(|| {
             while !is_done.load(Relaxed) {
-                Index::new(listing.clone());
+                Index::with_threads(listing.clone(), threads);
             }
         });
         println!(

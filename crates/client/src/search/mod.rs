@@ -21,6 +21,9 @@ use self::segment::{Match, Segment};
 use self::typed::Typed;
 use crate::Listing;
 
+/// Beyond this, the threads' vocabularies cost more memory than the time saved is worth.
+const MOST_THREADS: usize = 8;
+const DOCUMENTS_PER_THREAD: usize = 10_000;
 /// When more names than this have changed, an update builds the whole index anew.
 const MOST_CHANGES: usize = if cfg!(test) { 4 } else { 10_000 };
 
@@ -36,20 +39,18 @@ pub struct Index {
 }
 
 impl Index {
-    /// An index for many searches.
+    /// An index that uses several of this machine's cores.
     pub fn new(listing: Arc<Listing>) -> Self {
-        Self::with_threads(listing, 1)
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads = cores.min(MOST_THREADS).min(listing.iter().step_by(DOCUMENTS_PER_THREAD).take(cores).count());
+        Self::with_threads(listing, threads)
     }
 
-    /// Each thread indexes some of the documents with a vocabulary of its own. That is quicker to build and slower to
-    /// search, so it suits a single search.
+    /// Each thread indexes, and later searches, a part of the documents with a vocabulary of its own.
     pub fn with_threads(listing: Arc<Listing>, threads: usize) -> Self {
         let documents: Vec<_> = listing.iter().collect();
-        let base = std::thread::scope(|scope| {
-            let chunks = documents.chunks(documents.len() / threads.max(1) + 1);
-            let building: Vec<_> = chunks.map(|chunk| scope.spawn(|| Segment::new(chunk.iter().copied()))).collect();
-            building.into_iter().map(|thread| Arc::new(thread.join().expect("indexing does not panic"))).collect()
-        });
+        let parts = documents.chunks(documents.len() / threads.max(1) + 1);
+        let base = at_once(parts, |part| Arc::new(Segment::new(part.iter().copied())));
         Self::assemble(listing, base, BTreeSet::new())
     }
 
@@ -112,12 +113,22 @@ impl Index {
         let typed = Typed::new(&query.text);
         let court = query.court.as_deref().filter(|court| !court.trim().is_empty()).map(Typed::new);
         let years = query.years.filter(|years| *years != Years::ANY);
-        let scans: Vec<_> = self.segments.iter().map(|segment| segment.scan(&typed, court.as_ref(), years)).collect();
-        let pass = |is_lenient| -> Vec<_> {
-            scans.iter().zip(&self.hidden).map(|(scan, hidden)| scan.matches(hidden, is_lenient)).collect()
-        };
+        let scans = at_once(&self.segments, |segment| segment.scan(&typed, court.as_ref(), years));
+        let pass =
+            |is_lenient| at_once(scans.iter().zip(&self.hidden), |(scan, hidden)| scan.matches(hidden, is_lenient));
         let strict = pass(false);
         // A wrong word among several should not hide a case. Beside better results, such matches would only be noise.
         if typed.terms.len() >= 3 && strict.iter().all(Vec::is_empty) { pass(true) } else { strict }
     }
+}
+
+/// Does the work for each item, each but the first on a thread of its own.
+fn at_once<T: Send, R: Send>(items: impl IntoIterator<Item = T>, work: impl Fn(T) -> R + Sync) -> Vec<R> {
+    std::thread::scope(|scope| {
+        let (mut items, work) = (items.into_iter(), &work);
+        let first = items.next();
+        let others: Vec<_> = items.map(|item| scope.spawn(move || work(item))).collect();
+        let others = others.into_iter().map(|thread| thread.join().expect("searching does not panic"));
+        first.map(work).into_iter().chain(others).collect()
+    })
 }

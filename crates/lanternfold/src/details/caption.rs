@@ -127,7 +127,7 @@ fn is_aside(line: &str) -> bool {
         r"before\b|present:|hon\.|judge\b|",
         r"on (?:appeal|petition|writ|application|motion|remand|review|bill|exception)|(?:on )?certiorari|",
         r"(?:appeal|petition|writ|application|motion)s? (?:from|for|of|to)\b|",
-        r"d\.c\. |(?:\w+ ){1,2}(?:term\b|division$)|division \w+$|at \w+$|cite as)|\b(?i:nos?)\. ?\S*\d\S\S|, (?:C\. ?)?J\.,|",
+        r"d\.c\. |(?:\w+ ){1,2}term\b|\w+ division$|division \w+$|at \w+$|cite as)|\b(?i:nos?)\. ?\S*\d\S\S|, (?:C\. ?)?J\.,|",
         DATE,
     );
     aside.is_match(line) || numbers::docket(line).is_some() || pattern!(r"^\PL*$|^\(?\d\S*$|^", CITATION).is_match(line)
@@ -139,13 +139,21 @@ fn is_role(line: &str) -> bool {
 
 /// From the text before the "v." and the lines above it.
 fn first_party(above: &[String], before: &str) -> Option<String> {
-    let is_boundary =
-        |line: &str| is_court(line) || is_seat(line) && !line.ends_with(',') || is_prose(line) && line.ends_with('.');
+    let below_court = above.iter().rposition(|line| is_court(line)).map_or(0, |at| at + 1);
+    let above = &above[below_court + above[below_court..].iter().take_while(|line| is_seat(line)).count()..];
     let upwards = [before].into_iter().chain(above.iter().rev().map(String::as_str)).take(2 * MOST_PARTY_LINES);
-    let upwards = upwards.take_while(|line| !is_boundary(line)).skip_while(|line| is_role(line) || is_aside(line));
-    let mut lines: Vec<_> = upwards.take_while(|line| !is_role(line) && !is_aside(line)).collect();
-    lines.reverse();
-    shortened(&lines.join(" "))
+    let upwards = upwards.take_while(|line| !(is_prose(line) && line.ends_with('.')));
+    let upwards = upwards.skip_while(|line| is_role(line) || is_aside(line));
+    let lines: Vec<_> = upwards.take_while(|line| !is_role(line) && !is_aside(line)).collect();
+    shortened(&lines.into_iter().rev().fold(String::new(), joined))
+}
+
+/// A hyphen at the end of a line is taken to part a word.
+fn joined(start: String, line: &str) -> String {
+    match start.strip_suffix('-') {
+        Some(parted) if !is_role(line) && !parted.ends_with([' ', '-']) => [parted, line].concat(),
+        _ => start + " " + line,
+    }
 }
 
 /// From the start of a party's name and the lines below it.
@@ -161,7 +169,7 @@ fn party_from(start: &str, below: &[String]) -> Option<String> {
         if !name.is_empty() && (is_prose(line) || changes_case && !name.ends_with(':')) {
             break;
         }
-        name = name + " " + line;
+        name = joined(name, line);
     }
     shortened(&name)
 }
@@ -170,8 +178,9 @@ fn party_from(start: &str, below: &[String]) -> Option<String> {
 fn shortened(party: &str) -> Option<String> {
     let end = pattern!(
         ROLE,
-        r"|;|(?i:\bet\.? (?:al|ux|vir)\b|\b[adf]/?[bk]/?a\b|, (?:an?|as|by|in|on|individually|warden|superintendent|secretary|",
-        r"director|commissioner|governor|(?:acting )?attorney general) |, warden\b)",
+        r"|;|(?i:\bet\.? (?:al|ux|vir)\b|\b[adf]/?[bk]/?a\b|, (?:an?|as|by|in|on) |, (?:acting |former |under )?",
+        r"(?:individually|personally|warden|superintendent|secretary|director|commissioner|governor|attorney general|",
+        r"execut(?:or|rix)|administrat(?:or|rix))\b)",
     );
     let name = end.split(party).next()?.trim_matches([' ', ',', '-', ':']);
     let name = match name.len() {

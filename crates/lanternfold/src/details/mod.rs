@@ -26,6 +26,7 @@ pub async fn complete(given: Fields, document: &Bytes, pdfs: &Sandbox) -> Result
     let given = Details::new(&given)?.view().fields();
     let own = match pdfs.inspect(document.clone(), PAGES_READ).await {
         Some(pdf) => of_pdf(pdf.title.as_deref().unwrap_or_default(), &pdf.pages.concat()),
+        None if document.starts_with(b"%PDF-") => Fields::default(),
         None => of_text(document),
     };
     Details::new(&either(given, own))

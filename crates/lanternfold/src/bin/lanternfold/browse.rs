@@ -10,9 +10,6 @@ use lanternfold_client::{Error, Listed, Listing};
 use crate::session::{Session, online};
 use crate::terminal::with_catalog_bar;
 
-/// Beyond this, what more threads save in indexing is lost in searching their vocabularies.
-const MOST_THREADS: usize = 8;
-
 #[derive(clap::Args)]
 pub struct Ls {
     /// Only names that start with this
@@ -66,7 +63,7 @@ impl Search {
     pub fn run(self, session: &Session) -> Result<()> {
         let Self { words, court, year: years, near, limit, offset, after, json } = self;
         let query = Query { text: words.join(" "), court, years, after, offset, limit: limit.unwrap_or(usize::MAX) };
-        let index = Index::with_threads(catalog(session)?, lanternfold::deploy::node::cores().min(MOST_THREADS));
+        let index = Index::new(catalog(session)?);
         let page = index.search(&query);
         // The process is about to end, which frees it much sooner than dropping each word would.
         std::mem::forget(index);
