@@ -93,16 +93,16 @@ impl Index {
                 matches.retain(|one| (one.rank, one.position) >= first);
             }
             left += matches.len();
-            if end < matches.len() {
-                matches.select_nth_unstable(end);
-                matches.truncate(end);
-            }
-            matches.sort_unstable();
+            keep_least(&mut matches, end);
             best.extend(matches.iter().map(|one| (one.rank, segment.name(one.position), one.near)));
         }
-        // This sort merges the runs that are in order already.
-        best.sort();
-        let shown = &best[query.offset.min(best.len())..end.min(best.len())];
+        keep_least(&mut best, end);
+        let skipped = query.offset.min(best.len());
+        if skipped < best.len() {
+            best.select_nth_unstable(skipped);
+        }
+        let shown = &mut best[skipped..];
+        shown.sort();
         let next = shown.last().filter(|_| end < left).map(|&(rank, name, _)| Cursor { rank, name: name.into() });
         let documents = shown.iter().map(|&(_, name, near)| Hit::new(&self.listing, name, near)).collect();
         Page { snapshot: self.snapshot(), total, found, next, documents }
@@ -131,4 +131,12 @@ fn at_once<T: Send, R: Send>(items: impl IntoIterator<Item = T>, work: impl Fn(T
         let others = others.into_iter().map(|thread| thread.join().expect("searching does not panic"));
         first.map(work).into_iter().chain(others).collect()
     })
+}
+
+/// They are left in no order.
+fn keep_least<T: Ord>(items: &mut Vec<T>, count: usize) {
+    if count < items.len() {
+        items.select_nth_unstable(count);
+        items.truncate(count);
+    }
 }
