@@ -1,0 +1,69 @@
+/** One commit's changes, and the pieces of a checkpoint. Each is decoded only once it is known to have the right hash. */
+
+import { type Bytes, check, equal, readU32, sha256 } from "../protocol/bytes.ts";
+import { digest, type SnapshotId } from "../protocol/messages.ts";
+import { bool, decode, fixed, type Input, list, type Of, option, string, struct, uint } from "../protocol/postcard.ts";
+import { decompress } from "../protocol/zstd.ts";
+
+const FORMAT = 2;
+const MOST_STRIPES = 1 << 20;
+const BLOB_BYTES = 1 << 20;
+/** The most that Zstandard makes of a blob that does not compress. */
+export const MOST_COMPRESSED_BYTES = BLOB_BYTES + BLOB_BYTES / 256;
+
+const Commit = struct({
+  number: uint,
+  parent: digest,
+  attempt: struct({ author: uint, count: uint }),
+  roster: uint,
+  checkpoint: struct({ number: uint, contents: digest }),
+  /** Whoever knows the third of these snapshots, or a later one, can catch up from manifests alone. */
+  earlierCheckpoints: struct({ first: uint, second: uint, third: uint }),
+  stripeCount: uint,
+  names: list(struct({ name: string, entry: option(struct({ slot: uint, length: uint, isText: bool })) })),
+  details: list(string),
+  vacated: list(uint),
+  stripes: list(struct({ number: uint, version: option(struct({ width: uint, digest, roots: list(digest) })) })),
+  writes: list(struct({ id: fixed(16), existed: bool })),
+});
+
+export type Manifest = Of<typeof Commit> & { id: SnapshotId; parentId: SnapshotId; bytes: Bytes };
+
+/** The hashes of the blobs of each section of a checkpoint. */
+export const Contents = struct({
+  index: list(digest),
+  listing: list(digest),
+  summary: list(digest),
+  slots: list(digest),
+});
+export type Contents = Of<typeof Contents>;
+
+/** The manifest of `newest` and its ancestors, newest first. Throws `Malformed` unless each is the one that is due. */
+export async function openChain(newest: SnapshotId, page: Bytes[]): Promise<Manifest[]> {
+  const digests = await Promise.all(page.map(sha256));
+  let id = newest;
+  return page.map((bytes, at) => {
+    check(equal(digests[at], id.manifest) && bytes[0] === FORMAT);
+    const commit = decode(Commit, bytes.subarray(1));
+    check(commit.number === id.number && commit.checkpoint.number < id.number && commit.stripeCount <= MOST_STRIPES);
+    const manifest = { ...commit, id, parentId: { number: id.number - 1, manifest: commit.parent }, bytes };
+    id = manifest.parentId;
+    return manifest;
+  });
+}
+
+/** A blob's plain bytes, if they are what the digest names. */
+export async function openBlob(digest: Bytes, compressed: Bytes): Promise<Bytes> {
+  check(compressed.length <= MOST_COMPRESSED_BYTES);
+  const plain = decompress(compressed, BLOB_BYTES);
+  check(equal(await sha256(plain), digest));
+  return plain;
+}
+
+/** Takes off the front of a section its format, its snapshot, and so many counts. */
+export function readHeader(section: Input, length: number): { id: SnapshotId; counts: number[] } {
+  check(section.byte() === FORMAT);
+  const word = () => readU32(section.take(4), 0);
+  const id = { number: word() + 2 ** 32 * word(), manifest: section.take(32).slice() };
+  return { id, counts: Array.from({ length }, word) };
+}

@@ -1,0 +1,187 @@
+/** The listing of a checkpoint, read from its columns (docs/catalog-formats.md) into one run of text. */
+
+import { type Bytes, check, fromUtf8, utf8 } from "../protocol/bytes.ts";
+import { Input } from "../protocol/postcard.ts";
+import type { Listed } from "../types.ts";
+import { readHeader } from "./manifest.ts";
+import { detailsOf } from "./names.ts";
+
+/** Names, titles, dates, docket numbers, courts, citations. */
+const COLUMNS = 6;
+/** Ends each cell. UTF-8 never has it. */
+const END = 0xff;
+/** `POINTER + n` stands for the word of the name that comes after skipping `n`, from the word last pointed at. */
+const POINTER = 0x10;
+const TAB = 9;
+const PART_MARK = 1;
+/** A name with its part's number, a line of details, and the word that overran that line. */
+const MOST_ROW_BYTES = 4096;
+const MOST_NAME_BYTES = 1026;
+const MOST_DETAILS_BYTES = 1024;
+const IN_WORD = new Uint8Array(256).map((_, byte) => Number(byte > 127 || /[a-z\d]/i.test(String.fromCharCode(byte))));
+
+/** Documents in name order, without an object for each. The hidden parts of long documents have no rows. */
+export class Table {
+  readonly size: number;
+  /** UTF-8: each row's name, and then its details as `title ⇥ date ⇥ docket ⇥ court ⇥ citation ⇥ citation…`. */
+  readonly text: Uint8Array;
+  /** Row r's name is `text[bounds[2r]..bounds[2r+1]]`, and its details run on to `bounds[2r+2]`. */
+  readonly bounds: Uint32Array;
+  /** The highest bit says whether the row is a long PDF's text. */
+  readonly #lengths: Uint32Array;
+  readonly #parts: Uint8Array;
+
+  /** @internal Without a section it is empty. */
+  constructor(section?: Bytes) {
+    const rows = section ? readRows(section) : newRows(0, 0);
+    [this.size, this.text, this.bounds] = [rows.size, rows.text, rows.bounds];
+    [this.#lengths, this.#parts] = [rows.lengths, rows.parts];
+  }
+
+  name(row: number): string {
+    return fromUtf8(this.#span(2 * row));
+  }
+
+  isText(row: number): boolean {
+    return this.#lengths[row] >>> 31 === 1;
+  }
+
+  at(row: number): Listed {
+    const [bytes, details] = [this.#lengths[row] & 0x7fffffff, detailsOf(fromUtf8(this.#span(2 * row + 1)))];
+    return { name: this.name(row), bytes, parts: this.#parts[row], isText: this.isText(row), details };
+  }
+
+  /** The first row whose name is not before this one. */
+  position(name: string): number {
+    const wanted = utf8(name);
+    let [low, high] = [0, this.size];
+    while (low < high) {
+      const middle = (low + high) >>> 1;
+      if (compareBytes(this.#span(2 * middle), wanted) < 0) low = middle + 1;
+      else high = middle;
+    }
+    return low;
+  }
+
+  #span(at: number): Uint8Array {
+    return this.text.subarray(this.bounds[at], this.bounds[at + 1]);
+  }
+}
+
+export function compareBytes(one: Uint8Array, other: Uint8Array): number {
+  const shorter = Math.min(one.length, other.length);
+  for (let at = 0; at < shorter; at++) if (one[at] !== other[at]) return one[at] - other[at];
+  return one.length - other.length;
+}
+
+function newRows(count: number, textBytes: number) {
+  const [text, bounds] = [new Uint8Array(textBytes), new Uint32Array(2 * count + 1)];
+  return { size: 0, text, bounds, lengths: new Uint32Array(count), parts: new Uint8Array(count) };
+}
+
+function readRows(section: Bytes) {
+  const input = new Input(section);
+  const [count, ...sizes] = readHeader(input, 1 + COLUMNS).counts;
+  const planes = input.take(4 * count);
+  const columns = new Columns(
+    section,
+    sizes.map((size) => input.take(size).byteOffset - section.byteOffset),
+  );
+  // Memory that is never written to costs nothing, so the guess is generous.
+  const rows = newRows(count, 4 * section.length + MOST_ROW_BYTES);
+  for (let at = 0, end = 0; at < count; at++) {
+    if (rows.text.length - end < MOST_ROW_BYTES) {
+      const old = rows.text;
+      (rows.text = new Uint8Array(2 * old.length)).set(old);
+    }
+    const middle = columns.readName(rows.text, end);
+    const next = columns.readDetails(rows.text, middle);
+    if (middle - end > 2 && rows.text[middle - 2] === PART_MARK) {
+      rows.parts[rows.size - 1]++;
+      continue;
+    }
+    const row = rows.size++;
+    rows.bounds[2 * row + 1] = middle;
+    rows.bounds[2 * row + 2] = end = next;
+    rows.parts[row] = 1;
+    rows.lengths[row] =
+      planes[at] | (planes[count + at] << 8) | (planes[2 * count + at] << 16) | (planes[3 * count + at] << 24);
+  }
+  const bounds = rows.bounds.subarray(0, 2 * rows.size + 1);
+  return { ...rows, bounds, text: rows.text.subarray(0, bounds.at(-1)) };
+}
+
+/** Reads one row after another. It is written byte by byte, since it runs over some 20 MB before a search works. */
+class Columns {
+  readonly #section: Bytes;
+  /** Where the next cell of each column begins. */
+  readonly #next: Int32Array;
+  readonly #name = new Uint8Array(MOST_NAME_BYTES);
+  #nameLength = 0;
+  /** Where each word of the name begins and ends. */
+  readonly #words = new Int32Array(MOST_NAME_BYTES + 2);
+
+  constructor(section: Bytes, starts: number[]) {
+    this.#section = section;
+    this.#next = Int32Array.from(starts);
+  }
+
+  /** Writes the next name into `text` from `start`, and returns where it ends. */
+  readName(text: Uint8Array, start: number): number {
+    const section = this.#section;
+    const name = this.#name;
+    let at = this.#next[0];
+    let length = Math.min(section[at++], this.#nameLength);
+    for (let byte = section[at++]; byte !== END; byte = section[at++]) {
+      check(length < MOST_NAME_BYTES && at <= section.length);
+      name[length++] = byte;
+    }
+    for (let from = 0; from < length; from++) text[start + from] = name[from];
+    this.#next[0] = at;
+    this.#nameLength = length;
+    return start + length;
+  }
+
+  /** Likewise for the line of details that goes with that name. */
+  readDetails(text: Uint8Array, start: number): number {
+    const section = this.#section;
+    const name = this.#name;
+    const words = this.#words;
+    let wordCount = 0;
+    let word = 0;
+    let to = start;
+    let end = start;
+    for (let column = 1; column < COLUMNS; column++) {
+      let at = this.#next[column];
+      for (let byte = section[at++]; byte !== END; byte = section[at++]) {
+        if ((byte & 0xf0) === POINTER) {
+          wordCount ||= this.#findWords();
+          word = (word + byte - POINTER) % wordCount;
+          for (let from = words[2 * word]; from < words[2 * word + 1]; from++) text[to++] = name[from];
+          word++;
+        } else {
+          text[to++] = byte;
+        }
+        end = to;
+        check(end - start <= MOST_DETAILS_BYTES && at <= section.length);
+      }
+      this.#next[column] = at;
+      text[to++] = TAB;
+    }
+    return end;
+  }
+
+  #findWords(): number {
+    const name = this.#name;
+    const words = this.#words;
+    let edges = 0;
+    for (let at = 0; at < this.#nameLength; at++) {
+      // Without a branch, since the processor cannot guess where words end.
+      words[edges] = at;
+      edges += IN_WORD[name[at]] ^ (edges & 1);
+    }
+    words[edges] = this.#nameLength;
+    check(edges > 0);
+    return (edges + 1) >> 1;
+  }
+}

@@ -1,0 +1,66 @@
+/**
+ * The network half's only way to the secret half. JavaScript promises no constant time, so nothing here reacts when
+ * secret work ends. It looks at moments that were fixed before the work began, and goes on at the first that finds it done.
+ */
+
+import type { Answered, Handover, Order } from "../handover.ts";
+import type { Bytes } from "../protocol/bytes.ts";
+import { now, Queue, sleep } from "./waiting.ts";
+
+/** The least time allowed for making and sealing one set of queries. */
+const SEALING_MS = 8;
+/** The least time allowed for opening: so much, and so much more for each 256 KiB that was fetched. */
+const OPENING_MS = 6;
+const OPENING_A_SLOT_MS = 4;
+
+export class Cover {
+  readonly #secret: Handover;
+  /** One step at a time, its pause included. Otherwise one retrieval could be timed by how long it holds up another. */
+  readonly #steps = new Queue();
+
+  constructor(secret: Handover) {
+    this.#secret = secret;
+  }
+
+  /** One set of queries. The order is made when its turn has come, and may throw if it is no longer wanted. */
+  seal(makeOrder: () => Order): Promise<{ set: number; sealed: Bytes[] }> {
+    return this.#steps.run(async () => {
+      const [order, began] = [makeOrder(), now()];
+      const set = await this.#secret.prepare(order);
+      const allowance = allow(SEALING_MS, now() - began);
+      return { set, sealed: await atFixedMoment(allowance, () => this.#secret.seal(order.retrieval, set)) };
+    });
+  }
+
+  /** Has the replies opened, if there are any, and then lets the caller have the outcome. */
+  finish(retrieval: number, replies?: Answered[]): Promise<void> {
+    return this.#steps.run(async () => {
+      try {
+        if (!replies) return;
+        const bytes = replies.flatMap(({ folds }) => folds).reduce((sum, { masked }) => sum + masked.length, 0);
+        const began = now();
+        await this.#secret.unmask(retrieval, replies);
+        const allowance = allow(OPENING_MS + (OPENING_A_SLOT_MS * bytes) / (256 << 10), now() - began);
+        await atFixedMoment(allowance, () => this.#secret.open(retrieval));
+      } finally {
+        await this.#secret.release(retrieval);
+      }
+    });
+  }
+}
+
+/**
+ * Each secret step follows a longer one that involves no secret. The time that one took shows how slow this device is
+ * just now, so that the allowance can fit the device without ever having been fitted to a document.
+ */
+const allow = (least: number, measured: number) => Math.ceil(Math.max(least, measured));
+
+/** If the work overruns, the allowance is doubled until it is enough. So no more shows than the number of doublings. */
+export async function atFixedMoment<T>(allowance: number, work: () => Promise<T>): Promise<T> {
+  let isDone = false;
+  const pause = sleep(allowance);
+  const result = work().finally(() => (isDone = true));
+  result.catch(() => {});
+  for (await pause; !isDone; allowance *= 2) await sleep(allowance);
+  return result;
+}

@@ -1,0 +1,134 @@
+/** Calls to one relay or librarian over HTTP (docs/web-api.md), and what they show of its health. */
+
+import { type Bytes, check, concat, hex, Malformed, readU32, u32 } from "../protocol/bytes.ts";
+import { type Call, encodeRequest, Refusal } from "../protocol/messages.ts";
+import { decode } from "../protocol/postcard.ts";
+import { Refused, refused } from "../protocol/refusal.ts";
+import { now, scoped } from "./waiting.ts";
+
+/** A front that owes a reply shows a sign of life this often. */
+const BEAT_MS = 100;
+const DOUBTFUL_MS = 3 * BEAT_MS;
+/** A call is given up when its front has been silent for this long, and for as long as the slowest upload would take. */
+const PATIENCE_MS = 2000;
+const SLOWEST_BYTES_PER_MS = 32;
+/** More than any honest reply: a full page of manifests, or the status of ten thousand nodes. */
+const MOST_REPLY_BYTES = 8 << 20;
+const [BEAT, REPLY, REFUSAL] = [0, 1, 2];
+const OUR_STATUSES = [200, 400, 401, 403, 408, 413, 503];
+const PLAIN: RequestInit = { credentials: "omit", redirect: "error", referrerPolicy: "no-referrer" };
+
+/** The bytes of replies that have come from all fronts. They tell a slow link from a stalling node. */
+export interface Traffic {
+  received: number;
+}
+
+export class Front {
+  readonly key: Bytes;
+  readonly url: string;
+  /** The last call could not be carried. */
+  isDown = false;
+  readonly #pass: () => Promise<Bytes>;
+  readonly #traffic: Traffic;
+  #heardAt = -Infinity;
+  /** When the oldest request was made that nothing at all has been heard since. */
+  #unansweredSince?: number;
+  #underWay = 0;
+  #isProbing = false;
+
+  constructor(key: Bytes, url: string, pass: () => Promise<Bytes>, traffic: Traffic) {
+    this.key = key;
+    this.url = url;
+    this.#pass = pass;
+    this.#traffic = traffic;
+  }
+
+  /** For how long it has owed a reply and sent nothing. */
+  get silence(): number {
+    return this.#underWay > 0 ? now() - (this.#unansweredSince ?? this.#heardAt) : 0;
+  }
+
+  /** Whether it is time to ask someone else as well. */
+  get isDoubtful(): boolean {
+    return this.isDown || this.silence > DOUBTFUL_MS;
+  }
+
+  /** Sends the request at most once. Throws `Refused` or `Malformed`. Aborting cancels the node's work. */
+  async call<Request, Reply>(call: Call<Request, Reply>, request: Request, signal: AbortSignal): Promise<Reply> {
+    const [pass, encoded] = [await this.#pass(), encodeRequest(call, request)];
+    const body = concat([u32(pass.length), pass, u32(encoded.length), encoded]);
+    const { status, bytes } = await this.#fetch("call", body, MOST_REPLY_BYTES, signal);
+    const isWhole = bytes.length >= 5 && readU32(bytes, 1) === bytes.length - 5;
+    if (!isWhole || !OUR_STATUSES.includes(status)) throw refused("broken");
+    if (status === 200 && bytes[0] === REPLY) return decode(call.reply, bytes.subarray(5));
+    check(bytes[0] === REFUSAL);
+    const reason = decode(Refusal, bytes.subarray(5));
+    throw new Refused(status === 401 && reason.kind === "denied" ? { ...reason, kind: "signed-out" } : reason);
+  }
+
+  /** A compressed blob, by an address that caches may keep. */
+  async blob(digest: Bytes, most: number, signal: AbortSignal): Promise<Bytes> {
+    const { status, bytes } = await this.#fetch(`blob/${hex(digest)}`, undefined, most, signal);
+    if (status !== 200) throw refused("missing");
+    return bytes;
+  }
+
+  /** Asks for a sign of life, which opens the connection too. It gets through a proxy that holds responses back. */
+  async probe() {
+    if (this.#isProbing) return;
+    this.#isProbing = true;
+    const alive = (signal: AbortSignal) => fetch(`${this.url}/v1/alive`, { ...PLAIN, cache: "no-store", signal });
+    const response = await scoped(undefined, PATIENCE_MS, alive).catch(() => undefined);
+    if (response?.status === 204) this.#hear();
+    this.#isProbing = false;
+  }
+
+  /** The whole response, without the beats before it. */
+  async #fetch(path: string, body: Bytes | undefined, most: number, outer: AbortSignal) {
+    if (outer.aborted) throw refused("unreachable");
+    const [began, patience] = [now(), PATIENCE_MS + (body?.length ?? 0) / SLOWEST_BYTES_PER_MS];
+    const request = new AbortController();
+    const abort = () => request.abort();
+    const watch = setInterval(() => {
+      if (Math.min(this.silence, now() - began) > patience) abort();
+      else if (this.silence > DOUBTFUL_MS) void this.probe();
+    }, BEAT_MS);
+    outer.addEventListener("abort", abort);
+    if (this.#underWay++ === 0) this.#unansweredSince = began;
+    try {
+      const init = { ...PLAIN, method: body ? "POST" : "GET", body, signal: request.signal };
+      const response = await fetch(`${this.url}/v1/${path}`, init);
+      this.#hear();
+      const chunks = [];
+      for (let stream = response.body?.getReader(), length = 0; stream;) {
+        let { value: chunk } = await stream.read();
+        if (!chunk) break;
+        this.#hear();
+        if (length === 0) chunk = withoutBeats(chunk);
+        this.#traffic.received += chunk.length;
+        check((length += chunk.length) <= most);
+        if (chunk.length > 0) chunks.push(chunk);
+      }
+      return { status: response.status, bytes: concat(chunks) };
+    } catch (error) {
+      abort();
+      if (error instanceof Malformed) throw error;
+      this.isDown ||= !outer.aborted;
+      // A browser does not say whether a request that failed had been sent.
+      throw refused("broken");
+    } finally {
+      this.#underWay--;
+      clearInterval(watch);
+      outer.removeEventListener("abort", abort);
+    }
+  }
+
+  #hear() {
+    [this.#heardAt, this.#unansweredSince, this.isDown] = [now(), undefined, false];
+  }
+}
+
+function withoutBeats(chunk: Bytes): Bytes {
+  const first = chunk.findIndex((byte) => byte !== BEAT);
+  return chunk.subarray(first < 0 ? chunk.length : first);
+}

@@ -1,0 +1,299 @@
+/**
+ * The half of a reader that holds the connections. It never sees a name that is read, a slot or a decoded byte, and
+ * never learns whether a retrieval verified. So whatever it does follows from timeouts and refusals alone.
+ *
+ * This file has the steps of the protocol. A `race` tries them by one relay after another as its `Plan` says.
+ */
+
+import { applyToIndex, type Index, parseIndex } from "../catalog/index.ts";
+import { type Change, changesOf, type ListingUpdate } from "../catalog/listing.ts";
+import type { Manifest } from "../catalog/manifest.ts";
+import { MOST_PARTS, pack } from "../catalog/packing.ts";
+import { ReaderError } from "../error.ts";
+import type { Answered, Handover, Order } from "../handover.ts";
+import { type Bytes, check, Malformed, randomBytes } from "../protocol/bytes.ts";
+import { GetSurvey, Head, isSame, Pin, Retrieve } from "../protocol/messages.ts";
+import type { Fold, Packed, Upload } from "../protocol/messages.ts";
+import { decode, encode } from "../protocol/postcard.ts";
+import { errorOf, refused } from "../protocol/refusal.ts";
+import { verifyPin } from "../protocol/roster.ts";
+import { answerBytes, areSteps, type Scheme } from "../scheme/settings.ts";
+import type { Identity } from "../session/identity.ts";
+import type { About, Config, LibraryStatus, Progress, Receipt } from "../types.ts";
+import { Cover } from "./cover.ts";
+import { Source } from "./history.ts";
+import { fetchAll } from "./long.ts";
+import { Membership, raise } from "./membership.ts";
+import { Mirror } from "./mirror.ts";
+import { Afresh, type Attempt, type Context, LONGEST_DOWNLOAD_MS, race } from "./race.ts";
+import { IN_TURN, Relays, SILENCE_MS } from "./relays.ts";
+import { describe } from "./status.ts";
+import type { Store } from "./store.ts";
+import { now, scoped } from "./waiting.ts";
+import { Writer } from "./writer.ts";
+
+/** The wait for a newer roster that only so few servers speak of that they may all be lying. */
+const RUMOUR_PATIENCE_MS = 100;
+/** Under overload many readers find no relay that will pin, so each asks for the roster only so often. */
+const ROSTER_CHECK = { limitMs: 500, spacingMs: 10_000 };
+/** Fetching up to this many commits is part of any retrieval. More is a download, which the deadline waits for. */
+const SHORT_CATCH_UP = 32;
+/** After catching up for longer than this, the pin is worth making again. Servers keep a snapshot for twice as long. */
+const LONG_CATCH_UP_MS = 4000;
+/** For someone whose rate we are not told. */
+const USUAL_RATE = 10;
+
+export interface Setup {
+  config: Config;
+  identity?: Identity;
+  /** Where the device's store is. Without it, all is kept in memory. */
+  state?: string;
+  /** Decides which relay comes first. */
+  home: number;
+  deadlineMs: number;
+}
+
+/** What the reader's own thread is told without having asked. */
+export type News = { about: About } | { progress: Progress };
+
+export class NetworkHalf {
+  readonly #setup: Setup;
+  readonly #store: Store;
+  readonly #cover: Cover;
+  readonly #membership: Membership;
+  readonly #relays: Relays;
+  readonly #context: Context;
+  readonly #writer: Writer;
+  readonly #mirrors: { index: Mirror; listing: Mirror };
+  #index?: Index;
+  /** A copy of the index as it is now, if one has been made, and the copy that the secret half has. */
+  #frozen?: Index;
+  #handedOver?: Index;
+  /** What the caller has yet to be given of the listing. */
+  #unlisted: { section?: Bytes; changes: Change[] } = { changes: [] };
+  /** The newest head seen, which outlasts a store that is evicted while we run. */
+  #newest?: Head;
+  /** The newest head that the index has been brought to. */
+  #indexed?: Head;
+  #rosterCheck?: { at: number; done: Promise<unknown> };
+
+  private constructor(
+    setup: Setup,
+    store: Store,
+    membership: Membership,
+    secret: Handover,
+    tell: (news: News) => void,
+  ) {
+    this.#setup = setup;
+    this.#store = store;
+    this.#membership = membership;
+    this.#cover = new Cover(secret);
+    this.#writer = new Writer(membership);
+    this.#relays = new Relays(setup.home, () => membership.relays);
+    const checkRoster = () => this.#checkRoster();
+    this.#context = { membership, relays: this.#relays, deadlineMs: setup.deadlineMs, checkRoster };
+
+    const index = {
+      name: "index" as const,
+      begin: (section: Bytes) => void ([this.#index, this.#frozen] = [parseIndex(section), undefined]),
+      apply: (manifest: Manifest) => {
+        applyToIndex(this.#index!, manifest);
+        this.#frozen = undefined;
+      },
+    };
+    const listing = {
+      name: "listing" as const,
+      begin: (section: Bytes) => void (this.#unlisted = { section, changes: [] }),
+      apply: (manifest: Manifest) => changesOf(manifest).forEach((change) => this.#unlisted.changes.push(change)),
+    };
+    const onProgress = (progress: Progress) => tell({ progress });
+    this.#mirrors = { index: new Mirror(index, store, onProgress), listing: new Mirror(listing, store, onProgress) };
+  }
+
+  static async open(setup: Setup, store: Store, secret: Handover, tell: (news: News) => void): Promise<NetworkHalf> {
+    const membership = await Membership.open(setup.config, store, () => tell({ about: half.about() }));
+    membership.identity = setup.identity;
+    const half: NetworkHalf = new NetworkHalf(setup, store, membership, secret, tell);
+    return half;
+  }
+
+  about(): About {
+    const { name, scheme, longDocuments } = this.#membership.roster;
+    return { name, slotBytes: scheme.slotBytes, documentBytes: scheme.slotBytes * (longDocuments ? MOST_PARTS : 1) };
+  }
+
+  setIdentity(identity: Identity | undefined) {
+    this.#membership.identity = identity;
+  }
+
+  /** Fetches the replies to whatever queries the secret half supplies, a set for each slot, and has them opened. */
+  async retrieve(retrieval: number, slots: number): Promise<void> {
+    let replies;
+    try {
+      await this.#mirrors.index.load();
+      replies = await race(this.#context, (attempt) => this.#retrieveBy(attempt, retrieval, slots));
+    } finally {
+      await this.#cover.finish(retrieval, replies);
+    }
+  }
+
+  /** Brings the index up to the newest snapshot, and opens connections to the relays that retrievals will take. */
+  async refresh(): Promise<number> {
+    if (!this.#indexed && !this.#setup.config.via) {
+      for (const relay of this.#relays.inOrder(0).slice(0, IN_TURN)) void relay.probe();
+    }
+    return this.#refresh(this.#mirrors.index);
+  }
+
+  async updateListing(stored: boolean): Promise<ListingUpdate | undefined> {
+    const mirror = this.#mirrors.listing;
+    await (stored ? mirror.load() : this.#refresh(mirror));
+    if (!mirror.id) return undefined;
+    const { section, changes } = this.#unlisted;
+    this.#unlisted = { changes: [] };
+    return { snapshot: mirror.id.number, section, changes, transfer: section ? [section.buffer] : [] };
+  }
+
+  /** Asks a relay, which asks the nodes. So the servers see no more of a reader than when it retrieves. */
+  status(): Promise<LibraryStatus> {
+    return race(this.#context, async (attempt) => {
+      attempt.reach("working");
+      const [{ relay, signal }, { roster }] = [attempt, this.#membership];
+      const survey = await relay.call(GetSurvey, {}, signal);
+      if (survey.some(({ status }) => status.roster > roster.version)) {
+        await this.#membership.learnFrom(relay, SILENCE_MS, signal);
+      }
+      if (this.#membership.roster !== roster) throw new Afresh();
+      return describe(roster, survey);
+    });
+  }
+
+  /** Checks a document against the library's limit, compresses it and cuts it into parts. */
+  async pack(document: Bytes): Promise<Packed> {
+    const isTooLong = () => document.length > this.about().documentBytes;
+    // The tenant may have allowed long documents since our roster was signed.
+    if (isTooLong() && document.length <= MOST_PARTS * this.about().slotBytes) await this.#askLibrarians(1500);
+    if (!isTooLong()) return pack(this.about().slotBytes, document);
+    throw new ReaderError(
+      "input",
+      `the document has ${document.length} bytes, and the limit is ${this.about().documentBytes}`,
+    );
+  }
+
+  write(name: string, document?: Upload): Promise<Receipt> {
+    return this.#writer.write(name, document);
+  }
+
+  /** Waits until the device's copies are written. */
+  async flush() {
+    await Promise.all(Object.values(this.#mirrors).map(({ copy }) => copy.flush()));
+  }
+
+  async #refresh(mirror: Mirror): Promise<number> {
+    await mirror.load();
+    return race(this.#context, async (attempt) => {
+      const head = await this.#pin(attempt);
+      await this.#catchUp(attempt, mirror, head);
+      return head.id.number;
+    });
+  }
+
+  async #retrieveBy(attempt: Attempt, retrieval: number, slots: number): Promise<Answered[]> {
+    const pinned = await this.#pin(attempt);
+    const pinnedAt = now();
+    await this.#catchUp(attempt, this.#mirrors.index, pinned);
+    // Another operation may have moved the index on, and then its head serves as well as ours.
+    const head = this.#indexed;
+    if (now() - pinnedAt > LONG_CATCH_UP_MS || !head || !isSame(head.id, this.#mirrors.index.id!)) throw new Afresh();
+    // The index changes in place, and every slot of this attempt must be found in the same one.
+    const index = (this.#frozen ??= structuredClone(this.#index!));
+
+    const { library, scheme, shares } = this.#membership.roster;
+    const order = { retrieval, snapshot: head.id, library, scheme, sealingKeys: shares.map((it) => it.sealingKey) };
+    const fetch = async (part: number, signal: AbortSignal): Promise<Answered> => {
+      const { set, sealed } = await this.#cover.seal((): Order => {
+        if (signal.aborted) throw refused("unreachable");
+        const isKnown = this.#handedOver === index;
+        this.#handedOver = index;
+        return { ...order, part, index: isKnown ? undefined : index };
+      });
+      const folds = await attempt.relay.call(Retrieve, { head, sealed, secondTry: attempt.isASecondTry }, signal);
+      check(folds.length === scheme.slices && folds.every((fold) => isWellFormed(scheme, fold)));
+      return { set, folds };
+    };
+    if (slots > 1) {
+      const rate = this.#membership.identity?.rate ?? this.#membership.roster.signIn?.retrievalsPerSecond ?? USUAL_RATE;
+      return fetchAll(attempt, slots, rate, fetch);
+    }
+    const answered = await fetch(0, attempt.signal);
+    this.#relays.noteServed(attempt.relay, attempt.elapsed);
+    return [answered];
+  }
+
+  /** The newest head that a quorum of servers attest to now, or the reader's own if that is newer. */
+  async #pin(attempt: Attempt): Promise<Head> {
+    const [{ relay, signal }, { roster }, nonce, began] = [attempt, this.#membership, randomBytes(16), now()];
+    const round = await relay.call(Pin, nonce, signal);
+
+    // If more than can lie say that there is a newer roster, it is so. It may replace stolen keys, so a relay that
+    // withholds it must get no query sealed to the old ones.
+    const ahead = round.attestations.filter((attestation) => attestation.roster > roster.version).length;
+    const isCertain = ahead > roster.scheme.colluders;
+    if (ahead > 0) await this.#membership.learnFrom(relay, isCertain ? SILENCE_MS : RUMOUR_PATIENCE_MS, signal);
+    if (isCertain || this.#membership.roster !== roster) throw new Afresh();
+
+    const head = await verifyPin(roster, round, nonce).catch((error) => {
+      // A relay that is itself about to learn of our roster may have asked servers that it has replaced.
+      const isDated = round.attestations.some((attestation) => attestation.roster < roster.version);
+      throw error instanceof Malformed && isDated ? new Afresh() : error;
+    });
+    this.#relays.notePin(now() - began);
+    attempt.notePinned();
+    return this.#raise(head);
+  }
+
+  /** The later of `pinned` and the newest head seen before, which is stored before anything is done with it. */
+  async #raise(pinned: Head): Promise<Head> {
+    const later = (head: Head) => (this.#newest && this.#newest.id.number >= head.id.number ? this.#newest : head);
+    const offered = later(pinned);
+    const held = await raise(this.#store, "head", { version: offered.id.number, bytes: encode(Head, offered) });
+    const stored = decode(Head, held.bytes);
+    const head = later(stored);
+    if ([head, stored].some(({ id }) => id.number === pinned.id.number && !isSame(id, pinned.id))) {
+      throw errorOf({ kind: "fork", number: pinned.id.number });
+    }
+    return (this.#newest = head);
+  }
+
+  /** Brings a part of the catalog up to `head`, or finds it there or beyond. */
+  async #catchUp(attempt: Attempt, mirror: Mirror, head: Head) {
+    const isDownload = mirror.isFarFrom(head.id, SHORT_CATCH_UP);
+    // A download is never hedged as a whole, so each call of it may turn to other relays.
+    const relays = [attempt.relay, ...(isDownload ? this.#relays.others(attempt.relay) : [])];
+    if (isDownload) attempt.reach("downloading");
+    await scoped(attempt.signal, Infinity, (signal) => {
+      const source = new Source(relays, this.#membership.traffic, !this.#setup.config.via, signal);
+      return mirror.advance(source, head.id, isDownload ? LONGEST_DOWNLOAD_MS : this.#relays.patience);
+    });
+    attempt.reach("working");
+    if (mirror === this.#mirrors.index && isSame(mirror.id!, head.id)) this.#indexed = head;
+  }
+
+  /** A relay that has been removed cannot pin, but it can stall or say that it is full, and we may know no other. */
+  async #checkRoster() {
+    if (!this.#rosterCheck || now() - this.#rosterCheck.at >= ROSTER_CHECK.spacingMs) {
+      this.#rosterCheck = { at: now(), done: this.#askLibrarians(ROSTER_CHECK.limitMs).catch(() => {}) };
+    }
+    await this.#rosterCheck.done;
+  }
+
+  async #askLibrarians(patience: number) {
+    await Promise.all(this.#membership.librarians.map((librarian) => this.#membership.learnFrom(librarian, patience)));
+  }
+}
+
+/** Anyone could check this, so a relay that fails it can be left without showing anything of the decoding. */
+function isWellFormed(scheme: Scheme, { steps, masked }: Fold): boolean {
+  const shares = steps.map((step) => step.map(({ share }) => share));
+  return areSteps(scheme, shares) && masked.length === scheme.lanes * answerBytes(scheme);
+}

@@ -1,0 +1,61 @@
+/**
+ * The pace of a long retrieval. Each slot costs what a plain retrieval does, and counts against the person's rate.
+ * All of it follows from the number of slots, from refusals and from the clock. This half never learns which are empty.
+ */
+
+import { Refused } from "../protocol/refusal.ts";
+import type { Attempt } from "./race.ts";
+import { now, scoped, sleep } from "./waiting.ts";
+
+/** Slots asked for at a time. A browser opens no more connections than this to a front that speaks HTTP/1.1. */
+const AT_ONCE = 6;
+/**
+ * A slot that is turned away is asked for again with fresh queries, so that the others' scans are not wasted. From then
+ * on slots are asked for at the person's rate, and no closer together than this.
+ */
+const SHORTEST_GAP_MS = 100;
+/** A slot that is turned away when none has come for this long ends the attempt. The lowest rate is one a second. */
+const STANDSTILL_MS = 1300;
+/** For so long each slot that comes keeps the attempt from being late. A relay that dawdles gains no more. */
+const BENEFIT_OF_THE_DOUBT_MS = 4000;
+
+/** Has `fetch` bring each slot, and returns them in order. `rate` is in retrievals a second. */
+export function fetchAll<T>(
+  attempt: Attempt,
+  slots: number,
+  rate: number,
+  fetch: (part: number, signal: AbortSignal) => Promise<T>,
+): Promise<T[]> {
+  // A little slower than the rate, so that every server has room at once although each counts for itself.
+  const [began, gap] = [now(), Math.max(1100 / Math.max(rate, 1), SHORTEST_GAP_MS)];
+  const [parts, fetched] = [Array(slots).keys(), [] as T[]];
+  let [lastCame, nextTurn] = [began, undefined as number | undefined];
+
+  const persist = async (part: number, signal: AbortSignal): Promise<T> => {
+    for (;;) {
+      if (nextTurn !== undefined) {
+        const turn = Math.max(nextTurn, now());
+        nextTurn = turn + gap;
+        await sleep(turn - now());
+      }
+      try {
+        return await fetch(part, signal);
+      } catch (error) {
+        const isFull = error instanceof Refused && ["throttled", "busy"].includes(error.reason.kind);
+        if (!isFull || now() - lastCame >= STANDSTILL_MS) throw error;
+        nextTurn ??= now() + gap;
+      }
+    }
+  };
+  const work = async (signal: AbortSignal) => {
+    for (const part of parts) {
+      fetched[part] = await persist(part, signal);
+      attempt.progressedAt = lastCame = now();
+      if (lastCame - began < BENEFIT_OF_THE_DOUBT_MS) attempt.since = lastCame;
+    }
+  };
+  return scoped(attempt.signal, Infinity, async (signal) => {
+    await Promise.all(Array.from({ length: AT_ONCE }, () => work(signal)));
+    return fetched;
+  });
+}

@@ -1,0 +1,117 @@
+/** The newest roster that this device has seen, with a front for each node that it can reach. */
+
+import { ReaderError } from "../error.ts";
+import { type Bytes, check, concat, equal, fromBase64, fromHex, hex } from "../protocol/bytes.ts";
+import { GetRoster, Signed, statement } from "../protocol/messages.ts";
+import { decode, encode, uint } from "../protocol/postcard.ts";
+import { type Node, openRoster, type Roster } from "../protocol/roster.ts";
+import type { Identity } from "../session/identity.ts";
+import type { Config } from "../types.ts";
+import { Front, type Traffic } from "./front.ts";
+import type { Store, Versioned } from "./store.ts";
+import { Queue, scoped, unlessRefused } from "./waiting.ts";
+
+/** A page's clock may be wrong, and its voucher ends sooner anyway. */
+const PASS_SECONDS = 24 * 3600;
+
+/** As `Store.raise`, with a failure in the caller's terms. */
+export async function raise(store: Store, name: "head" | "roster", offered: Versioned): Promise<Versioned> {
+  try {
+    return await store.raise(name, offered);
+  } catch (error) {
+    throw new ReaderError("storage", `this device cannot keep the library's newest ${name}: ${error}`);
+  }
+}
+
+export class Membership {
+  roster!: Roster;
+  relays: Front[] = [];
+  librarians: Front[] = [];
+  readonly traffic: Traffic = { received: 0 };
+  readonly #config: Config;
+  readonly #store: Store;
+  readonly #onChange: () => void;
+  readonly #offers = new Queue();
+  #identity?: Identity;
+  #passes = new Map<string, { madeAt: number; pass: Promise<Bytes> }>();
+
+  private constructor(config: Config, store: Store, onChange: () => void) {
+    this.#config = config;
+    this.#store = store;
+    this.#onChange = onChange;
+  }
+
+  /** Begins with the configuration's roster or the stored one, whichever is newer. */
+  static async open(config: Config, store: Store, onChange: () => void): Promise<Membership> {
+    const membership = new Membership(config, store, onChange);
+    try {
+      await membership.#offer(decode(Signed, fromBase64(config.roster)));
+    } catch (error) {
+      if (error instanceof ReaderError) throw error;
+      throw new ReaderError("input", "the roster is damaged, is of another version, or is not the tenant's");
+    }
+    return membership;
+  }
+
+  get identity(): Identity | undefined {
+    return this.#identity;
+  }
+
+  set identity(identity: Identity | undefined) {
+    this.#identity = identity;
+    this.#passes.clear();
+  }
+
+  /** Takes a node's roster, if it answers within `patience` and has a newer one. */
+  async learnFrom(front: Front, patience: number, outer?: AbortSignal) {
+    const learn = async (signal: AbortSignal) => {
+      const newer = await front.call(GetRoster, { newerThan: this.roster.version }, signal);
+      if (newer) await this.#offer(newer);
+    };
+    await unlessRefused(scoped(outer, patience, learn));
+  }
+
+  /** Stores a newer roster before it takes effect, so that a reload never undoes a revocation. */
+  #offer(signed: Signed): Promise<void> {
+    return this.#offers.run(async () => {
+      const [library, old] = [fromHex(this.#config.library), this.roster as Roster | undefined];
+      let roster = await openRoster(library, signed);
+      if (old && roster.version <= old.version) return;
+      check(!old || JSON.stringify(roster.scheme) === JSON.stringify(old.scheme));
+      const held = await raise(this.#store, "roster", { version: roster.version, bytes: encode(Signed, signed) });
+      if (held.version > roster.version) roster = await openRoster(library, decode(Signed, held.bytes));
+      this.roster = roster;
+      [this.relays, this.librarians] = [this.#fronts(roster.relays), this.#fronts(roster.librarians)];
+      if (old) this.#onChange();
+    });
+  }
+
+  #fronts(nodes: Node[]): Front[] {
+    const { via } = this.#config;
+    return nodes.flatMap(({ key }) => {
+      const url = via ? via + hex(key) : this.roster.fronts.find((front) => equal(front.key, key))?.origin;
+      if (url === undefined) return [];
+      const known = [...this.relays, ...this.librarians].find((front) => front.url === url && equal(front.key, key));
+      return [known ?? new Front(key, url, () => this.#passFor(key), this.traffic)];
+    });
+  }
+
+  /** A node remembers a pass that it has checked, so the same one is shown for as long as it can be. */
+  #passFor(node: Bytes): Promise<Bytes> {
+    const seconds = Math.floor(Date.now() / 1000);
+    let known = this.#passes.get(hex(node));
+    if (!known || Math.abs(seconds - known.madeAt) > PASS_SECONDS / 2) {
+      known = { madeAt: seconds, pass: makePass(this.#identity, this.roster.library, node, seconds + PASS_SECONDS) };
+      this.#passes.set(hex(node), known);
+    }
+    return known.pass;
+  }
+}
+
+/** Without an identity it is empty, for a forwarder that has one of its own. */
+async function makePass(identity: Identity | undefined, library: Bytes, node: Bytes, untilSeconds: number) {
+  if (!identity) return new Uint8Array();
+  const [{ voucher, publicKey, secretKey }, until] = [identity, encode(uint, untilSeconds)];
+  const visit = statement("lanternfold pass 1", library, node, voucher, until);
+  return concat([voucher, publicKey, until, new Uint8Array(await crypto.subtle.sign("Ed25519", secretKey, visit))]);
+}

@@ -1,0 +1,155 @@
+/** Keeping one part of the catalog up to date. Every reader fetches all of the part, whatever it reads. */
+
+import { Contents, type Manifest, readHeader } from "../catalog/manifest.ts";
+import { type Bytes, concat } from "../protocol/bytes.ts";
+import { isSame, type SnapshotId } from "../protocol/messages.ts";
+import { decode, Input } from "../protocol/postcard.ts";
+import { forked } from "../protocol/refusal.ts";
+import type { Progress } from "../types.ts";
+import { Copy } from "./copy.ts";
+import type { Source } from "./history.ts";
+import type { Store } from "./store.ts";
+import { unlessRefused, within } from "./waiting.ts";
+
+const BLOBS_AT_ONCE = 6;
+/** From further behind than this, a checkpoint may be the shorter way, so that is found out before any log is fetched. */
+const NEAR = 256;
+
+/** What is made of the catalog. It begins from a section of a checkpoint, and then follows the manifests. */
+export interface Part {
+  name: "index" | "listing";
+  begin(section: Bytes): void;
+  apply(manifest: Manifest): void;
+}
+
+/** The way to a snapshot: from a checkpoint, or without one from the snapshot that we had. */
+interface Update {
+  checkpoint?: { section: Bytes; digests: Bytes[] };
+  /** Oldest first. */
+  manifests: Manifest[];
+}
+
+export class Mirror {
+  /** The snapshot that the part is at. */
+  id?: SnapshotId;
+  readonly copy: Copy;
+  readonly #part: Part;
+  readonly #onProgress: (progress: Progress) => void;
+  #loading?: Promise<void>;
+  /** The stored log was long, so the first catching up begins from a newer checkpoint if there is one. */
+  #replaces?: number;
+  /** Ends when whoever fetches for all is done, or has had its time. */
+  #turn?: Promise<unknown>;
+
+  constructor(part: Part, store: Store, onProgress: (progress: Progress) => void) {
+    this.#part = part;
+    this.copy = new Copy(store, part.name);
+    this.#onProgress = onProgress;
+  }
+
+  /** Reads the device's copy, once. Everything else must wait for this. */
+  load(): Promise<void> {
+    const load = async () => {
+      const section = await this.copy.section();
+      if (!section) return;
+      const base = this.#begin(section);
+      (await this.copy.log(base)).forEach((manifest) => this.#apply(manifest));
+      if (this.copy.isLong) this.#replaces = base.number;
+    };
+    return (this.#loading ??= load());
+  }
+
+  /** Whether reaching this snapshot takes more than a few commits. */
+  isFarFrom(target: SnapshotId, few: number): boolean {
+    return !this.id || target.number > this.id.number + (this.#replaces === undefined ? few : 0);
+  }
+
+  /**
+   * Brings the part up to `target`, unless it is already there or beyond. Others who need the same wait for this fetch,
+   * but no longer than `patience`: their relays may be quicker.
+   */
+  async advance(source: Source, target: SnapshotId, patience: number) {
+    const isBehind = () => !this.id || this.id.number < target.number;
+    while (isBehind() && this.#turn) await this.#turn;
+    if (isBehind()) {
+      const work = this.#fetch(source, target).then((update) => this.#take(update));
+      this.#turn = within(
+        patience,
+        work.catch(() => {}),
+      ).then(() => (this.#turn = undefined));
+      await work;
+    }
+    if (this.id!.number === target.number && !isSame(this.id!, target)) throw forked(target.number);
+  }
+
+  /** For a newcomer this takes two round trips: one for the outline, and one for the blobs and the manifests since. */
+  async #fetch(source: Source, target: SnapshotId): Promise<Update> {
+    const known = this.id?.number ?? -Infinity;
+    const outline = this.isFarFrom(target, NEAR) ? await source.outline(target) : undefined;
+    const chain = outline ? [outline.manifest] : await source.manifests(target, known);
+    const { checkpoint, earlierCheckpoints } = chain[0];
+    const fromLog = async () => ({ manifests: (await source.extend(chain, known)).toReversed() });
+
+    if (!this.id || (this.#replaces ?? Infinity) >= checkpoint.number) {
+      if (known >= checkpoint.number) return fromLog();
+      // Servers that themselves began from the checkpoint lack what came before it.
+      const update = known >= earlierCheckpoints.third && (await unlessRefused(fromLog()));
+      if (update) return update;
+    }
+    const [log, fetched] = await Promise.all([
+      source.extend(chain, checkpoint.number),
+      this.#fetchSection(source, checkpoint, outline?.contents),
+    ]);
+    return { checkpoint: fetched, manifests: log.filter(({ number }) => number > checkpoint.number).reverse() };
+  }
+
+  async #fetchSection(source: Source, checkpoint: Manifest["checkpoint"], contents?: Contents) {
+    contents ??= decode(Contents, (await source.blob(checkpoint.number, checkpoint.contents)).plain);
+    const [of, digests] = [this.#part.name, contents[this.#part.name]];
+    const [queue, blobs] = [digests.entries(), [] as Bytes[]];
+    let done = 0;
+    const fetchBlob = async (digest: Bytes) => {
+      const { compressed, plain } = await source.blob(checkpoint.number, digest);
+      this.copy.keepBlob(digest, compressed.slice());
+      return plain;
+    };
+    const work = async () => {
+      for (const [at, digest] of queue) {
+        blobs[at] = (await this.copy.blob(digest)) ?? (await fetchBlob(digest));
+        this.#onProgress({ of, done: ++done, total: digests.length });
+      }
+    };
+    this.#onProgress({ of, done, total: digests.length });
+    await Promise.all(Array.from({ length: BLOBS_AT_ONCE }, work));
+    return { section: concat(blobs), digests };
+  }
+
+  /** Applies as much of an update as is still new. */
+  #take({ checkpoint, manifests }: Update) {
+    if (this.id && this.id.number >= manifests.at(-1)!.number) return;
+    this.#replaces = undefined;
+    if (checkpoint) {
+      // What we had is dropped only for a history that includes it, as far as the manifests at hand can show.
+      const { id } = this;
+      const next = manifests.find(({ parentId }) => parentId.number === id?.number);
+      if (id && next && !isSame(next.parentId, id)) throw forked(id.number);
+      this.#begin(checkpoint.section);
+      this.copy.keepCheckpoint(checkpoint.digests);
+    }
+    const fresh = manifests.filter(({ number }) => number > this.id!.number);
+    fresh.forEach((manifest) => this.#apply(manifest));
+    this.copy.keepManifests(fresh);
+  }
+
+  #begin(section: Bytes): SnapshotId {
+    const { id } = readHeader(new Input(section), 0);
+    this.#part.begin(section);
+    return (this.id = id);
+  }
+
+  #apply(manifest: Manifest) {
+    if (!isSame(manifest.parentId, this.id!)) throw forked(this.id!.number);
+    this.#part.apply(manifest);
+    this.id = manifest.id;
+  }
+}

@@ -1,0 +1,132 @@
+/**
+ * Which relay to try next, and when. No I/O happens here. The rules are those of the Rust reader, except that a page
+ * cannot reach the servers: where that reader would ask them itself, this one refuses.
+ *
+ * - No one relay's word is final. When an attempt is refused or late, another begins by another relay.
+ * - A late attempt keeps running. An honest relay may hold a retrieval for seconds in a burst.
+ * - Once two relays are full or at work on it, the trouble is the library's, and a third would only add to it.
+ */
+
+import type { Reason } from "../protocol/refusal.ts";
+import type { Front } from "./front.ts";
+import { type Relays, SILENCE_MS } from "./relays.ts";
+import { now } from "./waiting.ts";
+
+/** An attempt that has pinned is late after this long. A second one doubles the scans, so it must stay rare. */
+const LATE_MS = 1500;
+/** A pin is cheap, so a second relay is asked early. A third is not asked before this. */
+const SECOND_PIN_LATE_MS = 400;
+const MOST_BUSY_RELAYS = 2;
+const MOST_RELAYS = 5;
+
+/** An attempt is `overtaken` if another pinned first and carries on. Its relay may then be tried again. */
+export type Stage = "pinning" | "downloading" | "working" | "overtaken" | "refused" | "done";
+
+export type Next = { try: Front } | { giveUp: Reason } | "wait" | "check-roster";
+
+/** How far one relay has come with the operation. */
+export class Progress {
+  readonly relay: Front;
+  stage: Stage = "pinning";
+  /** When it reached that stage. */
+  since = now();
+  refusal?: Reason;
+
+  constructor(relay: Front) {
+    this.relay = relay;
+  }
+
+  /** Starting afresh within a stage does not restart its clock, or a relay could keep an attempt from being late. */
+  reach(stage: Stage) {
+    if (this.stage !== stage) [this.stage, this.since] = [stage, now()];
+  }
+
+  get elapsed(): number {
+    return now() - this.since;
+  }
+
+  get hasPinned(): boolean {
+    return this.stage === "downloading" || this.stage === "working";
+  }
+
+  get isRunning(): boolean {
+    return this.stage === "pinning" || this.hasPinned;
+  }
+
+  /** Its relay turned it away as an overloaded one would. */
+  get isFull(): boolean {
+    return ["busy", "throttled", "behind"].includes(this.refusal?.kind ?? "");
+  }
+
+  get isHeard(): boolean {
+    return this.relay.silence < SILENCE_MS;
+  }
+
+  get isAtWork(): boolean {
+    return this.stage === "working" && this.isHeard;
+  }
+
+  /** Whether it has gone on for as long as any stage may. */
+  get isOverdue(): boolean {
+    return this.stage !== "downloading" && this.elapsed >= LATE_MS;
+  }
+
+  isLate(forAPin: number): boolean {
+    return this.stage === "pinning" ? this.elapsed >= forAPin : this.isOverdue || !this.isHeard;
+  }
+}
+
+/** The attempts of one operation so far. */
+export class Plan {
+  readonly attempts: Progress[] = [];
+  /** A valid pin shows that our roster is current. So does asking the librarians. */
+  knowsRoster = false;
+  readonly #relays: Relays;
+  readonly #turn: number;
+
+  constructor(relays: Relays) {
+    this.#relays = relays;
+    this.#turn = relays.nextTurn();
+  }
+
+  next(): Next {
+    const relays = this.#relays;
+    const attempts = this.attempts.filter(({ stage, relay }) => stage !== "overtaken" && relays.isListed(relay));
+    const running = attempts.filter(({ isRunning }) => isRunning);
+    const pinning = running.filter(({ stage }) => stage === "pinning");
+    const patience = Math.max(relays.patience, pinning.length > 1 ? SECOND_PIN_LATE_MS : 0);
+    if (running.some((attempt) => !attempt.isLate(patience))) return "wait";
+
+    const outages = this.#refusals().filter(({ kind }) => kind === "unavailable");
+    if (outages.length > 1) return { giveUp: outages[1] };
+
+    const untried = relays.inOrder(this.#turn).find((relay) => attempts.every((attempt) => attempt.relay !== relay));
+    const busy = attempts.filter((it) => (it.isFull || it.isAtWork) && !relays.isStonewalling(it.relay));
+    if (untried && attempts.length < MOST_RELAYS && busy.length < MOST_BUSY_RELAYS) return { try: untried };
+    // No relay will pin, and they may no longer be on the roster.
+    if (!this.knowsRoster && running.every((attempt) => attempt.isLate(LATE_MS))) return "check-roster";
+    return running.length > 0 ? "wait" : { giveUp: this.reason() };
+  }
+
+  /** Whether an attempt that has just pinned should leave the rest to another. */
+  get hasALeader(): boolean {
+    return this.attempts.some((attempt) => attempt.hasPinned && !attempt.isLate(LATE_MS));
+  }
+
+  /** What to tell the caller, when every relay has refused or the deadline has come. */
+  reason(): Reason {
+    const refusals = this.#refusals();
+    const full = refusals.find(({ kind }) => kind === "busy" || kind === "throttled");
+    if (full) return full;
+    if (this.attempts.some(({ isRunning }) => isRunning)) return { kind: "behind" };
+    if (refusals.length === 0) return { kind: "unavailable", why: "the library has no relay that a page can reach" };
+    // Relays that could not be reached say nothing. Of the others' words, the most common counts.
+    const words = refusals.filter(({ kind }) => kind !== "broken" && kind !== "unreachable");
+    const votes = ({ kind }: Reason) => words.filter((word) => word.kind === kind).length;
+    return words.toSorted((a, b) => votes(b) - votes(a))[0] ?? { kind: "unreachable" };
+  }
+
+  #refusals(): Reason[] {
+    return this.attempts.flatMap(({ refusal }) => refusal ?? []);
+  }
+}

@@ -1,0 +1,174 @@
+/** Runs the attempts that a `Plan` calls for, side by side, until one succeeds or the deadline passes. */
+
+import { GetStatus } from "../protocol/messages.ts";
+import { errorOf, type Reason, reasonOf } from "../protocol/refusal.ts";
+import type { Front } from "./front.ts";
+import type { Membership } from "./membership.ts";
+import { Plan, Progress } from "./plan.ts";
+import type { Relays } from "./relays.ts";
+import { now, scoped, sleep, unlessRefused, within } from "./waiting.ts";
+
+/** Downloading the catalog does not count against the deadline while its bytes keep coming, up to this long. */
+export const LONGEST_DOWNLOAD_MS = 600_000;
+const SLOWEST_BYTES_PER_MS = 8;
+/** How long a relay may go on sending an attempt back to its start. */
+const AFRESH_LIMIT_MS = 1000;
+/** A long retrieval may pass the deadline while its slots keep coming at most this far apart, but not the second limit. */
+const BETWEEN_SLOTS_MS = 1500;
+const LONGEST_OVERRUN_MS = 15_000;
+/** How often the plan is consulted while a pin is out, and otherwise. */
+const [PIN_TICK_MS, TICK_MS] = [10, 50];
+/** A relay needs about 1.4 s to find an outage, and the reader should hear of it within 2 s. */
+const OUTAGE_CHECK_MS = 400;
+/** A relay's status may be this old, and so speak of an outage that ended before the retrieval began. */
+const AGE_OF_A_STATUS_MS = 1200;
+const ROSTER_LIMIT_MS = 500;
+
+/** Thrown by an attempt's steps to start again by the same relay, with a new pin and new randomness. */
+export class Afresh extends Error {}
+class Overtaken extends Error {}
+
+/** What the operations of one reader have in common. */
+export interface Context {
+  membership: Membership;
+  relays: Relays;
+  deadlineMs: number;
+  /** Asks for a newer roster from nodes other than the relays. */
+  checkRoster(): Promise<void>;
+}
+
+/** One relay's try at the operation, and its way to tell the plan how far it has come. */
+export class Attempt extends Progress {
+  /** Aborted when the operation is over. */
+  readonly signal: AbortSignal;
+  /** When a slot of a long retrieval last came. */
+  progressedAt = -Infinity;
+  readonly #plan: Plan;
+
+  constructor(relay: Front, plan: Plan, signal: AbortSignal) {
+    super(relay);
+    this.#plan = plan;
+    this.signal = signal;
+  }
+
+  /** The first attempt to pin carries the operation, and the others stand back unless it is late. */
+  notePinned() {
+    this.#plan.knowsRoster = true;
+    if (this.stage === "pinning" && this.#plan.hasALeader) throw new Overtaken();
+    this.reach("working");
+  }
+
+  /** Whether another relay is still at work on the operation. */
+  get isASecondTry(): boolean {
+    const { attempts } = this.#plan;
+    return attempts.slice(0, attempts.indexOf(this)).some(({ isAtWork }) => isAtWork);
+  }
+}
+
+type Steps<T> = (attempt: Attempt) => Promise<T>;
+
+/** Throws a `ReaderError` if no relay brings the operation to an end. */
+export function race<T>(context: Context, steps: Steps<T>): Promise<T> {
+  const { relays, membership, deadlineMs } = context;
+  const [plan, began, receivedBefore] = [new Plan(relays), now(), membership.traffic.received];
+  const attempts = plan.attempts as Attempt[];
+  const running = new Map<Attempt, Promise<{ value: T } | undefined>>();
+  const isAny = (stage: string) => attempts.some((attempt) => attempt.stage === stage);
+  let downloading = 0;
+
+  const deadline = () => {
+    // A download puts the deadline off by no more than the slowest link would have needed for the bytes that came.
+    const earned = (membership.traffic.received - receivedBefore) / SLOWEST_BYTES_PER_MS - deadlineMs;
+    const due = began + deadlineMs + Math.max(0, Math.min(downloading, earned, LONGEST_DOWNLOAD_MS));
+    const progressed = Math.max(...attempts.map(({ progressedAt }) => progressedAt));
+    return Math.max(due, Math.min(progressed + BETWEEN_SLOTS_MS, due + LONGEST_OVERRUN_MS));
+  };
+
+  return scoped(undefined, Infinity, async (signal) => {
+    let checking: Promise<undefined> | undefined;
+    try {
+      while (now() < deadline()) {
+        const next = plan.next();
+        if (typeof next === "object" && "giveUp" in next) throw errorOf(next.giveUp);
+        if (typeof next === "object") {
+          const attempt = new Attempt(next.try, plan, signal);
+          const outcome = persist(context, attempt, steps);
+          attempts.push(attempt);
+          running.set(attempt, outcome);
+          outcome.then((settled) => settled || running.delete(attempt)).catch(() => {});
+          continue;
+        }
+        if (next === "check-roster") checking ??= context.checkRoster().then(() => void (plan.knowsRoster = true));
+        const awaited = [...running.values(), ...(checking && !plan.knowsRoster ? [checking] : [])];
+        const [from, tick] = [now(), isAny("pinning") ? PIN_TICK_MS : TICK_MS];
+        const outcome = await within(Math.min(tick, deadline() - from), Promise.race(awaited));
+        if (outcome) return outcome.value;
+        if (isAny("downloading")) downloading += now() - from;
+      }
+      throw errorOf(plan.reason());
+    } finally {
+      for (const loser of attempts.filter(({ isRunning }) => isRunning)) {
+        if (!loser.isHeard) relays.noteFault(loser.relay);
+        else if (loser.isOverdue) (relays.noteWait(loser.relay, loser.elapsed), relays.noteUnserved(loser.relay));
+      }
+    }
+  });
+}
+
+/** Takes the steps, and again while that is worth it. It brings nothing if another relay might do better. */
+async function persist<T>(context: Context, attempt: Attempt, steps: Steps<T>): Promise<{ value: T } | undefined> {
+  const [{ relays, membership }, { relay, signal }, began] = [context, attempt, now()];
+  const learnsSuccessors = async () => {
+    const { version } = membership.roster;
+    await membership.learnFrom(relay, ROSTER_LIMIT_MS, signal);
+    return membership.roster.version > version;
+  };
+  let refusal: Reason | undefined;
+  for (let tries = 0; !refusal; tries++) {
+    const started = now();
+    try {
+      const value = await steps(attempt);
+      attempt.reach("done");
+      return { value };
+    } catch (error) {
+      if (signal.aborted) return undefined;
+      if (error instanceof Overtaken) return void attempt.reach("overtaken");
+      const reason = error instanceof Afresh ? undefined : reasonOf(error);
+      if (!reason || reason.kind === "expired") {
+        if (tries > 0 && attempt.elapsed > AFRESH_LIMIT_MS) refusal = { kind: "broken" };
+        else await sleep(10 * tries);
+      } else if (reason.kind === "throttled" && tries < 4) {
+        await sleep(150);
+      } else if (reason.kind === "broken" && tries === 0 && now() - started < 100 && attempt.stage === "pinning") {
+        // A connection that was kept open may have been closed at the other end just as it was used.
+      } else if (reason.kind !== "retired" || !(await learnsSuccessors())) {
+        refusal = reason;
+      }
+      if (!relays.isListed(relay)) refusal ??= { kind: "retired" };
+    }
+  }
+  if (
+    refusal.kind === "unavailable" &&
+    now() - began >= AGE_OF_A_STATUS_MS &&
+    (await confirmsOutage(relays, attempt))
+  ) {
+    throw errorOf(refusal);
+  }
+  attempt.reach("refused");
+  attempt.refusal = refusal;
+  if (attempt.isFull) relays.noteUnserved(relay);
+  else relays.noteFault(relay);
+  return undefined;
+}
+
+/** Whether another relay also finds too few servers, which is quicker to ask than a second attempt is to make. */
+function confirmsOutage(relays: Relays, { relay, signal }: Attempt): Promise<boolean> {
+  return scoped(signal, OUTAGE_CHECK_MS, async (signal) => {
+    const confirms = async (other: Front) => {
+      const status = await unlessRefused(other.call(GetStatus, {}, signal));
+      // A relay that is cut off finds too few servers whatever the truth is.
+      return (status?.reachesServers && status.state === "blocked") || Promise.reject();
+    };
+    return Promise.any(relays.others(relay).map(confirms)).catch(() => false);
+  });
+}

@@ -1,0 +1,143 @@
+/**
+ * Which relays a reader uses, and what it remembers of each.
+ *
+ * A relay that returns well-formed rubbish cannot be told from an honest one here, since this half never learns how
+ * decoding went. So a reader takes a few relays in turn: one of them can spoil only its own turns, and a person who
+ * tries again gets another.
+ */
+
+import type { Front } from "./front.ts";
+import { now } from "./waiting.ts";
+
+/** A relay that owes a reply and sends nothing at all for this long is taken to be in trouble. */
+export const SILENCE_MS = 800;
+/** So many are taken in turn. With more, a reader would seldom find a connection open. */
+export const IN_TURN = 3;
+/** A pin is late after twice as long as quick ones take, and this more. */
+const LATENESS_MS = 25;
+/** The first pin has a connection to open, over a link that we know nothing of. */
+const FIRST_PATIENCE_MS = 250;
+/** A relay that fails is passed over for the first of these, and each further time in a row for the next. */
+const PASSED_OVER_MS = [2000, 8000, 30_000, 120_000];
+/**
+ * A relay is slow if it takes this long, and three times as long as every other. Were a shorter wait enough, a relay
+ * that answers at once with rubbish could make the honest ones look slow.
+ */
+const SLOW_MS = 1000;
+/** An overloaded relay still serves some. One that has served none of so many, for so long, is not taken for overloaded. */
+const STONEWALLING = { count: 5, ms: 10_000 };
+
+class History {
+  /** How long its last retrieval took, or had taken when it was dropped. */
+  wait?: number;
+  passedOver?: { until: number; times: number };
+  /** Retrievals in a row that it turned away or held to the end. */
+  unserved?: { count: number; since: number };
+
+  get isPassedOver(): boolean {
+    return this.passedOver !== undefined && now() < this.passedOver.until;
+  }
+
+  get isStonewalling(): boolean {
+    const { unserved } = this;
+    return unserved !== undefined && unserved.count >= STONEWALLING.count && now() - unserved.since >= STONEWALLING.ms;
+  }
+
+  passOver() {
+    if (this.isPassedOver) return;
+    const times = Math.min((this.passedOver?.times ?? -1) + 1, PASSED_OVER_MS.length - 1);
+    this.passedOver = { until: now() + PASSED_OVER_MS[times], times };
+  }
+}
+
+export class Relays {
+  readonly #home: number;
+  readonly #listed: () => Front[];
+  readonly #histories = new WeakMap<Front, History>();
+  #turns = 0;
+  /** Falls to a quicker pin at once and rises slowly, so it follows the reader's link rather than a relay's queue. */
+  #quickPin?: number;
+
+  /** `home` decides which relay comes first. `listed` gives those of the newest roster. */
+  constructor(home: number, listed: () => Front[]) {
+    this.#home = home;
+    this.#listed = listed;
+  }
+
+  nextTurn(): number {
+    return this.#turns++;
+  }
+
+  isListed(relay: Front): boolean {
+    return this.#listed().includes(relay);
+  }
+
+  /** Every relay, in the order in which to try them at this turn. */
+  inOrder(turn: number): Front[] {
+    const listed = this.#listed();
+    const all = listed.map((_, rank) => listed[this.#position(rank, listed.length)]);
+    const sound = all.filter((relay) => !this.#of(relay).isPassedOver);
+    const inTurn = sound.slice(0, IN_TURN).map((_, at, few) => few[(at + turn) % few.length]);
+    return [...new Set([...inTurn, ...sound, ...all])];
+  }
+
+  /** The best two besides `relay`. */
+  others(relay: Front): Front[] {
+    return this.inOrder(0)
+      .filter((other) => other !== relay)
+      .slice(0, IN_TURN - 1);
+  }
+
+  /** How long a pin may take before another relay is asked too. */
+  get patience(): number {
+    return this.#quickPin === undefined ? FIRST_PATIENCE_MS : 2 * this.#quickPin + LATENESS_MS;
+  }
+
+  notePin(took: number) {
+    this.#quickPin = Math.min(took, ((this.#quickPin ?? took) * 15 + took) / 16);
+  }
+
+  /** The relay returned something of the right shape. */
+  noteServed(relay: Front, took: number) {
+    const history = this.#of(relay);
+    history.unserved = undefined;
+    if (!this.noteWait(relay, took)) history.passedOver = undefined;
+  }
+
+  /** The relay said that it was full, or had not finished when the retrieval ended. */
+  noteUnserved(relay: Front) {
+    const history = this.#of(relay);
+    (history.unserved ??= { count: 0, since: now() }).count++;
+    if (history.isStonewalling) history.passOver();
+  }
+
+  /** The relay broke, fell silent, or said something that an honest relay in good order does not. */
+  noteFault(relay: Front) {
+    this.#of(relay).passOver();
+  }
+
+  /** Passes the relay over if a wait of at least this long makes it slow, and returns whether it does. */
+  noteWait(relay: Front, wait: number): boolean {
+    const others = this.#listed().filter((other) => other !== relay && !this.#of(other).isPassedOver);
+    const waits = others.flatMap((other) => this.#of(other).wait ?? []);
+    const isSlow = wait > SLOW_MS && waits.length > 0 && wait > 3 * Math.max(...waits);
+    this.#of(relay).wait = wait;
+    if (isSlow) this.#of(relay).passOver();
+    return isSlow;
+  }
+
+  isStonewalling(relay: Front): boolean {
+    return this.#of(relay).isStonewalling;
+  }
+
+  /** The rest of `home` decides which comes second, so the readers of a failing relay do not all go to its neighbour. */
+  #position(rank: number, count: number): number {
+    const step = rank === 0 ? 0 : 1 + ((Math.floor(this.#home / count) + rank) % (count - 1));
+    return (this.#home + step) % count;
+  }
+
+  #of(relay: Front): History {
+    if (!this.#histories.has(relay)) this.#histories.set(relay, new History());
+    return this.#histories.get(relay)!;
+  }
+}

@@ -1,0 +1,37 @@
+/** What a device keeps: the newest head and roster, which must never go down, and copies of the catalog, which may be lost. */
+
+import type { Bytes } from "../protocol/bytes.ts";
+
+export interface Versioned {
+  version: number;
+  bytes: Bytes;
+}
+
+export interface Store {
+  /**
+   * Keeps `offered` if its version is higher than the one held, and returns the one held afterwards. This is atomic
+   * among all who share the store, and durable before it returns.
+   */
+  raise(name: "head" | "roster", offered: Versioned): Promise<Versioned>;
+  get(key: string): Promise<Bytes | undefined>;
+  /** It need not be durable, since all that is read back is checked against a hash. */
+  put(key: string, bytes: Bytes): Promise<void>;
+  delete(key: string): Promise<void>;
+  /** In order. */
+  keys(prefix: string): Promise<string[]>;
+}
+
+/** Lasts as long as the reader. The reader has the catalog in memory already, so no second copy is kept. */
+export class MemoryStore implements Store {
+  readonly #newest = new Map<string, Versioned>();
+
+  async raise(name: string, offered: Versioned) {
+    if (offered.version > (this.#newest.get(name)?.version ?? -1)) this.#newest.set(name, offered);
+    return this.#newest.get(name)!;
+  }
+
+  get = async () => undefined;
+  put = async () => {};
+  delete = async () => {};
+  keys = async () => [];
+}

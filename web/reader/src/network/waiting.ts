@@ -1,0 +1,76 @@
+/** Ways to wait. All times are in milliseconds. */
+
+import { type Reason, reasonOf, Refused, refused } from "../protocol/refusal.ts";
+
+export const now = () => performance.now();
+
+export const sleep = (ms: number) => new Promise<void>((resolve) => setTimeout(resolve, ms));
+
+/** What `work` brings within `ms`, or else `undefined`. The work goes on. */
+export async function within<T>(ms: number, work: Promise<T>): Promise<T | undefined> {
+  let timer;
+  try {
+    return await Promise.race([work, new Promise<undefined>((resolve) => (timer = setTimeout(resolve, ms)))]);
+  } finally {
+    clearTimeout(timer);
+  }
+}
+
+/** Runs `work` with a signal that is aborted when it ends, when `outer` is aborted, or after `limit`. */
+export async function scoped<T>(
+  outer: AbortSignal | undefined,
+  limit: number,
+  work: (signal: AbortSignal) => Promise<T>,
+) {
+  const scope = new AbortController();
+  const end = () => scope.abort();
+  const timer = limit < Infinity ? setTimeout(end, limit) : undefined;
+  if (outer?.aborted) end();
+  outer?.addEventListener("abort", end);
+  try {
+    return await work(scope.signal);
+  } finally {
+    clearTimeout(timer);
+    outer?.removeEventListener("abort", end);
+    end();
+  }
+}
+
+/** What `call` brings, or `undefined` if it is refused. */
+export function unlessRefused<T>(call: Promise<T>): Promise<T | undefined> {
+  return call.catch((error) => void reasonOf(error));
+}
+
+/** The first good reply. Peers are asked in order, each once all before it have been refused or are late. */
+export function firstOf<Peer, T>(
+  peers: Peer[],
+  outer: AbortSignal,
+  isLate: (peer: Peer, waited: number) => boolean,
+  ask: (peer: Peer, signal: AbortSignal) => Promise<T>,
+): Promise<T> {
+  return scoped(outer, Infinity, async (signal) => {
+    const running = new Map<Peer, { since: number; outcome: Promise<{ value: T } | undefined> }>();
+    const [untried, reasons] = [[...peers], [] as Reason[]];
+    while (untried.length + running.size > 0) {
+      if (untried.length > 0 && [...running].every(([peer, { since }]) => isLate(peer, now() - since))) {
+        const peer = untried.shift()!;
+        const fail = (error: unknown) => void (running.delete(peer), reasons.push(reasonOf(error)));
+        running.set(peer, { since: now(), outcome: ask(peer, signal).then((value) => ({ value }), fail) });
+      }
+      const outcome = await within(10, Promise.race(Array.from(running.values(), ({ outcome }) => outcome)));
+      if (outcome) return outcome.value;
+    }
+    throw reasons.length > 0 ? new Refused(reasons[0]) : refused("unreachable");
+  });
+}
+
+/** Lets one piece of work run at a time, in the order of arrival. */
+export class Queue {
+  #last: Promise<unknown> = Promise.resolve();
+
+  run<T>(work: () => Promise<T>): Promise<T> {
+    const result = this.#last.then(work);
+    this.#last = result.catch(() => {});
+    return result;
+  }
+}

@@ -1,0 +1,119 @@
+/** Putting and deleting. Each write carries an id, so it can be retried with any librarian and applies at most once. */
+
+import { ReaderError } from "../error.ts";
+import { randomBytes } from "../protocol/bytes.ts";
+import { GetStatus, type Upload, Write } from "../protocol/messages.ts";
+import { errorOf, type Reason, reasonOf, refused } from "../protocol/refusal.ts";
+import type { Receipt } from "../types.ts";
+import type { Front } from "./front.ts";
+import type { Membership } from "./membership.ts";
+import { now, scoped, sleep } from "./waiting.ts";
+
+/** No new try begins after this long, unless an earlier one may have been applied: that is worth finding out. */
+const PATIENCE_MS = 2000;
+const PATIENCE_WHEN_IN_DOUBT_MS = 12_000;
+/** For a librarian that is silent. */
+const STATUS_LIMIT_MS = 1500;
+/** For a librarian that shows signs of life but does not finish. It allows for 4 MB over a slow link too. */
+const CALL_LIMIT_MS = 120_000;
+/** For asking the other librarians whether they could do better. */
+const SEARCH_LIMIT_MS = 1000;
+const PAUSE_MS = 100;
+
+export class Writer {
+  readonly #membership: Membership;
+  /** The librarian to try first. */
+  #turn = 0;
+
+  constructor(membership: Membership) {
+    this.#membership = membership;
+  }
+
+  /** A put, or without a document a delete. */
+  async write(name: string, document?: Upload): Promise<Receipt> {
+    const [write, began, inVain] = [{ id: randomBytes(16), after: 0, name, document }, now(), new Set<Front>()];
+    let [maybeApplied, turnedDown] = [false, undefined as Reason | undefined];
+    for (let tries = 1; ; tries++) {
+      const [{ librarians }, turn] = [this.#membership, this.#turn];
+      const librarian = librarians[turn % librarians.length];
+      if (!librarian) throw new ReaderError("unavailable", "the library has no librarian that a page can reach");
+
+      let [reason, wasSent] = [undefined as Reason | undefined, false];
+      try {
+        // Asking for a recent snapshot also finds out that a librarian is gone before a write is put in doubt by that.
+        const { applied } = await scoped(undefined, STATUS_LIMIT_MS, (signal) => librarian.call(GetStatus, {}, signal));
+        if (!maybeApplied) write.after = Math.max(write.after, applied);
+        wasSent = true;
+        return await scoped(undefined, CALL_LIMIT_MS, (signal) => librarian.call(Write, write, signal));
+      } catch (error) {
+        reason = reasonOf(error);
+      }
+
+      const { kind } = reason;
+      const isSilent = kind === "broken" || kind === "unreachable";
+      maybeApplied ||= wasSent && (kind === "broken" || kind === "undecided" || kind === "malformed");
+      if (reason.kind === "expired" && !maybeApplied) write.after = reason.head.id.number;
+      if (kind === "unavailable") turnedDown = reason;
+      if (!["expired", "busy", "throttled", "denied", "signed-out", "invalid"].includes(kind)) this.#turn = turn + 1;
+
+      if (now() - began < patienceAfter(kind, maybeApplied) || (isSilent && tries < librarians.length)) {
+        await sleep(PAUSE_MS);
+        continue;
+      }
+      inVain.add(librarian);
+      if ((isSilent || kind === "unavailable" || kind === "undecided") && (await this.#turnToAble(inVain))) continue;
+      if (maybeApplied) {
+        const why = errorOf(reason).message;
+        throw new ReaderError(
+          "unknown-outcome",
+          `the write may or may not have been applied (${why}); look, or repeat it`,
+        );
+      }
+      throw errorOf(isSilent ? (turnedDown ?? { kind: "unavailable", why: "no librarian can be reached" }) : reason);
+    }
+  }
+
+  /**
+   * A librarian cannot tell its own partition from an outage, and there is no time to let each in turn find out. So we
+   * ask all that have not been tried in vain whether they hear from the servers. Returns whether one does.
+   */
+  async #turnToAble(inVain: Set<Front>): Promise<boolean> {
+    const { librarians } = this.#membership;
+    const ask = async (librarian: Front, signal: AbortSignal) => {
+      const { reachesServers, state } = await librarian.call(GetStatus, {}, signal);
+      if (!reachesServers || state !== "ready") throw refused("unreachable");
+      return librarian;
+    };
+    const others = librarians.filter((librarian) => !inVain.has(librarian));
+    const search = (signal: AbortSignal) => Promise.any(others.map((other) => ask(other, signal)));
+    const able = await scoped(undefined, SEARCH_LIMIT_MS, search).catch(() => undefined);
+    if (!able) return false;
+    inVain.add(able);
+    this.#turn = librarians.indexOf(able);
+    return true;
+  }
+}
+
+/** Until how long after the write began a refusal of this kind is followed by another try. */
+function patienceAfter(kind: Reason["kind"], maybeApplied: boolean): number {
+  switch (kind) {
+    case "denied":
+    case "signed-out":
+    case "invalid":
+    case "stalling":
+      return 0;
+    case "expired":
+      return maybeApplied ? 0 : PATIENCE_MS;
+    case "busy":
+    case "throttled":
+      return 2 * PATIENCE_MS;
+    // Another librarian is the one that commits.
+    case "behind":
+      return PATIENCE_WHEN_IN_DOUBT_MS;
+    case "broken":
+    case "unreachable":
+      return maybeApplied ? PATIENCE_WHEN_IN_DOUBT_MS : PATIENCE_MS;
+    default:
+      return PATIENCE_MS;
+  }
+}

@@ -1,0 +1,39 @@
+/** The reader for Node. It is the page's, with worker threads for its halves and a folder for its state. */
+
+import { readFile } from "node:fs/promises";
+import { Worker } from "node:worker_threads";
+import { type Config, type Options, Reader, ReaderError, Session, type Thread } from "../index.ts";
+
+export * from "../index.ts";
+
+/** As `Reader.open`. Without `state`, the newest head and the catalog last only as long as the reader. */
+export function openReader(options: Options): Promise<Reader> {
+  return Reader.open({ worker: startThread, ...options, state: options.state ?? null });
+}
+
+/** Reads a profile that the tenant issued, such as `reader.toml`. */
+export async function loadProfile(path: string): Promise<{ config: Config; session: Session }> {
+  const text = await readFile(path, "utf8").catch((error) => {
+    throw new ReaderError("input", `cannot read the profile ${path}: ${error.code}`);
+  });
+  // A profile is TOML, but only ever as the tenant's command writes it.
+  const field = (name: string) => {
+    const value = text.match(new RegExp(`^${name} *= *"([^"]*)"`, "m"))?.[1];
+    if (!value) throw new ReaderError("input", `the profile ${path} has no ${name}; ask the tenant for a new one`);
+    return value;
+  };
+  const voucher = Buffer.concat([Buffer.of(0), Buffer.from(field("credential"), "base64")]).toString("base64");
+  const session = await Session.ofCredential(field("secret_key"), voucher);
+  return { config: { library: field("library"), roster: field("roster") }, session };
+}
+
+function startThread(): Thread {
+  const worker = new Worker(new URL("./node-worker.js", import.meta.url));
+  const thread: Thread = {
+    postMessage: (message, transfer) => worker.postMessage(message, transfer as ArrayBuffer[]),
+    terminate: () => worker.terminate(),
+    onerror: null,
+  };
+  worker.on("error", (error) => thread.onerror?.(error as unknown as ErrorEvent));
+  return thread;
+}

@@ -1,0 +1,130 @@
+/** The structures that a reader sends and receives, as docs/protocol.md gives them. */
+
+import { type Bytes, concat, equal } from "./bytes.ts";
+import {
+  bool,
+  bytes,
+  type Codec,
+  encode,
+  fixed,
+  list,
+  nothing,
+  type Of,
+  oneOf,
+  option,
+  string,
+  struct,
+  uint,
+  variants,
+} from "./postcard.ts";
+
+export const digest = fixed(32);
+export const key = fixed(32);
+export const signature = fixed(64);
+
+/** What is signed: the purpose keeps a signature on one kind of thing from passing for another. */
+export const statement = (purpose: string, ...parts: Bytes[]) => concat([encode(string, purpose), ...parts]);
+
+export const Signed = struct({ encoded: bytes, signature });
+export type Signed = Of<typeof Signed>;
+
+export const SnapshotId = struct({ number: uint, manifest: digest });
+export type SnapshotId = Of<typeof SnapshotId>;
+
+export const isSame = (one: SnapshotId, other: SnapshotId) =>
+  one.number === other.number && equal(one.manifest, other.manifest);
+
+export const Head = struct({ id: SnapshotId, roster: uint, signer: key, signature });
+export type Head = Of<typeof Head>;
+
+export const Load = struct({ waitMs: uint, crowded: bool });
+const Attestation = struct({ share: uint, head: Head, roster: uint, load: Load, signature });
+export const PinRound = struct({ nonces: list(fixed(16)), cell: uint, attestations: list(Attestation, 256) });
+export type PinRound = Of<typeof PinRound>;
+
+/** A relay's fold of masked sums, and step by step whose they were. */
+export const Fold = struct({ steps: list(list(struct({ share: uint, nonce: fixed(12) }), 256), 32), masked: bytes });
+export type Fold = Of<typeof Fold>;
+
+export const Status = struct({
+  state: oneOf(["starting", "catching-up", "ready", "blocked"]),
+  roster: uint,
+  head: option(Head),
+  applied: uint,
+  missingPieces: uint,
+  retrievals: uint,
+  liars: list(key),
+  reachesServers: bool,
+  trouble: option(string),
+});
+export type Status = Of<typeof Status>;
+
+export const Packed = struct({ length: uint, compressed: bool, parts: list(bytes) });
+export type Packed = Of<typeof Packed>;
+
+export const Upload = struct({ document: Packed, text: option(Packed), details: string });
+export type Upload = Of<typeof Upload>;
+
+const why = struct({ why: string });
+export const Refusal = variants({
+  unreachable: nothing,
+  broken: nothing,
+  malformed: nothing,
+  denied: why,
+  invalid: why,
+  busy: nothing,
+  throttled: nothing,
+  behind: nothing,
+  expired: struct({ head: Head }),
+  missing: nothing,
+  unavailable: why,
+  undecided: why,
+  fork: struct({ number: uint }),
+  retired: nothing,
+  stalling: nothing,
+});
+
+export const Voucher = variants({
+  credential: struct({ signed: Signed }),
+  provider: struct({ idToken: string, renewal: option(string) }),
+});
+
+export const Credential = struct({
+  holder: string,
+  key,
+  role: oneOf(["reader", "writer", "admin", "relay", "librarian", "server"]),
+  expiresUnixSeconds: uint,
+  retrievalsPerSecond: uint,
+});
+
+/** A kind of request, tied to its reply. `tag` is its place in the enumeration of all requests. */
+export interface Call<Request, Reply> {
+  tag: number;
+  request: Codec<Request>;
+  reply: Codec<Reply>;
+}
+
+function call<Request, Reply>(tag: number, request: Codec<Request>, reply: Codec<Reply>): Call<Request, Reply> {
+  return { tag, request, reply };
+}
+
+export function encodeRequest<Request>(call: Call<Request, unknown>, request: Request): Bytes {
+  return encode(struct({ tag: uint, request: call.request }), { tag: call.tag, request });
+}
+
+/** A page of manifests ends with the first that takes it past this. None is shorter than 64 bytes. */
+export const PAGE_BYTES = 1 << 20;
+
+export const GetStatus = call(0, nothing, Status);
+export const GetRoster = call(1, struct({ newerThan: uint }), option(Signed));
+export const GetManifests = call(3, struct({ newest: SnapshotId, above: uint }), list(bytes, PAGE_BYTES / 64));
+export const GetBlob = call(4, struct({ checkpoint: uint, digest }), bytes);
+export const Write = call(
+  11,
+  struct({ id: fixed(16), after: uint, name: string, document: option(Upload) }),
+  struct({ snapshot: uint, existed: bool }),
+);
+export const Pin = call(12, fixed(16), PinRound);
+export const Retrieve = call(13, struct({ head: Head, sealed: list(bytes), secondTry: bool }), list(Fold, 64));
+export const GetSurvey = call(17, nothing, list(struct({ key, status: Status }), 16384));
+export const GetOutline = call(18, SnapshotId, struct({ manifest: bytes, contents: option(bytes) }));

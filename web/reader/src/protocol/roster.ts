@@ -1,0 +1,104 @@
+/** The tenant's signed list of the library's nodes, and the checks of what those nodes sign. */
+
+import { pinQuorum } from "../scheme/settings.ts";
+import { type Bytes, check, concat, equal, hex, isSigned, sha256 } from "./bytes.ts";
+import { Head, isSame, key, Load, type PinRound, type Signed, SnapshotId, statement } from "./messages.ts";
+import { bool, decode, encode, list, type Of, option, string, struct, uint } from "./postcard.ts";
+import { forked, Refused } from "./refusal.ts";
+
+const Node = struct({ address: string, key });
+export type Node = Of<typeof Node>;
+
+const Scheme = struct({
+  servers: uint,
+  seats: uint,
+  colluders: uint,
+  silent: uint,
+  lanes: uint,
+  axes: uint,
+  slices: uint,
+  slotBytes: uint,
+});
+
+const SignIn = struct({
+  issuer: string,
+  clientId: string,
+  scope: string,
+  rolesClaim: string,
+  readers: list(string),
+  writers: list(string),
+  retrievalsPerSecond: uint,
+});
+
+const Roster = struct({
+  name: string,
+  version: uint,
+  test: bool,
+  scheme: Scheme,
+  longDocuments: bool,
+  shares: list(struct({ operator: string, sealingKey: key })),
+  cells: list(struct({ id: uint, slice: uint, since: uint, servers: list(Node) })),
+  relays: list(Node),
+  librarians: list(Node),
+  revoked: list(key),
+  fronts: list(struct({ key, origin: string })),
+  signIn: option(SignIn),
+});
+
+/** `library` is the tenant's key, under which the roster verified. */
+export type Roster = Of<typeof Roster> & { library: Bytes };
+
+/** Throws `Malformed` unless the tenant signed the roster, and it keeps the rules that privacy rests on. */
+export async function openRoster(library: Bytes, signed: Signed): Promise<Roster> {
+  check(await isSigned(library, statement("lanternfold roster 2", signed.encoded), signed.signature));
+  const roster = decode(Roster, signed.encoded);
+  const { scheme, shares, cells } = roster;
+  check(shares.length === scheme.servers && cells.every((cell) => cell.servers.length === scheme.servers));
+  check(scheme.colluders > 0 && scheme.servers + scheme.seats <= 256 && (scheme.axes === 1 || scheme.axes === 2));
+  const keys = [...cells.flatMap((cell) => cell.servers.map(({ key }) => key)), ...shares.map((it) => it.sealingKey)];
+  check(new Set(keys.map(hex)).size === keys.length);
+  const sharesOf = (operator: string) => shares.filter((share) => share.operator === operator).length;
+  check(roster.test || shares.every(({ operator }) => sharesOf(operator) <= scheme.colluders));
+  return { ...roster, library };
+}
+
+export async function isValidHead(roster: Roster, head: Head): Promise<boolean> {
+  const signers = [roster.library, ...roster.librarians.map(({ key }) => key)];
+  const committed = [roster.library, encode(SnapshotId, head.id), encode(uint, head.roster)];
+  return (
+    signers.some((signer) => equal(signer, head.signer)) &&
+    isSigned(head.signer, statement("lanternfold head 1", ...committed), head.signature)
+  );
+}
+
+/** The newest head, if a quorum of one cell's servers validly attested to valid heads after `nonce` was drawn. */
+export async function verifyPin(roster: Roster, round: PinRound, nonce: Bytes): Promise<Head> {
+  const cell = roster.cells.find(({ id }) => id === round.cell);
+  const shares = new Set(round.attestations.map(({ share }) => share));
+  check(cell && round.nonces.some((other) => equal(other, nonce)));
+  check(shares.size === round.attestations.length && Math.max(...shares) < cell.servers.length);
+
+  const challenge = await sha256(concat(round.nonces));
+  const headChecks = new Map<string, Promise<boolean>>();
+  const checks = round.attestations.map(async ({ share, head, roster: version, load, signature }) => {
+    const name = hex(encode(Head, head));
+    if (!headChecks.has(name)) headChecks.set(name, isValidHead(roster, head));
+    const attested = [
+      roster.library,
+      challenge,
+      encode(SnapshotId, head.id),
+      encode(uint, version),
+      encode(Load, load),
+    ];
+    const message = statement("lanternfold attestation 1", ...attested);
+    return (await isSigned(cell.servers[share].key, message, signature)) && (await headChecks.get(name)) ? [head] : [];
+  });
+  const heads = (await Promise.all(checks)).flat();
+  check(heads.length >= pinQuorum(roster.scheme));
+
+  // A cell that was added later speaks for the library only once it holds a commit that waited for it.
+  const [newest] = heads.filter((head) => head.roster >= cell.since).sort((a, b) => b.id.number - a.id.number);
+  if (!newest) throw new Refused({ kind: "behind" });
+  if (heads.some(({ id }) => id.number === newest.id.number && !isSame(id, newest.id))) throw forked(newest.id.number);
+  return newest;
+}

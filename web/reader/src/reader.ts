@@ -1,0 +1,162 @@
+/** Where the caller meets the two halves. This file only carries messages between them, and decides nothing. */
+
+import type { ListingUpdate } from "./catalog/listing.ts";
+import { checkName, lineOf } from "./catalog/names.ts";
+import { ReaderError } from "./error.ts";
+import type { Start } from "./halves.ts";
+import type { NetworkHalf, News } from "./network/half.ts";
+import { type Bytes, utf8 } from "./protocol/bytes.ts";
+import type { SecretHalf } from "./secret/half.ts";
+import type { Session } from "./session/session.ts";
+import { connect, type Remote } from "./threads.ts";
+import type { About, Config, LibraryStatus, Progress, PutOptions, Receipt, Retrieved, Slots } from "./types.ts";
+
+/** What a reader needs of a worker. */
+export interface Thread {
+  postMessage(message: unknown, transfer: Transferable[]): void;
+  terminate(): unknown;
+  onerror: ((event: ErrorEvent) => unknown) | null;
+}
+
+export interface Options {
+  config: Config;
+  session: Session;
+  /**
+   * Where the newest head, the roster and the catalog are kept: in a page the start of a database's name, and in Node a
+   * folder. With `null` they last only as long as the reader, which then cannot notice a rollback between two starts.
+   */
+  state?: string | null;
+  /** Starts `@lanternfold/reader/worker`, for a program that bundles it under a name of its own. It is called twice. */
+  worker?: () => Thread;
+  onProgress?: (progress: Progress) => void;
+  /** When to refuse a retrieval, not counting the time that it spends downloading the catalog. */
+  deadlineMs?: number;
+  /** Decides which relay comes first. It is random, so that readers spread over them. */
+  home?: number;
+}
+
+/** A reader of one library. It never accepts an older snapshot than one that it has seen. */
+export class Reader {
+  #about!: About;
+  #retrievals = 0;
+  readonly #session: Session;
+  readonly #network: Remote<NetworkHalf>;
+  readonly #secret: Remote<SecretHalf>;
+  readonly #ended = new AbortController();
+
+  private constructor({ config, session, state = "lanternfold", onProgress, worker, ...options }: Options) {
+    const { signal } = this.#ended;
+    const [toNetwork, toSecret, between, news] = Array.from({ length: 4 }, () => new MessageChannel());
+    const start = (message: Start, ...ports: MessagePort[]) => {
+      const thread = worker?.() ?? new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
+      thread.onerror = () => this.#ended.abort(new ReaderError("unavailable", "the reader's worker has failed"));
+      thread.postMessage(message, [message.caller, message.other, ...ports]);
+      signal.addEventListener("abort", () => thread.terminate());
+    };
+    const { home = Math.floor(Math.random() * 2 ** 16), deadlineMs = 4400 } = options;
+    const setup = { config, identity: session.identity, state: state ?? undefined, home, deadlineMs };
+    start({ half: "network", caller: toNetwork.port2, other: between.port1, news: news.port2, setup }, news.port2);
+    start({ half: "secret", caller: toSecret.port2, other: between.port2 });
+
+    this.#session = session;
+    this.#network = connect(toNetwork.port1, signal);
+    this.#secret = connect(toSecret.port1, signal);
+    news.port1.onmessage = ({ data }: MessageEvent<News>) =>
+      "about" in data ? (this.#about = data.about) : onProgress?.(data.progress);
+    signal.addEventListener("abort", () => news.port1.close());
+    const renew = () => this.#network.setIdentity(session.identity).catch(() => {});
+    session.addEventListener("change", renew, { signal });
+  }
+
+  /** Starts a worker for each half. Sends nothing to the library yet. */
+  static async open(options: Options): Promise<Reader> {
+    const reader = new Reader(options);
+    try {
+      // Both must have loaded all that they will ever need before any document is asked for.
+      [reader.#about] = await Promise.all([reader.#network.about(), reader.#secret.ready()]);
+      return reader;
+    } catch (error) {
+      reader.#ended.abort(error);
+      throw error;
+    }
+  }
+
+  /** What the newest roster that the reader knows says of the library. */
+  get about(): About {
+    return this.#about;
+  }
+
+  get canWrite(): boolean {
+    return this.#session.role === "writer";
+  }
+
+  /**
+   * Retrieves a document so that no coalition of servers within the library's limit learns which.
+   *
+   * A name that does not exist costs a retrieval like any other, and nothing is answered from a cache. The promise
+   * settles at a moment that was set before decoding began. Peers see every call and its `slots`, so never retry,
+   * prefetch, skip or lengthen one because of what an earlier one brought.
+   */
+  async get(name: string, { slots = 1 }: { slots?: Slots } = {}): Promise<Retrieved> {
+    checkName(name);
+    if (![1, 4, 16].includes(slots)) throw new ReaderError("input", "a retrieval fetches 1, 4 or 16 slots");
+    const number = this.#retrievals++;
+    const [, opened] = await Promise.all([this.#network.retrieve(number, slots), this.#secret.want(number, name)]);
+    if (opened!.outcome === "failed") throw new ReaderError("verification", opened!.why);
+    return opened!;
+  }
+
+  /** Brings the index, which is all that `get` needs, up to the newest snapshot. Call it early to speed the first `get`. */
+  refresh(): Promise<number> {
+    return this.#network.refresh();
+  }
+
+  /**
+   * The way to the newest listing. The first update of a reader holds the whole listing, and later ones only what has
+   * changed, so every one must be given to `Listing.updated`, in order. With `stored`, it sends nothing and gives what
+   * the device has kept, or `undefined`. Peers see that this device lists, so never let the call depend on what was read.
+   */
+  updateListing(options?: { stored?: false }): Promise<ListingUpdate>;
+  updateListing(options: { stored?: boolean }): Promise<ListingUpdate | undefined>;
+  updateListing({ stored = false } = {}): Promise<ListingUpdate | undefined> {
+    return this.#network.updateListing(stored);
+  }
+
+  /** Every node's state, as a relay reports it. */
+  status(): Promise<LibraryStatus> {
+    return this.#network.status();
+  }
+
+  /** Stores or replaces a document. Every retrieval that starts after this returns sees it. Uploads are not private. */
+  async put(name: string, bytes: Uint8Array, { details = {}, text }: PutOptions = {}): Promise<Receipt> {
+    this.#checkWrite(name);
+    const line = lineOf(details);
+    const document = await this.#network.pack(bytes as Bytes);
+    const words = document.parts.length > 1 ? await text?.() : undefined;
+    const encoded = words === undefined ? undefined : utf8(words);
+    const packed =
+      encoded && encoded.length <= this.about.documentBytes ? await this.#network.pack(encoded) : undefined;
+    return this.#network.write(name, {
+      document,
+      text: packed?.parts.length === 1 ? packed : undefined,
+      details: line,
+    });
+  }
+
+  /** Deletes a document, and with a long PDF its text. */
+  async delete(name: string): Promise<Receipt> {
+    this.#checkWrite(name);
+    return this.#network.write(name, undefined);
+  }
+
+  /** Finishes storing the catalog, and ends both workers. Operations that are still under way fail. */
+  async close(): Promise<void> {
+    await this.#network.flush().catch(() => {});
+    this.#ended.abort(new ReaderError("unavailable", "the reader has been closed"));
+  }
+
+  #checkWrite(name: string) {
+    checkName(name);
+    if (!this.canWrite) throw new ReaderError("not-authorised", "this is a reader's sign-in; writing takes a writer's");
+  }
+}

@@ -1,0 +1,133 @@
+/** The half of a reader that knows the name. It has no I/O: it makes queries on order, and opens what comes back. */
+
+import type { Index } from "../catalog/index.ts";
+import { nameKey } from "../catalog/names.ts";
+import { unpack } from "../catalog/packing.ts";
+import type { Answered, Handover, Order } from "../handover.ts";
+import { type Bytes, randomBytes } from "../protocol/bytes.ts";
+import { compress, decompress } from "../protocol/zstd.ts";
+import { makeQueries, noiseBytes, unfold } from "../scheme/retrieval.ts";
+import type { Retrieved } from "../types.ts";
+import { type Envelope, makeEnvelopes, MASK_BYTES, newEphemeralKey, unmask } from "./sealing.ts";
+import { emptyDigest, find, openSeat, type Place } from "./seat.ts";
+
+/** A failure is a value here, so that nothing but the caller can learn of it. */
+export type Opened = Retrieved | { outcome: "failed"; why: string };
+
+/** One set of queries, for one slot. */
+interface QuerySet {
+  order: Order & { index: Index };
+  /** Sealing takes them, so a set cannot be sealed twice. */
+  envelopes: Envelope[];
+  masks: Bytes[];
+  place?: Place;
+}
+
+class Retrieval {
+  sets: QuerySet[] = [];
+  /** For each slot, the set that was answered, and each slice's shares and fold. */
+  replies: { set: QuerySet; slices: { steps: number[][]; fold: Bytes }[] }[] = [];
+  opened?: Opened;
+  /** The caller and the network half have a channel each, so either may speak of a retrieval first. */
+  setName!: (name: string) => void;
+  readonly name = new Promise<string>((resolve) => (this.setName = resolve));
+  release!: () => void;
+  readonly released = new Promise<void>((resolve) => (this.release = resolve));
+}
+
+export class SecretHalf implements Handover {
+  readonly #retrievals = new Map<number, Retrieval>();
+  #index?: Index;
+  #empty?: Bytes;
+
+  constructor() {
+    // Code is compiled when it is first run. Otherwise the first compressed document would take longer than others.
+    const sample = new Uint8Array(1 << 16).map((_, at) => ((at * at) >> 5) % 61);
+    const compressed = compress(sample, 3);
+    for (let round = 0; round < 8; round++) decompress(compressed, sample.length);
+  }
+
+  /** For the caller, who learns from the reply that this half has loaded. */
+  ready() {}
+
+  /** For the caller. It brings nothing if the network half gave up. */
+  async want(number: number, name: string): Promise<Opened | undefined> {
+    const retrieval = this.#retrieval(number);
+    retrieval.setName(name);
+    await retrieval.released;
+    this.#retrievals.delete(number);
+    return retrieval.opened;
+  }
+
+  async prepare(order: Order): Promise<number> {
+    const index = (this.#index = order.index ?? this.#index!);
+    this.#empty ??= await emptyDigest(order.scheme);
+    const envelopes = await makeEnvelopes(order.library, order.sealingKeys, order.snapshot, await newEphemeralKey());
+    const masks = envelopes.map(() => randomBytes(MASK_BYTES));
+    return this.#retrieval(order.retrieval).sets.push({ order: { ...order, index }, envelopes, masks }) - 1;
+  }
+
+  async seal(number: number, at: number): Promise<Bytes[]> {
+    const retrieval = this.#retrieval(number);
+    const set = retrieval.sets[at];
+    const { scheme, index, part } = set.order;
+    set.place = find(scheme, index, nameKey(await retrieval.name, part), this.#empty!);
+    // The stripe after the last is empty, so a name that does not exist still has a slot to fetch and verify.
+    const stripes = index.stripes + 1;
+    const queries = makeQueries(scheme, set.place.slot, stripes, randomBytes(noiseBytes(scheme, stripes)));
+    return Promise.all(set.envelopes.splice(0).map((envelope, share) => envelope(set.masks[share], queries[share])));
+  }
+
+  async unmask(number: number, replies: Answered[]): Promise<void> {
+    const retrieval = this.#retrieval(number);
+    for (const { set: at, folds } of replies) {
+      const set = retrieval.sets[at];
+      const slices = folds.map(async (fold, slice) => ({
+        steps: fold.steps.map((step) => step.map(({ share }) => share)),
+        fold: await unmask(set.order.scheme, set.masks, slice, fold),
+      }));
+      retrieval.replies.push({ set, slices: await Promise.all(slices) });
+    }
+  }
+
+  async open(number: number): Promise<void> {
+    const retrieval = this.#retrieval(number);
+    retrieval.opened = await open(retrieval.replies);
+  }
+
+  async release(number: number): Promise<void> {
+    this.#retrieval(number).release();
+  }
+
+  #retrieval(number: number): Retrieval {
+    if (!this.#retrievals.has(number)) this.#retrievals.set(number, new Retrieval());
+    return this.#retrievals.get(number)!;
+  }
+}
+
+async function open(replies: Retrieval["replies"]): Promise<Opened> {
+  const { scheme, snapshot } = replies[0].set.order;
+  // The empty slots past the document's end count too, or damage aimed at one would find out where that is.
+  const seats = await Promise.allSettled(
+    replies.map(async ({ set, slices }) => {
+      const lanes = slices.map(({ steps, fold }) => unfold(scheme, steps, fold, set.place!.slot % scheme.seats));
+      return openSeat(scheme, set.place!, lanes);
+    }),
+  );
+  const slots = seats.flatMap((seat) => (seat.status === "fulfilled" ? [seat.value] : []));
+  if (slots.length < seats.length) {
+    return { outcome: "failed", why: "the answers do not add up to the document; a server or relay is at fault" };
+  }
+  if (!slots[0]) return { outcome: "missing", snapshot: snapshot.number };
+  try {
+    const unpacked = unpack(
+      scheme.slotBytes,
+      slots.map((slot) => slot ?? new Uint8Array()),
+    );
+    return "parts" in unpacked
+      ? { outcome: "long", snapshot: snapshot.number, parts: unpacked.parts }
+      : { outcome: "found", snapshot: snapshot.number, bytes: unpacked };
+  } catch {
+    return { outcome: "failed", why: "the document does not expand to its declared length; its uploader is at fault" };
+  }
+}

@@ -1,0 +1,63 @@
+/** What keeps a relay blind: queries sealed to their share (HPKE, RFC 9180), and answers masked for the reader. */
+
+import { hmac } from "@noble/hashes/hmac.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { AEAD_AES_128_GCM, CipherSuite, KDF_HKDF_SHA256, KEM_DHKEM_X25519_HKDF_SHA256 } from "hpke";
+import { type Bytes, concat, u32, utf8 } from "../protocol/bytes.ts";
+import { type Fold, SnapshotId } from "../protocol/messages.ts";
+import { encode, uint } from "../protocol/postcard.ts";
+import { foldStep } from "../scheme/retrieval.ts";
+import { answerBytes, type Scheme } from "../scheme/settings.ts";
+
+/** Seals one query to one share, with the secret from which its answers' masks are made. */
+export type Envelope = (mask: Bytes, query: Bytes) => Promise<Bytes>;
+
+export const MASK_BYTES = 16;
+
+export const newEphemeralKey = () => KEM_DHKEM_X25519_HKDF_SHA256().GenerateKeyPair(false);
+
+/**
+ * An envelope for each share. This is most of the work of sealing, and none of it involves the name.
+ *
+ * All have one ephemeral key, as a relay's probes do: otherwise two servers could tell a page from a probe, and lie to
+ * pages alone. Servers see that key, so it must never serve a second set of queries.
+ */
+export function makeEnvelopes(library: Bytes, keys: Bytes[], snapshot: SnapshotId, ephemeral: CryptoKeyPair) {
+  const kem = () => ({ ...KEM_DHKEM_X25519_HKDF_SHA256(), GenerateKeyPair: async () => ephemeral });
+  const suite = new CipherSuite<CryptoKey>(kem, KDF_HKDF_SHA256, AEAD_AES_128_GCM);
+  const make = async (key: Bytes, share: number): Promise<Envelope> => {
+    const info = concat([utf8("lanternfold query 2"), library, encode(uint, share), encode(SnapshotId, snapshot)]);
+    try {
+      const { encapsulatedSecret, ctx } = await suite.SetupSender(await suite.DeserializePublicKey(key), { info });
+      return async (mask, query) => concat([encapsulatedSecret, await ctx.Seal(concat([mask, query]))]);
+    } catch {
+      // Nothing can be sealed to a key of low order. That share counts as silent, and the others are still asked.
+      return async () => new Uint8Array();
+    }
+  };
+  return Promise.all(keys.map(make));
+}
+
+/** Folds the masks as the relay folded the masked sums, and takes them off. None of the work involves the name. */
+export async function unmask(scheme: Scheme, masks: Bytes[], slice: number, { steps, masked }: Fold): Promise<Bytes> {
+  const zeros = new Uint8Array(answerBytes(scheme));
+  const rows = steps.map(async (step) => {
+    const streams = await Promise.all(step.map(({ share, nonce }) => keystream(masks[share], slice, nonce, zeros)));
+    return foldStep(
+      scheme,
+      step.map(({ share }) => share),
+      streams,
+    );
+  });
+  const fold = concat(await Promise.all(rows));
+  for (let at = 0; at < fold.length; at++) fold[at] ^= masked[at];
+  return fold;
+}
+
+/** AES-128-CTR, under a key that serves this once. The counter starts at 2, as GCM's does. */
+async function keystream(mask: Bytes, slice: number, nonce: Bytes, zeros: Bytes): Promise<Bytes> {
+  const secret = hmac(sha256, mask, concat([u32(slice), nonce])).slice(0, 16);
+  const key = await crypto.subtle.importKey("raw", secret, "AES-CTR", false, ["encrypt"]);
+  const counter = new Uint8Array(16).fill(2, 15);
+  return new Uint8Array(await crypto.subtle.encrypt({ name: "AES-CTR", counter, length: 64 }, key, zeros));
+}
