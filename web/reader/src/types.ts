@@ -73,6 +73,8 @@ export interface Receipt {
 /** What the newest roster that the reader knows says of the library. */
 export interface About {
   name: string;
+  /** Marks a library that makes no claim to privacy, such as one whose shares are all on one machine. */
+  test: boolean;
   slotBytes: number;
   /** The longest document that may be stored. It is above `slotBytes` if the tenant allows long documents. */
   documentBytes: number;
@@ -91,6 +93,10 @@ export interface LibraryStatus {
   snapshot: number;
   /** How many more servers the worst cell can lose. */
   spareFailures: number;
+  shares: number;
+  sharesNeeded: number;
+  /** In the slice with the fewest. A share is up if any replica of it is ready. */
+  sharesUp: number;
   nodes: NodeStatus[];
 }
 

@@ -12,8 +12,8 @@ const DOUBTFUL_MS = 3 * BEAT_MS;
 /** A call is given up when its front has been silent for this long, and for as long as the slowest upload would take. */
 const PATIENCE_MS = 2000;
 const SLOWEST_BYTES_PER_MS = 32;
-/** More than any honest reply: a full page of manifests, or the status of ten thousand nodes. */
-const MOST_REPLY_BYTES = 8 << 20;
+/** The longest reply that the protocol allows, and the five bytes before it. */
+const MOST_REPLY_BYTES = (4 << 20) + 5;
 const [BEAT, REPLY, REFUSAL] = [0, 1, 2];
 const OUR_STATUSES = [200, 400, 401, 403, 408, 413, 503];
 const PLAIN: RequestInit = { credentials: "omit", redirect: "error", referrerPolicy: "no-referrer" };

@@ -118,8 +118,13 @@ export class NetworkHalf {
   }
 
   about(): About {
-    const { name, scheme, longDocuments } = this.#membership.roster;
-    return { name, slotBytes: scheme.slotBytes, documentBytes: scheme.slotBytes * (longDocuments ? MOST_PARTS : 1) };
+    const { name, test, scheme, longDocuments } = this.#membership.roster;
+    return {
+      name,
+      test,
+      slotBytes: scheme.slotBytes,
+      documentBytes: scheme.slotBytes * (longDocuments ? MOST_PARTS : 1),
+    };
   }
 
   setIdentity(identity: Identity | undefined) {

@@ -82,6 +82,10 @@ export class Membership {
       if (held.version > roster.version) roster = await openRoster(library, decode(Signed, held.bytes));
       this.roster = roster;
       [this.relays, this.librarians] = [this.#fronts(roster.relays), this.#fronts(roster.librarians)];
+      // A forwarder does a relay's work itself if the library has none.
+      if (this.#config.via && this.relays.length === 0) {
+        this.relays = [new Front(library, `${this.#config.via}direct`, () => this.#passFor(library), this.traffic)];
+      }
       if (old) this.#onChange();
     });
   }

@@ -41,9 +41,14 @@ export async function describe(roster: Roster, survey: { key: Bytes; status: Sta
     ...roster.relays.map((node, index) => describeNode("relay", node, index)),
     ...roster.librarians.map((node, index) => describeNode("librarian", node, index)),
   ];
-  const ready = roster.cells.map(
-    ({ id }) => nodes.filter(({ cell, state }) => cell === id && state === "ready").length,
-  );
-  const spareFailures = Math.min(...ready) - (roster.scheme.servers - roster.scheme.silent);
-  return { name: roster.name, snapshot, spareFailures, nodes };
+  const { servers: shares, silent } = roster.scheme;
+  const readyIn = (cells: Roster["cells"]) => {
+    const ready = nodes.filter(({ cell, state }) => state === "ready" && cells.some(({ id }) => id === cell));
+    return new Set(ready.map(({ share }) => share)).size;
+  };
+  const sharesNeeded = shares - silent;
+  const spareFailures = Math.min(...roster.cells.map((cell) => readyIn([cell]))) - sharesNeeded;
+  const slices = roster.cells.map(({ slice }) => roster.cells.filter((cell) => cell.slice === slice));
+  const sharesUp = Math.min(...slices.map(readyIn));
+  return { name: roster.name, snapshot, spareFailures, shares, sharesNeeded, sharesUp, nodes };
 }

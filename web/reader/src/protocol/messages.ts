@@ -53,7 +53,7 @@ export const Status = struct({
   applied: uint,
   missingPieces: uint,
   retrievals: uint,
-  liars: list(key),
+  liars: list(key, 256),
   reachesServers: bool,
   trouble: option(string),
 });

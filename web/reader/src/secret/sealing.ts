@@ -7,7 +7,7 @@ import { type Bytes, concat, u32, utf8 } from "../protocol/bytes.ts";
 import { type Fold, SnapshotId } from "../protocol/messages.ts";
 import { encode, uint } from "../protocol/postcard.ts";
 import { foldStep } from "../scheme/retrieval.ts";
-import { answerBytes, type Scheme } from "../scheme/settings.ts";
+import { answerBytes, interference, type Scheme } from "../scheme/settings.ts";
 
 /** Seals one query to one share, with the secret from which its answers' masks are made. */
 export type Envelope = (mask: Bytes, query: Bytes) => Promise<Bytes>;
@@ -41,13 +41,15 @@ export function makeEnvelopes(library: Bytes, keys: Bytes[], snapshot: SnapshotI
 /** Folds the masks as the relay folded the masked sums, and takes them off. None of the work involves the name. */
 export async function unmask(scheme: Scheme, masks: Bytes[], slice: number, { steps, masked }: Fold): Promise<Bytes> {
   const zeros = new Uint8Array(answerBytes(scheme));
+  let unsettled = scheme.lanes;
   const rows = steps.map(async (step) => {
-    const streams = await Promise.all(step.map(({ share, nonce }) => keystream(masks[share], slice, nonce, zeros)));
-    return foldStep(
-      scheme,
-      step.map(({ share }) => share),
-      streams,
-    );
+    // A mask is bound to its sum's width, which must be worked out here. A relay that could pass narrow sums off as
+    // wide ones would find that they verify only for short or missing documents.
+    const label = concat([u32(slice), u32(unsettled)]);
+    unsettled -= step.length - interference(scheme);
+    const streams = step.map(({ share, nonce }) => keystream(masks[share], concat([label, nonce]), zeros));
+    const shares = step.map(({ share }) => share);
+    return foldStep(scheme, shares, await Promise.all(streams));
   });
   const fold = concat(await Promise.all(rows));
   for (let at = 0; at < fold.length; at++) fold[at] ^= masked[at];
@@ -55,8 +57,8 @@ export async function unmask(scheme: Scheme, masks: Bytes[], slice: number, { st
 }
 
 /** AES-128-CTR, under a key that serves this once. The counter starts at 2, as GCM's does. */
-async function keystream(mask: Bytes, slice: number, nonce: Bytes, zeros: Bytes): Promise<Bytes> {
-  const secret = hmac(sha256, mask, concat([u32(slice), nonce])).slice(0, 16);
+async function keystream(mask: Bytes, label: Bytes, zeros: Bytes): Promise<Bytes> {
+  const secret = hmac(sha256, mask, label).slice(0, 16);
   const key = await crypto.subtle.importKey("raw", secret, "AES-CTR", false, ["encrypt"]);
   const counter = new Uint8Array(16).fill(2, 15);
   return new Uint8Array(await crypto.subtle.encrypt({ name: "AES-CTR", counter, length: 64 }, key, zeros));

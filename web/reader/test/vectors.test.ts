@@ -1,0 +1,144 @@
+// Holds each step of a retrieval to the known answers of testing/vectors, which another implementation made.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { describe, test } from "node:test";
+import { KEM_DHKEM_X25519_HKDF_SHA256 } from "hpke";
+import { applyToIndex, parseIndex } from "../src/catalog/index.ts";
+import { changesOf, Listing } from "../src/catalog/listing.ts";
+import { Contents, openBlob, openChain } from "../src/catalog/manifest.ts";
+import { lineOf, nameKey } from "../src/catalog/names.ts";
+import { unpack } from "../src/catalog/packing.ts";
+import { type Bytes, concat, fromHex, hex, Malformed } from "../src/protocol/bytes.ts";
+import { encodeRequest, Head, Pin, Retrieve, Signed } from "../src/protocol/messages.ts";
+import { decode } from "../src/protocol/postcard.ts";
+import { openRoster, verifyPin } from "../src/protocol/roster.ts";
+import { loadZstd } from "../src/protocol/zstd.ts";
+import { makeQueries, unfold } from "../src/scheme/retrieval.ts";
+import { makeEnvelopes, unmask } from "../src/secret/sealing.ts";
+import { emptyDigest, find, openSeat } from "../src/secret/seat.ts";
+
+await loadZstd();
+
+async function x25519(secret: string): Promise<CryptoKeyPair> {
+  const privateKey = await KEM_DHKEM_X25519_HKDF_SHA256().DeserializePrivateKey(fromHex(secret), true);
+  const { kty, crv, x } = await crypto.subtle.exportKey("jwk", privateKey);
+  return { privateKey, publicKey: await crypto.subtle.importKey("jwk", { kty, crv, x }, "X25519", true, []) };
+}
+
+const flipped = (bytes: Bytes, at: number) => bytes.map((byte, other) => byte ^ Number(other === at));
+
+for (const file of ["standard", "sliced"]) {
+  const known = JSON.parse(readFileSync(new URL(`../../../testing/vectors/${file}.json`, import.meta.url), "utf8"));
+  const library = fromHex(known.library);
+  const roster = await openRoster(library, decode(Signed, fromHex(known.roster)));
+  const [{ scheme }, head, nonce] = [roster, decode(Head, fromHex(known.head)), fromHex(known.pin.nonce)];
+  const round = () => decode(Pin.reply, fromHex(known.pin.reply));
+  const manifests = (await openChain(head.id, known.manifests.map(fromHex).reverse())).reverse();
+  const index = parseIndex(fromHex(known.checkpoint.index));
+  for (const manifest of manifests) applyToIndex(index, manifest);
+
+  describe(`the ${file} vectors`, () => {
+    test("a roster with any byte changed is refused", async () => {
+      const { encoded, signature } = decode(Signed, fromHex(known.roster));
+      for (let at = 0; at < encoded.length; at += 97) {
+        await assert.rejects(openRoster(library, { encoded: flipped(encoded, at), signature }), Malformed);
+      }
+    });
+
+    test("the pin is made and verified", async () => {
+      assert.equal(hex(encodeRequest(Pin, nonce)), known.pin.request);
+      assert.deepEqual(await verifyPin(roster, round(), nonce), head);
+    });
+
+    test("a pin that is replayed, short of a quorum or has one server twice is refused", async () => {
+      const [{ attestations, nonces }, other] = [round(), flipped(nonce, 0)];
+      const [first, second, ...rest] = attestations;
+      await assert.rejects(verifyPin(roster, round(), other), Malformed);
+      await assert.rejects(verifyPin(roster, { ...round(), nonces: [...nonces, other] }, other), Malformed);
+      for (const fake of [
+        [],
+        [second],
+        [{ ...first, signature: flipped(first.signature, 0) }],
+        [{ ...first, head: { ...first.head, signature: flipped(first.head.signature, 0) } }],
+        [{ ...first, share: scheme.servers }],
+      ]) {
+        const forged = { ...round(), attestations: [...fake, second, ...rest] };
+        await assert.rejects(verifyPin(roster, forged, nonce), Malformed);
+      }
+    });
+
+    test("blobs and manifests open only under their own hashes", async () => {
+      const blobs: Bytes[][] = known.checkpoint.blobs.map((blob: any) => [blob.digest, blob.compressed].map(fromHex));
+      const plain = await Promise.all(blobs.map(([digest, compressed]) => openBlob(digest, compressed)));
+      assert.deepEqual(plain.slice(0, 2).map(hex), [known.checkpoint.index, known.checkpoint.listing]);
+      assert.deepEqual(decode(Contents, plain.at(-1)!).listing, [blobs[1][0]]);
+      await assert.rejects(openBlob(blobs[0][0], blobs[1][1]), Malformed);
+      await assert.rejects(openChain(head.id, [manifests[2].bytes, manifests[0].bytes]), Malformed);
+    });
+
+    test("the listing is the same from a checkpoint as from an earlier one and the manifests", () => {
+      const update = (section: string, log: typeof manifests) =>
+        Listing.empty.updated({
+          snapshot: 3,
+          transfer: [],
+          section: fromHex(section),
+          changes: log.flatMap(changesOf),
+        });
+      const expected = known.documents.map((it: any) => [it.name, it.bytes, it.parts, it.is_text, it.details]);
+      for (const listing of [update(known.listing, []), update(known.checkpoint.listing, manifests)]) {
+        const listed = [...listing];
+        assert.deepEqual(
+          listed.map((it) => [it.name, it.bytes, it.parts, it.isText, lineOf(it.details)]),
+          expected,
+        );
+        assert.equal(listing.size, expected.length);
+        listed.forEach((it, at) => assert.deepEqual([...listing.startingAt(it.name)], listed.slice(at)));
+        listed.forEach((it) => assert.deepEqual(listing.get(it.name), it));
+      }
+    });
+
+    for (const retrieval of known.retrievals) {
+      test(`a retrieval: ${retrieval.about}`, async () => {
+        const seats = [];
+        for (const [part, slot] of retrieval.slots.entries()) {
+          const place = find(scheme, index, nameKey(retrieval.name, part), await emptyDigest(scheme));
+          assert.deepEqual([place.slot, index.stripes + 1], [slot.slot, slot.stripes]);
+          const queries = makeQueries(scheme, place.slot, slot.stripes, fromHex(slot.noise));
+          assert.deepEqual(queries.map(hex), slot.queries);
+
+          const [masks, keys] = [slot.masks.map(fromHex), roster.shares.map(({ sealingKey }) => sealingKey)];
+          const envelopes = await makeEnvelopes(library, keys, head.id, await x25519(slot.ephemeral_secret));
+          const sealed = await Promise.all(envelopes.map((envelope, share) => envelope(masks[share], queries[share])));
+          assert.equal(hex(encodeRequest(Retrieve, { head, sealed, secondTry: false })), slot.request);
+
+          const open = async (reply: string) => {
+            const folds = decode(Retrieve.reply, fromHex(reply));
+            const unmasked = await Promise.all(folds.map((fold, slice) => unmask(scheme, masks, slice, fold)));
+            const steps = folds.map((fold) => fold.steps.map((step) => step.map(({ share }) => share)));
+            const lanes = unmasked.map((fold, slice) => unfold(scheme, steps[slice], fold, place.slot % scheme.seats));
+            return { unmasked, lanes };
+          };
+          const { unmasked, lanes } = await open(slot.reply);
+          assert.deepEqual([unmasked.map(hex), lanes.map(hex)], [slot.unmasked, slot.lanes]);
+          seats.push(await openSeat(scheme, place, lanes));
+
+          await assert.rejects(openSeat(scheme, place, (await open(slot.damaged_reply)).lanes), Malformed);
+          const [whole, { length }] = [concat(lanes), lanes[0]];
+          for (let at = 0; at < whole.length; at++) {
+            const damaged = lanes.map((lane, slice) => flipped(lane, at - slice * length));
+            await assert.rejects(openSeat(scheme, place, damaged), Malformed, `damage at byte ${at} went unnoticed`);
+          }
+        }
+        const unpacked =
+          seats[0] &&
+          unpack(
+            scheme.slotBytes,
+            seats.map((seat) => seat ?? new Uint8Array()),
+          );
+        assert.equal(!unpacked ? "missing" : "parts" in unpacked ? "long" : "found", retrieval.outcome);
+        if (retrieval.outcome === "found") assert.equal(hex(unpacked as Bytes), retrieval.document);
+      });
+    }
+  });
+}
