@@ -1,0 +1,196 @@
+// Servers that are down, and relays that are dead, slow or hostile. A reader gets the right bytes or a clear error.
+
+import assert from "node:assert/strict";
+import { after, afterEach, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Listing, type Reader } from "../src/node/index.ts";
+import { GetBlob, GetManifests, GetOutline, Pin, Retrieve } from "../src/protocol/messages.ts";
+import { assertFound, noise, SLOT } from "./support/documents.ts";
+import { Library } from "./support/library.ts";
+import { type Exchange, spoiling, type Tap } from "./support/tap.ts";
+
+const library = await Library.start(["--documents", "100", "--relays", "3", "--librarians", "2"]);
+const bytes = noise(SLOT);
+await library.put("ruling", bytes);
+afterEach(() => library.closeReaders());
+after(() => library.stop());
+
+const reads = async (reader: Reader) => assertFound(await reader.get("ruling"), bytes);
+
+/** Runs `work` while so many servers are paused, so that they neither answer nor hang up. */
+async function withPaused(count: number, work: () => Promise<void>) {
+  const servers = library
+    .nodes("server")
+    .filter((_, share) => share % 5 === 1)
+    .slice(0, count);
+  servers.forEach(({ pid }) => process.kill(pid, "SIGSTOP"));
+  await work().finally(() => servers.forEach(({ pid }) => process.kill(pid, "SIGCONT")));
+}
+
+/** What relay 0 does. The reader is new, so it must get its catalog past that relay too. */
+const conducts: Record<string, (tap: Tap) => Tap["conduct"] | Promise<void>> = {
+  "refuses connections": (tap) => tap.close(),
+  "accepts requests and says nothing": () => ({ any: () => {} }),
+  "shows signs of life and never pins": () => ({ Pin: (it) => it.hold() }),
+  "pins and then holds the retrieval": () => ({ Retrieve: (it) => it.hold() }),
+  "hangs up in the middle of its fold": () => ({
+    Retrieve: (it) => it.response.write(Uint8Array.of(1, 0, 0, 4, 0, 1), () => it.response.destroy()),
+  }),
+  "is behind a proxy that answers with a page of its own": () => ({
+    any: (it) => it.response.writeHead(502).end("<html>"),
+  }),
+  "says that it is full": () => ({ Retrieve: (it) => it.refuse({ kind: "busy" }) }),
+  "says that the person is over their rate": () => ({ Retrieve: (it) => it.refuse({ kind: "throttled" }) }),
+  "says that the servers are down": () => ({ Retrieve: (it) => it.refuse({ kind: "unavailable", why: "down" }) }),
+  "says that the sign-in has run out": () => ({ Pin: (it) => it.refuse({ kind: "denied", why: "expired" }, 401) }),
+  "says that there is a fork": () => ({ Pin: (it) => it.refuse({ kind: "fork", number: 2 }) }),
+  "says for ever that the snapshot has expired": () => {
+    let head: any;
+    return {
+      Pin: async (it) => {
+        const round = await it.honest(Pin);
+        ({ head } = round.attestations[0]);
+        it.reply(Pin, round);
+      },
+      Retrieve: (it) => it.refuse({ kind: "expired", head }),
+    };
+  },
+  "pins with too few servers": () => ({
+    Pin: async (it) => {
+      const round = await it.honest(Pin);
+      it.reply(Pin, { ...round, attestations: round.attestations.slice(0, 20) });
+    },
+  }),
+  "says that there is a newer roster and withholds it": () => ({
+    Pin: async (it) => {
+      const round = await it.honest(Pin);
+      it.reply(Pin, { ...round, attestations: round.attestations.map((one) => ({ ...one, roster: 99 })) });
+    },
+  }),
+  "returns a fold of the wrong shape": () => ({
+    Retrieve: async (it) => {
+      const [fold] = await it.honest(Retrieve);
+      it.reply(Retrieve, [{ ...fold, steps: fold.steps.map((step) => step.toReversed()) }]);
+    },
+  }),
+  "sends a reply without end": () => ({
+    Retrieve: async ({ response }) => {
+      while (!response.destroyed) await new Promise((sent) => response.write(new Uint8Array(1 << 20).fill(1), sent));
+    },
+  }),
+  "serves a false catalog": () => ({
+    blob: (it) => it.response.end(noise(1000)),
+    GetBlob: (it) => it.reply(GetBlob, noise(1000)),
+    GetOutline: (it) => it.reply(GetOutline, { manifest: noise(200), contents: undefined }),
+    GetManifests: (it) => it.reply(GetManifests, [noise(200)]),
+  }),
+  "drips the catalog": () => {
+    const drip = async ({ response }: Exchange) => {
+      for (; !response.destroyed; await sleep(100)) response.write(Uint8Array.of(1));
+    };
+    return { blob: drip, GetBlob: drip, GetOutline: drip, GetManifests: drip };
+  },
+};
+
+for (const [conduct, adopt] of Object.entries(conducts)) {
+  test(`a reader goes around a relay that ${conduct}`, async () => {
+    const { reader, relays } = await library.reader();
+    relays[0].conduct = (await adopt(relays[0])) ?? {};
+    for (let turn = 0; turn < 4; turn++) await reads(reader);
+    assert.equal(Listing.empty.updated(await reader.updateListing()).get("ruling")?.bytes, SLOT);
+    const met = relays[0].seen.some(({ kind }) => kind in relays[0].conduct || "any" in relays[0].conduct);
+    assert.ok(met || conduct === "refuses connections", "the relay never had the chance");
+  });
+}
+
+test("a reader finds the one relay of three that is alive, and then asks it first", async () => {
+  const { reader, relays } = await library.reader();
+  relays[0].conduct = { any: () => {} };
+  await relays[2].close();
+  await reads(reader);
+  relays[1].conduct = { Retrieve: (it) => sleep(900).then(() => it.pass()) };
+  for (let turn = 0; turn < 3; turn++) await reads(reader);
+  assert.equal(relays[1].count("Retrieve"), 4);
+});
+
+test("a retrieval that a proxy holds back until it is complete is not given up", async () => {
+  const { reader, relays } = await library.reader();
+  await reads(reader);
+  for (const relay of relays) relay.conduct = { Retrieve: (it) => sleep(2600).then(() => it.pass()) };
+  await reads(reader);
+});
+
+test("a relay's wrong fold is an error and never wrong bytes, and the next try takes another relay", async () => {
+  const { reader, relays } = await library.reader();
+  relays[0].conduct = { Retrieve: spoiling(1000) };
+  await assert.rejects(reader.get("ruling"), { kind: "verification" });
+  await reads(reader);
+});
+
+test("a replayed pin cannot hide an upload", async () => {
+  const { reader, relays } = await library.reader();
+  let old: any;
+  for (const relay of relays) relay.conduct = { Pin: async (it) => it.reply(Pin, (old ??= await it.honest(Pin))) };
+  assert.equal((await reader.get("later")).outcome, "missing");
+  await library.put("later", bytes);
+  await assert.rejects(reader.get("later"), { kind: "verification" });
+});
+
+test("when every relay is full, no more than two are asked and the reader says so", async () => {
+  const { reader, relays } = await library.reader();
+  for (const relay of relays) relay.conduct = { Retrieve: (it) => it.refuse({ kind: "busy" }) };
+  await assert.rejects(reader.get("ruling"), { kind: "overload" });
+  assert.equal(
+    relays.reduce((sum, relay) => sum + relay.count("Retrieve"), 0),
+    2,
+  );
+});
+
+test(
+  "when every relay holds the retrieval or is gone, it is refused rather than stalled",
+  { timeout: 20_000 },
+  async () => {
+    const { reader, relays } = await library.reader();
+    for (const relay of relays) relay.conduct = { Retrieve: (it) => it.hold() };
+    await assert.rejects(reader.get("ruling"), { kind: "deadline" });
+    for (const relay of relays) await relay.close();
+    await assert.rejects(reader.get("ruling"), { kind: "unavailable" });
+  },
+);
+
+test("a write whose receipt is lost is applied once, and one that no librarian settles is said to be in doubt", async () => {
+  const { reader, librarians } = await library.reader("writer");
+  const loseReceipt = async (it: Exchange) => {
+    await (await it.ask()).arrayBuffer();
+    librarians[0].conduct = {};
+    it.response.destroy();
+  };
+  librarians[0].conduct = { Write: loseReceipt };
+  assert.equal((await reader.put("once", bytes)).existed, false);
+  assert.ok(librarians[0].count("Write") + librarians[1].count("Write") > 1);
+
+  for (const librarian of librarians) librarian.conduct = { Write: (it) => it.refuse({ kind: "undecided", why: "?" }) };
+  await assert.rejects(reader.put("once", bytes), { kind: "unknown-outcome" });
+  for (const librarian of librarians) await librarian.close();
+  await assert.rejects(reader.put("once", bytes), { kind: "unavailable" });
+});
+
+test("with 6 servers down, reading and writing go on", async () => {
+  const { reader } = await library.reader("writer");
+  await withPaused(6, async () => {
+    await reads(reader);
+    await reader.put("during", bytes.subarray(9));
+    assertFound(await reader.get("during"), bytes.subarray(9));
+    const { sharesUp, spareFailures } = await reader.status();
+    assert.deepEqual([sharesUp, spareFailures], [34, 0]);
+  });
+});
+
+test("with 7 servers known to be down, a retrieval is refused", { timeout: 30_000 }, async () => {
+  const { reader } = await library.reader();
+  await withPaused(7, async () => {
+    // Until the relays know of the outage, the sums of 33 servers still decode.
+    await sleep(4000);
+    for (let turn = 0; turn < 3; turn++) await assert.rejects(reader.get("ruling"), { kind: "unavailable" });
+  });
+});

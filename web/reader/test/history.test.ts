@@ -1,0 +1,80 @@
+// A library whose past changes: it is restored from a backup, forks, or has a new roster.
+
+import assert from "node:assert/strict";
+import { cpSync, rmSync } from "node:fs";
+import { join } from "node:path";
+import { after, afterEach, test } from "node:test";
+import { FolderStore } from "../src/node/folder.ts";
+import { loadProfile } from "../src/node/index.ts";
+import { assertFound, noise, SLOT } from "./support/documents.ts";
+import { Library } from "./support/library.ts";
+
+const library = await Library.start([]);
+afterEach(() => library.closeReaders());
+after(() => library.stop());
+
+test("a reader takes a newer roster from a relay, and keeps it", async () => {
+  const [profile, state] = [await loadProfile(join(library.home, "reader.toml")), join(library.dir, "roster")];
+  await library.pause();
+  assert.ok(await library.resume("--long-documents"));
+  const { reader } = await library.reader("reader", { ...profile, state });
+  assert.equal(reader.about.documentBytes, SLOT);
+  assert.equal((await reader.get("nothing")).outcome, "missing");
+  assert.equal(reader.about.documentBytes, 16 * SLOT);
+  assert.equal((await library.reader("reader", { ...profile, state })).reader.about.documentBytes, 16 * SLOT);
+});
+
+test("a device that has seen a snapshot accepts neither an older one nor another of its number", async () => {
+  const [old, newer, backup, state] = [noise(10), noise(10), join(library.dir, "backup"), join(library.dir, "state")];
+  await library.put("ruling", old);
+  await library.pause();
+  cpSync(library.home, backup, { recursive: true });
+  assert.ok(await library.resume());
+  await library.put("ruling", newer);
+  const { reader: running } = await library.reader("reader", { state });
+  assertFound(await running.get("ruling"), newer);
+
+  await library.pause();
+  rmSync(library.home, { recursive: true });
+  cpSync(backup, library.home, { recursive: true });
+  assert.ok(await library.resume());
+  const { reader: newcomer } = await library.reader("writer");
+  assertFound(await newcomer.get("ruling"), old);
+  await newcomer.put("ruling", noise(10));
+  const { reader: restarted } = await library.reader("reader", { state });
+  for (const reader of [running, restarted]) {
+    await assert.rejects(reader.get("ruling"), { kind: "verification", message: /two snapshots/ });
+  }
+  await newcomer.put("ruling", noise(10));
+  for (const reader of [running, restarted]) await assert.rejects(reader.get("ruling"), { kind: "verification" });
+});
+
+test("a device refuses a library that has been rolled back", async () => {
+  const [backup, state] = [join(library.dir, "second backup"), join(library.dir, "second state")];
+  const { reader: writer } = await library.reader("writer");
+  await writer.put("order", noise(10));
+  await library.pause();
+  cpSync(library.home, backup, { recursive: true });
+  assert.ok(await library.resume());
+  await writer.delete("order");
+  const { reader: first } = await library.reader("reader", { state });
+  assert.equal((await first.get("order")).outcome, "missing");
+  await first.close();
+
+  await library.pause();
+  rmSync(library.home, { recursive: true });
+  cpSync(backup, library.home, { recursive: true });
+  assert.ok(await library.resume());
+  assert.equal((await (await library.reader()).reader.get("order")).outcome, "found");
+  const { reader: later } = await library.reader("reader", { state });
+  await assert.rejects(later.get("order"), { name: "ReaderError" });
+});
+
+test("readers that share a folder keep the highest head that any has seen", async () => {
+  const raise = (version: number) =>
+    new FolderStore(join(library.dir, "shared")).raise("head", { version, bytes: Uint8Array.of(version) });
+  const versions = Array.from({ length: 60 }, (_, at) => (at * 37) % 60);
+  const held = await Promise.all(versions.map(raise));
+  held.forEach(({ version, bytes }, at) => assert.ok(version >= versions[at] && bytes[0] === version));
+  assert.equal((await raise(0)).version, 59);
+});

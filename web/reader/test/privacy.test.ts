@@ -1,0 +1,115 @@
+// What a relay sees of a reader is the same whatever is asked for, and however decoding goes.
+
+import assert from "node:assert/strict";
+import { readdirSync, readFileSync } from "node:fs";
+import { after, afterEach, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Handover } from "../src/handover.ts";
+import { Cover } from "../src/network/cover.ts";
+import type { Slots } from "../src/node/index.ts";
+import { hex } from "../src/protocol/bytes.ts";
+import { Retrieve } from "../src/protocol/messages.ts";
+import { decode } from "../src/protocol/postcard.ts";
+import { noise, prose, SLOT } from "./support/documents.ts";
+import { Library } from "./support/library.ts";
+import { spoiling, type Tap } from "./support/tap.ts";
+
+const library = await Library.start(["--documents", "100", "--long-documents"]);
+const documents = { empty: noise(0), full: noise(SLOT), compressed: prose(3 * SLOT), long: noise(3 * SLOT) };
+for (const [name, bytes] of Object.entries(documents)) await library.put(name, bytes);
+const names = [...Object.keys(documents), "missing", "x".repeat(1024)];
+afterEach(() => library.closeReaders());
+after(() => library.stop());
+
+/** Everything that a new reader sends for one retrieval and in the pause after it, apart from the random bytes. */
+async function traffic(name: string, slots: Slots, conduct: Tap["conduct"] = {}) {
+  const { reader, relays, librarians } = await library.reader();
+  relays[0].conduct = conduct;
+  const outcome = await reader.get(name, { slots }).then(
+    ({ outcome }) => outcome,
+    ({ kind }) => kind,
+  );
+  await sleep(200);
+  await library.closeReaders();
+  // Whether a sign of life is asked for follows from how busy this machine is.
+  const seen = [...relays[0].seen, ...librarians[0].seen].filter(({ kind }) => kind !== "alive");
+  // A blob and a page of manifests are asked for side by side.
+  const sent = seen.map(({ kind, incoming, body }) => {
+    return JSON.stringify([kind, incoming.url, body.length, { ...incoming.headers, host: undefined }]);
+  });
+  return { outcome, sent: sent.sort() };
+}
+
+for (const slots of [1, 4] as const) {
+  test(`a retrieval of ${slots} sends the same for any name, and when verification fails`, async () => {
+    const expected = (await traffic("full", slots)).sent;
+    assert.equal(expected.filter((line) => line.includes("Retrieve")).length, slots);
+    const outcomes = [];
+    for (const name of names) {
+      const [honest, spoiled] = [await traffic(name, slots), await traffic(name, slots, { Retrieve: spoiling(0) })];
+      assert.deepEqual([honest.sent, spoiled.sent], [expected, expected]);
+      assert.equal(spoiled.outcome, "verification");
+      outcomes.push(honest.outcome);
+    }
+    assert.deepEqual(outcomes, ["found", "found", "found", slots === 1 ? "long" : "found", "missing", "missing"]);
+  });
+}
+
+test("damage to any one slot of a long retrieval fails it, even past the document's end", async () => {
+  const { reader, relays } = await library.reader();
+  for (let spoiled = 0; spoiled < 4; spoiled++) {
+    let count = 0;
+    relays[0].conduct = { Retrieve: (it) => (count++ === spoiled ? spoiling(0)(it) : it.pass()) };
+    await assert.rejects(reader.get("empty", { slots: 4 }), { kind: "verification" });
+  }
+});
+
+test("a document that was just read is fetched again, under a new key that all 40 queries share", async () => {
+  const { reader, relays } = await library.reader();
+  for (let turn = 0; turn < 3; turn++) await reader.get("full");
+  const sets = relays[0].seen
+    .filter(({ kind }) => kind === "Retrieve")
+    .map((it) => decode(Retrieve.request, it.request));
+  const keys = sets.map(({ sealed }) => new Set(sealed.map((query) => hex(query.subarray(0, 32)))));
+  assert.deepEqual(
+    keys.map(({ size }) => size),
+    [1, 1, 1],
+  );
+  assert.equal(new Set(keys.flatMap((set) => [...set])).size, 3);
+});
+
+test("the network half goes on at one of few moments, however long the secret half took", async ({ mock }) => {
+  mock.timers.enable({ apis: ["setTimeout"] });
+  let clock = 0;
+  mock.method(performance, "now", () => clock);
+  const moments = async (workMs: number) => {
+    const work = () => new Promise<never>((done) => setTimeout(done, workMs - 0.5));
+    const [began, seen] = [clock, [] as number[]];
+    const release = async () => void seen.push(clock - began);
+    const secret: Handover = { prepare: async () => 0, seal: work, unmask: async () => {}, open: work, release };
+    const cover = new Cover(secret);
+    void cover.seal(() => ({ retrieval: 0 }) as never).then(release);
+    // It is held up by the first, which must not show in it either.
+    void cover.finish(1, [{ set: 0, folds: [{ steps: [], masked: new Uint8Array(SLOT) }] }]);
+    while (seen.length < 2) {
+      await new Promise(setImmediate);
+      clock++;
+      mock.timers.tick(1);
+    }
+    return seen;
+  };
+  for (const workMs of [1, 4, 7]) assert.deepEqual(await moments(workMs), [8, 8 + 10]);
+  for (const workMs of [11, 15]) assert.deepEqual(await moments(workMs), [16, 16 + 20]);
+  for (const workMs of [21, 31]) assert.deepEqual(await moments(workMs), [32, 32 + 40]);
+});
+
+test("neither half imports the other, and the secret half has no way out", () => {
+  const sources = (folder: string) => {
+    const base = new URL(`../src/${folder}/`, import.meta.url);
+    return readdirSync(base).map((file) => readFileSync(new URL(file, base), "utf8"));
+  };
+  for (const source of sources("network")) assert.doesNotMatch(source, /secret\/|scheme\/retrieval/);
+  for (const source of ["secret", "scheme", "catalog", "protocol"].flatMap(sources)) {
+    assert.doesNotMatch(source, /network\/|\bfetch\(|indexedDB|"idb"|"node:|console\./);
+  }
+});
