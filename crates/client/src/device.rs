@@ -7,7 +7,7 @@ use lanternfold_protocol::catalog::Name;
 use lanternfold_protocol::offload;
 
 use crate::network::{NetworkHalf, NewestHead};
-use crate::secret::{Cover, Delivery, Retrieved, Wanted};
+use crate::secret::{Delivery, FixedDelay, Retrieved, Wanted};
 use crate::threads::Threads;
 use crate::{Class, Error, handover};
 
@@ -46,9 +46,9 @@ impl Device {
     pub async fn get_all_as(&self, names: &[Name], class: Class) -> Vec<Result<Retrieved, Error>> {
         let wanted: Vec<_> = names.iter().map(|name| Wanted::new(name, class)).collect();
         let deliveries = join_all(wanted.into_iter().map(|wanted| self.fetch(wanted))).await;
-        let cover = Cover::for_opening(deliveries.iter().flatten());
+        let delay = FixedDelay::for_opening(deliveries.iter().flatten());
         let open = || deliveries.into_iter().map(|delivery| delivery?.open()).collect();
-        let opened = self.threads.on_opening(open, move || cover.end()).outcome().await;
+        let opened = self.threads.on_opening(open, move || delay.end()).outcome().await;
         opened.expect("the secret half lasts as long as the client")
     }
 

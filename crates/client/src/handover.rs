@@ -13,7 +13,7 @@ use lanternfold_net::gather::Gathered;
 use lanternfold_protocol::catalog::{Head, Index, Limits, SnapshotId};
 use lanternfold_protocol::messages::{Ask, Fold};
 use lanternfold_protocol::trust::Mask;
-use lanternfold_protocol::{Fleet, Refusal};
+use lanternfold_protocol::{Members, Refusal};
 use lanternfold_scheme::{Query, Scheme};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
@@ -41,7 +41,7 @@ pub struct Order {
 }
 
 /// The part of a roster that the secret half may use. It gives no way to the nodes.
-pub struct SealingKeys(Arc<Fleet>);
+pub struct SealingKeys(Arc<Members>);
 
 /// One set of queries, for one slot.
 pub struct Sealed {
@@ -101,8 +101,8 @@ impl Sealer {
 }
 
 impl SealingKeys {
-    pub fn of(fleet: Arc<Fleet>) -> Self {
-        Self(fleet)
+    pub fn of(members: Arc<Members>) -> Self {
+        Self(members)
     }
 
     pub fn scheme(&self) -> Scheme {

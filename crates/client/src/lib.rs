@@ -44,10 +44,10 @@ pub use lanternfold_protocol::catalog::{
 };
 use lanternfold_protocol::trust::Role;
 pub use lanternfold_protocol::trust::{Profile, ProfileError};
-use lanternfold_protocol::{Fleet, Network};
+use lanternfold_protocol::{Members, Network};
 use lanternfold_scheme::Scheme;
 pub use network::{LibraryStatus, NodeStatus};
-pub use secret::{Cover, Delivery, Retrieved, Wanted};
+pub use secret::{Delivery, FixedDelay, Retrieved, Wanted};
 
 use crate::network::{NetworkHalf, NewestHead};
 use crate::state::State;
@@ -175,8 +175,8 @@ impl Client {
     pub async fn fetch_catalog(&self) -> Result<Catalog, Error> {
         self.refresh().await?;
         let fetch = |network: Arc<NetworkHalf>| async move {
-            let (fleet, newest) = (network.fleet(), network.index.id().expect("a refresh leaves an index"));
-            history::fetch_catalog(&Peers::new(fleet.servers(), newest.number as usize), newest).await
+            let (members, newest) = (network.members(), network.index.id().expect("a refresh leaves an index"));
+            history::fetch_catalog(&Peers::new(members.servers(), newest.number as usize), newest).await
         };
         Ok(self.device.ask(fetch).await??)
     }
@@ -206,12 +206,12 @@ impl Client {
     }
 
     pub fn scheme(&self) -> Scheme {
-        self.fleet().roster.scheme
+        self.members().roster.scheme
     }
 
     /// The roster, and a link to each node.
-    pub fn fleet(&self) -> Arc<Fleet> {
-        self.device.network.fleet()
+    pub fn members(&self) -> Arc<Members> {
+        self.device.network.members()
     }
 
     pub fn traffic(&self) -> &Traffic {

@@ -56,7 +56,7 @@ impl Client {
 
     /// The sizes that the library takes, by the newest roster that we know.
     pub fn limits(&self) -> Limits {
-        Limits::of(&self.fleet().roster)
+        Limits::of(&self.members().roster)
     }
 
     /// Whether the library takes a document of this length.

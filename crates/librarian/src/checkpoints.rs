@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use lanternfold_protocol::catalog::{CheckpointId, Manifest};
 use lanternfold_protocol::messages::Compact;
-use lanternfold_protocol::{Fleet, offload};
+use lanternfold_protocol::{Members, offload};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
@@ -47,7 +47,7 @@ impl Checkpoints {
     }
 
     /// Begins a checkpoint of the present snapshot, if one is due.
-    pub fn begin_if_due(&mut self, fleet: Arc<Fleet>, seating: &Seating) {
+    pub fn begin_if_due(&mut self, members: Arc<Members>, seating: &Seating) {
         if self.building.is_some() || self.built.is_some() || self.changes < FEWEST_CHANGES {
             return;
         }
@@ -61,7 +61,7 @@ impl Checkpoints {
         self.building = Some(tokio::spawn(async move {
             let (snapshot, checkpoint) = (catalog.id(), offload(move || catalog.to_checkpoint().id()).await);
             let compact = |peer, _, _| call(peer, Compact { snapshot, checkpoint }, BUILD_LIMIT);
-            if let Err(refusal) = to_every_cell(&fleet, BUILD_LIMIT, BUILD_LIMIT, compact).await {
+            if let Err(refusal) = to_every_cell(&members, BUILD_LIMIT, BUILD_LIMIT, compact).await {
                 tracing::warn!(%refusal, "the servers could not build a checkpoint");
                 tokio::time::sleep(Duration::from_secs(5)).await;
                 return CheckpointId::default();

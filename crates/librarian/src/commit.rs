@@ -8,14 +8,14 @@ use lanternfold_net::gather::history::{self, Peers, Progress};
 use lanternfold_net::gather::newest_head;
 use lanternfold_protocol::catalog::{Attempt, Catalog, Commit, Head, MAX_STRIPES, Manifest, SnapshotId};
 use lanternfold_protocol::messages::State;
-use lanternfold_protocol::{Fleet, Refusal, offload};
+use lanternfold_protocol::{Members, Refusal, offload};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::checkpoints::Checkpoints;
 use crate::register::{Register, RegisterError};
 use crate::seating::Seating;
-use crate::stripes::{self, SHELF_BYTES, Shelf};
+use crate::stripes::{self, STRIPE_CACHE_BYTES, StripeCache};
 use crate::{Librarian, Pending, QUEUE, delivery};
 
 /// How often an idle librarian looks at the register and sees to housekeeping.
@@ -23,7 +23,7 @@ const TICK: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const REGISTER_LIMIT: Duration = Duration::from_secs(3);
 /// After staging has failed, which takes 2 s in an outage. The writers are owed a refusal within 5.
-const REGISTER_GLANCE: Duration = Duration::from_secs(1);
+const QUICK_READ_LIMIT: Duration = Duration::from_secs(1);
 /// Bounds a commit's memory, and the wait of the writes behind it.
 const STRIPES_IN_A_COMMIT: usize = 24;
 const MOST_FRUITLESS_TURNS: usize = 3;
@@ -44,7 +44,7 @@ pub struct Committer {
     fruitless_turns: usize,
     /// Whether this turn failed since another librarian commits under a newer roster. Our writers are sent on to it.
     lacks_roster: bool,
-    shelf: Shelf,
+    stripe_cache: StripeCache,
     checkpoints: Checkpoints,
 }
 
@@ -65,7 +65,7 @@ impl Committer {
             pending: Vec::new(),
             fruitless_turns: 0,
             lacks_roster: false,
-            shelf: Shelf::new(SHELF_BYTES),
+            stripe_cache: StripeCache::new(STRIPE_CACHE_BYTES),
             checkpoints: Checkpoints::default(),
         }
     }
@@ -100,11 +100,11 @@ impl Committer {
 
     /// Makes at most one commit. Returns whether it tidied, and so whether more of that may be due.
     async fn turn(&mut self, housekeeping: bool) -> Result<bool, Refusal> {
-        let fleet = self.librarian.membership.fleet();
-        self.follow_register(&fleet).await?;
-        self.publish(&fleet).await?;
+        let members = self.librarian.membership.members();
+        self.follow_register(&members).await?;
+        self.publish(&members).await?;
         self.give_way_if_outrun();
-        let Some((manifest, tidied)) = self.stage(&fleet, housekeeping).await? else { return Ok(false) };
+        let Some((manifest, tidied)) = self.stage(&members, housekeeping).await? else { return Ok(false) };
 
         let proposed: BTreeSet<_> = manifest.writes.iter().map(|&(id, _)| id).collect();
         self.pending.iter_mut().for_each(|pending| pending.in_doubt |= proposed.contains(&pending.write.id));
@@ -112,9 +112,9 @@ impl Committer {
         if self.settle().await? {
             self.fruitless_turns = 0;
             self.apply(Arc::new(manifest))?;
-            self.publish(&fleet).await?;
+            self.publish(&members).await?;
             let current = self.current.as_ref().expect("a commit was just applied");
-            self.checkpoints.begin_if_due(fleet, &current.seating);
+            self.checkpoints.begin_if_due(members, &current.seating);
         }
         Ok(tidied)
     }
@@ -137,14 +137,14 @@ impl Committer {
     }
 
     /// Brings our state up to what the register holds, unless that is evidently not the truth.
-    async fn follow_register(&mut self, fleet: &Fleet) -> Result<(), Refusal> {
+    async fn follow_register(&mut self, members: &Members) -> Result<(), Refusal> {
         self.settle().await?;
         let have = self.current.as_ref().map(|current| current.manifest.id());
         if have.is_some() && self.published.is_some() && in_time(self.register.read()).await? == have {
             return Ok(());
         }
         // The servers first: whatever head they have was in the register before they had it.
-        let on_servers = timeout(REGISTER_LIMIT, newest_head(fleet, &self.librarian.key.public())).await;
+        let on_servers = timeout(REGISTER_LIMIT, newest_head(members, &self.librarian.key.public())).await;
         let on_servers = on_servers.unwrap_or(Err(Refusal::Behind))?.id;
         let known = have.filter(|have| have.number > on_servers.number).unwrap_or(on_servers);
         let held = in_time(self.register.read()).await?;
@@ -159,7 +159,7 @@ impl Committer {
             )));
         };
         if have != Some(target) {
-            let peers = Peers::new(fleet.servers(), target.number as usize);
+            let peers = Peers::new(members.servers(), target.number as usize);
             let (have, progress) = (have.filter(|have| have.number < target.number), Progress::default());
             let update = match history::fetch(&peers, have, target, &progress).await {
                 // What we have was won in a register that had been set back, and no server took it.
@@ -167,7 +167,7 @@ impl Committer {
                 update => update?,
             };
             if let Some(checkpoint) = update.checkpoint {
-                let scheme = fleet.roster.scheme;
+                let scheme = members.roster.scheme;
                 let seating = offload(move || Seating::new(scheme, checkpoint)).await;
                 self.current = Some(Current { seating, manifest: update.manifests[0].clone() });
             }
@@ -184,7 +184,7 @@ impl Committer {
             .filter_map(|&(number, _)| current.seating.catalog.stripes().get(number as usize)?.as_ref());
         let replaced: BTreeSet<_> = replaced.flat_map(|stripe| stripe.roots.iter().copied()).collect();
         current.seating.apply(&manifest)?;
-        self.shelf.retain(|root| !replaced.contains(root));
+        self.stripe_cache.retain(|root| !replaced.contains(root));
         self.librarian.undelivered.lock().retain(|(root, _)| !replaced.contains(root));
         self.checkpoints.note(&manifest);
         if manifest.checkpoint != current.manifest.checkpoint {
@@ -196,17 +196,17 @@ impl Committer {
     }
 
     /// Signs and publishes the current snapshot unless we already have, and then acknowledges the writes that it holds.
-    async fn publish(&mut self, fleet: &Fleet) -> Result<(), Refusal> {
+    async fn publish(&mut self, members: &Members) -> Result<(), Refusal> {
         let Current { seating, manifest } = self.current.as_ref().expect("the register was followed");
-        if manifest.roster > fleet.roster.version {
+        if manifest.roster > members.roster.version {
             self.lacks_roster = true;
             return Err(Refusal::Unavailable("this librarian has yet to learn the newest roster".into()));
         }
-        let head = self.published.unwrap_or_else(|| Head::sign(&fleet.library, manifest, &self.librarian.key));
+        let head = self.published.unwrap_or_else(|| Head::sign(&members.library, manifest, &self.librarian.key));
         if self.published.is_none() {
             // From here on the head may be anywhere, which whoever recovers a register must be able to find out.
             self.librarian.status.lock().head = Some(head);
-            delivery::publish(fleet, head).await?;
+            delivery::publish(members, head).await?;
             self.published = Some(head);
         }
         acknowledge(&mut self.pending, &seating.catalog, head);
@@ -216,7 +216,7 @@ impl Committer {
     }
 
     /// Plans the next commit and stages it, if there is anything to commit.
-    async fn stage(&mut self, fleet: &Fleet, housekeeping: bool) -> Result<Option<(Manifest, bool)>, Refusal> {
+    async fn stage(&mut self, members: &Members, housekeeping: bool) -> Result<Option<(Manifest, bool)>, Refusal> {
         let Current { seating, manifest: parent } = self.current.as_ref().expect("the register was followed");
         let mut plan = seating.plan();
         let mut writes = Vec::new();
@@ -237,7 +237,7 @@ impl Committer {
         let tidied = housekeeping && plan.tidy();
         let checkpoint = self.checkpoints.ready();
         // A commit under a new roster is what lets its new cells speak for the library.
-        if writes.is_empty() && !tidied && checkpoint.is_none() && parent.roster == fleet.roster.version {
+        if writes.is_empty() && !tidied && checkpoint.is_none() && parent.roster == members.roster.version {
             return Ok(None);
         }
         let stripe_count = plan.stripe_count() as u32;
@@ -246,13 +246,13 @@ impl Committer {
         }
 
         self.attempt.count += 1;
-        let encoded = stripes::encode(fleet, seating, &mut self.shelf, self.attempt, &plan.rows).await?;
+        let encoded = stripes::encode(members, seating, &mut self.stripe_cache, self.attempt, &plan.rows).await?;
         let [first, second, _] = parent.earlier_checkpoints;
         let manifest = Manifest::new(Commit {
             number: parent.number + 1,
             parent: parent.id().manifest,
             attempt: self.attempt,
-            roster: fleet.roster.version,
+            roster: members.roster.version,
             checkpoint: checkpoint.unwrap_or(parent.checkpoint),
             earlier_checkpoints: checkpoint
                 .map_or(parent.earlier_checkpoints, |_| [parent.checkpoint.number, first, second]),
@@ -263,7 +263,7 @@ impl Committer {
             stripes: encoded.iter().map(|stripe| (stripe.number, stripe.stripe.clone())).collect(),
             writes,
         });
-        match delivery::stage(&self.librarian, fleet, &manifest, &encoded).await {
+        match delivery::stage(&self.librarian, members, &manifest, &encoded).await {
             Ok(()) => Ok(Some((manifest, tidied))),
             // Servers turn down a number that is taken. That is no outage: the writes go into the next commit.
             Err(_) if self.has_moved_on_from(parent.id()).await => Ok(None),
@@ -272,7 +272,7 @@ impl Committer {
     }
 
     async fn has_moved_on_from(&self, parent: SnapshotId) -> bool {
-        matches!(timeout(REGISTER_GLANCE, self.register.read()).await, Ok(Ok(held)) if held != Some(parent))
+        matches!(timeout(QUICK_READ_LIMIT, self.register.read()).await, Ok(Ok(held)) if held != Some(parent))
     }
 
     fn refuse_all(&mut self, refusal: &Refusal) {

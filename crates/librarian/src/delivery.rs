@@ -9,7 +9,7 @@ use lanternfold_net::gather::quorum::of_cell;
 use lanternfold_protocol::catalog::{Head, Manifest};
 use lanternfold_protocol::messages::{Call, Publish, Stage, StageCopy};
 use lanternfold_protocol::trust::PublicKey;
-use lanternfold_protocol::{Fleet, Peer, Refusal};
+use lanternfold_protocol::{Members, Peer, Refusal};
 use tokio::time::timeout;
 
 use crate::Librarian;
@@ -18,18 +18,18 @@ use crate::stripes::Encoded;
 /// For a server that shows signs of life but does not finish.
 const CALL_LIMIT: Duration = Duration::from_secs(20);
 /// For the servers that a quorum still needs when half have replied. The writers are owed a refusal within 5 s.
-const LAST_HOPE: Duration = Duration::from_millis(3500);
+const STRAGGLER_LIMIT: Duration = Duration::from_millis(3500);
 /// How many siblings one server passes its pieces on to. Two such steps reach 21 replicas.
 const FAN_OUT: usize = 4;
 
 /// Returns once a write quorum of every cell has the manifest and its pieces on disk.
 pub async fn stage(
     librarian: &Arc<Librarian>,
-    fleet: &Fleet,
+    members: &Members,
     manifest: &Manifest,
     stripes: &[Encoded],
 ) -> Result<(), Refusal> {
-    let sources = sources(fleet, manifest.number);
+    let sources = sources(members, manifest.number);
     let send = |peer: Arc<Peer>, slice: usize, share: usize| {
         let pieces: Vec<_> =
             stripes.iter().filter_map(|stripe| Some(stripe.pieces.get(slice)?[share].clone())).collect();
@@ -55,15 +55,15 @@ pub async fn stage(
             outcome.inspect_err(|_| keep.into_iter().for_each(|keep| keep()))
         }
     };
-    to_every_cell(fleet, CALL_LIMIT, LAST_HOPE, send).await
+    to_every_cell(members, CALL_LIMIT, STRAGGLER_LIMIT, send).await
 }
 
 /// The sibling that each server is to copy its pieces from. Each share's replicas form a tree, and its root is sent them.
-fn sources(fleet: &Fleet, commit: u64) -> BTreeMap<PublicKey, PublicKey> {
-    let (scheme, mut sources) = (fleet.roster.scheme, BTreeMap::new());
-    for replicas in (0..scheme.slices).map(|slice| fleet.replicas(slice)) {
+fn sources(members: &Members, commit: u64) -> BTreeMap<PublicKey, PublicKey> {
+    let (scheme, mut sources) = (members.roster.scheme, BTreeMap::new());
+    for replicas in (0..scheme.slices).map(|slice| members.replicas(slice)) {
         for share in 0..scheme.servers {
-            let mut tree: Vec<_> = replicas.iter().map(|&cell| &fleet.cells[cell][share]).collect();
+            let mut tree: Vec<_> = replicas.iter().map(|&cell| &members.cells[cell][share]).collect();
             // Every server takes its turn at forwarding, and no cell is at the far end of all the trees.
             tree.rotate_left((commit as usize + share) % replicas.len());
             tree.sort_by_cached_key(|peer| peer.health().is_doubtful());
@@ -89,31 +89,31 @@ async fn stage_one(peer: Arc<Peer>, stage: Stage, sibling: Option<PublicKey>) ->
 }
 
 /// Returns once a write quorum of every cell has `head` on disk and applied.
-pub async fn publish(fleet: &Fleet, head: Head) -> Result<(), Refusal> {
+pub async fn publish(members: &Members, head: Head) -> Result<(), Refusal> {
     let limit = Duration::from_millis(3500);
     let send = |peer, _, _| call(peer, Publish(head), limit);
-    to_every_cell(fleet, limit, LAST_HOPE, send).await
+    to_every_cell(members, limit, STRAGGLER_LIMIT, send).await
 }
 
 /// `send` takes a server, its slice and its share. Calls run in tasks of their own, which outlast the quorum.
 pub async fn to_every_cell<F>(
-    fleet: &Fleet,
+    members: &Members,
     limit: Duration,
-    last_hope: Duration,
+    straggler_limit: Duration,
     send: impl Fn(Arc<Peer>, usize, usize) -> F,
 ) -> Result<(), Refusal>
 where
     F: Future<Output = Result<(), Refusal>> + Send + 'static,
 {
     let to_cell = async |at: usize| {
-        let (servers, slice) = (&fleet.cells[at], fleet.roster.cells[at].slice);
+        let (servers, slice) = (&members.cells[at], members.roster.cells[at].slice);
         let ask = async |share: usize| {
             tokio::spawn(send(servers[share].clone(), slice, share)).await.unwrap_or(Err(Refusal::Broken))
         };
-        of_cell(servers, fleet.roster.scheme.write_quorum(), last_hope, ask).await
+        of_cell(servers, members.roster.scheme.write_quorum(), straggler_limit, ask).await
     };
     let late = |_| Refusal::Unavailable("too few servers stored the commit in time".into());
-    timeout(limit, try_join_all((0..fleet.cells.len()).map(to_cell))).await.map_err(late)?.map(drop)
+    timeout(limit, try_join_all((0..members.cells.len()).map(to_cell))).await.map_err(late)?.map(drop)
 }
 
 pub async fn call<C: Call<Reply = ()>>(peer: Arc<Peer>, call: C, limit: Duration) -> Result<(), Refusal> {

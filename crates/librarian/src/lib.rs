@@ -75,34 +75,34 @@ impl Librarian {
     }
 
     pub fn status(&self) -> Status {
-        let fleet = self.membership.fleet();
+        let members = self.membership.members();
         let heard = |cell: &[Arc<Peer>]| cell.iter().filter(|peer| !peer.health().is_doubtful()).count();
-        let reaches_servers = fleet.cells.iter().all(|cell| heard(cell) >= fleet.roster.scheme.write_quorum());
-        Status { roster: fleet.roster.version, reaches_servers, ..self.status.lock().clone() }
+        let reaches_servers = members.cells.iter().all(|cell| heard(cell) >= members.roster.scheme.write_quorum());
+        Status { roster: members.roster.version, reaches_servers, ..self.status.lock().clone() }
     }
 
     /// An idle link says nothing of its server, and a standby must be able to tell writers whether it could take over.
     async fn watch_servers(&self) {
         loop {
-            let fleet = self.membership.fleet();
-            let calls: Vec<_> = fleet.servers().map(|peer| timeout(WATCH_PAUSE, peer.call(GetStatus))).collect();
+            let members = self.membership.members();
+            let calls: Vec<_> = members.servers().map(|peer| timeout(WATCH_PAUSE, peer.call(GetStatus))).collect();
             tokio::join!(biased; join_all(calls), sleep(WATCH_PAUSE));
         }
     }
 
     async fn write(&self, mut write: Write) -> Result<Receipt, Refusal> {
-        let fleet = self.membership.fleet();
-        let (scheme, limits) = (fleet.roster.scheme, Limits::of(&fleet.roster));
+        let members = self.membership.members();
+        let (scheme, limits) = (members.roster.scheme, Limits::of(&members.roster));
         if let Some(upload) = &write.document {
             upload.check(limits).map_err(|unfit| Refusal::Invalid(unfit.to_string()))?;
         }
         // Waiting in line, or a writer that sends writes and takes them back at once could seize each place as it frees.
-        let place =
+        let permit =
             timeout(QUEUE_PATIENCE, self.queue.reserve()).await.ok().and_then(Result::ok).ok_or(Refusal::Busy)?;
         let (name, upload) = (write.name.clone(), write.document.take());
         let document = offload(move || upload.map(|upload| Put::new(&scheme, &name, &upload))).await;
         let (reply, outcome) = oneshot::channel();
-        place.send(Pending { write, document, in_doubt: false, reply });
+        permit.send(Pending { write, document, in_doubt: false, reply });
         outcome.await.unwrap_or(Err(Refusal::Broken))
     }
 }

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use lanternfold_protocol::catalog::{Fork, SnapshotId};
 use lanternfold_protocol::messages::{GetStatus, State, Status};
 use lanternfold_protocol::trust::Role;
-use lanternfold_protocol::{Fleet, Health, Membership, Peer};
+use lanternfold_protocol::{Health, Members, Membership, Peer};
 use tokio::time::timeout;
 
 use crate::register::{Register, RegisterError};
@@ -39,9 +39,9 @@ pub enum RecoveryError {
 /// Raises the register to the newest valid head. It is safe while librarians run, and on a register that is in order.
 pub async fn recover_register(membership: &Membership, register: &dyn Register) -> Result<Recovered, RecoveryError> {
     // Under an old roster we might ask cells that commits no longer wait for.
-    let old = membership.fleet();
+    let old = membership.members();
     join_all(old.servers().map(|peer| membership.learn_from(peer))).await;
-    let (newest, unheard) = survey(&membership.fleet()).await?;
+    let (newest, unheard) = survey(&membership.members()).await?;
 
     // The servers first: whatever head they have was in a sound register before they had it.
     let was = register.read().await?;
@@ -53,17 +53,17 @@ pub async fn recover_register(membership: &Membership, register: &dyn Register) 
 }
 
 /// The newest snapshot that anyone has a head for, and who did not say.
-async fn survey(fleet: &Fleet) -> Result<(SnapshotId, Vec<String>), RecoveryError> {
-    let heads = join_all(fleet.servers().chain(&fleet.librarians).map(|peer| head_of(fleet, peer))).await;
-    let (of_servers, of_librarians) = heads.split_at(fleet.servers().count());
+async fn survey(members: &Members) -> Result<(SnapshotId, Vec<String>), RecoveryError> {
+    let heads = join_all(members.servers().chain(&members.librarians).map(|peer| head_of(members, peer))).await;
+    let (of_servers, of_librarians) = heads.split_at(members.servers().count());
     let silent = |role: Role, peers: Vec<&Peer>, heads: &[Option<SnapshotId>]| {
         let silent = peers.iter().zip(heads).enumerate().filter(|(_, (_, head))| head.is_none());
         silent.map(|(index, (peer, _))| format!("{role} {index} ({})", peer.node.address)).collect::<Vec<_>>()
     };
-    let mut unheard = silent(Role::Server, fleet.servers().map(AsRef::as_ref).collect(), of_servers);
+    let mut unheard = silent(Role::Server, members.servers().map(AsRef::as_ref).collect(), of_servers);
 
-    let scheme = fleet.roster.scheme;
-    for (cell, heads) in fleet.roster.cells.iter().zip(of_servers.chunks(scheme.servers)) {
+    let scheme = members.roster.scheme;
+    for (cell, heads) in members.roster.cells.iter().zip(of_servers.chunks(scheme.servers)) {
         let (heard, needed) = (heads.iter().flatten().count(), scheme.write_quorum());
         if heard < needed {
             return Err(RecoveryError::TooFewServers { cell: cell.id, heard, needed, unheard });
@@ -75,12 +75,12 @@ async fn survey(fleet: &Fleet) -> Result<(SnapshotId, Vec<String>), RecoveryErro
     }
     // A librarian may have signed one more, which is staged and may yet arrive somewhere. Its number must not be reused.
     let signed = of_librarians.iter().flatten().copied().filter(|id| id.number > on_servers.number).max();
-    unheard.extend(silent(Role::Librarian, fleet.librarians.iter().map(AsRef::as_ref).collect(), of_librarians));
+    unheard.extend(silent(Role::Librarian, members.librarians.iter().map(AsRef::as_ref).collect(), of_librarians));
     Ok((signed.unwrap_or(on_servers), unheard))
 }
 
-async fn head_of(fleet: &Fleet, peer: &Peer) -> Option<SnapshotId> {
+async fn head_of(members: &Members, peer: &Peer) -> Option<SnapshotId> {
     let Status { state, head, .. } = timeout(2 * Health::PATIENCE, peer.call(GetStatus)).await.ok()?.ok()?;
     // Until a server has heard from its peers, its head may be that of an old disk.
-    head.filter(|head| state != State::Starting && fleet.verify(head).is_ok()).map(|head| head.id)
+    head.filter(|head| state != State::Starting && members.verify(head).is_ok()).map(|head| head.id)
 }

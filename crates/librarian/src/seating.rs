@@ -126,7 +126,7 @@ impl Seating {
 
 /// A stripe as the plan so far leaves it.
 #[derive(Clone, Copy)]
-struct Bench {
+struct Occupancy {
     stripe: usize,
     width: usize,
     taken: usize,
@@ -196,18 +196,20 @@ impl Plan<'_> {
     /// Empties one stripe into others, if deletions have left many seats of some width free. Returns whether it did.
     pub fn tidy(&mut self) -> bool {
         let seats = self.seating.scheme.seats;
-        let mut by_width: BTreeMap<usize, Vec<Bench>> = BTreeMap::new();
-        self.benches()
-            .filter(|bench| bench.taken > 0)
-            .for_each(|bench| by_width.entry(bench.width).or_default().push(bench));
-        let is_sparse = |benches: &&Vec<Bench>| {
-            let free: usize = benches.iter().map(|bench| seats - bench.taken).sum();
-            free >= seats + seats / 2 && free * 6 > benches.len() * seats
+        let mut by_width: BTreeMap<usize, Vec<Occupancy>> = BTreeMap::new();
+        self.occupancies()
+            .filter(|occupancy| occupancy.taken > 0)
+            .for_each(|occupancy| by_width.entry(occupancy.width).or_default().push(occupancy));
+        let is_sparse = |occupancies: &&Vec<Occupancy>| {
+            let free: usize = occupancies.iter().map(|occupancy| seats - occupancy.taken).sum();
+            free >= seats + seats / 2 && free * 6 > occupancies.len() * seats
         };
         // Of equally empty ones the last, so that the library can shorten.
-        let emptiest =
-            by_width.values().find(is_sparse).and_then(|benches| benches.iter().rev().min_by_key(|bench| bench.taken));
-        let Some(&Bench { stripe, width, .. }) = emptiest else { return false };
+        let emptiest = by_width
+            .values()
+            .find(is_sparse)
+            .and_then(|occupancies| occupancies.iter().rev().min_by_key(|occupancy| occupancy.taken));
+        let Some(&Occupancy { stripe, width, .. }) = emptiest else { return false };
         for occupant in std::mem::take(&mut self.row(stripe).seats).into_values() {
             self.seat(occupant, width, Some(stripe));
         }
@@ -215,20 +217,26 @@ impl Plan<'_> {
     }
 
     pub fn stripe_count(&self) -> usize {
-        self.benches().filter(|bench| bench.taken > 0).last().map_or(0, |bench| bench.stripe + 1)
+        self.occupancies().filter(|occupancy| occupancy.taken > 0).last().map_or(0, |occupancy| occupancy.stripe + 1)
     }
 
     /// Every stripe touched costs a rewrite, so those already in the plan come first, and then the one with most room.
     fn seat(&mut self, occupant: Occupant, width: usize, not_in: Option<usize>) {
         let scheme = self.seating.scheme;
-        let fits = |bench: &Bench| bench.width == width && bench.taken < scheme.seats && Some(bench.stripe) != not_in;
+        let fits = |occupancy: &Occupancy| {
+            occupancy.width == width && occupancy.taken < scheme.seats && Some(occupancy.stripe) != not_in
+        };
         let mut planned =
-            self.rows.iter().map(|(&stripe, row)| Bench { stripe, width: row.width, taken: row.seats.len() });
+            self.rows.iter().map(|(&stripe, row)| Occupancy { stripe, width: row.width, taken: row.seats.len() });
         let stripe = planned
             .find(fits)
-            .or_else(|| self.benches().filter(|bench| bench.taken > 0 && fits(bench)).min_by_key(|bench| bench.taken))
-            .or_else(|| self.benches().find(|bench| bench.taken == 0))
-            .map_or_else(|| self.benches().count(), |bench| bench.stripe);
+            .or_else(|| {
+                self.occupancies()
+                    .filter(|occupancy| occupancy.taken > 0 && fits(occupancy))
+                    .min_by_key(|occupancy| occupancy.taken)
+            })
+            .or_else(|| self.occupancies().find(|occupancy| occupancy.taken == 0))
+            .map_or_else(|| self.occupancies().count(), |occupancy| occupancy.stripe);
         let row = self.row(stripe);
         let seat = (0..).find(|seat| !row.seats.contains_key(seat)).expect("the stripe has a free seat");
         let (name, entry) = (occupant.name.clone(), Entry { slot: scheme.slot(stripe, seat), ..occupant.entry });
@@ -241,11 +249,11 @@ impl Plan<'_> {
         self.rows.entry(stripe).or_insert_with(|| self.seating.row(stripe))
     }
 
-    fn benches(&self) -> impl Iterator<Item = Bench> {
+    fn occupancies(&self) -> impl Iterator<Item = Occupancy> {
         let count = self.seating.names.len().max(self.rows.last_key_value().map_or(0, |(last, _)| last + 1));
         (0..count).map(|stripe| match self.rows.get(&stripe) {
-            Some(row) => Bench { stripe, width: row.width, taken: row.seats.len() },
-            None => Bench { stripe, width: self.seating.width(stripe), taken: self.seating.names[stripe].len() },
+            Some(row) => Occupancy { stripe, width: row.width, taken: row.seats.len() },
+            None => Occupancy { stripe, width: self.seating.width(stripe), taken: self.seating.names[stripe].len() },
         })
     }
 }

@@ -7,14 +7,14 @@ use futures::future::{join_all, try_join_all};
 use lanternfold_net::gather::read_stripe;
 use lanternfold_protocol::catalog::{Attempt, Piece, Seated, Stripe};
 use lanternfold_protocol::trust::Digest;
-use lanternfold_protocol::{Fleet, Recent, Refusal, offload};
+use lanternfold_protocol::{Members, Recent, Refusal, offload};
 
 use crate::seating::{Occupant, Row, Seating};
 
 /// The documents of stripes written lately, by first root. The next upload of a width goes where the last one went.
-pub type Shelf = Recent<Digest, Arc<[Option<Seated>]>>;
+pub type StripeCache = Recent<Digest, Arc<[Option<Seated>]>>;
 
-pub const SHELF_BYTES: usize = 256 << 20;
+pub const STRIPE_CACHE_BYTES: usize = 256 << 20;
 
 pub struct Encoded {
     pub number: u32,
@@ -25,9 +25,9 @@ pub struct Encoded {
 }
 
 pub async fn encode(
-    fleet: &Fleet,
+    members: &Members,
     seating: &Seating,
-    shelf: &mut Shelf,
+    stripe_cache: &mut StripeCache,
     attempt: Attempt,
     rows: &BTreeMap<usize, Row>,
 ) -> Result<Vec<Encoded>, Refusal> {
@@ -36,9 +36,9 @@ pub async fn encode(
     let sources: BTreeSet<usize> = staying.map(|occupant| scheme.stripe_and_seat(occupant.entry.slot).0).collect();
     let read = async |number: usize| {
         let stripe = seating.catalog.stripes()[number].as_ref().expect("a stripe with a document has a version");
-        let documents = match shelf.get(&stripe.roots[0]) {
+        let documents = match stripe_cache.get(&stripe.roots[0]) {
             Some(documents) => documents,
-            None => read_stripe(fleet, stripe).await?.into(),
+            None => read_stripe(members, stripe).await?.into(),
         };
         Ok::<_, Refusal>((number, documents))
     };
@@ -69,12 +69,12 @@ pub async fn encode(
             (Encoded { number, stripe, pieces }, documents)
         });
     }
-    let shelve = |(encoded, documents): (Encoded, Arc<[Option<Seated>]>)| {
+    let remember = |(encoded, documents): (Encoded, Arc<[Option<Seated>]>)| {
         if let Some(stripe) = &encoded.stripe {
             let bytes = documents.iter().flatten().map(|document| document.bytes.len() + 512).sum();
-            shelf.insert(stripe.roots[0], documents, bytes);
+            stripe_cache.insert(stripe.roots[0], documents, bytes);
         }
         encoded
     };
-    Ok(join_all(encodings).await.into_iter().map(shelve).collect())
+    Ok(join_all(encodings).await.into_iter().map(remember).collect())
 }

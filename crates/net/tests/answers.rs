@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternfold_net::gather::{Breadth, Gathering, Standings};
+use lanternfold_net::gather::{Breadth, Gathering, ServerRecords};
 use lanternfold_protocol::catalog::{Commit, Head, Manifest};
 use lanternfold_protocol::messages::{Answer, Ask, Call, GetSums, Load, Request, Sum, Sums};
 use lanternfold_protocol::trust::{Cell, Node, OpeningKey, Role, Roster, Share, Signed, SigningKey};
@@ -125,15 +125,16 @@ async fn last_of(retrievals: usize, script: Script) -> Result<Cost, Refusal> {
     };
     let scripted = |share| Arc::new(Scripted { script, share, scans: 0.into(), sums: 0.into() });
     let servers = Arc::new(Servers((0..40).map(scripted).collect()));
-    let fleet = Membership::new(tenant.public(), Signed::new(&roster, &tenant), servers.clone(), |_| Ok(()))?.fleet();
+    let members =
+        Membership::new(tenant.public(), Signed::new(&roster, &tenant), servers.clone(), |_| Ok(()))?.members();
     let head = Head::sign(&tenant.public(), &Manifest::new(Commit { number: 1, ..Commit::default() }), &tenant);
     let take =
         |count: fn(&Scripted) -> &AtomicUsize| servers.0.iter().map(|one| count(one).load(Relaxed)).sum::<usize>();
-    let (standings, mut last) = (Standings::default(), None);
+    let (records, mut last) = (ServerRecords::default(), None);
     for _ in 0..retrievals {
         let (scans, sums, started) = (take(|one| &one.scans), take(|one| &one.sums), Instant::now());
         let sealed = vec![Bytes::new(); 40];
-        let gathered = Gathering::new(&fleet, &[0], &standings, Breadth::Fitted, head, &sealed, 7).enough().await?;
+        let gathered = Gathering::new(&members, &[0], &records, Breadth::Fitted, head, &sealed, 7).enough().await?;
         assert!(scheme().are_steps(&gathered.fold(&scheme()).unwrap().shares()));
         let (scans, sums) = (take(|one| &one.scans) - scans, take(|one| &one.sums) - sums);
         last = Some(Cost { scans, sums, milliseconds: started.elapsed().as_millis() });

@@ -13,7 +13,7 @@ use lanternfold_net::transport::{Dialer, bind, serve, tls};
 use lanternfold_protocol::messages::{Call, GetBlob, Request};
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Cell, Digest, Node, OpeningKey, Roster, Share, Signed, SigningKey};
-use lanternfold_protocol::{Door, Health, Membership, Peer, Refusal, Service};
+use lanternfold_protocol::{AccessControl, Health, Membership, Peer, Refusal, Service};
 use lanternfold_scheme::Scheme;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -93,8 +93,8 @@ impl Running {
         let membership = Membership::new(tenant.public(), Signed::new(&roster, &tenant), network, |_| Ok(())).unwrap();
         let (listener, service, (stop, stopped)) =
             (bind(address).unwrap(), Arc::new(Obedient::default()), oneshot::channel());
-        let (address, door) = (listener.local_addr().unwrap(), Door::new(membership, service.clone()));
-        let task = tokio::spawn(async move { serve(listener, &key(NODE), door, async { _ = stopped.await }).await });
+        let (address, access) = (listener.local_addr().unwrap(), AccessControl::new(membership, service.clone()));
+        let task = tokio::spawn(async move { serve(listener, &key(NODE), access, async { _ = stopped.await }).await });
         Self { address, service, stop, task }
     }
 

@@ -1,24 +1,24 @@
 //! What every party agrees on: who is who ([`trust`]), what a library holds ([`catalog`]), the [`messages`], and the
-//! two ends that they pass: a [`Peer`] to call and a [`Door`] to be called at.
+//! two ends that they pass: a [`Peer`] to call and an [`AccessControl`] to be called through.
 //!
 //! Nothing here opens a socket. The net crate supplies a real [`Network`], and the simulation an unreal one.
 
+mod access;
 mod account;
 mod calls;
 pub mod catalog;
-mod door;
-mod fleet;
 mod link;
+mod members;
 pub mod messages;
 mod recent;
 mod refusal;
 pub mod trust;
 
+pub use access::{AccessControl, Caller, Observer, Reservation, Service};
 pub use account::Allowance;
 pub use calls::{Calls, Outgoing};
-pub use door::{Door, Guest, Observer, Reservation, Service};
-pub use fleet::{Fleet, Membership};
 pub use link::{Health, Link, Network, Peer};
+pub use members::{Members, Membership};
 pub use recent::Recent;
 pub use refusal::Refusal;
 

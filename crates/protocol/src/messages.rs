@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::{CheckpointId, Head, Name, Piece, Receipt, SnapshotId, Upload, WriteId};
 use crate::trust::encoding::{at_most, decode_sharing, decode_start, encode, shared, shared_list};
 use crate::trust::{Digest, Mask, MaskNonce, PublicKey, Role, Roster, Sealer, Signature, Signed, Statement};
-use crate::{Fleet, Refusal};
+use crate::{Members, Refusal};
 
 /// A request, tied to the type of its reply.
 pub trait Call: Into<Request> {
@@ -230,10 +230,14 @@ impl Ask {
     }
 
     /// Seals each share's query, and returns the masks that their answers will wear.
-    pub fn seal(fleet: &Fleet, snapshot: SnapshotId, queries: Vec<Query>) -> (Vec<Bytes>, Vec<Mask>) {
+    pub fn seal(members: &Members, snapshot: SnapshotId, queries: Vec<Query>) -> (Vec<Bytes>, Vec<Mask>) {
         let mut sealer = Sealer::generate();
         let seal = |(share, query): (usize, Query)| {
-            sealer.seal(&fleet.roster.shares[share].sealing_key, &Self::context(&fleet.library, share, snapshot), query)
+            sealer.seal(
+                &members.roster.shares[share].sealing_key,
+                &Self::context(&members.library, share, snapshot),
+                query,
+            )
         };
         queries.into_iter().enumerate().map(seal).collect()
     }

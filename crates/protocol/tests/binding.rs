@@ -92,8 +92,8 @@ fn library_of(writes: &[(usize, Option<usize>)]) -> (Library, Index) {
     (library, index)
 }
 
-fn place(index: &Index, at: usize) -> Place {
-    index.find(&scheme(), &name(at).key(), index.id()).unwrap().unwrap().place
+fn location(index: &Index, at: usize) -> Location {
+    index.find(&scheme(), &name(at).key(), index.id()).unwrap().unwrap().location
 }
 
 proptest! {
@@ -110,10 +110,10 @@ proptest! {
         }
         for then in history.iter().chain([&library]) {
             for at in 0..NAMES {
-                let Found { place, stripes } = index.find(&scheme(), &name(at).key(), then.id).unwrap().unwrap();
+                let Found { location, stripes } = index.find(&scheme(), &name(at).key(), then.id).unwrap().unwrap();
                 prop_assert_eq!(stripes, then.stripe_count());
                 let expected = then.documents.get(&at).map(|(_, bytes)| bytes.clone());
-                prop_assert!(place.open(&scheme(), &then.decoded(place.slot)).unwrap() == expected);
+                prop_assert!(location.open(&scheme(), &then.decoded(location.slot)).unwrap() == expected);
             }
         }
     }
@@ -123,14 +123,14 @@ proptest! {
 fn damage_to_any_decoded_byte_fails_for_empty_short_full_and_missing_documents() {
     for length in [Some(0), Some(100), Some(3008), None] {
         let (library, index) = library_of(&[(1, Some(5)), (0, length)]);
-        let place = place(&index, 0);
-        let mut decoded = library.decoded(place.slot);
+        let location = location(&index, 0);
+        let mut decoded = library.decoded(location.slot);
         for (slice, at) in (0..2).flat_map(|slice| (0..scheme().padded_bytes() / 2).map(move |at| (slice, at))) {
             decoded[slice][at] ^= 1;
-            assert!(place.open(&scheme(), &decoded).is_err());
+            assert!(location.open(&scheme(), &decoded).is_err());
             decoded[slice][at] ^= 1;
         }
-        assert_eq!(place.open(&scheme(), &decoded).unwrap().map(|bytes| bytes.len()), length);
+        assert_eq!(location.open(&scheme(), &decoded).unwrap().map(|bytes| bytes.len()), length);
     }
 }
 
@@ -139,10 +139,10 @@ fn neither_a_neighbour_nor_an_earlier_version_nor_an_empty_seat_passes_for_a_doc
     let (mut library, mut index) = library_of(&[(0, Some(10)), (1, Some(10))]);
     let earlier = library.decoded(Slot(0));
     index.apply(&library.commit(&[(0, Some(10))])).unwrap();
-    let place = place(&index, 0);
-    assert!(place.open(&scheme(), &library.decoded(Slot(0))).is_ok());
+    let location = location(&index, 0);
+    assert!(location.open(&scheme(), &library.decoded(Slot(0))).is_ok());
     for other in [earlier, library.decoded(Slot(1)), library.decoded(Slot(2))] {
-        assert!(place.open(&scheme(), &other).is_err());
+        assert!(location.open(&scheme(), &other).is_err());
     }
 }
 

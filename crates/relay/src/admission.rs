@@ -45,7 +45,7 @@ struct State {
 }
 
 /// A retrieval's place in the queue, and then with the servers.
-pub struct Pass<'a> {
+pub struct Permit<'a> {
     admission: &'a Admission,
     arrival: u64,
     admitted: Option<Instant>,
@@ -57,9 +57,9 @@ impl Admission {
     }
 
     /// Waits for the retrieval's turn, unless that is likely to take longer than `patience`.
-    pub async fn admit(&self, patience: Duration) -> Result<Pass<'_>, Refusal> {
+    pub async fn admit(&self, patience: Duration) -> Result<Permit<'_>, Refusal> {
         let (sender, go_ahead) = oneshot::channel();
-        let mut pass = {
+        let mut permit = {
             let state = &mut *self.state.lock();
             state.forget_old();
             if state.finished.is_empty() && state.under_way == 0 {
@@ -71,15 +71,15 @@ impl Admission {
             state.arrivals += 1;
             state.waiting.insert(state.arrivals, sender);
             state.let_in();
-            Pass { admission: self, arrival: state.arrivals, admitted: None }
+            Permit { admission: self, arrival: state.arrivals, admitted: None }
         };
         timeout(patience + MISJUDGED, go_ahead).await.ok().and_then(Result::ok).ok_or(Refusal::Busy)?;
-        pass.admitted = Some(Instant::now());
-        Ok(pass)
+        permit.admitted = Some(Instant::now());
+        Ok(permit)
     }
 }
 
-impl Pass<'_> {
+impl Permit<'_> {
     pub fn finish(self, refusal: Option<&Refusal>) {
         let (state, waited) = (&mut *self.admission.state.lock(), self.waited());
         match refusal {
@@ -102,7 +102,7 @@ impl Pass<'_> {
 }
 
 /// Also when the reader has given up.
-impl Drop for Pass<'_> {
+impl Drop for Permit<'_> {
     fn drop(&mut self) {
         let state = &mut *self.admission.state.lock();
         if state.waiting.remove(&self.arrival).is_none() {

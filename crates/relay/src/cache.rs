@@ -84,7 +84,7 @@ impl Relay {
     }
 
     fn peers(&self, wanted: Digest) -> Peers {
-        let fleet = self.membership.fleet();
-        Peers::new(self.all_cells(&fleet).into_iter().flat_map(|cell| &fleet.cells[cell]), wanted.0[0].into())
+        let members = self.membership.members();
+        Peers::new(self.all_cells(&members).into_iter().flat_map(|cell| &members.cells[cell]), wanted.0[0].into())
     }
 }

@@ -17,11 +17,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use lanternfold_net::gather::{Breadth, Gathered, Gathering, Standings, outage, until_enough_are_up};
+use lanternfold_net::gather::{Breadth, Gathered, Gathering, ServerRecords, outage, until_enough_are_up};
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::trust::{Digest, PublicKey};
-use lanternfold_protocol::{Fleet, Health, Membership, Refusal, Service};
+use lanternfold_protocol::{Health, Members, Membership, Refusal, Service};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -42,7 +42,7 @@ pub struct Relay {
     cache: Cache,
     surveys: Surveys,
     probes: Probes,
-    standings: Standings,
+    records: ServerRecords,
     /// What the last look at the servers showed.
     status: Mutex<Status>,
     retrievals: AtomicU64,
@@ -52,9 +52,9 @@ impl Relay {
     /// The times of its probes follow from `seed`, which must be random and kept from the servers.
     pub fn new(key: PublicKey, membership: Arc<Membership>, seed: [u8; 32]) -> Arc<Self> {
         let probes = Probes::new(seed);
-        let admission = Admission::new(membership.fleet().relays.len());
-        let (pins, cache, surveys, standings, status, retrievals) = Default::default();
-        Arc::new(Self { key, membership, admission, pins, cache, probes, surveys, standings, status, retrievals })
+        let admission = Admission::new(membership.members().relays.len());
+        let (pins, cache, surveys, records, status, retrievals) = Default::default();
+        Arc::new(Self { key, membership, admission, pins, cache, probes, surveys, records, status, retrievals })
     }
 
     /// Serves pins and keeps an eye on the servers, for ever.
@@ -63,8 +63,8 @@ impl Relay {
     }
 
     pub fn status(&self) -> Status {
-        let (roster, retrievals) = (self.membership.fleet().roster.version, self.retrievals.load(Relaxed));
-        Status { roster, retrievals, liars: self.standings.liars(), ..self.status.lock().clone() }
+        let (roster, retrievals) = (self.membership.members().roster.version, self.retrievals.load(Relaxed));
+        Status { roster, retrievals, liars: self.records.liars(), ..self.status.lock().clone() }
     }
 
     async fn reply(self: &Arc<Self>, request: Request) -> Result<Bytes, Refusal> {
@@ -83,13 +83,13 @@ impl Relay {
     }
 
     async fn retrieve(self: &Arc<Self>, Retrieve { head, sealed, second_try }: Retrieve) -> Result<Vec<Fold>, Refusal> {
-        let fleet = self.membership.fleet();
-        let scheme = fleet.roster.scheme;
+        let members = self.membership.members();
+        let scheme = members.roster.scheme;
         if sealed.len() != scheme.servers {
             return Err(Refusal::Invalid(format!("a retrieval has {} queries, one for each share", scheme.servers)));
         }
         let patience = if second_try { LONGEST_SECOND_WAIT } else { LONGEST_WAIT };
-        let slices = self.gather_for_reader(fleet, head, sealed, patience).await;
+        let slices = self.gather_for_reader(members, head, sealed, patience).await;
         // Only now. Servers can read this count, and would otherwise know a probe by its not rising.
         self.retrievals.fetch_add(1, Relaxed);
         Ok(slices?.iter().map(|sums| sums.fold(&scheme).expect("enough sums were gathered")).collect())
@@ -99,39 +99,39 @@ impl Relay {
     /// Readers' retrievals and probes both go this way, and must not differ on it.
     async fn gather(
         &self,
-        fleet: &Arc<Fleet>,
+        members: &Arc<Members>,
         head: Head,
         sealed: &[Bytes],
         patience: Duration,
     ) -> Result<Vec<Gathered>, Refusal> {
-        let slices: Vec<_> = (0..fleet.roster.scheme.slices).map(|slice| self.cells(fleet, slice)).collect();
+        let slices: Vec<_> = (0..members.roster.scheme.slices).map(|slice| self.cells(members, slice)).collect();
         // First, so that an outage costs the servers no scans, and is not taken for the overload that it would cause.
-        try_join_all(slices.iter().map(|cells| until_enough_are_up(fleet, cells))).await?;
-        let pass = self.admission.admit(patience).await;
-        let pass = pass.map_err(|busy| slices.iter().find_map(|cells| outage(fleet, cells)).unwrap_or(busy))?;
+        try_join_all(slices.iter().map(|cells| until_enough_are_up(members, cells))).await?;
+        let permit = self.admission.admit(patience).await;
+        let permit = permit.map_err(|busy| slices.iter().find_map(|cells| outage(members, cells)).unwrap_or(busy))?;
         self.probes.pace.lock().note_sent();
         let ticket = rand::random();
         let gather = async |slice: usize| {
-            Gathering::new(fleet, &slices[slice], &self.standings, Breadth::Fitted, head, sealed, ticket).enough().await
+            Gathering::new(members, &slices[slice], &self.records, Breadth::Fitted, head, sealed, ticket).enough().await
         };
         let gathered = timeout(RETRIEVAL_LIMIT, try_join_all((0..slices.len()).map(gather))).await;
         let gathered = gathered.unwrap_or(Err(Refusal::Behind));
-        pass.finish(gathered.as_ref().err());
+        permit.finish(gathered.as_ref().err());
         gathered
     }
 
     /// The replicas of a slice that this relay uses: its own few, and others only in place of those that are out.
     /// So neither its connections nor a server's grow with the size of the library.
-    fn cells(&self, fleet: &Fleet, slice: usize) -> Vec<usize> {
-        let (mut cells, own) = self.replicas(fleet, slice);
+    fn cells(&self, members: &Members, slice: usize) -> Vec<usize> {
+        let (mut cells, own) = self.replicas(members, slice);
         if cells.len() > own {
             let is_out = |cell: usize| {
-                let sound = fleet.cells[cell].iter().filter(|peer| !peer.health().is_doubtful());
-                sound.count() < fleet.roster.scheme.write_quorum()
+                let sound = members.cells[cell].iter().filter(|peer| !peer.health().is_doubtful());
+                sound.count() < members.roster.scheme.write_quorum()
             };
             let mut stand_ins = cells.split_off(own).into_iter().filter(|&cell| !is_out(cell));
-            for place in 0..own {
-                cells.extend(is_out(cells[place]).then(|| stand_ins.next()).flatten());
+            for position in 0..own {
+                cells.extend(is_out(cells[position]).then(|| stand_ins.next()).flatten());
             }
         }
         cells
@@ -139,28 +139,28 @@ impl Relay {
 
     /// Every replica of a slice, this relay's own first, and how many those are. Between them the relays cover each
     /// replica about twice.
-    fn replicas(&self, fleet: &Fleet, slice: usize) -> (Vec<usize>, usize) {
-        let (mut cells, relays) = (fleet.replicas(slice), fleet.relays.len().max(1));
+    fn replicas(&self, members: &Members, slice: usize) -> (Vec<usize>, usize) {
+        let (mut cells, relays) = (members.replicas(slice), members.relays.len().max(1));
         let count = cells.len();
-        cells.rotate_left(self.position(fleet) * count / relays);
+        cells.rotate_left(self.position(members) * count / relays);
         (cells, (2 * count).div_ceil(relays).max(2).min(count))
     }
 
     /// Whether most servers are silent, which is likelier to be this relay's trouble than theirs.
     fn is_cut_off(&self) -> bool {
-        let fleet = self.membership.fleet();
-        let cells = self.all_cells(&fleet);
-        let silent = cells.iter().flat_map(|&cell| &fleet.cells[cell]).filter(|peer| peer.health().is_doubtful());
-        2 * silent.count() > cells.len() * fleet.roster.scheme.servers
+        let members = self.membership.members();
+        let cells = self.all_cells(&members);
+        let silent = cells.iter().flat_map(|&cell| &members.cells[cell]).filter(|peer| peer.health().is_doubtful());
+        2 * silent.count() > cells.len() * members.roster.scheme.servers
     }
 
-    fn position(&self, fleet: &Fleet) -> usize {
-        fleet.relays.iter().position(|relay| relay.node.key == self.key).unwrap_or(0)
+    fn position(&self, members: &Members) -> usize {
+        members.relays.iter().position(|relay| relay.node.key == self.key).unwrap_or(0)
     }
 
     /// The cells in use, of every slice.
-    fn all_cells(&self, fleet: &Fleet) -> Vec<usize> {
-        (0..fleet.roster.scheme.slices).flat_map(|slice| self.cells(fleet, slice)).collect()
+    fn all_cells(&self, members: &Members) -> Vec<usize> {
+        (0..members.roster.scheme.slices).flat_map(|slice| self.cells(members, slice)).collect()
     }
 }
 

@@ -76,22 +76,22 @@ impl Relay {
 
     async fn pin_round(&self, turn: usize, waiters: Vec<Waiter>) {
         let (nonces, senders): (Vec<_>, Vec<_>) = waiters.into_iter().unzip();
-        let fleet = self.membership.fleet();
-        let mut cells = self.all_cells(&fleet);
+        let members = self.membership.members();
+        let mut cells = self.all_cells(&members);
         let first = turn % cells.len();
         cells.rotate_left(first);
         let pinned =
-            timeout(2 * Health::PATIENCE, attestations(&fleet, &cells, &self.standings, PinRound::challenge(&nonces)))
+            timeout(2 * Health::PATIENCE, attestations(&members, &cells, &self.records, PinRound::challenge(&nonces)))
                 .await;
         let round = pinned.unwrap_or(Err(Refusal::Behind)).map(|pinned| PinRound { nonces, pinned });
         senders.into_iter().for_each(|sender| _ = sender.send(round.clone()));
 
         // These readers are about to ask for the newer roster, and will not go on without it.
         let Ok(PinRound { pinned, .. }) = round else { return };
-        let ahead = pinned.shares_ahead_of(fleet.roster.version);
-        let cell = fleet.roster.cells.iter().position(|cell| cell.id == pinned.cell);
-        if let Some(cell) = cell.filter(|_| ahead.len() > fleet.roster.scheme.colluders) {
-            _ = self.membership.learn_from(&fleet.cells[cell][ahead[turn % ahead.len()]]).await;
+        let ahead = pinned.shares_ahead_of(members.roster.version);
+        let cell = members.roster.cells.iter().position(|cell| cell.id == pinned.cell);
+        if let Some(cell) = cell.filter(|_| ahead.len() > members.roster.scheme.colluders) {
+            _ = self.membership.learn_from(&members.cells[cell][ahead[turn % ahead.len()]]).await;
         }
     }
 }

@@ -20,17 +20,17 @@ pub struct Surveys(Mutex<Option<(Instant, Survey)>>);
 impl Relay {
     /// A lone relay answers with a survey that began after the request came. The more relays, the older it may be.
     pub(crate) async fn survey(&self) -> Result<Survey, Refusal> {
-        let (asked, fleet) = (Instant::now(), self.membership.fleet());
+        let (asked, members) = (Instant::now(), self.membership.members());
         let mut last = self.surveys.0.lock().await;
         if let Some((began, survey)) = &*last {
-            if *began + SPACING * fleet.relays.len().saturating_sub(1) as u32 >= asked {
+            if *began + SPACING * members.relays.len().saturating_sub(1) as u32 >= asked {
                 return Ok(survey.clone());
             }
             sleep_until(*began + SPACING).await;
         }
-        let (began, survey) = (Instant::now(), survey(&fleet).await?);
+        let (began, survey) = (Instant::now(), survey(&members).await?);
         // That most nodes are silent is likelier to be this relay's trouble than theirs.
-        if 2 * survey.0.len() < fleet.peers().count() {
+        if 2 * survey.0.len() < members.peers().count() {
             return Err(Refusal::Broken);
         }
         Ok(last.insert((began, survey)).1.clone())

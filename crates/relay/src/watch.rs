@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{GetStatus, State, Status};
-use lanternfold_protocol::{Fleet, Peer};
+use lanternfold_protocol::{Members, Peer};
 use tokio::time::{sleep, timeout};
 
 use crate::Relay;
@@ -16,9 +16,9 @@ impl Relay {
     /// Also keeps the connections open, so that no retrieval waits for one.
     pub(crate) async fn watch_servers(&self) {
         loop {
-            let fleet = self.membership.fleet();
-            let scheme = fleet.roster.scheme;
-            let look_at_slice = |slice| self.look_at_slice(&fleet, slice);
+            let members = self.membership.members();
+            let scheme = members.roster.scheme;
+            let look_at_slice = |slice| self.look_at_slice(&members, slice);
             let (slices, ()) =
                 tokio::join!(biased; join_all((0..scheme.slices).map(look_at_slice)), sleep(WATCH_PAUSE));
 
@@ -26,7 +26,7 @@ impl Relay {
             let mut heads = slices.concat();
             heads.sort_by_key(Head::number);
             // Not the newest, which might be a liar's, or so new that few have applied it.
-            let head = heads.get(heads.len() / 2).copied().filter(|head| fleet.verify(head).is_ok());
+            let head = heads.get(heads.len() / 2).copied().filter(|head| members.verify(head).is_ok());
             let mut status = self.status.lock();
             status.trouble =
                 (ready < scheme.write_quorum()).then(|| format!("only {ready} shares are ready, as seen from here"));
@@ -38,29 +38,29 @@ impl Relay {
     }
 
     /// The head of one ready server for each share that has one.
-    async fn look_at_slice(&self, fleet: &Fleet, slice: usize) -> Vec<Head> {
-        let cells = self.cells(fleet, slice);
-        let look_at_cell = |&cell: &usize| join_all(fleet.cells[cell].iter().map(|peer| self.look_at(peer)));
+    async fn look_at_slice(&self, members: &Members, slice: usize) -> Vec<Head> {
+        let cells = self.cells(members, slice);
+        let look_at_cell = |&cell: &usize| join_all(members.cells[cell].iter().map(|peer| self.look_at(peer)));
         let statuses = join_all(cells.iter().map(look_at_cell)).await;
         // Every retrieval goes to every slice, so one of them tells how many there are.
         if slice == 0 {
             let counters = |(&cell, statuses): (&usize, &Vec<Option<Status>>)| {
-                let servers = fleet.cells[cell].iter().zip(statuses);
+                let servers = members.cells[cell].iter().zip(statuses);
                 servers.filter_map(|(peer, status)| Some((peer.node.key, status.as_ref()?.retrievals))).collect()
             };
             let counters: Vec<_> = cells.iter().zip(&statuses).map(counters).collect();
-            let relays = (fleet.relays.len() * cells.len()) as f64 / fleet.replicas(slice).len() as f64;
+            let relays = (members.relays.len() * cells.len()) as f64 / members.replicas(slice).len() as f64;
             self.probes.pace.lock().note_counters(&counters, relays);
         }
         let head_of = |share: usize| statuses.iter().find_map(|cell| cell[share].as_ref()?.head);
-        (0..fleet.roster.scheme.servers).filter_map(head_of).collect()
+        (0..members.roster.scheme.servers).filter_map(head_of).collect()
     }
 
     /// A server's status, if it is ready.
     async fn look_at(&self, peer: &Peer) -> Option<Status> {
         let status = timeout(WATCH_PAUSE, peer.call(GetStatus)).await.ok().and_then(Result::ok);
         let status = status.filter(|status| status.state == State::Ready);
-        self.standings.set_ready(peer, status.is_some());
+        self.records.set_ready(peer, status.is_some());
         status
     }
 }

@@ -29,12 +29,12 @@ impl Server {
         }
         let mut dissenters = 0;
         for turn in self.share + 1.. {
-            let fleet = self.fleet();
-            let own = fleet.roster.cells.iter().position(|cell| cell.servers[self.share].key == self.key.public());
+            let members = self.members();
+            let own = members.roster.cells.iter().position(|cell| cell.servers[self.share].key == self.key.public());
             // Now and then this share's server in another cell, in case the head reached only that one.
-            let peer = match own.filter(|_| turn % 7 != 0 || fleet.cells.len() == 1) {
-                Some(cell) => &fleet.cells[cell][turn % self.scheme.servers],
-                None => &fleet.cells[turn / 7 % fleet.cells.len()][self.share],
+            let peer = match own.filter(|_| turn % 7 != 0 || members.cells.len() == 1) {
+                Some(cell) => &members.cells[cell][turn % self.scheme.servers],
+                None => &members.cells[turn / 7 % members.cells.len()][self.share],
             };
             if let Ok(Ok(status)) = timeout(GOSSIP_PAUSE, peer.call(GetStatus)).await
                 && let Some(head) = status.head
@@ -45,40 +45,40 @@ impl Server {
                     _ => {}
                 }
                 // Fewer may be the ones that are astray.
-                self.ledger.lock().forked |= dissenters > self.scheme.silent;
+                self.inventory.lock().forked |= dissenters > self.scheme.silent;
             }
             // Repair passes over copies behind doubtful links, so something else must find out that they are back.
-            let siblings = fleet.cells.iter().map(|cell| &cell[self.share]);
-            let doubtful = siblings.chain(&fleet.librarians).filter(|peer| peer.health().is_doubtful());
+            let siblings = members.cells.iter().map(|cell| &cell[self.share]);
+            let doubtful = siblings.chain(&members.librarians).filter(|peer| peer.health().is_doubtful());
             let calls = join_all(doubtful.map(|peer| timeout(GOSSIP_PAUSE, peer.call(GetStatus))).collect::<Vec<_>>());
             tokio::join!(biased; sleep(GOSSIP_PAUSE), calls);
         }
     }
 
     async fn become_informed(&self) -> Result<(), Refusal> {
-        if self.ledger.lock().head.is_none() {
+        if self.inventory.lock().head.is_none() {
             self.until_admitted().await;
         }
-        let fleet = self.fleet();
-        let newest = timeout(2 * Health::PATIENCE, newest_head(&fleet, &self.key.public()))
+        let members = self.members();
+        let newest = timeout(2 * Health::PATIENCE, newest_head(&members, &self.key.public()))
             .await
             .map_err(|_| Refusal::Behind)??;
-        let own = self.ledger.lock().head;
+        let own = self.inventory.lock().head;
         let head = own.filter(|own| own.number() > newest.number()).unwrap_or(newest);
         // Even our own is written again: the process that wrote it may have died before its sync.
         self.store.write_head(&mut *self.store.next_head.lock().await, &head).await?;
-        self.change(|ledger| (ledger.head, ledger.informed) = (Some(head), true));
+        self.change(|inventory| (inventory.head, inventory.informed) = (Some(head), true));
         tracing::info!(snapshot = head.number(), "learned the newest head");
         Ok(())
     }
 
     /// A new server starts before the roster that lists it is published, perhaps days before. Meanwhile it knocks at
-    /// one door at a time, since every refusal costs a handshake.
+    /// one peer at a time, since every refusal costs a handshake.
     async fn until_admitted(&self) {
         for turn in self.share + 1.. {
-            let fleet = self.fleet();
-            let eldest = (0..fleet.cells.len()).min_by_key(|&at| fleet.roster.cells[at].since).unwrap_or(0);
-            let peer = &fleet.cells[eldest][turn % self.scheme.servers];
+            let members = self.members();
+            let eldest = (0..members.cells.len()).min_by_key(|&at| members.roster.cells[at].since).unwrap_or(0);
+            let peer = &members.cells[eldest][turn % self.scheme.servers];
             let is_denied =
                 async || matches!(timeout(GOSSIP_PAUSE, peer.call(GetStatus)).await, Ok(Err(Refusal::Denied(_))));
             if peer.node.key != self.key.public() && !is_denied().await {
@@ -90,13 +90,13 @@ impl Server {
 
     /// Returns once `head` or a later one is on disk.
     pub(crate) async fn learn(self: &Arc<Self>, head: Head) -> Result<(), Refusal> {
-        let own = self.soon(|ledger| ledger.head.filter(|_| ledger.informed)).await?;
+        let own = self.soon(|inventory| inventory.head.filter(|_| inventory.informed)).await?;
         if head.number() < own.number() || head.id == own.id {
             return Ok(());
         }
-        let fleet = self.fleet();
-        fleet.verify(&head)?;
-        if head.signer_is_revoked(&fleet.roster) {
+        let members = self.members();
+        members.verify(&head)?;
+        if head.signer_is_revoked(&members.roster) {
             // If it is genuine, the register holds it and another librarian is about to publish it.
             return Err(Refusal::Behind);
         }
@@ -108,9 +108,9 @@ impl Server {
         let server = self.clone();
         let storing = tokio::spawn(async move {
             let mut which = server.store.next_head.lock().await;
-            if server.ledger.lock().head.is_none_or(|own| own.number() < head.number()) {
+            if server.inventory.lock().head.is_none_or(|own| own.number() < head.number()) {
                 server.store.write_head(&mut which, &head).await?;
-                server.change(|ledger| ledger.head = Some(head));
+                server.change(|inventory| inventory.head = Some(head));
             }
             Ok(())
         });
@@ -123,7 +123,7 @@ impl Server {
         let load = async |root| {
             if let Some(piece) = self.store.read_piece(root, self.share).await {
                 let (label, bytes) = offload(move || (piece.label, Resident::new(&piece.data))).await;
-                self.ledger.lock().hold(label, bytes);
+                self.inventory.lock().hold(label, bytes);
             }
         };
         futures::stream::iter(roots.collect::<Vec<_>>()).for_each_concurrent(4, load).await;
@@ -134,19 +134,19 @@ impl Server {
     pub(crate) async fn follow_head(&self) {
         loop {
             let (have, head) = self
-                .until(|ledger| {
-                    let (have, head) = (ledger.applied(), ledger.head.filter(|_| ledger.informed)?);
+                .until(|inventory| {
+                    let (have, head) = (inventory.applied(), inventory.head.filter(|_| inventory.informed)?);
                     (have.unwrap_or_default().number < head.number()).then_some((have, head))
                 })
                 .await;
             // A query can bring a head a moment before the librarian's manifest arrives.
-            _ = timeout(Duration::from_millis(10), self.until(|ledger| ledger.manifest(head.id))).await;
+            _ = timeout(Duration::from_millis(10), self.until(|inventory| inventory.manifest(head.id))).await;
             match history::fetch(&self.history(), have, head.id, &Progress::default()).await {
-                Ok(update) => self.change(|ledger| ledger.apply(&update)),
+                Ok(update) => self.change(|inventory| inventory.apply(&update)),
                 Err(refusal) => {
                     tracing::debug!(%refusal, snapshot = head.number(), "cannot fetch manifests yet");
-                    self.ledger.lock().stuck_since.get_or_insert_with(Instant::now);
-                    self.ledger.lock().forked |= matches!(refusal, Refusal::Fork(_));
+                    self.inventory.lock().stuck_since.get_or_insert_with(Instant::now);
+                    self.inventory.lock().forked |= matches!(refusal, Refusal::Fork(_));
                     sleep(RETRY_PAUSE).await;
                 }
             }
@@ -155,9 +155,9 @@ impl Server {
 
     /// The source for one download.
     pub(crate) fn history(&self) -> OwnFirst<'_> {
-        let fleet = self.fleet();
-        let me = fleet.servers().position(|peer| peer.node.key == self.key.public());
-        OwnFirst { server: self, peers: Peers::new(fleet.servers(), me.unwrap_or(0) + 1) }
+        let members = self.members();
+        let me = members.servers().position(|peer| peer.node.key == self.key.public());
+        OwnFirst { server: self, peers: Peers::new(members.servers(), me.unwrap_or(0) + 1) }
     }
 }
 
@@ -174,7 +174,7 @@ impl Source for OwnFirst<'_> {
             return Ok(page);
         }
         let page = self.peers.manifests(wanted).await?;
-        self.server.ledger.lock().adopt(&page);
+        self.server.inventory.lock().adopt(&page);
         Ok(page)
     }
 

@@ -1,11 +1,11 @@
 //! A server holds one share of one slice, and answers a query from exactly the snapshot that it names, or not at all.
 //!
-//! The [ledger](ledger) is what it knows, and the [store](store) what it has on disk. Requests and the tasks of
+//! The [inventory](inventory) is what it knows, and the [store](store) what it has on disk. Requests and the tasks of
 //! [catching up](catch_up), [repair] and [upkeep] change those two, and otherwise do not know of each other.
 
 mod catch_up;
+mod inventory;
 mod kept;
-mod ledger;
 mod queue;
 mod repair;
 mod requests;
@@ -21,13 +21,13 @@ use std::time::Duration;
 
 use lanternfold_disk::Disk;
 use lanternfold_protocol::trust::{OpeningKey, SigningKey};
-use lanternfold_protocol::{Fleet, Membership, Refusal};
+use lanternfold_protocol::{Members, Membership, Refusal};
 use lanternfold_scheme::Scheme;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::inventory::{Inventory, LocalPiece};
 use crate::kept::Kept;
-use crate::ledger::{Holding, Ledger};
 use crate::queue::Queue;
 use crate::scan::Scanner;
 use crate::store::Store;
@@ -40,10 +40,10 @@ pub struct Server {
     slice: usize,
     share: usize,
     store: Store,
-    ledger: Mutex<Ledger>,
-    /// Signals each change to the ledger that anyone waits for.
+    inventory: Mutex<Inventory>,
+    /// Signals each change to the inventory that anyone waits for.
     changed: Notify,
-    scanner: Arc<Scanner<Holding>>,
+    scanner: Arc<Scanner<LocalPiece>>,
     queue: Queue,
     kept: Mutex<Kept>,
     queries: AtomicU64,
@@ -58,14 +58,14 @@ impl Server {
         disk: Arc<dyn Disk>,
         scan_threads: usize,
     ) -> io::Result<Arc<Self>> {
-        let fleet = membership.fleet();
-        let place = fleet.roster.place_of(&key.public());
-        let (cell, share) = place.ok_or_else(|| io::Error::other("the roster has no server with this key"))?;
-        if fleet.roster.shares[share].sealing_key != opening_key.public() {
+        let members = membership.members();
+        let position = members.roster.cell_and_share(&key.public());
+        let (cell, share) = position.ok_or_else(|| io::Error::other("the roster has no server with this key"))?;
+        if members.roster.shares[share].sealing_key != opening_key.public() {
             return Err(io::Error::other(format!("the roster has another sealing key for share {share}")));
         }
         let (store, head, manifests) = Store::open(disk).await?;
-        let scheme = fleet.roster.scheme;
+        let scheme = members.roster.scheme;
         let scanner = Arc::new(Scanner::new(scan_threads, scheme.lanes, scheme.answer_bytes()));
         Ok(Arc::new(Self {
             key,
@@ -75,7 +75,7 @@ impl Server {
             slice: cell.slice,
             share,
             store,
-            ledger: Mutex::new(Ledger::new(cell.slice, head, manifests)),
+            inventory: Mutex::new(Inventory::new(cell.slice, head, manifests)),
             changed: Notify::new(),
             scanner: scanner.clone(),
             queue: Queue::new(scanner.largest_batch(), move || scanner.expected_turn()),
@@ -97,21 +97,21 @@ impl Server {
         self.scanner.totals()
     }
 
-    fn fleet(&self) -> Arc<Fleet> {
-        self.membership.fleet()
+    fn members(&self) -> Arc<Members> {
+        self.membership.members()
     }
 
-    fn change<T>(&self, change: impl FnOnce(&mut Ledger) -> T) -> T {
-        let outcome = change(&mut self.ledger.lock());
+    fn change<T>(&self, change: impl FnOnce(&mut Inventory) -> T) -> T {
+        let outcome = change(&mut self.inventory.lock());
         self.changed.notify_waiters();
         outcome
     }
 
-    /// Waits until `found` makes something of the ledger.
-    async fn until<T>(&self, mut found: impl FnMut(&mut Ledger) -> Option<T>) -> T {
+    /// Waits until `found` makes something of the inventory.
+    async fn until<T>(&self, mut found: impl FnMut(&mut Inventory) -> Option<T>) -> T {
         loop {
             let changed = self.changed.notified();
-            if let Some(value) = found(&mut self.ledger.lock()) {
+            if let Some(value) = found(&mut self.inventory.lock()) {
                 return value;
             }
             changed.await;
@@ -119,7 +119,7 @@ impl Server {
     }
 
     /// As [`Self::until`], for no longer than a caller would care to wait.
-    async fn soon<T>(&self, found: impl FnMut(&mut Ledger) -> Option<T>) -> Result<T, Refusal> {
+    async fn soon<T>(&self, found: impl FnMut(&mut Inventory) -> Option<T>) -> Result<T, Refusal> {
         tokio::time::timeout(Duration::from_secs(3), self.until(found)).await.map_err(|_| Refusal::Behind)
     }
 }

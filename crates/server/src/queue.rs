@@ -43,7 +43,7 @@ struct Line {
 }
 
 /// A query's place in the queue, and then on the scan.
-pub struct Place<'a> {
+pub struct Permit<'a> {
     queue: &'a Queue,
     relay: Option<PublicKey>,
     arrival: u64,
@@ -55,19 +55,19 @@ impl Queue {
     }
 
     /// Waits until the query may go on the scan.
-    pub async fn enter(&self, relay: Option<PublicKey>, ticket: u32) -> Result<Place<'_>, Refusal> {
+    pub async fn enter(&self, relay: Option<PublicKey>, ticket: u32) -> Result<Permit<'_>, Refusal> {
         let (sender, go_ahead) = oneshot::channel();
-        let place = {
+        let permit = {
             let (turn, state) = ((self.turn)(), &mut *self.state.lock());
             state.arrivals += 1;
             state.lines.entry(relay).or_default().waiting.insert(state.arrivals, (ticket, sender));
-            self.board(state, turn);
+            self.start_scans(state, turn);
             if state.wait(turn) > LONGEST_WAIT {
                 state.shed();
             }
-            Place { queue: self, relay, arrival: state.arrivals }
+            Permit { queue: self, relay, arrival: state.arrivals }
         };
-        go_ahead.await.map(|()| place).map_err(|_| Refusal::Busy)
+        go_ahead.await.map(|()| permit).map_err(|_| Refusal::Busy)
     }
 
     pub fn load(&self) -> Load {
@@ -80,7 +80,7 @@ impl Queue {
         }
     }
 
-    fn board(&self, state: &mut State, turn: Duration) {
+    fn start_scans(&self, state: &mut State, turn: Duration) {
         let fitting = state.scanning() as f64 * LONGEST_TURN.div_duration_f64(turn.max(Duration::from_micros(1)));
         for _ in state.scanning()..(fitting as usize).max(SMALLEST_BATCH).min(self.largest_batch) {
             let lines = state.lines.values_mut().filter(|line| !line.waiting.is_empty());
@@ -117,13 +117,13 @@ impl State {
     }
 }
 
-impl Drop for Place<'_> {
+impl Drop for Permit<'_> {
     fn drop(&mut self) {
         let (turn, state) = ((self.queue.turn)(), &mut *self.queue.state.lock());
         let line = state.lines.entry(self.relay).or_default();
         line.waiting.remove(&self.arrival);
         line.scanning.remove(&self.arrival);
-        self.queue.board(state, turn);
+        self.queue.start_scans(state, turn);
     }
 }
 
@@ -145,7 +145,7 @@ mod tests {
     /// How long the query took, unless it was turned away.
     async fn ask(queue: Arc<Queue>, relay: Option<PublicKey>, ticket: u32) -> Option<Duration> {
         let started = Instant::now();
-        let _place = queue.enter(relay, ticket).await.ok()?;
+        let _permit = queue.enter(relay, ticket).await.ok()?;
         sleep((queue.turn)()).await;
         Some(started.elapsed())
     }

@@ -35,7 +35,7 @@ impl Server {
                 started.insert(root);
                 running.push(async move { (root, self.fetch_own(root).await) });
             } else if running.is_empty() {
-                self.until(|ledger| (!ledger.gaps.is_empty()).then_some(())).await;
+                self.until(|inventory| (!inventory.gaps.is_empty()).then_some(())).await;
                 sleep(TICK).await;
             } else if let Ok(Some((root, outcome))) = timeout(TICK, running.next()).await {
                 started.remove(&root);
@@ -44,14 +44,14 @@ impl Server {
                         rested_at = rested_at.max(Instant::now()).min(Instant::now() + RETRY_PAUSE);
                         rested_at += Duration::from_secs_f64(fetched_bytes as f64 / BYTES_PER_SECOND);
                         let bytes = Resident::new(&piece.data);
-                        self.change(|ledger| {
-                            ledger.hold(piece.label, bytes);
-                            ledger.unsaved.insert(File::Piece(root));
+                        self.change(|inventory| {
+                            inventory.hold(piece.label, bytes);
+                            inventory.unsaved.insert(File::Piece(root));
                         });
                     }
                     Err(refusal) => {
                         tracing::debug!(%refusal, "cannot rebuild a piece yet");
-                        if let Some(gap) = self.ledger.lock().gaps.get_mut(&root) {
+                        if let Some(gap) = self.inventory.lock().gaps.get_mut(&root) {
                             gap.due = Instant::now() + RETRY_PAUSE;
                         }
                     }
@@ -61,23 +61,23 @@ impl Server {
     }
 
     fn next_gap(&self, started: &BTreeSet<Digest>, leisure: bool) -> Option<Digest> {
-        let (ledger, now) = (self.ledger.lock(), Instant::now());
-        let urgent = ledger.gaps.iter().filter(|(_, gap)| gap.urgent);
-        let mut wanted = urgent.chain(leisure.then(|| ledger.current_gaps()).into_iter().flatten());
+        let (inventory, now) = (self.inventory.lock(), Instant::now());
+        let urgent = inventory.gaps.iter().filter(|(_, gap)| gap.urgent);
+        let mut wanted = urgent.chain(leisure.then(|| inventory.current_gaps()).into_iter().flatten());
         wanted.find(|(root, gap)| gap.due <= now && !started.contains(root)).map(|(&root, _)| root)
     }
 
     /// Our piece under `root`, checked, and the bytes that it took to get it.
     async fn fetch_own(&self, root: Digest) -> Result<(Piece, usize), Refusal> {
-        let (fleet, scheme, share) = (self.fleet(), self.scheme, self.share);
-        let is_own = |cell: &usize| fleet.cells[*cell][share].node.key == self.key.public();
-        let (own, mut others): (Vec<usize>, Vec<usize>) = fleet.replicas(self.slice).into_iter().partition(is_own);
+        let (members, scheme, share) = (self.members(), self.scheme, self.share);
+        let is_own = |cell: &usize| members.cells[*cell][share].node.key == self.key.public();
+        let (own, mut others): (Vec<usize>, Vec<usize>) = members.replicas(self.slice).into_iter().partition(is_own);
 
         // A copy costs one piece, and rebuilding as many as a stripe has seats. This share's other replicas have copies,
         // and a librarian keeps what it could not deliver.
         let first = usize::from(root.0[0]) % others.len().max(1);
         others.rotate_left(first);
-        let holders = others.iter().map(|&cell| &fleet.cells[cell][share]).chain(&fleet.librarians);
+        let holders = others.iter().map(|&cell| &members.cells[cell][share]).chain(&members.librarians);
         let holders: Vec<_> = holders.filter(|peer| !peer.health().is_doubtful()).collect();
         let copy = any_of(holders, RETRY_PAUSE, |peer| fetch_piece(peer, root, share));
         if let Ok(Ok(piece)) = timeout(Duration::from_millis(500), copy).await {
@@ -85,7 +85,7 @@ impl Server {
             return Ok((piece, fetched_bytes));
         }
 
-        let pieces = stripe_pieces(&fleet, &[own, others].concat(), root).await?;
+        let pieces = stripe_pieces(&members, &[own, others].concat(), root).await?;
         offload(move || {
             let known: Vec<_> = pieces.iter().map(|(share, piece)| (*share, &piece.data[..])).collect();
             let piece = match pieces.iter().find(|(other, _)| *other == share) {

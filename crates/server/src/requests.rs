@@ -56,16 +56,17 @@ impl Service for Server {
 
 impl Server {
     pub fn status(&self) -> Status {
-        let ledger = self.ledger.lock();
-        let (head, applied) = (ledger.head, ledger.applied().unwrap_or_default().number);
-        let unsaved = ledger.unsaved.iter().filter(|file| matches!(file, File::Piece(_))).count();
-        let missing_pieces = (ledger.current_gaps().count() + unsaved) as u64;
-        let lagging = ledger.current_gaps().any(|(_, gap)| gap.due < tokio::time::Instant::now());
-        let damaged = ledger.memory_is_damaged.then(|| "a piece was damaged in memory; restart this server".to_owned());
-        let stuck = ledger.stuck_since.filter(|since| since.elapsed() > STUCK_AFTER).map(|_| {
+        let inventory = self.inventory.lock();
+        let (head, applied) = (inventory.head, inventory.applied().unwrap_or_default().number);
+        let unsaved = inventory.unsaved.iter().filter(|file| matches!(file, File::Piece(_))).count();
+        let missing_pieces = (inventory.current_gaps().count() + unsaved) as u64;
+        let lagging = inventory.current_gaps().any(|(_, gap)| gap.due < tokio::time::Instant::now());
+        let damaged =
+            inventory.memory_is_damaged.then(|| "a piece was damaged in memory; restart this server".to_owned());
+        let stuck = inventory.stuck_since.filter(|since| since.elapsed() > STUCK_AFTER).map(|_| {
             "no peer has the newest snapshot's manifests; if disks were restored, bring back newer ones".to_owned()
         });
-        let forked = ledger.forked.then(|| {
+        let forked = inventory.forked.then(|| {
             format!(
                 "this server's snapshot {applied} is not in the others' history, as after a register was set back; \
                  restart this server to drop it"
@@ -74,26 +75,27 @@ impl Server {
         let trouble = damaged.or(forked).or_else(|| self.store.trouble()).or(stuck);
         let state = match head {
             _ if trouble.is_some() => State::Blocked,
-            _ if !ledger.informed || applied == 0 => State::Starting,
+            _ if !inventory.informed || applied == 0 => State::Starting,
             Some(head) if head.number() <= applied + USUAL_LAG && missing_pieces <= USUAL_LAG && !lagging => {
                 State::Ready
             }
             _ => State::CatchingUp,
         };
-        let (roster, retrievals) = (self.fleet().roster.version, self.queries.load(Relaxed));
+        let (roster, retrievals) = (self.members().roster.version, self.queries.load(Relaxed));
         Status { state, roster, head, applied, missing_pieces, retrievals, trouble, ..Status::default() }
     }
 
     fn attest(&self, challenge: Digest) -> Result<Attestation, Refusal> {
-        let fleet = self.fleet();
-        if fleet.role_of(&self.key.public()).is_none() {
+        let members = self.members();
+        if members.role_of(&self.key.public()).is_none() {
             // Commits no longer wait for this server, so its head proves nothing.
             return Err(Refusal::Retired);
         }
-        let head = Some(self.ledger.lock()).filter(|ledger| ledger.informed).and_then(|ledger| ledger.head);
-        let (head, roster) = (head.ok_or(Refusal::Behind)?, fleet.roster.version);
+        let head =
+            Some(self.inventory.lock()).filter(|inventory| inventory.informed).and_then(|inventory| inventory.head);
+        let (head, roster) = (head.ok_or(Refusal::Behind)?, members.roster.version);
         let load = self.queue.load();
-        let signature = self.key.sign(&Attested { library: fleet.library, challenge, head: head.id, roster, load });
+        let signature = self.key.sign(&Attested { library: members.library, challenge, head: head.id, roster, load });
         Ok(Attestation { head, roster, load, signature })
     }
 
@@ -104,20 +106,20 @@ impl Server {
         if widths.iter().any(|width| width > self.scheme.lanes) {
             return Err(Refusal::Invalid(format!("no sum is wider than the {} lanes", self.scheme.lanes)));
         }
-        let context = Ask::context(&self.fleet().library, self.share, head.id);
+        let context = Ask::context(&self.members().library, self.share, head.id);
         let (query, mask) = self.opening_key.open(&context, &sealed)?;
         // Once enough servers have answered from a snapshot, no later pin may fall below it.
         self.learn(head).await?;
-        if self.ledger.lock().memory_is_damaged {
+        if self.inventory.lock().memory_is_damaged {
             return Err(Refusal::Unavailable("this server's memory is damaged".into()));
         }
-        let view = self.soon(|ledger| ledger.view(head.id)).await??;
-        let (place, stripes) = (self.queue.enter(relay, ticket).await?, view.stripes());
+        let view = self.soon(|inventory| inventory.view(head.id)).await??;
+        let (permit, stripes) = (self.queue.enter(relay, ticket).await?, view.stripes());
         let coefficients = self.scheme.expand(&query, Ask::stripes(stripes));
         let coefficients = coefficients.map_err(|error| Refusal::Invalid(error.to_string()))?;
         let buffer = self.kept.lock().spare_buffer();
         let lanes = self.scanner.answer_into(view, coefficients, buffer).await;
-        drop(place);
+        drop(permit);
         let (bytes, mut unsent) = (lanes.len(), Unsent::new(&self.scheme, self.slice, mask, lanes));
         let sums = unsent.take(widths)?;
         let id = self.kept.lock().keep(unsent, bytes, stripes);
@@ -125,40 +127,41 @@ impl Server {
     }
 
     pub(crate) fn own_manifests(&self, wanted: &GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
-        let ledger = self.ledger.lock();
-        history::page(wanted, |id| ledger.manifest(id))
+        let inventory = self.inventory.lock();
+        history::page(wanted, |id| inventory.manifest(id))
     }
 
     async fn own_outline(&self, newest: SnapshotId) -> Result<Outline, Refusal> {
-        let manifest = self.ledger.lock().manifest(newest).ok_or(Refusal::Missing)?;
+        let manifest = self.inventory.lock().manifest(newest).ok_or(Refusal::Missing)?;
         let contents = self.store.read(File::Blob(manifest.checkpoint.number, manifest.checkpoint.contents)).await;
         Ok(Outline { manifest: manifest.bytes().clone(), contents })
     }
 
     /// Peers are served even while the shard is loading, or a library that restarts whole could wait on itself.
     async fn own_piece(&self, GetPiece { root, share }: GetPiece) -> Option<Piece> {
-        let (holding, loading) = {
-            let ledger = self.ledger.lock();
-            (ledger.holding(&root), ledger.applied().is_none())
+        let (local_piece, loading) = {
+            let inventory = self.inventory.lock();
+            (inventory.local_piece(&root), inventory.applied().is_none())
         };
-        match holding {
+        match local_piece {
             _ if share != self.share => None,
             None if loading => self.store.read_piece(root, share).await,
-            holding => holding?.piece(),
+            local_piece => local_piece?.piece(),
         }
     }
 
     async fn publish(self: &Arc<Self>, head: Head) -> Result<(), Refusal> {
         self.learn(head).await?;
-        self.soon(|ledger| ledger.applied().filter(|applied| applied.number >= head.number())).await?;
+        self.soon(|inventory| inventory.applied().filter(|applied| applied.number >= head.number())).await?;
         // Being further on is not enough: a register restored from a copy lets a librarian win a number that is taken.
         let stray = || Refusal::Unavailable(format!("this snapshot {} is not in the servers' history", head.number()));
-        self.ledger.lock().manifest(head.id).map(drop).ok_or_else(stray)
+        self.inventory.lock().manifest(head.id).map(drop).ok_or_else(stray)
     }
 
     async fn compact(&self, Compact { snapshot, checkpoint }: Compact) -> Result<(), Refusal> {
         // Fetching history that we have not applied would take a staged manifest for a committed one.
-        self.soon(|ledger| ledger.applied().filter(|applied| (1..=applied.number).contains(&snapshot.number))).await?;
+        self.soon(|inventory| inventory.applied().filter(|applied| (1..=applied.number).contains(&snapshot.number)))
+            .await?;
         let catalog = history::fetch_catalog(&self.history(), snapshot).await?;
         let (built, blobs) = offload(move || catalog.to_checkpoint().to_blobs()).await;
         if built != checkpoint {

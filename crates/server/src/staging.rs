@@ -12,7 +12,7 @@ use lanternfold_protocol::{Refusal, offload};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Server;
-use crate::ledger::Holding;
+use crate::inventory::LocalPiece;
 use crate::scan::Resident;
 use crate::store::{File, piece_file};
 
@@ -40,10 +40,10 @@ impl Server {
         let stripes = manifest.stripes.iter().filter_map(|(_, stripe)| stripe.as_ref());
         let roots: Option<Vec<Digest>> = stripes.map(|stripe| stripe.roots.get(self.slice).copied()).collect();
         let roots = roots.ok_or(Refusal::Malformed)?;
-        self.change(|ledger| ledger.stage(manifest.clone()))?;
+        self.change(|inventory| inventory.stage(manifest.clone()))?;
 
         let mut files = vec![(File::Manifest(manifest.id()), manifest.bytes().clone())];
-        let mut holdings = Vec::new();
+        let mut local_pieces = Vec::new();
         let outcome = async {
             let pieces = match supply {
                 Supply::Sent(pieces) => pieces,
@@ -53,38 +53,38 @@ impl Server {
             };
             let server = self.clone();
             let checked = offload(move || server.check_and_hold(roots, pieces)).await?;
-            for (holding, file) in checked {
-                files.push((File::Piece(holding.root), file));
-                holdings.push(holding);
+            for (local_piece, file) in checked {
+                files.push((File::Piece(local_piece.root), file));
+                local_pieces.push(local_piece);
             }
             self.store.write(files.clone()).await
         }
         .await;
-        let mut ledger = self.ledger.lock();
+        let mut inventory = self.inventory.lock();
         if outcome.is_err() {
             // The commit may go ahead without us.
-            ledger.unsaved.extend(files.iter().map(|&(file, _)| file));
+            inventory.unsaved.extend(files.iter().map(|&(file, _)| file));
         }
-        ledger.note_written(manifest.id());
+        inventory.note_written(manifest.id());
         outcome
     }
 
-    /// Returns each piece's holding and file. Siblings can have the pieces from here on, while ours are being synced.
-    fn check_and_hold(&self, roots: Vec<Digest>, pieces: Vec<Piece>) -> Result<Vec<(Arc<Holding>, Bytes)>, Refusal> {
+    /// Returns each piece as it is held, and its file. Siblings can have the pieces from here on, while ours are being synced.
+    fn check_and_hold(&self, roots: Vec<Digest>, pieces: Vec<Piece>) -> Result<Vec<(Arc<LocalPiece>, Bytes)>, Refusal> {
         if roots.len() != pieces.len() || !roots.iter().zip(&pieces).all(|(root, piece)| piece.is(root, self.share)) {
             return Err(Refusal::Malformed);
         }
         let hold = |piece: Piece| {
             let (file, bytes) = (piece_file(&piece), Resident::new(&piece.data));
-            (self.change(|ledger| ledger.hold(piece.label, bytes)), file)
+            (self.change(|inventory| inventory.hold(piece.label, bytes)), file)
         };
         Ok(pieces.into_iter().map(hold).collect())
     }
 
     /// What a sibling gives for `roots`, unchecked. Its reasons for giving nothing must not pass for our own.
     async fn copy(&self, sibling: PublicKey, roots: &[Digest], patience: Duration) -> Option<Vec<Piece>> {
-        let (fleet, started) = (self.fleet(), Instant::now());
-        let mut siblings = fleet.replicas(self.slice).into_iter().map(|cell| &fleet.cells[cell][self.share]);
+        let (members, started) = (self.members(), Instant::now());
+        let mut siblings = members.replicas(self.slice).into_iter().map(|cell| &members.cells[cell][self.share]);
         let sibling = siblings.find(|peer| peer.node.key == sibling)?;
         let give_up = async {
             while started.elapsed() < patience && !sibling.health().is_doubtful() {
@@ -106,7 +106,7 @@ impl Server {
     }
 
     pub(crate) async fn await_piece(&self, root: Digest) -> Result<Piece, Refusal> {
-        let arrival = self.until(|ledger| ledger.holding(&root).filter(|holding| holding.has_come()));
-        timeout(MOST_PATIENCE, arrival).await.ok().and_then(|holding| holding.piece()).ok_or(Refusal::Missing)
+        let arrival = self.until(|inventory| inventory.local_piece(&root).filter(|local_piece| local_piece.has_come()));
+        timeout(MOST_PATIENCE, arrival).await.ok().and_then(|local_piece| local_piece.piece()).ok_or(Refusal::Missing)
     }
 }

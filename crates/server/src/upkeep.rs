@@ -1,4 +1,4 @@
-//! Keeping the disk equal to the ledger: saving what it lacks, removing what is no longer wanted, finding what has rotted.
+//! Keeping the disk equal to the inventory: saving what it lacks, removing what is no longer wanted, finding what has rotted.
 
 use std::time::Duration;
 
@@ -24,8 +24,8 @@ impl Server {
         loop {
             self.kept.lock().expire();
             let unwanted = {
-                let mut ledger = self.ledger.lock();
-                [ledger.sweep(), self.store.take_set_aside(|file| ledger.is_whole_without(file))].concat()
+                let mut inventory = self.inventory.lock();
+                [inventory.sweep(), self.store.take_set_aside(|file| inventory.is_whole_without(file))].concat()
             };
             self.store.remove(unwanted).await;
             let next_sweep = Instant::now() + SWEEP_PAUSE;
@@ -49,19 +49,19 @@ impl Server {
 
     /// The newest checkpoint, and the number of the one before.
     fn checkpoints(&self) -> Option<(CheckpointId, u64)> {
-        let ledger = self.ledger.lock();
-        let newest = ledger.manifest(ledger.applied()?)?;
+        let inventory = self.inventory.lock();
+        let newest = inventory.manifest(inventory.applied()?)?;
         Some((newest.checkpoint, newest.earlier_checkpoints[0]))
     }
 
     /// Returns whether it saved anything.
     async fn save_some(&self) -> bool {
-        let names: Vec<File> = self.ledger.lock().unsaved.iter().take(SAVED_AT_ONCE).copied().collect();
+        let names: Vec<File> = self.inventory.lock().unsaved.iter().take(SAVED_AT_ONCE).copied().collect();
         let files: Vec<_> = names.iter().filter_map(|&file| Some((file, self.contents(file)?))).collect();
         let saved = !names.is_empty() && self.store.write(files).await.is_ok();
         if saved {
-            let mut ledger = self.ledger.lock();
-            names.iter().for_each(|file| _ = ledger.unsaved.remove(file));
+            let mut inventory = self.inventory.lock();
+            names.iter().for_each(|file| _ = inventory.unsaved.remove(file));
         }
         saved
     }
@@ -69,10 +69,10 @@ impl Server {
     /// What a file should hold, according to memory.
     fn contents(&self, file: File) -> Option<Bytes> {
         match file {
-            File::Manifest(id) => Some(self.ledger.lock().manifest(id)?.bytes().clone()),
+            File::Manifest(id) => Some(self.inventory.lock().manifest(id)?.bytes().clone()),
             File::Piece(root) => {
-                let holding = self.ledger.lock().holding(&root)?;
-                Some(piece_file(&holding.piece()?))
+                let local_piece = self.inventory.lock().local_piece(&root)?;
+                Some(piece_file(&local_piece.piece()?))
             }
             File::Head(_) | File::Blob(..) => None,
         }
@@ -81,7 +81,7 @@ impl Server {
     /// Reads every file back, for ever, and mends those that differ from what they should be.
     pub(crate) async fn scrub(&self) {
         loop {
-            let files = self.ledger.lock().files();
+            let files = self.inventory.lock().files();
             // Also lets writes that were under way when the list was made come to an end.
             sleep(SHORTEST_SCRUB).await;
             for file in files {
@@ -107,17 +107,18 @@ impl Server {
             && offload(move || crate::store::parse_piece(&expected, &root, share)).await.is_none()
         {
             tracing::error!(%file, "a piece was damaged in memory; answering no more queries until a restart");
-            self.ledger.lock().memory_is_damaged = true;
+            self.inventory.lock().memory_is_damaged = true;
         } else if self.contents(file).is_some() {
             tracing::warn!(%file, "mending a damaged file");
-            self.ledger.lock().unsaved.insert(file);
+            self.inventory.lock().unsaved.insert(file);
         }
         length
     }
 
     async fn scrub_head(&self) {
         let mut which = self.store.next_head.lock().await;
-        let Some(head) = Some(self.ledger.lock()).filter(|ledger| ledger.informed).and_then(|ledger| ledger.head)
+        let Some(head) =
+            Some(self.inventory.lock()).filter(|inventory| inventory.informed).and_then(|inventory| inventory.head)
         else {
             return;
         };
@@ -126,9 +127,9 @@ impl Server {
             _ = self.store.write_head(&mut which, &head).await;
             // A whole new file shows whether a disk that was in trouble has recovered. Not a head's: were its rename
             // left unsynced, writing over it later would seem durable and not be.
-            let ledger = &mut *self.ledger.lock();
-            let newest = ledger.applied().map(File::Manifest);
-            ledger.unsaved.extend(newest);
+            let inventory = &mut *self.inventory.lock();
+            let newest = inventory.applied().map(File::Manifest);
+            inventory.unsaved.extend(newest);
         }
     }
 }

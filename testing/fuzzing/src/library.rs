@@ -16,7 +16,7 @@ use lanternfold_librarian::register::{Register, RegisterError};
 use lanternfold_protocol::catalog::{Piece, SnapshotId};
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::*;
-use lanternfold_protocol::{Door, Health, Link, Membership, Network, Refusal, Service};
+use lanternfold_protocol::{AccessControl, Health, Link, Membership, Network, Refusal, Service};
 use lanternfold_relay::Relay;
 use lanternfold_scheme::Settings;
 use lanternfold_server::Server;
@@ -97,7 +97,7 @@ pub struct Exchange {
 type Tap = Box<dyn FnMut(&mut Exchange) + Send>;
 
 pub struct Library {
-    doors: Mutex<Vec<Arc<Door>>>,
+    nodes: Mutex<Vec<Arc<AccessControl>>>,
     tap: Mutex<Tap>,
 }
 
@@ -106,12 +106,12 @@ impl Library {
     pub fn with<T>(tap: impl FnMut(&mut Exchange) + Send + 'static, visit: impl AsyncFnOnce(&Arc<Self>) -> T) -> T {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
         runtime.block_on(async {
-            let library = Arc::new(Self { doors: Mutex::default(), tap: Mutex::new(Box::new(tap)) });
-            let mut doors = Vec::new();
+            let library = Arc::new(Self { nodes: Mutex::default(), tap: Mutex::new(Box::new(tap)) });
+            let mut nodes = Vec::new();
             for party in 0..=LIBRARIAN {
-                doors.push(library.start(party).await);
+                nodes.push(library.start(party).await);
             }
-            *library.doors.lock() = doors;
+            *library.nodes.lock() = nodes;
             visit(&library).await
         })
     }
@@ -125,7 +125,7 @@ impl Library {
         Line { library: Arc::downgrade(self), from, to }
     }
 
-    async fn start(self: &Arc<Self>, party: u8) -> Arc<Door> {
+    async fn start(self: &Arc<Self>, party: u8) -> Arc<AccessControl> {
         let Founding { keys, profile, genesis, disks, .. } = &*FOUNDING;
         let (key, network) = (keys[usize::from(party)].clone(), Arc::new(self.line(party, 0)));
         let membership = Membership::new(profile.library, profile.roster.clone(), network, |_| Ok(())).unwrap();
@@ -149,7 +149,7 @@ impl Library {
                 server
             }
         };
-        Door::new(membership, service)
+        AccessControl::new(membership, service)
     }
 }
 
@@ -169,10 +169,10 @@ impl Network for Line {
 impl Link for Line {
     async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
         let (library, &Self { from, to, .. }) = (self.library.upgrade().ok_or(Refusal::Unreachable)?, self);
-        let door = library.doors.lock().get(usize::from(to)).cloned().ok_or(Refusal::Unreachable)?;
+        let access = library.nodes.lock().get(usize::from(to)).cloned().ok_or(Refusal::Unreachable)?;
         let credential = (from == WRITER).then(|| FOUNDING.profile.credential.clone());
         let outcome =
-            match door.admit(FOUNDING.keys[usize::from(from)].public(), credential)?.call(request.clone()).await {
+            match access.admit(FOUNDING.keys[usize::from(from)].public(), credential)?.call(request.clone()).await {
                 Ok(reply) => [&[0], &reply[..]].concat(),
                 Err(refusal) => encode(&(true, refusal)),
             };

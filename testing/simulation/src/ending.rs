@@ -13,7 +13,7 @@ use lanternfold_server::store::{File, parse_head, parse_piece};
 use tokio::time::{Instant, sleep};
 
 use crate::disk::Files;
-use crate::faults::{Blow, restore, strike};
+use crate::faults::{MachineFault, inject, restore};
 use crate::library::Library;
 use crate::load::Load;
 use crate::machine::Machine;
@@ -190,7 +190,7 @@ pub async fn roll_back(load: &Load) {
         return report::violation("Healing: a healed library failed".into());
     };
     for (machine, backup) in servers.iter().zip(backups) {
-        strike(library, machine, Blow::Kill);
+        inject(library, machine, MachineFault::Kill);
         machine.drive.replace(backup);
     }
     servers.iter().for_each(|machine| restore(library, machine));

@@ -6,7 +6,7 @@ use lanternfold_history::{Action, Outcome, Refusal};
 use lanternfold_protocol::trust::Role;
 use tokio::time::sleep;
 
-use crate::faults::{Blow, strike};
+use crate::faults::{MachineFault, inject};
 use crate::outages::note_write;
 use crate::run::run;
 use crate::shape::Shape;
@@ -19,7 +19,7 @@ fn violations(victims: &[&str], seconds: u64, outcome: Outcome) -> Vec<String> {
         sleep(Duration::from_secs(10)).await;
         let called = writer.begin();
         note_write(library, name.as_str(), &library.machine("librarian-0"));
-        victims.iter().for_each(|victim| strike(library, &library.machine(victim), Blow::Kill));
+        victims.iter().for_each(|victim| inject(library, &library.machine(victim), MachineFault::Kill));
         sleep(Duration::from_secs(seconds)).await;
         load.record(&writer, name, Action::Delete, called, outcome);
     });

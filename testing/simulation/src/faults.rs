@@ -20,23 +20,23 @@ const EVERYONE: [Role; 6] = [Role::Reader, Role::Writer, Role::Admin, Role::Rela
 
 /// A way to take a machine out.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Blow {
+pub enum MachineFault {
     Kill,
     PowerLoss,
     Pause,
     Cut,
     Deaf,
     Mute,
-    /// Cut off together with the others that get this blow.
+    /// Cut off together with the others that get this fault.
     Island,
     CutFrom(&'static [Role]),
     Disk(disk::Ailment),
 }
 
-use Blow::*;
+use MachineFault::*;
 
-const TO_ANY_NODE: [Blow; 6] = [Kill, PowerLoss, Pause, Cut, Deaf, Mute];
-const TO_SERVERS: [Blow; 6] = [
+const TO_ANY_NODE: [MachineFault; 6] = [Kill, PowerLoss, Pause, Cut, Deaf, Mute];
+const TO_SERVERS: [MachineFault; 6] = [
     Island,
     CutFrom(&[Role::Librarian]),
     CutFrom(&[Role::Librarian, Role::Server]),
@@ -45,12 +45,12 @@ const TO_SERVERS: [Blow; 6] = [
     Disk(disk::Ailment::FailingSync),
 ];
 
-pub fn strike(library: &Library, machine: &Machine, blow: Blow) {
-    tracing::info!("{blow:?} {}", machine.name);
+pub fn inject(library: &Library, machine: &Machine, fault: MachineFault) {
+    tracing::info!("{fault:?} {}", machine.name);
     let cut = |deaf_to: &[Role], mute_to: &[Role], island| {
         machine.replug(|cable| (cable.deaf_to, cable.mute_to, cable.island) = (deaf_to.into(), mute_to.into(), island));
     };
-    match blow {
+    match fault {
         Kill => machine.kill(),
         PowerLoss => machine.lose_power(),
         Pause => machine.set_paused(true),
@@ -64,7 +64,7 @@ pub fn strike(library: &Library, machine: &Machine, blow: Blow) {
     observe(library);
 }
 
-/// Undoes every blow.
+/// Undoes every fault.
 pub fn restore(library: &Arc<Library>, machine: &Arc<Machine>) {
     tracing::info!("Restore {}", machine.name);
     machine.replug(|cable| (cable.deaf_to, cable.mute_to, cable.island) = (Vec::new(), Vec::new(), None));
@@ -93,7 +93,7 @@ pub async fn publish(library: &Arc<Library>, roster: Roster) {
     };
     // Those who leave must stop attesting before a librarian stops waiting for them.
     for cell in &old.cells {
-        let leaving = cell.servers.iter().filter(|node| new.place_of(&node.key).is_none());
+        let leaving = cell.servers.iter().filter(|node| new.cell_and_share(&node.key).is_none());
         tell(leaving.collect(), scheme.pin_quorum() - scheme.colluders - 1).await;
     }
     join_all(new.cells.iter().map(|cell| tell(cell.servers.iter().collect(), scheme.silent))).await;
@@ -155,8 +155,8 @@ impl Faults {
     }
 
     fn strike_servers(&self, victims: &[Arc<Machine>]) {
-        let blows = dice::some(dice::pick(&[1, 12]), TO_ANY_NODE.into_iter().chain(TO_SERVERS));
-        victims.iter().for_each(|machine| strike(&self.library, machine, dice::pick(&blows)));
+        let faults = dice::some(dice::pick(&[1, 12]), TO_ANY_NODE.into_iter().chain(TO_SERVERS));
+        victims.iter().for_each(|machine| inject(&self.library, machine, dice::pick(&faults)));
     }
 
     async fn outage(&self, kind: &'static str, victims: Vec<Arc<Machine>>) {
@@ -170,7 +170,7 @@ impl Faults {
         let restore = async |machine: &Arc<Machine>| {
             sleep(dice::millis(0..=spread)).await;
             if dice::one_in(4) && machine.drive.ailment().is_some() {
-                strike(&self.library, machine, PowerLoss);
+                inject(&self.library, machine, PowerLoss);
             }
             restore(&self.library, machine);
         };
@@ -193,8 +193,8 @@ impl Faults {
 
     async fn everything_at_once(&self) {
         report::count("everything stopped at once");
-        let (nodes, blow) = (self.library.nodes(), dice::pick(&[Kill, PowerLoss]));
-        nodes.iter().for_each(|machine| strike(&self.library, machine, blow));
+        let (nodes, fault) = (self.library.nodes(), dice::pick(&[Kill, PowerLoss]));
+        nodes.iter().for_each(|machine| inject(&self.library, machine, fault));
         sleep(dice::spell(4000)).await;
         self.restore_each(&nodes, dice::pick(&[0, 2000])).await;
     }
@@ -211,7 +211,7 @@ impl Faults {
             report::count(kind);
             tracing::info!("{kind}: {}", machine.name);
             if kind != "disks with flipped bits" || dice::one_in(2) {
-                strike(library, machine, Kill);
+                inject(library, machine, Kill);
             }
             match kind {
                 "disks wiped" => machine.drive.replace(Files::new()),
@@ -228,8 +228,8 @@ impl Faults {
         let librarians = library.machines_of(&library.roster().librarians);
         let victim = if dice::one_in(4) {
             let victim = dice::pick(&librarians);
-            let blows = [&TO_ANY_NODE[..], &[CutFrom(&[Role::Server]), CutFrom(&PEOPLE)]].concat();
-            strike(library, &victim, dice::pick(&blows));
+            let faults = [&TO_ANY_NODE[..], &[CutFrom(&[Role::Server]), CutFrom(&PEOPLE)]].concat();
+            inject(library, &victim, dice::pick(&faults));
             victim
         } else {
             let calls = dice::within(1..=library.cells().len() * scheme.servers);
@@ -254,7 +254,7 @@ impl Faults {
             let Ok(victim) = sprung else { return };
             report::count(kind);
             tracing::info!("{kind}");
-            strike(library, &victim, dice::pick(&[Pause, Pause, Kill, PowerLoss]));
+            inject(library, &victim, dice::pick(&[Pause, Pause, Kill, PowerLoss]));
             victim
         };
         sleep(dice::millis(100..=9000)).await;
@@ -266,8 +266,8 @@ impl Faults {
         let at_once = if relays.len() > 2 { dice::within(1..=2) } else { 1 };
         let lose = async |victim: Arc<Machine>| {
             report::count("relays lost");
-            let blows = [&TO_ANY_NODE[..], &[CutFrom(&[Role::Server])]].concat();
-            strike(&self.library, &victim, dice::pick(&blows));
+            let faults = [&TO_ANY_NODE[..], &[CutFrom(&[Role::Server])]].concat();
+            inject(&self.library, &victim, dice::pick(&faults));
             sleep(dice::millis(100..=8000)).await;
             restore(&self.library, &victim);
         };
@@ -344,7 +344,7 @@ impl Faults {
         // Those who left may well be forgotten and left running.
         sleep(dice::millis(3000..=6000)).await;
         if dice::one_in(2) {
-            library.machines_of(&gone).iter().for_each(|machine| strike(library, machine, PowerLoss));
+            library.machines_of(&gone).iter().for_each(|machine| inject(library, machine, PowerLoss));
         }
     }
 }

@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use crate::disk::Files;
 use crate::ending::heal;
-use crate::faults::{Blow, restore, strike};
+use crate::faults::{MachineFault, inject, restore};
 use crate::load::Load;
 use crate::regressions::holds;
 use crate::shape::Shape;
@@ -19,7 +19,7 @@ async fn restart_with(load: &Load, kind: &str, change: impl Fn(&[u8]) -> Vec<u8>
     let outcome = load.write(&load.person(Role::Writer), load.name(0), true).await;
     assert!(matches!(outcome, Outcome::Acknowledged { .. }));
     sleep(Duration::from_secs(1)).await;
-    strike(library, &server, Blow::Kill);
+    inject(library, &server, MachineFault::Kill);
     let files = server.drive.files().into_iter().filter(|(name, _)| name.starts_with(kind));
     server.drive.install(files.map(|(name, bytes)| (name, change(&bytes).into())));
     server.drive.install([(".draft-0123".into(), "never finished".into())]);

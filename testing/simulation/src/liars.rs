@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::dice;
-use crate::faults::{Blow, strike};
+use crate::faults::{MachineFault, inject};
 use crate::hostile::Reply;
 use crate::load::Load;
 use crate::run::run;
@@ -318,11 +318,11 @@ impl Cell<'_> {
 
     fn take_down(&self, count: usize) {
         let library = &self.load.library;
-        library.cells()[0][40 - count..].iter().for_each(|server| strike(library, server, Blow::Kill));
+        library.cells()[0][40 - count..].iter().for_each(|server| inject(library, server, MachineFault::Kill));
     }
 
     async fn queries_in(&self, share: usize, span: Duration) -> u64 {
-        let server = self.admin.fleet().cells[0][share].clone();
+        let server = self.admin.members().cells[0][share].clone();
         let before = server.call(GetStatus).await.unwrap().retrievals;
         sleep(span).await;
         server.call(GetStatus).await.unwrap().retrievals - before
@@ -336,13 +336,13 @@ impl Cell<'_> {
     }
 
     async fn relays(&self) -> Vec<Status> {
-        join_all(self.admin.fleet().relays.iter().map(async |relay| relay.call(GetStatus).await.unwrap())).await
+        join_all(self.admin.members().relays.iter().map(async |relay| relay.call(GetStatus).await.unwrap())).await
     }
 
     /// The servers that each relay leaves out, numbered through all cells.
     async fn left_out(&self) -> Vec<BTreeSet<usize>> {
-        let fleet = self.admin.fleet();
-        let number = |key| fleet.servers().position(|server| server.node.key == key).unwrap();
+        let members = self.admin.members();
+        let number = |key| members.servers().position(|server| server.node.key == key).unwrap();
         self.relays().await.into_iter().map(|status| status.liars.into_iter().map(number).collect()).collect()
     }
 

@@ -7,18 +7,18 @@ use lanternfold_protocol::trust::Role;
 use tokio::time::{Instant, sleep};
 
 use crate::dice;
-use crate::faults::{Blow, restore, strike};
+use crate::faults::{MachineFault, inject, restore};
 use crate::regressions::holds;
 use crate::shape::Shape;
 
-/// Under steady writes, deals one of `blows` to all librarians but one, for a short or a long while. Each is spared in turn.
-fn writes_succeed_despite(blows: &[Blow]) {
+/// Under steady writes, deals one of `faults` to all librarians but one, for a short or a long while. Each is spared in turn.
+fn writes_succeed_despite(faults: &[MachineFault]) {
     for librarians in [2, 3] {
         holds(Shape { librarians, ..Shape::small() }, async |load| {
             let library = &load.library;
             let all = library.machines_of(&library.roster().librarians);
             for spared in (0..librarians).cycle().skip(1).take(2 * librarians) {
-                // Until the last blow excuses nothing more.
+                // Until the last fault excuses nothing more.
                 sleep(Duration::from_secs(6)).await;
                 let end = Instant::now() + dice::pick(&[dice::millis(1000..=4000), dice::millis(4000..=10_000)]);
                 let keep_writing = async |index| {
@@ -31,7 +31,7 @@ fn writes_succeed_despite(blows: &[Blow]) {
                 let trouble = async {
                     let victims = || all.iter().enumerate().filter(|(at, _)| *at != spared).map(|(_, victim)| victim);
                     sleep(dice::millis(500..=900)).await;
-                    victims().for_each(|victim| strike(library, victim, dice::pick(blows)));
+                    victims().for_each(|victim| inject(library, victim, dice::pick(faults)));
                     tokio::time::sleep_until(end).await;
                     victims().for_each(|victim| restore(library, victim));
                 };
@@ -43,27 +43,27 @@ fn writes_succeed_despite(blows: &[Blow]) {
 
 #[test]
 fn librarians_that_die_fail_no_write() {
-    writes_succeed_despite(&[Blow::Kill, Blow::PowerLoss]);
+    writes_succeed_despite(&[MachineFault::Kill, MachineFault::PowerLoss]);
 }
 
 #[test]
 fn librarians_that_fall_silent_fail_no_write() {
-    for blow in [Blow::Pause, Blow::Cut, Blow::Deaf, Blow::Mute] {
-        writes_succeed_despite(&[blow]);
+    for fault in [MachineFault::Pause, MachineFault::Cut, MachineFault::Deaf, MachineFault::Mute] {
+        writes_succeed_despite(&[fault]);
     }
 }
 
 #[test]
 fn librarians_that_are_cut_off_from_the_writers_fail_no_write() {
-    writes_succeed_despite(&[Blow::CutFrom(&[Role::Writer])]);
+    writes_succeed_despite(&[MachineFault::CutFrom(&[Role::Writer])]);
 }
 
 #[test]
 fn librarians_that_are_cut_off_from_the_servers_fail_no_write() {
-    writes_succeed_despite(&[Blow::CutFrom(&[Role::Server])]);
+    writes_succeed_despite(&[MachineFault::CutFrom(&[Role::Server])]);
 }
 
 #[test]
 fn librarians_that_fail_in_different_ways_fail_no_write() {
-    writes_succeed_despite(&[Blow::Pause, Blow::PowerLoss, Blow::CutFrom(&[Role::Server])]);
+    writes_succeed_despite(&[MachineFault::Pause, MachineFault::PowerLoss, MachineFault::CutFrom(&[Role::Server])]);
 }

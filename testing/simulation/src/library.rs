@@ -13,7 +13,7 @@ use lanternfold_protocol::catalog::{Manifest, Piece};
 use lanternfold_protocol::messages::Request;
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Cell, Credential, Node, OpeningKey, Role, Roster, Share, Signed, SigningKey};
-use lanternfold_protocol::{Door, Membership, Network, Refusal, Service};
+use lanternfold_protocol::{AccessControl, Membership, Network, Refusal, Service};
 use lanternfold_relay::Relay;
 use lanternfold_server::Server;
 use lanternfold_server::store::{File, piece_file};
@@ -163,11 +163,12 @@ impl Library {
         let open = |honest: Arc<dyn Service>| {
             machine.state.lock().service = Some(honest.clone());
             let service = Arc::new(Fronted { machine: machine.clone(), honest });
-            machine.state.lock().door = Some(Door::new(membership.clone(), service));
+            machine.state.lock().access = Some(AccessControl::new(membership.clone(), service));
         };
         match machine.role {
             Role::Server => {
-                let Some(share) = membership.fleet().roster.place_of(&key.public()).map(|(_, share)| share) else {
+                let Some(share) = membership.members().roster.cell_and_share(&key.public()).map(|(_, share)| share)
+                else {
                     return;
                 };
                 let (opening_key, disk) = (self.opening_keys[share].clone(), machine.drive.mount(process));

@@ -37,7 +37,7 @@ pub struct Person {
 impl Person {
     /// The time, and the version of the roster that the person knows.
     pub fn begin(&self) -> (Micros, u64) {
-        (now(), self.client.fleet().roster.version)
+        (now(), self.client.members().roster.version)
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use lanternfold_protocol::trust::{Node, Role, Roster, Signed, SigningKey};
-use lanternfold_protocol::{Door, Service};
+use lanternfold_protocol::{AccessControl, Service};
 use lanternfold_server::Server;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -35,7 +35,7 @@ pub struct Machine {
 #[derive(Default)]
 pub struct State {
     pub process: Option<Arc<Process>>,
-    pub door: Option<Arc<Door>>,
+    pub access: Option<Arc<AccessControl>>,
     /// Behind its conduct.
     pub service: Option<Arc<dyn Service>>,
     pub server: Option<Arc<Server>>,
@@ -108,9 +108,9 @@ impl Machine {
     }
 
     pub fn kill(&self) {
-        let (process, _door, _service, _server) = {
+        let (process, _access, _service, _server) = {
             let state = &mut *self.state.lock();
-            (state.process.take(), state.door.take(), state.service.take(), state.server.take())
+            (state.process.take(), state.access.take(), state.service.take(), state.server.take())
         };
         if let Some(process) = process {
             let life = &mut *process.life.lock();

@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use lanternfold_protocol::messages::{Request, Stage, StageCopy};
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Credential, Node, Role, Signed};
-use lanternfold_protocol::{Calls, Door, Health, Link, Network, Outgoing, Refusal};
+use lanternfold_protocol::{AccessControl, Calls, Health, Link, Network, Outgoing, Refusal};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -124,9 +124,9 @@ impl Line {
             }
         }
         sleep(delay(from, to) + delay(to, from)).await;
-        let (process, door) = (to.process()?, to.state.lock().door.clone()?);
+        let (process, access) = (to.process()?, to.state.lock().access.clone()?);
         let (mut ours, theirs) = End::pair(from, to);
-        process.spawn(serve(door, self.dialer.credential.clone(), theirs));
+        process.spawn(serve(access, self.dialer.credential.clone(), theirs));
         // The handshake, which a paused process does not answer.
         timeout(Health::PATIENCE, ours.receive()).await.ok()??;
         self.calls.note_connected();
@@ -157,10 +157,10 @@ impl Line {
 }
 
 /// The called end of a connection.
-async fn serve(door: Arc<Door>, credential: Option<Signed<Credential>>, mut end: End) {
+async fn serve(access: Arc<AccessControl>, credential: Option<Signed<Credential>>, mut end: End) {
     end.send(Frame::Beat);
-    let guest = match door.admit(end.there.key.public(), credential) {
-        Ok(guest) => guest,
+    let caller = match access.admit(end.there.key.public(), credential) {
+        Ok(caller) => caller,
         Err(refusal) => return end.send(Frame::TurnedAway(refusal)),
     };
     let (mut running, mut handles, mut beat) = (FuturesUnordered::new(), BTreeMap::new(), None);
@@ -175,8 +175,8 @@ async fn serve(door: Arc<Door>, credential: Option<Signed<Credential>>, mut end:
             frame = end.receive() => {
                 match frame {
                     Some(Frame::Caller(Outgoing::Call(call, request))) => {
-                        let guest = &guest;
-                        let (work, handle) = abortable(async move { (call, guest.call(request).await) });
+                        let caller = &caller;
+                        let (work, handle) = abortable(async move { (call, caller.call(request).await) });
                         running.push(work);
                         handles.insert(call, handle);
                     }

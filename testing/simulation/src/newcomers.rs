@@ -36,7 +36,7 @@ async fn commit(load: &Load, commits: usize) {
 async fn contents(load: &Load) -> Contents {
     let id = load.library.truth.lock().newest().checkpoint;
     let wanted = GetBlob { checkpoint: id.number, digest: id.contents };
-    let compressed = load.person(Role::Reader).client.fleet().cells[0][0].call(wanted).await.unwrap();
+    let compressed = load.person(Role::Reader).client.members().cells[0][0].call(wanted).await.unwrap();
     Contents::parse(&Blob { digest: id.contents, compressed }.open().unwrap()).unwrap()
 }
 
@@ -70,7 +70,7 @@ fn a_new_device_has_its_first_document_after_four_round_trips_on_an_open_connect
         let regular = load.person(Role::Reader);
         let newest = load.library.truth.lock().newest().id();
         let few = lanternfold_protocol::messages::GetManifests { newest, above: newest.number - 3 };
-        regular.client.fleet().relays[0].call(few).await.unwrap();
+        regular.client.members().relays[0].call(few).await.unwrap();
 
         let starts = Arc::new(Mutex::new(Vec::new()));
         let notes = starts.clone();

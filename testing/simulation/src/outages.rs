@@ -117,7 +117,7 @@ fn is_out(machine: &Machine) -> Option<Out> {
         return Some(Out::Surely);
     }
     let state = &mut *machine.state.lock();
-    if state.recovering && state.door.is_some() {
+    if state.recovering && state.access.is_some() {
         state.recovering = state.server.as_ref().is_some_and(|server| server.status().state != State::Ready);
     }
     (state.recovering || state.is_hostile || state.cable.is_cut() || machine.drive.ailment().is_some())

@@ -19,7 +19,7 @@ use lanternfold_protocol::trust::{Role, Roster};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::faults::{Blow, publish, strike};
+use crate::faults::{MachineFault, inject, publish};
 use crate::load::Load;
 use crate::readers::{Reply, tapped};
 use crate::regressions::holds;
@@ -50,7 +50,7 @@ impl Reader {
     /// One whose relays all behave as `conduct` says, and whose servers sign that they are crowded.
     fn among_busy_servers(load: &Load, conduct: Conduct) -> Self {
         let keys: Vec<_> = load.library.cells()[0].iter().map(|server| server.key.clone()).collect();
-        let library = load.person(Role::Reader).client.fleet().library;
+        let library = load.person(Role::Reader).client.members().library;
         Self::new(load, "relay", move |request, reply| {
             let (Request::Pin(_), keys) = (&request, keys.clone()) else { return conduct(request, reply) };
             let pin = async move {
@@ -322,16 +322,18 @@ fn a_retrieval_that_a_burst_holds_up_is_not_cancelled_and_is_repeated_only_when_
 
 #[test]
 fn an_outage_is_reported_as_one_within_two_seconds() {
-    for (relays, blow) in [1, 2, 3].into_iter().flat_map(|relays| [(relays, Blow::Kill), (relays, Blow::Pause)]) {
+    for (relays, fault) in
+        [1, 2, 3].into_iter().flat_map(|relays| [(relays, MachineFault::Kill), (relays, MachineFault::Pause)])
+    {
         holds(with_relays(relays), async |load| {
             let (library, reader) = (&load.library, Reader::new(load, "", |_, reply| reply));
             reader.gets_within(load, SECOND).await;
-            library.cells()[0][..=library.shape.scheme.silent].iter().for_each(|server| strike(library, server, blow));
+            library.cells()[0][..=library.shape.scheme.silent].iter().for_each(|server| inject(library, server, fault));
             sleep(3 * SECOND).await;
             // More than the relays let in at once.
             for (outcome, took) in join_all((0..500).map(|_| reader.timed_get(load))).await {
                 let is_outage = matches!(outcome, Err(Error::Refused(Cause::Unavailable(_))));
-                assert!(is_outage && took < 2 * SECOND, "{relays} relays, {blow:?}: {outcome:?} after {took:?}");
+                assert!(is_outage && took < 2 * SECOND, "{relays} relays, {fault:?}: {outcome:?} after {took:?}");
             }
         });
     }
@@ -341,8 +343,8 @@ fn an_outage_is_reported_as_one_within_two_seconds() {
 fn behind_a_relay_servers_see_no_reader_for_status_either() {
     holds(with_relays(2), async |load| {
         let (library, reader) = (&load.library, Reader::new(load, "", |_, reply| reply));
-        strike(library, &library.machine("server-0.3"), Blow::Pause);
-        strike(library, &library.machine("relay-0"), Blow::Kill);
+        inject(library, &library.machine("server-0.3"), MachineFault::Pause);
+        inject(library, &library.machine("relay-0"), MachineFault::Kill);
         let status = reader.client.status().await.unwrap();
         let down = status.nodes.iter().filter(|node| node.state == "down");
         assert_eq!(down.map(|node| &node.address).collect::<Vec<_>>(), ["server-0.3", "relay-0"]);

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use crate::disk::{Ailment, Files};
 use crate::ending::heal;
-use crate::faults::{Blow, publish, restore, strike};
+use crate::faults::{MachineFault, inject, publish, restore};
 use crate::load::{Load, NAMES, Person};
 use crate::machine::{Machine, Step};
 use crate::run::run;
@@ -44,7 +44,7 @@ async fn stage_in_vain(load: &Load, meanwhile: impl AsyncFnOnce()) -> Arc<Machin
     librarian.state.lock().trap = Some((Step::BeforeSwap, 1));
     let stop = async {
         librarian.trapped.notified().await;
-        strike(&load.library, &librarian, Blow::Kill);
+        inject(&load.library, &librarian, MachineFault::Kill);
         meanwhile().await;
     };
     tokio::join!(biased; stop, load.write(&writer, load.name(0), true));
@@ -58,11 +58,11 @@ fn a_relay_that_is_back_stands_in_for_one_that_is_cut_off_from_the_servers() {
         let reader = Person { number: 100, client: library.client(Role::Reader, Options::default()) };
         let relays = library.machines_of(&library.roster().relays);
         for (back, cut_off) in [(&relays[0], &relays[1]), (&relays[1], &relays[0])] {
-            strike(library, back, Blow::Cut);
+            inject(library, back, MachineFault::Cut);
             load.get(&reader, load.name(0)).await;
             sleep(5 * SECOND).await;
             restore(library, back);
-            strike(library, cut_off, Blow::CutFrom(&[Role::Server]));
+            inject(library, cut_off, MachineFault::CutFrom(&[Role::Server]));
             sleep(5 * SECOND).await;
             load.get(&reader, load.name(0)).await;
             restore(library, cut_off);
@@ -77,7 +77,7 @@ fn a_manifest_that_lost_leaves_a_server_that_catches_up_from_a_checkpoint() {
         let (library, server) = (&load.library, load.library.machine("server-0.0"));
         let stop_server = async || {
             sleep(SECOND / 20).await;
-            strike(library, &server, Blow::Kill);
+            inject(library, &server, MachineFault::Kill);
         };
         restore(library, &stage_in_vain(load, stop_server).await);
         let writer = load.person(Role::Writer);
@@ -107,7 +107,7 @@ fn a_retrieval_that_begins_as_a_partition_heals_completes() {
         let (library, reader) = (&load.library, load.person(Role::Reader));
         for _ in 0..4 {
             let servers = library.cells().concat();
-            servers.iter().for_each(|server| strike(library, server, Blow::Cut));
+            servers.iter().for_each(|server| inject(library, server, MachineFault::Cut));
             load.get(&reader, load.name(0)).await;
             sleep(dice::millis(0..=1500)).await;
             servers.iter().for_each(|server| restore(library, server));
@@ -122,7 +122,7 @@ fn a_writer_is_not_starved_by_a_librarian_that_keeps_losing_to_a_busier_one() {
     holds(Shape::small(), async |load| {
         let (library, first) = (&load.library, load.library.machine("librarian-0"));
         let (moved, busy) = (load.person(Role::Writer), load.person(Role::Writer));
-        strike(library, &first, Blow::Kill);
+        inject(library, &first, MachineFault::Kill);
         load.write(&moved, load.name(0), true).await;
         restore(library, &first);
         library.machine("librarian-1").replug(|cable| cable.delay = 10);
@@ -170,7 +170,7 @@ fn a_checkpoint_that_reaches_the_disk_after_it_is_out_of_date_leaves_again() {
 fn readers_go_around_their_only_relay_when_it_is_cut_off_from_the_servers() {
     holds(Shape { relays: 1, ..Shape::small() }, async |load| {
         let reader = Person { number: 100, client: load.library.client(Role::Reader, Options::default()) };
-        strike(&load.library, &load.library.machine("relay-0"), Blow::CutFrom(&[Role::Server]));
+        inject(&load.library, &load.library.machine("relay-0"), MachineFault::CutFrom(&[Role::Server]));
         for _ in 0..3 {
             load.get(&reader, load.name(0)).await;
         }
@@ -183,11 +183,11 @@ fn a_relay_that_was_cut_off_at_any_time_during_a_pin_does_not_blame_the_servers(
     holds(Shape { relays: 1, ..Shape::small() }, async |load| {
         let (library, relay) = (&load.library, load.library.machine("relay-0"));
         let out = &library.cells()[0][..library.shape.scheme.silent];
-        out.iter().for_each(|server| strike(library, server, Blow::Cut));
+        out.iter().for_each(|server| inject(library, server, MachineFault::Cut));
         for turn in 0..60 {
             let reader = Person { number: 100 + turn, client: library.client(Role::Reader, Options::default()) };
             sleep(dice::millis(3000..=4000)).await;
-            strike(library, &relay, Blow::CutFrom(&[Role::Server]));
+            inject(library, &relay, MachineFault::CutFrom(&[Role::Server]));
             let get = async {
                 sleep(dice::millis(0..=1000)).await;
                 load.get(&reader, load.name(0)).await;
@@ -213,7 +213,7 @@ fn a_reset_connection_does_not_keep_a_reader_on_an_old_roster() {
         publish(library, roster).await;
         sleep(3 * SECOND).await;
         let servers = library.cells().concat();
-        [&servers[1], &servers[2]].into_iter().for_each(|server| strike(library, server, Blow::Pause));
+        [&servers[1], &servers[2]].into_iter().for_each(|server| inject(library, server, MachineFault::Pause));
         servers.iter().for_each(|server| server.replug(|cable| cable.flaky = true));
         everyone_reads().await;
     });
@@ -224,11 +224,14 @@ fn a_rebuild_asks_again_after_a_reset_rather_than_wait_for_servers_that_are_gone
     holds(Shape::small(), async |load| {
         let (library, writer) = (&load.library, load.person(Role::Writer));
         let servers = library.cells().concat();
-        servers[..2].iter().for_each(|server| strike(library, server, Blow::Disk(Ailment::Full)));
+        servers[..2].iter().for_each(|server| inject(library, server, MachineFault::Disk(Ailment::Full)));
         join_all((0..NAMES).map(|index| load.write(&writer, load.name(index), true))).await;
-        servers[..2].iter().for_each(|server| strike(library, server, Blow::Kill));
-        library.machines_of(&library.roster().librarians).iter().for_each(|one| strike(library, one, Blow::Kill));
-        servers[2..4].iter().for_each(|server| strike(library, server, Blow::Pause));
+        servers[..2].iter().for_each(|server| inject(library, server, MachineFault::Kill));
+        library
+            .machines_of(&library.roster().librarians)
+            .iter()
+            .for_each(|one| inject(library, one, MachineFault::Kill));
+        servers[2..4].iter().for_each(|server| inject(library, server, MachineFault::Pause));
         servers[4..].iter().for_each(|server| server.replug(|cable| cable.flaky = true));
         servers[..2].iter().for_each(|server| restore(library, server));
         sleep(SECOND).await;
@@ -241,7 +244,7 @@ fn a_rebuild_asks_again_after_a_reset_rather_than_wait_for_servers_that_are_gone
 async fn need_a_head_after_failing_syncs(load: &Load, spell: Duration) {
     let (library, writer) = (&load.library, load.person(Role::Writer));
     let (librarian, servers) = (library.machine("librarian-0"), library.cells().concat());
-    strike(library, &servers[0], Blow::Disk(Ailment::FailingSync));
+    inject(library, &servers[0], MachineFault::Disk(Ailment::FailingSync));
     load.write(&writer, load.name(0), true).await;
     sleep(spell).await;
     librarian.state.lock().trap = Some((Step::BeforeSwap, 1));
@@ -249,7 +252,7 @@ async fn need_a_head_after_failing_syncs(load: &Load, spell: Duration) {
         librarian.trapped.notified().await;
         sleep(SECOND / 20).await;
         restore(library, &servers[0]);
-        servers[1..=library.shape.scheme.silent].iter().for_each(|server| strike(library, server, Blow::Kill));
+        servers[1..=library.shape.scheme.silent].iter().for_each(|server| inject(library, server, MachineFault::Kill));
         restore(library, &librarian);
     };
     let ((), outcome) = tokio::join!(biased; move_the_outage, load.write(&writer, load.name(1), true));
@@ -265,7 +268,7 @@ fn a_head_is_durable_although_the_scrub_tried_the_disk_while_syncs_failed() {
 fn a_head_is_durable_although_its_file_was_created_while_syncs_failed() {
     holds(Shape::small(), async |load| {
         let (library, server) = (&load.library, load.library.machine("server-0.0"));
-        strike(library, &server, Blow::Kill);
+        inject(library, &server, MachineFault::Kill);
         server.drive.replace(Files::new());
         restore(library, &server);
         sleep(3 * SECOND).await;
@@ -280,13 +283,13 @@ fn a_server_that_took_a_head_which_lost_says_so_and_is_healed_by_a_restart() {
             let (library, machine) = (&load.library, load.library.machine("server-0.0"));
             let cut_off = async || {
                 sleep(SECOND / 20).await;
-                strike(library, &machine, Blow::Cut);
+                inject(library, &machine, MachineFault::Cut);
             };
             let librarian = stage_in_vain(load, cut_off).await;
             // What that librarian would publish, had it woken to a register that was set back.
             let manifests = machine.drive.files().into_iter().filter(|(name, _)| name.starts_with("manifest"));
             let lost = manifests.map(|(_, file)| Manifest::parse(file).unwrap()).max_by_key(|one| one.number).unwrap();
-            let head = Head::sign(&load.person(Role::Reader).client.fleet().library, &lost, &librarian.key);
+            let head = Head::sign(&load.person(Role::Reader).client.members().library, &lost, &librarian.key);
             let server = machine.state.lock().server.clone().unwrap();
             server.clone().handle(Request::Publish(Publish(head))).await.unwrap();
             if library_moves_on {
@@ -297,7 +300,7 @@ fn a_server_that_took_a_head_which_lost_says_so_and_is_healed_by_a_restart() {
             let status = server.status();
             let says_so = status.trouble.as_ref().is_some_and(|why| why.contains("not in the others' history"));
             assert!(status.state == State::Blocked && says_so, "{status:?}");
-            strike(library, &machine, Blow::Kill);
+            inject(library, &machine, MachineFault::Kill);
             [&machine, &librarian].into_iter().for_each(|one| restore(library, one));
             heal(load).await;
         });
@@ -310,9 +313,9 @@ fn a_write_that_one_librarian_refused_is_not_kept_waiting_by_another_that_is_sil
         let (library, early, late) = (&load.library, load.person(Role::Writer), load.person(Role::Writer));
         load.write(&early, load.name(0), true).await;
         sleep(2 * SECOND).await;
-        strike(library, &library.machine("librarian-1"), Blow::PowerLoss);
+        inject(library, &library.machine("librarian-1"), MachineFault::PowerLoss);
         let servers = &library.cells()[0][..=library.shape.scheme.silent];
-        servers.iter().for_each(|server| strike(library, server, Blow::PowerLoss));
+        servers.iter().for_each(|server| inject(library, server, MachineFault::PowerLoss));
         // It shares the first one's refusal, and so gets it with a little patience left.
         let follow = async {
             sleep(SECOND / 4).await;
@@ -331,7 +334,7 @@ fn a_slow_register_does_not_hold_up_the_refusal_of_a_write_that_too_few_servers_
             victims.extend(first_librarian_is_silent.then(|| library.machine("librarian-0")));
             for _ in 0..6 {
                 let writer = load.person(Role::Writer);
-                victims.iter().for_each(|machine| strike(library, machine, Blow::Pause));
+                victims.iter().for_each(|machine| inject(library, machine, MachineFault::Pause));
                 let slow_down = async {
                     sleep(SECOND * 19 / 10).await;
                     library.register.lock().ailment = Some(register::Ailment::LandingLate);
@@ -349,8 +352,8 @@ fn a_slow_register_does_not_hold_up_the_refusal_of_a_write_that_too_few_servers_
 fn a_relay_that_pins_under_an_older_roster_than_its_readers_raises_no_alarm() {
     holds(Shape { relays: 1, ..Shape::small() }, async |load| {
         let (library, relay) = (&load.library, load.library.machine("relay-0"));
-        strike(library, &relay, Blow::CutFrom(&[Role::Admin, Role::Server]));
-        strike(library, &library.machine("server-0.0"), Blow::CutFrom(&[Role::Admin, Role::Server]));
+        inject(library, &relay, MachineFault::CutFrom(&[Role::Admin, Role::Server]));
+        inject(library, &library.machine("server-0.0"), MachineFault::CutFrom(&[Role::Admin, Role::Server]));
         let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
         roster.cells[0].servers[0] = library.add_machine("successor".into(), Role::Server).node();
         publish(library, roster).await;

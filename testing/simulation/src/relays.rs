@@ -7,7 +7,7 @@ use lanternfold_client::Options;
 use lanternfold_protocol::trust::Role;
 use tokio::time::{Instant, sleep};
 
-use crate::faults::{Blow, restore, strike};
+use crate::faults::{MachineFault, inject, restore};
 use crate::load::{Load, Person};
 use crate::machine::Machine;
 use crate::regressions::holds;
@@ -43,7 +43,7 @@ fn a_slow_relay_is_overtaken() {
 
 #[test]
 fn a_paused_relay_is_overtaken_long_before_it_counts_as_silent() {
-    retrievals_stay_quick_despite(|load, relay| strike(&load.library, relay, Blow::Pause));
+    retrievals_stay_quick_despite(|load, relay| inject(&load.library, relay, MachineFault::Pause));
 }
 
 #[test]
@@ -61,8 +61,8 @@ fn readers_go_around_a_relay_that_is_cut_off_from_the_servers_although_the_other
         let (library, reader) = (&load.library, connected_reader(load).await);
         let relays = library.machines_of(&library.roster().relays);
         for (cut_off, silent) in [(&relays[0], &relays[1]), (&relays[1], &relays[0])] {
-            strike(library, cut_off, Blow::CutFrom(&[Role::Server]));
-            strike(library, silent, Blow::Mute);
+            inject(library, cut_off, MachineFault::CutFrom(&[Role::Server]));
+            inject(library, silent, MachineFault::Mute);
             for _ in 0..3 {
                 load.get(&reader, load.name(0)).await;
             }

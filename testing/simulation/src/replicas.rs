@@ -9,14 +9,14 @@ use lanternfold_protocol::catalog::{Piece, WriteId};
 use lanternfold_protocol::messages::{AwaitPiece, Call, Request};
 use lanternfold_protocol::trust::Role;
 use lanternfold_protocol::trust::encoding::decode;
-use lanternfold_protocol::{Door, Membership, Refusal, Service};
+use lanternfold_protocol::{AccessControl, Membership, Refusal, Service};
 use lanternfold_scheme::Settings;
 use lanternfold_server::Server;
 use tokio::time::{Instant, sleep};
 
 use crate::dice;
 use crate::disk::Ailment;
-use crate::faults::{Blow, restore, strike};
+use crate::faults::{MachineFault, inject, restore};
 use crate::load::Load;
 use crate::machine::Machine;
 use crate::regressions::holds;
@@ -69,15 +69,22 @@ fn the_librarian_sends_each_piece_once_and_every_server_passes_on_about_one() {
 
 #[test]
 fn writes_go_on_with_different_shares_out_in_each_replica() {
-    let apart = Blow::CutFrom(&[Role::Librarian]);
-    for blow in [Blow::Kill, Blow::PowerLoss, Blow::Pause, Blow::Mute, apart, Blow::Disk(Ailment::Full)] {
+    let apart = MachineFault::CutFrom(&[Role::Librarian]);
+    for fault in [
+        MachineFault::Kill,
+        MachineFault::PowerLoss,
+        MachineFault::Pause,
+        MachineFault::Mute,
+        apart,
+        MachineFault::Disk(Ailment::Full),
+    ] {
         holds(shape(REPLICAS), async |load| {
             for cell in load.library.cells() {
-                dice::some(2, 0..cell.len()).into_iter().for_each(|share| strike(&load.library, &cell[share], blow));
+                dice::some(2, 0..cell.len()).into_iter().for_each(|share| inject(&load.library, &cell[share], fault));
             }
-            assert!(write_a_round(load).await < SECOND, "{blow:?}");
+            assert!(write_a_round(load).await < SECOND, "{fault:?}");
             // Once it is known who is out, the trees go around them.
-            assert!(write_a_round(load).await < SECOND / 4, "{blow:?}");
+            assert!(write_a_round(load).await < SECOND / 4, "{fault:?}");
         });
     }
 }
@@ -86,7 +93,7 @@ fn writes_go_on_with_different_shares_out_in_each_replica() {
 fn writes_go_on_while_no_server_can_reach_another() {
     holds(shape(REPLICAS), async |load| {
         let servers = load.library.cells().concat();
-        servers.iter().for_each(|server| strike(&load.library, server, Blow::CutFrom(&[Role::Server])));
+        servers.iter().for_each(|server| inject(&load.library, server, MachineFault::CutFrom(&[Role::Server])));
         assert!(write_a_round(load).await < SECOND);
     });
 }
@@ -130,9 +137,9 @@ struct Liar {
     told: Arc<AtomicUsize>,
 }
 
-/// Restarts a server, to be rid of its connections, and puts a liar behind its door.
+/// Restarts a server, to be rid of its connections, and puts a liar behind its access control.
 async fn corrupt(load: &Load, machine: &Arc<Machine>, lie: Lie, told: Arc<AtomicUsize>) {
-    strike(&load.library, machine, Blow::Kill);
+    inject(&load.library, machine, MachineFault::Kill);
     restore(&load.library, machine);
     while machine.state.lock().server.is_none() {
         sleep(SECOND / 1000).await;
@@ -140,7 +147,8 @@ async fn corrupt(load: &Load, machine: &Arc<Machine>, lie: Lie, told: Arc<Atomic
     let (profile, network) = load.library.network_of(Role::Admin);
     let membership = Membership::new(profile.library, profile.roster, network, |_| Ok(())).unwrap();
     let state = &mut *machine.state.lock();
-    state.door = Some(Door::new(membership, Arc::new(Liar { server: state.server.clone().unwrap(), lie, told })));
+    state.access =
+        Some(AccessControl::new(membership, Arc::new(Liar { server: state.server.clone().unwrap(), lie, told })));
 }
 
 #[async_trait::async_trait]

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::dice;
 use crate::disk::Ailment;
 use crate::ending::heal;
-use crate::faults::{Blow, publish, restore, strike};
+use crate::faults::{MachineFault, inject, publish, restore};
 use crate::hostile::{Reply, garble};
 use crate::load::{Load, Person};
 use crate::network::Dialer;
@@ -89,7 +89,7 @@ fn a_dripping_server_does_not_stall_a_newcomer_who_downloads_the_catalog() {
 fn a_dripping_server_does_not_stall_its_neighbours_return() {
     holds(Shape::small(), async |load| {
         let (library, machine) = (&load.library, load.library.machine("server-0.0"));
-        strike(library, &machine, Blow::Kill);
+        inject(library, &machine, MachineFault::Kill);
         commit_one_by_one(load, 200).await;
         library.machine("server-0.1").misbehave(drip);
         restore(library, &machine);
@@ -103,7 +103,7 @@ fn a_dripping_server_does_not_stall_a_librarian_that_starts() {
     holds(Shape { librarians: 1, ..Shape::small() }, async |load| {
         let (library, machine) = (&load.library, load.library.machine("librarian-0"));
         commit_one_by_one(load, 120).await;
-        strike(library, &machine, Blow::Kill);
+        inject(library, &machine, MachineFault::Kill);
         let first_asked = library.truth.lock().newest().number as usize % 10;
         library.cells()[0][first_asked].misbehave(drip);
         restore(library, &machine);
@@ -124,7 +124,7 @@ fn one_server_can_neither_delay_nor_change_the_news_that_nobody_has_a_manifest()
                 async move { if let Some(lie) = lie { Err(lie) } else { pending().await } }
             });
             let (reader, newest) = (load.person(Role::Reader), SnapshotId { number: 7, manifest: Digest::default() });
-            let peers = Peers::new(reader.client.fleet().servers(), 0);
+            let peers = Peers::new(reader.client.members().servers(), 0);
             let outcome = timeout(2 * SECOND, peers.manifests(GetManifests { newest, above: 0 })).await;
             assert_eq!(outcome.expect("the search was stalled").err(), Some(Refusal::Missing));
         });
@@ -140,7 +140,7 @@ fn a_server_that_never_finishes_staging_does_not_hold_up_a_refusal_nor_the_write
             Request::Stage(_) => pending().await,
             request => honest.handle(request).await,
         });
-        servers[1..3].iter().for_each(|server| strike(library, server, Blow::Disk(Ailment::Full)));
+        servers[1..3].iter().for_each(|server| inject(library, server, MachineFault::Disk(Ailment::Full)));
         timeout(5 * SECOND, load.write(&writer, load.name(0), true)).await.expect("the refusal was held up");
         servers[1..3].iter().for_each(|server| restore(library, server));
         let outcome = timeout(2 * SECOND, load.write(&writer, load.name(0), true)).await;
@@ -152,7 +152,7 @@ fn a_server_that_never_finishes_staging_does_not_hold_up_a_refusal_nor_the_write
 fn a_relay_that_is_cut_off_does_not_confirm_anothers_false_news_of_an_outage() {
     holds(Shape { relays: 2, ..Shape::small() }, async |load| {
         load.library.machine("relay-0").misbehave(async |_, _| Err(Refusal::Unavailable("a false reason".into())));
-        strike(&load.library, &load.library.machine("relay-1"), Blow::CutFrom(&[Role::Server]));
+        inject(&load.library, &load.library.machine("relay-1"), MachineFault::CutFrom(&[Role::Server]));
         sleep(3 * SECOND).await;
         for number in 100..106 {
             let reader = Person { number, client: load.library.client(Role::Reader, Options::default()) };
@@ -166,7 +166,7 @@ fn news_of_an_outage_that_has_just_ended_does_not_confirm_a_relays_false_refusal
     holds(Shape { relays: 2, ..Shape::small() }, async |load| {
         let (library, servers) = (&load.library, load.library.cells().concat());
         library.machine("relay-0").misbehave(async |_, _| Err(Refusal::Unavailable("a false reason".into())));
-        servers[..3].iter().for_each(|server| strike(library, server, Blow::Pause));
+        servers[..3].iter().for_each(|server| inject(library, server, MachineFault::Pause));
         sleep(SECOND * 3 / 2).await;
         servers[..3].iter().for_each(|server| restore(library, server));
         sleep(SECOND / 100).await;
@@ -232,7 +232,7 @@ fn a_sealing_key_of_low_order_counts_as_one_silent_share() {
         roster.shares[3].sealing_key =
             "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800".parse().unwrap();
         publish(library, roster).await;
-        strike(library, &library.machine("server-0.0"), Blow::Kill);
+        inject(library, &library.machine("server-0.0"), MachineFault::Kill);
         let relayed = Person { number: 200, client: library.client(Role::Reader, Options::default()) };
         for reader in [relayed, direct_reader(load, 0)] {
             let outcome = load.get(&reader, load.name(0)).await;
@@ -301,7 +301,7 @@ fn files_that_no_server_can_read_stay_until_somebody_can() {
             sleep(10 * SECOND).await;
             let invert_and_restart = || {
                 for server in &servers {
-                    strike(library, server, Blow::Kill);
+                    inject(library, server, MachineFault::Kill);
                     let files = server.drive.files().into_iter().filter(|(name, _)| name.starts_with(kind));
                     server.drive.install(files.map(|(name, bytes)| (name, bytes.iter().map(|byte| !byte).collect())));
                     restore(library, server);

@@ -105,7 +105,7 @@ impl<'a> Saboteur<'a> {
     }
 
     fn watch_recovery(&mut self, nodes: &[Node], clock: Clock) {
-        for (index, peer) in self.watcher.fleet().servers().enumerate() {
+        for (index, peer) in self.watcher.members().servers().enumerate() {
             if nodes.contains(&Node::Server(index)) {
                 self.recoveries.spawn(until_ready(Node::Server(index), peer.clone(), clock));
             }
@@ -122,12 +122,12 @@ async fn until_ready(node: Node, peer: Arc<Peer>, clock: Clock) -> Fault {
 }
 
 fn process(library: &mut Library, node: Node) -> Result<&mut Process> {
-    let (role, index) = place(node);
+    let (role, index) = role_and_index(node);
     library.node(role, index)
 }
 
 /// How the library knows a node of the history.
-pub fn place(node: Node) -> (Role, usize) {
+pub fn role_and_index(node: Node) -> (Role, usize) {
     match node {
         Node::Server(index) => (Role::Server, index),
         Node::Relay(index) => (Role::Relay, index),

@@ -29,7 +29,7 @@ impl Clients {
     /// Connects, and fetches every catalog. Returns the library's snapshot too.
     pub async fn open(profile: &Profile, direct: bool, readers: Option<u16>) -> anyhow::Result<(Self, u64)> {
         let writer = Client::open(profile, Options::default())?;
-        let count = readers.map_or(4usize.next_multiple_of(writer.fleet().relays.len().max(1)), usize::from);
+        let count = readers.map_or(4usize.next_multiple_of(writer.members().relays.len().max(1)), usize::from);
         // From a multiple of their number, so that their second and third relays are spread as evenly as their first.
         let (first_home, threads) = (Options::default().home * count, cores().div_ceil(count).clamp(2, 8));
         let options = |index| Options { direct, home: first_home + index, threads, ..Options::default() };

@@ -157,7 +157,7 @@ fn workload(run: &Run, client: &Client, generated: Option<Generated>, seed: u64)
 }
 
 pub fn describe(client: &Client, generated: Option<Generated>, direct: bool) -> (Layout, String) {
-    let (roster, scheme) = (&client.fleet().roster, client.scheme());
+    let (roster, scheme) = (&client.members().roster, client.scheme());
     let layout = Layout {
         shares: scheme.servers,
         tolerated: scheme.silent,

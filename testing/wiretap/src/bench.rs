@@ -10,7 +10,7 @@ use itertools::Itertools;
 use lanternfold_client::{Class, Client, Delivery, Error, Name, Options, Profile};
 use lanternfold_net::transport::Dialer;
 use lanternfold_protocol::trust::Signed;
-use lanternfold_protocol::{Door, Membership, Network};
+use lanternfold_protocol::{AccessControl, Membership, Network};
 use lanternfold_relay::Relay;
 use tempfile::TempDir;
 use tokio::task::JoinSet;
@@ -54,8 +54,8 @@ impl<'a> Bench<'a> {
 
     fn set_up(stage: &'a Stage, route: Route, down: usize) -> Result<Self> {
         let Profile { library, secret_key, credential, .. } = stage.reader.clone();
-        let (notes, open, cue, fleet) = Default::default();
-        let pool = Arc::new(Pool { reader: secret_key.public(), notes, open, cue, fleet });
+        let (notes, open, cue, members) = Default::default();
+        let pool = Arc::new(Pool { reader: secret_key.public(), notes, open, cue, members });
         let (mut roster, mut tasks) = (stage.roster.clone(), JoinSet::new());
         let listen = |address: &mut String| {
             let listener = lanternfold_net::transport::bind(([127, 0, 0, 1], 0).into())?;
@@ -75,10 +75,10 @@ impl<'a> Bench<'a> {
         if route == Route::Relayed {
             let network = Arc::new(Dialer::new(stage.relay.clone(), None));
             let membership = Membership::new(library, roster.clone(), network, |_| Ok(()))?;
-            _ = pool.fleet.set(membership.fleet());
+            _ = pool.members.set(membership.members());
             let relay = Relay::new(stage.relay.public(), membership.clone(), rand::random());
-            let door = Door::new(membership, relay.clone());
-            let node = Node::Local(door.admit(pool.reader, Some(stage.reader.credential.clone()))?);
+            let access = AccessControl::new(membership, relay.clone());
+            let node = Node::Local(access.admit(pool.reader, Some(stage.reader.credential.clone()))?);
             tasks.spawn(relay.run());
             tasks.spawn(Tap { post: Post::Relay, key: stage.relay.clone(), node, pool: pool.clone() }.serve(listener));
         }

@@ -4,18 +4,19 @@ use futures::future::join_all;
 use itertools::Itertools;
 use lanternfold_net::gather::Gathered;
 use lanternfold_protocol::messages::{Ask, Fold, Folded, Retrieve};
-use lanternfold_protocol::{Fleet, Refusal};
+use lanternfold_protocol::{Members, Refusal};
 use lanternfold_scheme::{Scheme, Widths};
 use rand::seq::IndexedRandom;
 
 /// All the sums that the first cell will give for a retrieval.
-pub async fn take_every_sum(fleet: &Fleet, Retrieve { head, sealed, .. }: Retrieve) -> Gathered {
-    let widths: Widths = (1..=fleet.roster.scheme.lanes).collect();
-    let asks = fleet.cells[0].iter().zip(sealed).map(|(server, sealed)| server.call(Ask::new(head, sealed, 0, widths)));
+pub async fn take_every_sum(members: &Members, Retrieve { head, sealed, .. }: Retrieve) -> Gathered {
+    let widths: Widths = (1..=members.roster.scheme.lanes).collect();
+    let asks =
+        members.cells[0].iter().zip(sealed).map(|(server, sealed)| server.call(Ask::new(head, sealed, 0, widths)));
     let mut gathered = Gathered::default();
     for (share, answer) in join_all(asks).await.into_iter().enumerate() {
         let sums = widths.iter().zip(answer.map(|answer| answer.sums.0).unwrap_or_default());
-        sums.for_each(|(width, sum)| gathered.insert(width, share, sum, fleet.cells[0][share].node.key));
+        sums.for_each(|(width, sum)| gathered.insert(width, share, sum, members.cells[0][share].node.key));
     }
     gathered
 }

@@ -110,7 +110,7 @@ impl Stage {
             tenant: read_secret_toml::<NodeKeys>(&library.plan.dir.join("tenant.toml"))?.signing,
             monitor: monitor_of(library.node(Role::Server, COALITION[0])?),
             reader: library.reader()?,
-            roster: writer.fleet().roster.clone(),
+            roster: writer.members().roster.clone(),
             _library: library,
             scheme,
             names,
@@ -165,7 +165,7 @@ impl Stage {
     /// Has every server adopt a second version of the roster. Its addresses do not lead through the taps.
     pub fn renew_roster(&self) -> Result<()> {
         let roster = Signed::new(&Roster { version: self.roster.version + 1, ..self.roster.clone() }, &self.tenant);
-        self.writer.fleet().servers().try_for_each(|server| {
+        self.writer.members().servers().try_for_each(|server| {
             let offer = async || Ok(server.call(OfferRoster(roster.clone())).await?);
             Ok(self.runtime.block_on(patiently(offer)).map(drop)?)
         })

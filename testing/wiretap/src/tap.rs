@@ -13,7 +13,7 @@ use lanternfold_net::transport::tls;
 use lanternfold_protocol::messages::{Ask, Call, Folds, Request, Retrieve};
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{PublicKey, SigningKey};
-use lanternfold_protocol::{Fleet, Guest, Health, Link, Refusal};
+use lanternfold_protocol::{Caller, Health, Link, Members, Refusal};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -97,7 +97,7 @@ pub(crate) struct Pool {
     pub open: watch::Sender<usize>,
     pub cue: Notify,
     /// The relay's links, if there is one.
-    pub fleet: OnceLock<Arc<Fleet>>,
+    pub members: OnceLock<Arc<Members>>,
 }
 
 #[derive(Default)]
@@ -110,7 +110,7 @@ pub(crate) struct Notes {
 
 pub(crate) enum Node {
     Remote(Arc<dyn Link>),
-    Local(Guest),
+    Local(Caller),
 }
 
 pub(crate) struct Tap {
@@ -230,9 +230,9 @@ impl Tap {
     }
 
     async fn take_every_sum(&self, caller: PublicKey, retrieve: Retrieve) -> Result<Bytes, Refusal> {
-        let fleet = self.pool.fleet.get().expect("only a relay takes sums");
-        let sums = greedy::take_every_sum(fleet, retrieve).await;
-        let fold = greedy::fold_any_mix(&fleet.roster.scheme, &sums);
+        let members = self.pool.members.get().expect("only a relay takes sums");
+        let sums = greedy::take_every_sum(members, retrieve).await;
+        let fold = greedy::fold_any_mix(&members.roster.scheme, &sums);
         self.note(caller, true, What::Took(sums));
         self.note(caller, true, What::Replied);
         Retrieve::reply(fold.map(|fold| Folds(vec![fold])))
@@ -270,7 +270,7 @@ impl Node {
     async fn call(&self, request: Request) -> Result<Bytes, Refusal> {
         match self {
             Self::Remote(link) => link.call(encode(&request).into()).await,
-            Self::Local(guest) => guest.call(encode(&request).into()).await,
+            Self::Local(caller) => caller.call(encode(&request).into()).await,
         }
     }
 }

@@ -37,11 +37,11 @@ struct Pace<'a> {
 impl NetworkHalf {
     /// A download is never hedged as a whole, so each call of it may turn to other relays.
     pub(super) fn history(&self, route: &Route, is_download: bool) -> History<'_> {
-        let fleet = self.fleet();
+        let members = self.members();
         let Route::Relay(relay) = route else {
-            return History { peers: Peers::new(fleet.servers(), self.options.home), pace: None };
+            return History { peers: Peers::new(members.servers(), self.options.home), pace: None };
         };
-        let others = if is_download { self.relays.others(&fleet, relay) } else { Vec::new() };
+        let others = if is_download { self.relays.others(&members, relay) } else { Vec::new() };
         let (replies, on_short_pages) = Default::default();
         let pace = Pace { network: &*self.network, replies, on_short_pages };
         History { peers: Peers::new([relay].into_iter().chain(&others), 0), pace: Some(pace) }

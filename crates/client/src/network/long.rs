@@ -9,7 +9,7 @@ use lanternfold_protocol::Refusal;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use super::race::Attempt;
+use super::failover::Attempt;
 use crate::Class;
 
 /// Slots asked for at a time. On a slow link more would only queue, and all be late together.

@@ -2,16 +2,16 @@
 //! never learns whether a retrieval verified. So whatever it does follows from timeouts and refusals alone.
 //!
 //! [`retrieval`] has the steps of the protocol. A [`route`] is the way that they take, through a relay or straight to
-//! the servers. A [`race`] tries them by one route after another as its [`plan`] says, and [`relays`] remembers how
+//! the servers. A [`failover`] tries them by one route after another as its [`plan`] says, and [`relays`] remembers how
 //! each relay did.
 
+mod failover;
 mod history;
 mod long;
 mod mirror;
 mod newest;
 mod pin;
 mod plan;
-mod race;
 mod relays;
 mod retrieval;
 mod route;
@@ -22,11 +22,11 @@ mod writer;
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 
-use lanternfold_net::gather::Standings;
+use lanternfold_net::gather::ServerRecords;
 use lanternfold_net::transport::Traffic;
 use lanternfold_protocol::catalog::{Index, Listing};
 use lanternfold_protocol::trust::{Profile, Roster, Signed};
-use lanternfold_protocol::{Fleet, Membership, Network, Refusal};
+use lanternfold_protocol::{Members, Membership, Network, Refusal};
 pub use newest::NewestHead;
 use parking_lot::Mutex;
 pub use status::{LibraryStatus, NodeStatus};
@@ -49,7 +49,7 @@ pub struct NetworkHalf {
     options: Options,
     /// The credential's, in retrievals a second.
     rate: u32,
-    standings: Standings,
+    records: ServerRecords,
     relays: Relays,
     /// Servers that claim a newer roster are asked for it in turn, so that a liar among them is not always the one.
     informant: AtomicUsize,
@@ -81,7 +81,7 @@ impl NetworkHalf {
             index: Mirror::new(state.clone()),
             listing: OnceLock::new(),
             state,
-            standings: Standings::default(),
+            records: ServerRecords::default(),
             relays: Relays::new(options.home),
             informant: AtomicUsize::new(options.home),
             roster_checked: Mutex::default(),
@@ -95,8 +95,8 @@ impl NetworkHalf {
         })
     }
 
-    pub fn fleet(&self) -> Arc<Fleet> {
-        self.membership.fleet()
+    pub fn members(&self) -> Arc<Members> {
+        self.membership.members()
     }
 
     /// The first call blocks while it reads the stored listing.

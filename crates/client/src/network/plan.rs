@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanternfold_protocol::trust::Role;
-use lanternfold_protocol::{Fleet, Peer, Refusal};
+use lanternfold_protocol::{Members, Peer, Refusal};
 use tokio::time::Instant;
 
 use super::relays::Relays;
@@ -67,9 +67,9 @@ impl Plan {
         Self { turn, direct_only, attempts: Vec::new(), knows_roster: false, servers_are_busy: false }
     }
 
-    pub fn next(&self, fleet: &Fleet, relays: &Relays) -> Next {
-        if let Some(direct) = self.current(fleet).find(|attempt| attempt.route.relay().is_none()) {
-            let is_last = !self.current(fleet).any(Progress::is_at_work);
+    pub fn next(&self, members: &Members, relays: &Relays) -> Next {
+        if let Some(direct) = self.current(members).find(|attempt| attempt.route.relay().is_none()) {
+            let is_last = !self.current(members).any(Progress::is_at_work);
             return direct
                 .refusal()
                 .filter(|_| is_last)
@@ -78,7 +78,7 @@ impl Plan {
         if self.direct_only {
             return Next::Try(Route::Direct);
         }
-        let attempts = || self.current(fleet);
+        let attempts = || self.current(members);
         let pinning = attempts().filter(|attempt| attempt.stage == Stage::Pinning).count();
         let patience = if pinning > 1 { relays.patience().max(SECOND_PIN_LATE) } else { relays.patience() };
         if attempts().any(|attempt| attempt.is_running() && !attempt.is_late(patience)) {
@@ -89,7 +89,7 @@ impl Plan {
         }
 
         let is_tried = |relay: &Arc<Peer>| attempts().any(|attempt| attempt.is_through(relay));
-        let untried = relays.in_order(fleet, self.turn).into_iter().find(|relay| !is_tried(relay));
+        let untried = relays.in_order(members, self.turn).into_iter().find(|relay| !is_tried(relay));
         let may_be_overloaded = |attempt: &&Progress| {
             let is_stonewalling = attempt.route.relay().is_some_and(|relay| relays.is_stonewalling(relay));
             (attempt.is_full() || (attempt.is_running() && !attempt.is_lost())) && !is_stonewalling
@@ -143,8 +143,8 @@ impl Plan {
     }
 
     /// The attempts that still count. Those by a relay that has since left the roster do not.
-    fn current(&self, fleet: &Fleet) -> impl Iterator<Item = &Progress> {
-        let is_listed = |relay: &Arc<Peer>| fleet.role_of(&relay.node.key) == Some(Role::Relay);
+    fn current(&self, members: &Members) -> impl Iterator<Item = &Progress> {
+        let is_listed = |relay: &Arc<Peer>| members.role_of(&relay.node.key) == Some(Role::Relay);
         let attempts = self.attempts.iter().filter(|attempt| attempt.stage != Stage::Overtaken);
         attempts.filter(move |attempt| attempt.route.relay().is_none_or(is_listed))
     }

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use lanternfold_protocol::trust::PublicKey;
-use lanternfold_protocol::{Fleet, Peer};
+use lanternfold_protocol::{Members, Peer};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -59,9 +59,9 @@ impl Relays {
     }
 
     /// Every relay, in the order in which to try them at this turn.
-    pub fn in_order(&self, fleet: &Fleet, turn: usize) -> Vec<Arc<Peer>> {
-        let (records, count) = (self.records.lock(), fleet.relays.len());
-        let all = (0..count).map(|rank| fleet.relays[self.position(rank, count)].clone());
+    pub fn in_order(&self, members: &Members, turn: usize) -> Vec<Arc<Peer>> {
+        let (records, count) = (self.records.lock(), members.relays.len());
+        let all = (0..count).map(|rank| members.relays[self.position(rank, count)].clone());
         let (passed_over, mut order): (Vec<_>, Vec<_>) =
             all.partition(|relay| records.get(&relay.node.key).is_some_and(Record::is_passed_over));
         let in_turn = IN_TURN.min(order.len());
@@ -71,8 +71,12 @@ impl Relays {
     }
 
     /// The best two besides `relay`.
-    pub fn others(&self, fleet: &Fleet, relay: &Peer) -> Vec<Arc<Peer>> {
-        self.in_order(fleet, 0).into_iter().filter(|other| other.node.key != relay.node.key).take(IN_TURN - 1).collect()
+    pub fn others(&self, members: &Members, relay: &Peer) -> Vec<Arc<Peer>> {
+        self.in_order(members, 0)
+            .into_iter()
+            .filter(|other| other.node.key != relay.node.key)
+            .take(IN_TURN - 1)
+            .collect()
     }
 
     /// The rest of `home` decides which comes second, so the readers of a failing relay do not all go to its neighbour.

@@ -9,9 +9,9 @@ use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Head, ReadersPart};
 use tokio::time::Instant;
 
+use super::failover::{Attempt, AttemptError, Failover, LONGEST_DOWNLOAD};
 use super::mirror::Mirror;
 use super::plan::Stage;
-use super::race::{Attempt, LONGEST_DOWNLOAD, Race, Setback};
 use super::route::Answered;
 use super::{NetworkHalf, NewestHead, long};
 use crate::Error;
@@ -26,14 +26,14 @@ const LONG_CATCH_UP: Duration = Duration::from_secs(4);
 impl NetworkHalf {
     /// Fetches the replies to whatever queries `sealer` supplies, a set for each slot of the class.
     pub async fn retrieve(&self, newest: &NewestHead, class: Class, sealer: Sealer) -> Result<Received, Error> {
-        let answered = Race::new(self).run(|attempt| self.attempt(attempt, newest, class, &sealer)).await?;
+        let answered = Failover::new(self).run(|attempt| self.attempt(attempt, newest, class, &sealer)).await?;
         let replies = answered.into_iter().map(|(set, answered)| answered.with_spares().map(move |all| (set, all)));
         Ok(Received { replies: join_all(replies).await, at: Instant::now() })
     }
 
     /// The first two steps alone, for either part. Returns the newest snapshot's number.
     pub async fn refresh(&self, mirror: &Mirror<impl ReadersPart>, newest: &NewestHead) -> Result<u64, Error> {
-        Race::new(self).run(|attempt| self.refresh_by(attempt, mirror, newest)).await
+        Failover::new(self).run(|attempt| self.refresh_by(attempt, mirror, newest)).await
     }
 
     async fn attempt(
@@ -42,22 +42,22 @@ impl NetworkHalf {
         newest: &NewestHead,
         class: Class,
         sealer: &Sealer,
-    ) -> Result<Vec<(usize, Answered)>, Setback> {
+    ) -> Result<Vec<(usize, Answered)>, AttemptError> {
         let head = self.pin(&attempt, newest).await?;
 
         let pinned_at = Instant::now();
         let index = self.catch_up(&attempt, &self.index, head).await?;
         if pinned_at.elapsed() > LONG_CATCH_UP || !index.covers(head.id).map_err(Refusal::from)? {
-            return Err(Setback::Afresh);
+            return Err(AttemptError::Afresh);
         }
 
-        let fleet = self.fleet();
+        let members = self.members();
         let fetch = |part| {
-            let order = Order { part, head, index: index.clone(), keys: SealingKeys::of(fleet.clone()) };
-            let (attempt, fleet) = (&attempt, &fleet);
+            let order = Order { part, head, index: index.clone(), keys: SealingKeys::of(members.clone()) };
+            let (attempt, members) = (&attempt, &members);
             async move {
                 let Sealed { number, queries } = sealer.seal(order).await?;
-                Ok((number, self.query(attempt, fleet, head, queries).await?))
+                Ok((number, self.query(attempt, members, head, queries).await?))
             }
         };
         if class != Class::Plain {
@@ -73,7 +73,7 @@ impl NetworkHalf {
         attempt: Attempt<'_>,
         mirror: &Mirror<impl ReadersPart>,
         newest: &NewestHead,
-    ) -> Result<u64, Setback> {
+    ) -> Result<u64, AttemptError> {
         let head = self.pin(&attempt, newest).await?;
         self.catch_up(&attempt, mirror, head).await?;
         Ok(head.number())

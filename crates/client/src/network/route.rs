@@ -8,11 +8,11 @@ use futures::future::{join_all, try_join_all};
 use lanternfold_net::gather::{Breadth, Gathering};
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Fold, Folds, Retrieve};
-use lanternfold_protocol::{Fleet, Peer, Refusal};
+use lanternfold_protocol::{Members, Peer, Refusal};
 use lanternfold_scheme::Scheme;
 
 use super::NetworkHalf;
-use super::race::Attempt;
+use super::failover::Attempt;
 use crate::handover::Replies;
 
 /// The longest wait for spare answers, so that a retrieval that just met its deadline still ends within 5 s.
@@ -42,11 +42,11 @@ impl NetworkHalf {
     pub(super) async fn query(
         &self,
         attempt: &Attempt<'_>,
-        fleet: &Arc<Fleet>,
+        members: &Arc<Members>,
         head: Head,
         sealed: Vec<Bytes>,
     ) -> Result<Answered, Refusal> {
-        let scheme = fleet.roster.scheme;
+        let scheme = members.roster.scheme;
         if let Route::Relay(relay) = &attempt.route {
             let Folds(folds) = relay.call(Retrieve { head, sealed, second_try: attempt.is_a_second_try() }).await?;
             let is_sound = folds.len() == scheme.slices && folds.iter().all(|fold| is_well_formed(&scheme, fold));
@@ -54,8 +54,8 @@ impl NetworkHalf {
         }
         let ticket = rand::random();
         let gather = |slice| {
-            let cells = self.home_first(fleet.replicas(slice));
-            Gathering::new(fleet, &cells, &self.standings, Breadth::Everyone, head, &sealed, ticket)
+            let cells = self.home_first(members.replicas(slice));
+            Gathering::new(members, &cells, &self.records, Breadth::Everyone, head, &sealed, ticket)
         };
         let mut slices: Vec<_> = (0..scheme.slices).map(gather).collect();
         try_join_all(slices.iter_mut().map(Gathering::enough)).await?;

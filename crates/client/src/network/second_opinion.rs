@@ -6,7 +6,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lanternfold_net::gather::quorum::{NO_LIMIT, any_of, first_of};
 use lanternfold_protocol::messages::{GetStatus, State};
-use lanternfold_protocol::{Fleet, Health, Peer, Refusal};
+use lanternfold_protocol::{Health, Members, Peer, Refusal};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::NetworkHalf;
@@ -24,8 +24,8 @@ impl NetworkHalf {
     /// Whether someone besides `accuser` also finds too few servers: another relay, or if none replies we ourselves.
     /// The accuser `took` so long to say so.
     pub(super) async fn confirms_outage(&self, accuser: &Peer, took: Duration) -> bool {
-        let (fleet, until) = (self.fleet(), Instant::now() + OUTAGE_CHECK_LIMIT);
-        let others = self.relays.others(&fleet, accuser);
+        let (members, until) = (self.members(), Instant::now() + OUTAGE_CHECK_LIMIT);
+        let others = self.relays.others(&members, accuser);
         let mut opinions: FuturesUnordered<_> = others.iter().map(|relay| relay.call(GetStatus)).collect();
         let mut any_disagrees = false;
         while let Ok(Some(opinion)) = timeout_at(until, opinions.next()).await {
@@ -35,7 +35,7 @@ impl NetworkHalf {
                 opinion => any_disagrees |= opinion.is_some(),
             }
         }
-        !any_disagrees && sees_outage(&fleet).await
+        !any_disagrees && sees_outage(&members).await
     }
 
     /// Takes the newest roster that more servers than can lie will give. A relay that has been removed cannot pin, but
@@ -48,10 +48,10 @@ impl NetworkHalf {
             }
             *checked = Some(Instant::now());
         }
-        let fleet = self.fleet();
-        let servers: Vec<_> = fleet.servers().collect();
+        let members = self.members();
+        let servers: Vec<_> = members.servers().collect();
         let learn = |at: usize| self.membership.learn_from(servers[(self.options.home + at) % servers.len()]);
-        let needed = fleet.roster.scheme.colluders + 1;
+        let needed = members.roster.scheme.colluders + 1;
         _ = timeout(
             ROSTER_LIMIT,
             first_of(servers.len(), needed, NO_LIMIT, |_, waited| waited > 2 * Health::BEAT, learn),
@@ -61,10 +61,10 @@ impl NetworkHalf {
 
     /// Asks for the roster that replaced some servers which have retired. Returns whether one came.
     pub(super) async fn learn_successors(&self, route: &Route) -> bool {
-        let old = self.fleet();
+        let old = self.members();
         let learn = async |peer| {
             self.membership.learn_from(peer).await?;
-            if self.fleet().roster.version > old.roster.version { Ok(()) } else { Err(Refusal::Missing) }
+            if self.members().roster.version > old.roster.version { Ok(()) } else { Err(Refusal::Missing) }
         };
         let sources = route.relay().map_or_else(|| old.servers().collect(), |relay| vec![relay]);
         timeout(ROSTER_LIMIT, any_of(sources, Health::BEAT, learn)).await.is_ok_and(|learned| learned.is_ok())
@@ -72,13 +72,13 @@ impl NetworkHalf {
 }
 
 /// Whether a slice has too few shares that reply in time. If most do not, that may be our own link, and settles nothing.
-async fn sees_outage(fleet: &Fleet) -> bool {
-    let (scheme, until) = (fleet.roster.scheme, Instant::now() + OUTAGE_CHECK_LIMIT);
+async fn sees_outage(members: &Members) -> bool {
+    let (scheme, until) = (members.roster.scheme, Instant::now() + OUTAGE_CHECK_LIMIT);
     let needed = scheme.servers - scheme.silent;
     let is_out = async |slice| {
-        let cells = fleet.replicas(slice);
+        let cells = members.replicas(slice);
         let ask = |share: usize| {
-            let replicas: Vec<_> = cells.iter().map(|&cell| &fleet.cells[cell][share]).collect();
+            let replicas: Vec<_> = cells.iter().map(|&cell| &members.cells[cell][share]).collect();
             any_of(replicas, Health::BEAT, async |server| {
                 let state = server.call(GetStatus).await?.state;
                 if matches!(state, State::Ready | State::CatchingUp) { Ok(()) } else { Err(Refusal::Behind) }

@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lanternfold_net::gather::survey;
-use lanternfold_protocol::Fleet;
+use lanternfold_protocol::Members;
 use lanternfold_protocol::messages::{GetSurvey, State, Status, Survey};
 use lanternfold_protocol::trust::{PublicKey, Role};
 use serde::Serialize;
 use tokio::time::timeout;
 
 use super::NetworkHalf;
+use super::failover::{Attempt, AttemptError, Failover};
 use super::plan::Stage;
-use super::race::{Attempt, Race, Setback};
 use super::relays::Relays;
 use crate::Error;
 
@@ -52,40 +52,40 @@ pub struct NodeStatus {
 impl NetworkHalf {
     /// Asks a relay, which asks the nodes. So the servers see no more of a reader than when it retrieves.
     pub async fn status(&self) -> Result<LibraryStatus, Error> {
-        let (fleet, Survey(statuses)) = Race::new(self).run(|attempt| self.survey(attempt)).await?;
-        Ok(LibraryStatus::new(&fleet, &statuses.into_iter().collect()))
+        let (members, Survey(statuses)) = Failover::new(self).run(|attempt| self.survey(attempt)).await?;
+        Ok(LibraryStatus::new(&members, &statuses.into_iter().collect()))
     }
 
-    async fn survey(&self, attempt: Attempt<'_>) -> Result<(Arc<Fleet>, Survey), Setback> {
+    async fn survey(&self, attempt: Attempt<'_>) -> Result<(Arc<Members>, Survey), AttemptError> {
         attempt.reach(Stage::Working);
-        let fleet = self.fleet();
+        let members = self.members();
         let survey = match attempt.route.relay() {
             Some(relay) => relay.call(GetSurvey).await?,
-            None => survey(&fleet).await?,
+            None => survey(&members).await?,
         };
-        let ahead = survey.0.iter().find(|(_, status)| status.roster > fleet.roster.version);
-        let witness = ahead.and_then(|(key, _)| fleet.peers().find(|peer| peer.node.key == *key));
+        let ahead = survey.0.iter().find(|(_, status)| status.roster > members.roster.version);
+        let witness = ahead.and_then(|(key, _)| members.peers().find(|peer| peer.node.key == *key));
         if let Some(witness) = witness {
             _ = timeout(Relays::SILENCE, self.membership.learn_from(attempt.route.relay().unwrap_or(witness))).await;
         }
-        if self.fleet().roster.version > fleet.roster.version {
-            return Err(Setback::Afresh);
+        if self.members().roster.version > members.roster.version {
+            return Err(AttemptError::Afresh);
         }
-        Ok((fleet, survey))
+        Ok((members, survey))
     }
 }
 
 impl LibraryStatus {
-    fn new(fleet: &Fleet, statuses: &BTreeMap<PublicKey, Status>) -> Self {
-        let (roster, heard) = (&fleet.roster, || statuses.values());
+    fn new(members: &Members, statuses: &BTreeMap<PublicKey, Status>) -> Self {
+        let (roster, heard) = (&members.roster, || statuses.values());
         let mut heads: Vec<_> = heard().filter_map(|status| status.head).collect();
         heads.sort_by_key(|head| head.number());
-        let snapshot = heads.iter().rfind(|head| fleet.verify(head).is_ok()).map_or(0, |head| head.number());
+        let snapshot = heads.iter().rfind(|head| members.verify(head).is_ok()).map_or(0, |head| head.number());
         let relays = roster.relays.iter().enumerate().filter_map(|(at, relay)| Some((at, statuses.get(&relay.key)?)));
         let relays: Vec<_> = relays.collect();
         let mut nodes: Vec<NodeStatus> = Vec::new();
         for (role, node) in roster.nodes() {
-            let (place, status) = (roster.place_of(&node.key), statuses.get(&node.key));
+            let (position, status) = (roster.cell_and_share(&node.key), statuses.get(&node.key));
             let Status { applied, missing_pieces, retrievals, trouble, .. } = status.cloned().unwrap_or_default();
             let accusers = relays.iter().filter(|(_, relay)| role == Role::Server && relay.liars.contains(&node.key));
             let accusers: Vec<String> = accusers.map(|(at, _)| format!("relay {at}")).collect();
@@ -95,12 +95,12 @@ impl LibraryStatus {
                 role,
                 index: nodes.last().filter(|last| last.role == role).map_or(0, |last| last.index + 1),
                 address: node.address.clone(),
-                cell: place.map(|(cell, _)| cell.id),
-                share: place.map(|(_, share)| share),
-                operator: place.map(|(_, share)| roster.shares[share].operator.clone()),
+                cell: position.map(|(cell, _)| cell.id),
+                share: position.map(|(_, share)| share),
+                operator: position.map(|(_, share)| roster.shares[share].operator.clone()),
                 state: match status.map(|status| status.state) {
                     None => "down",
-                    _ if place.is_some_and(|(_, share)| !roster.shares[share].sealing_key.is_sound()) => "blocked",
+                    _ if position.is_some_and(|(_, share)| !roster.shares[share].sealing_key.is_sound()) => "blocked",
                     _ if 2 * accusers.len() > relays.len() => "lying",
                     Some(State::Starting) => "starting",
                     Some(State::CatchingUp) => "catching-up",

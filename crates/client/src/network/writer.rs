@@ -7,7 +7,7 @@ use futures::future::select_ok;
 use lanternfold_net::gather::quorum::any_of;
 use lanternfold_protocol::catalog::{Name, Receipt, Upload, WriteId};
 use lanternfold_protocol::messages::{GetStatus, State, Write};
-use lanternfold_protocol::{Fleet, Health, Peer, Refusal};
+use lanternfold_protocol::{Health, Members, Peer, Refusal};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::NetworkHalf;
@@ -30,9 +30,9 @@ const PAUSE: Duration = Duration::from_millis(100);
 impl NetworkHalf {
     /// Takes up a librarian's roster, if one answers soon and has a newer one.
     pub async fn learn_roster_from_a_librarian(&self) {
-        let fleet = self.fleet();
+        let members = self.members();
         let learn = |librarian| self.membership.learn_from(librarian);
-        _ = timeout(SHORT_PATIENCE, any_of(&fleet.librarians, Health::BEAT, learn)).await;
+        _ = timeout(SHORT_PATIENCE, any_of(&members.librarians, Health::BEAT, learn)).await;
     }
 
     pub async fn write(&self, id: WriteId, name: Name, document: Option<Upload>) -> Result<Receipt, Error> {
@@ -42,14 +42,14 @@ impl NetworkHalf {
         let mut turned_down: Option<Refusal> = None;
         let (mut search_deadline, mut in_vain) = (started + SEARCH_DEADLINE, Vec::new());
         loop {
-            let fleet = self.fleet();
+            let members = self.members();
             let turn = self.librarian.load(Relaxed);
-            let librarian = &fleet.librarians[turn % fleet.librarians.len()];
+            let librarian = &members.librarians[turn % members.librarians.len()];
             let base = match turned_down.as_ref().filter(|_| !maybe_applied) {
                 None => self.base(librarian).await,
                 Some(refusal) => match timeout_at(started + SHORT_PATIENCE, self.base(librarian)).await {
                     Ok(base) => base,
-                    Err(_) if self.turn_to_an_able_librarian(&fleet, &mut in_vain, search_deadline).await => continue,
+                    Err(_) if self.turn_to_an_able_librarian(&members, &mut in_vain, search_deadline).await => continue,
                     Err(_) => return Err(refusal.clone().into()),
                 },
             };
@@ -92,15 +92,15 @@ impl NetworkHalf {
                 // Another librarian is the one that commits.
                 Refusal::Behind => started.elapsed() < PATIENCE_WHEN_IN_DOUBT,
                 _ if silent && maybe_applied => started.elapsed() < PATIENCE_WHEN_IN_DOUBT,
-                _ => started.elapsed() < PATIENCE || (silent && tries < fleet.librarians.len()),
+                _ => started.elapsed() < PATIENCE || (silent && tries < members.librarians.len()),
             };
             if silent && maybe_applied {
                 search_deadline = started + PATIENCE_WHEN_IN_DOUBT;
             }
             if !retry {
                 if silent || matches!(refusal, Refusal::Unavailable(_) | Refusal::Undecided(_)) {
-                    in_vain.push(turn % fleet.librarians.len());
-                    if self.turn_to_an_able_librarian(&fleet, &mut in_vain, search_deadline).await {
+                    in_vain.push(turn % members.librarians.len());
+                    if self.turn_to_an_able_librarian(&members, &mut in_vain, search_deadline).await {
                         continue;
                     }
                 }
@@ -119,12 +119,12 @@ impl NetworkHalf {
 
     /// A librarian cannot tell its own partition from an outage, and there is no time to let each in turn find out. So we
     /// ask all that are not `in_vain` at once whether they hear from the servers. Returns whether one does.
-    async fn turn_to_an_able_librarian(&self, fleet: &Fleet, in_vain: &mut Vec<usize>, deadline: Instant) -> bool {
-        let ask = async |at: usize| match fleet.librarians[at].call(GetStatus).await {
+    async fn turn_to_an_able_librarian(&self, members: &Members, in_vain: &mut Vec<usize>, deadline: Instant) -> bool {
+        let ask = async |at: usize| match members.librarians[at].call(GetStatus).await {
             Ok(status) if status.reaches_servers && status.state == State::Ready => Ok((at, status.applied)),
             _ => Err(()),
         };
-        let others = (0..fleet.librarians.len()).filter(|at| !in_vain.contains(at));
+        let others = (0..members.librarians.len()).filter(|at| !in_vain.contains(at));
         let calls: Vec<_> = others.map(|at| Box::pin(ask(at))).collect();
         if calls.is_empty() {
             return false;

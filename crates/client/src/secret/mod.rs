@@ -1,12 +1,12 @@
 //! The half of a reader that knows the name. It finds the slot, makes the queries, and decodes and verifies the replies.
 //!
 //! It has no I/O and no way to a node, and it cannot ask the network half for anything: it only answers orders. So
-//! nothing can be sent because of what it finds. What it could still show is how long it takes, which [`cover`] hides.
+//! nothing can be sent because of what it finds. What it could still show is how long it takes, which [`delay`] hides.
 
-mod cover;
+mod delay;
 mod delivery;
 mod query;
 
-pub use cover::Cover;
+pub use delay::FixedDelay;
 pub use delivery::{Delivery, Retrieved};
 pub use query::Wanted;

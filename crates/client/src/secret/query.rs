@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Found, Head, Limits, Name, NameKey, Place};
+use lanternfold_protocol::catalog::{Found, Head, Limits, Location, Name, NameKey};
 use lanternfold_protocol::messages::{Ask, Fold, Sum};
 use lanternfold_protocol::trust::Mask;
 use lanternfold_scheme::{OfWidth, Scheme};
@@ -23,7 +23,7 @@ pub struct Wanted {
 struct Target {
     head: Head,
     stripes: usize,
-    place: Place,
+    location: Location,
 }
 
 /// What it takes to read the answers to one set of queries.
@@ -54,8 +54,8 @@ impl Wanted {
     /// The slot to fetch, found in the same time for every name. A name or a part that does not exist gets an empty one.
     fn target(&self, Order { part, head, index, keys }: &Order) -> Target {
         let found = index.find(&keys.scheme(), &self.parts[*part], head.id).ok().flatten();
-        let Found { place, stripes } = found.expect("an order's index covers its head");
-        Target { head: *head, stripes: Ask::stripes(stripes), place }
+        let Found { location, stripes } = found.expect("an order's index covers its head");
+        Target { head: *head, stripes: Ask::stripes(stripes), location }
     }
 }
 
@@ -63,7 +63,7 @@ impl Target {
     /// One sealed query for each share, from fresh randomness.
     fn seal(self, keys: &SealingKeys) -> (Vec<Bytes>, Opener) {
         let scheme = keys.scheme();
-        let queries = scheme.query(self.place.slot, self.stripes, &mut rand::rng());
+        let queries = scheme.query(self.location.slot, self.stripes, &mut rand::rng());
         let (sealed, masks) = keys.seal(self.head.id, queries);
         (sealed, Opener { scheme, limits: keys.limits(), target: self, masks })
     }
@@ -81,7 +81,7 @@ impl Opener {
                 answers: sums.iter().map(|(share, sum)| (*share, &sum[..])).collect(),
             });
             let corrected =
-                self.scheme.correct(&of_width.collect::<Vec<_>>(), self.target.place.slot, &mut rand::rng());
+                self.scheme.correct(&of_width.collect::<Vec<_>>(), self.target.location.slot, &mut rand::rng());
             corrected.map(|corrected| (corrected.lanes, corrected.wrong))
         };
         let corrected: Option<(Vec<_>, Vec<_>)> = slices.iter().enumerate().map(correct).collect();
@@ -105,7 +105,7 @@ impl Opener {
                     let (share, nonce) = &steps[step].0[at];
                     masks[*share].apply(slice, nonce, keystream)
                 });
-                scheme.unfold(&shares, &fold, target.place.slot)
+                scheme.unfold(&shares, &fold, target.location.slot)
             })
         };
         let slices: Option<Vec<_>> = folds.iter().enumerate().take(scheme.slices).map(unfold).collect();
@@ -114,7 +114,7 @@ impl Opener {
 
     /// The one way to a [`Retrieved`]. Its bytes are those of one slot, yet to be unpacked.
     fn verify(&self, slices: &[Vec<u8>]) -> Result<Retrieved, Error> {
-        let bytes = self.target.place.open(&self.scheme, slices).map_err(|_| {
+        let bytes = self.target.location.open(&self.scheme, slices).map_err(|_| {
             Error::Verification("the answers do not add up to the document; a server or relay is at fault".into())
         })?;
         Ok(Retrieved { snapshot: self.target.head.number(), bytes, liars: Vec::new() })

@@ -13,7 +13,7 @@ use lanternfold_disk::{Disk, Folder};
 use lanternfold_protocol::catalog::{Attempt, Catalog, Commit, Entry, Head, Manifest, Packed, Piece, Seated, Stripe};
 use lanternfold_protocol::messages::GetStatus;
 use lanternfold_protocol::trust::{Digest, PublicKey, Role, SigningKey};
-use lanternfold_protocol::{Fleet, Health};
+use lanternfold_protocol::{Health, Members};
 use lanternfold_scheme::Scheme;
 use lanternfold_server::store::{File, head_file, piece_file};
 use rayon::prelude::*;
@@ -94,7 +94,7 @@ impl Founders {
         let mut founders = Self { scheme: roster.scheme, servers: Vec::new(), librarians: Vec::new() };
         for node in nodes {
             let key = node.load_keys()?.signing.public();
-            if let Some((cell, share)) = roster.place_of(&key) {
+            if let Some((cell, share)) = roster.cell_and_share(&key) {
                 let folder = Folder::open(&node.data).with_context(|| format!("cannot use {}", node.data.display()))?;
                 let is_used = folder.list().await?.iter().any(|name| matches!(File::parse(name), Some(File::Head(_))));
                 if !is_used {
@@ -144,11 +144,12 @@ impl Founders {
 
 /// Whether a server of the cell of the node `me`, or of the first cell, holds more than the genesis.
 /// To found a node then would have it vouch for a snapshot that is long gone.
-pub async fn has_moved_on(fleet: &Fleet, me: &PublicKey) -> bool {
-    let cell = fleet.cells.iter().find(|cell| cell.iter().any(|peer| peer.node.key == *me)).unwrap_or(&fleet.cells[0]);
+pub async fn has_moved_on(members: &Members, me: &PublicKey) -> bool {
+    let cell =
+        members.cells.iter().find(|cell| cell.iter().any(|peer| peer.node.key == *me)).unwrap_or(&members.cells[0]);
     let statuses = join_all(cell.iter().map(|peer| timeout(2 * Health::PATIENCE, peer.call(GetStatus)))).await;
     let mut heads = statuses.into_iter().filter_map(|status| status.ok()?.ok()?.head);
-    heads.any(|head| head.id.number > 1 && fleet.verify(&head).is_ok())
+    heads.any(|head| head.id.number > 1 && members.verify(&head).is_ok())
 }
 
 /// The documents of each stripe, which all have one width.

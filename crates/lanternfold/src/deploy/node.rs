@@ -14,7 +14,7 @@ use lanternfold_librarian::register::RegisterError;
 use lanternfold_net::transport::Dialer;
 use lanternfold_protocol::trust::Role;
 use lanternfold_protocol::trust::encoding::encode;
-use lanternfold_protocol::{Door, Membership, Service};
+use lanternfold_protocol::{AccessControl, Membership, Service};
 use lanternfold_relay::Relay;
 use lanternfold_server::Server;
 use rustix::process::{Resource, getrlimit, setrlimit};
@@ -28,13 +28,13 @@ use crate::monitor::{Monitor, Scan};
 
 /// If this is set, the node ends when its standard input does: when whoever started it is gone, however that went.
 pub(crate) const TIED_TO_INPUT: &str = "LANTERNFOLD_TIED_TO_INPUT";
-const REGISTER_GLANCE: Duration = Duration::from_millis(500);
+const QUICK_READ_LIMIT: Duration = Duration::from_millis(500);
 
 /// Runs until SIGTERM or Ctrl-C, and then lets the requests under way finish.
 pub fn run(settings: &NodeSettings) -> Result<()> {
     let keys = settings.load_keys()?;
     let membership = membership(settings, &keys)?;
-    let role = membership.fleet().role_of(&keys.signing.public());
+    let role = membership.members().role_of(&keys.signing.public());
     let role = role.context("the roster does not list this node's key; ask the tenant for the newest roster")?;
     ensure!(
         role != Role::Server || settings.web.is_none(),
@@ -62,13 +62,13 @@ pub fn run(settings: &NodeSettings) -> Result<()> {
             |address| lanternfold_net::transport::bind(address).with_context(|| format!("cannot listen on {address}"));
         let (listener, pages) = (bind(settings.listen)?, settings.monitor.map(bind).transpose()?);
         let (service, work, scan) = start(role, settings, &keys, &membership).await?;
-        let door = Door::new(membership.clone(), service.clone());
+        let access = AccessControl::new(membership.clone(), service.clone());
         let front = settings.web.as_ref().map(|web| {
             let kept_keys = settings.roster.with_file_name("provider-keys.json");
-            Front::bind(web, keys.signing.public(), membership.clone(), service.clone(), door.clone(), kept_keys)
+            Front::bind(web, keys.signing.public(), membership.clone(), service.clone(), access.clone(), kept_keys)
         });
         let monitor = pages.map(|pages| {
-            let monitor = Monitor::new(keys.signing.public(), membership, service, scan, &door);
+            let monitor = Monitor::new(keys.signing.public(), membership, service, scan, &access);
             tokio::spawn(monitor.clone().run(pages));
             monitor
         });
@@ -80,7 +80,7 @@ pub fn run(settings: &NodeSettings) -> Result<()> {
         let front = OptionFuture::from(front.transpose()?.map(|front| front.serve(stop.clone())));
         tracing::info!(%role, address = %settings.listen, "started");
         tokio::select! {
-            _ = join(lanternfold_net::transport::serve(listener, &keys.signing, door, stop), front) => Ok(()),
+            _ = join(lanternfold_net::transport::serve(listener, &keys.signing, access, stop), front) => Ok(()),
             ended = work => bail!("the node's own work ended: {ended:?}"),
         }
     });
@@ -126,7 +126,7 @@ async fn start(
         Role::Librarian => {
             // A register that is merely away is waited for later.
             let register = settings.register()?;
-            if let Ok(Err(error @ RegisterError::Format(_))) = timeout(REGISTER_GLANCE, register.read()).await {
+            if let Ok(Err(error @ RegisterError::Format(_))) = timeout(QUICK_READ_LIMIT, register.read()).await {
                 return Err(error.into());
             }
             let (librarian, work) = Librarian::new(key, membership, register, rand::random());
@@ -194,8 +194,8 @@ mod tests {
             let settings = NodeSettings { roster: folder.path().join("roster"), ..own };
             write_binary(&settings.roster, &Signed::new(&Roster { test, ..roster }, &tenant)).unwrap();
 
-            let fleet = membership(&settings, &keys[0]).unwrap().fleet();
-            tokio::spawn(async move { fleet.relays[0].call(GetStatus).await });
+            let members = membership(&settings, &keys[0]).unwrap().members();
+            tokio::spawn(async move { members.relays[0].call(GetStatus).await });
             let source = relay.accept().await.unwrap().1;
             assert_eq!(source.ip() == settings.listen.ip(), test);
         }

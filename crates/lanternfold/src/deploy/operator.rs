@@ -88,10 +88,10 @@ pub async fn join(settings: &NodeSettings, roster: &Path, genesis: Option<&Path>
     write_binary(&settings.roster, &signed)?;
 
     let Some(genesis) = genesis else { return Ok(role) };
-    let (genesis, fleet): (Genesis, _) = (read_binary(genesis)?, membership(settings, &keys)?.fleet());
-    ensure!(fleet.verify(&genesis.head).is_ok(), BadInput("this is another library's genesis".into()));
+    let (genesis, members): (Genesis, _) = (read_binary(genesis)?, membership(settings, &keys)?.members());
+    ensure!(members.verify(&genesis.head).is_ok(), BadInput("this is another library's genesis".into()));
     ensure!(
-        !has_moved_on(&fleet, &key).await,
+        !has_moved_on(&members, &key).await,
         BadInput("the library has begun already; join without --genesis, and the node will catch up".into())
     );
     Founders::open(std::slice::from_ref(settings)).await?.install(&genesis).await?;

@@ -33,8 +33,8 @@ impl Blobs {
             return StatusCode::NOT_FOUND.into_response();
         };
         match self.leaving.clone().try_acquire_many_owned(blob.len() as u32) {
-            Ok(place) if self.allowance.charge(blob.len() as f64, BYTES_PER_SECOND).is_ok() => {
-                ([(CACHE_CONTROL, "public, max-age=86400, immutable")], watched(blob, place, hang_up)).into_response()
+            Ok(permit) if self.allowance.charge(blob.len() as f64, BYTES_PER_SECOND).is_ok() => {
+                ([(CACHE_CONTROL, "public, max-age=86400, immutable")], watched(blob, permit, hang_up)).into_response()
             }
             _ => StatusCode::SERVICE_UNAVAILABLE.into_response(),
         }

@@ -9,7 +9,7 @@ use axum::response::Response;
 use bytes::{Buf, Bytes};
 use futures::StreamExt;
 use lanternfold_protocol::trust::Pass;
-use lanternfold_protocol::{Guest, Refusal, Reservation};
+use lanternfold_protocol::{Caller, Refusal, Reservation};
 use tokio::time::timeout;
 
 use super::Routes;
@@ -27,8 +27,8 @@ impl Routes {
     pub(super) async fn call(&self, body: Body, connection: Arc<Connection>) -> Response {
         let mut upload = Upload::new(body);
         match self.receive(&mut upload, &connection).await {
-            Ok((guest, request, reservation)) => {
-                let outcome = async move { guest.call(request).await };
+            Ok((caller, request, reservation)) => {
+                let outcome = async move { caller.call(request).await };
                 respond::stream(outcome, || true, reservation, connection.hang_up.clone())
             }
             Err(rejection) => upload.reject(rejection).await,
@@ -39,24 +39,24 @@ impl Routes {
         &self,
         upload: &mut Upload,
         connection: &Connection,
-    ) -> Result<(Guest, Bytes, Reservation), Rejection> {
+    ) -> Result<(Caller, Bytes, Reservation), Rejection> {
         let admit = async {
             let length = upload.length(Pass::MOST_BYTES).await?;
             let _unchecked = connection.unchecked_bytes.try_acquire_many(length as u32).map_err(|_| Refusal::Busy)?;
             let credential = self.passes.check(&upload.bytes(length).await?).await;
-            let credential = credential.inspect_err(|Rejection(_, refusal)| self.door.note_turned_away(refusal))?;
-            Ok::<_, Rejection>(self.door.admit_vouched(credential)?)
+            let credential = credential.inspect_err(|Rejection(_, refusal)| self.access.note_not_admitted(refusal))?;
+            Ok::<_, Rejection>(self.access.admit_vouched(credential)?)
         };
-        let guest = timeout(PASS_LIMIT, admit).await.map_err(|_| Refusal::Broken)??;
-        connection.note_guest(&guest);
+        let caller = timeout(PASS_LIMIT, admit).await.map_err(|_| Refusal::Broken)??;
+        connection.note_caller(&caller);
         // Memory is set aside before the body is read, so bodies that never end count against their sender.
         let read = async {
-            let length = upload.length(guest.request_limit()).await?;
-            let reservation = guest.reserve(length)?;
+            let length = upload.length(caller.request_limit()).await?;
+            let reservation = caller.reserve(length)?;
             Ok::<_, Rejection>((upload.last_bytes(length).await?, reservation))
         };
         let (request, reservation) = timeout(BODY_LIMIT, read).await.map_err(|_| Refusal::Broken)??;
-        Ok((guest, request, reservation))
+        Ok((caller, request, reservation))
     }
 }
 

@@ -12,7 +12,7 @@ use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
-use lanternfold_protocol::Guest;
+use lanternfold_protocol::Caller;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -40,16 +40,16 @@ pub struct Connection {
     pub hang_up: Arc<Notify>,
     pub unchecked_bytes: Semaphore,
     /// One of the connections that a person's account allows, once somebody has been let in.
-    place: Mutex<Option<OwnedSemaphorePermit>>,
+    permit: Mutex<Option<OwnedSemaphorePermit>>,
     asked: Notify,
 }
 
 impl Connection {
-    /// Counts the connection as this guest's, unless it is somebody's already or they have all that they may.
-    pub fn note_guest(&self, guest: &Guest) {
-        let mut place = self.place.lock();
-        if place.is_none() {
-            *place = guest.take_connection().ok();
+    /// Counts the connection as this caller's, unless it is somebody's already or they have all that they may.
+    pub fn note_caller(&self, caller: &Caller) {
+        let mut permit = self.permit.lock();
+        if permit.is_none() {
+            *permit = caller.take_connection().ok();
         }
     }
 }
@@ -65,7 +65,7 @@ pub async fn serve(
         let mut strangers: VecDeque<std::sync::Weak<Connection>> = VecDeque::new();
         loop {
             let accepted = listener.accept().await;
-            strangers.retain(|stranger| stranger.upgrade().is_some_and(|open| open.place.lock().is_none()));
+            strangers.retain(|stranger| stranger.upgrade().is_some_and(|open| open.permit.lock().is_none()));
             // A failure is most likely for want of file descriptors.
             if (strangers.len() == STRANGERS || accepted.is_err())
                 && let Some(oldest) = strangers.pop_front().and_then(|oldest| oldest.upgrade())
@@ -76,9 +76,9 @@ pub async fn serve(
                 sleep(Duration::from_millis(10)).await;
                 continue;
             };
-            let (hang_up, place, asked) = Default::default();
+            let (hang_up, permit, asked) = Default::default();
             let connection =
-                Arc::new(Connection { hang_up, unchecked_bytes: Semaphore::new(UNCHECKED_BYTES), place, asked });
+                Arc::new(Connection { hang_up, unchecked_bytes: Semaphore::new(UNCHECKED_BYTES), permit, asked });
             strangers.push_back(Arc::downgrade(&connection));
             let talk = greet(stream, tls.clone(), routes.clone(), connection.clone(), stopping.subscribe());
             tokio::spawn(async move {

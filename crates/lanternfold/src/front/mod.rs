@@ -1,7 +1,7 @@
 //! The front: a relay's or librarian's HTTPS port, through which pages make the calls that others make over mutual TLS.
 //!
 //! `listen` takes connections, with the `certificate`. A `call` is read, its pass is checked by `passes` against the
-//! keys of the `provider`, and it goes through the node's [`Door`] like any other. `respond` streams the outcome.
+//! keys of the `provider`, and it goes through the node's [`AccessControl`] like any other. `respond` streams the outcome.
 //! `docs/web-api.md` is the specification.
 
 mod blobs;
@@ -24,7 +24,7 @@ use axum::http::{HeaderValue, Method, Request, StatusCode};
 use axum::response::{IntoResponse, Response};
 pub(crate) use call::Upload;
 use lanternfold_protocol::trust::PublicKey;
-use lanternfold_protocol::{Door, Membership, Service};
+use lanternfold_protocol::{AccessControl, Membership, Service};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 
@@ -48,7 +48,7 @@ pub struct FrontSettings {
 }
 
 pub struct Front {
-    door: Arc<Door>,
+    access: Arc<AccessControl>,
     passes: Passes,
     blobs: Blobs,
     certificate: Option<Arc<Certificate>>,
@@ -72,7 +72,7 @@ impl Front {
         key: PublicKey,
         membership: Arc<Membership>,
         service: Arc<dyn Service>,
-        door: Arc<Door>,
+        access: Arc<AccessControl>,
         kept_keys: PathBuf,
     ) -> Result<Self> {
         let (listen, certificate) = match (&settings.certificate, &settings.certificate_key) {
@@ -85,13 +85,13 @@ impl Front {
         let listener =
             lanternfold_net::transport::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
         let (passes, blobs) = (Passes::new(key, membership, provider), Blobs::new(service));
-        Ok(Self { door, passes, blobs, certificate, listener })
+        Ok(Self { access, passes, blobs, certificate, listener })
     }
 
     /// Serves until `stop`. Then takes no more calls, and returns when those under way are answered.
     pub async fn serve(self, stop: impl Future<Output = ()>) {
-        let Self { door, passes, blobs, certificate, listener } = self;
-        let routes = Arc::new(Routes { door, passes, blobs });
+        let Self { access, passes, blobs, certificate, listener } = self;
+        let routes = Arc::new(Routes { access, passes, blobs });
         let renew = async {
             match &certificate {
                 Some(certificate) => certificate.keep_current().await,
@@ -107,7 +107,7 @@ impl Front {
 }
 
 struct Routes {
-    door: Arc<Door>,
+    access: Arc<AccessControl>,
     passes: Passes,
     blobs: Blobs,
 }

@@ -1,10 +1,10 @@
-//! From a pass to the person who shows it, in the form that the door knows: a credential.
+//! From a pass to the person who shows it, in the form that the access control knows: a credential.
 
 use std::sync::Arc;
 
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Credential, Digest, Pass, PublicKey, Voucher, unix_seconds};
-use lanternfold_protocol::{Fleet, Membership, Recent, Refusal};
+use lanternfold_protocol::{Members, Membership, Recent, Refusal};
 use parking_lot::Mutex;
 
 use super::provider::Provider;
@@ -28,13 +28,13 @@ impl Passes {
     }
 
     pub async fn check(&self, pass: &[u8]) -> Result<Credential, Rejection> {
-        let fleet = self.membership.fleet();
-        let id = (fleet.roster.version, self.provider.keys().version, Digest::of(pass));
+        let members = self.membership.members();
+        let id = (members.roster.version, self.provider.keys().version, Digest::of(pass));
         let known = self.checked.lock().get(&id);
         let credential = match known {
             Some(credential) => credential,
             None => {
-                let credential = self.open(&fleet, decode(pass).map_err(Refusal::from)?).await?;
+                let credential = self.open(&members, decode(pass).map_err(Refusal::from)?).await?;
                 self.checked.lock().insert(id, credential.clone(), 256 + credential.holder.len());
                 credential
             }
@@ -45,18 +45,18 @@ impl Passes {
         Ok(credential)
     }
 
-    async fn open(&self, fleet: &Fleet, pass: Pass) -> Result<Credential, Rejection> {
+    async fn open(&self, members: &Members, pass: Pass) -> Result<Credential, Rejection> {
         let not_ours = |_| Rejection::forbidden("this pass is forged, or was made for another node or library");
-        pass.verify(fleet.library, self.node).map_err(not_ours)?;
+        pass.verify(members.library, self.node).map_err(not_ours)?;
         let mut credential = match &pass.voucher {
             Voucher::Credential(signed) => {
-                let credential = signed.open(&fleet.library).ok().filter(|credential| credential.key == pass.key);
+                let credential = signed.open(&members.library).ok().filter(|credential| credential.key == pass.key);
                 credential.ok_or(Rejection::forbidden("this credential is not the tenant's, or is for another key"))?
             }
             Voucher::Provider { id_token, renewal } => {
-                let sign_in = fleet.roster.web.sign_in.as_ref();
+                let sign_in = members.roster.web.sign_in.as_ref();
                 let sign_in = sign_in.ok_or(Rejection::forbidden("this library has no sign-in provider"))?;
-                let expected = Expected { sign_in, library: fleet.library, key: pass.key, now: unix_seconds() };
+                let expected = Expected { sign_in, library: members.library, key: pass.key, now: unix_seconds() };
                 let verify = || expected.verify(&self.provider.keys(), id_token, renewal.as_deref());
                 match verify() {
                     // The provider may have begun to use a new key since we last looked.

@@ -78,9 +78,9 @@ impl Provider {
     pub async fn keep_current(&self) -> Infallible {
         let mut was_reached = true;
         loop {
-            let (began, fleet) = (Instant::now(), self.membership.fleet());
-            if let Some(sign_in) = &fleet.roster.web.sign_in {
-                let outcome = self.refresh(&sign_in.issuer, fleet.roster.test).await;
+            let (began, members) = (Instant::now(), self.membership.members());
+            if let Some(sign_in) = &members.roster.web.sign_in {
+                let outcome = self.refresh(&sign_in.issuer, members.roster.test).await;
                 match &outcome {
                     Err(error) if was_reached => tracing::warn!("cannot get the sign-in provider's keys: {error:#}"),
                     Ok(()) if !was_reached => tracing::info!("the sign-in provider is back"),

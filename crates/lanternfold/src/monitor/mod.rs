@@ -3,8 +3,8 @@
 //! No node knows a retrieval's target, so no metric can hold one. Nor does any say who asked: labels come from fixed
 //! lists, never from a caller. A request costs one histogram entry, and the rest is read when it is scraped.
 
+mod cell_health;
 mod http;
-mod outlook;
 mod requests;
 
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use hyper::StatusCode;
 use lanternfold_protocol::messages::{GetStatus, State, Status};
 use lanternfold_protocol::trust::PublicKey;
 use lanternfold_protocol::trust::encoding::decode;
-use lanternfold_protocol::{Door, Membership, Service};
+use lanternfold_protocol::{AccessControl, Membership, Service};
 use lanternfold_server::scan::Totals;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::ConstCounter;
@@ -22,8 +22,8 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
+use crate::monitor::cell_health::CellHealth;
 use crate::monitor::http::Page;
-use crate::monitor::outlook::Outlook;
 use crate::monitor::requests::Requests;
 
 /// Reads a server's scan totals.
@@ -35,29 +35,30 @@ pub struct Monitor {
     service: Arc<dyn Service>,
     scan: Option<Scan>,
     requests: Arc<Requests>,
-    outlook: Mutex<Option<Outlook>>,
+    cell_health: Mutex<Option<CellHealth>>,
     stopping: AtomicBool,
 }
 
 impl Monitor {
-    /// For the node with this key. Counts what passes its door from now on.
+    /// For the node with this key. Counts what passes its access control from now on.
     pub fn new(
         key: PublicKey,
         membership: Arc<Membership>,
         service: Arc<dyn Service>,
         scan: Option<Scan>,
-        door: &Door,
+        access: &AccessControl,
     ) -> Arc<Self> {
-        let (requests, outlook, stopping) = (Arc::new(Requests::default()), Mutex::default(), AtomicBool::default());
-        door.observe(requests.clone());
-        Arc::new(Self { key, membership, service, scan, requests, outlook, stopping })
+        let (requests, cell_health, stopping) =
+            (Arc::new(Requests::default()), Mutex::default(), AtomicBool::default());
+        access.observe(requests.clone());
+        Arc::new(Self { key, membership, service, scan, requests, cell_health, stopping })
     }
 
     /// Serves the pages for ever.
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
         let monitor = self.clone();
         let page = move |path: String| monitor.clone().page(path);
-        tokio::join!(http::serve(listener, page), outlook::watch(&self.membership, &self.key, &self.outlook));
+        tokio::join!(http::serve(listener, page), cell_health::watch(&self.membership, &self.key, &self.cell_health));
     }
 
     /// The node is letting its last requests finish, and is not ready for more.
@@ -80,7 +81,7 @@ impl Monitor {
     fn why_not_ready(&self, status: &Status) -> Option<String> {
         Some(match status.state {
             _ if self.stopping.load(Relaxed) => "stopping".into(),
-            _ if self.membership.fleet().role_of(&self.key).is_none() => "retired".into(),
+            _ if self.membership.members().role_of(&self.key).is_none() => "retired".into(),
             State::Starting => "starting".into(),
             State::CatchingUp => format!("catching up, with {} pieces to go", status.missing_pieces),
             State::Blocked => format!("blocked: {}", status.trouble.as_deref().unwrap_or("see the log")),
@@ -98,7 +99,7 @@ impl Monitor {
         gauge("snapshot", "The newest snapshot applied here", status.applied as i64);
         gauge("missing_pieces", "Pieces that a server has yet to rebuild", status.missing_pieces as i64);
         gauge("lying_servers", "Servers that a relay has caught answering wrongly", status.liars.len() as i64);
-        if let Some(Outlook { spare_failures, newest }) = *self.outlook.lock() {
+        if let Some(CellHealth { spare_failures, newest }) = *self.cell_health.lock() {
             gauge("spare_failures", "Further servers that the worst cell watched from here can lose", spare_failures);
             gauge("lag_snapshots", "Snapshots behind the newest seen", newest.saturating_sub(status.applied) as i64);
         }

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::details::split_citations;
-use crate::room::desk::Desk;
+use crate::room::backend::Backend;
 use crate::room::pdf::{Job, Sandbox};
 use crate::room::problem::{Kind, Problem};
 
@@ -29,13 +29,13 @@ const NAMES_LIMIT_BYTES: usize = 64 << 10;
 
 #[derive(Clone)]
 pub struct Services {
-    pub desk: Arc<Desk>,
+    pub backend: Arc<Backend>,
     pub pdfs: Arc<Sandbox>,
 }
 
-impl FromRef<Services> for Arc<Desk> {
+impl FromRef<Services> for Arc<Backend> {
     fn from_ref(services: &Services) -> Self {
-        services.desk.clone()
+        services.backend.clone()
     }
 }
 
@@ -53,7 +53,7 @@ pub fn routes() -> [Route; 11] {
         route(Method::DELETE, "/v1/document", delete),
         route(Method::POST, "/v1/retrievals", get_several.layer(DefaultBodyLimit::max(NAMES_LIMIT_BYTES))),
         route(Method::GET, "/v1/status", status),
-        route(Method::GET, "/v1/overview", async |State(desk): State<Arc<Desk>>| Json(desk.overview())),
+        route(Method::GET, "/v1/overview", async |State(backend): State<Arc<Backend>>| Json(backend.overview())),
         route(Method::POST, "/v1/refresh", refresh),
         route(Method::POST, "/v1/pdf/text", pdf_text),
         route(Method::POST, "/v1/pdf/picture", pdf_picture),
@@ -71,10 +71,10 @@ type Parameters<T> = Result<Query<T>, QueryRejection>;
 type Body = Result<Bytes, BytesRejection>;
 type Reply = Result<Response, Problem>;
 
-async fn search(State(desk): State<Arc<Desk>>, query: Parameters<lanternfold_client::search::Query>) -> Reply {
+async fn search(State(backend): State<Arc<Backend>>, query: Parameters<lanternfold_client::search::Query>) -> Reply {
     let mut query = query?.0;
     query.limit = query.limit.min(MAX_RESULTS);
-    Ok(Json(desk.search(query).await?).into_response())
+    Ok(Json(backend.search(query).await?).into_response())
 }
 
 #[derive(Deserialize)]
@@ -85,11 +85,11 @@ struct Document {
 }
 
 /// Always whole and always as plain bytes, so that no browser shows it, runs it or comes back for ranges of it.
-async fn get(State(desk): State<Arc<Desk>>, document: Parameters<Document>) -> Reply {
+async fn get(State(backend): State<Arc<Backend>>, document: Parameters<Document>) -> Reply {
     let Document { name, long, .. } = document?.0;
     let class = long.map_or(Some(Class::Plain), Class::long);
     let class = class.ok_or_else(|| Problem::new(Kind::BadInput, "A long retrieval fetches 4 slots or 16."))?;
-    let (snapshot, bytes) = found(desk.get_all(vec![name], class).await?.remove(0))?;
+    let (snapshot, bytes) = found(backend.get_all(vec![name], class).await?.remove(0))?;
     let headers = [(CONTENT_TYPE, "application/octet-stream"), (CONTENT_DISPOSITION, "attachment")];
     Ok((headers, [("lanternfold-snapshot", snapshot)], bytes).into_response())
 }
@@ -123,7 +123,7 @@ enum Outcome {
     },
 }
 
-async fn get_several(State(desk): State<Arc<Desk>>, names: Result<Json<Names>, JsonRejection>) -> Reply {
+async fn get_several(State(backend): State<Arc<Backend>>, names: Result<Json<Names>, JsonRejection>) -> Reply {
     let names = names?.0.names;
     if names.len() > MAX_NAMES_AT_ONCE {
         return Err(Problem::new(Kind::BadInput, format!("Ask for at most {MAX_NAMES_AT_ONCE} names at once.")));
@@ -133,7 +133,7 @@ async fn get_several(State(desk): State<Arc<Desk>>, names: Result<Json<Names>, J
         Err(problem) => Outcome::Failed { name, problem },
     };
     let outcomes: Vec<_> =
-        desk.get_all(names.clone(), Class::Plain).await?.into_iter().zip(names).map(outcome).collect();
+        backend.get_all(names.clone(), Class::Plain).await?.into_iter().zip(names).map(outcome).collect();
     Ok(Json(json!({ "documents": outcomes })).into_response())
 }
 
@@ -149,24 +149,24 @@ struct Upload {
     date: Option<Date>,
 }
 
-async fn put(State(Services { desk, pdfs }): State<Services>, upload: Parameters<Upload>, body: Body) -> Reply {
+async fn put(State(Services { backend, pdfs }): State<Services>, upload: Parameters<Upload>, body: Body) -> Reply {
     let Upload { name, replace, title, citations, docket, court, date } = upload?.0;
     let given = Fields { title, citations: split_citations(&citations), docket, court, date };
-    Ok(Json(desk.put(name, body?, given, replace.unwrap_or(true), &pdfs).await?).into_response())
+    Ok(Json(backend.put(name, body?, given, replace.unwrap_or(true), &pdfs).await?).into_response())
 }
 
-async fn delete(State(desk): State<Arc<Desk>>, document: Parameters<Document>) -> Reply {
-    let receipt = desk.delete(document?.0.name).await?;
+async fn delete(State(backend): State<Arc<Backend>>, document: Parameters<Document>) -> Reply {
+    let receipt = backend.delete(document?.0.name).await?;
     if receipt.existed { Ok(Json(receipt).into_response()) } else { Err(missing(receipt.snapshot)) }
 }
 
-async fn status(State(desk): State<Arc<Desk>>) -> Reply {
-    Ok(Json(desk.status().await?).into_response())
+async fn status(State(backend): State<Arc<Backend>>) -> Reply {
+    Ok(Json(backend.status().await?).into_response())
 }
 
-async fn refresh(State(desk): State<Arc<Desk>>) -> Reply {
-    desk.refresh().await?;
-    Ok(Json(desk.overview()).into_response())
+async fn refresh(State(backend): State<Arc<Backend>>) -> Reply {
+    backend.refresh().await?;
+    Ok(Json(backend.overview()).into_response())
 }
 
 #[derive(Deserialize)]

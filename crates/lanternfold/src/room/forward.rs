@@ -24,8 +24,8 @@ const REQUEST_BYTES: usize = 64 << 20;
 
 /// The page, signed in as the client is.
 pub fn page(client: &Client) -> Result<Site> {
-    let fleet = client.fleet();
-    let mut site = Site::new(fleet.library, &fleet.signed)?;
+    let members = client.members();
+    let mut site = Site::new(members.library, &members.signed)?;
     site.connect.clear();
     site.config["signIn"].take();
     site.config["via"] = "nodes/".into();
@@ -69,6 +69,12 @@ async fn alive(State(client): State<Arc<Client>>, Path(key): Path<PublicKey>) ->
 }
 
 fn peer(client: &Client, key: PublicKey) -> Result<Arc<Peer>, Refusal> {
-    let fleet = client.fleet();
-    fleet.relays.iter().chain(&fleet.librarians).find(|peer| peer.node.key == key).cloned().ok_or(Refusal::Unreachable)
+    let members = client.members();
+    members
+        .relays
+        .iter()
+        .chain(&members.librarians)
+        .find(|peer| peer.node.key == key)
+        .cloned()
+        .ok_or(Refusal::Unreachable)
 }

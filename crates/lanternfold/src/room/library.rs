@@ -58,7 +58,7 @@ impl Library for Client {
     }
 
     fn is_test(&self) -> bool {
-        self.fleet().roster.test
+        self.members().roster.test
     }
 
     async fn refresh(&self) -> Result<u64, Error> {
@@ -73,9 +73,10 @@ impl Library for Client {
 
     async fn status(&self) -> Result<Status, Error> {
         let library = self.status().await?;
-        let (fleet, scheme) = (self.fleet(), self.scheme());
+        let (members, scheme) = (self.members(), self.scheme());
         let up_in = |slice| {
-            let cells: Vec<_> = fleet.replicas(slice).into_iter().map(|at| Some(fleet.roster.cells[at].id)).collect();
+            let cells: Vec<_> =
+                members.replicas(slice).into_iter().map(|at| Some(members.roster.cells[at].id)).collect();
             let ready = library.nodes.iter().filter(|node| node.state == "ready" && cells.contains(&node.cell));
             ready.map(|node| node.share).collect::<BTreeSet<_>>().len()
         };

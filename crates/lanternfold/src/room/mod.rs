@@ -1,17 +1,17 @@
 //! The reading room: a page and an HTTP API on loopback, through which people and programs use a library.
 //!
-//! `door` admits requests, `api` and `page` answer them, and `desk` alone speaks to the library. Searches go to the
-//! `shelf` and PDFs to `pdf`, neither of which can reach the network. `docs/reading-room.md` is the guide.
+//! `guard` admits requests, `api` and `page` answer them, and `backend` alone speaks to the library. Searches go to the
+//! `search_index` and PDFs to `pdf`, neither of which can reach the network. `docs/reading-room.md` is the guide.
 
 mod api;
-mod desk;
-mod door;
+mod backend;
 pub mod forward;
+mod guard;
 mod library;
 mod page;
 pub mod pdf;
 mod problem;
-mod shelf;
+mod search_index;
 
 use std::convert::Infallible;
 use std::ffi::OsString;
@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::serve::Listener;
-pub use door::{Token, WeakToken};
+pub use guard::{Token, WeakToken};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 pub use library::{Library, Status};
@@ -47,7 +47,7 @@ pub struct Room {
     listener: TcpListener,
     address: String,
     router: Router,
-    desk: Arc<desk::Desk>,
+    backend: Arc<backend::Backend>,
     refresh_period: Duration,
 }
 
@@ -58,18 +58,18 @@ impl Room {
         let local = listener.local_addr()?;
         let root = format!("/{}", token.as_str());
         // With long documents or without, since the tenant may allow them while the room is open.
-        let (body_bytes, desk) =
-            (lanternfold_client::MAX_PARTS * library.limits().slot_bytes, desk::Desk::new(library));
+        let (body_bytes, backend) =
+            (lanternfold_client::MAX_PARTS * library.limits().slot_bytes, backend::Backend::new(library));
         let services =
-            api::Services { desk: desk.clone(), pdfs: Arc::new(pdf::Sandbox::new(draw_command, PDFS_AT_ONCE)) };
-        let door = Arc::new(door::Door { port: local.port(), token });
+            api::Services { backend: backend.clone(), pdfs: Arc::new(pdf::Sandbox::new(draw_command, PDFS_AT_ONCE)) };
+        let guard = Arc::new(guard::Guard { port: local.port(), token });
         let page =
             page.map_or_else(|| page::router(&root), |page| Router::new().nest_service(&format!("{root}/"), page));
         let routes = api::router(&root, services, body_bytes).merge(page);
-        // The door stands before the routing, whose answers would otherwise tell a right token from a wrong one.
+        // The guard stands before the routing, whose answers would otherwise tell a right token from a wrong one.
         let router =
-            Router::new().fallback_service(routes).layer(axum::middleware::from_fn_with_state(door, door::guard));
-        Ok(Self { listener, address: format!("http://{local}{root}/"), router, desk, refresh_period })
+            Router::new().fallback_service(routes).layer(axum::middleware::from_fn_with_state(guard, guard::check));
+        Ok(Self { listener, address: format!("http://{local}{root}/"), router, backend, refresh_period })
     }
 
     /// The page's address, and the root of the API. It holds the token, so it is a secret.
@@ -81,7 +81,7 @@ impl Room {
     pub async fn serve(self) -> io::Result<()> {
         tokio::select! {
             never = accept(self.listener, self.router) => match never {},
-            () = self.desk.keep_current(self.refresh_period) => Ok(()),
+            () = self.backend.keep_current(self.refresh_period) => Ok(()),
         }
     }
 }

@@ -53,7 +53,7 @@ impl Load {
                     let version = u64::from_le_bytes(bytes[..8].try_into().unwrap());
                     assert!(version >= least && bytes == document(index, version), "{label} read a wrong document");
                 }
-                Err(error) => failures.push(format!("{label}, at roster {}: {error}", client.fleet().roster.version)),
+                Err(error) => failures.push(format!("{label}, at roster {}: {error}", client.members().roster.version)),
             }
             (count, slowest) = (count + 1, slowest.max(started.elapsed()));
             sleep(PAUSE).await;

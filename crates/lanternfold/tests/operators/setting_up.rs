@@ -1,4 +1,4 @@
-//! Who gets into the roster, and who gets in at the door.
+//! Who gets into the roster, and whom the nodes admit.
 
 use std::time::Duration;
 

@@ -20,13 +20,13 @@ fn at_sigterm_a_server_answers_every_query_that_it_has_taken() {
         let mut plan = Plan { relays: 0, ..Plan::new(folder.path().join("library"), 24 * 40) };
         plan.generated.sizes = Sizes::Full;
         let mut library = start(plan).await;
-        // The fleet's links last only as long as their client.
+        // The links last only as long as their client.
         let client = Client::open(&library.reader().unwrap(), Options::default()).unwrap();
-        let fleet = client.fleet();
-        let (server, scheme) = (&fleet.cells[0][0], fleet.roster.scheme);
+        let members = client.members();
+        let (server, scheme) = (&members.cells[0][0], members.roster.scheme);
         let head = server.call(GetStatus).await.unwrap().head.unwrap();
         let queries = scheme.query(scheme.slot(0, 0), Ask::stripes(40), &mut rand::rng());
-        let sealed = Ask::seal(&fleet, head.id, queries).0.remove(0);
+        let sealed = Ask::seal(&members, head.id, queries).0.remove(0);
 
         // The signal has to find queries under way. A round in which nearly all were answered first shows nothing.
         for _ in 0..50 {

@@ -94,9 +94,9 @@ impl Model {
     /// Stripes in use and their free seats, by width.
     fn room(&self) -> BTreeMap<usize, (usize, usize)> {
         let mut room: BTreeMap<_, (usize, usize)> = BTreeMap::new();
-        for bench in self.seating.plan().benches().filter(|bench| bench.taken > 0) {
-            let (stripes, free) = room.entry(bench.width).or_default();
-            (*stripes, *free) = (*stripes + 1, *free + self.seating.scheme.seats - bench.taken);
+        for occupancy in self.seating.plan().occupancies().filter(|occupancy| occupancy.taken > 0) {
+            let (stripes, free) = room.entry(occupancy.width).or_default();
+            (*stripes, *free) = (*stripes + 1, *free + self.seating.scheme.seats - occupancy.taken);
         }
         room
     }

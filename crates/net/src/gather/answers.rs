@@ -18,16 +18,16 @@ use futures::stream::FuturesUnordered;
 pub use gathered::Gathered;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Answer, AnswerId, Ask, GetSums, Sums};
-use lanternfold_protocol::{Fleet, Peer, Refusal};
+use lanternfold_protocol::{Members, Peer, Refusal};
 use lanternfold_scheme::{Scheme, Widths};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
 use self::plan::{LATENESS, Plan, patience};
-use crate::gather::Standings;
+use crate::gather::ServerRecords;
 use crate::gather::outage::{lost, shortfall, until_enough_are_up};
 use crate::gather::quorum::{RETRY_PAUSE, SECOND_CHANCE, TICK, verdict};
-use crate::gather::standing::{NarrowingCost, Outstanding, Rank, Standing};
+use crate::gather::records::{NarrowingCost, Outstanding, Rank, ServerRecord};
 
 /// How many shares to ask.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,7 +40,7 @@ pub enum Breadth {
 
 /// Queries that are out with servers. Dropping it cancels those still unanswered.
 pub struct Gathering {
-    fleet: Arc<Fleet>,
+    members: Arc<Members>,
     cells: Vec<usize>,
     scheme: Scheme,
     head: Head,
@@ -78,7 +78,7 @@ struct Share {
 
 struct Replica {
     peer: Arc<Peer>,
-    standing: Arc<Mutex<Standing>>,
+    record: Arc<Mutex<ServerRecord>>,
     rank: Rank,
     stage: Stage,
 }
@@ -109,23 +109,23 @@ struct Reply {
 impl Gathering {
     /// `sealed` has one query for each share, and `cells` are replicas of the slice.
     pub fn new(
-        fleet: &Arc<Fleet>,
+        members: &Arc<Members>,
         cells: &[usize],
-        standings: &Standings,
+        records: &ServerRecords,
         breadth: Breadth,
         head: Head,
         sealed: &[Bytes],
         ticket: u32,
     ) -> Self {
-        let (scheme, started) = (fleet.roster.scheme, Instant::now());
+        let (scheme, started) = (members.roster.scheme, Instant::now());
         let replica = |peer: &Arc<Peer>| {
-            let standing = standings.of(peer);
+            let record = records.of(peer);
             let rank =
-                Some(standing.lock()).filter(|known| breadth == Breadth::Everyone || !known.is_convicted())?.rank(peer);
-            Some(Replica { peer: peer.clone(), standing, rank, stage: Stage::Free(started) })
+                Some(record.lock()).filter(|known| breadth == Breadth::Everyone || !known.is_convicted())?.rank(peer);
+            Some(Replica { peer: peer.clone(), record, rank, stage: Stage::Free(started) })
         };
         let share = |(number, sealed): (usize, &Bytes)| {
-            let mut replicas: Vec<_> = cells.iter().filter_map(|&cell| replica(&fleet.cells[cell][number])).collect();
+            let mut replicas: Vec<_> = cells.iter().filter_map(|&cell| replica(&members.cells[cell][number])).collect();
             // Counting the queries that are out keeps all relays from rushing to whichever replica was quick just now.
             replicas.sort_by_key(|Replica { rank, .. }| {
                 (rank.troubled, rank.wait * (rank.queries_out + 1), rank.queries_out)
@@ -134,7 +134,7 @@ impl Gathering {
         };
         let mut shares: Vec<Share> = sealed.iter().enumerate().filter_map(share).collect();
         shares.sort_by_key(|share| share.replicas[0].rank);
-        let narrowing_cost = standings.narrowing_cost();
+        let narrowing_cost = records.narrowing_cost();
         let ranks: Vec<Rank> = shares.iter().map(|share| share.replicas[0].rank).collect();
         let plan = match breadth {
             Breadth::Everyone => Plan::everyone(&scheme),
@@ -142,8 +142,8 @@ impl Gathering {
         };
         let (answer_limit, narrow_at, narrowed_at, fetches, fetched) = Default::default();
         let times = Times { started, answer_limit, narrow_at, narrowed_at, fetches, fetched };
-        let (fleet, cells, (calls, gathered, servers)) = (fleet.clone(), cells.to_vec(), Default::default());
-        Self { fleet, cells, scheme, head, ticket, plan, shares, calls, gathered, servers, times, narrowing_cost }
+        let (members, cells, (calls, gathered, servers)) = (members.clone(), cells.to_vec(), Default::default());
+        Self { members, cells, scheme, head, ticket, plan, shares, calls, gathered, servers, times, narrowing_cost }
     }
 
     /// The first sums that decode, or why there will be none.
@@ -170,7 +170,7 @@ impl Gathering {
             }
         }
         self.times.narrowed_at.inspect(|at| self.narrowing_cost.note(at.elapsed()));
-        until_enough_are_up(&self.fleet, &self.cells).await?;
+        until_enough_are_up(&self.members, &self.cells).await?;
         Ok(self.gathered.clone())
     }
 
@@ -187,7 +187,7 @@ impl Gathering {
 
     fn check_possible(&self) -> Result<(), Refusal> {
         let Self { scheme, shares, times, .. } = self;
-        lost(&self.fleet, &self.cells, times.started).map_or(Ok(()), Err)?;
+        lost(&self.members, &self.cells, times.started).map_or(Ok(()), Err)?;
         let is_lost = |replica: &Replica| times.started.elapsed() > SECOND_CHANCE && replica.peer.health().is_lost();
         let may_answer = |replica: &Replica| replica.refusal().is_none() && !is_lost(replica);
         let possible = shares.iter().filter(|share| share.replicas.iter().any(may_answer)).count();
@@ -198,7 +198,7 @@ impl Gathering {
         Err(match verdict(refusals.collect(), possible, scheme.servers, scheme.write_quorum()) {
             // Overload passes, and an outage needs an operator.
             Refusal::Busy => {
-                shortfall(&self.fleet, &self.cells, |health| !health.is_doubtful()).unwrap_or(Refusal::Busy)
+                shortfall(&self.members, &self.cells, |health| !health.is_doubtful()).unwrap_or(Refusal::Busy)
             }
             refusal => refusal,
         })
@@ -234,11 +234,11 @@ impl Gathering {
 
     fn ask(&mut self, from: (usize, usize)) {
         let Share { sealed, replicas, .. } = &mut self.shares[from.0];
-        let (Replica { peer, standing, stage, .. }, widths) = (&mut replicas[from.1], self.plan.widths);
-        *stage = Stage::Asked { at: Instant::now(), expected: standing.lock().expected_wait() };
-        let finished = standing.lock().take_finished();
+        let (Replica { peer, record, stage, .. }, widths) = (&mut replicas[from.1], self.plan.widths);
+        *stage = Stage::Asked { at: Instant::now(), expected: record.lock().expected_wait() };
+        let finished = record.lock().take_finished();
         let ask = Ask { finished, ..Ask::new(self.head, sealed.clone(), self.ticket, widths) };
-        let (peer, outstanding) = (peer.clone(), Outstanding::new(standing.clone()));
+        let (peer, outstanding) = (peer.clone(), Outstanding::new(record.clone()));
         self.calls.push(Box::pin(async move {
             let outcome = peer.call(ask).await.map(|Answer { sums, id, load }| {
                 outstanding.answered(load);
@@ -337,7 +337,7 @@ impl Drop for Gathering {
     fn drop(&mut self) {
         for replica in self.shares.iter().flat_map(|share| &share.replicas) {
             if let Stage::Answered { id, .. } = replica.stage {
-                replica.standing.lock().finish(id);
+                replica.record.lock().finish(id);
             }
         }
     }

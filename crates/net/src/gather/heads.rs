@@ -8,11 +8,11 @@ use std::time::Duration;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Attest, Attestation, Attested, GetStatus, Pinned};
 use lanternfold_protocol::trust::{Cell, Digest, Node, PublicKey};
-use lanternfold_protocol::{Fleet, Refusal};
+use lanternfold_protocol::{Members, Refusal};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use crate::gather::Standings;
+use crate::gather::ServerRecords;
 use crate::gather::quorum::{NO_LIMIT, first_of, of_cell};
 
 /// How long one cell has to itself before the next is asked too.
@@ -23,16 +23,16 @@ const SERVER_PATIENCE: Duration = Duration::from_millis(25);
 /// Collects a quorum of valid attestations from the first of `cells` that has them. It asks the quickest servers first:
 /// a message costs a slow one time that its scan needs.
 pub async fn attestations(
-    fleet: &Fleet,
+    members: &Members,
     cells: &[usize],
-    standings: &Standings,
+    records: &ServerRecords,
     challenge: Digest,
 ) -> Result<Pinned, Refusal> {
-    let scheme = fleet.roster.scheme;
-    let checker = Checker::new(fleet, challenge);
-    from_one_cell(fleet, cells, async |at| {
-        let (cell, servers) = (&fleet.roster.cells[at], &fleet.cells[at]);
-        let quickest = standings.quickest(servers, scheme.pin_quorum() + scheme.colluders);
+    let scheme = members.roster.scheme;
+    let checker = Checker::new(members, challenge);
+    from_one_cell(members, cells, async |at| {
+        let (cell, servers) = (&members.roster.cells[at], &members.cells[at]);
+        let quickest = records.quickest(servers, scheme.pin_quorum() + scheme.colluders);
         let attest = async |share: usize| {
             if !quickest.contains(&share) {
                 sleep(SERVER_PATIENCE).await;
@@ -56,17 +56,17 @@ pub struct VerifiedPin {
 }
 
 /// Checks that a quorum of the cell's servers validly attested to a valid head after `challenge` was drawn.
-pub fn verify_pin(fleet: &Fleet, pinned: &Pinned, challenge: Digest) -> Result<VerifiedPin, Refusal> {
-    let cell = fleet.roster.cells.iter().find(|cell| cell.id == pinned.cell).ok_or(Refusal::Malformed)?;
+pub fn verify_pin(members: &Members, pinned: &Pinned, challenge: Digest) -> Result<VerifiedPin, Refusal> {
+    let cell = members.roster.cells.iter().find(|cell| cell.id == pinned.cell).ok_or(Refusal::Malformed)?;
     let mut unheard: Vec<_> = cell.servers.iter().map(Some).collect();
-    let (checker, mut heads, mut busy) = (Checker::new(fleet, challenge), Vec::new(), 0);
+    let (checker, mut heads, mut busy) = (Checker::new(members, challenge), Vec::new(), 0);
     for (share, attestation) in &pinned.attestations {
         let server = unheard.get_mut(*share).and_then(Option::take).ok_or(Refusal::Malformed)?;
         if checker.accepts(server, attestation) {
             heads.push(attestation.head);
             busy += usize::from(attestation.load.is_heavy());
         }
-        if heads.len() == fleet.roster.scheme.pin_quorum() {
+        if heads.len() == members.roster.scheme.pin_quorum() {
             return Ok(VerifiedPin {
                 head: newest_without_fork(cell, &heads)?,
                 servers_are_busy: 2 * busy > heads.len(),
@@ -78,11 +78,11 @@ pub fn verify_pin(fleet: &Fleet, pinned: &Pinned, challenge: Digest) -> Result<V
 
 /// The newest head among a quorum of one cell's servers whose disks are not empty, `me` apart. For nodes: it works
 /// while the servers are still starting, and so rests on what their disks say.
-pub async fn newest_head(fleet: &Fleet, me: &PublicKey) -> Result<Head, Refusal> {
-    let mut cells: Vec<usize> = (0..fleet.cells.len()).collect();
-    cells.sort_by_key(|&at| fleet.cells[at].iter().all(|peer| peer.node.key != *me));
-    from_one_cell(fleet, &cells, async |at| {
-        let servers = &fleet.cells[at];
+pub async fn newest_head(members: &Members, me: &PublicKey) -> Result<Head, Refusal> {
+    let mut cells: Vec<usize> = (0..members.cells.len()).collect();
+    cells.sort_by_key(|&at| members.cells[at].iter().all(|peer| peer.node.key != *me));
+    from_one_cell(members, &cells, async |at| {
+        let servers = &members.cells[at];
         let head_of = async |share: usize| {
             if servers[share].node.key == *me {
                 return Err(Refusal::Missing);
@@ -93,44 +93,45 @@ pub async fn newest_head(fleet: &Fleet, me: &PublicKey) -> Result<Head, Refusal>
                 status => status?.head,
             };
             let head = head.ok_or(Refusal::Behind)?;
-            fleet.verify(&head)?;
+            members.verify(&head)?;
             Ok(head)
         };
-        let heads = of_cell(servers, fleet.roster.scheme.pin_quorum(), NO_LIMIT, head_of).await?;
-        newest_without_fork(&fleet.roster.cells[at], &heads.into_iter().map(|(_, head)| head).collect::<Vec<_>>())
+        let heads = of_cell(servers, members.roster.scheme.pin_quorum(), NO_LIMIT, head_of).await?;
+        newest_without_fork(&members.roster.cells[at], &heads.into_iter().map(|(_, head)| head).collect::<Vec<_>>())
     })
     .await
 }
 
 /// Checks attestations to one challenge, and each distinct head among them once.
 struct Checker<'a> {
-    fleet: &'a Fleet,
+    members: &'a Members,
     challenge: Digest,
     valid_heads: Mutex<Vec<Head>>,
 }
 
 impl<'a> Checker<'a> {
-    fn new(fleet: &'a Fleet, challenge: Digest) -> Self {
-        Self { fleet, challenge, valid_heads: Mutex::default() }
+    fn new(members: &'a Members, challenge: Digest) -> Self {
+        Self { members, challenge, valid_heads: Mutex::default() }
     }
 
     fn accepts(&self, server: &Node, &Attestation { head, roster, load, signature }: &Attestation) -> bool {
         let mut valid_heads = self.valid_heads.lock();
-        if !valid_heads.contains(&head) && self.fleet.verify(&head).is_ok() {
+        if !valid_heads.contains(&head) && self.members.verify(&head).is_ok() {
             valid_heads.push(head);
         }
-        let attested = Attested { library: self.fleet.library, challenge: self.challenge, head: head.id, roster, load };
+        let attested =
+            Attested { library: self.members.library, challenge: self.challenge, head: head.id, roster, load };
         valid_heads.contains(&head) && server.key.verify(&attested, &signature).is_ok()
     }
 }
 
-async fn from_one_cell<T, F>(fleet: &Fleet, cells: &[usize], ask: impl Fn(usize) -> F) -> Result<T, Refusal>
+async fn from_one_cell<T, F>(members: &Members, cells: &[usize], ask: impl Fn(usize) -> F) -> Result<T, Refusal>
 where
     F: Future<Output = Result<T, Refusal>>,
 {
-    let sound = |at: usize| fleet.cells[at].iter().filter(|peer| !peer.health().is_doubtful()).count();
+    let sound = |at: usize| members.cells[at].iter().filter(|peer| !peer.health().is_doubtful()).count();
     let mut cells = cells.to_vec();
-    cells.sort_by_cached_key(|&at| sound(at) < fleet.roster.scheme.pin_quorum());
+    cells.sort_by_cached_key(|&at| sound(at) < members.roster.scheme.pin_quorum());
     Ok(first_of(cells.len(), 1, NO_LIMIT, |_, waited| waited > CELL_PATIENCE, |at| ask(cells[at])).await?.remove(0))
 }
 

@@ -7,20 +7,20 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use lanternfold_protocol::messages::GetStatus;
-use lanternfold_protocol::{Fleet, Health, Peer, Refusal};
+use lanternfold_protocol::{Health, Members, Peer, Refusal};
 use tokio::time::{Instant, sleep};
 
 use crate::gather::quorum::{RETRY_PAUSE, SECOND_CHANCE, TICK, too_few};
 
 /// The refusal to give if too few shares have a server in `cells` that was heard from just now.
-pub fn outage(fleet: &Fleet, cells: &[usize]) -> Option<Refusal> {
-    shortfall(fleet, cells, |health| health.is_up())
+pub fn outage(members: &Members, cells: &[usize]) -> Option<Refusal> {
+    shortfall(members, cells, |health| health.is_up())
 }
 
 /// Returns at once if there is no [outage]. Otherwise it calls the servers that have not been heard from, until enough
 /// have shown a sign of life or too many are lost.
-pub async fn until_enough_are_up(fleet: &Fleet, cells: &[usize]) -> Result<(), Refusal> {
-    if outage(fleet, cells).is_none() {
+pub async fn until_enough_are_up(members: &Members, cells: &[usize]) -> Result<(), Refusal> {
+    if outage(members, cells).is_none() {
         return Ok(());
     }
     let started = Instant::now();
@@ -30,10 +30,10 @@ pub async fn until_enough_are_up(fleet: &Fleet, cells: &[usize]) -> Result<(), R
         }
         sleep(RETRY_PAUSE).await;
     };
-    let calls = join_all(cells.iter().flat_map(|&cell| &fleet.cells[cell]).map(call).collect::<Vec<_>>());
+    let calls = join_all(cells.iter().flat_map(|&cell| &members.cells[cell]).map(call).collect::<Vec<_>>());
     let verdict = async {
-        while outage(fleet, cells).is_some() {
-            lost(fleet, cells, started).map_or(Ok(()), Err)?;
+        while outage(members, cells).is_some() {
+            lost(members, cells, started).map_or(Ok(()), Err)?;
             sleep(TICK / 5).await;
         }
         Ok(())
@@ -46,14 +46,14 @@ pub async fn until_enough_are_up(fleet: &Fleet, cells: &[usize]) -> Result<(), R
 }
 
 /// The refusal to give if so many shares are lost that work which `started` then is waiting in vain.
-pub(crate) fn lost(fleet: &Fleet, cells: &[usize], started: Instant) -> Option<Refusal> {
-    (started.elapsed() > SECOND_CHANCE).then(|| shortfall(fleet, cells, |health| !health.is_lost()))?
+pub(crate) fn lost(members: &Members, cells: &[usize], started: Instant) -> Option<Refusal> {
+    (started.elapsed() > SECOND_CHANCE).then(|| shortfall(members, cells, |health| !health.is_lost()))?
 }
 
 /// The refusal to give if too few shares have a server whose health `counts`.
-pub(crate) fn shortfall(fleet: &Fleet, cells: &[usize], counts: impl Fn(Health) -> bool) -> Option<Refusal> {
-    let scheme = fleet.roster.scheme;
-    let is_there = |share: &usize| cells.iter().any(|&cell| counts(fleet.cells[cell][*share].health()));
+pub(crate) fn shortfall(members: &Members, cells: &[usize], counts: impl Fn(Health) -> bool) -> Option<Refusal> {
+    let scheme = members.roster.scheme;
+    let is_there = |share: &usize| cells.iter().any(|&cell| counts(members.cells[cell][*share].health()));
     let shares = (0..scheme.servers).filter(is_there).count();
     (shares < scheme.write_quorum()).then(|| too_few(shares, scheme.servers, scheme.write_quorum()))
 }

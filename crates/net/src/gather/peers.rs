@@ -25,7 +25,7 @@ const PATIENCE_PER_REPLY: Duration = Duration::from_millis(500);
 const FEW_MANIFESTS: u64 = 100;
 const PATIENCE_FOR_A_FEW: Duration = Duration::from_millis(30);
 /// How long a peer may keep us hoping for what most of the others do not have.
-const LAST_HOPE: Duration = Duration::from_millis(1500);
+const STRAGGLER_LIMIT: Duration = Duration::from_millis(1500);
 
 /// Servers, or a relay, as a source. Use one for the whole of a download, since it remembers whom it has asked.
 pub struct Peers {
@@ -66,7 +66,7 @@ impl Peers {
             let _turn = self.take_turn(&peers[at]);
             ask(peers[at].clone()).await
         };
-        Ok(first_of(peers.len(), 1, LAST_HOPE, late, ask).await?.remove(0))
+        Ok(first_of(peers.len(), 1, STRAGGLER_LIMIT, late, ask).await?.remove(0))
     }
 
     fn take_turn(&self, peer: &Arc<Peer>) -> Turn<'_> {

@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use lanternfold_protocol::catalog::{Piece, Seated, Stripe};
 use lanternfold_protocol::messages::GetPiece;
 use lanternfold_protocol::trust::Digest;
-use lanternfold_protocol::{Fleet, Health, Peer, Refusal, offload};
+use lanternfold_protocol::{Health, Members, Peer, Refusal, offload};
 use tokio::time::{Instant, sleep};
 
 use crate::gather::peers::call_in_time;
@@ -14,7 +14,7 @@ use crate::gather::quorum::{NO_LIMIT, first_of};
 
 const SERVER_PATIENCE: Duration = Duration::from_millis(250);
 const RESET_PAUSE: Duration = Duration::from_millis(10);
-const LAST_HOPE: Duration = Duration::from_millis(3500);
+const STRAGGLER_LIMIT: Duration = Duration::from_millis(3500);
 const CELL_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The piece of `share` under `root`, checked.
@@ -31,24 +31,24 @@ pub async fn fetch_piece(peer: &Peer, root: Digest, share: usize) -> Result<Piec
 }
 
 /// Checked pieces of as many shares as determine a stripe, from the first of `cells` that has them.
-pub async fn stripe_pieces(fleet: &Fleet, cells: &[usize], root: Digest) -> Result<Vec<(usize, Piece)>, Refusal> {
+pub async fn stripe_pieces(members: &Members, cells: &[usize], root: Digest) -> Result<Vec<(usize, Piece)>, Refusal> {
     let from_cell = async |at: usize| {
-        let servers = &fleet.cells[cells[at]];
+        let servers = &members.cells[cells[at]];
         // Starting where the root says spreads the reading over all the servers.
         let mut shares: Vec<usize> = (0..servers.len()).collect();
         shares.rotate_left(usize::from(root.0[0]) % servers.len());
         shares.sort_by_cached_key(|&share| servers[share].health().is_doubtful());
         let late = |at: usize, waited| waited > SERVER_PATIENCE || servers[shares[at]].health().is_doubtful();
         let fetch = async |at: usize| Ok((shares[at], fetch_piece(&servers[shares[at]], root, shares[at]).await?));
-        first_of(shares.len(), fleet.roster.scheme.seats, LAST_HOPE, late, fetch).await
+        first_of(shares.len(), members.roster.scheme.seats, STRAGGLER_LIMIT, late, fetch).await
     };
     Ok(first_of(cells.len(), 1, NO_LIMIT, |_, waited| waited > CELL_PATIENCE, from_cell).await?.remove(0))
 }
 
 /// The document in each seat of a stripe, verified.
-pub async fn read_stripe(fleet: &Fleet, stripe: &Stripe) -> Result<Vec<Option<Seated>>, Refusal> {
-    let of_slice = async |slice: usize| stripe_pieces(fleet, &fleet.replicas(slice), stripe.roots[slice]).await;
-    let (scheme, slices) = (fleet.roster.scheme, try_join_all((0..stripe.roots.len()).map(of_slice)).await?);
+pub async fn read_stripe(members: &Members, stripe: &Stripe) -> Result<Vec<Option<Seated>>, Refusal> {
+    let of_slice = async |slice: usize| stripe_pieces(members, &members.replicas(slice), stripe.roots[slice]).await;
+    let (scheme, slices) = (members.roster.scheme, try_join_all((0..stripe.roots.len()).map(of_slice)).await?);
     let stripe = stripe.clone();
     offload(move || {
         let known = slices.iter().map(|pieces| pieces.iter().map(|(share, piece)| (*share, &piece.data[..])).collect());

@@ -21,11 +21,11 @@ pub(crate) const TICK: Duration = Duration::from_millis(25);
 /// Replies come with their shares.
 ///
 /// A server that shows signs of life and never replies must not hold the caller for long. So once half have replied, the
-/// rest have `last_hope` more, or twice as long as that took if this is longer.
+/// rest have `straggler_limit` more, or twice as long as that took if this is longer.
 pub async fn of_cell<T, F>(
     cell: &[Arc<Peer>],
     needed: usize,
-    last_hope: Duration,
+    straggler_limit: Duration,
     ask: impl Fn(usize) -> F,
 ) -> Result<Vec<(usize, T)>, Refusal>
 where
@@ -44,7 +44,7 @@ where
     while replies.len() < needed {
         if replies.len() + refusals.len() >= cell.len() / 2 {
             let took = started.elapsed();
-            if took > *limit.get_or_insert(took.saturating_add(last_hope.max(2 * took))) {
+            if took > *limit.get_or_insert(took.saturating_add(straggler_limit.max(2 * took))) {
                 return Err(Refusal::Stalling);
             }
         }
@@ -69,11 +69,11 @@ where
 
 /// Asks the first `needed` of `count` candidates, and one more for each that refuses or is `late` after so long.
 /// If too many refuse, the reason is the one that most of them gave, so that no one of them chooses it.
-/// When all but a quarter have had their say, it gives up after `last_hope` without news, for those may never speak.
+/// When all but a quarter have had their say, it gives up after `straggler_limit` without news, for those may never speak.
 pub async fn first_of<T, F>(
     count: usize,
     needed: usize,
-    last_hope: Duration,
+    straggler_limit: Duration,
     late: impl Fn(usize, Duration) -> bool,
     ask: impl Fn(usize) -> F,
 ) -> Result<Vec<T>, Refusal>
@@ -91,7 +91,7 @@ where
             let call = ask(candidate);
             calls.push(async move { (candidate, call.await) });
         }
-        let is_hopeless = unasked.is_empty() && calls.len() <= count / 4 && news.elapsed() > last_hope;
+        let is_hopeless = unasked.is_empty() && calls.len() <= count / 4 && news.elapsed() > straggler_limit;
         if is_hopeless || replies.len() + calls.len() + unasked.len() < needed {
             let commonest = refusals.iter().max_by_key(|one| (agreeing(&refusals, one), !one.is_passing()));
             return Err(commonest.cloned().unwrap_or(Refusal::Missing));

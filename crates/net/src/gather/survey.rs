@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lanternfold_protocol::messages::{GetStatus, Survey};
-use lanternfold_protocol::{Fleet, Refusal};
+use lanternfold_protocol::{Members, Refusal};
 use tokio::time::timeout;
 
 /// A node that takes longer is left out, and so shown as down.
 const LIMIT: Duration = Duration::from_millis(1200);
 
 /// What each node says of itself. Fails only if most of them turn the caller away.
-pub async fn survey(fleet: &Fleet) -> Result<Survey, Refusal> {
-    let calls: Vec<_> = fleet.peers().map(|peer| timeout(LIMIT, peer.call(GetStatus))).collect();
+pub async fn survey(members: &Members) -> Result<Survey, Refusal> {
+    let calls: Vec<_> = members.peers().map(|peer| timeout(LIMIT, peer.call(GetStatus))).collect();
     let replies: Vec<_> =
         join_all(calls).await.into_iter().map(|reply| reply.unwrap_or(Err(Refusal::Broken))).collect();
     let mut denials =
@@ -20,5 +20,5 @@ pub async fn survey(fleet: &Fleet) -> Result<Survey, Refusal> {
     if let Some(denial) = denials.nth(replies.len() / 2) {
         return Err(denial.clone());
     }
-    Ok(Survey(fleet.peers().zip(replies).filter_map(|(peer, reply)| Some((peer.node.key, reply.ok()?))).collect()))
+    Ok(Survey(members.peers().zip(replies).filter_map(|(peer, reply)| Some((peer.node.key, reply.ok()?))).collect()))
 }

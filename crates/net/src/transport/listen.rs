@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lanternfold_protocol::trust::SigningKey;
 use lanternfold_protocol::trust::encoding::{decode, encode};
-use lanternfold_protocol::{Door, Guest, Health, Refusal, Reservation};
+use lanternfold_protocol::{AccessControl, Caller, Health, Refusal, Reservation};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -47,8 +47,13 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(4096)
 }
 
-/// Serves the door's guests until `stop`. Then takes no more calls, and returns when those under way are answered.
-pub async fn serve(listener: TcpListener, key: &SigningKey, door: Arc<Door>, stop: impl Future<Output = ()>) {
+/// Serves the callers that `access` admits until `stop`. Then takes no more calls, and returns when those under way are answered.
+pub async fn serve(
+    listener: TcpListener,
+    key: &SigningKey,
+    access: Arc<AccessControl>,
+    stop: impl Future<Output = ()>,
+) {
     let acceptor = TlsAcceptor::from(tls::server_config(key));
     let stopping = watch::Sender::new(false);
     let accept = async {
@@ -60,21 +65,21 @@ pub async fn serve(listener: TcpListener, key: &SigningKey, door: Arc<Door>, sto
                 sleep(Duration::from_millis(10)).await;
                 continue;
             };
-            unknown.retain(|place| !place.is_closed());
+            unknown.retain(|waiting| !waiting.is_closed());
             if unknown.len() == UNKNOWN_LIMIT {
                 unknown.pop_front();
             }
-            let (place, displaced) = oneshot::channel();
-            unknown.push_back(place);
-            let (acceptor, door, stopping) = (acceptor.clone(), door.clone(), stopping.subscribe());
+            let (waiting, displaced) = oneshot::channel();
+            unknown.push_back(waiting);
+            let (acceptor, access, stopping) = (acceptor.clone(), access.clone(), stopping.subscribe());
             tokio::spawn(async move {
                 let session = Arc::new(Session::default());
                 let greeted = tokio::select! {
-                    greeted = timeout(GREETING_LIMIT, greet(stream, &acceptor, &door, session.clone())) => greeted,
+                    greeted = timeout(GREETING_LIMIT, greet(stream, &acceptor, &access, session.clone())) => greeted,
                     _ = displaced => return,
                 };
-                if let Ok(Ok((stream, guest))) = greeted {
-                    session.run(stream, guest, stopping).await;
+                if let Ok(Ok((stream, caller))) = greeted {
+                    session.run(stream, caller, stopping).await;
                 }
             });
         }
@@ -93,19 +98,19 @@ type Stream = TlsStream<Socket<Arc<Session>>>;
 async fn greet(
     stream: TcpStream,
     acceptor: &TlsAcceptor,
-    door: &Arc<Door>,
+    access: &Arc<AccessControl>,
     session: Arc<Session>,
-) -> io::Result<(Stream, Guest)> {
+) -> io::Result<(Stream, Caller)> {
     let mut stream = acceptor.accept(Socket::new(stream, session)?).await?;
     stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES));
     let key = stream.get_ref().1.peer_certificates().and_then(|keys| tls::key_of(keys.first()?));
     let hello = Frame::read(&mut stream, HELLO_BYTES).await?;
     let admitted = match (key, hello.kind, decode(&hello.body)) {
-        (Some(key), Kind::Hello, Ok(credential)) => door.admit(key, credential),
+        (Some(key), Kind::Hello, Ok(credential)) => access.admit(key, credential),
         _ => Err(Refusal::Malformed),
     };
     match admitted {
-        Ok(guest) => Ok((stream, guest)),
+        Ok(caller) => Ok((stream, caller)),
         Err(refusal) => {
             Frame::new(Kind::Refusal, 0, encode(&refusal)).write(&mut stream).await?;
             // Closing with calls unread would reset the connection, and the reason could be lost with it.
@@ -127,11 +132,11 @@ struct Session {
 type Outgoing = (Frame, Option<Reservation>);
 
 impl Session {
-    async fn run(self: Arc<Self>, stream: Stream, guest: Guest, stopping: watch::Receiver<bool>) {
+    async fn run(self: Arc<Self>, stream: Stream, caller: Caller, stopping: watch::Receiver<bool>) {
         let (mut reader, writer) = tokio::io::split(stream);
         let (replies, outgoing) = mpsc::channel(64);
         let stopped = tokio::try_join!(
-            self.receive(&mut reader, Arc::new(guest), replies, stopping.clone()),
+            self.receive(&mut reader, Arc::new(caller), replies, stopping.clone()),
             self.send(writer, outgoing)
         );
         self.running.lock().drain().for_each(|(_, task)| task.abort());
@@ -143,12 +148,12 @@ impl Session {
     async fn receive(
         self: &Arc<Self>,
         mut reader: impl AsyncRead + Unpin,
-        guest: Arc<Guest>,
+        caller: Arc<Caller>,
         replies: mpsc::Sender<Outgoing>,
         mut stopping: watch::Receiver<bool>,
     ) -> io::Result<()> {
         let error = tokio::select! {
-            Err(error) = self.take_calls(&mut reader, &guest, &replies) => error,
+            Err(error) = self.take_calls(&mut reader, &caller, &replies) => error,
             _ = stopping.wait_for(|&stopping| stopping) => return Ok(()),
         };
         if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::TimedOut) {
@@ -162,24 +167,24 @@ impl Session {
     async fn take_calls(
         self: &Arc<Self>,
         reader: &mut (impl AsyncRead + Unpin),
-        guest: &Arc<Guest>,
+        caller: &Arc<Caller>,
         replies: &mpsc::Sender<Outgoing>,
     ) -> io::Result<Infallible> {
-        let limit = guest.request_limit();
+        let limit = caller.request_limit();
         loop {
             // A caller that is merely idle is told nothing: it will dial again when it has something to ask.
             let header = timeout(IDLE_LIMIT, Header::read(reader, usize::MAX)).await.map_err(io::Error::other)??;
             let Header { kind, call, length } = header;
             // A newer roster may have raised the limit since the connection began.
-            if length > limit && length > guest.request_limit() {
+            if length > limit && length > caller.request_limit() {
                 return Err(io::ErrorKind::InvalidData.into());
             }
             match kind {
                 // Memory is set aside before the body is read, so bodies that never end count against their sender.
-                Kind::Call if !self.running.lock().contains_key(&call) => match guest.reserve(length) {
+                Kind::Call if !self.running.lock().contains_key(&call) => match caller.reserve(length) {
                     Ok(reservation) => {
                         let body = timeout(BODY_LIMIT, header.read_body(reader)).await??;
-                        self.start(call, body, reservation, guest.clone(), replies.clone());
+                        self.start(call, body, reservation, caller.clone(), replies.clone());
                     }
                     Err(refusal) => {
                         _ = replies.send((Frame::reply(call, Err(refusal)), None)).await;
@@ -197,14 +202,14 @@ impl Session {
         call: u64,
         body: Bytes,
         reservation: Reservation,
-        guest: Arc<Guest>,
+        caller: Arc<Caller>,
         replies: mpsc::Sender<Outgoing>,
     ) {
         let session = self.clone();
         // Held across the spawn, so that a quick task cannot take itself off the list before it is on it.
         let mut running = self.running.lock();
         let task = tokio::spawn(async move {
-            _ = replies.send((Frame::reply(call, guest.call(body).await), Some(reservation))).await;
+            _ = replies.send((Frame::reply(call, caller.call(body).await), Some(reservation))).await;
             session.running.lock().remove(&call);
         });
         running.insert(call, task.abort_handle());

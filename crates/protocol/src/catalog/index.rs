@@ -11,7 +11,7 @@ use lanternfold_scheme::{Scheme, Slot};
 
 use crate::catalog::checkpoint::{read_header, take, write_header};
 use crate::catalog::seat::empty_digest;
-use crate::catalog::{Catalog, Fork, Manifest, NameKey, Part, Place, ReadersPart, Section, SnapshotId, Stripe};
+use crate::catalog::{Catalog, Fork, Location, Manifest, NameKey, Part, ReadersPart, Section, SnapshotId, Stripe};
 use crate::trust::Digest;
 use crate::trust::encoding::Malformed;
 
@@ -52,7 +52,7 @@ struct Step {
 /// The outcome of looking for a name.
 pub struct Found {
     /// For a name that is absent, a slot of the empty stripe that follows the last.
-    pub place: Place,
+    pub location: Location,
     /// How many stripes the snapshot has.
     pub stripes: usize,
 }
@@ -99,7 +99,7 @@ impl Index {
         let versions = (0..).zip(self.stripes.iter().copied()).chain(then).chain([(stripes as u32, empty)]);
         let Bound { width, digest } =
             versions.fold(Bound::default(), |bound, (at, other)| select_unpredictable(at == number, other, bound));
-        Ok(Some(Found { place: Place { slot, name: *name, width, digest }, stripes }))
+        Ok(Some(Found { location: Location { slot, name: *name, width, digest }, stripes }))
     }
 
     /// Returns the key that the slot had, or `None` if no stripe could have such a slot.

@@ -26,5 +26,5 @@ pub use manifest::{Attempt, Commit, Entry, MAX_STRIPES, Manifest, Receipt, Write
 pub use name::{Name, NameError, NameKey};
 pub use packing::{Limits, MAX_EXPANSION, MAX_PARTS, Packed, Unfit, UnpackError, Upload, unpack};
 pub use piece::{Label, Piece, Stripe};
-pub use seat::{Place, Seated};
+pub use seat::{Location, Seated};
 pub use whole::{Catalog, Fork, Summary};

@@ -26,7 +26,7 @@ pub struct Seated {
 
 /// What to fetch for a name at one snapshot, and how to recognise it. It tells the name, so it has no `Debug`.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Place {
+pub struct Location {
     pub slot: Slot,
     pub(crate) name: NameKey,
     /// Of the slot's stripe.
@@ -78,7 +78,7 @@ impl Seated {
     }
 }
 
-impl Place {
+impl Location {
     /// Verifies what each slice unfolded to. Returns the document, or `None` if the snapshot has none of that name.
     ///
     /// Every decoded byte is hashed, in the same time for any document or none: damage aimed at bytes that went

@@ -119,7 +119,7 @@ impl Roster {
     }
 
     /// The cell and share of the server with this key.
-    pub fn place_of(&self, key: &PublicKey) -> Option<(&Cell, usize)> {
+    pub fn cell_and_share(&self, key: &PublicKey) -> Option<(&Cell, usize)> {
         self.cells.iter().find_map(|cell| Some((cell, cell.servers.iter().position(|node| node.key == *key)?)))
     }
 }

@@ -43,13 +43,13 @@ impl Library {
 
     async fn retrieve(self: Arc<Self>) {
         let started = Instant::now();
-        let Ok(pass) = self.admission.admit(LONGEST_WAIT).await else { return self.tally.lock().refused += 1 };
+        let Ok(permit) = self.admission.admit(LONGEST_WAIT).await else { return self.tally.lock().refused += 1 };
         self.finishing.acquire().await.unwrap().forget();
         let tally = &mut *self.tally.lock();
         tally.finished += 1;
         tally.longest_wait = tally.longest_wait.max(started.elapsed());
-        tally.longest_with_servers = tally.longest_with_servers.max(pass.waited());
-        pass.finish(None);
+        tally.longest_with_servers = tally.longest_with_servers.max(permit.waited());
+        permit.finish(None);
     }
 }
 
@@ -105,11 +105,11 @@ async fn the_limit_follows_a_library_that_slows_down_and_recovers() {
 async fn readers_who_give_up_free_their_places() {
     let admission = Admission::new(1);
     for _ in 0..2 {
-        let mut passes = Vec::new();
-        while let Ok(pass) = admission.admit(Duration::ZERO).await {
-            passes.push(pass);
+        let mut permits = Vec::new();
+        while let Ok(permit) = admission.admit(Duration::ZERO).await {
+            permits.push(permit);
         }
-        assert_eq!(passes.len(), BURST as usize);
+        assert_eq!(permits.len(), BURST as usize);
         sleep(WINDOW).await;
     }
 }

@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use lanternfold_net::gather::Gathered;
 use lanternfold_protocol::messages::{Ask, Sum};
 use lanternfold_protocol::trust::{Mask, PublicKey};
-use lanternfold_protocol::{Fleet, Peer, offload};
+use lanternfold_protocol::{Members, Peer, offload};
 use lanternfold_scheme::{Fingerprint, Fingerprinter, Fingerprints};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -36,7 +36,7 @@ struct Case {
 impl Relay {
     /// If a probe's sums of some slice and width do not agree, finds out whose were wrong and leaves those out.
     pub(super) async fn check_probe(&self, probe: Probe, gathered: Vec<Gathered>) {
-        let (scheme, first) = (probe.fleet.roster.scheme, Case::new(probe, 0));
+        let (scheme, first) = (probe.members.roster.scheme, Case::new(probe, 0));
         let disagreement = offload(move || {
             let widths = gathered.iter().enumerate().flat_map(|(slice, sums)| sums.widths().map(move |w| (slice, w)));
             widths.map(|(slice, width)| Case { slice, width, ..first.clone() }).find_map(|case| {
@@ -49,7 +49,7 @@ impl Relay {
         let Some((senders, case, answers)) = disagreement.await else { return };
         let Ok(_examining) = self.probes.examining.try_lock() else { return };
         match self.examine(&case, &answers, scheme.examination_rounds()).await {
-            Some(wrong) => wrong.iter().for_each(|share| self.convict(&case.probe.fleet, senders[share])),
+            Some(wrong) => wrong.iter().for_each(|share| self.convict(&case.probe.members, senders[share])),
             None => {
                 tracing::error!(case.slice, "some servers answer wrongly, and too few answer rightly to tell which");
                 sleep(REST).await;
@@ -59,36 +59,36 @@ impl Relay {
 
     /// A server that has served its time must answer one query rightly. It knows that the query is a test, so this
     /// keeps out only the damaged. It is never sent an ordinary probe, which it could point out to its friends.
-    pub(super) async fn review_sentences(&self) {
+    pub(super) async fn review_exclusions(&self) {
         loop {
             sleep(REVIEW_PAUSE).await;
-            let due = self.probes.sentences.lock().take_due();
+            let due = self.probes.exclusions.lock().take_due();
             for key in due {
-                let fleet = self.membership.fleet();
-                let server = fleet.servers().find(|server| server.node.key == key);
+                let members = self.membership.members();
+                let server = members.servers().find(|server| server.node.key == key);
                 let may_return = match server {
-                    Some(server) => self.answers_rightly(&fleet, server).await == Some(true),
+                    Some(server) => self.answers_rightly(&members, server).await == Some(true),
                     None => true,
                 };
                 if may_return {
-                    self.probes.sentences.lock().release(key);
-                    self.standings.set_convicted(key, false);
+                    self.probes.exclusions.lock().release(key);
+                    self.records.set_convicted(key, false);
                     tracing::info!(address = server.map(|s| &s.node.address), "a server is no longer left out");
                 }
             }
         }
     }
 
-    fn convict(&self, fleet: &Fleet, key: PublicKey) {
-        self.standings.set_convicted(key, true);
-        if let Some(sentence) = self.probes.sentences.lock().convict(key) {
-            let address = fleet.servers().find(|server| server.node.key == key).map(|server| &server.node.address);
-            tracing::error!(address, seconds = sentence.as_secs(), "a server answers wrongly, and is left out");
+    fn convict(&self, members: &Members, key: PublicKey) {
+        self.records.set_convicted(key, true);
+        if let Some(exclusion) = self.probes.exclusions.lock().convict(key) {
+            let address = members.servers().find(|server| server.node.key == key).map(|server| &server.node.address);
+            tracing::error!(address, seconds = exclusion.as_secs(), "a server answers wrongly, and is left out");
         }
     }
 
-    async fn answers_rightly(&self, fleet: &Fleet, server: &Arc<Peer>) -> Option<bool> {
-        let ((cell, share), head) = (fleet.roster.place_of(&server.node.key)?, self.status.lock().head?);
+    async fn answers_rightly(&self, members: &Members, server: &Arc<Peer>) -> Option<bool> {
+        let ((cell, share), head) = (members.roster.cell_and_share(&server.node.key)?, self.status.lock().head?);
         let case = Case::new(self.prepare_probe(head).await.ok()?, cell.slice);
         let answer = case.ask(vec![(share, server)], 0).await.pop()?;
         Some(self.examine(&case, &[answer], 1).await?.is_empty())
@@ -96,27 +96,27 @@ impl Relay {
 
     /// The shares whose `answers` were wrong. Replicas hold the same pieces, so the soundest cell speaks for them all.
     async fn examine(&self, case: &Case, answers: &[(usize, Fingerprint)], rounds: usize) -> Option<Vec<usize>> {
-        let fleet = &case.probe.fleet;
-        let doubtful = |&cell: &usize| fleet.cells[cell].iter().filter(|peer| peer.health().is_doubtful()).count();
-        let cell = &fleet.cells[self.cells(fleet, case.slice).into_iter().min_by_key(doubtful)?];
+        let members = &case.probe.members;
+        let doubtful = |&cell: &usize| members.cells[cell].iter().filter(|peer| peer.health().is_doubtful()).count();
+        let cell = &members.cells[self.cells(members, case.slice).into_iter().min_by_key(doubtful)?];
         let rounds = join_all((0..rounds).map(|round| case.ask(cell.iter().enumerate().collect(), round))).await;
-        fleet.roster.scheme.wrong_answers(answers, &rounds)
+        members.roster.scheme.wrong_answers(answers, &rounds)
     }
 }
 
 impl Case {
     /// Of the widest sums, which take in the whole shard.
     fn new(probe: Probe, slice: usize) -> Self {
-        let scheme = probe.fleet.roster.scheme;
+        let scheme = probe.members.roster.scheme;
         let fingerprinter = Arc::new(Fingerprinter::new(scheme.answer_bytes(), &mut rand::rng()));
         Self { probe: Arc::new(probe), slice, width: scheme.lanes, fingerprinter }
     }
 
     /// Sends each of these shares' servers the query that share number `round` had in the probe.
     async fn ask(&self, servers: Vec<(usize, &Arc<Peer>)>, round: usize) -> Fingerprints {
-        let (scheme, head, probe) = (self.probe.fleet.roster.scheme, self.probe.head, self.probe.clone());
+        let (scheme, head, probe) = (self.probe.members.roster.scheme, self.probe.head, self.probe.clone());
         let queries = (0..scheme.servers).map(|_| copy(&probe.first_queries[round])).collect();
-        let (sealed, masks) = offload(move || Ask::seal(&probe.fleet, head.id, queries)).await;
+        let (sealed, masks) = offload(move || Ask::seal(&probe.members, head.id, queries)).await;
         let call = async |(share, server): (usize, &Arc<Peer>)| {
             // The lowest ticket is the last that a full server turns away.
             let ask = Ask::new(head, sealed[share].clone(), 0, [self.width].into_iter().collect());

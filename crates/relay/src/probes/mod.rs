@@ -8,11 +8,11 @@
 //! - *Lone* probes come at random times. After a pin of their own they replay what followed some reader's pin: as many
 //!   queries, as late, and as many snapshots behind.
 //!
-//! [`pace`] says when to probe, [`examine`] finds out who lied, and [`sentences`] says for how long they are left out.
+//! [`pace`] says when to probe, [`examine`] finds out who lied, and [`exclusions`] says for how long they are left out.
 
 mod examine;
+mod exclusions;
 mod pace;
-mod sentences;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,13 +24,13 @@ use lanternfold_net::gather::Gathered;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Ask, GetManifests, GetStatus, PinRound};
 use lanternfold_protocol::trust::{Mask, PublicKey};
-use lanternfold_protocol::{Fleet, Peer, Refusal, offload};
+use lanternfold_protocol::{Members, Peer, Refusal, offload};
 use lanternfold_scheme::Query;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use self::exclusions::Exclusions;
 use self::pace::Pace;
-use self::sentences::Sentences;
 use crate::Relay;
 use crate::admission::LONGEST_WAIT;
 
@@ -41,14 +41,14 @@ const HINT_PAUSE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Probes {
     pub pace: Mutex<Pace>,
-    sentences: Mutex<Sentences>,
+    exclusions: Mutex<Exclusions>,
     /// Held during an examination, so that a cell in which everyone answers wrongly is not flooded with them.
     examining: tokio::sync::Mutex<()>,
 }
 
 /// One probe's queries, ready to send.
 struct Probe {
-    fleet: Arc<Fleet>,
+    members: Arc<Members>,
     head: Head,
     /// Those of the first shares, which an examination sends to everyone.
     first_queries: Vec<Query>,
@@ -58,14 +58,14 @@ struct Probe {
 
 impl Probes {
     pub fn new(seed: [u8; 32]) -> Self {
-        Self { pace: Mutex::new(Pace::new(seed)), sentences: Mutex::default(), examining: Default::default() }
+        Self { pace: Mutex::new(Pace::new(seed)), exclusions: Mutex::default(), examining: Default::default() }
     }
 }
 
 impl Relay {
     /// Sends lone probes, lets servers back in that have served their time, and listens to other relays, for ever.
     pub(crate) async fn probe_servers(&self) {
-        tokio::join!(biased; self.send_lone_probes(), self.review_sentences(), self.take_hints());
+        tokio::join!(biased; self.send_lone_probes(), self.review_exclusions(), self.take_hints());
     }
 
     /// Pins for a reader, and notes when, to see how long readers take to come back with their queries.
@@ -78,7 +78,7 @@ impl Relay {
     /// Gathers the sums for a reader, now and then with a twin beside them.
     pub(crate) async fn gather_for_reader(
         self: &Arc<Self>,
-        fleet: Arc<Fleet>,
+        members: Arc<Members>,
         head: Head,
         sealed: Vec<Bytes>,
         patience: Duration,
@@ -89,7 +89,7 @@ impl Relay {
             None => None,
         };
         let relay = self.clone();
-        let real = async move { relay.gather(&fleet, head, &sealed, patience).await };
+        let real = async move { relay.gather(&members, head, &sealed, patience).await };
         let gathered = match twin {
             None => real.await,
             Some(twin) => {
@@ -130,21 +130,22 @@ impl Relay {
 
     /// To as few servers as can lie, these queries are like any others, and they touch every byte of a shard.
     async fn prepare_probe(&self, head: Head) -> Result<Probe, Refusal> {
-        let fleet = self.membership.fleet();
-        fleet.verify(&head)?;
+        let members = self.membership.members();
+        members.verify(&head)?;
         let manifests = self.manifests(GetManifests { newest: head.id, above: head.number() - 1 }).await?;
-        let (scheme, stripes) = (fleet.roster.scheme, manifests.first().ok_or(Refusal::Missing)?.stripe_count as usize);
+        let (scheme, stripes) =
+            (members.roster.scheme, manifests.first().ok_or(Refusal::Missing)?.stripe_count as usize);
         offload(move || {
             let queries = scheme.query(scheme.slot(stripes, 0), Ask::stripes(stripes), &mut rand::rng());
             let first_queries = queries[..scheme.examination_rounds()].iter().map(copy).collect();
-            let (sealed, masks) = Ask::seal(&fleet, head.id, queries);
-            Ok(Probe { fleet, head, first_queries, sealed, masks })
+            let (sealed, masks) = Ask::seal(&members, head.id, queries);
+            Ok(Probe { members, head, first_queries, sealed, masks })
         })
         .await
     }
 
     async fn send_probe(&self, probe: Probe) -> Result<(), Refusal> {
-        let gathered = self.gather(&probe.fleet, probe.head, &probe.sealed, LONGEST_WAIT).await?;
+        let gathered = self.gather(&probe.members, probe.head, &probe.sealed, LONGEST_WAIT).await?;
         self.check_probe(probe, gathered).await;
         Ok(())
     }
@@ -152,18 +153,18 @@ impl Relay {
     /// Another relay's word convicts nobody. It only makes this one probe more.
     async fn take_hints(&self) {
         loop {
-            let fleet = self.membership.fleet();
-            let (cells, caught) = (self.all_cells(&fleet), self.standings.liars());
+            let members = self.membership.members();
+            let (cells, caught) = (self.all_cells(&members), self.records.liars());
             let is_news = |key: &PublicKey| {
-                !caught.contains(key) && cells.iter().flat_map(|&cell| &fleet.cells[cell]).any(|s| s.node.key == *key)
+                !caught.contains(key) && cells.iter().flat_map(|&cell| &members.cells[cell]).any(|s| s.node.key == *key)
             };
             let listen = async |relay: &Arc<Peer>| {
                 let Ok(Ok(status)) = timeout(HINT_PAUSE, relay.call(GetStatus)).await else { return };
-                if status.liars.iter().take(fleet.servers().count()).any(is_news) {
+                if status.liars.iter().take(members.servers().count()).any(is_news) {
                     self.probes.pace.lock().hint(relay.node.key);
                 }
             };
-            let others = fleet.relays.iter().filter(|relay| relay.node.key != self.key);
+            let others = members.relays.iter().filter(|relay| relay.node.key != self.key);
             tokio::join!(biased; join_all(others.map(listen).collect::<Vec<_>>()), sleep(HINT_PAUSE));
         }
     }

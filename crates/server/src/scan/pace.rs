@@ -50,7 +50,7 @@ mod tests {
     }
 
     #[test]
-    fn one_turn_shows_a_change_of_speed_and_more_riders_show_at_once() {
+    fn one_turn_shows_a_change_of_speed_and_more_queries_show_at_once() {
         let mut pace = Pace::new(100, 4);
         assert_eq!([4, 12, 2].map(|milliseconds| learn_turn(&mut pace, milliseconds)), [100, 300, 50]);
         assert!(pace.turn(250) > 2 * pace.turn(50));

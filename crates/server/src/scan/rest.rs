@@ -12,7 +12,7 @@ use rustix::time::{ClockId, clock_gettime};
 const UNCONTENDED: f64 = 0.9;
 /// A rest, as a part of the processor time before it.
 const REST: f64 = 0.25;
-/// A scan with this many riders is behind, and needs all that it can get.
+/// A scan with this many queries is behind, and needs all that it can get.
 const BEHIND: usize = 192;
 /// Shorter rests are saved up, because each costs two switches of context.
 const SHORTEST: f64 = 0.001;

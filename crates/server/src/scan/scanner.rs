@@ -1,6 +1,6 @@
 //! Which queries go through which unit, and on which thread.
 //!
-//! The scan goes round and round the shard. A query boards at whichever unit is next and leaves one turn later, so it
+//! The scan goes round and round the shard. A query joins at whichever unit is next and leaves one turn later, so it
 //! never waits for a pass to begin. Threads take the next unit as they come free, so a slow one holds up little.
 
 use std::sync::Arc;
@@ -41,8 +41,8 @@ struct Shared<P> {
 }
 
 struct Schedule<P> {
-    /// In the order of boarding.
-    riders: Vec<Rider<P>>,
+    /// In the order of joining.
+    queries: Vec<ActiveQuery<P>>,
     /// Units are numbered as they start, on and on through the turns.
     started: usize,
     pace: Pace,
@@ -50,10 +50,10 @@ struct Schedule<P> {
     stopped: bool,
 }
 
-struct Rider<P> {
+struct ActiveQuery<P> {
     job: Arc<Job<P>>,
     /// It is in the units of one turn from this number on.
-    boarded_at: usize,
+    joined_at: usize,
     unfinished: usize,
     reply: oneshot::Sender<Vec<u8>>,
 }
@@ -63,7 +63,7 @@ impl<P: Scannable> Scanner<P> {
     pub fn new(threads: usize, lanes: usize, answer_bytes: usize) -> Self {
         let shape = Shape::new(lanes, answer_bytes, threads);
         let pace = Pace::new(shape.units(), threads);
-        let schedule = Schedule { riders: Vec::new(), started: 0, pace, totals: Totals::default(), stopped: false };
+        let schedule = Schedule { queries: Vec::new(), started: 0, pace, totals: Totals::default(), stopped: false };
         let shared = Arc::new(Shared { shape, schedule: Mutex::new(schedule), work: Condvar::new() });
         // A scan that was given every core has no other server to make room for.
         let shares_machine =
@@ -96,22 +96,22 @@ impl<P: Scannable> Scanner<P> {
         let (reply, answer) = oneshot::channel();
         {
             let schedule = &mut *self.shared.schedule.lock();
-            schedule.riders.push(Rider { job, boarded_at: schedule.started, unfinished: shape.units(), reply });
+            schedule.queries.push(ActiveQuery { job, joined_at: schedule.started, unfinished: shape.units(), reply });
         }
         self.shared.work.notify_all();
         answer.await.expect("the scan's threads outlive the scanner")
     }
 
-    /// How long a query that boarded now would take, given the present riders and the speed of the last turn.
+    /// How long a query that joined now would take, given the present queries and the speed of the last turn.
     ///
     /// Only scanning renews that speed, so a caller must not refuse every query for it. It is zero at first, and always
     /// with no threads.
     pub fn expected_turn(&self) -> Duration {
         let schedule = self.shared.schedule.lock();
-        schedule.pace.turn(schedule.riders.len() + 1)
+        schedule.pace.turn(schedule.queries.len() + 1)
     }
 
-    /// With more riders than this, the scan answers hardly more queries a second.
+    /// With more queries than this, the scan answers hardly more queries a second.
     pub fn largest_batch(&self) -> usize {
         LARGEST_BATCH
     }
@@ -154,7 +154,7 @@ impl<P: Scannable> Shared<P> {
             schedule.pace.learn(number % units, size, took + rest);
             let done = schedule.finish_unit(number, units);
             MutexGuard::unlocked(&mut schedule, || {
-                done.into_iter().for_each(Rider::leave);
+                done.into_iter().for_each(ActiveQuery::leave);
                 std::thread::sleep(rest);
             });
         }
@@ -164,27 +164,27 @@ impl<P: Scannable> Shared<P> {
 impl<P> Schedule<P> {
     /// The next unit's number and batch, if anyone needs it.
     fn start_unit(&mut self, units: usize) -> Option<(usize, Vec<Arc<Job<P>>>)> {
-        self.riders.retain(|rider| !rider.reply.is_closed());
+        self.queries.retain(|query| !query.reply.is_closed());
         let number = self.started;
-        let riding = self.riders.iter().filter(|rider| rider.is_in(number, units));
-        let batch: Vec<_> = riding.map(|rider| rider.job.clone()).collect();
+        let in_unit = self.queries.iter().filter(|query| query.is_in(number, units));
+        let batch: Vec<_> = in_unit.map(|query| query.job.clone()).collect();
         self.started += usize::from(!batch.is_empty());
         (!batch.is_empty()).then_some((number, batch))
     }
 
-    /// Returns the riders whose last unit this was.
-    fn finish_unit(&mut self, number: usize, units: usize) -> Vec<Rider<P>> {
-        let finished = self.riders.extract_if(.., |rider| {
-            rider.unfinished -= usize::from(rider.is_in(number, units));
-            rider.unfinished == 0
+    /// Returns the queries whose last unit this was.
+    fn finish_unit(&mut self, number: usize, units: usize) -> Vec<ActiveQuery<P>> {
+        let finished = self.queries.extract_if(.., |query| {
+            query.unfinished -= usize::from(query.is_in(number, units));
+            query.unfinished == 0
         });
         finished.collect()
     }
 }
 
-impl<P> Rider<P> {
+impl<P> ActiveQuery<P> {
     fn is_in(&self, number: usize, units: usize) -> bool {
-        (self.boarded_at..self.boarded_at + units).contains(&number)
+        (self.joined_at..self.joined_at + units).contains(&number)
     }
 
     fn leave(self) {

@@ -35,7 +35,7 @@ impl Shape {
     }
 
     /// A unit's lane, and its columns there. No two units have a column of a lane in common.
-    pub fn place(self, unit: usize) -> (usize, Range<usize>) {
+    pub fn lane_and_columns(self, unit: usize) -> (usize, Range<usize>) {
         let start = unit % self.bands() * self.band;
         (unit / self.bands(), start..self.answer_bytes.min(start + self.band))
     }
@@ -62,9 +62,9 @@ impl Answer {
     #[allow(clippy::mut_from_ref)]
     pub fn part(&self, unit: usize) -> &mut [u8] {
         assert!(!self.lent[unit].swap(true, Relaxed), "a query goes through each unit once");
-        let (lane, columns) = self.shape.place(unit);
+        let (lane, columns) = self.shape.lane_and_columns(unit);
         let offset = lane * self.shape.answer_bytes + columns.start;
-        // SAFETY: a unit's place lies inside the bytes and meets no other's, and this is the only loan of it.
+        // SAFETY: a unit's columns lie inside the bytes and meet no other's, and this is the only loan of it.
         unsafe { std::slice::from_raw_parts_mut(self.start.load(Relaxed).add(offset), columns.len()) }
     }
 

@@ -29,7 +29,7 @@ impl<P> Job<P> {
 
 /// Writes one unit's part of the answer of every job. Returns the bytes of the shard that it read.
 pub(crate) fn scan<P: Scannable>(shape: Shape, unit: usize, batch: &[Arc<Job<P>>]) -> usize {
-    let (lane, columns) = shape.place(unit);
+    let (lane, columns) = shape.lane_and_columns(unit);
     let rows = Rows::of(batch, |piece| row(piece.lanes(), shape.lanes, lane, &columns));
     let lists: Vec<&[u8]> = batch.iter().map(|job| &job.coefficients[lane][..]).collect();
     let matrix = rows.disputed_coefficients(batch, lane);

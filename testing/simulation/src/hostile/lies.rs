@@ -65,7 +65,7 @@ impl Lies {
         let (record, rosters, scheme) = (self.0.lock(), library.rosters.lock(), library.shape.scheme);
         let meanwhile = || record.wrong_answers.iter().filter(|&&(at, ..)| at >= since);
         let shares_in = |slice, servers: &BTreeSet<PublicKey>| {
-            let places = servers.iter().filter_map(|key| rosters.iter().find_map(|roster| roster.place_of(key)));
+            let places = servers.iter().filter_map(|key| rosters.iter().find_map(|roster| roster.cell_and_share(key)));
             places.filter(|(cell, _)| cell.slice == slice).map(|(_, share)| share).collect::<BTreeSet<_>>().len()
         };
         let is_beyond_repair = |asker: Asker| {

@@ -1,4 +1,4 @@
-//! Nodes that misbehave. Each runs the production service, and its conduct stands between that and the door.
+//! Nodes that misbehave. Each runs the production service, and its conduct stands between that and the access control.
 //!
 //! A story gives a node any conduct that it likes. The seeds draw those of a [server] and a [relay], and [run] says what
 //! must hold in spite of them.

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use super::relay::{self, HostileRelay};
 use super::server::{self, HostileServer};
-use crate::faults::{Blow, Faults, restore, strike};
+use crate::faults::{Faults, MachineFault, inject, restore};
 use crate::library::Library;
 use crate::load::Load;
 use crate::machine::Machine;
@@ -74,7 +74,7 @@ fn turn_hostile(load: &Load) -> Vec<Arc<Machine>> {
     let hostile = honest.split_off(scheme.servers - count);
     let (victims, spared) = honest.split_at(dice::within(1..=scheme.colluders));
     let (together, tenant) =
-        (dice::one_in(2).then(server::Trick::draw), load.person(Role::Reader).client.fleet().library);
+        (dice::one_in(2).then(server::Trick::draw), load.person(Role::Reader).client.members().library);
 
     let mut liars = Vec::new();
     for share in hostile {
@@ -124,7 +124,7 @@ async fn see_left_out(load: &Load, liars: &[Arc<Machine>]) {
         dice::some(dice::within(0..=most), cell.into_iter().filter(is_honest))
     };
     let down: Vec<_> = library.cells().into_iter().flat_map(down).collect();
-    down.iter().for_each(|machine| strike(library, machine, dice::pick(&[Blow::Kill, Blow::Pause])));
+    down.iter().for_each(|machine| inject(library, machine, dice::pick(&[MachineFault::Kill, MachineFault::Pause])));
 
     let relays: Vec<_> = library.machines_of(&library.roster().relays).into_iter().filter(is_honest).collect();
     let mut at_large: Vec<_> = relays.iter().flat_map(|relay| liars.iter().map(move |liar| (relay, liar))).collect();

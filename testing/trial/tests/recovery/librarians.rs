@@ -112,9 +112,9 @@ async fn a_librarian_that_wakes_to_a_restored_register_acknowledges_nothing_that
     scene.until_in_state(&[FIRST], "blocked").await;
     // Its writer has left, but one that waited would be acknowledged if the servers took this head.
     let settings = NodeSettings::load(&scene.process(FIRST).settings).unwrap();
-    let fleet = membership(&settings, &settings.load_keys().unwrap()).unwrap().fleet();
-    let stray = fleet.librarians[0].call(GetStatus).await.unwrap().head.unwrap();
-    for server in fleet.servers() {
+    let members = membership(&settings, &settings.load_keys().unwrap()).unwrap().members();
+    let stray = members.librarians[0].call(GetStatus).await.unwrap().head.unwrap();
+    for server in members.servers() {
         assert!(matches!(server.call(Publish(stray)).await, Err(Refusal::Unavailable(_))));
     }
 

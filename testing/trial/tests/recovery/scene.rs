@@ -10,7 +10,7 @@ use lanternfold_history::{Costs, Fault, FaultKind, Given, Header};
 use lanternfold_scheme::Settings;
 use lanternfold_trial::clock::Clock;
 use lanternfold_trial::cpu::Meter;
-use lanternfold_trial::faults::{Saboteur, place};
+use lanternfold_trial::faults::{Saboteur, role_and_index};
 use lanternfold_trial::load::Clients;
 use lanternfold_trial::report::judge;
 use lanternfold_trial::run::{GENESIS, describe, first_contents};
@@ -106,7 +106,7 @@ impl Scene {
         let Plan { generated, scheme, .. } = &self.library.plan;
         let (layout, setup) = describe(&self.operator, Some(*generated), false);
         let header = Header {
-            library: self.operator.fleet().library.to_string(),
+            library: self.operator.members().library.to_string(),
             layout,
             start: self.clock.unix_zero,
             seed: self.seed,
@@ -142,7 +142,7 @@ impl Scene {
         until(&format!("{nodes:?} were {state}"), async || {
             let status = self.status().await;
             let in_state = status.nodes.iter().filter(|node| node.state == state);
-            in_state.filter(|found| nodes.iter().any(|&node| place(node) == (found.role, found.index))).count()
+            in_state.filter(|found| nodes.iter().any(|&node| role_and_index(node) == (found.role, found.index))).count()
                 == nodes.len()
         })
         .await;
@@ -159,7 +159,7 @@ impl Scene {
     }
 
     pub fn process(&mut self, node: Node) -> &mut Process {
-        let (role, index) = place(node);
+        let (role, index) = role_and_index(node);
         self.library.node(role, index).unwrap()
     }
 

@@ -31,20 +31,20 @@ fn disks(scene: &Scene) -> Vec<Vec<(File, u64)>> {
 
 /// Servers hand out pieces from memory, so this asks whether that has let go of one.
 async fn is_in_no_memory(scene: &Scene, root: Digest) -> bool {
-    let fleet = scene.operator.fleet();
-    let replies = join_all(fleet.servers().enumerate().map(|(share, peer)| fetch_piece(peer, root, share))).await;
+    let members = scene.operator.members();
+    let replies = join_all(members.servers().enumerate().map(|(share, peer)| fetch_piece(peer, root, share))).await;
     replies.iter().all(|reply| matches!(reply, Err(Refusal::Missing)))
 }
 
 /// Decodes every seat of every stripe, taken or not. One that is neither a document nor all zeros fails.
 async fn can_be_decoded(scene: &Scene, document: &[u8]) -> bool {
-    let (fleet, catalog) = (scene.operator.fleet(), catalog(scene).await);
-    let scheme = fleet.roster.scheme;
+    let (members, catalog) = (scene.operator.members(), catalog(scene).await);
+    let scheme = members.roster.scheme;
     let of_its_width = |stripe: &&lanternfold_protocol::catalog::Stripe| {
         stripe.width as usize == scheme.stripe_width(lanternfold_scheme::Scheme::HEADER_BYTES + document.len())
     };
     let stripes = catalog.stripes().iter().flatten().filter(of_its_width);
-    let seats = join_all(stripes.map(|stripe| read_stripe(&fleet, stripe))).await;
+    let seats = join_all(stripes.map(|stripe| read_stripe(&members, stripe))).await;
     seats.into_iter().flat_map(Result::unwrap).flatten().any(|seat| seat.bytes.ends_with(document))
 }
 
@@ -106,13 +106,13 @@ async fn after_endless_replacing_and_deleting_space_follows_the_live_library() {
     assert_nothing_failed(&scene.judge().await);
     until_only_live_pieces_remain(&scene).await;
 
-    let (last, fleet) = (catalog(&scene).await, scene.operator.fleet());
-    let (scheme, documents) = (fleet.roster.scheme, last.iter().count());
+    let (last, members) = (catalog(&scene).await, scene.operator.members());
+    let (scheme, documents) = (members.roster.scheme, last.iter().count());
     let widths: BTreeSet<_> = last.stripes().iter().flatten().map(|stripe| stripe.width).collect();
     // Up to a sixth of the seats may be free, and a stripe and a half of each width.
     assert!(roots(&last).len() * scheme.seats <= documents * 6 / 5 + widths.len() * scheme.seats * 3 / 2);
 
-    let peers = Peers::new(fleet.servers(), 0);
+    let peers = Peers::new(members.servers(), 0);
     let newcomer = history::fetch::<Catalog>(&peers, None, last.id(), &Progress::default()).await.unwrap();
     let log: usize = newcomer.manifests.iter().map(|manifest| manifest.bytes().len()).sum();
     let checkpoint = newcomer.checkpoint.unwrap().to_checkpoint();
@@ -132,7 +132,7 @@ async fn after_endless_replacing_and_deleting_space_follows_the_live_library() {
     for root in roots(&first).difference(&roots(&last)) {
         assert!(is_in_no_memory(&scene, *root).await);
     }
-    for peer in fleet.servers() {
+    for peer in members.servers() {
         assert_eq!(peer.call(GetManifests { newest: first.id(), above: 0 }).await.err(), Some(Refusal::Missing));
     }
 }

@@ -114,7 +114,7 @@ impl Copy<'_> {
 
     /// Returns why a stripe could not be read, if any could not.
     async fn fetch_missing(&mut self, client: &Client, catalog: &Catalog) -> Result<Option<Error>> {
-        let (fleet, scheme) = (client.fleet(), client.scheme());
+        let (members, scheme) = (client.members(), client.scheme());
         let mut by_stripe: BTreeMap<usize, Vec<Part>> = BTreeMap::new();
         for document in catalog.listing().iter().filter(|document| !self.saved.contains_key(document.name)) {
             for (number, (name, slot)) in parts_of(catalog, document.name).enumerate() {
@@ -125,7 +125,7 @@ impl Copy<'_> {
         let progress: ProgressBar = bar("Exporting", "{percent}%", by_stripe.len() as u64);
         let read = async |(number, parts): (usize, Vec<_>)| {
             let stripe = catalog.stripes()[number].as_ref().expect("a stripe with a document has a version");
-            read_stripe(&fleet, stripe).await.map(|seats| (parts, seats))
+            read_stripe(&members, stripe).await.map(|seats| (parts, seats))
         };
         let (mut stripes, mut failure) =
             (futures::stream::iter(by_stripe).map(read).buffer_unordered(STRIPES_AT_ONCE), None);

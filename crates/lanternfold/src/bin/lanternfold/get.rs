@@ -3,7 +3,7 @@ use std::path::{Component, Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use lanternfold_client::{Cause, Class, Client, Cover, Delivery, Error, Name, Retrieved};
+use lanternfold_client::{Cause, Class, Client, Delivery, Error, FixedDelay, Name, Retrieved};
 
 use crate::exit::{self, Failure};
 use crate::session::{Session, online};
@@ -76,14 +76,14 @@ impl Get {
 
         // A script's next `get` would show when this one ended, so that is settled now.
         let deliveries: Vec<_> = fetched.iter().filter_map(|fetched| fetched.outcome.as_ref().ok()).collect();
-        let cover = Cover::for_own_work(&deliveries, SAVING);
+        let delay = FixedDelay::for_own_work(&deliveries, SAVING);
         let mut outcomes: Vec<_> = names
             .iter()
             .zip(paths)
             .zip(fetched)
             .map(|((name, path), fetched)| self.deliver(name, path, fetched))
             .collect();
-        std::thread::sleep(cover.end().into_std().saturating_duration_since(Instant::now()).min(LONGEST_WAIT));
+        std::thread::sleep(delay.end().into_std().saturating_duration_since(Instant::now()).min(LONGEST_WAIT));
         if outcomes.len() == 1 {
             return outcomes.remove(0);
         }

@@ -21,7 +21,7 @@ impl RecoverRegister {
         let keys = settings.load_keys()?;
         let membership = membership(&settings, &keys)?;
         ensure!(
-            membership.fleet().role_of(&keys.signing.public()) == Some(Role::Librarian),
+            membership.members().role_of(&keys.signing.public()) == Some(Role::Librarian),
             Failure::bad_input(format!("{} is not a librarian's settings", self.settings.display()))
         );
         let register = settings.register()?;

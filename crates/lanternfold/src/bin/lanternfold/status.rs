@@ -35,7 +35,7 @@ impl Status {
                     .trim_end()
             )?;
         }
-        Ok(writeln!(out, "\n{} is at snapshot {}. {}", status.name, status.snapshot, outlook(&status))?)
+        Ok(writeln!(out, "\n{} is at snapshot {}. {}", status.name, status.snapshot, summary(&status))?)
     }
 }
 
@@ -47,7 +47,7 @@ fn remarks(node: &NodeStatus) -> String {
     [behind, missing, trouble].into_iter().flatten().collect::<Vec<_>>().join("; ")
 }
 
-fn outlook(status: &LibraryStatus) -> String {
+fn summary(status: &LibraryStatus) -> String {
     match status.spare_failures {
         0 => "It cannot take another server failure.".into(),
         1 => "It can take 1 more server failure.".into(),

@@ -57,11 +57,12 @@ struct Planned {
 impl Plan {
     /// Fills `dir`, which must be new or empty. The time goes into coding every document once, for the genesis.
     pub fn write(&self, dir: &Path, progress: &ProgressBar) -> Result<()> {
-        let places = self.places()?;
+        let assignments = self.assignments()?;
         if dir.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
             return Err(BadInput(format!("{} is not empty; name a new folder", dir.display())).into());
         }
-        let addresses: Vec<_> = places.iter().map(|(role, _, host, port)| (*role, format!("{host}:{port}"))).collect();
+        let addresses: Vec<_> =
+            assignments.iter().map(|(role, _, host, port)| (*role, format!("{host}:{port}"))).collect();
         let (tenant, (mut roster, keys)) = (SigningKey::generate(), enlist("Test cluster", self.scheme, &addresses));
         roster.long_documents = self.long_documents;
         create_private_folder(dir)?;
@@ -69,7 +70,7 @@ impl Plan {
         write_binary(&dir.join("roster"), &hand_out(dir, &tenant, &roster, self.generated)?)?;
 
         let mut parts: BTreeMap<&str, Part> = BTreeMap::new();
-        for ((role, index, host, port), keys) in places.into_iter().zip(keys) {
+        for ((role, index, host, port), keys) in assignments.into_iter().zip(keys) {
             let listen = SocketAddr::from((Ipv4Addr::UNSPECIFIED, port));
             let etcd = self.etcd.clone().filter(|_| role == Role::Librarian);
             let settings = NodeSettings { etcd, ..NodeSettings::in_test_library(tenant.public(), role, index, listen) };
@@ -85,7 +86,7 @@ impl Plan {
     }
 
     /// Each node's role, index, host and port, in the roster's order.
-    fn places(&self) -> Result<Vec<(Role, usize, &str, u16)>, BadInput> {
+    fn assignments(&self) -> Result<Vec<(Role, usize, &str, u16)>, BadInput> {
         let (shares, cells) = (self.scheme.servers, self.scheme.slices * self.replicas);
         let (servers, hosts) = (shares * cells, self.servers.len());
         require((1..=servers).contains(&hosts), format!("{servers} servers cannot be spread over {hosts} hosts"))?;
@@ -101,17 +102,17 @@ impl Plan {
             (Role::Relay, self.relays.iter().collect()),
             (Role::Librarian, self.librarians.iter().collect()),
         ];
-        let (mut places, mut next_port) = (Vec::new(), BTreeMap::new());
+        let (mut assignments, mut next_port) = (Vec::new(), BTreeMap::new());
         for (role, hosts) in roles {
             for (index, host) in hosts.into_iter().enumerate() {
                 let is_plain = host.starts_with(char::is_alphanumeric) && !host.contains(['/', ':', ' ']);
                 require(is_plain, format!("`{host}` is not a host's name or IPv4 address"))?;
                 let port = next_port.entry(host).or_insert(self.port..=u16::MAX).next();
                 let port = port.ok_or_else(|| BadInput(format!("{host} runs out of ports; choose a lower --port")))?;
-                places.push((role, index, host.as_str(), port));
+                assignments.push((role, index, host.as_str(), port));
             }
         }
-        Ok(places)
+        Ok(assignments)
     }
 }
 
@@ -139,14 +140,17 @@ mod tests {
                 librarians: vec!["host-0".into()],
                 etcd: None,
             };
-            let places = plan.places().unwrap();
+            let assignments = plan.assignments().unwrap();
             let mut lost: BTreeMap<_, usize> = BTreeMap::new();
-            for (_, index, host, _) in places.iter().filter(|(role, ..)| *role == Role::Server) {
+            for (_, index, host, _) in assignments.iter().filter(|(role, ..)| *role == Role::Server) {
                 *lost.entry((host, index / 40)).or_default() += 1;
             }
             assert_eq!(lost.values().max(), Some(&40usize.div_ceil(hosts)), "{replicas} cells on {hosts} hosts");
-            assert_eq!(places.iter().map(|place| place.2).collect::<BTreeSet<_>>().len(), hosts);
-            assert_eq!(places.iter().map(|place| (place.2, place.3)).collect::<BTreeSet<_>>().len(), places.len());
+            assert_eq!(assignments.iter().map(|assigned| assigned.2).collect::<BTreeSet<_>>().len(), hosts);
+            assert_eq!(
+                assignments.iter().map(|assigned| (assigned.2, assigned.3)).collect::<BTreeSet<_>>().len(),
+                assignments.len()
+            );
         }
     }
 }

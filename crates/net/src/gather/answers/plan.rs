@@ -8,7 +8,7 @@ use std::time::Duration;
 use lanternfold_protocol::tried;
 use lanternfold_scheme::{Scheme, Widths};
 
-use crate::gather::standing::Rank;
+use crate::gather::records::Rank;
 
 /// Waits that differ by less than this are alike.
 pub const LATENESS: Duration = Duration::from_millis(8);

@@ -56,12 +56,12 @@ impl std::str::FromStr for Token {
     }
 }
 
-pub(crate) struct Door {
+pub(crate) struct Guard {
     pub port: u16,
     pub token: Token,
 }
 
-impl Door {
+impl Guard {
     fn admits(&self, request: &Request) -> bool {
         let header = |name| request.headers().get(name).map(HeaderValue::as_bytes);
         // Another site can point its own name at 127.0.0.1, but cannot make the browser send ours as the host.
@@ -74,8 +74,8 @@ impl Door {
     }
 }
 
-pub(crate) async fn guard(State(door): State<Arc<Door>>, request: Request, next: Next) -> Response {
-    let mut response = if door.admits(&request) {
+pub(crate) async fn check(State(guard): State<Arc<Guard>>, request: Request, next: Next) -> Response {
+    let mut response = if guard.admits(&request) {
         next.run(request).await
     } else {
         Problem::new(Kind::Forbidden, "Use the whole address that `lanternfold open` printed.").into_response()

@@ -16,8 +16,8 @@ const FADING: Duration = Duration::from_secs(1);
 const CROWDED_FOR: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
-pub struct Standings {
-    servers: Mutex<BTreeMap<PublicKey, Arc<Mutex<Standing>>>>,
+pub struct ServerRecords {
+    servers: Mutex<BTreeMap<PublicKey, Arc<Mutex<ServerRecord>>>>,
     /// A moving average of the time that fetching further sums takes, and when it last moved.
     narrowing: Arc<Mutex<Option<(Duration, Instant)>>>,
 }
@@ -25,7 +25,7 @@ pub struct Standings {
 /// A server's wait is foretold by what it says of its load, which is fresh but may be false, plus how much longer than
 /// that it has lately taken, which is true but a whole scan old.
 #[derive(Default)]
-pub(crate) struct Standing {
+pub(crate) struct ServerRecord {
     load: Load,
     /// A moving average, in seconds. It takes in the round trip, stalls and lies.
     excess: f32,
@@ -51,9 +51,9 @@ pub(crate) struct Rank {
     pub crowded: bool,
 }
 
-/// A query that is out. However it ends, the standing learns from it.
+/// A query that is out. However it ends, the server's record learns from it.
 pub(crate) struct Outstanding {
-    standing: Arc<Mutex<Standing>>,
+    record: Arc<Mutex<ServerRecord>>,
     since: Instant,
     /// What the server had last said of its load when it was asked, and what it said when it answered.
     promised: Option<Load>,
@@ -64,7 +64,7 @@ pub(crate) struct Outstanding {
 #[derive(Clone)]
 pub(crate) struct NarrowingCost(Arc<Mutex<Option<(Duration, Instant)>>>);
 
-impl Standings {
+impl ServerRecords {
     pub fn set_ready(&self, peer: &Peer, ready: bool) {
         self.of(peer).lock().unready = !ready;
     }
@@ -75,7 +75,7 @@ impl Standings {
     }
 
     pub fn liars(&self) -> Vec<PublicKey> {
-        self.servers.lock().iter().filter(|(_, standing)| standing.lock().is_convicted()).map(|(&key, _)| key).collect()
+        self.servers.lock().iter().filter(|(_, record)| record.lock().is_convicted()).map(|(&key, _)| key).collect()
     }
 
     /// The positions of the `count` best among `servers`.
@@ -90,12 +90,12 @@ impl Standings {
         NarrowingCost(self.narrowing.clone())
     }
 
-    pub(crate) fn of(&self, peer: &Peer) -> Arc<Mutex<Standing>> {
+    pub(crate) fn of(&self, peer: &Peer) -> Arc<Mutex<ServerRecord>> {
         self.servers.lock().entry(peer.node.key).or_default().clone()
     }
 }
 
-impl Standing {
+impl ServerRecord {
     pub fn is_convicted(&self) -> bool {
         self.convicted
     }
@@ -130,15 +130,15 @@ impl Standing {
 }
 
 impl Outstanding {
-    pub fn new(standing: Arc<Mutex<Standing>>) -> Self {
-        let (since, mut known) = (Instant::now(), standing.lock());
+    pub fn new(record: Arc<Mutex<ServerRecord>>) -> Self {
+        let (since, mut known) = (Instant::now(), record.lock());
         if known.queries_out == 0 {
             known.tried = Some(since);
         }
         known.queries_out += 1;
         let promised = known.news.map(|_| known.load);
         drop(known);
-        Self { standing, since, promised, answered: None }
+        Self { record, since, promised, answered: None }
     }
 
     pub fn answered(mut self, load: Load) {
@@ -148,22 +148,22 @@ impl Outstanding {
 
 impl Drop for Outstanding {
     fn drop(&mut self) {
-        let (standing, waited) = (&mut *self.standing.lock(), self.since.elapsed().as_secs_f32());
-        standing.queries_out -= 1;
+        let (record, waited) = (&mut *self.record.lock(), self.since.elapsed().as_secs_f32());
+        record.queries_out -= 1;
         // Of a query that went unanswered we know only that it would have taken longer.
         let waited = if self.answered.is_some() { waited } else { waited * 1.25 };
         let excess = waited - seconds(self.promised.or(self.answered).unwrap_or_default());
-        if self.answered.is_none() && excess < standing.excess {
+        if self.answered.is_none() && excess < record.excess {
             return;
         }
-        let weight = match standing.news.map(|at| at.elapsed()) {
+        let weight = match record.news.map(|at| at.elapsed()) {
             None => 1.0,
             Some(age) if age > FADING / 4 => 0.5,
             Some(_) => 0.125,
         };
-        standing.excess += (excess - standing.excess) * weight;
-        standing.load = self.answered.unwrap_or(standing.load);
-        standing.news = Some(Instant::now());
+        record.excess += (excess - record.excess) * weight;
+        record.load = self.answered.unwrap_or(record.load);
+        record.news = Some(Instant::now());
     }
 }
 

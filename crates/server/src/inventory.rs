@@ -23,7 +23,7 @@ const GRACE_WHILE_A_QUERY_WAITS: Duration = Duration::from_millis(40);
 /// With more pieces than this to fetch, a query would wait in vain.
 const MOST_FETCHED_FOR_A_QUERY: usize = 512;
 
-pub struct Ledger {
+pub struct Inventory {
     slice: usize,
     /// The newest head on disk.
     pub head: Option<Head>,
@@ -33,8 +33,8 @@ pub struct Ledger {
     manifests: BTreeMap<SnapshotId, Arc<Manifest>>,
     /// Oldest first.
     snapshots: VecDeque<Snapshot>,
-    holdings: BTreeMap<Digest, Arc<Holding>>,
-    /// The holdings of snapshots that have no piece yet.
+    local_pieces: BTreeMap<Digest, Arc<LocalPiece>>,
+    /// The pieces of snapshots that have not come yet.
     pub gaps: BTreeMap<Digest, Gap>,
     /// Right in memory, but not on disk.
     pub unsaved: BTreeSet<File>,
@@ -50,12 +50,12 @@ pub struct Ledger {
 
 struct Snapshot {
     id: SnapshotId,
-    view: Arc<View<Holding>>,
+    view: Arc<View<LocalPiece>>,
     applied_at: Instant,
 }
 
-/// The place for this server's piece of one version of a stripe.
-pub struct Holding {
+/// This server's piece of one version of a stripe, which may not have come yet.
+pub struct LocalPiece {
     pub root: Digest,
     piece: OnceLock<(Label, Resident)>,
 }
@@ -69,7 +69,7 @@ pub struct Gap {
     pub urgent: bool,
 }
 
-impl Ledger {
+impl Inventory {
     pub fn new(slice: usize, head: Option<Head>, manifests: Vec<Manifest>) -> Self {
         Self {
             slice,
@@ -77,7 +77,7 @@ impl Ledger {
             informed: false,
             manifests: manifests.into_iter().map(|manifest| (manifest.id(), Arc::new(manifest))).collect(),
             snapshots: VecDeque::new(),
-            holdings: BTreeMap::new(),
+            local_pieces: BTreeMap::new(),
             gaps: BTreeMap::new(),
             unsaved: BTreeSet::new(),
             unwanted: Vec::new(),
@@ -96,13 +96,13 @@ impl Ledger {
         self.manifests.get(&id).cloned()
     }
 
-    pub fn holding(&self, root: &Digest) -> Option<Arc<Holding>> {
-        self.holdings.get(root).cloned()
+    pub fn local_piece(&self, root: &Digest) -> Option<Arc<LocalPiece>> {
+        self.local_pieces.get(root).cloned()
     }
 
     /// Everything that should be on disk, blobs apart.
     pub fn files(&self) -> Vec<File> {
-        let pieces = self.holdings.keys().copied().map(File::Piece);
+        let pieces = self.local_pieces.keys().copied().map(File::Piece);
         self.manifests.keys().copied().map(File::Manifest).chain(pieces).collect()
     }
 
@@ -131,11 +131,11 @@ impl Ledger {
     }
 
     /// Takes in a checked piece. It stays at least for as long as the result is kept.
-    pub fn hold(&mut self, label: Label, bytes: Resident) -> Arc<Holding> {
-        let holding = self.place_for(label.root());
-        _ = holding.piece.set((label, bytes));
-        self.gaps.remove(&holding.root);
-        holding
+    pub fn hold(&mut self, label: Label, bytes: Resident) -> Arc<LocalPiece> {
+        let local_piece = self.held_or_awaited(label.root());
+        _ = local_piece.piece.set((label, bytes));
+        self.gaps.remove(&local_piece.root);
+        local_piece
     }
 
     pub fn apply(&mut self, update: &Update<Summary>) {
@@ -166,7 +166,7 @@ impl Ledger {
 
     /// The whole shard at snapshot `id`, or why there never will be one here. `None` means not yet, and hurries
     /// whatever is lacking.
-    pub fn view(&mut self, id: SnapshotId) -> Option<Result<Arc<View<Holding>>, Refusal>> {
+    pub fn view(&mut self, id: SnapshotId) -> Option<Result<Arc<View<LocalPiece>>, Refusal>> {
         if self.applied()?.number < id.number {
             return None;
         }
@@ -203,7 +203,7 @@ impl Ledger {
             File::Manifest(id) => id.number > head.number() || self.manifests.contains_key(id),
             File::Piece(root) => {
                 let mut staged = self.numbered(head.number() + 1..u64::MAX).flat_map(|staged| &staged.stripes);
-                self.holdings.contains_key(root) || staged.any(|(_, stripe)| self.root_of(stripe) == Some(*root))
+                self.local_pieces.contains_key(root) || staged.any(|(_, stripe)| self.root_of(stripe) == Some(*root))
             }
             File::Head(_) | File::Blob(..) => true,
         };
@@ -232,8 +232,9 @@ impl Ledger {
         let stripes = self.numbered(undecided).flat_map(|staged| &staged.stripes);
         let staged: BTreeSet<Digest> = stripes.filter_map(|(_, stripe)| self.root_of(stripe)).collect();
         // Views and writers under way each keep a reference, so ours being the only one means that there are none.
-        let unused =
-            self.holdings.extract_if(.., |root, holding| Arc::strong_count(holding) == 1 && !staged.contains(root));
+        let unused = self
+            .local_pieces
+            .extract_if(.., |root, local_piece| Arc::strong_count(local_piece) == 1 && !staged.contains(root));
         for (root, _) in unused {
             self.gaps.remove(&root);
             self.unwanted.push(File::Piece(root));
@@ -244,26 +245,26 @@ impl Ledger {
         files
     }
 
-    fn seat(&mut self, view: &mut View<Holding>, number: usize, stripe: &Option<Stripe>) {
-        let holding = self.root_of(stripe).map(|root| self.place_for(root));
-        if let Some(holding) = holding.as_ref().filter(|holding| !holding.has_come()) {
+    fn seat(&mut self, view: &mut View<LocalPiece>, number: usize, stripe: &Option<Stripe>) {
+        let local_piece = self.root_of(stripe).map(|root| self.held_or_awaited(root));
+        if let Some(local_piece) = local_piece.as_ref().filter(|local_piece| !local_piece.has_come()) {
             let noticed = Instant::now();
-            self.gaps.entry(holding.root).or_insert(Gap {
+            self.gaps.entry(local_piece.root).or_insert(Gap {
                 stripe: number,
                 noticed,
                 due: noticed + GRACE,
                 urgent: false,
             });
         }
-        view.set(number, holding);
+        view.set(number, local_piece);
     }
 
     fn root_of(&self, stripe: &Option<Stripe>) -> Option<Digest> {
         stripe.as_ref()?.roots.get(self.slice).copied()
     }
 
-    fn place_for(&mut self, root: Digest) -> Arc<Holding> {
-        self.holdings.entry(root).or_insert_with(|| Arc::new(Holding { root, piece: OnceLock::new() })).clone()
+    fn held_or_awaited(&mut self, root: Digest) -> Arc<LocalPiece> {
+        self.local_pieces.entry(root).or_insert_with(|| Arc::new(LocalPiece { root, piece: OnceLock::new() })).clone()
     }
 
     fn numbered(&self, numbers: std::ops::Range<u64>) -> impl Iterator<Item = &Arc<Manifest>> {
@@ -281,7 +282,7 @@ impl Ledger {
     }
 }
 
-impl Holding {
+impl LocalPiece {
     pub fn has_come(&self) -> bool {
         self.piece.get().is_some()
     }
@@ -292,14 +293,14 @@ impl Holding {
     }
 }
 
-impl Scannable for Holding {
+impl Scannable for LocalPiece {
     fn lanes(&self) -> &[u8] {
         &self.piece.get().expect("a view is scanned only once it has no gaps").1
     }
 }
 
 impl Gap {
-    fn is_in(&self, root: &Digest, view: &View<Holding>) -> bool {
-        view.get(self.stripe).is_some_and(|holding| holding.root == *root)
+    fn is_in(&self, root: &Digest, view: &View<LocalPiece>) -> bool {
+        view.get(self.stripe).is_some_and(|local_piece| local_piece.root == *root)
     }
 }

@@ -10,14 +10,14 @@ use lanternfold_protocol::trust::PublicKey;
 use tokio::time::Instant;
 
 const FIRST: Duration = Duration::from_secs(30);
-/// The longest sentence is then about an hour, after which a repaired server is used again.
+/// The longest exclusion is then about an hour, after which a repaired server is used again.
 const MOST_DOUBLINGS: u32 = 7;
 /// The time from one test for release to the next.
 const RETEST: Duration = Duration::from_secs(10);
 
 /// One record for each server that was ever convicted.
 #[derive(Default)]
-pub struct Sentences(BTreeMap<PublicKey, Record>);
+pub struct Exclusions(BTreeMap<PublicKey, Record>);
 
 #[derive(Default)]
 struct Record {
@@ -26,13 +26,13 @@ struct Record {
     test_at: Option<Instant>,
 }
 
-impl Sentences {
-    /// Returns the new sentence, or `None` if the server is serving one already.
+impl Exclusions {
+    /// Returns the new exclusion, or `None` if the server is excluded already.
     pub fn convict(&mut self, server: PublicKey) -> Option<Duration> {
         let record = Some(self.0.entry(server).or_default()).filter(|record| record.test_at.is_none())?;
-        let sentence = FIRST * (1 << record.convictions.min(MOST_DOUBLINGS));
-        *record = Record { convictions: record.convictions + 1, test_at: Some(Instant::now() + sentence) };
-        Some(sentence)
+        let exclusion = FIRST * (1 << record.convictions.min(MOST_DOUBLINGS));
+        *record = Record { convictions: record.convictions + 1, test_at: Some(Instant::now() + exclusion) };
+        Some(exclusion)
     }
 
     /// The servers to test now. Those that are not released come due again.

@@ -38,7 +38,7 @@ pub trait Observer: Send + Sync {
     fn refused(&self, request: &'static str, refusal: &Refusal);
 }
 
-pub struct Door {
+pub struct AccessControl {
     observer: OnceLock<Arc<dyn Observer>>,
     membership: Arc<Membership>,
     service: Arc<dyn Service>,
@@ -48,8 +48,8 @@ pub struct Door {
 }
 
 /// One admitted connection, or one call from a page.
-pub struct Guest {
-    door: Arc<Door>,
+pub struct Caller {
+    access: Arc<AccessControl>,
     key: PublicKey,
     role: Role,
     credential: Option<Credential>,
@@ -71,13 +71,13 @@ struct Reserved {
 /// Stands for the kind of a request that is refused before that is known.
 const UNREAD: &str = "Unread";
 
-impl Door {
+impl AccessControl {
     pub fn new(membership: Arc<Membership>, service: Arc<dyn Service>) -> Arc<Self> {
         let people_kibibytes = Arc::new(Semaphore::new(2 * LARGEST_ACCOUNT_MIB * 1024));
         Arc::new(Self { observer: OnceLock::new(), membership, service, accounts: Mutex::default(), people_kibibytes })
     }
 
-    /// A door keeps the first observer that it is given.
+    /// It keeps the first observer that it is given.
     pub fn observe(&self, observer: Arc<dyn Observer>) {
         _ = self.observer.set(observer);
     }
@@ -87,53 +87,54 @@ impl Door {
     }
 
     /// Lets in the holder of `key`, who has proved that it is theirs. A node needs no credential.
-    pub fn admit(self: &Arc<Self>, key: PublicKey, credential: Option<Signed<Credential>>) -> Result<Guest, Refusal> {
-        self.identify(key, credential).inspect_err(|refusal| self.note_turned_away(refusal))
+    pub fn admit(self: &Arc<Self>, key: PublicKey, credential: Option<Signed<Credential>>) -> Result<Caller, Refusal> {
+        self.identify(key, credential).inspect_err(|refusal| self.note_not_admitted(refusal))
     }
 
     /// Lets in, for one call, a person whose pass the front has checked.
-    pub fn admit_vouched(self: &Arc<Self>, credential: Credential) -> Result<Guest, Refusal> {
+    pub fn admit_vouched(self: &Arc<Self>, credential: Credential) -> Result<Caller, Refusal> {
         let admitted = match credential.role.is_person() {
-            true => self.guest(credential.key, credential.role, Some(credential)),
+            true => self.caller(credential.key, credential.role, Some(credential)),
             false => Err(Refusal::Denied("this credential is not a person's".into())),
         };
-        admitted.inspect_err(|refusal| self.note_turned_away(refusal))
+        admitted.inspect_err(|refusal| self.note_not_admitted(refusal))
     }
 
     /// Tells the observer of somebody who was not let in.
-    pub fn note_turned_away(&self, refusal: &Refusal) {
+    pub fn note_not_admitted(&self, refusal: &Refusal) {
         self.note("Connect", refusal);
     }
 
-    fn identify(self: &Arc<Self>, key: PublicKey, credential: Option<Signed<Credential>>) -> Result<Guest, Refusal> {
-        let fleet = self.membership.fleet();
-        let credential = credential.and_then(|signed| signed.open(&fleet.library).ok());
+    fn identify(self: &Arc<Self>, key: PublicKey, credential: Option<Signed<Credential>>) -> Result<Caller, Refusal> {
+        let members = self.membership.members();
+        let credential = credential.and_then(|signed| signed.open(&members.library).ok());
         let credential = credential.filter(|credential| credential.key == key && credential.role.is_person());
-        let role = credential.as_ref().map(|credential| credential.role).or_else(|| fleet.role_of(&key));
+        let role = credential.as_ref().map(|credential| credential.role).or_else(|| members.role_of(&key));
         let role = role.ok_or_else(|| Refusal::Denied("this key is not known to the library".into()))?;
-        let guest = self.guest(key, role, credential)?;
-        Ok(Guest { _connection: Some(guest.take_connection()?), ..guest })
+        let caller = self.caller(key, role, credential)?;
+        Ok(Caller { _connection: Some(caller.take_connection()?), ..caller })
     }
 
-    fn guest(self: &Arc<Self>, key: PublicKey, role: Role, credential: Option<Credential>) -> Result<Guest, Refusal> {
-        let fleet = self.membership.fleet();
-        let is_sibling = || fleet.roster.place_of(&key).is_some_and(|(_, share)| Some(share) == self.service.share());
+    fn caller(self: &Arc<Self>, key: PublicKey, role: Role, credential: Option<Credential>) -> Result<Caller, Refusal> {
+        let members = self.membership.members();
+        let is_sibling =
+            || members.roster.cell_and_share(&key).is_some_and(|(_, share)| Some(share) == self.service.share());
         let open = || Arc::new(Account::new(role, credential.as_ref(), is_sibling()));
         let account = self.accounts.lock().entry(key).or_insert_with(open).clone();
-        let guest = Guest { door: self.clone(), key, role, credential, account, _connection: None };
-        guest.still_welcome().map(|()| guest)
+        let caller = Caller { access: self.clone(), key, role, credential, account, _connection: None };
+        caller.check_still_allowed().map(|()| caller)
     }
 }
 
-impl Guest {
-    /// One of the connections that this guest's account allows, until it is dropped.
+impl Caller {
+    /// One of the connections that this caller's account allows, until it is dropped.
     pub fn take_connection(&self) -> Result<OwnedSemaphorePermit, Refusal> {
         self.account.connections.clone().try_acquire_owned().map_err(|_| Refusal::Throttled)
     }
 
-    /// The longest request that this guest's role has a use for.
+    /// The longest request that this caller's role has a use for.
     pub fn request_limit(&self) -> usize {
-        let roster = &self.door.membership.fleet().roster;
+        let roster = &self.access.membership.members().roster;
         let scheme = roster.scheme;
         let query = scheme.query_bytes(crate::catalog::MAX_STRIPES as usize) + 128;
         let retrieval = (query * scheme.servers).clamp(1 << 20, 16 << 20);
@@ -150,22 +151,22 @@ impl Guest {
         let kibibytes = request_bytes.div_ceil(1024) as u32 + 256;
         let take = |from: &Arc<Semaphore>| {
             let permit = from.clone().try_acquire_many_owned(kibibytes).map_err(|_| Refusal::Busy);
-            permit.inspect_err(|refusal| self.door.note(UNREAD, refusal))
+            permit.inspect_err(|refusal| self.access.note(UNREAD, refusal))
         };
         Ok(Reservation {
             _own: take(&self.account.kibibytes)?,
-            _common: self.role.is_person().then(|| take(&self.door.people_kibibytes)).transpose()?,
+            _common: self.role.is_person().then(|| take(&self.access.people_kibibytes)).transpose()?,
         })
     }
 
     pub async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
-        let read = self.still_welcome().and_then(|()| Request::decode_from(self.role, &{ request }));
-        let request = read.inspect_err(|refusal| self.door.note(UNREAD, refusal))?;
+        let read = self.check_still_allowed().and_then(|()| Request::decode_from(self.role, &{ request }));
+        let request = read.inspect_err(|refusal| self.access.note(UNREAD, refusal))?;
         let (name, started) = (request.name(), Instant::now());
         self.account.pace(effort(&request)).await;
-        let reply = self.serve(request).await.inspect_err(|refusal| self.door.note(name, refusal))?;
+        let reply = self.serve(request).await.inspect_err(|refusal| self.access.note(name, refusal))?;
         self.account.pace(reply.len()).await;
-        self.door.observer.get().inspect(|observer| observer.served(name, started.elapsed()));
+        self.access.observer.get().inspect(|observer| observer.served(name, started.elapsed()));
         Ok(reply)
     }
 
@@ -173,37 +174,37 @@ impl Guest {
         if let Some(credential) = &self.credential {
             self.account.allowance.charge(cost(&request), credential.retrievals_per_second.into())?;
         }
-        let membership = &self.door.membership;
+        let membership = &self.access.membership;
         match request {
             Request::GetRoster(GetRoster { newer_than }) => {
-                let fleet = membership.fleet();
-                GetRoster::reply(Ok((fleet.roster.version > newer_than).then(|| fleet.signed.clone())))
+                let members = membership.members();
+                GetRoster::reply(Ok((members.roster.version > newer_than).then(|| members.signed.clone())))
             }
             Request::OfferRoster(OfferRoster(roster)) => OfferRoster::reply(membership.offer(roster)),
             // These few bytes bring up to a megabyte, which stays here for as long as the caller does not read it.
             request @ (Request::GetBlob(_) | Request::GetManifests(_) | Request::GetOutline(_)) => {
                 let reservation = self.reserve(GetManifests::PAGE_BYTES)?;
-                let reply = self.door.service.clone().handle(request).await?;
+                let reply = self.access.service.clone().handle(request).await?;
                 Ok(Bytes::from_owner(Reserved { reply, _reservation: reservation }))
             }
             Request::Ask(ask) if self.role == Role::Relay => {
-                self.door.service.clone().handle(Ask { relay: Some(self.key), ..ask }.into()).await
+                self.access.service.clone().handle(Ask { relay: Some(self.key), ..ask }.into()).await
             }
             request @ Request::Write(_) => {
                 let _under_way = self.account.writes.try_acquire().map_err(|_| Refusal::Throttled)?;
-                self.door.service.clone().handle(request).await
+                self.access.service.clone().handle(request).await
             }
-            request => self.door.service.clone().handle(request).await,
+            request => self.access.service.clone().handle(request).await,
         }
     }
 
     /// Checked at every request, so that expiry and revocation reach connections that are already open.
-    fn still_welcome(&self) -> Result<(), Refusal> {
-        let fleet = self.door.membership.fleet();
+    fn check_still_allowed(&self) -> Result<(), Refusal> {
+        let members = self.access.membership.members();
         let why = match &self.credential {
-            _ if fleet.roster.revoked.contains(&self.key) => "this credential was revoked",
+            _ if members.roster.revoked.contains(&self.key) => "this credential was revoked",
             Some(credential) if credential.expires_unix_seconds <= unix_seconds() => "this credential has expired",
-            None if fleet.role_of(&self.key) != Some(self.role) => "this node has left the roster",
+            None if members.role_of(&self.key) != Some(self.role) => "this node has left the roster",
             _ => return Ok(()),
         };
         Err(Refusal::Denied(why.into()))

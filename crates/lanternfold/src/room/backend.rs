@@ -17,16 +17,16 @@ use crate::details;
 use crate::room::library::{Library, Status};
 use crate::room::pdf::Sandbox;
 use crate::room::problem::{Kind, Problem};
-use crate::room::shelf::{Shelf, Stock};
+use crate::room::search_index::{Indexed, SearchIndex};
 
 /// Until there is a catalog nothing can be searched, so the first one is tried for more often.
 const FIRST_CATALOG_RETRY: Duration = Duration::from_secs(5);
 /// So that the page does not go on reporting an outage long after its end.
 const OUTAGE_RETRY: Duration = Duration::from_secs(30);
 
-pub struct Desk {
+pub struct Backend {
     library: Arc<dyn Library>,
-    shelf: Shelf,
+    search_index: SearchIndex,
     last_status: Mutex<Option<(Instant, Status)>>,
     refresh_problem: Mutex<Option<Problem>>,
 }
@@ -34,7 +34,7 @@ pub struct Desk {
 /// What the room knows without asking anyone.
 #[derive(Serialize)]
 pub struct Overview {
-    catalog: Option<Stock>,
+    catalog: Option<Indexed>,
     download: Option<Download>,
     refresh_problem: Option<Problem>,
     can_write: bool,
@@ -51,21 +51,21 @@ struct Download {
     parts: u64,
 }
 
-impl Desk {
+impl Backend {
     pub fn new(library: Arc<dyn Library>) -> Arc<Self> {
         let (last_status, refresh_problem) = Default::default();
-        Arc::new(Self { library, shelf: Shelf::default(), last_status, refresh_problem })
+        Arc::new(Self { library, search_index: SearchIndex::default(), last_status, refresh_problem })
     }
 
     /// Refreshes the catalog and the status now and at every `period`, whether or not a page is open. Never ends.
     pub async fn keep_current(self: Arc<Self>, period: Duration) {
         // A catalog kept from last time can be searched while the library is out of reach.
-        self.restock().await;
+        self.update().await;
         loop {
             let (refreshed, status) = tokio::join!(self.refresh(), self.status());
             self.library.tidy().await;
             let answering = refreshed.is_ok() && status.is_ok_and(|status| status.shares_up >= status.shares_needed);
-            let wait = match self.shelf.stock() {
+            let wait = match self.search_index.indexed() {
                 None => FIRST_CATALOG_RETRY,
                 Some(_) if !answering => OUTAGE_RETRY,
                 Some(_) => period,
@@ -77,7 +77,7 @@ impl Desk {
     pub fn overview(&self) -> Overview {
         let (asked, status) = self.last_status.lock().clone().unzip();
         Overview {
-            catalog: self.shelf.stock(),
+            catalog: self.search_index.indexed(),
             download: self.library.progress().map(|(parts_done, parts)| Download { parts_done, parts }),
             refresh_problem: self.refresh_problem.lock().clone(),
             can_write: self.library.can_write(),
@@ -90,14 +90,14 @@ impl Desk {
     }
 
     pub async fn search(self: Arc<Self>, query: Query) -> Result<Page, Problem> {
-        let results = spawn_blocking(move || self.shelf.search(&query)).await?;
+        let results = spawn_blocking(move || self.search_index.search(&query)).await?;
         results.ok_or_else(|| Problem::new(Kind::NoCatalog, "The catalog has not arrived yet. Try again shortly."))
     }
 
     pub async fn refresh(self: &Arc<Self>) -> Result<(), Problem> {
         let outcome = self.library.refresh().await.map(drop).map_err(Problem::from);
         *self.refresh_problem.lock() = outcome.clone().err();
-        self.restock().await;
+        self.update().await;
         outcome
     }
 
@@ -110,8 +110,8 @@ impl Desk {
     /// Starts one retrieval for each name, repeats too. They run to their end even if the caller leaves: only the
     /// network may cut one short.
     pub fn get_all(self: &Arc<Self>, names: Vec<Name>, class: Class) -> JoinHandle<Vec<Result<Retrieved, Error>>> {
-        let desk = self.clone();
-        tokio::spawn(async move { desk.library.get_all(&names, class).await })
+        let backend = self.clone();
+        tokio::spawn(async move { backend.library.get_all(&names, class).await })
     }
 
     pub async fn put(
@@ -143,9 +143,9 @@ impl Desk {
         receipt
     }
 
-    async fn restock(self: &Arc<Self>) {
-        let desk = self.clone();
+    async fn update(self: &Arc<Self>) {
+        let backend = self.clone();
         // This fails only when the runtime is stopping.
-        let _ = spawn_blocking(move || desk.shelf.restock(&*desk.library)).await;
+        let _ = spawn_blocking(move || backend.search_index.update(&*backend.library)).await;
     }
 }

@@ -9,28 +9,28 @@ use serde::Serialize;
 use crate::room::library::Library;
 
 #[derive(Default)]
-pub struct Shelf {
-    /// Locked only to copy or replace the pointer, so that no search waits for a restocking.
+pub struct SearchIndex {
+    /// Locked only to copy or replace the pointer, so that no search waits for an update.
     index: Mutex<Option<Arc<Index>>>,
-    restocking: Mutex<()>,
+    updating: Mutex<()>,
 }
 
 #[derive(Clone, Copy, Serialize)]
-pub struct Stock {
+pub struct Indexed {
     pub snapshot: u64,
     pub documents: usize,
 }
 
-impl Shelf {
-    pub fn stock(&self) -> Option<Stock> {
-        self.index().map(|index| Stock { snapshot: index.snapshot(), documents: index.documents() })
+impl SearchIndex {
+    pub fn indexed(&self) -> Option<Indexed> {
+        self.index().map(|index| Indexed { snapshot: index.snapshot(), documents: index.documents() })
     }
 
     /// Follows the library's local catalog, if that has moved on. Blocks.
-    pub fn restock(&self, library: &dyn Library) {
-        let (_turn, old) = (self.restocking.lock(), self.index());
-        let stocked = old.as_ref().map(|index| index.snapshot());
-        let Some(listing) = library.listing().filter(|listing| Some(listing.snapshot()) > stocked) else { return };
+    pub fn update(&self, library: &dyn Library) {
+        let (_turn, old) = (self.updating.lock(), self.index());
+        let indexed = old.as_ref().map(|index| index.snapshot());
+        let Some(listing) = library.listing().filter(|listing| Some(listing.snapshot()) > indexed) else { return };
         let new = match &old {
             Some(old) => old.updated(listing),
             None => Index::new(listing),

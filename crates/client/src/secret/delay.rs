@@ -17,12 +17,12 @@ const USUAL_SLOT_BYTES: usize = 256 << 10;
 const EXPANDING_A_BYTE: Duration = Duration::from_nanos(5);
 
 /// When the caller may have what was opened. What it does next, a peer can time.
-pub struct Cover {
+pub struct FixedDelay {
     from: Instant,
     length: Duration,
 }
 
-impl Cover {
+impl FixedDelay {
     /// Counts from the last arrival, as the network half saw it. The caller's own thread may have been busy.
     pub(crate) fn for_opening<'a>(deliveries: impl Iterator<Item = &'a Delivery> + Clone) -> Self {
         let length = |(scheme, is_direct): (Scheme, bool)| {
@@ -57,10 +57,11 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_cover_ends_at_one_of_few_moments_however_long_the_work_took() {
-        let (ms, cover) = (Duration::from_millis, Cover { from: Instant::now(), length: Duration::from_millis(5) });
+        let (ms, delay) =
+            (Duration::from_millis, FixedDelay { from: Instant::now(), length: Duration::from_millis(5) });
         for (worked, expected) in [(0, 5), (1, 5), (4, 5), (6, 10), (9, 10), (11, 20), (70, 80)] {
-            tokio::time::sleep_until(cover.from + ms(worked)).await;
-            assert_eq!(cover.end() - cover.from, ms(expected));
+            tokio::time::sleep_until(delay.from + ms(worked)).await;
+            assert_eq!(delay.end() - delay.from, ms(expected));
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The roster as live links, and how a newer roster takes its place.
+//! The roster as live links, and how a newer roster replaces it.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -13,26 +13,26 @@ use crate::trust::{Forged, PublicKey, Role, Roster, Signed};
 use crate::{Health, Network, Peer, Refusal};
 
 /// One version of the roster, with a peer for each node. The lists run parallel to the roster's.
-pub struct Fleet {
+pub struct Members {
     pub library: PublicKey,
     pub roster: Roster,
     pub signed: Signed<Roster>,
     pub cells: Vec<Vec<Arc<Peer>>>,
     pub relays: Vec<Arc<Peer>>,
     pub librarians: Vec<Arc<Peer>>,
-    members: BTreeMap<PublicKey, (Role, Arc<Peer>)>,
+    by_key: BTreeMap<PublicKey, (Role, Arc<Peer>)>,
 }
 
-type Keeper = Box<dyn Fn(&Signed<Roster>) -> io::Result<()> + Send>;
+type KeepRoster = Box<dyn Fn(&Signed<Roster>) -> io::Result<()> + Send>;
 
 /// The newest roster that this process has seen.
 pub struct Membership {
-    fleet: RwLock<Arc<Fleet>>,
+    members: RwLock<Arc<Members>>,
     network: Arc<dyn Network>,
-    keep: Mutex<Keeper>,
+    keep: Mutex<KeepRoster>,
 }
 
-impl Fleet {
+impl Members {
     fn new(
         library: PublicKey,
         signed: Signed<Roster>,
@@ -41,21 +41,21 @@ impl Fleet {
     ) -> Result<Self, Refusal> {
         let roster = signed.open(&library)?;
         roster.validate().map_err(|error| Refusal::Invalid(error.to_string()))?;
-        let mut members = BTreeMap::new();
+        let mut by_key = BTreeMap::new();
         for (role, node) in roster.nodes() {
-            let known = old.and_then(|old| old.members.get(&node.key)).filter(|(_, peer)| peer.node == *node);
+            let known = old.and_then(|old| old.by_key.get(&node.key)).filter(|(_, peer)| peer.node == *node);
             let peer =
                 known.map_or_else(|| Arc::new(Peer::new(node.clone(), network.clone())), |(_, peer)| peer.clone());
-            members.insert(node.key, (role, peer));
+            by_key.insert(node.key, (role, peer));
         }
-        let peers = |nodes: &[crate::trust::Node]| nodes.iter().map(|node| members[&node.key].1.clone()).collect();
+        let peers = |nodes: &[crate::trust::Node]| nodes.iter().map(|node| by_key[&node.key].1.clone()).collect();
         let cells = roster.cells.iter().map(|cell| peers(&cell.servers)).collect();
         let (relays, librarians) = (peers(&roster.relays), peers(&roster.librarians));
-        Ok(Self { library, roster, signed, cells, relays, librarians, members })
+        Ok(Self { library, roster, signed, cells, relays, librarians, by_key })
     }
 
     pub fn role_of(&self, key: &PublicKey) -> Option<Role> {
-        self.members.get(key).map(|&(role, _)| role)
+        self.by_key.get(key).map(|&(role, _)| role)
     }
 
     /// The positions in `cells` of one slice's replicas.
@@ -85,19 +85,19 @@ impl Membership {
         network: Arc<dyn Network>,
         keep: impl Fn(&Signed<Roster>) -> io::Result<()> + Send + 'static,
     ) -> Result<Arc<Self>, Refusal> {
-        let fleet = RwLock::new(Arc::new(Fleet::new(library, roster, &network, None)?));
-        Ok(Arc::new(Self { fleet, network, keep: Mutex::new(Box::new(keep)) }))
+        let members = RwLock::new(Arc::new(Members::new(library, roster, &network, None)?));
+        Ok(Arc::new(Self { members, network, keep: Mutex::new(Box::new(keep)) }))
     }
 
-    pub fn fleet(&self) -> Arc<Fleet> {
-        self.fleet.read().clone()
+    pub fn members(&self) -> Arc<Members> {
+        self.members.read().clone()
     }
 
     /// Adopts `roster` if the tenant signed it and it is newer. Returns the version held afterwards.
     pub fn offer(&self, roster: Signed<Roster>) -> Result<u64, Refusal> {
         let keep = self.keep.lock();
-        let old = self.fleet();
-        let new = Fleet::new(old.library, roster, &self.network, Some(&old))?;
+        let old = self.members();
+        let new = Members::new(old.library, roster, &self.network, Some(&old))?;
         let version = new.roster.version;
         if version <= old.roster.version {
             return Ok(old.roster.version);
@@ -106,14 +106,14 @@ impl Membership {
             return Err(Refusal::Invalid("a library's scheme cannot change".into()));
         }
         keep(&new.signed).map_err(|error| Refusal::Unavailable(format!("cannot store the roster: {error}")))?;
-        *self.fleet.write() = Arc::new(new);
+        *self.members.write() = Arc::new(new);
         tracing::info!(version, "adopted a newer roster");
         Ok(version)
     }
 
     /// Takes `peer`'s roster if that is newer.
     pub async fn learn_from(&self, peer: &Peer) -> Result<(), Refusal> {
-        let call = peer.call(GetRoster { newer_than: self.fleet().roster.version });
+        let call = peer.call(GetRoster { newer_than: self.members().roster.version });
         let newer = tokio::time::timeout(Health::PATIENCE, call).await.map_err(|_| Refusal::Broken)??;
         newer.map_or(Ok(()), |roster| self.offer(roster).map(drop))
     }
@@ -121,10 +121,10 @@ impl Membership {
     /// Asks one server after another for a newer roster, for ever, so that a node that missed one soon has it.
     pub async fn keep_current(&self, me: PublicKey) {
         for turn in usize::from(u16::from_le_bytes([me.0[0], me.0[1]])).. {
-            let fleet = self.fleet();
+            let members = self.members();
             // Mostly within one cell, which spares a large library a connection between every two nodes.
-            let own = fleet.cells.iter().position(|cell| cell.iter().any(|peer| peer.node.key == me));
-            let cell = &fleet.cells[own.filter(|_| turn % 8 != 0).unwrap_or(turn / 8 % fleet.cells.len())];
+            let own = members.cells.iter().position(|cell| cell.iter().any(|peer| peer.node.key == me));
+            let cell = &members.cells[own.filter(|_| turn % 8 != 0).unwrap_or(turn / 8 % members.cells.len())];
             _ = self.learn_from(&cell[turn % cell.len()]).await;
             tokio::time::sleep(Duration::from_secs(1)).await;
         }

@@ -27,7 +27,7 @@ use tokio::time::timeout;
 const PROGRAM: &str = env!("CARGO_BIN_EXE_lanternfold");
 const KINDS_OF_NODE: [Role; 3] = [Role::Server, Role::Relay, Role::Librarian];
 
-/// A running library, and its tenant's key. Doors are the same at any size, so it has few servers.
+/// A running library, and its tenant's key. Access control is the same at any size, so it has few servers.
 struct Tenancy {
     library: Library,
     tenant: SigningKey,
@@ -35,7 +35,7 @@ struct Tenancy {
     _folder: TempDir,
 }
 
-/// A key, and what it shows at a door.
+/// A key, and what it shows to a node.
 #[derive(Clone)]
 struct Caller {
     key: SigningKey,

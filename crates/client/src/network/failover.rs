@@ -26,7 +26,7 @@ const LONGEST_OVERRUN: Duration = Duration::from_secs(15);
 const PIN_TICK: Duration = Duration::from_millis(10);
 const TICK: Duration = Duration::from_millis(50);
 
-pub struct Race<'a> {
+pub struct Failover<'a> {
     half: &'a NetworkHalf,
     plan: Mutex<Plan>,
     /// When a slot of a long retrieval last came.
@@ -37,12 +37,12 @@ pub struct Race<'a> {
 #[derive(Clone)]
 pub struct Attempt<'a> {
     pub route: Route,
-    race: &'a Race<'a>,
+    failover: &'a Failover<'a>,
     number: usize,
 }
 
 /// Why an attempt ended without an outcome.
-pub enum Setback {
+pub enum AttemptError {
     /// Start again by the same route, with a new pin and new randomness.
     Afresh,
     Overtaken,
@@ -51,7 +51,7 @@ pub enum Setback {
     Final(Error),
 }
 
-impl<'a> Race<'a> {
+impl<'a> Failover<'a> {
     pub fn new(half: &'a NetworkHalf) -> Self {
         Self {
             half,
@@ -62,7 +62,7 @@ impl<'a> Race<'a> {
 
     pub async fn run<T, F>(&'a self, steps: impl Fn(Attempt<'a>) -> F) -> Result<T, Error>
     where
-        F: Future<Output = Result<T, Setback>>,
+        F: Future<Output = Result<T, AttemptError>>,
     {
         let outcome = self.until_one_succeeds(&steps).await;
         let (plan, relays) = (self.plan.lock(), &self.half.relays);
@@ -81,12 +81,12 @@ impl<'a> Race<'a> {
 
     async fn until_one_succeeds<T, F>(&'a self, steps: &impl Fn(Attempt<'a>) -> F) -> Result<(usize, T), Error>
     where
-        F: Future<Output = Result<T, Setback>>,
+        F: Future<Output = Result<T, AttemptError>>,
     {
         let (due, received) = (Instant::now() + self.half.options.deadline, self.half.network.received_bytes());
         let (mut deadline, mut downloading, mut running) = (due, Duration::ZERO, FuturesUnordered::new());
         while Instant::now() < self.with_overrun(deadline) {
-            let next = self.plan.lock().next(&self.half.fleet(), &self.half.relays);
+            let next = self.plan.lock().next(&self.half.members(), &self.half.relays);
             match next {
                 Next::Try(route) => running.push(self.begin(route).persist(steps)),
                 Next::GiveUp(refusal) => return Err(refusal.into()),
@@ -126,7 +126,7 @@ impl<'a> Race<'a> {
     fn begin(&'a self, route: Route) -> Attempt<'a> {
         let attempts = &mut self.plan.lock().attempts;
         attempts.push(Progress { route: route.clone(), stage: Stage::Pinning, since: Instant::now() });
-        Attempt { route, race: self, number: attempts.len() - 1 }
+        Attempt { route, failover: self, number: attempts.len() - 1 }
     }
 
     fn is_any(&self, stage: Stage) -> bool {
@@ -136,12 +136,12 @@ impl<'a> Race<'a> {
 
 impl Attempt<'_> {
     /// The first attempt to pin carries the operation, and the others stand back unless it is late.
-    pub fn note_pinned(&self, servers_are_busy: bool) -> Result<(), Setback> {
+    pub fn note_pinned(&self, servers_are_busy: bool) -> Result<(), AttemptError> {
         {
-            let mut plan = self.race.plan.lock();
+            let mut plan = self.failover.plan.lock();
             (plan.knows_roster, plan.servers_are_busy) = (true, servers_are_busy);
             if plan.attempts[self.number].stage == Stage::Pinning && plan.has_a_leader() {
-                return Err(Setback::Overtaken);
+                return Err(AttemptError::Overtaken);
             }
         }
         self.reach(Stage::Working);
@@ -151,58 +151,60 @@ impl Attempt<'_> {
     /// Whether another relay is still at work on the operation. One that refused it does not count, or its word would
     /// be final whenever the next has a queue.
     pub fn is_a_second_try(&self) -> bool {
-        self.race.plan.lock().attempts[..self.number].iter().any(Progress::is_at_work)
+        self.failover.plan.lock().attempts[..self.number].iter().any(Progress::is_at_work)
     }
 
     /// One slot of a long retrieval has come. If `is_timely`, the time until the attempt is late starts anew.
     pub fn note_progress(&self, is_timely: bool) {
-        *self.race.progressed.lock() = Some(Instant::now());
+        *self.failover.progressed.lock() = Some(Instant::now());
         if is_timely {
-            self.race.plan.lock().attempts[self.number].since = Instant::now();
+            self.failover.plan.lock().attempts[self.number].since = Instant::now();
         }
     }
 
     pub fn note_served(&self) {
-        self.route.relay().inspect(|relay| self.race.half.relays.note_served(relay, self.elapsed()));
+        self.route.relay().inspect(|relay| self.failover.half.relays.note_served(relay, self.elapsed()));
     }
 
     /// Starting afresh within a stage does not restart its clock, or a relay could keep an attempt from being late.
     pub fn reach(&self, stage: Stage) {
-        let progress = &mut self.race.plan.lock().attempts[self.number];
+        let progress = &mut self.failover.plan.lock().attempts[self.number];
         if progress.stage != stage {
             (progress.stage, progress.since) = (stage, Instant::now());
         }
     }
 
     fn elapsed(&self) -> Duration {
-        self.race.plan.lock().attempts[self.number].since.elapsed()
+        self.failover.plan.lock().attempts[self.number].since.elapsed()
     }
 
     /// Takes the steps, and again while that is worth it. Returns the operation's outcome if this route settles it.
     async fn persist<T, F>(self, steps: &impl Fn(Self) -> F) -> Option<Result<(usize, T), Error>>
     where
-        F: Future<Output = Result<T, Setback>>,
+        F: Future<Output = Result<T, AttemptError>>,
     {
-        let (half, relay) = (self.race.half, self.route.relay());
-        let is_listed = || relay.is_none_or(|relay| half.fleet().role_of(&relay.node.key) == Some(Role::Relay));
+        let (half, relay) = (self.failover.half, self.route.relay());
+        let is_listed = || relay.is_none_or(|relay| half.members().role_of(&relay.node.key) == Some(Role::Relay));
         let (began, mut tries) = (Instant::now(), 0);
         let refusal = loop {
             let pause = match steps(self.clone()).await {
                 Ok(value) => return Some(Ok((self.number, value))),
-                Err(Setback::Final(error)) => return Some(Err(error)),
-                Err(Setback::Overtaken) => {
+                Err(AttemptError::Final(error)) => return Some(Err(error)),
+                Err(AttemptError::Overtaken) => {
                     self.reach(Stage::Overtaken);
                     return None;
                 }
-                Err(Setback::Afresh | Setback::Refused(Refusal::Expired(_))) => {
+                Err(AttemptError::Afresh | AttemptError::Refused(Refusal::Expired(_))) => {
                     if relay.is_some() && tries > 0 && self.elapsed() > AFRESH_LIMIT {
                         break Refusal::Broken;
                     }
                     Duration::from_millis(10) * tries
                 }
-                Err(Setback::Refused(Refusal::Throttled)) if tries < 4 => Duration::from_millis(150),
-                Err(Setback::Refused(Refusal::Retired)) if half.learn_successors(&self.route).await => Duration::ZERO,
-                Err(Setback::Refused(refusal)) => break refusal,
+                Err(AttemptError::Refused(Refusal::Throttled)) if tries < 4 => Duration::from_millis(150),
+                Err(AttemptError::Refused(Refusal::Retired)) if half.learn_successors(&self.route).await => {
+                    Duration::ZERO
+                }
+                Err(AttemptError::Refused(refusal)) => break refusal,
             };
             sleep(pause).await;
             tries += 1;
@@ -216,13 +218,13 @@ impl Attempt<'_> {
             return Some(Err(refusal.into()));
         }
         self.reach(Stage::Refused(refusal));
-        let is_full = self.race.plan.lock().attempts[self.number].is_full();
+        let is_full = self.failover.plan.lock().attempts[self.number].is_full();
         relay.inspect(|relay| if is_full { half.relays.note_unserved(relay) } else { half.relays.note_fault(relay) });
         None
     }
 }
 
-impl From<Refusal> for Setback {
+impl From<Refusal> for AttemptError {
     fn from(refusal: Refusal) -> Self {
         Self::Refused(refusal)
     }
