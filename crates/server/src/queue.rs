@@ -76,7 +76,7 @@ impl Queue {
             wait_ms: state.wait(turn).as_millis().try_into().unwrap_or(u16::MAX),
             // From here on a larger batch is hardly more efficient, so more queries only make the wait grow.
             crowded: state.waiting() > 0
-                || state.scanning() as f32 > self.largest_batch as f32 * lanternfold_protocol::tried!("CROWDED", 0.5),
+                || state.scanning() as f32 > self.largest_batch as f32 * lanternfold_protocol::tried!("CROWDED", 0.85),
         }
     }
 

@@ -35,12 +35,18 @@ impl Plan {
         let is_worth_asking = |&(at, rank): &(usize, &Rank)| {
             // Crowded servers are held against the median. Against one another, several of them would all look in time,
             // and fall ever further behind together.
-            let others = if rank.crowded { ranks[fewest / 2].wait } else { last_needed.wait };
+            let others = if rank.crowded || rank.wait.as_secs_f32() > tried!("HEAVY", 0.3) {
+                ranks[fewest / 2].wait
+            } else {
+                last_needed.wait
+            };
             !rank.troubled
                 && rank.wait <= patience(others, narrowing).mul_f32(tried!("ASK", 1.0))
                 && !(rank.crowded && at >= scheme.write_quorum())
         };
         let at_hand = fewest + ranks.iter().enumerate().skip(fewest).take_while(is_worth_asking).count();
+        let sound = ranks.iter().filter(|rank| !rank.troubled).count();
+        let at_hand = at_hand.max(sound.saturating_sub(tried!("LEFT_OUT", 6.0) as usize));
         let at_hand = at_hand.max(tried!("LEAST", 0.0) as usize).min(tried!("MOST", 255.0) as usize);
         let plan = Self::for_servers(scheme, at_hand);
         // A spare saves fetching narrower sums from everyone when one server is late.
