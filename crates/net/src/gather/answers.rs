@@ -166,7 +166,17 @@ impl Gathering {
                 self.times.answer_limit.get_or_insert(elapsed.mul_f32(1.5) + LATENESS);
             }
             if self.servers.len() >= fewest && self.times.narrow_at.is_none() {
-                self.times.narrow_at = Some(self.times.started + patience(elapsed, self.narrowing_cost.get()));
+                self.times.narrow_at = Some(
+                    self.times.started
+                        + patience(
+                            if self.plan.is_roomy {
+                                elapsed.mul_f32(lanternfold_protocol::tried!("ROOMY", 1.25))
+                            } else {
+                                elapsed
+                            },
+                            self.narrowing_cost.get(),
+                        ),
+                );
             }
         }
         self.times.narrowed_at.inspect(|at| self.narrowing_cost.note(at.elapsed()));

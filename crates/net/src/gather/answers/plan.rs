@@ -20,6 +20,7 @@ pub struct Plan {
     /// With this many answers, no further sums are needed.
     pub needed: usize,
     pub widths: Widths,
+    pub is_roomy: bool,
 }
 
 impl Plan {
@@ -51,13 +52,13 @@ impl Plan {
         let plan = Self::for_servers(scheme, at_hand);
         // A spare saves fetching narrower sums from everyone when one server is late.
         let has_spare = at_hand > plan.needed && ranks[..=plan.needed].iter().all(|rank| !rank.crowded);
-        Self { asked: plan.needed + usize::from(has_spare), ..plan }
+        Self { asked: plan.needed + usize::from(has_spare), is_roomy: sound > scheme.write_quorum() + 2, ..plan }
     }
 
     fn for_servers(scheme: &Scheme, servers: usize) -> Self {
         let steps = scheme.steps_for(servers).expect("no fewer than the fewest are planned for");
         let needed = steps.iter().map(|step| step.servers).max().unwrap_or(servers);
-        Self { asked: needed, needed, widths: steps.iter().map(|step| step.width).collect() }
+        Self { asked: needed, needed, widths: steps.iter().map(|step| step.width).collect(), is_roomy: false }
     }
 }
 
