@@ -12,8 +12,8 @@ what we guessed wrongly. Where a loser was built, its commit is named.
 | [shard-format](shard-format.md) | A file for each piece; huge pages in memory |
 | [transport](transport.md) | Our own frames over TLS, against HTTP/2 |
 | [messages](messages.md) | What a retrieval costs apart from the scan: copies, keys, allocators, and above all bytes |
-| [catalog](catalog.md) | 400,000 names on every reader |
 | [long-documents](long-documents.md) | Compression, documents of several slots, and who chooses the class of a retrieval |
+| [catalog](catalog.md) | An index of short hashes for retrieving and a listing for searching; binding a document from inside its slot |
 | [register-and-failover](register-and-failover.md) | etcd, and librarians that need no election |
 | [healing](healing.md) | Catching up, rebuilding, scrubbing and bounded space |
 | [roster-and-credentials](roster-and-credentials.md) | Keys that operators make themselves; changes without a restart |
