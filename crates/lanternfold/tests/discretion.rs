@@ -101,8 +101,11 @@ fn no_log_status_or_debug_string_holds_a_name_slot_or_query(stage: &Stage) {
         let bench = Bench::new(stage, route, 6).unwrap();
         for nonsense in [false, true] {
             let script = move |_, request, _| {
-                Move::edit(request, move |reply| match reply.split_last() {
-                    Some((last, rest)) if nonsense && reply.len() > 1300 => [rest, &[!last]].concat().into(),
+                // Well before the end, so that it lands in a sum or a fold and leaves the reply well formed.
+                Move::edit(request, move |reply| match reply.split_at(reply.len() * 2 / 3) {
+                    (before, [byte, after @ ..]) if nonsense && reply.len() > 1300 => {
+                        [before, &[!byte], after].concat().into()
+                    }
                     _ => reply,
                 })
             };

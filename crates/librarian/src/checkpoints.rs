@@ -11,7 +11,7 @@ use lanternfold_protocol::catalog::{CheckpointId, Manifest};
 use lanternfold_protocol::messages::Compact;
 use lanternfold_protocol::{Members, offload};
 use tokio::task::JoinHandle;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use crate::delivery::{call, to_every_cell};
 use crate::seating::Seating;
@@ -22,6 +22,10 @@ const LOG_BYTES_PER_DOCUMENT: usize = 2;
 /// In a bulk import one would always be due. This bounds the share of the servers' time that goes into them, and lets a
 /// slow newcomer finish before its checkpoint is removed.
 const PAUSE_PER_DOCUMENT: Duration = Duration::from_micros(100);
+/// Building takes a core for 3 µs a document. The shares begin this far apart, so that only a few are slowed at a time,
+/// which retrievals go round, and so that servers on one machine do not take all its cores.
+const STAGGER_PER_DOCUMENT: Duration = Duration::from_micros(1);
+const LONGEST_STAGGER: Duration = Duration::from_millis(500);
 const FEWEST_CHANGES: usize = 128;
 const BUILD_LIMIT: Duration = Duration::from_secs(60);
 
@@ -60,7 +64,11 @@ impl Checkpoints {
         let catalog = seating.catalog.clone();
         self.building = Some(tokio::spawn(async move {
             let (snapshot, checkpoint) = (catalog.id(), offload(move || catalog.to_checkpoint().id()).await);
-            let compact = |peer, _, _| call(peer, Compact { snapshot, checkpoint }, BUILD_LIMIT);
+            let (started, stagger) = (Instant::now(), LONGEST_STAGGER.min(STAGGER_PER_DOCUMENT * documents as u32));
+            let compact = |peer, _, share: usize| async move {
+                sleep_until(started + stagger * share as u32).await;
+                call(peer, Compact { snapshot, checkpoint }, BUILD_LIMIT).await
+            };
             if let Err(refusal) = to_every_cell(&members, BUILD_LIMIT, BUILD_LIMIT, compact).await {
                 tracing::warn!(%refusal, "the servers could not build a checkpoint");
                 tokio::time::sleep(Duration::from_secs(5)).await;

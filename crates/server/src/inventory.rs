@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lanternfold_net::gather::history::Update;
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Head, Label, Manifest, Part, Piece, SnapshotId, Stripe, Summary};
+use lanternfold_protocol::catalog::{CheckpointId, Head, Label, Manifest, Part, Piece, SnapshotId, Stripe, Summary};
 use lanternfold_protocol::trust::Digest;
 use tokio::time::Instant;
 
@@ -46,6 +46,8 @@ pub struct Inventory {
     pub stuck_since: Option<Instant>,
     /// Whether the other servers have gone on without a snapshot that was applied here.
     pub forked: bool,
+    /// The last checkpoint that was built and written here, which therefore need not be read back.
+    pub built: Option<CheckpointId>,
 }
 
 struct Snapshot {
@@ -84,6 +86,7 @@ impl Inventory {
             memory_is_damaged: false,
             stuck_since: None,
             forked: false,
+            built: None,
         }
     }
 

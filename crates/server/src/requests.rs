@@ -167,8 +167,9 @@ impl Server {
         if built != checkpoint {
             return Err(Refusal::Invalid("the checkpoint came out differently here".into()));
         }
-        self.store
-            .write(blobs.into_iter().map(|blob| (File::Blob(built.number, blob.digest), blob.compressed)).collect())
-            .await
+        let files = blobs.into_iter().map(|blob| (File::Blob(built.number, blob.digest), blob.compressed));
+        self.store.write(files.collect()).await?;
+        self.inventory.lock().built = Some(built);
+        Ok(())
     }
 }

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternfold_net::gather::history::{Progress, fetch_sections};
-use lanternfold_protocol::catalog::{CheckpointId, Section};
+use lanternfold_net::gather::history::Source;
+use lanternfold_protocol::catalog::{CheckpointId, Contents, Section};
+use lanternfold_protocol::messages::GetBlob;
 use lanternfold_protocol::{Refusal, offload};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -30,8 +31,10 @@ impl Server {
             self.store.remove(unwanted).await;
             let next_sweep = Instant::now() + SWEEP_PAUSE;
             while Instant::now() < next_sweep && self.save_some().await {}
+            let built = self.inventory.lock().built;
             if let Some((checkpoint, previous)) = self.checkpoints()
-                && (held == Some(checkpoint) || self.hold_checkpoint(checkpoint).await.is_ok())
+                && ([held, built].contains(&Some(checkpoint))
+                    || self.hold_checkpoint(checkpoint, f64::INFINITY).await.is_ok())
             {
                 held = Some(checkpoint);
                 // The one before stays for newcomers who are in the middle of downloading it. Older ones can come back,
@@ -43,8 +46,15 @@ impl Server {
     }
 
     /// Reads all of a checkpoint, which fetches from peers whatever of it is missing or damaged.
-    async fn hold_checkpoint(&self, id: CheckpointId) -> Result<(), Refusal> {
-        fetch_sections(&self.history(), id, None, &Section::ALL, &Progress::default()).await.map(drop)
+    async fn hold_checkpoint(&self, id: CheckpointId, bytes_per_second: f64) -> Result<(), Refusal> {
+        let history = self.history();
+        let blob = |digest| history.blob(GetBlob { checkpoint: id.number, digest });
+        let contents = Contents::parse(&blob(id.contents).await?)?;
+        for digest in Section::ALL.map(|section| contents.blobs(section)).concat() {
+            let bytes = blob(digest).await?.len();
+            sleep(Duration::from_secs_f64(bytes as f64 / bytes_per_second)).await;
+        }
+        Ok(())
     }
 
     /// The newest checkpoint, and the number of the one before.
@@ -90,7 +100,7 @@ impl Server {
             }
             self.scrub_head().await;
             if let Some((checkpoint, _)) = self.checkpoints() {
-                _ = self.hold_checkpoint(checkpoint).await;
+                _ = self.hold_checkpoint(checkpoint, SCRUB_BYTES_PER_SECOND).await;
             }
         }
     }

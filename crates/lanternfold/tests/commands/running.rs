@@ -103,6 +103,8 @@ fn ctrl_c_and_sigterm_stop_every_node_and_the_library_resumes_as_it_was() {
 fn nodes_end_with_an_up_that_is_killed_and_resume_on_other_ports() {
     let mut user = User::with_library(2);
     let (nodes, expected) = (user.nodes(), user.run(&["get", "doc-000001"]).bytes());
+    // A retrieval does not bring the names.
+    user.run(&["ls"]).succeeds();
     user.up = None;
     eventually("the nodes end", || !nodes.iter().any(|node| node.is_running()));
 
