@@ -341,3 +341,8 @@ components:
               missing_pieces: { type: integer }
               retrievals: { type: integer, description: Taken since the node started }
               trouble: { type: [string, "null"], description: What its operator should know }
+              build: { type: [string, "null"], description: "Its release and commit, by its own account" }
+              wire:
+                type: [object, "null"]
+                description: The wire versions that it speaks
+                properties: { oldest: { type: integer }, newest: { type: integer } }

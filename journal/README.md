@@ -17,6 +17,7 @@ what we guessed wrongly. Where a loser was built, its commit is named.
 | [register-and-failover](register-and-failover.md) | etcd, and librarians that need no election |
 | [healing](healing.md) | Catching up, rebuilding, scrubbing and bounded space |
 | [roster-and-credentials](roster-and-credentials.md) | Keys that operators make themselves; changes without a restart |
+| [versions](versions.md) | Agreeing on a version, upgrading in turn and going back; the known answers |
 | [doors](doors.md) | Who gets in, and how much they may take |
 | [one-hostile-party](one-hostile-party.md) | Keeping what cannot be read; formats; bad keys; dripping peers; floods |
 | [naming-liars](naming-liars.md) | Probes that look like readers, verdicts that liars cannot steer, and correction in constant work |

@@ -47,7 +47,9 @@ impl State {
                 replace(&self.folder.join(format!("format-{FORMAT}")), b"This file's name is the folder's format.\n")
             }
             Some(FORMAT) => Ok(()),
-            Some(other) => Err(io::Error::other(format!("{}, or move the folder away", OtherFormat(other)))),
+            Some(other) => {
+                Err(io::Error::other(format!("{}. This folder alone can also be moved away", OtherFormat(other))))
+            }
         }
     }
 

@@ -8,3 +8,6 @@ pub mod front;
 pub mod monitor;
 pub mod room;
 pub mod site;
+
+/// This program's release and commit, such as `0.1.0 (0123456789ab)`.
+pub const BUILD: &str = env!("LANTERNFOLD_BUILD");

@@ -10,9 +10,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use crate::account::{Account, LARGEST_ACCOUNT_MIB};
-use crate::messages::{Ask, Call, GetManifests, GetRoster, OfferRoster, Request};
+use crate::messages::{Ask, Call, GetManifests, GetRoster, GetStatus, OfferRoster, Request, Status};
+use crate::trust::encoding::decode;
 use crate::trust::{Credential, Digest, PublicKey, Role, Signed, unix_seconds};
-use crate::{Membership, Refusal};
+use crate::{Membership, Refusal, Versions};
 
 /// A server, relay or librarian. It sees only requests that their sender's role permits, and never which person sent them.
 #[async_trait::async_trait]
@@ -40,6 +41,7 @@ pub trait Observer: Send + Sync {
 
 pub struct AccessControl {
     observer: OnceLock<Arc<dyn Observer>>,
+    build: OnceLock<&'static str>,
     membership: Arc<Membership>,
     service: Arc<dyn Service>,
     /// One for each key that the tenant has vouched for and that has come, so strangers cannot grow it.
@@ -74,12 +76,24 @@ const UNREAD: &str = "Unread";
 impl AccessControl {
     pub fn new(membership: Arc<Membership>, service: Arc<dyn Service>) -> Arc<Self> {
         let people_kibibytes = Arc::new(Semaphore::new(2 * LARGEST_ACCOUNT_MIB * 1024));
-        Arc::new(Self { observer: OnceLock::new(), membership, service, accounts: Mutex::default(), people_kibibytes })
+        Arc::new(Self {
+            observer: OnceLock::new(),
+            build: OnceLock::new(),
+            membership,
+            service,
+            accounts: Mutex::default(),
+            people_kibibytes,
+        })
     }
 
     /// It keeps the first observer that it is given.
     pub fn observe(&self, observer: Arc<dyn Observer>) {
         _ = self.observer.set(observer);
+    }
+
+    /// Names the program in the node's status. The roles do not know it, so that a new commit does not rebuild them.
+    pub fn name_build(&self, build: &'static str) {
+        _ = self.build.set(build);
     }
 
     fn note(&self, request: &'static str, refusal: &Refusal) {
@@ -164,7 +178,8 @@ impl Caller {
         let request = read.inspect_err(|refusal| self.access.note(UNREAD, refusal))?;
         let (name, started) = (request.name(), Instant::now());
         self.account.pace(effort(&request)).await;
-        let reply = self.serve(request).await.inspect_err(|refusal| self.access.note(name, refusal))?;
+        let reply =
+            self.serve(request).await.map_err(as_our_own).inspect_err(|refusal| self.access.note(name, refusal))?;
         self.account.pace(reply.len()).await;
         self.access.observer.get().inspect(|observer| observer.served(name, started.elapsed()));
         Ok(reply)
@@ -179,6 +194,10 @@ impl Caller {
             Request::GetRoster(GetRoster { newer_than }) => {
                 let members = membership.members();
                 GetRoster::reply(Ok((members.roster.version > newer_than).then(|| members.signed.clone())))
+            }
+            request @ Request::GetStatus(_) if let Some(&build) = self.access.build.get() => {
+                let status = decode(&self.access.service.clone().handle(request).await?)?;
+                GetStatus::reply(Ok(Status { build: build.into(), wire: Versions::wire(), ..status }))
             }
             Request::OfferRoster(OfferRoster(roster)) => OfferRoster::reply(membership.offer(roster)),
             // These few bytes bring up to a megabyte, which stays here for as long as the caller does not read it.
@@ -208,6 +227,16 @@ impl Caller {
             _ => return Ok(()),
         };
         Err(Refusal::Denied(why.into()))
+    }
+}
+
+/// Passed on as it is, a mismatch between this node and the servers would seem to be one with this node's caller.
+fn as_our_own(refusal: Refusal) -> Refusal {
+    match refusal {
+        Refusal::Incompatible(why) => {
+            Refusal::Unavailable(format!("a relay or librarian cannot call the servers: {why}"))
+        }
+        other => other,
     }
 }
 

@@ -13,6 +13,7 @@ pub mod messages;
 mod recent;
 mod refusal;
 pub mod trust;
+mod versions;
 
 pub use access::{AccessControl, Caller, Observer, Reservation, Service};
 pub use account::Allowance;
@@ -21,6 +22,7 @@ pub use link::{Health, Link, Network, Peer};
 pub use members::{Members, Membership};
 pub use recent::Recent;
 pub use refusal::Refusal;
+pub use versions::{Incompatible, Versions};
 
 /// Runs a long computation without holding up the threads that carry messages.
 /// A single-threaded runtime is a simulation's, which must stay deterministic, so there it runs in place.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::{CheckpointId, Head, Name, Piece, Receipt, SnapshotId, Upload, WriteId};
 use crate::trust::encoding::{at_most, decode_sharing, decode_start, encode, shared, shared_list};
 use crate::trust::{Digest, Mask, MaskNonce, PublicKey, Role, Roster, Sealer, Signature, Signed, Statement};
-use crate::{Members, Refusal};
+use crate::{Members, Refusal, Versions};
 
 /// A request, tied to the type of its reply.
 pub trait Call: Into<Request> {
@@ -98,6 +98,11 @@ pub struct Status {
     pub reaches_servers: bool,
     /// What an operator should know.
     pub trouble: Option<String>,
+    /// The node's release and commit, as its `--version` has them.
+    #[serde(deserialize_with = "crate::refusal::printable")]
+    pub build: String,
+    /// The wire versions that it speaks.
+    pub wire: Versions,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

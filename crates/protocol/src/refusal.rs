@@ -1,5 +1,6 @@
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::Incompatible;
 use crate::catalog::{Fork, Head};
 use crate::trust::encoding::Malformed;
 
@@ -43,6 +44,9 @@ pub enum Refusal {
     /// The servers can be reached, so another librarian would fare no better. A write was certainly not applied.
     #[error("too few servers finished in time, though they show signs of life")]
     Stalling,
+    /// The request was certainly not carried out. This refusal keeps its number in every version.
+    #[error("{0}")]
+    Incompatible(Incompatible),
 }
 
 impl Refusal {
@@ -53,7 +57,7 @@ impl Refusal {
 }
 
 /// Another node's words end up in logs and on terminals, which obey control characters.
-fn printable<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
+pub(crate) fn printable<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
     Ok(<&str>::deserialize(from)?.chars().take(500).map(|c| if c.is_control() { ' ' } else { c }).collect())
 }
 

@@ -1,11 +1,11 @@
-//! The bytes on the wire. A change that fails these needs a new protocol name in the TLS handshake.
+//! The bytes on the wire. A change that fails these needs a new wire version: see `Versions::wire`.
 
 use bytes::Bytes;
-use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Head, Name, Packed, SnapshotId, WriteId};
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Digest, PublicKey, Role};
+use lanternfold_protocol::{Incompatible, Refusal, Versions};
 
 /// Bytes in hexadecimal, where `aa*32` is one repeated.
 fn bytes(text: &str) -> Vec<u8> {
@@ -56,6 +56,8 @@ fn replies_and_refusals_keep_their_bytes() {
     assert_eq!(encode(&Page(vec!["a".into(), "bc".into()])), bytes("02 01 61 02 6263"));
     assert_eq!(encode(&Refusal::Denied("no".into())), bytes("03 02 6e6f"));
     assert_eq!(encode(&Refusal::Busy), bytes("05"));
+    let mismatch = Incompatible { node: Versions { oldest: 3, newest: 4 }, caller: Versions::only(2) };
+    assert_eq!(encode(&Refusal::Incompatible(mismatch)), bytes("0f 03 04 02 02"));
     let expired = Refusal::Expired(decode(&bytes(HEAD)).unwrap());
     assert_eq!(encode(&expired), bytes(&format!("08 {HEAD}")));
 }

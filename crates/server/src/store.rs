@@ -5,7 +5,7 @@
 //! these bytes are all that is left of the library. It is set aside under its own name, where a checked copy replaces
 //! it and where a repaired program would find it again. One that no snapshot needs goes once the shard is whole.
 //!
-//! The heads say which [format](FORMAT) the folder is in. A version that changes it must write a head first, and keep
+//! The heads say which [format](Versions::folder) the folder is in. A version that changes it must write a head first, and keep
 //! the beginning of that file as it is: the format, and then a checksum of the format and of all that follows.
 
 use std::collections::BTreeSet;
@@ -18,8 +18,8 @@ use futures::StreamExt;
 use lanternfold_disk::{DRAFT_PREFIX, Disk};
 use lanternfold_protocol::catalog::{Head, Manifest, Piece, SnapshotId};
 use lanternfold_protocol::trust::Digest;
-use lanternfold_protocol::trust::encoding::{FORMAT, OtherFormat, decode, encode, encode_after};
-use lanternfold_protocol::{Refusal, offload};
+use lanternfold_protocol::trust::encoding::{decode, encode, encode_after};
+use lanternfold_protocol::{Refusal, Versions, offload};
 use parking_lot::Mutex;
 
 const HEAD_FILE_BYTES: usize = 256;
@@ -84,7 +84,7 @@ impl Store {
         Ok((store, newest, manifests))
     }
 
-    async fn check_format(&self, files: &[File]) -> Result<(), OtherFormat> {
+    async fn check_format(&self, files: &[File]) -> io::Result<()> {
         let mut claims = Vec::new();
         for which in [false, true] {
             claims.extend(self.read(File::Head(which)).await.and_then(|file| format_of_head(&file)));
@@ -98,7 +98,14 @@ impl Store {
         claims.extend(
             first_bytes.first().filter(|&&first| (1..64).contains(&first) && first_bytes == [first; PIECES_SAMPLED]),
         );
-        claims.into_iter().find(|&format| format != FORMAT).map_or(Ok(()), |format| Err(OtherFormat(format)))
+        let known = Versions::folder();
+        let Some(format) = claims.into_iter().find(|&format| !known.contains(format)) else { return Ok(()) };
+        let age = if format > known.newest { "later" } else { "earlier" };
+        let why = format!(
+            "it is in format {format}, and this version of Lanternfold reads only format {known}; nothing was changed. \
+             Run the {age} version that wrote it, or see \"Go back\" in the operators' guide"
+        );
+        Err(io::Error::new(io::ErrorKind::InvalidData, why))
     }
 
     pub async fn list(&self) -> io::Result<Vec<File>> {
@@ -187,12 +194,13 @@ impl Store {
 }
 
 pub fn piece_file(piece: &Piece) -> Bytes {
-    encode_after(vec![FORMAT], piece).into()
+    encode_after(vec![Versions::folder().newest], piece).into()
 }
 
 /// The piece in a file, if it is intact and is the one that `share` should hold under `root`.
 pub fn parse_piece(file: &[u8], root: &Digest, share: usize) -> Option<Piece> {
-    decode::<Piece>(file.strip_prefix(&[FORMAT])?).ok().filter(|piece| piece.is(root, share))
+    let (_, body) = file.split_first().filter(|&(&format, _)| Versions::folder().contains(format))?;
+    decode::<Piece>(body).ok().filter(|piece| piece.is(root, share))
 }
 
 /// The format, a checksum and the head, padded so that writing over the last never changes the file's size.
@@ -200,11 +208,14 @@ pub fn head_file(head: &Head) -> Bytes {
     let head = encode(head);
     let mut body = [&[head.len() as u8][..], &head].concat();
     body.resize(HEAD_FILE_BYTES - 1 - size_of::<Digest>(), 0);
-    [&[FORMAT][..], &Digest::of_parts([&[FORMAT][..], &body]).0, &body].concat().into()
+    let format = [Versions::folder().newest];
+    [&format[..], &Digest::of_parts([&format[..], &body]).0, &body].concat().into()
 }
 
 pub fn parse_head(file: &[u8]) -> Option<Head> {
-    (format_of_head(file)? == FORMAT).then(|| decode(unpadded(&file[1 + size_of::<Digest>()..])?).ok())?
+    Versions::folder()
+        .contains(format_of_head(file)?)
+        .then(|| decode(unpadded(&file[1 + size_of::<Digest>()..])?).ok())?
 }
 
 /// The format of a head's file, unless that is damaged. The checksum tells a flipped bit from another format.

@@ -80,3 +80,8 @@ pub const UNEVEN_DECODING: &str = "uneven-decoding";
 pub const DECODING_ON_THE_NETWORK_THREAD: &str = "decoding-on-the-network-thread";
 /// As [`UNEVEN_DECODING`], and `get` returns as soon as it has decoded.
 pub const RETURN_WHEN_DECODED: &str = "return-when-decoded";
+
+/// No bug: the program acts as a later release might. It adds wire version 3 and folder format 3, which differ from 2.
+pub const NEXT_RELEASE: &str = "next-release";
+/// No bug: the program has dropped wire version 2.
+pub const RELEASE_AFTER_NEXT: &str = "release-after-next";

@@ -37,7 +37,9 @@ async function rendererMegabytes(browser) {
 }
 
 // A profile on disk, since a private window keeps IndexedDB in memory.
-const context = await chromium.launchPersistentContext("", { executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium" });
+const context = await chromium.launchPersistentContext("", {
+  executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium",
+});
 const results = {};
 for (const name of ["first", "later"]) {
   const page = await context.newPage();

@@ -115,4 +115,6 @@ export interface NodeStatus {
   missingPieces: number;
   retrievals: number;
   trouble?: string;
+  /** Its release and commit, by its own account. */
+  build?: string;
 }

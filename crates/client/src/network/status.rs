@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lanternfold_net::gather::survey;
-use lanternfold_protocol::Members;
 use lanternfold_protocol::messages::{GetSurvey, State, Status, Survey};
 use lanternfold_protocol::trust::{PublicKey, Role};
+use lanternfold_protocol::{Members, Versions};
 use serde::Serialize;
 use tokio::time::timeout;
 
@@ -47,6 +47,10 @@ pub struct NodeStatus {
     /// Queries or retrievals taken since the node started.
     pub retrievals: u64,
     pub trouble: Option<String>,
+    /// Its release and commit, by its own account.
+    pub build: Option<String>,
+    /// The wire versions that it speaks.
+    pub wire: Option<Versions>,
 }
 
 impl NetworkHalf {
@@ -86,7 +90,8 @@ impl LibraryStatus {
         let mut nodes: Vec<NodeStatus> = Vec::new();
         for (role, node) in roster.nodes() {
             let (position, status) = (roster.cell_and_share(&node.key), statuses.get(&node.key));
-            let Status { applied, missing_pieces, retrievals, trouble, .. } = status.cloned().unwrap_or_default();
+            let Status { applied, missing_pieces, retrievals, trouble, build, .. } =
+                status.cloned().unwrap_or_default();
             let accusers = relays.iter().filter(|(_, relay)| role == Role::Server && relay.liars.contains(&node.key));
             let accusers: Vec<String> = accusers.map(|(at, _)| format!("relay {at}")).collect();
             let accusation =
@@ -113,6 +118,8 @@ impl LibraryStatus {
                 missing_pieces,
                 retrievals,
                 trouble: accusation.into_iter().chain(trouble).reduce(|first, second| format!("{first}; {second}")),
+                build: Some(build).filter(|build| !build.is_empty()),
+                wire: status.map(|status| status.wire),
             });
         }
         let ready = |id| nodes.iter().filter(|node| node.cell == Some(id) && node.state == "ready").count();

@@ -63,6 +63,7 @@ pub fn run(settings: &NodeSettings) -> Result<()> {
         let (listener, pages) = (bind(settings.listen)?, settings.monitor.map(bind).transpose()?);
         let (service, work, scan) = start(role, settings, &keys, &membership).await?;
         let access = AccessControl::new(membership.clone(), service.clone());
+        access.name_build(crate::BUILD);
         let front = settings.web.as_ref().map(|web| {
             let kept_keys = settings.roster.with_file_name("provider-keys.json");
             Front::bind(web, keys.signing.public(), membership.clone(), service.clone(), access.clone(), kept_keys)
@@ -78,7 +79,7 @@ pub fn run(settings: &NodeSettings) -> Result<()> {
         }
         .shared();
         let front = OptionFuture::from(front.transpose()?.map(|front| front.serve(stop.clone())));
-        tracing::info!(%role, address = %settings.listen, "started");
+        tracing::info!(%role, address = %settings.listen, build = crate::BUILD, "started");
         tokio::select! {
             _ = join(lanternfold_net::transport::serve(listener, &keys.signing, access, stop), front) => Ok(()),
             ended = work => bail!("the node's own work ended: {ended:?}"),

@@ -77,7 +77,10 @@ pub fn create(
 pub async fn join(settings: &NodeSettings, roster: &Path, genesis: Option<&Path>) -> Result<Role> {
     let (keys, signed): (_, Signed<Roster>) = (settings.load_keys()?, read_binary(roster)?);
     let (key, bad) = (keys.signing.public(), |why: &str| BadInput(format!("{} {why}", roster.display())));
-    let new = signed.open(&settings.library).map_err(|_| bad("was not signed by this node's tenant"))?;
+    let new = signed.open(&settings.library).map_err(|_| match signed.other_format(&settings.library) {
+        Some(other) => bad(&format!("cannot be used: {other}")),
+        None => bad("was not signed by this node's tenant"),
+    })?;
     new.validate()?;
     let role = new.nodes().find(|(_, node)| node.key == key).map(|(role, _)| role);
     let role = role.ok_or_else(|| bad("does not list this node; ask the tenant for one that has its card"))?;

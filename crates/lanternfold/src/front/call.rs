@@ -9,7 +9,7 @@ use axum::response::Response;
 use bytes::{Buf, Bytes};
 use futures::StreamExt;
 use lanternfold_protocol::trust::Pass;
-use lanternfold_protocol::{Caller, Refusal, Reservation};
+use lanternfold_protocol::{Caller, Incompatible, Refusal, Reservation, Versions};
 use tokio::time::timeout;
 
 use super::Routes;
@@ -24,8 +24,12 @@ const BODY_LIMIT: Duration = Duration::from_secs(60);
 const LINGER: Duration = Duration::from_secs(5);
 
 impl Routes {
-    pub(super) async fn call(&self, body: Body, connection: Arc<Connection>) -> Response {
+    pub(super) async fn call(&self, query: Option<&str>, body: Body, connection: Arc<Connection>) -> Response {
         let mut upload = Upload::new(body);
+        if let Err(refusal) = check_version(query) {
+            self.access.note_not_admitted(&refusal);
+            return upload.reject(refusal.into()).await;
+        }
         match self.receive(&mut upload, &connection).await {
             Ok((caller, request, reservation)) => {
                 let outcome = async move { caller.call(request).await };
@@ -58,6 +62,14 @@ impl Routes {
         let (request, reservation) = timeout(BODY_LIMIT, read).await.map_err(|_| Refusal::Broken)??;
         Ok((caller, request, reservation))
     }
+}
+
+/// Checks the `wire=N` in a call's address. A call that names no version is of the first that had a front.
+pub fn check_version(query: Option<&str>) -> Result<(), Refusal> {
+    let named = query.unwrap_or_default().split('&').find_map(|pair| pair.strip_prefix("wire="));
+    let (node, version) = (Versions::wire(), named.map_or(Ok(2), str::parse).map_err(|_| Refusal::Malformed)?);
+    let mismatch = Refusal::Incompatible(Incompatible { node, caller: Versions::only(version) });
+    if node.contains(version) { Ok(()) } else { Err(mismatch) }
 }
 
 /// A request's body, taken a part at a time.

@@ -22,7 +22,7 @@ use axum::body::Body;
 use axum::http::header::{ACCESS_CONTROL_ALLOW_ORIGIN, CACHE_CONTROL, X_CONTENT_TYPE_OPTIONS};
 use axum::http::{HeaderValue, Method, Request, StatusCode};
 use axum::response::{IntoResponse, Response};
-pub(crate) use call::Upload;
+pub(crate) use call::{Upload, check_version};
 use lanternfold_protocol::trust::PublicKey;
 use lanternfold_protocol::{AccessControl, Membership, Service};
 use serde::{Deserialize, Serialize};
@@ -116,7 +116,7 @@ impl Routes {
     async fn answer(&self, request: Request<Body>, connection: Arc<Connection>) -> Response {
         let (head, body) = request.into_parts();
         let mut response = match (head.method, head.uri.path()) {
-            (Method::POST, "/v1/call") => self.call(body, connection).await,
+            (Method::POST, "/v1/call") => self.call(head.uri.query(), body, connection).await,
             (Method::GET, "/v1/alive") => StatusCode::NO_CONTENT.into_response(),
             (Method::GET, path) if let Some(digest) = path.strip_prefix("/v1/blob/") => {
                 self.blobs.get(digest, connection.hang_up.clone())

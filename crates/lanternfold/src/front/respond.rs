@@ -46,6 +46,7 @@ impl From<Refusal> for Rejection {
     fn from(refusal: Refusal) -> Self {
         let status = match refusal {
             Refusal::Denied(_) => StatusCode::FORBIDDEN,
+            Refusal::Incompatible(_) => StatusCode::UPGRADE_REQUIRED,
             Refusal::Broken => StatusCode::REQUEST_TIMEOUT,
             Refusal::Malformed | Refusal::Invalid(_) => StatusCode::BAD_REQUEST,
             _ => StatusCode::SERVICE_UNAVAILABLE,

@@ -13,12 +13,13 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use hyper::StatusCode;
 use lanternfold_protocol::messages::{GetStatus, State, Status};
 use lanternfold_protocol::trust::PublicKey;
-use lanternfold_protocol::trust::encoding::decode;
-use lanternfold_protocol::{AccessControl, Membership, Service};
+use lanternfold_protocol::trust::encoding::{FORMAT, decode};
+use lanternfold_protocol::{AccessControl, Membership, Service, Versions};
 use lanternfold_server::scan::Totals;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
@@ -92,6 +93,10 @@ impl Monitor {
     fn metrics(&self, status: &Status, is_ready: bool) -> String {
         let mut registry = Registry::with_prefix("lanternfold");
         self.requests.register(&mut registry);
+        let (wire, folder) = (Versions::wire().to_string(), Versions::folder().to_string());
+        let build =
+            [("build", crate::BUILD.into()), ("wire", wire), ("folder", folder), ("format", FORMAT.to_string())];
+        registry.register("build", "The program that runs here, and its versions", Info::new(build));
         let mut gauge = |name, help, value: i64| registry.register(name, help, ConstGauge::new(value));
         gauge("ready", "Whether /ready says so", is_ready.into());
         gauge("blocked", "Whether the node needs its operator", (status.state == State::Blocked).into());

@@ -45,6 +45,7 @@ impl Observer for Requests {
             Refusal::Missing => "missing",
             Refusal::Retired => "retired",
             Refusal::Stalling => "stalling",
+            Refusal::Incompatible(_) => "incompatible",
             Refusal::Fork(_) => "fork",
             Refusal::Malformed | Refusal::Invalid(_) => "invalid",
             Refusal::Unreachable | Refusal::Broken | Refusal::Unavailable(_) | Refusal::Undecided(_) => "unavailable",

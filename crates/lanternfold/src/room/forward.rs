@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use axum::Router;
 use axum::body::Body;
-use axum::extract::{Path, State};
+use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
 use axum::response::Response;
 use axum::routing::{get, post};
@@ -15,8 +15,8 @@ use lanternfold_protocol::messages::GetRoster;
 use lanternfold_protocol::trust::{Pass, PublicKey};
 use lanternfold_protocol::{Health, Peer, Refusal};
 
-use crate::front::Upload;
 use crate::front::respond::{self, Rejection};
+use crate::front::{Upload, check_version};
 use crate::site::Site;
 
 /// More than any node takes from a person.
@@ -41,9 +41,15 @@ pub fn router(client: Arc<Client>) -> Router {
         .with_state(client)
 }
 
-async fn call(State(client): State<Arc<Client>>, Path(key): Path<PublicKey>, body: Body) -> Response {
+async fn call(
+    State(client): State<Arc<Client>>,
+    Path(key): Path<PublicKey>,
+    RawQuery(query): RawQuery,
+    body: Body,
+) -> Response {
     let mut upload = Upload::new(body);
     let read = async {
+        check_version(query.as_deref())?;
         let pass = upload.length(Pass::MOST_BYTES).await?;
         upload.bytes(pass).await?;
         let length = upload.length(REQUEST_BYTES).await?;

@@ -7,6 +7,7 @@ mod long;
 mod running;
 mod search;
 mod unplanted;
+mod version;
 
 use std::fs;
 use std::io::{BufRead, BufReader};

@@ -11,26 +11,26 @@ use tokio::time::sleep;
 
 use crate::guide::Shell;
 
-const DOCUMENTS: usize = 480;
+pub const DOCUMENTS: usize = 480;
 const PAUSE: Duration = Duration::from_millis(100);
 
 /// The first document is replaced again and again, and the others stay.
 #[derive(Default)]
-struct Load {
-    acknowledged: AtomicU64,
-    over: AtomicBool,
+pub struct Load {
+    pub acknowledged: AtomicU64,
+    pub over: AtomicBool,
 }
 
-fn name(index: usize) -> Name {
+pub fn name(index: usize) -> Name {
     Name::new(&format!("load-{index}")).unwrap()
 }
 
-fn document(index: usize, version: u64) -> Vec<u8> {
+pub fn document(index: usize, version: u64) -> Vec<u8> {
     [version, index as u64].map(u64::to_le_bytes).as_flattened().repeat(2000)
 }
 
 impl Load {
-    async fn write(self: Arc<Self>, client: Client) -> Vec<String> {
+    pub async fn write(self: Arc<Self>, client: Client) -> Vec<String> {
         let mut failures = Vec::new();
         for version in (1..).take_while(|_| !self.over.load(SeqCst)) {
             match client.put(name(0), document(0, version)).await {
@@ -42,7 +42,7 @@ impl Load {
         failures
     }
 
-    async fn read(self: Arc<Self>, label: String, client: Client) -> Vec<String> {
+    pub async fn read(self: Arc<Self>, label: String, client: Client) -> Vec<String> {
         let (mut failures, mut count, mut slowest) = (Vec::new(), 0, Duration::ZERO);
         while !self.over.load(SeqCst) {
             let index = if count % 2 == 0 { 0 } else { rand::random_range(1..DOCUMENTS) };

@@ -6,6 +6,7 @@ mod export;
 mod guide;
 mod setting_up;
 mod stopping;
+mod upgrade;
 
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard, PoisonError};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use lanternfold_protocol::messages::{GetStatus, Survey};
+use lanternfold_protocol::messages::{GetStatus, State, Status, Survey};
 use lanternfold_protocol::{Members, Refusal};
 use tokio::time::timeout;
 
@@ -20,5 +20,15 @@ pub async fn survey(members: &Members) -> Result<Survey, Refusal> {
     if let Some(denial) = denials.nth(replies.len() / 2) {
         return Err(denial.clone());
     }
-    Ok(Survey(members.peers().zip(replies).filter_map(|(peer, reply)| Some((peer.node.key, reply.ok()?))).collect()))
+    Ok(Survey(members.peers().zip(replies).filter_map(|(peer, reply)| Some((peer.node.key, heard(reply)?))).collect()))
+}
+
+/// A node of another version is not merely down: somebody has to act, and should be told who.
+fn heard(reply: Result<Status, Refusal>) -> Option<Status> {
+    match reply {
+        Err(Refusal::Incompatible(why)) => {
+            Some(Status { state: State::Blocked, trouble: Some(why.to_string()), wire: why.node, ..Status::default() })
+        }
+        reply => reply.ok(),
+    }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Credential, Node, Signed, SigningKey};
-use lanternfold_protocol::{Calls, Health, Link, Network, Outgoing, Refusal};
+use lanternfold_protocol::{Calls, Health, Incompatible, Link, Network, Outgoing, Refusal, Versions};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::timeout;
@@ -17,7 +17,7 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use crate::transport::frame::{Batch, Frame, Kind};
 use crate::transport::socket::{Observer, Socket, TLS_BUFFER_BYTES};
-use crate::transport::{Traffic, tls};
+use crate::transport::{Traffic, tls, version};
 
 /// The longest reply: a page of manifests that ends with a large one, or a fold of the largest slot.
 const REPLY_LIMIT: usize = 4 << 20;
@@ -105,9 +105,17 @@ impl Drop for Connection {
 
 impl Line {
     async fn run(self: Arc<Self>) {
+        let mut is_logged = false;
         loop {
             self.calls.until_queued().await;
             let verdict = match self.connect().await {
+                Ok(stream) if version::agreed(stream.get_ref().1).is_none() => {
+                    let mismatch = mismatch_with(stream).await;
+                    if let Some(why) = mismatch.filter(|_| !std::mem::replace(&mut is_logged, true)) {
+                        tracing::warn!(address = self.node.address, "cannot call a node: {why}");
+                    }
+                    mismatch.map(Refusal::Incompatible)
+                }
                 Ok(stream) => self.converse(stream).await,
                 Err(error) => {
                     tracing::debug!(address = self.node.address, %error, "cannot connect");
@@ -186,6 +194,12 @@ impl Line {
             self.calls.note_reply(frame.call, outcome);
         }
     }
+}
+
+/// What a node that speaks none of our versions says that it speaks.
+async fn mismatch_with(mut stream: impl AsyncRead + AsyncWrite + Unpin) -> Option<Incompatible> {
+    let node = timeout(Health::PATIENCE, version::exchange(&mut stream)).await.ok()?.ok()?;
+    Some(Incompatible { node, caller: Versions::wire() })
 }
 
 impl Observer for Arc<Line> {

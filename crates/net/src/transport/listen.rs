@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lanternfold_protocol::trust::SigningKey;
 use lanternfold_protocol::trust::encoding::{decode, encode};
-use lanternfold_protocol::{AccessControl, Caller, Health, Refusal, Reservation};
+use lanternfold_protocol::{AccessControl, Caller, Health, Incompatible, Refusal, Reservation, Versions};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -22,7 +22,7 @@ use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 use crate::transport::frame::{Batch, Frame, Header, Kind};
 use crate::transport::socket::{Observer, Socket, TLS_BUFFER_BYTES};
-use crate::transport::tls;
+use crate::transport::{tls, version};
 
 /// Connections that have yet to show who they are. One more displaces the oldest, so strangers who hold connections
 /// open keep nobody out.
@@ -103,6 +103,11 @@ async fn greet(
 ) -> io::Result<(Stream, Caller)> {
     let mut stream = acceptor.accept(Socket::new(stream, session)?).await?;
     stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES));
+    if version::agreed(stream.get_ref().1).is_none() {
+        let caller = version::exchange(&mut stream).await?;
+        access.note_not_admitted(&Refusal::Incompatible(Incompatible { node: Versions::wire(), caller }));
+        return Err(io::ErrorKind::Unsupported.into());
+    }
     let key = stream.get_ref().1.peer_certificates().and_then(|keys| tls::key_of(keys.first()?));
     let hello = Frame::read(&mut stream, HELLO_BYTES).await?;
     let admitted = match (key, hello.kind, decode(&hello.body)) {

@@ -8,6 +8,7 @@ pub mod frame;
 mod listen;
 mod socket;
 pub mod tls;
+mod version;
 
 pub use dial::Dialer;
 pub use listen::{bind, serve};

@@ -15,8 +15,7 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme,
 };
 
-/// Names the version of the frames and messages.
-const PROTOCOL: &[u8] = b"lanternfold/1";
+use crate::transport::version;
 
 /// The DER of an Ed25519 SubjectPublicKeyInfo, up to the key (RFC 8410).
 const KEY_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x03, 0x21, 0x00];
@@ -33,7 +32,7 @@ pub fn client_config(key: &SigningKey, node: PublicKey) -> Arc<ClientConfig> {
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(KeyCheck(Some(node))))
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity(key))));
-    config.alpn_protocols = vec![PROTOCOL.into()];
+    config.alpn_protocols = version::offered();
     config.resumption = Resumption::disabled();
     config.enable_sni = false;
     Arc::new(config)
@@ -46,7 +45,7 @@ pub fn server_config(key: &SigningKey) -> Arc<ServerConfig> {
         .expect("the provider has TLS 1.3")
         .with_client_cert_verifier(Arc::new(KeyCheck(None)))
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity(key))));
-    config.alpn_protocols = vec![PROTOCOL.into()];
+    config.alpn_protocols = version::offered();
     config.send_tls13_tickets = 0;
     Arc::new(config)
 }

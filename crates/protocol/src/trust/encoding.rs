@@ -11,18 +11,21 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 #[error("the bytes are damaged, or in a format that this version does not know")]
 pub struct Malformed;
 
-/// The format of all that is stored: a server's folder, the register and a reader's state. Raise it with any change
-/// that the version before could not read.
+/// The format of what a whole library shares: its roster, its register and its catalog, which readers store too. Raise it
+/// with any change that the version before could not read. [`Versions`](crate::Versions) has what can change node by node.
 pub const FORMAT: u8 = 2;
 
 /// Stored data that is intact, but is in this other format. Whoever meets it must stop and change nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "it is in format {0}, and this version of Lanternfold reads only format {FORMAT}; nothing was changed. \
-     Run the {age} version that wrote it",
-    age = if *.0 > FORMAT { "later" } else { "earlier" }
+     {advice}",
+    advice = if *.0 > FORMAT { "Run the later version that wrote it" } else { MOVING }
 )]
 pub struct OtherFormat(pub u8);
+
+const MOVING: &str = "Run the earlier version that wrote it. To move a library to this version, `lanternfold export` it with \
+    that one and `lanternfold put` the documents into a new library: see \"Formats\" in the operators' guide";
 
 impl From<OtherFormat> for std::io::Error {
     fn from(other: OtherFormat) -> Self {

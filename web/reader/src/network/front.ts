@@ -15,7 +15,7 @@ const SLOWEST_BYTES_PER_MS = 32;
 /** The longest reply that the protocol allows, and the five bytes before it. */
 const MOST_REPLY_BYTES = (4 << 20) + 5;
 const [BEAT, REPLY, REFUSAL] = [0, 1, 2];
-const OUR_STATUSES = [200, 400, 401, 403, 408, 413, 503];
+const OUR_STATUSES = [200, 400, 401, 403, 408, 413, 426, 503];
 const PLAIN: RequestInit = { credentials: "omit", redirect: "error", referrerPolicy: "no-referrer" };
 
 /** The bytes of replies that have come from all fronts. They tell a slow link from a stalling node. */

@@ -24,7 +24,8 @@ export async function describe(roster: Roster, survey: { key: Bytes; status: Sta
     // A relay holds no snapshot, and only reports the one it last saw.
     const behind = applied > 0 && role !== "relay" ? Math.max(0, snapshot - applied) : 0;
     const figures = { snapshot: applied || undefined, behind, missingPieces, retrievals };
-    return { role, index, address: node.address, state, ...figures, trouble: trouble && printable(trouble) };
+    const build = printable(statusOf(node)?.build ?? "") || undefined;
+    return { role, index, address: node.address, state, ...figures, build, trouble: trouble && printable(trouble) };
   };
   const heard = roster.relays.flatMap((relay, at) => (statusOf(relay) ? [{ at, liars: statusOf(relay)!.liars }] : []));
   const describeServer = ({ node, cell, share }: (typeof servers)[number], index: number): NodeStatus => {

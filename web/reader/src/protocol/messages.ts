@@ -14,6 +14,7 @@ import {
   option,
   string,
   struct,
+  u8,
   uint,
   variants,
 } from "./postcard.ts";
@@ -46,6 +47,8 @@ export type PinRound = Of<typeof PinRound>;
 export const Fold = struct({ steps: list(list(struct({ share: uint, nonce: fixed(12) }), 256), 32), masked: bytes });
 export type Fold = Of<typeof Fold>;
 
+const Versions = struct({ oldest: u8, newest: u8 });
+
 export const Status = struct({
   state: oneOf(["starting", "catching-up", "ready", "blocked"]),
   roster: uint,
@@ -56,6 +59,8 @@ export const Status = struct({
   liars: list(key, 256),
   reachesServers: bool,
   trouble: option(string),
+  build: string,
+  wire: Versions,
 });
 export type Status = Of<typeof Status>;
 
@@ -82,6 +87,7 @@ export const Refusal = variants({
   fork: struct({ number: uint }),
   retired: nothing,
   stalling: nothing,
+  incompatible: struct({ node: Versions, caller: Versions }),
 });
 
 export const Voucher = variants({

@@ -65,6 +65,11 @@ export const uint: Codec<number> = {
   },
 };
 
+export const u8: Codec<number> = {
+  read: (input) => input.byte(),
+  write: (output, value) => output.push(Uint8Array.of(value)),
+};
+
 export const bool: Codec<boolean> = {
   read(input) {
     const byte = input.byte();

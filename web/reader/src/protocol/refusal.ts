@@ -45,6 +45,10 @@ export function errorOf(reason: Reason): ReaderError {
       return unavailable("the servers that this device knows of have been retired; ask for the newest roster");
     case "stalling":
       return unavailable("too few servers finished in time, though they show signs of life");
+    case "incompatible": {
+      const who = reason.node.newest < reason.caller.oldest ? "the node's operator" : "this reader";
+      return unavailable(`a node speaks another version of the protocol, so ${who} must upgrade`);
+    }
     case "unavailable":
       return unavailable(printable(reason.why));
     case "malformed":

@@ -21,10 +21,12 @@ use std::io::Write;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
+use lanternfold_protocol::Versions;
+use lanternfold_protocol::trust::encoding::FORMAT;
 
 /// A document library whose servers cannot tell what is read.
 #[derive(Parser)]
-#[command(name = "lanternfold", version, after_help = exit::HELP)]
+#[command(name = "lanternfold", version = lanternfold::BUILD, long_version = versions(), after_help = exit::HELP)]
 struct Cli {
     #[command(flatten)]
     session: session::Session,
@@ -96,6 +98,12 @@ fn main() -> ExitCode {
         Command::Completions { shell } => completions(shell),
         Command::RecoverRegister(recover) => recover.run(),
     })
+}
+
+/// What an operator compares before an upgrade.
+fn versions() -> &'static str {
+    let (wire, folder) = (Versions::wire(), Versions::folder());
+    format!("{}\nwire version {wire}, server's folder {folder}, library format {FORMAT}", lanternfold::BUILD).leak()
 }
 
 fn completions(shell: clap_complete::Shell) -> anyhow::Result<()> {

@@ -22,18 +22,17 @@ impl Status {
         if self.json {
             return Ok(writeln!(out, "{}", serde_json::to_string(&status)?)?);
         }
-        writeln!(out, "{:<14} {:<22} {:<12} {:>8}", "NODE", "ADDRESS", "STATE", "SNAPSHOT")?;
+        writeln!(out, "{:<14} {:<22} {:<12} {:>8}  {:<5} BUILD", "NODE", "ADDRESS", "STATE", "SNAPSHOT", "WIRE")?;
         for node in &status.nodes {
             let (name, snapshot) = (
                 format!("{} {}", node.role, node.index),
                 node.snapshot.map_or("-".into(), |number| number.to_string()),
             );
-            writeln!(
-                out,
-                "{}",
-                format!("{name:<14} {:<22} {:<12} {snapshot:>8}  {}", node.address, node.state, remarks(node))
-                    .trim_end()
-            )?;
+            let (wire, build) = (node.wire.map_or("-".into(), |wire| wire.to_string()), node.build.as_deref());
+            let (address, state, build) = (&node.address, node.state, build.unwrap_or("-"));
+            let row =
+                format!("{name:<14} {address:<22} {state:<12} {snapshot:>8}  {wire:<5} {build:<20}  {}", remarks(node));
+            writeln!(out, "{}", row.trim_end())?;
         }
         Ok(writeln!(out, "\n{} is at snapshot {}. {}", status.name, status.snapshot, summary(&status))?)
     }

@@ -100,6 +100,8 @@ impl Tenant {
 
     /// Has the next roster that is signed allow long documents.
     pub fn allow_long_documents(&self) -> Result<()> {
+        // This refuses a folder of another format, which must not be changed.
+        self.published()?;
         Description::allow_long_documents(&self.dir)
     }
 

@@ -1,0 +1,132 @@
+//! Going from one release to another. The planted build stands in for the releases to come.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Instant;
+
+use futures::future::try_join_all;
+use lanternfold_client::Options;
+use lanternfold_planted::{NEXT_RELEASE, RELEASE_AFTER_NEXT, VARIABLE};
+use tokio::runtime::Runtime;
+
+use crate::PROGRAM;
+use crate::changes::{DOCUMENTS, Load, document, name};
+use crate::guide::Shell;
+
+const READERS: usize = 16;
+
+/// Makes a folder with that release's `lanternfold`, and names it as the guide's `NEW`.
+fn install(shell: &mut Shell, release: &str) {
+    shell.run(&format!(
+        r#"NEW=$PWD/{release}; mkdir $NEW
+        printf '#!/bin/sh\n{VARIABLE}={release} exec {PROGRAM} "$@"\n' >$NEW/lanternfold; chmod +x $NEW/lanternfold"#
+    ));
+}
+
+/// How many rows of `status` have these words.
+fn nodes_with(shell: &mut Shell, words: &str) -> usize {
+    shell.run("lanternfold --profile clerk.toml status").lines().filter(|row| row.contains(words)).count()
+}
+
+#[test]
+#[ignore = "needs the planted build"]
+fn every_operator_upgrades_in_turn_and_goes_back_with_no_failed_retrieval_or_write() {
+    let (mut shell, runtime, load) = (Shell::with_library(), Runtime::new().unwrap(), Arc::new(Load::default()));
+    let _context = runtime.enter();
+    install(&mut shell, NEXT_RELEASE);
+    // With only one librarian, the guide allows writes to be refused while it restarts.
+    shell.run(
+        r#"lanternfold node init librarian-b --library $LIBRARY --librarian --operator Q --address localhost:$((PORT + 92))
+        sed -i 's|^data = .*|data = "../librarian/data"|' librarian-b/node.toml
+        cp librarian-b/card.toml tenant/cards/librarians/b.toml; lanternfold tenant sign
+        lanternfold node join librarian-b tenant/roster; start librarian-b; lanternfold tenant publish
+        lanternfold node wait librarian-b; lanternfold tenant issue load --rate 100 -o load.toml"#,
+    );
+    let writer = shell.client("clerk.toml", Options::default());
+    for batch in (0..DOCUMENTS).collect::<Vec<_>>().chunks(48) {
+        runtime.block_on(try_join_all(batch.iter().map(|&index| writer.put(name(index), document(index, 0))))).unwrap();
+    }
+    let mut tasks = vec![runtime.spawn(load.clone().write(writer))];
+    for (reader, direct) in (0..READERS).map(|reader| (reader, reader % 8 == 7)) {
+        let client = shell.client(["clerk.toml", "load.toml"][reader % 2], Options { direct, ..Options::default() });
+        tasks.push(runtime.spawn(load.clone().read(format!("reader {reader}, direct: {direct}"), client)));
+    }
+    // One more reader has the next release all along.
+    shell.run(
+        "until [ -e over ]; do $NEW/lanternfold --profile ada.toml get iqbal.txt || echo failed; sleep 0.3; done \
+         >ada.out 2>&1 & ADA=$!",
+    );
+
+    let started = Instant::now();
+    shell.follow("Upgrade");
+    println!("upgraded in {:?}", started.elapsed());
+    assert_eq!(nodes_with(&mut shell, "2-3   the next release"), 43);
+
+    // The folders are now ones that the old program must leave alone.
+    shell.run("stop server-0; cp -a server-0/data before-refusal");
+    shell.refuses("serve server-0", 1, "it is in format 3, and this version of Lanternfold reads only format 2");
+    shell.run("diff -r server-0/data before-refusal; PATH=$NEW:$PATH start server-0; lanternfold node wait server-0");
+    let formats = "for piece in server-0/data/piece-*; do od -An -tu1 -N1 $piece || true; done 2>/dev/null | sort -u";
+    assert_eq!(shell.run(formats).split_whitespace().collect::<Vec<_>>(), ["2", "3"]);
+    shell.run("cp -al server-39/data.before kept");
+
+    let started = Instant::now();
+    shell.follow("Go back");
+    println!("went back in {:?}", started.elapsed());
+    assert_eq!(nodes_with(&mut shell, &format!("2     {}", lanternfold::BUILD)), 43);
+    assert_eq!(shell.run(formats).trim(), "2");
+    assert_ne!(shell.run("find server-39/data -name 'piece-*' -links 2"), "", "going back fetched everything anew");
+
+    load.over.store(true, SeqCst);
+    assert_eq!(runtime.block_on(try_join_all(tasks)).unwrap().concat(), [""; 0]);
+    assert_eq!(shell.run("touch over; wait $ADA; sort -u ada.out"), "Dismissed.\n");
+    println!(
+        "{} writes, and {} retrievals by the next release",
+        load.acknowledged.load(SeqCst),
+        shell.run("wc -l <ada.out").trim()
+    );
+}
+
+#[test]
+#[ignore = "needs the planted build"]
+fn releases_with_no_version_in_common_say_who_must_upgrade() {
+    let mut shell = Shell::with_library();
+    install(&mut shell, RELEASE_AFTER_NEXT);
+    let operator = "the node speaks wire version 2 and its caller 3-4, so the node's operator must upgrade";
+    for command in ["get iqbal.txt", "get --direct iqbal.txt", "put cases", "status"] {
+        shell.prints(&format!("$NEW/lanternfold --profile clerk.toml {command} || true"), operator);
+    }
+
+    let caller = "the node speaks wire version 3-4 and its caller 2, so the caller must upgrade";
+    shell.run(
+        "stop server-5; PATH=$NEW:$PATH start server-5; until grep -q 'must upgrade' server-5/log; do sleep 0.1; done",
+    );
+    assert_eq!(nodes_with(&mut shell, caller), 1);
+    shell.prints("lanternfold --profile ada.toml get iqbal.txt", "Dismissed.");
+
+    shell.run("for node in server-* relay; do stop $node; PATH=$NEW:$PATH start $node; done");
+    shell.run("for node in server-* relay; do $NEW/lanternfold node wait $node; done");
+    shell.refuses("--profile ada.toml get iqbal.txt", 4, caller);
+    shell.prints("$NEW/lanternfold --profile ada.toml get iqbal.txt", "Dismissed.");
+    shell.refuses("--profile clerk.toml put cases", 4, "must upgrade");
+}
+
+#[test]
+fn a_library_in_the_first_format_is_refused_untouched_with_the_way_to_move_it() {
+    let (mut shell, old) = (Shell::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operators/format-1"));
+    shell.run(&format!("cp -r {old}/. .; chmod -R go= ."));
+    for (arguments, code) in [
+        ("serve server", 1),
+        ("node join server server/roster", 2),
+        ("recover-register server", 1),
+        ("tenant sign", 1),
+        ("tenant issue ben -o ben.toml", 1),
+        ("tenant allow-long-documents", 1),
+        ("--profile reader.toml get iqbal.txt", 2),
+        ("up --dir .", 2),
+    ] {
+        shell.refuses(arguments, code, "it is in format 1, and this version of Lanternfold reads only format 2");
+        shell.refuses(arguments, code, "`lanternfold export` it with that one");
+    }
+    shell.run(&format!("diff -r {old} ."));
+}
