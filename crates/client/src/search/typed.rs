@@ -158,7 +158,13 @@ fn docket(tokens: &[Token], follows_no: bool) -> Option<(usize, Reference)> {
     let owned = |words: &[&str]| words.iter().map(|&word| word.to_owned()).collect();
     let spellings = match numbered {
         [_] if follows_no => {
-            vec![owned(&["no", first]), owned(&["nos", first]), owned(&[marker::DOCKET, first, marker::END])]
+            // "No. 20418" may be 20-418 without its hyphen.
+            let parted = first.split_at_checked(2).filter(|(_, serial)| serial.len() >= 3).map(<[_; 2]>::from);
+            let numbers = [Some(vec![first]), parted.map(Vec::from)].into_iter().flatten();
+            let places: [(_, &[_]); 3] = [("no", &[]), ("nos", &[]), (marker::DOCKET, &[marker::END])];
+            numbers
+                .flat_map(|number| places.map(|(before, after)| owned(&[&[before], &number[..], after].concat())))
+                .collect()
         }
         [_] => return None,
         // Some states cite their cases as "2012-Ohio-1234".
