@@ -42,6 +42,8 @@ pub struct Relay {
     cache: Cache,
     surveys: Surveys,
     probes: Probes,
+    /// Whether it serves only the person who runs it, and so sends no probes: they would use up that person's rate.
+    is_personal: bool,
     records: ServerRecords,
     /// What the last look at the servers showed.
     status: Mutex<Status>,
@@ -51,10 +53,31 @@ pub struct Relay {
 impl Relay {
     /// The times of its probes follow from `seed`, which must be random and kept from the servers.
     pub fn new(key: PublicKey, membership: Arc<Membership>, seed: [u8; 32]) -> Arc<Self> {
+        Self::build(key, membership, seed, false)
+    }
+
+    /// A relay on a reader's own machine, which asks the servers with that reader's credential.
+    pub fn for_one_reader(key: PublicKey, membership: Arc<Membership>) -> Arc<Self> {
+        Self::build(key, membership, [0; 32], true)
+    }
+
+    fn build(key: PublicKey, membership: Arc<Membership>, seed: [u8; 32], is_personal: bool) -> Arc<Self> {
         let probes = Probes::new(seed);
         let admission = Admission::new(membership.members().relays.len());
         let (pins, cache, surveys, records, status, retrievals) = Default::default();
-        Arc::new(Self { key, membership, admission, pins, cache, probes, surveys, records, status, retrievals })
+        Arc::new(Self {
+            key,
+            membership,
+            admission,
+            pins,
+            cache,
+            probes,
+            is_personal,
+            surveys,
+            records,
+            status,
+            retrievals,
+        })
     }
 
     /// Serves pins and keeps an eye on the servers, for ever.

@@ -62,6 +62,9 @@ pub struct Run {
     /// Bypasses the relays
     #[arg(long)]
     pub direct: bool,
+    /// Reaches relays and librarians through their fronts, as pages do. The readers' bytes are then not counted
+    #[arg(long, conflicts_with = "direct")]
+    pub web: bool,
     /// Catalogs, each with its own connections, that the clients share [default: 4, or more to use all relays evenly]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub readers: Option<u16>,

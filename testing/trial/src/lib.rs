@@ -10,4 +10,5 @@ pub mod privacy;
 pub mod report;
 pub mod run;
 pub mod trace;
+pub mod web;
 pub mod workload;

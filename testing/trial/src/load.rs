@@ -1,6 +1,7 @@
 //! The open loop: every operation begins when it is due, however many are still out.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -14,6 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::clock::Clock;
 use crate::trace::{Request, Verb};
+use crate::web::Fronts;
 
 /// An operation that takes this long is recorded as stalled. It also bounds how many are out at once.
 const GIVE_UP: Duration = Duration::from_secs(30);
@@ -28,12 +30,29 @@ pub struct Clients {
 impl Clients {
     /// Connects, and fetches every catalog. Returns the library's snapshot too.
     pub async fn open(profile: &Profile, direct: bool, readers: Option<u16>) -> anyhow::Result<(Self, u64)> {
-        let writer = Client::open(profile, Options::default())?;
+        Self::open_with(|options| Ok(Client::open(profile, options)?), direct, readers).await
+    }
+
+    /// As [`Self::open`], through the nodes' fronts.
+    pub async fn open_as_pages(profile: &Profile, readers: Option<u16>) -> anyhow::Result<(Self, u64)> {
+        Self::open_with(
+            |options| Ok(Client::open_over(profile, options, Arc::new(Fronts::new(profile)?))?),
+            false,
+            readers,
+        )
+        .await
+    }
+
+    async fn open_with(
+        open: impl Fn(Options) -> anyhow::Result<Client>,
+        direct: bool,
+        readers: Option<u16>,
+    ) -> anyhow::Result<(Self, u64)> {
+        let writer = open(Options::default())?;
         let count = readers.map_or(4usize.next_multiple_of(writer.members().relays.len().max(1)), usize::from);
         // From a multiple of their number, so that their second and third relays are spread as evenly as their first.
         let (first_home, threads) = (Options::default().home * count, cores().div_ceil(count).clamp(2, 8));
-        let options = |index| Options { direct, home: first_home + index, threads, ..Options::default() };
-        let open = |index| Client::open(profile, options(index));
+        let open = |index| open(Options { direct, home: first_home + index, threads, ..Options::default() });
         let readers: Vec<_> = (0..count).map(open).collect::<Result<_, _>>()?;
         let snapshots = try_join_all(readers.iter().map(Client::refresh)).await.context("cannot fetch the catalog")?;
         Ok((Self { readers, writer }, snapshots.into_iter().max().unwrap_or_default()))

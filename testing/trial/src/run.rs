@@ -76,7 +76,10 @@ async fn record(run: &Run, mut trace: Trace, network: Option<&Network>, scratch:
         }
     };
     let generated = profile.generated.as_deref().map(str::parse::<Generated>).transpose()?;
-    let (clients, first_snapshot) = Clients::open(&profile, run.direct, run.readers).await?;
+    let (clients, first_snapshot) = match run.web {
+        true => Clients::open_as_pages(&profile, run.readers).await?,
+        false => Clients::open(&profile, run.direct, run.readers).await?,
+    };
     // Small enough for any JSON reader to keep exact.
     let (seed, part) = (run.seed.unwrap_or_else(|| rand::random::<u64>() >> 16), run.part.unwrap_or(Part::WHOLE));
     match workload(run, &clients.writer, generated, seed)? {

@@ -153,3 +153,6 @@ impl Claims {
 fn require(holds: bool, fault: Fault) -> Result<(), Fault> {
     if holds { Ok(()) } else { Err(fault) }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,5 +1,7 @@
 //! Stands in for the nodes' fronts, and passes the page's calls on over the client's own connections. So the profile's
 //! key stays out of the browser, and the page works with a library that has no fronts.
+//!
+//! A page can only speak to relays. For a reader who is to ask the servers themselves, a relay runs in this process.
 
 use std::sync::Arc;
 
@@ -10,10 +12,14 @@ use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
 use axum::response::Response;
 use axum::routing::{get, post};
-use lanternfold_client::Client;
-use lanternfold_protocol::messages::GetRoster;
-use lanternfold_protocol::trust::{Pass, PublicKey};
-use lanternfold_protocol::{Health, Peer, Refusal};
+use bytes::Bytes;
+use lanternfold_client::{Client, Profile};
+use lanternfold_net::transport::Dialer;
+use lanternfold_protocol::messages::{GetRoster, Request};
+use lanternfold_protocol::trust::Pass;
+use lanternfold_protocol::trust::encoding::encode;
+use lanternfold_protocol::{Caller, Guard, Health, Membership, Peer, Refusal};
+use lanternfold_relay::Relay;
 
 use crate::front::respond::{self, Rejection};
 use crate::front::{Upload, check_version};
@@ -22,8 +28,23 @@ use crate::site::Site;
 /// More than any node takes from a person.
 const REQUEST_BYTES: usize = 64 << 20;
 
-/// The page, signed in as the client is.
-pub fn page(client: &Client) -> Result<Site> {
+struct Forwarder {
+    client: Arc<Client>,
+    /// Whether every relay's calls go to our own.
+    direct: bool,
+    profile: Profile,
+    /// Started at first use, since it keeps in touch with every server.
+    own_relay: tokio::sync::OnceCell<Arc<Caller>>,
+}
+
+#[derive(Clone)]
+enum Callee {
+    Node(Arc<Peer>),
+    OwnRelay(Arc<Caller>),
+}
+
+/// The page's files, signed in as the client is.
+pub fn site(client: &Client) -> Result<Site> {
     let members = client.members();
     let mut site = Site::new(members.library, &members.signed)?;
     site.connect.clear();
@@ -33,17 +54,15 @@ pub fn page(client: &Client) -> Result<Site> {
     Ok(site)
 }
 
-/// The routes that [`page`] tells the page of.
-pub fn router(client: Arc<Client>) -> Router {
-    Router::new()
-        .route("/nodes/{key}/v1/call", post(call))
-        .route("/nodes/{key}/v1/alive", get(alive))
-        .with_state(client)
+/// The routes that [`site`] tells the page of. `client` must be that of `profile`.
+pub fn router(client: Arc<Client>, profile: Profile, direct: bool) -> Router {
+    let routes = Router::new().route("/nodes/{node}/v1/call", post(call)).route("/nodes/{node}/v1/alive", get(alive));
+    routes.with_state(Arc::new(Forwarder { client, direct, profile, own_relay: Default::default() }))
 }
 
 async fn call(
-    State(client): State<Arc<Client>>,
-    Path(key): Path<PublicKey>,
+    State(forwarder): State<Arc<Forwarder>>,
+    Path(node): Path<String>,
     RawQuery(query): RawQuery,
     body: Body,
 ) -> Response {
@@ -53,34 +72,62 @@ async fn call(
         let pass = upload.length(Pass::MOST_BYTES).await?;
         upload.bytes(pass).await?;
         let length = upload.length(REQUEST_BYTES).await?;
-        Ok::<_, Rejection>((upload.last_bytes(length).await?, peer(&client, key)?))
+        Ok::<_, Rejection>((upload.last_bytes(length).await?, forwarder.callee(&node).await?))
     };
     match read.await {
-        Ok((request, peer)) => {
-            let callee = peer.clone();
-            // Only the node's own signs of life are passed on.
-            let is_alive = move || peer.health().unheard < 2 * Health::BEAT;
-            respond::stream(async move { callee.call_encoded(request).await }, is_alive, (), Arc::default())
+        Ok((request, callee)) => {
+            respond::stream(callee.clone().call(request), move || callee.is_alive(), (), Arc::default())
         }
         Err(rejection) => upload.reject(rejection).await,
     }
 }
 
-async fn alive(State(client): State<Arc<Client>>, Path(key): Path<PublicKey>) -> StatusCode {
-    let reply = async { peer(&client, key)?.call(GetRoster { newer_than: u64::MAX }).await };
-    match reply.await {
+async fn alive(State(forwarder): State<Arc<Forwarder>>, Path(node): Path<String>) -> StatusCode {
+    let nothing_new = encode(&Request::from(GetRoster { newer_than: u64::MAX }));
+    match async { forwarder.callee(&node).await?.call(nothing_new.into()).await }.await {
         Err(Refusal::Unreachable | Refusal::Broken) => StatusCode::BAD_GATEWAY,
         _ => StatusCode::NO_CONTENT,
     }
 }
 
-fn peer(client: &Client, key: PublicKey) -> Result<Arc<Peer>, Refusal> {
-    let members = client.members();
-    members
-        .relays
-        .iter()
-        .chain(&members.librarians)
-        .find(|peer| peer.node.key == key)
-        .cloned()
-        .ok_or(Refusal::Unreachable)
+impl Forwarder {
+    async fn callee(&self, node: &str) -> Result<Callee, Refusal> {
+        let (members, key) = (self.client.members(), node.parse().ok());
+        let among = |peers: &[Arc<Peer>]| peers.iter().find(|peer| Some(peer.node.key) == key).cloned();
+        match (among(&members.librarians), among(&members.relays)) {
+            (Some(librarian), _) => Ok(Callee::Node(librarian)),
+            (_, Some(relay)) if !self.direct => Ok(Callee::Node(relay)),
+            _ if self.direct || node == "direct" => {
+                Ok(Callee::OwnRelay(self.own_relay.get_or_try_init(async || self.start_relay()).await?.clone()))
+            }
+            _ => Err(Refusal::Unreachable),
+        }
+    }
+
+    fn start_relay(&self) -> Result<Arc<Caller>, Refusal> {
+        let Profile { library, secret_key, credential, .. } = &self.profile;
+        let dialer = Arc::new(Dialer::new(secret_key.clone(), Some(credential.clone())));
+        let membership = Membership::new(*library, self.client.members().signed.clone(), dialer, |_| Ok(()))?;
+        let relay = Relay::for_one_reader(secret_key.public(), membership.clone());
+        let caller = Guard::new(membership, relay.clone()).admit_vouched(credential.open(library)?)?;
+        tokio::spawn(relay.run());
+        Ok(caller.into())
+    }
+}
+
+impl Callee {
+    async fn call(self, request: Bytes) -> Result<Bytes, Refusal> {
+        match self {
+            Self::Node(peer) => peer.call_encoded(request).await,
+            Self::OwnRelay(caller) => caller.call(request).await,
+        }
+    }
+
+    /// Only a node's own signs of life are passed on.
+    fn is_alive(&self) -> bool {
+        match self {
+            Self::Node(peer) => peer.health().unheard < 2 * Health::BEAT,
+            Self::OwnRelay(_) => true,
+        }
+    }
 }

@@ -21,6 +21,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::response::Redirect;
+use axum::routing::get;
 use axum::serve::Listener;
 pub use guard::{Token, WeakToken};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -63,8 +65,14 @@ impl Room {
         let services =
             api::Services { backend: backend.clone(), pdfs: Arc::new(pdf::Sandbox::new(draw_command, PDFS_AT_ONCE)) };
         let guard = Arc::new(guard::Guard { port: local.port(), token });
-        let page =
-            page.map_or_else(|| page::router(&root), |page| Router::new().nest_service(&format!("{root}/"), page));
+        let page = page.map_or_else(
+            || page::router(&root),
+            |page| {
+                Router::new()
+                    .nest_service(&format!("{root}/"), page)
+                    .route(&root, get(Redirect::temporary(&format!("{root}/"))))
+            },
+        );
         let routes = api::router(&root, services, body_bytes).merge(page);
         // The guard stands before the routing, whose answers would otherwise tell a right token from a wrong one.
         let router =

@@ -39,7 +39,12 @@ impl Tenancy {
     }
 
     /// Runs `attack` on each kind of node, and keeps what it holds open while checking on the library.
-    async fn withstands<T>(&mut self, nodes: &[Role], most_megabytes: u64, attack: impl AsyncFn(&Self, &Node) -> T) {
+    pub async fn withstands<T>(
+        &mut self,
+        nodes: &[Role],
+        most_megabytes: u64,
+        attack: impl AsyncFn(&Self, &Node) -> T,
+    ) {
         let mut held = Vec::new();
         for &role in nodes {
             let before = self.peak_memory(role);
@@ -52,7 +57,7 @@ impl Tenancy {
     }
 }
 
-fn random_bytes(length: usize) -> Vec<u8> {
+pub fn random_bytes(length: usize) -> Vec<u8> {
     rand::random_iter().take(length).collect()
 }
 

@@ -1,6 +1,7 @@
 //! Who gets in and how much they may take, tried on the sockets of real processes.
 
 mod abuse;
+mod front;
 mod pdfs;
 mod roles;
 

@@ -14,6 +14,7 @@ use tempfile::TempDir;
 use crate::{PROGRAM, turn};
 
 const GUIDE: &str = include_str!("../../../../docs/operators.md");
+const WEB_GUIDE: &str = include_str!("../../../../docs/web.md");
 const ALERTS: &str = include_str!("../../../../docs/samples/operators/alerts.yml");
 const DONE: &str = "-- done --";
 
@@ -122,6 +123,31 @@ fn the_guide_works_from_an_empty_folder() {
     assert_eq!(shell.run("jobs -r"), "");
     assert_eq!(shell.run("grep -rlE '^(signing|secret_key) =' . | xargs stat -c %a | sort -u"), "600\n");
     shell.run("lanternfold completions bash >completions && source completions && complete -p lanternfold");
+}
+
+#[test]
+fn the_guide_to_reading_in_a_browser_works() {
+    let mut shell = Shell::with_library();
+    shell.refuses("tenant page site", 2, "no relay in the roster has a web address");
+    shell.run("export LANTERNFOLD_PAGE=built; mkdir built; echo page >built/index.html; echo 'connect-src {connect}' >built/csp.txt");
+    let printed = shell
+        .run(&WEB_GUIDE.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0).collect::<String>());
+    for words in [
+        "+ front at https://localhost:",
+        "The front answers 204.",
+        "Roster 3 is in force on 43 of 43 nodes.",
+        "content-security-policy: connect-src https://localhost:",
+        " https://login.quillmarsh.example\n",
+    ] {
+        assert!(printed.contains(words), "nothing said {words:?} in\n{printed}");
+    }
+    shell.prints("cat site/config.json", r#""clientId": "lanternfold""#);
+    shell.run("rm built/index.html");
+    shell.refuses("tenant page other", 2, "the page is not built");
+    // It would go into the page's content security policy.
+    shell.run(r#"sed -i 's|^web = .*|web = "https://relay; script-src *"|' tenant/cards/relays/b.toml"#);
+    shell.refuses("tenant sign", 2, "is not a web address");
+    assert_eq!(shell.run("jobs -r"), "");
 }
 
 #[test]

@@ -114,7 +114,7 @@ impl Web {
             }
         }
         let Some(sign_in) = &self.sign_in else { return Ok(()) };
-        let require = |holds: bool, rule: &str| if holds { Ok(()) } else { Err(format!("sign_in {rule}")) };
+        let require = |holds: bool, rule: &str| if holds { Ok(()) } else { Err(format!("the sign-in {rule}")) };
         require(Self::origin(&sign_in.issuer, test).is_some(), "needs an issuer like https://login.example.org")?;
         require(!sign_in.client_id.is_empty() && !sign_in.roles_claim.is_empty(), "needs client_id and roles_claim")?;
         require(sign_in.scope.split(' ').any(|scope| scope == "openid"), "needs openid in its scope")?;

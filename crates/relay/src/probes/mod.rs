@@ -65,7 +65,9 @@ impl Probes {
 impl Relay {
     /// Sends lone probes, lets servers back in that have served their time, and listens to other relays, for ever.
     pub(crate) async fn probe_servers(&self) {
-        tokio::join!(biased; self.send_lone_probes(), self.review_exclusions(), self.take_hints());
+        if !self.is_personal {
+            tokio::join!(biased; self.send_lone_probes(), self.review_exclusions(), self.take_hints());
+        }
     }
 
     /// Pins for a reader, and notes when, to see how long readers take to come back with their queries.
@@ -84,7 +86,7 @@ impl Relay {
         patience: Duration,
     ) -> Result<Vec<Gathered>, Refusal> {
         let (timing, twin_goes_first) = self.probes.pace.lock().note_reader(&head);
-        let twin = match twin_goes_first {
+        let twin = match twin_goes_first.filter(|_| !self.is_personal) {
             Some(_) => timeout(TWIN_LIMIT, self.prepare_probe(head)).await.ok().and_then(Result::ok),
             None => None,
         };

@@ -15,6 +15,13 @@ fn six_servers_down_fail_nothing_for_a_reader_without_a_relay() {
     Trial::run("--seconds 6 --direct", "1:kill:1,2 1:pause:3,4 1:cut:5,6").assert_nothing_failed();
 }
 
+#[test]
+fn six_servers_and_a_relay_down_fail_nothing_through_the_fronts() {
+    let faults =
+        "1:kill:0,39 1:pause:7,8 1:cut:20,31 2:kill:relay0 4:start:relay0 6:cut:relay1 8:heal:relay1 10:pause:relay2";
+    Trial::run("--seconds 12 --web --relays 3", faults).assert_nothing_failed();
+}
+
 /// Six are down in a mix, and a seventh from 2 s to 11 s.
 fn a_seventh(fault: &str, undo: &str) {
     let faults = format!("1:kill:0,1 1:pause:2,3 1:cut:4,5 2:{fault}:6 11:{undo}:6");

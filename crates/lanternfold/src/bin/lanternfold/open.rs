@@ -37,9 +37,9 @@ impl Open {
         let token = std::env::var(TOKEN_VARIABLE).map_or_else(|_| Ok(Token::random()), |token| token.parse());
         let token = token.map_err(Failure::bad_input)?;
         let client = Arc::new(session.reader(self.direct)?);
-        let site = forward::page(&client)?;
+        let (site, calls) = (forward::site(&client)?, forward::router(client.clone(), session.profile()?, self.direct));
         let settings = Settings {
-            page: site.check_built().is_ok().then(|| site.router().merge(forward::router(client.clone()))),
+            page: site.check_built().is_ok().then(|| site.router().merge(calls)),
             port: self.port.unwrap_or(0),
             token,
             refresh_period: Duration::from_secs(self.refresh_seconds.into()),

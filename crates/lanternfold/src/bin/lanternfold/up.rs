@@ -25,7 +25,7 @@ pub struct Up {
     librarians: u16,
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(0..=256), help_heading = "For tests")]
     relays: u16,
-    /// Also let pages sign in through an OpenID Connect provider: a TOML file like [sign_in] in docs/web.md
+    /// Also let pages sign in through an OpenID Connect provider: a file like sign-in.toml in docs/web.md
     #[arg(long, value_name = "FILE", help_heading = "For tests")]
     sign_in: Option<PathBuf>,
     /// Have the fronts speak HTTPS, with this certificate for 127.0.0.1 in PEM

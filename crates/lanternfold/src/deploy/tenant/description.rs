@@ -15,6 +15,8 @@ use crate::deploy::operator::Card;
 use crate::deploy::settings::{port_of, read_toml, write};
 
 const FILE: &str = "library.toml";
+/// The provider that people sign in through, if there is one.
+const SIGN_IN: &str = "sign-in.toml";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,7 +29,6 @@ pub struct Description {
     librarians: PathBuf,
     scheme: Scheme,
     cells: BTreeMap<u32, CellDescription>,
-    sign_in: Option<SignIn>,
 }
 
 #[derive(Deserialize)]
@@ -100,7 +101,8 @@ impl Description {
         let relays = cards(&dir.join(self.relays), Role::Relay)?;
         let librarians = cards(&dir.join(self.librarians), Role::Librarian)?;
         let fronts = relays.iter().chain(&librarians).filter_map(|card| Some((card.key, card.web.clone()?))).collect();
-        let web = Web { fronts, sign_in: self.sign_in };
+        let sign_in: Option<SignIn> = dir.join(SIGN_IN).exists().then(|| read_toml(&dir.join(SIGN_IN))).transpose()?;
+        let web = Web { fronts, sign_in };
         let (relays, librarians) = (relays.iter().map(node).collect(), librarians.iter().map(node).collect());
         let Self { name, test, scheme, long_documents, .. } = self;
         let revoked = Default::default();
