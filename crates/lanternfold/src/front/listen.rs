@@ -120,7 +120,7 @@ async fn talk(
 ) {
     let mut http = auto::Builder::new(TokioExecutor::new());
     // Without `writev` a reply would be copied, and its reservation released before it had left.
-    http.http1().max_buf_size(4 * HEAD_BYTES).writev(true);
+    http.http1().max_buf_size(HEAD_BYTES).writev(true);
     http.http2()
         .timer(TokioTimer::new())
         .max_concurrent_streams(64)
