@@ -19,6 +19,7 @@ what we guessed wrongly. Where a loser was built, its commit is named.
 | [roster-and-credentials](roster-and-credentials.md) | Keys that operators make themselves; changes without a restart |
 | [versions](versions.md) | Agreeing on a version, upgrading in turn and going back; the known answers |
 | [doors](doors.md) | Who gets in, and how much they may take |
+| [front-and-sign-in](front-and-sign-in.md) | HTTPS for pages with no preflights; a provider's tokens that are of no use to a relay |
 | [one-hostile-party](one-hostile-party.md) | Keeping what cannot be read; formats; bad keys; dripping peers; floods |
 | [naming-liars](naming-liars.md) | Probes that look like readers, verdicts that liars cannot steer, and correction in constant work |
 | [two-halves](two-halves.md) | A reader whose decoding no peer can time; the leak that we had listed as defended |
