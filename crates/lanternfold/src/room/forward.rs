@@ -18,7 +18,7 @@ use lanternfold_net::transport::Dialer;
 use lanternfold_protocol::messages::{GetRoster, Request};
 use lanternfold_protocol::trust::Pass;
 use lanternfold_protocol::trust::encoding::encode;
-use lanternfold_protocol::{Caller, Guard, Health, Membership, Peer, Refusal};
+use lanternfold_protocol::{AccessControl, Caller, Health, Membership, Peer, Refusal};
 use lanternfold_relay::Relay;
 
 use crate::front::respond::{self, Rejection};
@@ -109,7 +109,7 @@ impl Forwarder {
         let dialer = Arc::new(Dialer::new(secret_key.clone(), Some(credential.clone())));
         let membership = Membership::new(*library, self.client.members().signed.clone(), dialer, |_| Ok(()))?;
         let relay = Relay::for_one_reader(secret_key.public(), membership.clone());
-        let caller = Guard::new(membership, relay.clone()).admit_vouched(credential.open(library)?)?;
+        let caller = AccessControl::new(membership, relay.clone()).admit_vouched(credential.open(library)?)?;
         tokio::spawn(relay.run());
         Ok(caller.into())
     }
