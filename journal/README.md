@@ -52,3 +52,22 @@ what we guessed wrongly. Where a loser was built, its commit is named.
 | [privacy-evidence](privacy-evidence.md) | The exact test, the wiretap, and three real leaks |
 | [checking-the-checkers](checking-the-checkers.md) | Planted bugs outside the product; excuses that hid a real failure |
 | [audit](audit.md) | What an independent audit and a newcomer's reading found |
+
+## Former names
+
+Entries keep the names that the code had when they were written.
+
+| Then | Now |
+| --- | --- |
+| `Door`, `Guest` | `AccessControl` and `Caller`, in `protocol/src/access.rs` |
+| `Fleet` | `Members`: one version of the roster, with a link to each node |
+| `Standing` | `ServerRecord`: what a relay or reader has found one server to be like |
+| `Ledger`, `Holding` | A server's `Inventory`, and a `LocalPiece` in it |
+| rider, passenger, boarding | An `ActiveQuery` of the scan, and its joining the scan |
+| `Cover`, `Race` | The reader's `FixedDelay` and `Failover` |
+| `Place` | A document's `Location` in the catalog, or a `Permit` in a queue |
+| sentence | A liar's exclusion |
+| `Desk`, `Shelf` | The reading room's `Backend` and `SearchIndex`; the librarian's `StripeCache` |
+| `Outlook` | The monitor's `CellHealth` |
+| `Blow` | The simulation's `MachineFault` |
+| the crates `trust`, `catalog`, `transport`, `gather`, `scan`, `search`, `register`, `room`, `deploy`, `monitor` | Modules of the same names; [ARCHITECTURE.md](../ARCHITECTURE.md) says in which crate |

@@ -42,6 +42,7 @@ pub use lanternfold_protocol::catalog::{
     Catalog, Date, Details, DetailsError, Entry, Fields, Limits, Listed, Listing, MAX_PARTS, Name, NameError, NameKey,
     Receipt,
 };
+use lanternfold_protocol::timing::READER_DEADLINE;
 use lanternfold_protocol::trust::Role;
 pub use lanternfold_protocol::trust::{Profile, ProfileError};
 use lanternfold_protocol::{Members, Network};
@@ -69,7 +70,7 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        let (home, deadline) = (rand::random::<u16>().into(), Duration::from_millis(4400));
+        let (home, deadline) = (rand::random::<u16>().into(), READER_DEADLINE);
         Self { state: None, direct: false, home, deadline, threads: 2 }
     }
 }

@@ -8,6 +8,7 @@ use lanternfold_net::gather::history::{self, Peers, Progress};
 use lanternfold_net::gather::newest_head;
 use lanternfold_protocol::catalog::{Attempt, Catalog, Commit, Head, MAX_STRIPES, Manifest, SnapshotId};
 use lanternfold_protocol::messages::State;
+use lanternfold_protocol::timing::{REGISTER_LIMIT, REGISTER_RECHECK_LIMIT};
 use lanternfold_protocol::{Members, Refusal, offload};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -21,9 +22,6 @@ use crate::{Librarian, Pending, QUEUE, delivery};
 /// How often an idle librarian looks at the register and sees to housekeeping.
 const TICK: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-const REGISTER_LIMIT: Duration = Duration::from_secs(3);
-/// After staging has failed, which takes 2 s in an outage. The writers are owed a refusal within 5.
-const QUICK_READ_LIMIT: Duration = Duration::from_secs(1);
 /// Bounds a commit's memory, and the wait of the writes behind it.
 const STRIPES_IN_A_COMMIT: usize = 24;
 const MOST_FRUITLESS_TURNS: usize = 3;
@@ -272,7 +270,7 @@ impl Committer {
     }
 
     async fn has_moved_on_from(&self, parent: SnapshotId) -> bool {
-        matches!(timeout(QUICK_READ_LIMIT, self.register.read()).await, Ok(Ok(held)) if held != Some(parent))
+        matches!(timeout(REGISTER_RECHECK_LIMIT, self.register.read()).await, Ok(Ok(held)) if held != Some(parent))
     }
 
     fn refuse_all(&mut self, refusal: &Refusal) {

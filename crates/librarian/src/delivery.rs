@@ -8,6 +8,7 @@ use futures::future::try_join_all;
 use lanternfold_net::gather::quorum::of_cell;
 use lanternfold_protocol::catalog::{Head, Manifest};
 use lanternfold_protocol::messages::{Call, Publish, Stage, StageCopy};
+use lanternfold_protocol::timing::{COMMIT_STRAGGLER_LIMIT, PUBLISH_LIMIT, STAGING_CALL_LIMIT};
 use lanternfold_protocol::trust::PublicKey;
 use lanternfold_protocol::{Members, Peer, Refusal};
 use tokio::time::timeout;
@@ -15,10 +16,6 @@ use tokio::time::timeout;
 use crate::Librarian;
 use crate::stripes::Encoded;
 
-/// For a server that shows signs of life but does not finish.
-const CALL_LIMIT: Duration = Duration::from_secs(20);
-/// For the servers that a quorum still needs when half have replied. The writers are owed a refusal within 5 s.
-const STRAGGLER_LIMIT: Duration = Duration::from_millis(3500);
 /// How many siblings one server passes its pieces on to. Two such steps reach 21 replicas.
 const FAN_OUT: usize = 4;
 
@@ -55,7 +52,7 @@ pub async fn stage(
             outcome.inspect_err(|_| keep.into_iter().for_each(|keep| keep()))
         }
     };
-    to_every_cell(members, CALL_LIMIT, STRAGGLER_LIMIT, send).await
+    to_every_cell(members, STAGING_CALL_LIMIT, COMMIT_STRAGGLER_LIMIT, send).await
 }
 
 /// The sibling that each server is to copy its pieces from. Each share's replicas form a tree, and its root is sent them.
@@ -79,20 +76,20 @@ fn sources(members: &Members, commit: u64) -> BTreeMap<PublicKey, PublicKey> {
 /// A sibling only ever saves us the sending: a server that gets nothing good from it is sent the pieces after all.
 async fn stage_one(peer: Arc<Peer>, stage: Stage, sibling: Option<PublicKey>) -> Result<(), Refusal> {
     if let Some(sibling) = sibling {
-        let copied = call(peer.clone(), StageCopy { manifest: stage.manifest.clone(), sibling }, CALL_LIMIT).await;
+        let copied =
+            call(peer.clone(), StageCopy { manifest: stage.manifest.clone(), sibling }, STAGING_CALL_LIMIT).await;
         // Sending them would not help a server whose disk has failed, or that knows the number to be taken.
         if matches!(copied, Ok(()) | Err(Refusal::Unavailable(_))) {
             return copied;
         }
     }
-    call(peer, stage, CALL_LIMIT).await
+    call(peer, stage, STAGING_CALL_LIMIT).await
 }
 
 /// Returns once a write quorum of every cell has `head` on disk and applied.
 pub async fn publish(members: &Members, head: Head) -> Result<(), Refusal> {
-    let limit = Duration::from_millis(3500);
-    let send = |peer, _, _| call(peer, Publish(head), limit);
-    to_every_cell(members, limit, STRAGGLER_LIMIT, send).await
+    let send = |peer, _, _| call(peer, Publish(head), PUBLISH_LIMIT);
+    to_every_cell(members, PUBLISH_LIMIT, COMMIT_STRAGGLER_LIMIT, send).await
 }
 
 /// `send` takes a server, its slice and its share. Calls run in tasks of their own, which outlast the quorum.

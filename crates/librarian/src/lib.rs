@@ -18,6 +18,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use lanternfold_protocol::catalog::{Limits, Piece, Receipt};
 use lanternfold_protocol::messages::{Call, GetPiece, GetStatus, Request, Status, Write};
+use lanternfold_protocol::timing::LIBRARIAN_WATCH_PAUSE;
 use lanternfold_protocol::trust::{Digest, SigningKey};
 use lanternfold_protocol::{Membership, Peer, Recent, Refusal, Service, offload};
 use parking_lot::Mutex;
@@ -33,8 +34,6 @@ use crate::seating::Put;
 const QUEUE: usize = 512;
 const QUEUE_PATIENCE: Duration = Duration::from_secs(1);
 const UNDELIVERED_BYTES: usize = 1 << 30;
-/// Shorter than the 2 s that another librarian takes to give up on the servers, so that our news is as fresh as its.
-const WATCH_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Librarian {
     key: SigningKey,
@@ -85,8 +84,9 @@ impl Librarian {
     async fn watch_servers(&self) {
         loop {
             let members = self.membership.members();
-            let calls: Vec<_> = members.servers().map(|peer| timeout(WATCH_PAUSE, peer.call(GetStatus))).collect();
-            tokio::join!(biased; join_all(calls), sleep(WATCH_PAUSE));
+            let calls: Vec<_> =
+                members.servers().map(|peer| timeout(LIBRARIAN_WATCH_PAUSE, peer.call(GetStatus))).collect();
+            tokio::join!(biased; join_all(calls), sleep(LIBRARIAN_WATCH_PAUSE));
         }
     }
 

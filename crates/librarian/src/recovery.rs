@@ -6,8 +6,9 @@
 use futures::future::join_all;
 use lanternfold_protocol::catalog::{Fork, SnapshotId};
 use lanternfold_protocol::messages::{GetStatus, State, Status};
+use lanternfold_protocol::timing::LINK_PATIENCE;
 use lanternfold_protocol::trust::Role;
-use lanternfold_protocol::{Health, Members, Membership, Peer};
+use lanternfold_protocol::{Members, Membership, Peer};
 use tokio::time::timeout;
 
 use crate::register::{Register, RegisterError};
@@ -80,7 +81,7 @@ async fn survey(members: &Members) -> Result<(SnapshotId, Vec<String>), Recovery
 }
 
 async fn head_of(members: &Members, peer: &Peer) -> Option<SnapshotId> {
-    let Status { state, head, .. } = timeout(2 * Health::PATIENCE, peer.call(GetStatus)).await.ok()?.ok()?;
+    let Status { state, head, .. } = timeout(2 * LINK_PATIENCE, peer.call(GetStatus)).await.ok()?.ok()?;
     // Until a server has heard from its peers, its head may be that of an old disk.
     head.filter(|head| state != State::Starting && members.verify(head).is_ok()).map(|head| head.id)
 }

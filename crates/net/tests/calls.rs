@@ -11,9 +11,10 @@ use futures::future::join_all;
 use lanternfold_net::transport::frame::{Frame, Kind};
 use lanternfold_net::transport::{Dialer, bind, serve, tls};
 use lanternfold_protocol::messages::{Call, GetBlob, Request};
+use lanternfold_protocol::timing::{BEAT, LINK_PATIENCE};
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Cell, Digest, Node, OpeningKey, Roster, Share, Signed, SigningKey};
-use lanternfold_protocol::{AccessControl, Health, Membership, Peer, Refusal, Service};
+use lanternfold_protocol::{AccessControl, Membership, Peer, Refusal, Service};
 use lanternfold_scheme::Scheme;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -176,7 +177,7 @@ async fn dropping_a_call_or_its_link_ends_the_work_on_it() {
 async fn a_node_that_is_slow_but_alive_is_waited_for() {
     let node = Running::on(own_address());
     let slow = held_call(&peer(node.address, NODE));
-    sleep(Health::PATIENCE * 2).await;
+    sleep(LINK_PATIENCE * 2).await;
     node.service.released.send_replace(true);
     assert!(slow.await.unwrap().is_ok());
 }
@@ -235,7 +236,7 @@ async fn a_paused_node_goes_on_looking_silent_after_a_call_is_cancelled() {
             first.abort();
             Err(socket)
         };
-        sleep(Health::PATIENCE + Health::BEAT).await;
+        sleep(LINK_PATIENCE + BEAT).await;
         assert!(peer.health().is_lost(), "greets: {greets}, sent: {is_sent}");
     };
     tokio::join!(paused(false, false), paused(true, false), paused(true, true));

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
+use crate::timing::{BEAT, LINK_PATIENCE};
 use crate::{Health, Refusal};
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
@@ -19,7 +20,7 @@ pub struct Calls {
     begun: Notify,
 }
 
-/// The called end owes a sign of life within [`Health::BEAT`] for either, even if it does not know the call.
+/// The called end owes a sign of life within [`BEAT`] for either, even if it does not know the call.
 pub enum Outgoing {
     Call(u64, Bytes),
     Cancel(u64),
@@ -102,7 +103,7 @@ impl Calls {
 
     /// Watches over a connection, and resolves when it is to be given up.
     pub async fn until_silent(&self) {
-        let mut beats = interval_at(Instant::now() + Health::BEAT, Health::BEAT);
+        let mut beats = interval_at(Instant::now() + BEAT, BEAT);
         beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
             beats.tick().await;
@@ -114,7 +115,7 @@ impl Calls {
                 state.silent_since
             };
             match silent_since {
-                Some(since) if since.elapsed() > Health::PATIENCE => return,
+                Some(since) if since.elapsed() > LINK_PATIENCE => return,
                 Some(_) => {}
                 None => self.begun.notified().await,
             }

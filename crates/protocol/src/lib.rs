@@ -12,6 +12,7 @@ mod members;
 pub mod messages;
 mod recent;
 mod refusal;
+pub mod timing;
 pub mod trust;
 mod versions;
 

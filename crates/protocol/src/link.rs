@@ -7,6 +7,7 @@ use bytes::Bytes;
 
 use crate::Refusal;
 use crate::messages::Call;
+use crate::timing::{BEAT, LINK_PATIENCE};
 use crate::trust::Node;
 use crate::trust::encoding::{decode_sharing, encode};
 
@@ -23,7 +24,7 @@ pub trait Network: Send + Sync {
 #[async_trait::async_trait]
 pub trait Link: Send + Sync {
     /// Sends the request at most once. Dropping the future cancels the node's work on it.
-    /// Fails once the node has been silent for [`Health::PATIENCE`], but a live node may take any time.
+    /// Fails once the node has been silent for [`LINK_PATIENCE`], but a live node may take any time.
     async fn call(&self, request: Bytes) -> Result<Bytes, Refusal>;
 
     fn health(&self) -> Health;
@@ -41,24 +42,19 @@ pub struct Health {
 }
 
 impl Health {
-    /// A node that owes a reply shows a sign of life this often.
-    pub const BEAT: Duration = Duration::from_millis(100);
-    /// A connection that is silent for this long is given up.
-    pub const PATIENCE: Duration = Duration::from_secs(2);
-
     /// Whether it is time to ask someone else as well.
     pub fn is_doubtful(&self) -> bool {
-        self.down || self.silence > 3 * Self::BEAT
+        self.down || self.silence > 3 * BEAT
     }
 
     /// Whether the node is known to have been there a moment ago.
     pub fn is_up(&self) -> bool {
-        !self.down && self.unheard < Self::PATIENCE * 3 / 4
+        !self.down && self.unheard < LINK_PATIENCE * 3 / 4
     }
 
     /// Whether the node has been gone for so long that waiting for it is futile.
     pub fn is_lost(&self) -> bool {
-        self.silence > Self::PATIENCE
+        self.silence > LINK_PATIENCE
     }
 }
 

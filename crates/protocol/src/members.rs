@@ -9,8 +9,9 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::catalog::Head;
 use crate::messages::GetRoster;
+use crate::timing::LINK_PATIENCE;
 use crate::trust::{Forged, PublicKey, Role, Roster, Signed};
-use crate::{Health, Network, Peer, Refusal};
+use crate::{Network, Peer, Refusal};
 
 /// One version of the roster, with a peer for each node. The lists run parallel to the roster's.
 pub struct Members {
@@ -114,7 +115,7 @@ impl Membership {
     /// Takes `peer`'s roster if that is newer.
     pub async fn learn_from(&self, peer: &Peer) -> Result<(), Refusal> {
         let call = peer.call(GetRoster { newer_than: self.members().roster.version });
-        let newer = tokio::time::timeout(Health::PATIENCE, call).await.map_err(|_| Refusal::Broken)??;
+        let newer = tokio::time::timeout(LINK_PATIENCE, call).await.map_err(|_| Refusal::Broken)??;
         newer.map_or(Ok(()), |roster| self.offer(roster).map(drop))
     }
 

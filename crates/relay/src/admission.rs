@@ -1,25 +1,19 @@
 //! Overload control. A retrieval needs nearly all of the servers, so it is let in whole, made to wait here, or refused.
 //!
 //! By Little's law, retrievals under way divided by retrievals finished each second is their wait. So as many are let
-//! in as have lately been finishing in [`TARGET`], which keeps the servers busy whichever part is the bottleneck. The
-//! rest wait in the order they came, where they cost nothing, and are refused only if that would take too long.
+//! in as have lately been finishing in [`TARGET_TIME_WITH_SERVERS`], which keeps the servers busy whichever part is the
+//! bottleneck. The rest wait in the order they came, where they cost nothing, and are refused only if that would take
+//! too long.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use lanternfold_protocol::Refusal;
+use lanternfold_protocol::timing::{RELAY_QUEUE_OVERRUN, TARGET_TIME_WITH_SERVERS};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
-/// The time with the servers at which overload settles.
-const TARGET: Duration = Duration::from_millis(750);
-/// A retrieval is refused if it is likely to wait here for longer. A burst of twice the capacity for 2 s waits less.
-pub const LONGEST_WAIT: Duration = Duration::from_millis(2400);
-/// The same for a retrieval that another relay is already at work on.
-pub const LONGEST_SECOND_WAIT: Duration = Duration::from_millis(300);
-/// How much longer than was likely it may wait after all. With [`TARGET`], that is still within a reader's deadline.
-const MISJUDGED: Duration = Duration::from_millis(600);
 /// Over this long, finished retrievals are counted.
 const WINDOW: Duration = Duration::from_secs(3);
 /// What all relays together let in before they know how quick the library is.
@@ -73,7 +67,7 @@ impl Admission {
             state.let_in();
             Permit { admission: self, arrival: state.arrivals, admitted: None }
         };
-        timeout(patience + MISJUDGED, go_ahead).await.ok().and_then(Result::ok).ok_or(Refusal::Busy)?;
+        timeout(patience + RELAY_QUEUE_OVERRUN, go_ahead).await.ok().and_then(Result::ok).ok_or(Refusal::Busy)?;
         permit.admitted = Some(Instant::now());
         Ok(permit)
     }
@@ -86,7 +80,7 @@ impl Permit<'_> {
             None => {
                 state.finished.push_back(Instant::now());
                 state.wait = if state.wait.is_zero() { waited } else { (state.wait * 15 + waited) / 16 };
-                if waited < TARGET {
+                if waited < TARGET_TIME_WITH_SERVERS {
                     state.allowance = (state.allowance + 1.0).min(self.admission.burst);
                 }
             }
@@ -107,7 +101,7 @@ impl Drop for Permit<'_> {
         let state = &mut *self.admission.state.lock();
         if state.waiting.remove(&self.arrival).is_none() {
             state.under_way -= 1;
-            if self.waited() >= TARGET {
+            if self.waited() >= TARGET_TIME_WITH_SERVERS {
                 state.shrink();
             }
             state.forget_old();
@@ -123,11 +117,12 @@ impl State {
 
     /// Retrievals finished each second.
     fn rate(&self) -> f64 {
-        self.finished.len() as f64 / self.finished.front().map_or(WINDOW, Instant::elapsed).max(TARGET).as_secs_f64()
+        self.finished.len() as f64
+            / self.finished.front().map_or(WINDOW, Instant::elapsed).max(TARGET_TIME_WITH_SERVERS).as_secs_f64()
     }
 
     fn let_in(&mut self) {
-        while self.under_way < (self.rate() * TARGET.as_secs_f64()).max(self.allowance) as usize
+        while self.under_way < (self.rate() * TARGET_TIME_WITH_SERVERS.as_secs_f64()).max(self.allowance) as usize
             && let Some((_, go_ahead)) = self.waiting.pop_first()
         {
             self.under_way += 1;

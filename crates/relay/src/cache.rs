@@ -7,6 +7,7 @@ use bytes::Bytes;
 use lanternfold_net::gather::history::{Peers, Source, page};
 use lanternfold_protocol::catalog::{Manifest, SnapshotId};
 use lanternfold_protocol::messages::{GetBlob, GetManifests, Outline};
+use lanternfold_protocol::timing::RELAY_MANIFEST_LIMIT;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Recent, Refusal};
 use parking_lot::Mutex;
@@ -16,8 +17,6 @@ use crate::Relay;
 
 const MANIFEST_BYTES: usize = 64 << 20;
 const BLOB_BYTES: usize = 256 << 20;
-/// Short, so that the reader still has time for another relay.
-const MANIFEST_LIMIT: Duration = Duration::from_millis(2500);
 /// An outline can do without them, at the cost of a round trip.
 const CONTENTS_LIMIT: Duration = Duration::from_millis(500);
 
@@ -42,7 +41,7 @@ impl Cache {
 impl Relay {
     /// As full a page as can be had in time. What is cached may end early, which would cost the reader a round trip.
     pub(crate) async fn manifests(&self, wanted: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
-        let (peers, deadline) = (OnceLock::new(), Instant::now() + MANIFEST_LIMIT);
+        let (peers, deadline) = (OnceLock::new(), Instant::now() + RELAY_MANIFEST_LIMIT);
         loop {
             let cached = {
                 let manifests = self.cache.manifests.lock();

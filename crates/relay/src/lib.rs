@@ -20,19 +20,17 @@ use futures::future::try_join_all;
 use lanternfold_net::gather::{Breadth, Gathered, Gathering, ServerRecords, outage, until_enough_are_up};
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::*;
+use lanternfold_protocol::timing::{BEAT, RELAY_QUEUE_WAIT, RELAY_RETRIEVAL_LIMIT, RELAY_SECOND_QUEUE_WAIT};
 use lanternfold_protocol::trust::{Digest, PublicKey};
-use lanternfold_protocol::{Health, Members, Membership, Refusal, Service};
+use lanternfold_protocol::{Members, Membership, Refusal, Service};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use crate::admission::{Admission, LONGEST_SECOND_WAIT, LONGEST_WAIT};
+use crate::admission::Admission;
 use crate::cache::Cache;
 use crate::pins::Pins;
 use crate::probes::Probes;
 use crate::surveys::Surveys;
-
-/// Readers give up, and so cancel, at about this time themselves.
-const RETRIEVAL_LIMIT: Duration = Duration::from_secs(5);
 
 pub struct Relay {
     key: PublicKey,
@@ -111,7 +109,7 @@ impl Relay {
         if sealed.len() != scheme.servers {
             return Err(Refusal::Invalid(format!("a retrieval has {} queries, one for each share", scheme.servers)));
         }
-        let patience = if second_try { LONGEST_SECOND_WAIT } else { LONGEST_WAIT };
+        let patience = if second_try { RELAY_SECOND_QUEUE_WAIT } else { RELAY_QUEUE_WAIT };
         let slices = self.gather_for_reader(members, head, sealed, patience).await;
         // Only now. Servers can read this count, and would otherwise know a probe by its not rising.
         self.retrievals.fetch_add(1, Relaxed);
@@ -137,7 +135,7 @@ impl Relay {
         let gather = async |slice: usize| {
             Gathering::new(members, &slices[slice], &self.records, Breadth::Fitted, head, sealed, ticket).enough().await
         };
-        let gathered = timeout(RETRIEVAL_LIMIT, try_join_all((0..slices.len()).map(gather))).await;
+        let gathered = timeout(RELAY_RETRIEVAL_LIMIT, try_join_all((0..slices.len()).map(gather))).await;
         let gathered = gathered.unwrap_or(Err(Refusal::Behind));
         permit.finish(gathered.as_ref().err());
         gathered
@@ -198,7 +196,7 @@ impl Service for Relay {
         let (mut reply, mut was_cut_off) = (pin!(self.reply(request)), false);
         let reply = loop {
             was_cut_off = was_cut_off || self.is_cut_off();
-            if let Ok(reply) = timeout(Health::BEAT, &mut reply).await {
+            if let Ok(reply) = timeout(BEAT, &mut reply).await {
                 break reply;
             }
         };

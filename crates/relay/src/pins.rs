@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use lanternfold_net::gather::attestations;
+use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::PinRound;
-use lanternfold_protocol::{Health, Refusal};
+use lanternfold_protocol::timing::LINK_PATIENCE;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
@@ -81,7 +82,7 @@ impl Relay {
         let first = turn % cells.len();
         cells.rotate_left(first);
         let pinned =
-            timeout(2 * Health::PATIENCE, attestations(&members, &cells, &self.records, PinRound::challenge(&nonces)))
+            timeout(2 * LINK_PATIENCE, attestations(&members, &cells, &self.records, PinRound::challenge(&nonces)))
                 .await;
         let round = pinned.unwrap_or(Err(Refusal::Behind)).map(|pinned| PinRound { nonces, pinned });
         senders.into_iter().for_each(|sender| _ = sender.send(round.clone()));

@@ -1,16 +1,13 @@
 //! Keeping an eye on the servers: which are ready, and how many queries they get.
 
-use std::time::Duration;
-
 use futures::future::join_all;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{GetStatus, State, Status};
+use lanternfold_protocol::timing::RELAY_WATCH_PAUSE;
 use lanternfold_protocol::{Members, Peer};
 use tokio::time::{sleep, timeout};
 
 use crate::Relay;
-
-const WATCH_PAUSE: Duration = Duration::from_millis(500);
 
 impl Relay {
     /// Also keeps the connections open, so that no retrieval waits for one.
@@ -20,7 +17,7 @@ impl Relay {
             let scheme = members.roster.scheme;
             let look_at_slice = |slice| self.look_at_slice(&members, slice);
             let (slices, ()) =
-                tokio::join!(biased; join_all((0..scheme.slices).map(look_at_slice)), sleep(WATCH_PAUSE));
+                tokio::join!(biased; join_all((0..scheme.slices).map(look_at_slice)), sleep(RELAY_WATCH_PAUSE));
 
             let ready = slices.iter().map(Vec::len).min().unwrap_or(0);
             let mut heads = slices.concat();
@@ -58,7 +55,7 @@ impl Relay {
 
     /// A server's status, if it is ready.
     async fn look_at(&self, peer: &Peer) -> Option<Status> {
-        let status = timeout(WATCH_PAUSE, peer.call(GetStatus)).await.ok().and_then(Result::ok);
+        let status = timeout(RELAY_WATCH_PAUSE, peer.call(GetStatus)).await.ok().and_then(Result::ok);
         let status = status.filter(|status| status.state == State::Ready);
         self.records.set_ready(peer, status.is_some());
         status

@@ -9,7 +9,8 @@ use lanternfold_net::gather::history::{self, Peers, Progress, Source};
 use lanternfold_net::gather::newest_head;
 use lanternfold_protocol::catalog::{Blob, Head, Manifest};
 use lanternfold_protocol::messages::{GetBlob, GetManifests, GetStatus};
-use lanternfold_protocol::{Health, Refusal, offload};
+use lanternfold_protocol::timing::LINK_PATIENCE;
+use lanternfold_protocol::{Refusal, offload};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Server;
@@ -60,7 +61,7 @@ impl Server {
             self.until_admitted().await;
         }
         let members = self.members();
-        let newest = timeout(2 * Health::PATIENCE, newest_head(&members, &self.key.public()))
+        let newest = timeout(2 * LINK_PATIENCE, newest_head(&members, &self.key.public()))
             .await
             .map_err(|_| Refusal::Behind)??;
         let own = self.inventory.lock().head;

@@ -7,14 +7,13 @@ use std::time::Duration;
 use lanternfold_net::gather::history::Update;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{CheckpointId, Head, Label, Manifest, Part, Piece, SnapshotId, Stripe, Summary};
+use lanternfold_protocol::timing::RETENTION;
 use lanternfold_protocol::trust::Digest;
 use tokio::time::Instant;
 
 use crate::scan::{Resident, Scannable, View};
 use crate::store::File;
 
-/// How long a snapshot stays after the next has come: longer than any retrieval that pinned it may take.
-const RETENTION: Duration = Duration::from_secs(8);
 /// Of many commits applied at once, only the last few can have been pinned by anyone.
 const RETAINED_OF_A_BACKLOG: usize = 64;
 /// A missing piece is most often on its way from the librarian, so fetching it waits a little.

@@ -1,17 +1,15 @@
 //! The sums of recent answers that have not been sent yet. A relay asks for them when another server is late.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::{AnswerId, Sum, Sums};
+use lanternfold_protocol::timing::SUMS_LIFETIME;
 use lanternfold_protocol::trust::Mask;
 use lanternfold_scheme::{Scheme, Widths};
 use tokio::time::Instant;
 
-/// No retrieval waits longer than this between its first answer and its last.
-const LIFETIME: Duration = Duration::from_secs(4);
 /// Answers may take this many bytes, and a sixteenth of the shard more: larger shards have slower stragglers.
 const LEAST_BYTES: usize = 40 << 20;
 /// The most that is held in buffers which wait for another query.
@@ -84,7 +82,7 @@ impl Kept {
     }
 
     pub fn expire(&mut self) {
-        while let Some((id, _)) = self.arrivals.pop_front_if(|(_, at)| at.elapsed() > LIFETIME) {
+        while let Some((id, _)) = self.arrivals.pop_front_if(|(_, at)| at.elapsed() > SUMS_LIFETIME) {
             self.remove(&id);
         }
     }
@@ -140,7 +138,7 @@ mod tests {
         assert_eq!(held(&kept), [[false; 50], [true; 50]].concat());
         kept.release(&ids[90..]);
         assert_eq!(kept.answers.len(), 40);
-        tokio::time::advance(LIFETIME * 2).await;
+        tokio::time::advance(SUMS_LIFETIME * 2).await;
         kept.expire();
         assert!(kept.answers.is_empty() && kept.arrivals.is_empty());
     }

@@ -17,9 +17,9 @@ mod upkeep;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
 
 use lanternfold_disk::Disk;
+use lanternfold_protocol::timing::SERVER_CATCH_UP_WAIT;
 use lanternfold_protocol::trust::{OpeningKey, SigningKey};
 use lanternfold_protocol::{Members, Membership, Refusal};
 use lanternfold_scheme::Scheme;
@@ -120,6 +120,6 @@ impl Server {
 
     /// As [`Self::until`], for no longer than a caller would care to wait.
     async fn soon<T>(&self, found: impl FnMut(&mut Inventory) -> Option<T>) -> Result<T, Refusal> {
-        tokio::time::timeout(Duration::from_secs(3), self.until(found)).await.map_err(|_| Refusal::Behind)
+        tokio::time::timeout(SERVER_CATCH_UP_WAIT, self.until(found)).await.map_err(|_| Refusal::Behind)
     }
 }

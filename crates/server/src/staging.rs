@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use lanternfold_protocol::catalog::{Manifest, Piece};
 use lanternfold_protocol::messages::AwaitPiece;
+use lanternfold_protocol::timing::STAGING_COPY_LIMIT;
 use lanternfold_protocol::trust::{Digest, PublicKey};
 use lanternfold_protocol::{Refusal, offload};
 use tokio::time::{Instant, sleep, timeout};
@@ -20,7 +21,6 @@ use crate::store::{File, piece_file};
 /// librarian. Giving up on it sooner would only give that librarian more to send.
 const SIBLING_PATIENCE: Duration = Duration::from_millis(500);
 const SLOW_BYTES_PER_SECOND: f64 = 50e6;
-const MOST_PATIENCE: Duration = Duration::from_secs(6);
 const TICK: Duration = Duration::from_millis(25);
 
 pub enum Supply {
@@ -69,7 +69,8 @@ impl Server {
         outcome
     }
 
-    /// Returns each piece as it is held, and its file. Siblings can have the pieces from here on, while ours are being synced.
+    /// Returns each piece as it is held, and its file. Siblings can have the pieces from here on, while ours are being
+    /// synced.
     fn check_and_hold(&self, roots: Vec<Digest>, pieces: Vec<Piece>) -> Result<Vec<(Arc<LocalPiece>, Bytes)>, Refusal> {
         if roots.len() != pieces.len() || !roots.iter().zip(&pieces).all(|(root, piece)| piece.is(root, self.share)) {
             return Err(Refusal::Malformed);
@@ -102,11 +103,15 @@ impl Server {
         let stripes = manifest.stripes.iter().filter_map(|(_, stripe)| stripe.as_ref());
         let lanes = self.scheme.lanes * self.scheme.servers * self.scheme.slices;
         let bytes: f64 = stripes.map(|stripe| f64::from(stripe.width) * lanes as f64).sum();
-        MOST_PATIENCE.min(SIBLING_PATIENCE + Duration::from_secs_f64(bytes / SLOW_BYTES_PER_SECOND))
+        STAGING_COPY_LIMIT.min(SIBLING_PATIENCE + Duration::from_secs_f64(bytes / SLOW_BYTES_PER_SECOND))
     }
 
     pub(crate) async fn await_piece(&self, root: Digest) -> Result<Piece, Refusal> {
         let arrival = self.until(|inventory| inventory.local_piece(&root).filter(|local_piece| local_piece.has_come()));
-        timeout(MOST_PATIENCE, arrival).await.ok().and_then(|local_piece| local_piece.piece()).ok_or(Refusal::Missing)
+        timeout(STAGING_COPY_LIMIT, arrival)
+            .await
+            .ok()
+            .and_then(|local_piece| local_piece.piece())
+            .ok_or(Refusal::Missing)
     }
 }

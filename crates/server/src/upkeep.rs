@@ -1,4 +1,5 @@
-//! Keeping the disk equal to the inventory: saving what it lacks, removing what is no longer wanted, finding what has rotted.
+//! Keeping the disk equal to the inventory: saving what it lacks, removing what is no longer wanted, finding what has
+//! rotted.
 
 use std::time::Duration;
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternfold_protocol::messages::{Pin, Request};
+use lanternfold_protocol::timing::{BEAT, LINK_PATIENCE};
 use lanternfold_protocol::trust::{Node, Role};
 use lanternfold_protocol::{Health, Link, Membership, Network, Refusal, Service};
 use lanternfold_relay::Relay;
@@ -55,11 +56,11 @@ async fn refusal_after(load: &Load, script: &[Links]) -> Refusal {
     let relay = Relay::new(load.library.machine("relay-0").key.public(), membership, [0; 32]);
     let running = tokio::spawn(relay.clone().run());
     // A link that has never been used says nothing of its health.
-    sleep(Health::PATIENCE).await;
+    sleep(LINK_PATIENCE).await;
     let play = async {
         for &state in script {
             links.send_replace(state);
-            sleep(3 * Health::BEAT).await;
+            sleep(3 * BEAT).await;
         }
         links.send_replace(Links::Failing);
     };

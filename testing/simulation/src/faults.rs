@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use lanternfold_protocol::Peer;
 use lanternfold_protocol::messages::OfferRoster;
+use lanternfold_protocol::timing::LINK_PATIENCE;
 use lanternfold_protocol::trust::{Cell, Node, Role, Roster};
-use lanternfold_protocol::{Health, Peer};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::disk::{self, Files};
@@ -84,7 +85,7 @@ pub async fn publish(library: &Arc<Library>, roster: Roster) {
     let (new, network) = (library.roster(), library.network_of(Role::Admin).1);
     let offer = async |node: &Node| {
         let peer = Peer::new(node.clone(), network.clone());
-        timeout(Health::PATIENCE, peer.call(OfferRoster(signed.clone()))).await.is_ok_and(|reply| reply.is_ok())
+        timeout(LINK_PATIENCE, peer.call(OfferRoster(signed.clone()))).await.is_ok_and(|reply| reply.is_ok())
     };
     let tell = async |nodes: Vec<&Node>, may_miss: usize| {
         while join_all(nodes.iter().copied().map(offer)).await.into_iter().filter(|told| !told).count() > may_miss {

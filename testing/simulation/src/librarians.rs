@@ -11,7 +11,8 @@ use crate::faults::{MachineFault, inject, restore};
 use crate::regressions::holds;
 use crate::shape::Shape;
 
-/// Under steady writes, deals one of `faults` to all librarians but one, for a short or a long while. Each is spared in turn.
+/// Under steady writes, deals one of `faults` to all librarians but one, for a short or a long while. Each is spared in
+/// turn.
 fn writes_succeed_despite(faults: &[MachineFault]) {
     for librarians in [2, 3] {
         holds(Shape { librarians, ..Shape::small() }, async |load| {

@@ -10,6 +10,7 @@ use futures::StreamExt;
 use futures::future::abortable;
 use futures::stream::FuturesUnordered;
 use lanternfold_protocol::messages::{Request, Stage, StageCopy};
+use lanternfold_protocol::timing::{BEAT, LINK_PATIENCE};
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Credential, Node, Role, Signed};
 use lanternfold_protocol::{AccessControl, Calls, Health, Link, Network, Outgoing, Refusal};
@@ -128,7 +129,7 @@ impl Line {
         let (mut ours, theirs) = End::pair(from, to);
         process.spawn(serve(access, self.dialer.credential.clone(), theirs));
         // The handshake, which a paused process does not answer.
-        timeout(Health::PATIENCE, ours.receive()).await.ok()??;
+        timeout(LINK_PATIENCE, ours.receive()).await.ok()??;
         self.calls.note_connected();
         Some(ours)
     }
@@ -185,13 +186,13 @@ async fn serve(access: Arc<AccessControl>, credential: Option<Signed<Credential>
                     }
                     _ => return,
                 }
-                beat.get_or_insert(Instant::now() + Health::BEAT);
+                beat.get_or_insert(Instant::now() + BEAT);
                 continue;
             }
             () = at(beat) => Frame::Beat,
         };
         end.send(sent);
-        beat = (!handles.is_empty()).then(|| Instant::now() + Health::BEAT);
+        beat = (!handles.is_empty()).then(|| Instant::now() + BEAT);
     }
 }
 

@@ -11,9 +11,10 @@ use lanternfold_net::gather::Gathered;
 use lanternfold_net::transport::frame::{Frame, Kind};
 use lanternfold_net::transport::tls;
 use lanternfold_protocol::messages::{Ask, Call, Folds, Request, Retrieve};
+use lanternfold_protocol::timing::BEAT;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{PublicKey, SigningKey};
-use lanternfold_protocol::{Caller, Health, Link, Members, Refusal};
+use lanternfold_protocol::{Caller, Link, Members, Refusal};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -281,7 +282,7 @@ async fn send(
     silent: &AtomicBool,
 ) -> io::Result<()> {
     loop {
-        let next = tokio::time::timeout(Health::BEAT, outgoing.recv()).await;
+        let next = tokio::time::timeout(BEAT, outgoing.recv()).await;
         let frame = match next {
             Err(_) => Frame::new(Kind::Beat, 0, Bytes::new()),
             Ok(Some(Outgoing::Frame(frame))) => frame,

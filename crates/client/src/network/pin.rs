@@ -6,12 +6,12 @@ use std::time::Duration;
 use lanternfold_net::gather::{VerifiedPin, attestations, verify_pin};
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Pin, PinRound, Pinned};
+use lanternfold_protocol::timing::RELAY_SILENCE;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Members, Refusal};
 use tokio::time::{Instant, timeout};
 
 use super::failover::{Attempt, AttemptError};
-use super::relays::Relays;
 use super::route::Route;
 use super::{NetworkHalf, NewestHead};
 
@@ -61,7 +61,7 @@ impl NetworkHalf {
             let share = ahead[self.informant.fetch_add(1, Relaxed) % ahead.len()];
             let cell = members.roster.cells.iter().position(|cell| cell.id == pinned.cell);
             if let Some(peer) = route.relay().or_else(|| members.cells[cell?].get(share)) {
-                let patience = if is_certain { Relays::SILENCE } else { UNCONFIRMED_HEAD_PATIENCE };
+                let patience = if is_certain { RELAY_SILENCE } else { UNCONFIRMED_HEAD_PATIENCE };
                 _ = timeout(patience, self.membership.learn_from(peer)).await;
             }
         }

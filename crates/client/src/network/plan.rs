@@ -9,6 +9,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use lanternfold_protocol::timing::{ATTEMPT_LATE, RELAY_SILENCE};
 use lanternfold_protocol::trust::Role;
 use lanternfold_protocol::{Members, Peer, Refusal};
 use tokio::time::Instant;
@@ -16,8 +17,6 @@ use tokio::time::Instant;
 use super::relays::Relays;
 use super::route::Route;
 
-/// An attempt that has pinned is late after this long. A second one doubles the scans, so it must stay rare.
-const LATE: Duration = Duration::from_millis(1500);
 /// A pin is cheap, so a second relay is asked early. A third is not asked before this.
 const SECOND_PIN_LATE: Duration = Duration::from_millis(400);
 /// Once so many relays are full or working on it, the trouble is the library's, and another would only add to it.
@@ -103,7 +102,9 @@ impl Plan {
                 Next::Try(Route::Relay(relay))
             }
             _ if overloaded().next().is_none() => Next::Try(Route::Direct),
-            _ if !self.knows_roster && overloaded().all(|attempt| attempt.is_full() || attempt.is_late(LATE)) => {
+            _ if !self.knows_roster
+                && overloaded().all(|attempt| attempt.is_full() || attempt.is_late(ATTEMPT_LATE)) =>
+            {
                 Next::CheckRoster
             }
             _ if overloaded().count() == 1
@@ -119,7 +120,7 @@ impl Plan {
 
     /// Whether an attempt that has just pinned should leave the rest to another.
     pub fn has_a_leader(&self) -> bool {
-        self.attempts.iter().any(|attempt| attempt.has_pinned() && !attempt.is_late(LATE))
+        self.attempts.iter().any(|attempt| attempt.has_pinned() && !attempt.is_late(ATTEMPT_LATE))
     }
 
     pub fn reason_at_the_deadline(&self) -> Refusal {
@@ -165,12 +166,12 @@ impl Progress {
     }
 
     pub fn is_heard(&self) -> bool {
-        self.route.relay().is_none_or(|relay| relay.health().silence < Relays::SILENCE)
+        self.route.relay().is_none_or(|relay| relay.health().silence < RELAY_SILENCE)
     }
 
     /// Whether it has gone on for as long as any stage may.
     pub fn is_overdue(&self) -> bool {
-        self.stage != Stage::Downloading && self.since.elapsed() >= LATE
+        self.stage != Stage::Downloading && self.since.elapsed() >= ATTEMPT_LATE
     }
 
     fn has_had_its_time(&self) -> bool {

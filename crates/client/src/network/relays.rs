@@ -47,9 +47,6 @@ struct Record {
 }
 
 impl Relays {
-    /// A relay that owes a reply and sends nothing at all for this long is taken to be in trouble.
-    pub const SILENCE: Duration = Duration::from_millis(800);
-
     pub fn new(home: usize) -> Self {
         Self { home, turns: AtomicUsize::new(0), quick_pin: Mutex::default(), records: Mutex::default() }
     }

@@ -1,12 +1,12 @@
 //! The steps of a retrieval: pin, catch up, have the queries made, and send them.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Head, ReadersPart};
+use lanternfold_protocol::timing::LONG_CATCH_UP;
 use tokio::time::Instant;
 
 use super::failover::{Attempt, AttemptError, Failover, LONGEST_DOWNLOAD};
@@ -19,9 +19,6 @@ use crate::handover::{Class, Order, Received, Sealed, Sealer, SealingKeys};
 
 /// Fetching up to this many commits is part of any retrieval. More is a download, which the deadline waits for.
 const SHORT_CATCH_UP: u64 = 32;
-/// After catching up for longer than this, the pin is old enough to be worth making again. Servers keep a snapshot
-/// for twice as long.
-const LONG_CATCH_UP: Duration = Duration::from_secs(4);
 
 impl NetworkHalf {
     /// Fetches the replies to whatever queries `sealer` supplies, a set for each slot of the class.

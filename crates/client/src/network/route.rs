@@ -1,22 +1,19 @@
 //! The way from a reader to the servers: through a relay, or without one by running the relay's code itself.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use lanternfold_net::gather::{Breadth, Gathering};
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Fold, Folds, Retrieve};
+use lanternfold_protocol::timing::SPARES_LIMIT;
 use lanternfold_protocol::{Members, Peer, Refusal};
 use lanternfold_scheme::Scheme;
 
 use super::NetworkHalf;
 use super::failover::Attempt;
 use crate::handover::Replies;
-
-/// The longest wait for spare answers, so that a retrieval that just met its deadline still ends within 5 s.
-const SPARES_LIMIT: Duration = Duration::from_millis(400);
 
 #[derive(Clone)]
 pub enum Route {

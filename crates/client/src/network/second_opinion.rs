@@ -6,16 +6,13 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lanternfold_net::gather::quorum::{NO_LIMIT, any_of, first_of};
 use lanternfold_protocol::messages::{GetStatus, State};
-use lanternfold_protocol::{Health, Members, Peer, Refusal};
+use lanternfold_protocol::timing::{AGE_OF_A_STATUS, BEAT, OUTAGE_CHECK_LIMIT};
+use lanternfold_protocol::{Members, Peer, Refusal};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::NetworkHalf;
 use super::route::Route;
 
-/// A relay needs about 1.4 s to find an outage, and the reader should hear of it within 2 s.
-const OUTAGE_CHECK_LIMIT: Duration = Duration::from_millis(400);
-/// A relay's status may be this old, and so speak of an outage that ended before the retrieval began.
-const AGE_OF_A_STATUS: Duration = Duration::from_millis(1200);
 const ROSTER_LIMIT: Duration = Duration::from_millis(500);
 /// Under overload many readers find no relay that will pin, so each asks the servers for the roster only so often.
 const ROSTER_CHECK_SPACING: Duration = Duration::from_secs(10);
@@ -52,11 +49,8 @@ impl NetworkHalf {
         let servers: Vec<_> = members.servers().collect();
         let learn = |at: usize| self.membership.learn_from(servers[(self.options.home + at) % servers.len()]);
         let needed = members.roster.scheme.colluders + 1;
-        _ = timeout(
-            ROSTER_LIMIT,
-            first_of(servers.len(), needed, NO_LIMIT, |_, waited| waited > 2 * Health::BEAT, learn),
-        )
-        .await;
+        _ = timeout(ROSTER_LIMIT, first_of(servers.len(), needed, NO_LIMIT, |_, waited| waited > 2 * BEAT, learn))
+            .await;
     }
 
     /// Asks for the roster that replaced some servers which have retired. Returns whether one came.
@@ -67,7 +61,7 @@ impl NetworkHalf {
             if self.members().roster.version > old.roster.version { Ok(()) } else { Err(Refusal::Missing) }
         };
         let sources = route.relay().map_or_else(|| old.servers().collect(), |relay| vec![relay]);
-        timeout(ROSTER_LIMIT, any_of(sources, Health::BEAT, learn)).await.is_ok_and(|learned| learned.is_ok())
+        timeout(ROSTER_LIMIT, any_of(sources, BEAT, learn)).await.is_ok_and(|learned| learned.is_ok())
     }
 }
 
@@ -79,7 +73,7 @@ async fn sees_outage(members: &Members) -> bool {
         let cells = members.replicas(slice);
         let ask = |share: usize| {
             let replicas: Vec<_> = cells.iter().map(|&cell| &members.cells[cell][share]).collect();
-            any_of(replicas, Health::BEAT, async |server| {
+            any_of(replicas, BEAT, async |server| {
                 let state = server.call(GetStatus).await?.state;
                 if matches!(state, State::Ready | State::CatchingUp) { Ok(()) } else { Err(Refusal::Behind) }
             })

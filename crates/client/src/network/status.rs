@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use lanternfold_net::gather::survey;
 use lanternfold_protocol::messages::{GetSurvey, State, Status, Survey};
+use lanternfold_protocol::timing::RELAY_SILENCE;
 use lanternfold_protocol::trust::{PublicKey, Role};
 use lanternfold_protocol::{Members, Versions};
 use serde::Serialize;
@@ -13,7 +14,6 @@ use tokio::time::timeout;
 use super::NetworkHalf;
 use super::failover::{Attempt, AttemptError, Failover};
 use super::plan::Stage;
-use super::relays::Relays;
 use crate::Error;
 
 #[derive(Clone, Debug, Serialize)]
@@ -70,7 +70,7 @@ impl NetworkHalf {
         let ahead = survey.0.iter().find(|(_, status)| status.roster > members.roster.version);
         let witness = ahead.and_then(|(key, _)| members.peers().find(|peer| peer.node.key == *key));
         if let Some(witness) = witness {
-            _ = timeout(Relays::SILENCE, self.membership.learn_from(attempt.route.relay().unwrap_or(witness))).await;
+            _ = timeout(RELAY_SILENCE, self.membership.learn_from(attempt.route.relay().unwrap_or(witness))).await;
         }
         if self.members().roster.version > members.roster.version {
             return Err(AttemptError::Afresh);

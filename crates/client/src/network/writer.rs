@@ -7,24 +7,17 @@ use futures::future::select_ok;
 use lanternfold_net::gather::quorum::any_of;
 use lanternfold_protocol::catalog::{Name, Receipt, Upload, WriteId};
 use lanternfold_protocol::messages::{GetStatus, State, Write};
-use lanternfold_protocol::{Health, Members, Peer, Refusal};
+use lanternfold_protocol::timing::{
+    BEAT, WRITER_CALL_LIMIT, WRITER_PATIENCE, WRITER_PATIENCE_IN_DOUBT, WRITER_SEARCH_DEADLINE, WRITER_SHORT_PATIENCE,
+};
+use lanternfold_protocol::{Members, Peer, Refusal};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::NetworkHalf;
 use crate::Error;
 
-/// No new try begins after this long, unless an earlier one may have been applied: that is worth finding out.
-const PATIENCE: Duration = Duration::from_millis(2000);
-/// For a librarian that is silent, or in all once one has turned the write down. The next may wait 3 s for the register,
-/// and a refusal is due within 5.
-const SHORT_PATIENCE: Duration = Duration::from_millis(1500);
-const PATIENCE_WHEN_IN_DOUBT: Duration = Duration::from_secs(12);
-/// For a librarian that shows signs of life but does not finish.
-const CALL_LIMIT: Duration = Duration::from_secs(60);
 /// For asking the other librarians whether they could do better.
 const SEARCH_LIMIT: Duration = Duration::from_secs(1);
-/// That search must leave time for a refusal within 5 s.
-const SEARCH_DEADLINE: Duration = Duration::from_millis(4500);
 const PAUSE: Duration = Duration::from_millis(100);
 
 impl NetworkHalf {
@@ -32,7 +25,7 @@ impl NetworkHalf {
     pub async fn learn_roster_from_a_librarian(&self) {
         let members = self.members();
         let learn = |librarian| self.membership.learn_from(librarian);
-        _ = timeout(SHORT_PATIENCE, any_of(&members.librarians, Health::BEAT, learn)).await;
+        _ = timeout(WRITER_SHORT_PATIENCE, any_of(&members.librarians, BEAT, learn)).await;
     }
 
     pub async fn write(&self, id: WriteId, name: Name, document: Option<Upload>) -> Result<Receipt, Error> {
@@ -40,14 +33,14 @@ impl NetworkHalf {
         let mut write = Write { id, after: 0, name, document };
         let (mut maybe_applied, mut tries) = (false, 0);
         let mut turned_down: Option<Refusal> = None;
-        let (mut search_deadline, mut in_vain) = (started + SEARCH_DEADLINE, Vec::new());
+        let (mut search_deadline, mut in_vain) = (started + WRITER_SEARCH_DEADLINE, Vec::new());
         loop {
             let members = self.members();
             let turn = self.librarian.load(Relaxed);
             let librarian = &members.librarians[turn % members.librarians.len()];
             let base = match turned_down.as_ref().filter(|_| !maybe_applied) {
                 None => self.base(librarian).await,
-                Some(refusal) => match timeout_at(started + SHORT_PATIENCE, self.base(librarian)).await {
+                Some(refusal) => match timeout_at(started + WRITER_SHORT_PATIENCE, self.base(librarian)).await {
                     Ok(base) => base,
                     Err(_) if self.turn_to_an_able_librarian(&members, &mut in_vain, search_deadline).await => continue,
                     Err(_) => return Err(refusal.clone().into()),
@@ -59,7 +52,10 @@ impl NetworkHalf {
                     if !maybe_applied {
                         write.after = base;
                     }
-                    match timeout(CALL_LIMIT, librarian.call(write.clone())).await.unwrap_or(Err(Refusal::Broken)) {
+                    match timeout(WRITER_CALL_LIMIT, librarian.call(write.clone()))
+                        .await
+                        .unwrap_or(Err(Refusal::Broken))
+                    {
                         Ok(receipt) => {
                             *self.write_base.lock() = Some((receipt.snapshot, Instant::now()));
                             return Ok(receipt);
@@ -87,15 +83,15 @@ impl NetworkHalf {
             }
             let retry = match &refusal {
                 Refusal::Denied(_) | Refusal::Invalid(_) | Refusal::Stalling => false,
-                Refusal::Expired(_) => !maybe_applied && started.elapsed() < PATIENCE,
-                Refusal::Busy | Refusal::Throttled => started.elapsed() < 2 * PATIENCE,
+                Refusal::Expired(_) => !maybe_applied && started.elapsed() < WRITER_PATIENCE,
+                Refusal::Busy | Refusal::Throttled => started.elapsed() < 2 * WRITER_PATIENCE,
                 // Another librarian is the one that commits.
-                Refusal::Behind => started.elapsed() < PATIENCE_WHEN_IN_DOUBT,
-                _ if silent && maybe_applied => started.elapsed() < PATIENCE_WHEN_IN_DOUBT,
-                _ => started.elapsed() < PATIENCE || (silent && tries < members.librarians.len()),
+                Refusal::Behind => started.elapsed() < WRITER_PATIENCE_IN_DOUBT,
+                _ if silent && maybe_applied => started.elapsed() < WRITER_PATIENCE_IN_DOUBT,
+                _ => started.elapsed() < WRITER_PATIENCE || (silent && tries < members.librarians.len()),
             };
             if silent && maybe_applied {
-                search_deadline = started + PATIENCE_WHEN_IN_DOUBT;
+                search_deadline = started + WRITER_PATIENCE_IN_DOUBT;
             }
             if !retry {
                 if silent || matches!(refusal, Refusal::Unavailable(_) | Refusal::Undecided(_)) {
@@ -143,7 +139,7 @@ impl NetworkHalf {
         if let Some((snapshot, _)) = known.filter(|(_, at)| at.elapsed() < Duration::from_secs(1)) {
             return Ok(snapshot);
         }
-        let status = timeout(SHORT_PATIENCE, librarian.call(GetStatus)).await;
+        let status = timeout(WRITER_SHORT_PATIENCE, librarian.call(GetStatus)).await;
         let snapshot = status.unwrap_or(Err(Refusal::Unreachable))?.applied;
         *self.write_base.lock() = Some((snapshot, Instant::now()));
         Ok(snapshot)

@@ -10,10 +10,11 @@ use bytes::Bytes;
 use futures::future::join_all;
 use indicatif::ProgressBar;
 use lanternfold_disk::{Disk, Folder};
+use lanternfold_protocol::Members;
 use lanternfold_protocol::catalog::{Attempt, Catalog, Commit, Entry, Head, Manifest, Packed, Piece, Seated, Stripe};
 use lanternfold_protocol::messages::GetStatus;
+use lanternfold_protocol::timing::LINK_PATIENCE;
 use lanternfold_protocol::trust::{Digest, PublicKey, Role, SigningKey};
-use lanternfold_protocol::{Health, Members};
 use lanternfold_scheme::Scheme;
 use lanternfold_server::store::{File, head_file, piece_file};
 use rayon::prelude::*;
@@ -147,7 +148,7 @@ impl Founders {
 pub async fn has_moved_on(members: &Members, me: &PublicKey) -> bool {
     let cell =
         members.cells.iter().find(|cell| cell.iter().any(|peer| peer.node.key == *me)).unwrap_or(&members.cells[0]);
-    let statuses = join_all(cell.iter().map(|peer| timeout(2 * Health::PATIENCE, peer.call(GetStatus)))).await;
+    let statuses = join_all(cell.iter().map(|peer| timeout(2 * LINK_PATIENCE, peer.call(GetStatus)))).await;
     let mut heads = statuses.into_iter().filter_map(|status| status.ok()?.ok()?.head);
     heads.any(|head| head.id.number > 1 && members.verify(&head).is_ok())
 }

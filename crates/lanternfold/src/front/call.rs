@@ -8,6 +8,7 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use bytes::{Buf, Bytes};
 use futures::StreamExt;
+use lanternfold_protocol::timing::BODY_LIMIT;
 use lanternfold_protocol::trust::Pass;
 use lanternfold_protocol::{Caller, Incompatible, Refusal, Reservation, Versions};
 use tokio::time::timeout;
@@ -18,8 +19,6 @@ use super::respond::{self, Rejection};
 
 /// How long a pass may take to arrive.
 const PASS_LIMIT: Duration = Duration::from_secs(10);
-/// How long a request may take to arrive: a whole document's worth at 5 KB a second.
-const BODY_LIMIT: Duration = Duration::from_secs(60);
 /// How long the rest of a rejected call is read and thrown away.
 const LINGER: Duration = Duration::from_secs(5);
 

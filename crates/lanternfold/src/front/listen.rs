@@ -13,6 +13,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use lanternfold_protocol::Caller;
+use lanternfold_protocol::timing::DRAIN_LIMIT;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -32,8 +33,6 @@ const HEAD_BYTES: usize = 16 << 10;
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
 /// How long a connection may go without a request beginning. Pages refresh more often, so theirs stay open.
 const IDLE_LIMIT: Duration = Duration::from_secs(360);
-/// How long calls under way may take to finish when the node stops.
-const DRAIN_LIMIT: Duration = Duration::from_secs(4);
 
 pub struct Connection {
     /// Ends the connection at once.

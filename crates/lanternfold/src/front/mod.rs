@@ -1,8 +1,8 @@
 //! The front: a relay's or librarian's HTTPS port, through which pages make the calls that others make over mutual TLS.
 //!
 //! `listen` takes connections, with the `certificate`. A `call` is read, its pass is checked by `passes` against the
-//! keys of the `provider`, and it goes through the node's [`AccessControl`] like any other. `respond` streams the outcome.
-//! `docs/web-api.md` is the specification.
+//! keys of the `provider`, and it goes through the node's [`AccessControl`] like any other. `respond` streams the
+//! outcome. `docs/web-api.md` is the specification.
 
 mod blobs;
 mod call;

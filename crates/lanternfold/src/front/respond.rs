@@ -3,22 +3,20 @@
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use lanternfold_protocol::Refusal;
+use lanternfold_protocol::timing::{self, SEND_LIMIT};
 use lanternfold_protocol::trust::encoding::encode;
-use lanternfold_protocol::{Health, Refusal};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 const BEAT: u8 = 0;
 const REPLY: u8 = 1;
 const REFUSAL: u8 = 2;
-/// How long a reply may take to leave.
-const WRITE_LIMIT: Duration = Duration::from_secs(30);
 /// The second asks a reverse proxy not to hold the signs of life back.
 const HEADERS: [(&str, &str); 2] = [("content-type", "application/octet-stream"), ("x-accel-buffering", "no")];
 
@@ -73,7 +71,7 @@ pub fn stream(
                 () = chunks.closed() => return,
                 outcome = &mut outcome => break outcome,
                 // Beats leave room for the outcome's two chunks.
-                () = sleep(Health::BEAT) => if chunks.capacity() > 2 && is_alive() {
+                () = sleep(timing::BEAT) => if chunks.capacity() > 2 && is_alive() {
                     _ = chunks.try_send(Bytes::from_static(&[BEAT]));
                 }
             }
@@ -99,7 +97,7 @@ pub fn watched(bytes: Bytes, held: impl Send + 'static, hang_up: Arc<Notify>) ->
 
     let (leaving, left) = oneshot::channel::<()>();
     tokio::spawn(async move {
-        if timeout(WRITE_LIMIT, left).await.is_err() {
+        if timeout(SEND_LIMIT, left).await.is_err() {
             hang_up.notify_one();
         }
     });

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lanternfold_protocol::messages::{GetStatus, State};
+use lanternfold_protocol::timing::LINK_PATIENCE;
 use lanternfold_protocol::trust::{PublicKey, Role};
-use lanternfold_protocol::{Health, Members, Membership, Peer};
+use lanternfold_protocol::{Members, Membership, Peer};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -35,7 +36,7 @@ pub async fn watch(membership: &Membership, me: &PublicKey, cell_health: &Mutex<
 }
 
 async fn look(members: &Members, cell: &[std::sync::Arc<Peer>]) -> CellHealth {
-    let calls: Vec<_> = cell.iter().map(|peer| timeout(Health::PATIENCE, peer.call(GetStatus))).collect();
+    let calls: Vec<_> = cell.iter().map(|peer| timeout(LINK_PATIENCE, peer.call(GetStatus))).collect();
     let statuses: Vec<_> = join_all(calls).await.into_iter().flatten().flatten().collect();
     let ready = statuses.iter().filter(|status| status.state == State::Ready).count();
     let mut heads: Vec<_> = statuses.iter().filter_map(|status| status.head).collect();

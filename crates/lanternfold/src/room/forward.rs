@@ -16,9 +16,10 @@ use bytes::Bytes;
 use lanternfold_client::{Client, Profile};
 use lanternfold_net::transport::Dialer;
 use lanternfold_protocol::messages::{GetRoster, Request};
+use lanternfold_protocol::timing::BEAT;
 use lanternfold_protocol::trust::Pass;
 use lanternfold_protocol::trust::encoding::encode;
-use lanternfold_protocol::{AccessControl, Caller, Health, Membership, Peer, Refusal};
+use lanternfold_protocol::{AccessControl, Caller, Membership, Peer, Refusal};
 use lanternfold_relay::Relay;
 
 use crate::front::respond::{self, Rejection};
@@ -126,7 +127,7 @@ impl Callee {
     /// Only a node's own signs of life are passed on.
     fn is_alive(&self) -> bool {
         match self {
-            Self::Node(peer) => peer.health().unheard < 2 * Health::BEAT,
+            Self::Node(peer) => peer.health().unheard < 2 * BEAT,
             Self::OwnRelay(_) => true,
         }
     }

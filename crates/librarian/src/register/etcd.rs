@@ -9,6 +9,7 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use lanternfold_protocol::catalog::SnapshotId;
+use lanternfold_protocol::timing::ETCD_LIMIT;
 use lanternfold_protocol::trust::PublicKey;
 use reqwest::{Certificate, Client, Identity, Url};
 use serde::{Deserialize, Serialize};
@@ -20,8 +21,6 @@ use crate::register::{Register, RegisterError, from_text, to_text};
 /// How long a member has to itself before the next is asked too.
 const MEMBER_PATIENCE: Duration = Duration::from_millis(400);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// Long enough for an election at etcd's default timing, which begins within two seconds of a leader's death.
-const LIMIT: Duration = Duration::from_millis(2900);
 
 /// A register for many machines. One etcd cluster can hold those of many libraries.
 pub struct EtcdRegister {
@@ -94,7 +93,7 @@ impl EtcdRegister {
 
     /// Asks member after member until one answers, so `request` must be safe to carry out more than once.
     async fn call(&self, method: &str, request: Value) -> Result<Value, RegisterError> {
-        let (deadline, mut calls) = (Instant::now() + LIMIT, FuturesUnordered::new());
+        let (deadline, mut calls) = (Instant::now() + ETCD_LIMIT, FuturesUnordered::new());
         let (mut turn, mut trouble) = (self.preferred.load(Relaxed), "no member of etcd replied in time".to_owned());
         while Instant::now() < deadline {
             let (member, request) = (turn % self.members.len(), &request);

@@ -18,6 +18,7 @@ use futures::stream::FuturesUnordered;
 pub use gathered::Gathered;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Answer, AnswerId, Ask, GetSums, Sums};
+use lanternfold_protocol::timing::SECOND_CHANCE;
 use lanternfold_protocol::{Members, Peer, Refusal};
 use lanternfold_scheme::{Scheme, Widths};
 use parking_lot::Mutex;
@@ -26,7 +27,7 @@ use tokio::time::{Instant, timeout_at};
 use self::plan::{LATENESS, Plan, patience};
 use crate::gather::ServerRecords;
 use crate::gather::outage::{lost, shortfall, until_enough_are_up};
-use crate::gather::quorum::{RETRY_PAUSE, SECOND_CHANCE, TICK, verdict};
+use crate::gather::quorum::{RETRY_PAUSE, TICK, verdict};
 use crate::gather::records::{NarrowingCost, Outstanding, Rank, ServerRecord};
 
 /// How many shares to ask.

@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use lanternfold_protocol::messages::GetStatus;
+use lanternfold_protocol::timing::SECOND_CHANCE;
 use lanternfold_protocol::{Health, Members, Peer, Refusal};
 use tokio::time::{Instant, sleep};
 
-use crate::gather::quorum::{RETRY_PAUSE, SECOND_CHANCE, TICK, too_few};
+use crate::gather::quorum::{RETRY_PAUSE, TICK, too_few};
 
 /// The refusal to give if too few shares have a server in `cells` that was heard from just now.
 pub fn outage(members: &Members, cells: &[usize]) -> Option<Refusal> {

@@ -5,8 +5,9 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use lanternfold_protocol::catalog::{Piece, Seated, Stripe};
 use lanternfold_protocol::messages::GetPiece;
+use lanternfold_protocol::timing::LINK_PATIENCE;
 use lanternfold_protocol::trust::Digest;
-use lanternfold_protocol::{Health, Members, Peer, Refusal, offload};
+use lanternfold_protocol::{Members, Peer, Refusal, offload};
 use tokio::time::{Instant, sleep};
 
 use crate::gather::peers::call_in_time;
@@ -23,7 +24,7 @@ pub async fn fetch_piece(peer: &Peer, root: Digest, share: usize) -> Result<Piec
     let piece = loop {
         match call_in_time(peer, GetPiece { root, share }).await {
             // A reset, not a silence. Giving up on this holder could leave us waiting for others that are gone.
-            Err(Refusal::Broken) if started.elapsed() < Health::PATIENCE / 2 => sleep(RESET_PAUSE).await,
+            Err(Refusal::Broken) if started.elapsed() < LINK_PATIENCE / 2 => sleep(RESET_PAUSE).await,
             outcome => break outcome?,
         }
     };

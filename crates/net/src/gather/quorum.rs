@@ -6,13 +6,11 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use lanternfold_protocol::timing::SECOND_CHANCE;
 use lanternfold_protocol::{Peer, Refusal};
 use tokio::time::{Instant, sleep};
 
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// A link that was lost long ago gets this long to show that its node is back. If it is in the middle of connecting,
-/// its next SYN may be a whole second away.
-pub(crate) const SECOND_CHANCE: Duration = Duration::from_millis(1400);
 /// For a caller that has a deadline of its own, and wants every chance until then.
 pub const NO_LIMIT: Duration = Duration::MAX;
 pub(crate) const TICK: Duration = Duration::from_millis(25);
@@ -69,7 +67,8 @@ where
 
 /// Asks the first `needed` of `count` candidates, and one more for each that refuses or is `late` after so long.
 /// If too many refuse, the reason is the one that most of them gave, so that no one of them chooses it.
-/// When all but a quarter have had their say, it gives up after `straggler_limit` without news, for those may never speak.
+/// When all but a quarter have had their say, it gives up after `straggler_limit` without news, for those may never
+/// speak.
 pub async fn first_of<T, F>(
     count: usize,
     needed: usize,

@@ -1,18 +1,14 @@
 //! Asking every node how it is.
 
-use std::time::Duration;
-
 use futures::future::join_all;
 use lanternfold_protocol::messages::{GetStatus, State, Status, Survey};
+use lanternfold_protocol::timing::SURVEY_LIMIT;
 use lanternfold_protocol::{Members, Refusal};
 use tokio::time::timeout;
 
-/// A node that takes longer is left out, and so shown as down.
-const LIMIT: Duration = Duration::from_millis(1200);
-
 /// What each node says of itself. Fails only if most of them turn the caller away.
 pub async fn survey(members: &Members) -> Result<Survey, Refusal> {
-    let calls: Vec<_> = members.peers().map(|peer| timeout(LIMIT, peer.call(GetStatus))).collect();
+    let calls: Vec<_> = members.peers().map(|peer| timeout(SURVEY_LIMIT, peer.call(GetStatus))).collect();
     let replies: Vec<_> =
         join_all(calls).await.into_iter().map(|reply| reply.unwrap_or(Err(Refusal::Broken))).collect();
     let mut denials =

@@ -4,9 +4,9 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use bytes::Bytes;
+use lanternfold_protocol::timing::{CONNECT_LIMIT, LINK_PATIENCE};
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Credential, Node, Signed, SigningKey};
 use lanternfold_protocol::{Calls, Health, Incompatible, Link, Network, Outgoing, Refusal, Versions};
@@ -21,8 +21,6 @@ use crate::transport::{Traffic, tls, version};
 
 /// The longest reply: a page of manifests that ends with a large one, or a fold of the largest slot.
 const REPLY_LIMIT: usize = 4 << 20;
-/// A lost SYN is sent again after a second, and then ever more rarely. Starting over finds a healed network sooner.
-const CONNECT_LIMIT: Duration = Duration::from_millis(1500);
 
 /// Makes links to nodes, as one identity.
 #[derive(Clone)]
@@ -130,7 +128,7 @@ impl Line {
         let socket = Socket::new(self.open_socket().await?, self.clone())?;
         let connector = TlsConnector::from(tls::client_config(&self.dialer.key, self.node.key));
         let name = "lanternfold".try_into().expect("a valid name");
-        let mut stream = timeout(Health::PATIENCE, connector.connect(name, socket)).await??;
+        let mut stream = timeout(LINK_PATIENCE, connector.connect(name, socket)).await??;
         stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES));
         self.calls.note_connected();
         Ok(stream)
@@ -138,7 +136,7 @@ impl Line {
 
     async fn open_socket(&self) -> io::Result<TcpStream> {
         let mut outcome = Err(io::ErrorKind::NotFound.into());
-        for address in timeout(Health::PATIENCE, tokio::net::lookup_host(&self.node.address)).await?? {
+        for address in timeout(LINK_PATIENCE, tokio::net::lookup_host(&self.node.address)).await?? {
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             // Otherwise a connection that is given a stopped node's port as its own would keep that node from starting.
             socket.set_reuseaddr(true)?;
@@ -198,7 +196,7 @@ impl Line {
 
 /// What a node that speaks none of our versions says that it speaks.
 async fn mismatch_with(mut stream: impl AsyncRead + AsyncWrite + Unpin) -> Option<Incompatible> {
-    let node = timeout(Health::PATIENCE, version::exchange(&mut stream)).await.ok()?.ok()?;
+    let node = timeout(LINK_PATIENCE, version::exchange(&mut stream)).await.ok()?.ok()?;
     Some(Incompatible { node, caller: Versions::wire() })
 }
 

@@ -9,9 +9,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use lanternfold_protocol::timing::{BEAT, BODY_LIMIT, DRAIN_LIMIT, SEND_LIMIT};
 use lanternfold_protocol::trust::SigningKey;
 use lanternfold_protocol::trust::encoding::{decode, encode};
-use lanternfold_protocol::{AccessControl, Caller, Health, Incompatible, Refusal, Reservation, Versions};
+use lanternfold_protocol::{AccessControl, Caller, Incompatible, Refusal, Reservation, Versions};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -29,16 +30,10 @@ use crate::transport::{tls, version};
 const UNKNOWN_LIMIT: usize = 512;
 const GREETING_LIMIT: Duration = Duration::from_secs(5);
 const HELLO_BYTES: usize = 4096;
-/// How long one batch of frames may take to leave.
-const WRITE_LIMIT: Duration = Duration::from_secs(30);
 /// How long a connection may go without a frame beginning.
 const IDLE_LIMIT: Duration = Duration::from_secs(300);
-/// How long a request may take to arrive: a whole document's worth at 5 KB a second.
-const BODY_LIMIT: Duration = Duration::from_secs(60);
 /// How long a caller has to read our last frames: why it is cut off, or a stopping node's replies.
 const LINGER: Duration = Duration::from_secs(1);
-/// How long calls under way may take to finish when the node stops.
-const DRAIN_LIMIT: Duration = Duration::from_secs(4);
 
 pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -47,7 +42,8 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(4096)
 }
 
-/// Serves the callers that `access` admits until `stop`. Then takes no more calls, and returns when those under way are answered.
+/// Serves the callers that `access` admits until `stop`. Then takes no more calls, and returns when those under way are
+/// answered.
 pub async fn serve(
     listener: TcpListener,
     key: &SigningKey,
@@ -243,7 +239,7 @@ impl Session {
                 next = batch.has_room().then(|| outgoing.try_recv().ok()).flatten();
             }
             self.owes_beat.store(false, Relaxed);
-            timeout(WRITE_LIMIT, batch.write(&mut writer)).await??;
+            timeout(SEND_LIMIT, batch.write(&mut writer)).await??;
         }
     }
 
@@ -251,7 +247,7 @@ impl Session {
         while !self.owes_beat.load(Relaxed) && self.running.lock().is_empty() {
             self.stirred.notified().await;
         }
-        sleep(Health::BEAT).await;
+        sleep(BEAT).await;
     }
 }
 

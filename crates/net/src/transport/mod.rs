@@ -1,7 +1,7 @@
 //! Many calls at once over one TLS 1.3 connection, with cancellation and signs of life.
 //!
-//! Both ends prove an Ed25519 key (RFC 7250): the caller checks the node's against the roster, and the node's access control
-//! decides about the caller's. There are no certificates, so no clock or authority stands between two nodes.
+//! Both ends prove an Ed25519 key (RFC 7250): the caller checks the node's against the roster, and the node's access
+//! control decides about the caller's. There are no certificates, so no clock or authority stands between two nodes.
 
 mod dial;
 pub mod frame;

@@ -1,6 +1,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use lanternfold_protocol::timing::RELAY_QUEUE_WAIT;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
@@ -43,7 +44,7 @@ impl Library {
 
     async fn retrieve(self: Arc<Self>) {
         let started = Instant::now();
-        let Ok(permit) = self.admission.admit(LONGEST_WAIT).await else { return self.tally.lock().refused += 1 };
+        let Ok(permit) = self.admission.admit(RELAY_QUEUE_WAIT).await else { return self.tally.lock().refused += 1 };
         self.finishing.acquire().await.unwrap().forget();
         let tally = &mut *self.tally.lock();
         tally.finished += 1;

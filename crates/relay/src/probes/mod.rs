@@ -23,6 +23,7 @@ use futures::{FutureExt, StreamExt};
 use lanternfold_net::gather::Gathered;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Ask, GetManifests, GetStatus, PinRound};
+use lanternfold_protocol::timing::RELAY_QUEUE_WAIT;
 use lanternfold_protocol::trust::{Mask, PublicKey};
 use lanternfold_protocol::{Members, Peer, Refusal, offload};
 use lanternfold_scheme::Query;
@@ -32,7 +33,6 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use self::exclusions::Exclusions;
 use self::pace::Pace;
 use crate::Relay;
-use crate::admission::LONGEST_WAIT;
 
 /// The longest that a reader is held up for the making of a twin, which may have to fetch a manifest.
 const TWIN_LIMIT: Duration = Duration::from_millis(25);
@@ -147,7 +147,7 @@ impl Relay {
     }
 
     async fn send_probe(&self, probe: Probe) -> Result<(), Refusal> {
-        let gathered = self.gather(&probe.members, probe.head, &probe.sealed, LONGEST_WAIT).await?;
+        let gathered = self.gather(&probe.members, probe.head, &probe.sealed, RELAY_QUEUE_WAIT).await?;
         self.check_probe(probe, gathered).await;
         Ok(())
     }
