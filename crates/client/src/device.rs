@@ -47,6 +47,7 @@ impl Device {
         let wanted: Vec<_> = names.iter().map(|name| Wanted::new(name, class)).collect();
         let deliveries = join_all(wanted.into_iter().map(|wanted| self.fetch(wanted))).await;
         let delay = FixedDelay::for_opening(deliveries.iter().flatten());
+        let delay = if deliveries.iter().all(Result::is_ok) { delay } else { delay.counted_from_now() };
         let open = || deliveries.into_iter().map(|delivery| delivery?.open()).collect();
         let opened = self.threads.on_opening(open, move || delay.end()).outcome().await;
         opened.expect("the secret half lasts as long as the client")

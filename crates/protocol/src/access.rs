@@ -26,6 +26,11 @@ pub trait Service: Send + Sync {
         None
     }
 
+    /// Whether it asks the servers on its callers' behalf.
+    fn is_relay(&self) -> bool {
+        false
+    }
+
     /// For a relay, a blob of the catalog that it has at hand.
     fn held_blob(&self, _digest: &Digest) -> Option<Bytes> {
         None
@@ -150,8 +155,7 @@ impl Caller {
     pub fn request_limit(&self) -> usize {
         let roster = &self.access.membership.members().roster;
         let scheme = roster.scheme;
-        let query = scheme.query_bytes(crate::catalog::MAX_STRIPES as usize) + 128;
-        let retrieval = (query * scheme.servers).clamp(1 << 20, 16 << 20);
+        let retrieval = (Ask::most_sealed_bytes(&scheme) * scheme.servers).clamp(1 << 20, 16 << 20);
         match self.role {
             Role::Librarian => 64 << 20,
             Role::Server => 1 << 20,
@@ -202,6 +206,10 @@ impl Caller {
             Request::OfferRoster(OfferRoster(roster)) => OfferRoster::reply(membership.offer(roster)),
             // These few bytes bring up to a megabyte, which stays here for as long as the caller does not read it.
             request @ (Request::GetBlob(_) | Request::GetManifests(_) | Request::GetOutline(_)) => {
+                // A relay would ask every server for what it lacks, under its own name and so at no rate.
+                if !self.role.is_person() && self.access.service.is_relay() {
+                    return Err(Refusal::Invalid("nodes get history from servers alone".into()));
+                }
                 let reservation = self.reserve(GetManifests::PAGE_BYTES)?;
                 let reply = self.access.service.clone().handle(request).await?;
                 Ok(Bytes::from_owner(Reserved { reply, _reservation: reservation }))

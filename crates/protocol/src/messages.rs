@@ -1,11 +1,12 @@
 //! Every request, its reply, and the roles that may send it.
 
 use bytes::Bytes;
-use lanternfold_scheme::{Query, Widths};
+use lanternfold_scheme::{Query, Scheme, Widths};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{CheckpointId, Head, Name, Piece, Receipt, SnapshotId, Upload, WriteId};
+use crate::catalog::{CheckpointId, Head, MAX_STRIPES, Name, Piece, Receipt, SnapshotId, Upload, WriteId};
+use crate::refusal::printable_if_any;
 use crate::trust::encoding::{at_most, decode_sharing, decode_start, encode, shared, shared_list};
 use crate::trust::{Digest, Mask, MaskNonce, PublicKey, Role, Roster, Sealer, Signature, Signed, Statement};
 use crate::{Members, Refusal, Versions};
@@ -93,16 +94,23 @@ pub struct Status {
     /// Queries or retrievals taken since the node started.
     pub retrievals: u64,
     /// Servers that a relay has caught answering wrongly.
+    #[serde(deserialize_with = "at_most::<{ Status::MOST_LIARS }, _, _>")]
     pub liars: Vec<PublicKey>,
     /// Whether a librarian hears from enough servers of every cell to commit, or a relay from most of them.
     pub reaches_servers: bool,
     /// What an operator should know.
+    #[serde(deserialize_with = "printable_if_any")]
     pub trouble: Option<String>,
     /// The node's release and commit, as its `--version` has them.
     #[serde(deserialize_with = "crate::refusal::printable")]
     pub build: String,
     /// The wire versions that it speaks.
     pub wire: Versions,
+}
+
+impl Status {
+    /// A status is bounded because relays pass every node's on, and a reader hangs up on a reply that is too long.
+    pub const MOST_LIARS: usize = 256;
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -229,6 +237,11 @@ impl Ask {
         Self { head, sealed, ticket, widths, finished: Vec::new(), relay: None }
     }
 
+    /// No sealed query is longer, however large the library grows.
+    pub fn most_sealed_bytes(scheme: &Scheme) -> usize {
+        (scheme.query_bytes(MAX_STRIPES as usize) + 128).min(8 << 20)
+    }
+
     /// What a query is bound to. Sent to another library, share or snapshot, it does not open.
     pub fn context(library: &PublicKey, share: usize, snapshot: SnapshotId) -> Vec<u8> {
         encode(&(library, share, snapshot))
@@ -277,11 +290,11 @@ pub struct Sum {
 }
 
 impl Sum {
-    /// The plain bytes of some shares' sums, given every share's mask.
-    pub fn unmask_all(masks: &[Mask], slice: usize, sums: &[(usize, Self)]) -> Vec<(usize, Vec<u8>)> {
+    /// The plain bytes of some shares' sums of one width, given every share's mask.
+    pub fn unmask_all(masks: &[Mask], slice: usize, width: usize, sums: &[(usize, Self)]) -> Vec<(usize, Vec<u8>)> {
         let unmask = |(share, sum): &(usize, Self)| {
             let mut bytes = sum.masked.to_vec();
-            masks[*share].apply(slice, &sum.nonce, &mut bytes);
+            masks[*share].apply(slice, width, &sum.nonce, &mut bytes);
             (*share, bytes)
         };
         sums.iter().map(unmask).collect()

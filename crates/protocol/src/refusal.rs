@@ -58,7 +58,15 @@ impl Refusal {
 
 /// Another node's words end up in logs and on terminals, which obey control characters.
 pub(crate) fn printable<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
-    Ok(<&str>::deserialize(from)?.chars().take(500).map(|c| if c.is_control() { ' ' } else { c }).collect())
+    <&str>::deserialize(from).map(short_and_plain)
+}
+
+pub(crate) fn printable_if_any<'de, D: Deserializer<'de>>(from: D) -> Result<Option<String>, D::Error> {
+    Ok(Option::<&str>::deserialize(from)?.map(short_and_plain))
+}
+
+fn short_and_plain(words: &str) -> String {
+    words.chars().take(500).map(|c| if c.is_control() { ' ' } else { c }).collect()
 }
 
 impl From<Malformed> for Refusal {

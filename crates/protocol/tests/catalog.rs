@@ -266,3 +266,12 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
     ]));
     assert_eq!(checkpoint.section(Section::Slots), &bytes(&["02 00 00 00"]));
 }
+
+#[test]
+fn a_made_up_manifest_of_a_million_empty_items_is_not_parsed() {
+    let parses = |items| {
+        let commit = Commit { number: 1, details: vec![Details::default(); items], ..Commit::default() };
+        Manifest::parse(Manifest::new(commit).bytes().clone()).is_ok()
+    };
+    assert!(parses(1000) && !parses(1 << 20));
+}

@@ -113,15 +113,16 @@ fn every_made_key_is_sound_but_not_the_same_key_written_another_way() {
 #[test]
 fn both_ends_derive_one_keystream_and_no_other_answer_meets_it() {
     let seal = || opening_key(1).public().seal(b"", Query::from(vec![7]));
-    let stream = |mask: &Mask, slice, nonce| {
+    let stream = |mask: &Mask, slice, width, nonce| {
         let mut bytes = [0; 100];
-        mask.apply(slice, &[nonce; 12], &mut bytes);
+        mask.apply(slice, width, &[nonce; 12], &mut bytes);
         bytes
     };
     let (sealed, readers) = seal();
-    let own = stream(&opening_key(1).open(b"", &sealed).unwrap().1, 0, 0);
-    assert_eq!(own, stream(&readers, 0, 0));
-    assert!(![stream(&readers, 1, 0), stream(&readers, 0, 1), stream(&seal().1, 0, 0), [0; 100]].contains(&own));
+    let own = stream(&opening_key(1).open(b"", &sealed).unwrap().1, 0, 1, 0);
+    assert_eq!(own, stream(&readers, 0, 1, 0));
+    let others = [(1, 1, 0), (0, 2, 0), (0, 1, 1)].map(|(slice, width, nonce)| stream(&readers, slice, width, nonce));
+    assert!(!others.contains(&own) && ![stream(&seal().1, 0, 1, 0), [0; 100]].contains(&own));
 }
 
 #[test]

@@ -85,7 +85,8 @@ impl Relay {
 
     pub fn status(&self) -> Status {
         let (roster, retrievals) = (self.membership.members().roster.version, self.retrievals.load(Relaxed));
-        Status { roster, retrievals, liars: self.records.liars(), ..self.status.lock().clone() }
+        let liars = self.records.liars().into_iter().take(Status::MOST_LIARS).collect();
+        Status { roster, retrievals, liars, ..self.status.lock().clone() }
     }
 
     async fn reply(self: &Arc<Self>, request: Request) -> Result<Bytes, Refusal> {
@@ -108,6 +109,10 @@ impl Relay {
         let scheme = members.roster.scheme;
         if sealed.len() != scheme.servers {
             return Err(Refusal::Invalid(format!("a retrieval has {} queries, one for each share", scheme.servers)));
+        }
+        // A server would hang up on us, and so on all our readers.
+        if sealed.iter().any(|query| query.len() > Ask::most_sealed_bytes(&scheme)) {
+            return Err(Refusal::Invalid("a query is longer than any library needs".into()));
         }
         let patience = if second_try { RELAY_SECOND_QUEUE_WAIT } else { RELAY_QUEUE_WAIT };
         let slices = self.gather_for_reader(members, head, sealed, patience).await;
@@ -187,6 +192,10 @@ impl Relay {
 
 #[async_trait::async_trait]
 impl Service for Relay {
+    fn is_relay(&self) -> bool {
+        true
+    }
+
     fn held_blob(&self, digest: &Digest) -> Option<Bytes> {
         self.cache.blob(digest)
     }

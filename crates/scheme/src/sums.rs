@@ -72,6 +72,12 @@ impl Scheme {
         shares.iter().all(is_step) && shares.iter().map(|step| self.equations(step.len())).sum::<usize>() == self.lanes
     }
 
+    /// The width of the sums in each of these steps, which must [be steps](Self::are_steps).
+    pub fn widths_of_steps(&self, shares: &[Vec<usize>]) -> Vec<usize> {
+        let unsettled = |step: usize| shares[step..].iter().map(|later| self.equations(later.len())).sum();
+        (0..shares.len()).map(unsettled).collect()
+    }
+
     /// The lanes that a step over this many servers settles.
     pub fn equations(&self, servers: usize) -> usize {
         servers - self.interference()

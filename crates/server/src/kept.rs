@@ -1,12 +1,12 @@
 //! The sums of recent answers that have not been sent yet. A relay asks for them when another server is late.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::{Bytes, BytesMut};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::{AnswerId, Sum, Sums};
 use lanternfold_protocol::timing::SUMS_LIFETIME;
-use lanternfold_protocol::trust::Mask;
+use lanternfold_protocol::trust::{Mask, PublicKey};
 use lanternfold_scheme::{Scheme, Widths};
 use tokio::time::Instant;
 
@@ -25,14 +25,26 @@ pub struct Unsent {
     given: Widths,
 }
 
-/// Bounded in bytes and in time. The oldest go first, so whoever asks most gains nothing over the others.
+/// The relay that asked, if one did.
+type Asker = Option<PublicKey>;
+
+/// Bounded in bytes and in time. Whoever has the most kept loses its oldest, so a relay that never releases its answers
+/// does not push out the others'.
 #[derive(Default)]
 pub struct Kept {
-    answers: BTreeMap<AnswerId, Unsent>,
-    /// Oldest first. It may still list answers that have been released.
-    arrivals: VecDeque<(AnswerId, Instant)>,
+    answers: BTreeMap<AnswerId, (Unsent, Asker, Arrival)>,
+    /// Each asker's answers, oldest first. Only the roster's relays get here, so there are few askers.
+    arrivals: BTreeMap<Asker, BTreeSet<Arrival>>,
+    count: u64,
     /// The buffers of answers that are gone, for the scan to write over.
     spare: Vec<Vec<u8>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Arrival {
+    number: u64,
+    at: Instant,
+    id: AnswerId,
 }
 
 impl Unsent {
@@ -47,9 +59,9 @@ impl Unsent {
         }
         widths.iter().for_each(|width| self.given.insert(width));
         let mut sums = BytesMut::from(Bytes::from(self.scheme.sums(&self.lanes, widths)));
-        let mask = |_| {
+        let mask = |width| {
             let (mut sum, nonce) = (sums.split_to(self.scheme.answer_bytes()), rand::random());
-            self.mask.apply(self.slice, &nonce, &mut sum);
+            self.mask.apply(self.slice, width, &nonce, &mut sum);
             Sum { nonce, masked: sum.freeze() }
         };
         Ok(Sums(widths.iter().map(mask).collect()))
@@ -58,23 +70,25 @@ impl Unsent {
 
 impl Kept {
     /// `piece_bytes` is what one answer takes, and `stripes` how many such the shard holds.
-    pub fn keep(&mut self, unsent: Unsent, piece_bytes: usize, stripes: usize) -> AnswerId {
+    pub fn keep(&mut self, asker: Asker, unsent: Unsent, piece_bytes: usize, stripes: usize) -> AnswerId {
         let id = rand::random();
         if unsent.given.len() < unsent.scheme.lanes {
-            self.answers.insert(id, unsent);
-            self.arrivals.push_back((id, Instant::now()));
+            self.count += 1;
+            let arrival = Arrival { number: self.count, at: Instant::now(), id };
+            self.answers.insert(id, (unsent, asker, arrival));
+            self.arrivals.entry(asker).or_default().insert(arrival);
         }
         while self.answers.len() > LEAST_BYTES / piece_bytes + stripes / 16
-            && let Some((oldest, _)) = self.arrivals.pop_front()
+            && let Some(&oldest) = self.arrivals.values().max_by_key(|own| own.len()).and_then(BTreeSet::first)
         {
-            self.remove(&oldest);
+            self.remove(&oldest.id);
         }
         self.expire();
         id
     }
 
     pub fn take(&mut self, id: &AnswerId, widths: Widths) -> Result<Sums, Refusal> {
-        self.answers.get_mut(id).ok_or(Refusal::Missing)?.take(widths)
+        self.answers.get_mut(id).ok_or(Refusal::Missing)?.0.take(widths)
     }
 
     pub fn release(&mut self, ids: &[AnswerId]) {
@@ -82,9 +96,10 @@ impl Kept {
     }
 
     pub fn expire(&mut self) {
-        while let Some((id, _)) = self.arrivals.pop_front_if(|(_, at)| at.elapsed() > SUMS_LIFETIME) {
-            self.remove(&id);
-        }
+        let now = Instant::now();
+        let old =
+            self.arrivals.values().flat_map(|own| own.iter().take_while(|arrival| now - arrival.at > SUMS_LIFETIME));
+        self.release(&old.map(|arrival| arrival.id).collect::<Vec<_>>());
     }
 
     /// A buffer for the scan, which may be empty or hold an earlier answer.
@@ -93,9 +108,11 @@ impl Kept {
     }
 
     fn remove(&mut self, id: &AnswerId) {
-        let lanes = self.answers.remove(id).map(|unsent| unsent.lanes);
-        let has_room = |lanes: &Vec<u8>| (self.spare.len() + 1) * lanes.len() <= SPARE_BYTES;
-        self.spare.extend(lanes.filter(has_room));
+        let Some((Unsent { lanes, .. }, asker, arrival)) = self.answers.remove(id) else { return };
+        self.arrivals.entry(asker).or_default().remove(&arrival);
+        if (self.spare.len() + 1) * lanes.len() <= SPARE_BYTES {
+            self.spare.push(lanes);
+        }
     }
 }
 
@@ -121,7 +138,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn each_sum_is_given_once_under_a_mask_of_its_own() {
         let mut kept = Kept::default();
-        let id = kept.keep(unsent(), MEBIBYTE, 0);
+        let id = kept.keep(None, unsent(), MEBIBYTE, 0);
         let Sums(sums) = kept.take(&id, widths(&[6, 3])).unwrap();
         assert_ne!(sums[0].masked, sums[1].masked, "both sums are zeros, so these are their masks");
         for refused in [&[3][..], &[7], &[32]] {
@@ -133,13 +150,22 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn what_is_kept_is_bounded_in_bytes_and_in_time() {
         let mut kept = Kept::default();
-        let ids: Vec<_> = (0..100).map(|_| kept.keep(unsent(), MEBIBYTE, 160)).collect();
+        let ids: Vec<_> = (0..100).map(|_| kept.keep(None, unsent(), MEBIBYTE, 160)).collect();
         let held = |kept: &Kept| ids.iter().map(|id| kept.answers.contains_key(id)).collect::<Vec<_>>();
         assert_eq!(held(&kept), [[false; 50], [true; 50]].concat());
         kept.release(&ids[90..]);
         assert_eq!(kept.answers.len(), 40);
         tokio::time::advance(SUMS_LIFETIME * 2).await;
         kept.expire();
-        assert!(kept.answers.is_empty() && kept.arrivals.is_empty());
+        assert!(kept.answers.is_empty() && kept.arrivals[&None].is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_relay_that_never_releases_its_answers_does_not_push_out_anothers() {
+        let mut kept = Kept::default();
+        let mut keep = |relay| kept.keep(Some(PublicKey([relay; 32])), unsent(), MEBIBYTE, 0);
+        let honest: Vec<_> = (0..10).map(|_| keep(1)).collect();
+        (0..1000).for_each(|_| _ = keep(2));
+        assert!(honest.iter().all(|id| kept.take(id, widths(&[3])).is_ok()));
     }
 }

@@ -122,7 +122,7 @@ impl Server {
         drop(permit);
         let (bytes, mut unsent) = (lanes.len(), Unsent::new(&self.scheme, self.slice, mask, lanes));
         let sums = unsent.take(widths)?;
-        let id = self.kept.lock().keep(unsent, bytes, stripes);
+        let id = self.kept.lock().keep(relay, unsent, bytes, stripes);
         Ok(Answer { sums, id, load: self.queue.load() })
     }
 

@@ -18,6 +18,7 @@
 //! The seeds of `seeds_with_hostile_nodes` also draw [hostile] servers and a hostile relay, and have further checks.
 #![cfg(test)]
 
+mod attacks;
 mod cut_off;
 mod dice;
 mod disk;

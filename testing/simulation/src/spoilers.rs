@@ -58,7 +58,7 @@ fn direct_reader(load: &Load, home: usize) -> Person {
 }
 
 /// The network as a node has it, for messages that its own code would not send.
-fn network_of_node(load: &Load, name: &str) -> Arc<dyn Network> {
+pub fn network_of_node(load: &Load, name: &str) -> Arc<dyn Network> {
     let process = load.library.machine(name).process().unwrap();
     Arc::new(Dialer { library: load.library.clone(), process, credential: None })
 }

@@ -6,15 +6,19 @@ use lanternfold_scheme::Scheme;
 use tokio::time::Instant;
 
 use super::Delivery;
+use crate::handover::Replies;
 
-/// For a slot of [`USUAL_SLOT_BYTES`], and several times what one core needs. Without a relay there are 12 times the
-/// bytes, and perhaps liars to find.
+/// For a slot of [`USUAL_SLOT_BYTES`] and a sum from each server, and several times what one core needs. Without a relay
+/// each sends two sums, and there may be liars to find.
 const OPENING_A_FOLD: Duration = Duration::from_millis(5);
 const OPENING_ANSWERS: Duration = Duration::from_millis(50);
 const USUAL_SLOT_BYTES: usize = 256 << 10;
 /// The times above allow for expanding a document up to the size of its slots. Beyond that a byte gets this long, where
 /// the slowest of the real documents tried needed 2 ns (journal/long-documents.md).
 const EXPANDING_A_BYTE: Duration = Duration::from_nanos(5);
+/// If a caller's work was held up for much longer than its pause, as by a pager, waiting as long again would hide
+/// nothing more.
+const LONGEST_OVERTIME: Duration = Duration::from_secs(2);
 
 /// When the caller may have what was opened. What it does next, a peer can time.
 pub struct FixedDelay {
@@ -25,13 +29,15 @@ pub struct FixedDelay {
 impl FixedDelay {
     /// Counts from the last arrival, as the network half saw it. The caller's own thread may have been busy.
     pub(crate) fn for_opening<'a>(deliveries: impl Iterator<Item = &'a Delivery> + Clone) -> Self {
-        let length = |(scheme, is_direct): (Scheme, bool)| {
-            let size = (scheme.slot_bytes as f64 / USUAL_SLOT_BYTES as f64).max(0.5);
-            if is_direct { OPENING_ANSWERS } else { OPENING_A_FOLD }.mul_f64(size)
-        };
         let from = deliveries.clone().map(Delivery::arrived).max().unwrap_or_else(Instant::now);
         let expanding = EXPANDING_A_BYTE * deliveries.clone().map(Delivery::most_growth_bytes).sum::<usize>() as u32;
-        Self { from, length: deliveries.flat_map(Delivery::sizes).map(length).sum::<Duration>() + expanding }
+        Self { from, length: deliveries.flat_map(Delivery::replies).map(opening).sum::<Duration>() + expanding }
+    }
+
+    /// For a batch in which a retrieval failed. A peer chose when, and so could have used up all of the pause but the
+    /// part that it wants to measure.
+    pub(crate) fn counted_from_now(self) -> Self {
+        Self { from: Instant::now(), ..self }
     }
 
     /// For a caller that opens the deliveries itself, beginning now, and then has `more` work to do on each document.
@@ -49,6 +55,23 @@ impl FixedDelay {
         }
         self.from + length
     }
+
+    /// How long a caller whose own work is done has yet to wait.
+    pub fn rest(&self) -> Duration {
+        self.end().saturating_duration_since(Instant::now()).min(LONGEST_OVERTIME.max(2 * self.length))
+    }
+}
+
+/// Peers choose how many sums there are, so the time allowed grows with those as the work does.
+fn opening((scheme, replies): (Scheme, &Replies)) -> Duration {
+    let (usual, usual_sums, sums): (_, _, usize) = match replies {
+        Replies::Folds(folds) => {
+            (OPENING_A_FOLD, 1, folds.iter().flat_map(|fold| &fold.steps).map(|step| step.0.len()).sum())
+        }
+        Replies::Answers(slices) => (OPENING_ANSWERS, 2, slices.iter().map(|(sums, _)| sums.count()).sum()),
+    };
+    let size = (scheme.slot_bytes as f64 / USUAL_SLOT_BYTES as f64).max(0.5);
+    usual.mul_f64(size * (sums as f64 / (usual_sums * scheme.servers * scheme.slices) as f64).max(1.0))
 }
 
 #[cfg(test)]
@@ -62,6 +85,16 @@ mod tests {
         for (worked, expected) in [(0, 5), (1, 5), (4, 5), (6, 10), (9, 10), (11, 20), (70, 80)] {
             tokio::time::sleep_until(delay.from + ms(worked)).await;
             assert_eq!(delay.end() - delay.from, ms(expected));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_pause_for_a_long_list_is_waited_out_and_only_one_that_was_overrun_by_far_is_cut_short() {
+        let (seconds, delay) =
+            (Duration::from_secs, FixedDelay { from: Instant::now(), length: Duration::from_secs(5) });
+        for (worked, rest) in [(0, 5), (1, 4), (6, 4), (11, 9), (90, 10)] {
+            tokio::time::sleep_until(delay.from + seconds(worked)).await;
+            assert_eq!(delay.rest(), seconds(rest));
         }
     }
 }

@@ -64,9 +64,9 @@ impl Delivery {
         self.arrived
     }
 
-    /// For each part, the scheme and whether it came without a relay. Neither depends on the name.
-    pub(super) fn sizes(&self) -> impl Iterator<Item = (Scheme, bool)> {
-        self.parts.iter().map(|(opener, replies)| (opener.scheme, matches!(replies, Replies::Answers(_))))
+    /// For each part, the scheme and the replies. Neither depends on the name, except under the masks.
+    pub(super) fn replies(&self) -> impl Iterator<Item = (Scheme, &Replies)> {
+        self.parts.iter().map(|(opener, replies)| (opener.scheme, replies))
     }
 }
 

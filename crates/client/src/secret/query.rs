@@ -75,7 +75,7 @@ impl Opener {
         let correct = |(slice, (sums, _)): (usize, &Answers)| {
             let widths = self.scheme.soundest_widths(|width| sums.of_width(width).len());
             let plain: Vec<_> =
-                widths.into_iter().map(|w| (w, Sum::unmask_all(&self.masks, slice, &sums.of_width(w)))).collect();
+                widths.into_iter().map(|w| (w, Sum::unmask_all(&self.masks, slice, w, &sums.of_width(w)))).collect();
             let of_width = plain.iter().map(|(width, sums)| OfWidth {
                 width: *width,
                 answers: sums.iter().map(|(share, sum)| (*share, &sum[..])).collect(),
@@ -100,10 +100,10 @@ impl Opener {
         let unfold = |(slice, fold): (usize, &Fold)| {
             let (shares, Fold { steps, masked }) = (fold.shares(), fold);
             (scheme.are_steps(&shares) && masked.len() == scheme.lanes * scheme.answer_bytes()).then(|| {
-                let mut fold = masked.to_vec();
+                let (mut fold, widths) = (masked.to_vec(), scheme.widths_of_steps(&shares));
                 scheme.add_fold(&mut fold, &shares, |step, at, keystream| {
                     let (share, nonce) = &steps[step].0[at];
-                    masks[*share].apply(slice, nonce, keystream)
+                    masks[*share].apply(slice, widths[step], nonce, keystream)
                 });
                 scheme.unfold(&shares, &fold, target.location.slot)
             })

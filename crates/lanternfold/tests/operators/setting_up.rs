@@ -51,6 +51,15 @@ fn a_card_with_a_key_that_no_secret_key_has_is_refused_by_name() {
     }
 }
 
+/// Enough padding would make every roster too long to send.
+#[test]
+fn a_card_whose_address_is_padded_with_spaces_is_refused_by_name() {
+    let (mut shell, commands) = (Shell::new(), Shell::commands("Set up across operators"));
+    shell.run(commands.split_once("lanternfold tenant sign").unwrap().0);
+    shell.run(&format!("sed -i 's/^address = \"/&{}/' tenant/cards/cell-0/17.toml", " ".repeat(1000)));
+    shell.refuses("tenant sign", 2, "17.toml lacks an address");
+}
+
 #[test]
 fn expiry_and_revocation_reach_open_connections_and_outlast_a_restart() {
     let mut shell = Shell::with_library();

@@ -199,6 +199,16 @@ impl Gathering {
     fn check_possible(&self) -> Result<(), Refusal> {
         let Self { scheme, shares, times, .. } = self;
         lost(&self.members, &self.cells, times.started).map_or(Ok(()), Err)?;
+        // More cannot read their queries than can lie about it. So the reader may have spoiled them, to make this wait
+        // for a straggler and hold a place that other readers need.
+        let is_unreadable =
+            |replica: &Replica| matches!(replica.refusal(), Some(Refusal::Malformed | Refusal::Invalid(_)));
+        if shares.iter().filter(|share| share.replicas.iter().any(is_unreadable)).count() > scheme.colluders
+            && self.servers.len() < scheme.fewest_answers()
+            && times.answer_limit.is_some_and(|limit| times.started.elapsed() > 2 * limit)
+        {
+            return Err(Refusal::Malformed);
+        }
         let is_lost = |replica: &Replica| times.started.elapsed() > SECOND_CHANCE && replica.peer.health().is_lost();
         let may_answer = |replica: &Replica| replica.refusal().is_none() && !is_lost(replica);
         let possible = shares.iter().filter(|share| share.replicas.iter().any(may_answer)).count();

@@ -6,12 +6,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::{CheckpointId, Details, Fork, Name, SnapshotId, Stripe};
 use crate::trust::Digest;
-use crate::trust::encoding::{Malformed, decode, encode_after};
+use crate::trust::encoding::{Malformed, at_most, decode, encode_after};
 
 /// 25 million documents at 24 to a stripe.
 pub const MAX_STRIPES: u32 = 1 << 20;
 
 const FORMAT: u8 = 2;
+/// Many times the names of the largest commit. Anyone can make up a manifest for a relay to fetch, and an empty item
+/// takes far more memory than bytes.
+const MOST_ITEMS: usize = 4096;
 
 /// A [`Commit`] with the bytes that its hash is of.
 #[derive(Debug)]
@@ -37,12 +40,16 @@ pub struct Commit {
     #[serde(deserialize_with = "stored_names")]
     pub names: Vec<(Name, Option<Entry>)>,
     /// The details of each of those names, in the same order. Names beyond the end of this list have none.
+    #[serde(deserialize_with = "at_most::<MOST_ITEMS, _, _>")]
     pub details: Vec<Details>,
     /// Where those names lay before, which a reader cannot quickly tell from its index.
+    #[serde(deserialize_with = "at_most::<MOST_ITEMS, _, _>")]
     pub vacated: Vec<Slot>,
     /// `None` is a stripe with no documents left.
+    #[serde(deserialize_with = "at_most::<MOST_ITEMS, _, _>")]
     pub stripes: Vec<(u32, Option<Stripe>)>,
     /// The writes that this commit applies, and whether each one's name existed before it.
+    #[serde(deserialize_with = "at_most::<MOST_ITEMS, _, _>")]
     pub writes: Vec<(WriteId, bool)>,
 }
 
@@ -133,7 +140,7 @@ impl std::ops::Deref for Manifest {
 /// Unlike any message from a person, a manifest may name the parts of long documents.
 fn stored_names<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<(Name, Option<Entry>)>, D::Error> {
     let stored = |(name, entry): (&str, _)| Ok((Name::stored(name).map_err(serde::de::Error::custom)?, entry));
-    Vec::deserialize(from)?.into_iter().map(stored).collect()
+    at_most::<MOST_ITEMS, _, _>(from)?.into_iter().map(stored).collect()
 }
 
 /// A slot or a length tells the document as well as its name does.

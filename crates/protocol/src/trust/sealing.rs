@@ -110,9 +110,12 @@ impl OpeningKey {
 }
 
 impl Mask {
-    /// Adds the keystream to `answer`. Doing so again removes it.
-    pub fn apply(&self, slice: usize, nonce: &MaskNonce, answer: &mut [u8]) {
-        let label = [&(slice as u32).to_le_bytes()[..], nonce].concat();
+    /// Adds the keystream to `answer`, a sum of this `width`. Doing so again removes it.
+    ///
+    /// The keystream depends on the width so that a relay cannot pass one sum off as another. A narrow sum in place of
+    /// a wide one would verify for just those documents whose last lanes are zeros.
+    pub fn apply(&self, slice: usize, width: usize, nonce: &MaskNonce, answer: &mut [u8]) {
+        let label = [&(slice as u32).to_le_bytes()[..], &(width as u32).to_le_bytes(), nonce].concat();
         let derived = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0[..]), &label);
         let add_keystream = if has_wide_aes() { add_keystream_of_gcm } else { add_keystream };
         add_keystream(&derived.as_ref()[..16], answer);

@@ -137,7 +137,7 @@ impl Case {
 
     fn fingerprint(&self, mask: &Mask, sum: Sum) -> Fingerprint {
         let mut bytes = Vec::from(sum.masked);
-        mask.apply(self.slice, &sum.nonce, &mut bytes);
+        mask.apply(self.slice, self.width, &sum.nonce, &mut bytes);
         self.fingerprinter.of(&bytes)
     }
 }

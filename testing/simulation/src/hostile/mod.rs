@@ -63,6 +63,10 @@ impl Service for Fronted {
     fn share(&self) -> Option<usize> {
         self.honest.share()
     }
+
+    fn is_relay(&self) -> bool {
+        self.honest.is_relay()
+    }
 }
 
 /// Any that a node can send. `head` is a genuine one, but old.

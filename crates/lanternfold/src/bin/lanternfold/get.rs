@@ -1,6 +1,6 @@
 use std::io::Write;
 use std::path::{Component, Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lanternfold_client::{Cause, Class, Client, Delivery, Error, FixedDelay, Name, Retrieved};
@@ -11,8 +11,6 @@ use crate::terminal::with_catalog_bar;
 
 /// Allowed for writing and syncing one file.
 const SAVING: Duration = Duration::from_millis(25);
-/// If the output was held up for longer, as by a pager, waiting as long again would hide nothing more.
-const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Get {
@@ -83,7 +81,7 @@ impl Get {
             .zip(fetched)
             .map(|((name, path), fetched)| self.deliver(name, path, fetched))
             .collect();
-        std::thread::sleep(delay.end().into_std().saturating_duration_since(Instant::now()).min(LONGEST_WAIT));
+        std::thread::sleep(delay.rest());
         if outcomes.len() == 1 {
             return outcomes.remove(0);
         }

@@ -136,7 +136,7 @@ fn cards(folder: &Path, role: Role) -> Result<Vec<Card>> {
         let (card, shown): (Card, _) = (read_toml(path)?, path.display());
         ensure!(card.role == role, "{shown} is a {}'s card, in the folder for {role}s", card.role);
         // Both are printed on the tenant's terminal, and on every reader's.
-        let is_plain = |text: &str| (1..=255).contains(&text.trim().len()) && !text.contains(char::is_control);
+        let is_plain = |text: &str| !text.trim().is_empty() && text.len() <= 255 && !text.contains(char::is_control);
         ensure!(is_plain(&card.operator), "{shown} lacks a plain name for its operator");
         ensure!(is_plain(&card.address) && port_of(&card.address).is_some(), "{shown} lacks an address, as HOST:PORT");
         ensure!(card.key.is_sound(), "{shown} has a key that `node init` did not make");

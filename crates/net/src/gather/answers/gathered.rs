@@ -20,6 +20,11 @@ impl Gathered {
         self.0.get(&width).is_some_and(|sums| sums.contains_key(&share))
     }
 
+    /// How many sums there are, of all widths.
+    pub fn count(&self) -> usize {
+        self.0.values().map(BTreeMap::len).sum()
+    }
+
     /// The widths of which any sum has come, the narrowest first.
     pub fn widths(&self) -> impl Iterator<Item = usize> {
         self.0.keys().copied()
