@@ -51,7 +51,7 @@ what we guessed wrongly. Where a loser was built, its commit is named.
 | [hostile-seeds](hostile-seeds.md) | Servers and relays that lie, drip, equivocate and accuse, drawn from a seed |
 | [privacy-evidence](privacy-evidence.md) | The exact test, the wiretap, and three real leaks |
 | [checking-the-checkers](checking-the-checkers.md) | Planted bugs outside the product; excuses that hid a real failure |
-| [hostile-review](hostile-review.md) | A relay that learned of the target from sums of the wrong width, nine lesser findings, and the attacks that failed |
+| [hostile-review](hostile-review.md) | A relay that learned of the target from sums of the wrong width, the lesser findings, and the attacks that failed |
 | [audit](audit.md) | What an independent audit and a newcomer's reading found |
 
 ## Former names

@@ -5,7 +5,7 @@ model and the source but not this journal. It attacked commit `32d6a5d` as up to
 reader and a writer. The HTTPS front and the reader in TypeScript were not reviewed.
 
 It found no way to get wrong bytes accepted, to lose an acknowledged write, or to have an honest server left out. It found
-one real leak of the target, three weaknesses in the pause that hides decoding, and six ways for one party to get in the
+one real leak of the target, three weaknesses in the pause that hides decoding, and seven ways for one party to get in the
 others' way. Figures are from the simulation of the [40, 24] code or a smaller one, in simulated time, unless they say otherwise.
 The tests are in [attacks.rs](../testing/simulation/src/attacks.rs), and each of those failed before its fix.
 
@@ -52,6 +52,7 @@ the slice and the width now all do.
 | Whoever answers such a request could supply a manifest of 2 million empty items, which takes about 100 MB to hold. | By reading; a unit test | A manifest's lists have at most 4,096 items |
 | A relay passed on queries of any length. A writer of long documents may send 5.5 MB, and a server hangs up on 1.3 MB, which ends every reader's queries on that connection. | On 9 real servers on one 32-core machine, one run: no honest read of 2,000 failed, but they received 274 KB each for 264 KB, as when some go around the relay | A relay refuses a query that is longer than any library needs |
 | A server dropped its oldest kept sums, whoever had asked. A relay that never releases its own pushed out the others', which they need to do without a straggler. | By reading; a unit test | Whoever has the most kept loses its oldest |
+| A library's only relay answers a newcomer's small requests slowly, and one never. Any reply counted as progress, so the stall was noticed after up to 4 s, too late to turn to the servers. | Hostile seed 38 failed once the fixes above had moved its timing; it is now a story too | Only bytes count as progress |
 
 A card's address could also be padded with megabytes of spaces, since its length was checked after trimming. It is now refused.
 

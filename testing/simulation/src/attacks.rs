@@ -124,6 +124,26 @@ fn the_pause_that_hides_opening_begins_after_the_last_retrieval_even_if_that_one
     });
 }
 
+/// Any reply used to count as progress, so a few small ones, well spaced, ran out the deadline.
+#[test]
+fn a_lone_relay_that_spaces_out_a_newcomers_download_is_left_in_time() {
+    for gap in [20, 1900].map(Duration::from_millis) {
+        holds(Shape { relays: 1, ..Shape::small() }, async |load| {
+            load.library.machine("relay-0").misbehave(move |honest, request| async move {
+                match request {
+                    Request::GetOutline(_) => sleep(gap.max(SECOND / 2)).await,
+                    Request::GetBlob(_) => sleep(gap).await,
+                    Request::GetManifests(_) => pending().await,
+                    _ => {}
+                }
+                honest.handle(request).await
+            });
+            load.write(&load.person(Role::Writer), load.name(1), true).await;
+            load.library.client(Role::Reader, Options::default()).get(&load.name(0)).await.unwrap();
+        });
+    }
+}
+
 /// A reader hangs up on a reply of over 4 MiB, and once it has lost every relay it shows itself to the servers.
 #[test]
 fn a_server_cannot_swell_the_status_that_a_relay_gives_its_readers() {

@@ -2,7 +2,6 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use lanternfold_net::gather::history::{Peers, Source};
@@ -10,16 +9,19 @@ use lanternfold_protocol::catalog::{Contents, Manifest, SnapshotId};
 use lanternfold_protocol::messages::{GetBlob, GetManifests};
 use lanternfold_protocol::{Network, Refusal};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
 use super::NetworkHalf;
 use super::route::Route;
 
 /// The time that relays may spend on pages of history that are neither full nor the last.
 const SHORT_PAGES_LIMIT: Duration = Duration::from_secs(1);
-/// A download has stalled if so long brings no reply, and fewer bytes than the slowest link that we expect would carry.
+/// A download has stalled if so long brings fewer bytes than the slowest link that we expect would carry. Replies do
+/// not count: a few small ones, well spaced, would run out the deadline.
 const STALL: Duration = Duration::from_secs(2);
 const LEAST_BYTES: u64 = 32 << 10;
+/// Every call gets this long, in case it was the device that spent the time before it.
+const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 
 /// A source of history that gives up on relays which stall or drip.
 pub struct History<'a> {
@@ -30,7 +32,8 @@ pub struct History<'a> {
 
 struct Pace<'a> {
     network: &'a dyn Network,
-    replies: AtomicU64,
+    /// Since when the bytes are being counted, and how many had come by then. The first call sets it.
+    counted_from: Mutex<Option<(Instant, u64)>>,
     on_short_pages: Mutex<Duration>,
 }
 
@@ -42,8 +45,8 @@ impl NetworkHalf {
             return History { peers: Peers::new(members.servers(), self.options.home), pace: None };
         };
         let others = if is_download { self.relays.others(&members, relay) } else { Vec::new() };
-        let (replies, on_short_pages) = Default::default();
-        let pace = Pace { network: &*self.network, replies, on_short_pages };
+        let (counted_from, on_short_pages) = Default::default();
+        let pace = Pace { network: &*self.network, counted_from, on_short_pages };
         History { peers: Peers::new([relay].into_iter().chain(&others), 0), pace: Some(pace) }
     }
 }
@@ -75,15 +78,17 @@ impl Source for History<'_> {
 impl Pace<'_> {
     async fn unless_stalled<T>(&self, call: impl Future<Output = Result<T, Refusal>>) -> Result<T, Refusal> {
         let (mut call, received) = (pin!(call), || self.network.received_bytes().unwrap_or(0));
+        let earliest_end = Instant::now() + LEAST_PATIENCE;
         while *self.on_short_pages.lock() < SHORT_PAGES_LIMIT {
-            let (replies, bytes) = (self.replies.load(Relaxed), received());
-            if let Ok(reply) = timeout(STALL, &mut call).await {
-                self.replies.fetch_add(1, Relaxed);
+            let (since, bytes) = *self.counted_from.lock().get_or_insert_with(|| (Instant::now(), received()));
+            if let Ok(reply) = timeout_at(earliest_end.max(since + STALL), &mut call).await {
                 return reply;
             }
-            if self.replies.load(Relaxed) == replies && received() < bytes + LEAST_BYTES {
+            if received() < bytes + LEAST_BYTES {
                 break;
             }
+            // Unless another call has begun the next count already.
+            self.counted_from.lock().take_if(|&mut (from, _)| from == since);
         }
         Err(Refusal::Broken)
     }
