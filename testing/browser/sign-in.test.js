@@ -17,8 +17,8 @@ const string = (text) => bytes(varint(Buffer.byteLength(text)), text);
 const sized = (part) => bytes(new Uint8Array(Uint32Array.of(part.length).buffer), part);
 const PIN = bytes([12], randomBytes(16));
 const DELETE = bytes([11], randomBytes(16), [0], string("nothing"), [0]);
-/** It costs as much as any retrieval, and is then found to have no queries. */
-const retrieval = (head) => bytes([13], head, [0, 0]);
+/** It costs as much as any retrieval, and is then found to have no queries. Its head is 130 bytes of nothing. */
+const RETRIEVAL = bytes([13], Buffer.alloc(130), [0, 0]);
 const REFUSALS = { 3: "denied", 4: "invalid", 6: "throttled" };
 
 const dir = mkdtempSync(join(tmpdir(), "lanternfold-sign-in-"));
@@ -85,7 +85,6 @@ class Visitor {
     const body = Buffer.from(await response.arrayBuffer());
     const outcome = body.subarray(body.findIndex((byte) => byte !== 0));
     assert.equal(outcome.readUInt32LE(1), outcome.length - 5);
-    this.reply = outcome.subarray(5);
     const kind = REFUSALS[outcome[5]] ?? `refusal ${outcome[5]}`;
     return `${response.status} ${outcome[0] === 1 ? "served" : `${kind} ${outcome.subarray(7)}`}`;
   }
@@ -160,10 +159,7 @@ test("nothing that a relay sees of a writer lets it call another node", async ()
 test("a rate applies to each person, however often they sign in", async () => {
   provider.people.set("fay", ["caseworker"]);
   const [first, second, ben] = [await signedIn("fay"), await signedIn("fay"), await signedIn("ben")];
-  // A librarian's status: state, roster, and then its head, which is followed by six bytes.
-  await ben.call(librarian, bytes([0]));
-  const request = retrieval(ben.reply.subarray(3, -6));
-  const burst = (visitor) => Promise.all(Array.from({ length: 8 }, () => visitor.call(relay, request)));
+  const burst = (visitor) => Promise.all(Array.from({ length: 8 }, () => visitor.call(relay, RETRIEVAL)));
   const throttled = (outcomes) => outcomes.filter((outcome) => outcome.startsWith("200 throttled")).length;
   const outcomes = (await Promise.all([burst(first), burst(second), burst(await signedIn("fay"))])).flat();
   assert.ok(throttled(outcomes) >= 8, outcomes.join("\n"));
