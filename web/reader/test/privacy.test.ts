@@ -18,6 +18,8 @@ const library = await Library.start(["--documents", "100", "--long-documents"]);
 const documents = { empty: noise(0), full: noise(SLOT), compressed: prose(3 * SLOT), long: noise(3 * SLOT) };
 for (const [name, bytes] of Object.entries(documents)) await library.put(name, bytes);
 const names = [...Object.keys(documents), "missing", "x".repeat(1024)];
+// A relay's first reader finds its cache of blobs empty, and so has one more request to make than the rest.
+await (await library.reader()).reader.refresh();
 afterEach(() => library.closeReaders());
 after(() => library.stop());
 

@@ -98,7 +98,7 @@ test("the listing has what the Rust reader lists, and follows changes", async ()
 });
 
 test("a later start downloads no catalog, unless its copy is damaged", async () => {
-  const [state, bytes] = [join(library.dir, "later"), noise(100)];
+  const [state, bytes] = [join(library.dir, "state"), noise(100)];
   const visit = async () => {
     const { reader, relays } = await library.reader("reader", { state });
     const stored = await reader.updateListing({ stored: true });

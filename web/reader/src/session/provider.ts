@@ -10,6 +10,8 @@ import type { Config, SignInSettings } from "../types.ts";
 import type { Identity } from "./identity.ts";
 
 const REQUEST_LIMIT_MS = 10_000;
+/** Kept so that a renewal is one request. The gap between two would show how busy the page is with a document. */
+const discovered = new WeakMap<SignInSettings, oauth.AuthorizationServer>();
 
 /** A sign-in that waits for the provider's redirect. It can be kept in IndexedDB. */
 export interface PendingSignIn {
@@ -135,7 +137,10 @@ async function discover(config: Config) {
   // The nodes judge a token's times. This device's clock may be wrong by hours.
   const client: oauth.Client = { client_id: settings.clientId, [oauth.clockTolerance]: 24 * 3600 };
   try {
-    const server = await oauth.processDiscoveryResponse(issuer, await oauth.discoveryRequest(issuer, options));
+    const server =
+      discovered.get(settings) ??
+      (await oauth.processDiscoveryResponse(issuer, await oauth.discoveryRequest(issuer, options)));
+    discovered.set(settings, server);
     return { settings, server, client, options };
   } catch {
     throw new ReaderError("unavailable", "the sign-in provider cannot be reached");
