@@ -5,7 +5,7 @@ import { readdirSync, readFileSync } from "node:fs";
 import { after, afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Handover } from "../src/handover.ts";
-import { Cover } from "../src/network/cover.ts";
+import { FixedDelay } from "../src/network/fixed-delay.ts";
 import type { Slots } from "../src/node/index.ts";
 import { hex } from "../src/protocol/bytes.ts";
 import { Retrieve } from "../src/protocol/messages.ts";
@@ -89,10 +89,10 @@ test("the network half goes on at one of few moments, however long the secret ha
     const [began, seen] = [clock, [] as number[]];
     const release = async () => void seen.push(clock - began);
     const secret: Handover = { prepare: async () => 0, seal: work, unmask: async () => {}, open: work, release };
-    const cover = new Cover(secret);
-    void cover.seal(() => ({ retrieval: 0 }) as never).then(release);
+    const delay = new FixedDelay(secret);
+    void delay.seal(() => ({ retrieval: 0 }) as never).then(release);
     // It is held up by the first, which must not show in it either.
-    void cover.finish(1, [{ set: 0, folds: [{ steps: [], masked: new Uint8Array(SLOT) }] }]);
+    void delay.finish(1, [{ set: 0, folds: [{ steps: [], masked: new Uint8Array(SLOT) }] }]);
     while (seen.length < 2) {
       await new Promise(setImmediate);
       clock++;

@@ -2,7 +2,7 @@
  * The half of a reader that holds the connections. It never sees a name that is read, a slot or a decoded byte, and
  * never learns whether a retrieval verified. So whatever it does follows from timeouts and refusals alone.
  *
- * This file has the steps of the protocol. A `race` tries them by one relay after another as its `Plan` says.
+ * This file has the steps of the protocol. `withFailover` tries them by one relay after another as its `Plan` says.
  */
 
 import { applyToIndex, type Index, parseIndex } from "../catalog/index.ts";
@@ -20,12 +20,12 @@ import { verifyPin } from "../protocol/roster.ts";
 import { answerBytes, areSteps, type Scheme } from "../scheme/settings.ts";
 import type { Identity } from "../session/identity.ts";
 import type { About, Config, LibraryStatus, Progress, Receipt } from "../types.ts";
-import { Cover } from "./cover.ts";
+import { FixedDelay } from "./fixed-delay.ts";
 import { Source } from "./history.ts";
 import { fetchAll } from "./long.ts";
 import { Membership, raise } from "./membership.ts";
 import { Mirror } from "./mirror.ts";
-import { Afresh, type Attempt, type Context, LONGEST_DOWNLOAD_MS, race } from "./race.ts";
+import { Afresh, type Attempt, type Context, LONGEST_DOWNLOAD_MS, withFailover } from "./failover.ts";
 import { IN_TURN, Relays, SILENCE_MS } from "./relays.ts";
 import { describe } from "./status.ts";
 import type { Store } from "./store.ts";
@@ -59,7 +59,7 @@ export type News = { about: About } | { progress: Progress };
 export class NetworkHalf {
   readonly #setup: Setup;
   readonly #store: Store;
-  readonly #cover: Cover;
+  readonly #delay: FixedDelay;
   readonly #membership: Membership;
   readonly #relays: Relays;
   readonly #context: Context;
@@ -87,7 +87,7 @@ export class NetworkHalf {
     this.#setup = setup;
     this.#store = store;
     this.#membership = membership;
-    this.#cover = new Cover(secret);
+    this.#delay = new FixedDelay(secret);
     this.#writer = new Writer(membership);
     this.#relays = new Relays(setup.home, () => membership.relays);
     const checkRoster = () => this.#checkRoster();
@@ -136,9 +136,9 @@ export class NetworkHalf {
     let replies;
     try {
       await this.#mirrors.index.load();
-      replies = await race(this.#context, (attempt) => this.#retrieveBy(attempt, retrieval, slots));
+      replies = await withFailover(this.#context, (attempt) => this.#retrieveBy(attempt, retrieval, slots));
     } finally {
-      await this.#cover.finish(retrieval, replies);
+      await this.#delay.finish(retrieval, replies);
     }
   }
 
@@ -161,7 +161,7 @@ export class NetworkHalf {
 
   /** Asks a relay, which asks the nodes. So the servers see no more of a reader than when it retrieves. */
   status(): Promise<LibraryStatus> {
-    return race(this.#context, async (attempt) => {
+    return withFailover(this.#context, async (attempt) => {
       attempt.reach("working");
       const [{ relay, signal }, { roster }] = [attempt, this.#membership];
       const survey = await relay.call(GetSurvey, {}, signal);
@@ -196,7 +196,7 @@ export class NetworkHalf {
 
   async #refresh(mirror: Mirror): Promise<number> {
     await mirror.load();
-    return race(this.#context, async (attempt) => {
+    return withFailover(this.#context, async (attempt) => {
       const head = await this.#pin(attempt);
       await this.#catchUp(attempt, mirror, head);
       return head.id.number;
@@ -216,7 +216,7 @@ export class NetworkHalf {
     const { library, scheme, shares } = this.#membership.roster;
     const order = { retrieval, snapshot: head.id, library, scheme, sealingKeys: shares.map((it) => it.sealingKey) };
     const fetch = async (part: number, signal: AbortSignal): Promise<Answered> => {
-      const { set, sealed } = await this.#cover.seal((): Order => {
+      const { set, sealed } = await this.#delay.seal((): Order => {
         if (signal.aborted) throw refused("unreachable");
         const isKnown = this.#handedOver === index;
         this.#handedOver = index;

@@ -4,7 +4,7 @@
  */
 
 import { Refused } from "../protocol/refusal.ts";
-import type { Attempt } from "./race.ts";
+import type { Attempt } from "./failover.ts";
 import { now, scoped, sleep } from "./waiting.ts";
 
 /** Slots asked for at a time. A browser opens no more connections than this to a front that speaks HTTP/1.1. */

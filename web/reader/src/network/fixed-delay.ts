@@ -13,7 +13,7 @@ const SEALING_MS = 8;
 const OPENING_MS = 6;
 const OPENING_A_SLOT_MS = 4;
 
-export class Cover {
+export class FixedDelay {
   readonly #secret: Handover;
   /** One step at a time, its pause included. Otherwise one retrieval could be timed by how long it holds up another. */
   readonly #steps = new Queue();

@@ -68,7 +68,7 @@ export class Attempt extends Progress {
 type Steps<T> = (attempt: Attempt) => Promise<T>;
 
 /** Throws a `ReaderError` if no relay brings the operation to an end. */
-export function race<T>(context: Context, steps: Steps<T>): Promise<T> {
+export function withFailover<T>(context: Context, steps: Steps<T>): Promise<T> {
   const { relays, membership, deadlineMs } = context;
   const [plan, began, receivedBefore] = [new Plan(relays), now(), membership.traffic.received];
   const attempts = plan.attempts as Attempt[];
