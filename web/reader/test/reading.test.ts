@@ -151,3 +151,39 @@ test("a caller's mistake is refused, and sends no query and no write", async () 
     kind: "input",
   });
 });
+
+test("a long retrieval keeps to a low rate instead of failing", async () => {
+  const { reader, relays } = await library.reader();
+  let allowedAt = 0;
+  relays[0].conduct = {
+    Retrieve: (it) => {
+      if (it.arrived < allowedAt) return it.refuse({ kind: "throttled" });
+      allowedAt = it.arrived + 350;
+      return it.pass();
+    },
+  };
+  assert.equal((await reader.get("nothing", { slots: 16 })).outcome, "missing");
+  assert.equal(relays[0].count("Pin"), 1);
+});
+
+test("a device that is far behind catches up, to the listing that a newcomer reads from a checkpoint", async () => {
+  const [{ reader: writer }, { reader }] = [await library.reader("writer"), await library.reader()];
+  const first = Listing.empty.updated(await reader.updateListing());
+  let [followed, bytes] = [Listing.empty.updated(await writer.updateListing()), noise(0)];
+  await reader.refresh();
+  const nameOf = (commit: number) => `Peña-v-Łódź_${commit % 70}_\u{1d504}${"é".repeat(commit % 7)}`;
+  for (let commit = 0; commit < 300; commit++) {
+    const details = [{}, { title: "Łódź v. Peña, Peña" }, { court: `${commit % 70}` }, { citations: ["1 v", "Peña"] }];
+    await writer.put(nameOf(commit), (bytes = noise(commit)), { details: details[commit % 4] });
+    followed = followed.updated(await writer.updateListing());
+  }
+  assertFound(await reader.get(nameOf(299)), bytes);
+  const fresh = Listing.empty.updated(await (await library.reader()).reader.updateListing());
+  assert.ok(fresh.table.size > first.table.size + 60, "no checkpoint has the new names");
+  assert.deepEqual([...first.updated(await reader.updateListing())], [...followed]);
+  assert.deepEqual([...fresh], [...followed]);
+  assert.deepEqual(
+    Array.from(fresh, ({ name }) => name),
+    await names(),
+  );
+});

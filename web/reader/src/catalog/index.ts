@@ -1,6 +1,6 @@
 /** All that a retrieval needs of the catalog: a short hash of the name in each slot, and a digest for each stripe. */
 
-import { type Bytes, readU32 } from "../protocol/bytes.ts";
+import { type Bytes, discard, readU32 } from "../protocol/bytes.ts";
 import { Input } from "../protocol/postcard.ts";
 import { type Manifest, readHeader } from "./manifest.ts";
 import { nameKey } from "./names.ts";
@@ -21,10 +21,12 @@ export const shortKey = (key: Bytes) => [readU32(key, 0) | 1, readU32(key, 4) | 
 /** Every platform that runs JavaScript today is little-endian, as the format is. */
 const wordsOf = (bytes: Bytes) => new Int32Array(bytes.slice().buffer);
 
+/** The caller gives up `section`. */
 export function parseIndex(section: Bytes): Index {
   const input = new Input(section);
   const [stripes, slots] = readHeader(input, 2).counts;
   const [widths, digests, keys] = [4 * stripes, 32 * stripes, 8 * slots].map((bytes) => wordsOf(input.take(bytes)));
+  discard(section);
   return { stripes, keys, widths, digests };
 }
 

@@ -1,6 +1,6 @@
 /** One commit's changes, and the pieces of a checkpoint. Each is decoded only once it is known to have the right hash. */
 
-import { type Bytes, check, equal, readU32, sha256 } from "../protocol/bytes.ts";
+import { type Bytes, check, discard, equal, readU32, sha256 } from "../protocol/bytes.ts";
 import { digest, type SnapshotId } from "../protocol/messages.ts";
 import { bool, decode, fixed, type Input, list, type Of, option, string, struct, uint } from "../protocol/postcard.ts";
 import { decompress } from "../protocol/zstd.ts";
@@ -8,6 +8,7 @@ import { decompress } from "../protocol/zstd.ts";
 const FORMAT = 2;
 const MOST_STRIPES = 1 << 20;
 const BLOB_BYTES = 1 << 20;
+const BLOBS_AT_ONCE = 6;
 /** The most that Zstandard makes of a blob that does not compress. */
 export const MOST_COMPRESSED_BYTES = BLOB_BYTES + BLOB_BYTES / 256;
 
@@ -58,6 +59,22 @@ export async function openBlob(digest: Bytes, compressed: Bytes): Promise<Bytes>
   const plain = decompress(compressed, BLOB_BYTES);
   check(equal(await sha256(plain), digest));
   return plain;
+}
+
+/** A section from its blobs, of which a few at a time are asked for. `plain` gives up each one's bytes. */
+export async function joinBlobs(digests: Bytes[], plain: (digest: Bytes) => Promise<Bytes>): Promise<Bytes> {
+  const [section, queue] = [new Uint8Array(digests.length * BLOB_BYTES), digests.entries()];
+  let length = 0;
+  const work = async () => {
+    for (const [at, digest] of queue) {
+      const blob = await plain(digest);
+      section.set(blob, at * BLOB_BYTES);
+      length += blob.length;
+      discard(blob);
+    }
+  };
+  await Promise.all(Array.from({ length: BLOBS_AT_ONCE }, work));
+  return section.subarray(0, length);
 }
 
 /** Takes off the front of a section its format, its snapshot, and so many counts. */

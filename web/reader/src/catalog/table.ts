@@ -1,6 +1,6 @@
 /** The listing of a checkpoint, read from its columns (docs/catalog-formats.md) into one run of text. */
 
-import { type Bytes, check, fromUtf8, utf8 } from "../protocol/bytes.ts";
+import { type Bytes, check, fromUtf8, readU32, utf8 } from "../protocol/bytes.ts";
 import { Input } from "../protocol/postcard.ts";
 import type { Listed } from "../types.ts";
 import { readHeader } from "./manifest.ts";
@@ -88,14 +88,16 @@ function readRows(section: Bytes) {
     sizes.map((size) => input.take(size).byteOffset - section.byteOffset),
   );
   // Memory that is never written to costs nothing, so the guess is generous.
-  const rows = newRows(count, 4 * section.length + MOST_ROW_BYTES);
+  const rows = newRows(count, 2 * section.length + MOST_ROW_BYTES);
+  let text = new DataView(rows.text.buffer);
   for (let at = 0, end = 0; at < count; at++) {
     if (rows.text.length - end < MOST_ROW_BYTES) {
       const old = rows.text;
       (rows.text = new Uint8Array(2 * old.length)).set(old);
+      text = new DataView(rows.text.buffer);
     }
-    const middle = columns.readName(rows.text, end);
-    const next = columns.readDetails(rows.text, middle);
+    const middle = columns.readName(text, end);
+    const next = columns.readDetails(text, middle);
     if (middle - end > 2 && rows.text[middle - 2] === PART_MARK) {
       rows.parts[rows.size - 1]++;
       continue;
@@ -111,62 +113,78 @@ function readRows(section: Bytes) {
   return { ...rows, bounds, text: rows.text.subarray(0, bounds.at(-1)) };
 }
 
-/** Reads one row after another. It is written byte by byte, since it runs over some 20 MB before a search works. */
+/**
+ * Reads one row after another. It writes some 60 MB before a search works, so it moves four bytes at a time where it
+ * can, and may write a few bytes past what it returns.
+ */
 class Columns {
   readonly #section: Bytes;
+  readonly #wide: DataView;
   /** Where the next cell of each column begins. */
   readonly #next: Int32Array;
-  readonly #name = new Uint8Array(MOST_NAME_BYTES);
+  readonly #name = new Uint8Array(MOST_NAME_BYTES + 8);
+  readonly #wideName = new DataView(this.#name.buffer);
   #nameLength = 0;
   /** Where each word of the name begins and ends. */
-  readonly #words = new Int32Array(MOST_NAME_BYTES + 2);
+  readonly #words = new Int32Array(MOST_NAME_BYTES + 8);
 
   constructor(section: Bytes, starts: number[]) {
     this.#section = section;
+    this.#wide = new DataView(section.buffer, section.byteOffset, section.length);
     this.#next = Int32Array.from(starts);
   }
 
   /** Writes the next name into `text` from `start`, and returns where it ends. */
-  readName(text: Uint8Array, start: number): number {
+  readName(text: DataView, start: number): number {
     const section = this.#section;
-    const name = this.#name;
+    const name = this.#wideName;
     let at = this.#next[0];
     let length = Math.min(section[at++], this.#nameLength);
-    for (let byte = section[at++]; byte !== END; byte = section[at++]) {
-      check(length < MOST_NAME_BYTES && at <= section.length);
-      name[length++] = byte;
+    // Five more columns follow, so a read of four bytes stays within the section.
+    for (let run = 4; run === 4; at += run, length += run) {
+      check(length <= MOST_NAME_BYTES);
+      const four = this.#wide.getInt32(at, true);
+      name.setInt32(length, four, true);
+      run = bytesBefore(zeroBytes(~four));
     }
-    for (let from = 0; from < length; from++) text[start + from] = name[from];
-    this.#next[0] = at;
+    copy(text, start, name, 0, length);
+    this.#next[0] = at + 1;
     this.#nameLength = length;
     return start + length;
   }
 
   /** Likewise for the line of details that goes with that name. */
-  readDetails(text: Uint8Array, start: number): number {
+  readDetails(text: DataView, start: number): number {
     const section = this.#section;
-    const name = this.#name;
+    const wide = this.#wide;
     const words = this.#words;
+    const lastWide = section.length - 4;
     let wordCount = 0;
     let word = 0;
     let to = start;
     let end = start;
     for (let column = 1; column < COLUMNS; column++) {
-      let at = this.#next[column];
-      for (let byte = section[at++]; byte !== END; byte = section[at++]) {
-        if ((byte & 0xf0) === POINTER) {
-          wordCount ||= this.#findWords();
-          word = (word + byte - POINTER) % wordCount;
-          for (let from = words[2 * word]; from < words[2 * word + 1]; from++) text[to++] = name[from];
-          word++;
-        } else {
-          text[to++] = byte;
-        }
-        end = to;
-        check(end - start <= MOST_DETAILS_BYTES && at <= section.length);
+      const first = this.#next[column];
+      let at = first;
+      for (;;) {
+        check(to - start <= MOST_DETAILS_BYTES + COLUMNS && at < section.length);
+        const four = at <= lastWide ? wide.getInt32(at, true) : readU32(section, at) | 0;
+        const run = bytesBefore(zeroBytes(~four) | zeroBytes((four & 0xf0f0f0f0) ^ (POINTER * 0x01010101)));
+        text.setInt32(to, four, true);
+        to += run;
+        at += run;
+        if (run === 4) continue;
+        const byte = section[at++];
+        if (byte === END) break;
+        wordCount ||= this.#findWords();
+        for (word += byte - POINTER; word >= wordCount;) word -= wordCount;
+        const length = words[2 * word + 1] - words[2 * word];
+        copy(text, to, this.#wideName, words[2 * word++], length);
+        to += length;
       }
+      if (at > first + 1) end = to;
       this.#next[column] = at;
-      text[to++] = TAB;
+      text.setUint8(to++, TAB);
     }
     return end;
   }
@@ -174,14 +192,27 @@ class Columns {
   #findWords(): number {
     const name = this.#name;
     const words = this.#words;
+    const length = this.#nameLength;
     let edges = 0;
-    for (let at = 0; at < this.#nameLength; at++) {
+    for (let at = 0, before = 0; at < length; at++) {
       // Without a branch, since the processor cannot guess where words end.
+      const inWord = IN_WORD[name[at]];
       words[edges] = at;
-      edges += IN_WORD[name[at]] ^ (edges & 1);
+      edges += inWord ^ before;
+      before = inWord;
     }
-    words[edges] = this.#nameLength;
+    words[edges] = length;
     check(edges > 0);
     return (edges + 1) >> 1;
   }
+}
+
+/** The top bit is set in the first byte that is zero, and in none before it. */
+const zeroBytes = (four: number) => (four - 0x01010101) & ~four & 0x80808080;
+
+/** How many of four bytes come before the first that is marked. */
+const bytesBefore = (marks: number) => (32 - Math.clz32(~marks & (marks - 1))) >> 3;
+
+function copy(target: DataView, to: number, source: DataView, from: number, length: number) {
+  for (let at = 0; at < length; at += 4) target.setInt32(to + at, source.getInt32(from + at, true), true);
 }

@@ -3,8 +3,8 @@
  * Tabs share it without locks, and any of it may be lost. That costs a download, since all is checked when it is read.
  */
 
-import { type Manifest, openBlob, openChain } from "../catalog/manifest.ts";
-import { type Bytes, concat, hex } from "../protocol/bytes.ts";
+import { joinBlobs, type Manifest, openBlob, openChain } from "../catalog/manifest.ts";
+import { type Bytes, discard, hex } from "../protocol/bytes.ts";
 import { digest, isSame, SnapshotId } from "../protocol/messages.ts";
 import { bytes, decode, encode, list, struct } from "../protocol/postcard.ts";
 import type { Store } from "./store.ts";
@@ -37,8 +37,7 @@ export class Copy {
   async section(): Promise<Bytes | undefined> {
     try {
       const digests = decode(Blobs, (await this.#store.get(`${this.#part}.blobs`))!);
-      const blobs = await Promise.all(digests.map((digest) => this.blob(digest)));
-      return blobs.every((blob) => blob !== undefined) ? concat(blobs) : undefined;
+      return await joinBlobs(digests, async (digest) => (await this.blob(digest)) ?? Promise.reject());
     } catch {
       return undefined;
     }
@@ -62,14 +61,16 @@ export class Copy {
   /** A blob's plain bytes, perhaps from a download that was cut short. */
   async blob(digest: Bytes): Promise<Bytes | undefined> {
     try {
-      return await openBlob(digest, (await this.#store.get(this.#keyOf(digest)))!);
+      const compressed = await this.#store.get(this.#keyOf(digest));
+      return compressed && (await openBlob(digest, compressed).finally(() => discard(compressed)));
     } catch {
       return undefined;
     }
   }
 
+  /** The caller gives up `compressed`. */
   keepBlob(digest: Bytes, compressed: Bytes) {
-    this.#write(() => this.#store.put(this.#keyOf(digest), compressed));
+    this.#write(() => this.#store.put(this.#keyOf(digest), compressed).finally(() => discard(compressed)));
   }
 
   /** Makes these blobs the copy's checkpoint, and drops all else. */

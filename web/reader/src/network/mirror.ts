@@ -1,7 +1,7 @@
 /** Keeping one part of the catalog up to date. Every reader fetches all of the part, whatever it reads. */
 
-import { Contents, type Manifest, readHeader } from "../catalog/manifest.ts";
-import { type Bytes, concat } from "../protocol/bytes.ts";
+import { Contents, joinBlobs, type Manifest, readHeader } from "../catalog/manifest.ts";
+import type { Bytes } from "../protocol/bytes.ts";
 import { isSame, type SnapshotId } from "../protocol/messages.ts";
 import { decode, Input } from "../protocol/postcard.ts";
 import { forked } from "../protocol/refusal.ts";
@@ -11,7 +11,6 @@ import type { Source } from "./history.ts";
 import type { Store } from "./store.ts";
 import { unlessRefused, within } from "./waiting.ts";
 
-const BLOBS_AT_ONCE = 6;
 /** From further behind than this, a checkpoint may be the shorter way, so that is found out before any log is fetched. */
 const NEAR = 256;
 
@@ -106,22 +105,19 @@ export class Mirror {
   async #fetchSection(source: Source, checkpoint: Manifest["checkpoint"], contents?: Contents) {
     contents ??= decode(Contents, (await source.blob(checkpoint.number, checkpoint.contents)).plain);
     const [of, digests] = [this.#part.name, contents[this.#part.name]];
-    const [queue, blobs] = [digests.entries(), [] as Bytes[]];
     let done = 0;
     const fetchBlob = async (digest: Bytes) => {
       const { compressed, plain } = await source.blob(checkpoint.number, digest);
-      this.copy.keepBlob(digest, compressed.slice());
+      this.copy.keepBlob(digest, compressed);
       return plain;
     };
-    const work = async () => {
-      for (const [at, digest] of queue) {
-        blobs[at] = (await this.copy.blob(digest)) ?? (await fetchBlob(digest));
-        this.#onProgress({ of, done: ++done, total: digests.length });
-      }
-    };
     this.#onProgress({ of, done, total: digests.length });
-    await Promise.all(Array.from({ length: BLOBS_AT_ONCE }, work));
-    return { section: concat(blobs), digests };
+    const section = await joinBlobs(digests, async (digest) => {
+      const plain = (await this.copy.blob(digest)) ?? (await fetchBlob(digest));
+      this.#onProgress({ of, done: ++done, total: digests.length });
+      return plain;
+    });
+    return { section, digests };
   }
 
   /** Applies as much of an update as is still new. */

@@ -39,6 +39,11 @@ export function concat(parts: readonly Uint8Array[]): Bytes {
   return whole;
 }
 
+/** Frees the whole buffer now, where the engine can. Its collector is in no hurry, and a catalog has tens of megabytes. */
+export function discard({ buffer }: Bytes) {
+  buffer.transfer?.(0);
+}
+
 /** It reads every byte, wherever the first difference is. */
 export function equal(one: Uint8Array, other: Uint8Array): boolean {
   let difference = one.length ^ other.length;
