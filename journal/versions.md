@@ -40,7 +40,7 @@ There is no next release yet, so the planted build acts as one. It adds a wire v
 format whose pieces have another byte. A second edited copy would have cost another full build. The test runs the guide's own commands on 40
 servers, a relay and 2 librarians, with 16 readers of this release, one of the next, and a writer.
 
-In its first run, on one busy 32-core machine with 480 documents of 32 KB, none of 3,699 retrievals and 274 writes failed. That is about 75
+In its first run, just before 3b9d3bb, on one busy 32-core machine with 480 documents of 32 KB, none of 3,699 retrievals and 274 writes failed. That is about 75
 retrievals a second, far from the limit; no upgrade has been tried at 600 a second or on separate machines.
 
 What it does not show: the stand-in changes how a connection begins, not a message. Requests are encoded before a link has a version, so the first

@@ -120,3 +120,6 @@ impl Opener {
         Ok(Retrieved { snapshot: self.target.head.number(), bytes, liars: Vec::new() })
     }
 }
+
+#[cfg(test)]
+mod known_answers;

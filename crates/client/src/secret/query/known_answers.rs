@@ -1,0 +1,215 @@
+//! A relayed retrieval from roster to verified bytes, as the independent implementation in `testing/vectors` has it.
+//!
+//! A reader cannot be handed its randomness. So the queries are checked from their noise in the scheme's own known
+//! answers, and here they are opened as a server would open them, which also yields their masks.
+
+use std::sync::Arc;
+
+use lanternfold_net::gather::verify_pin;
+use lanternfold_protocol::catalog::*;
+use lanternfold_protocol::messages::*;
+use lanternfold_protocol::trust::encoding::{decode, encode};
+use lanternfold_protocol::trust::*;
+use lanternfold_protocol::{Link, Members, Membership, Network};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+
+use super::{Opener, Wanted};
+use crate::handover::{Class, Order, Received, Replies, SealingKeys};
+use crate::secret::Delivery;
+use crate::{Error, Retrieved};
+
+/// Some vectors, and what a newcomer makes of their roster and pin.
+struct Known {
+    json: Value,
+    members: Arc<Members>,
+    head: Head,
+}
+
+fn all() -> [Known; 2] {
+    let standard = include_str!("../../../../../testing/vectors/standard.json");
+    [standard, include_str!("../../../../../testing/vectors/sliced.json")].map(Known::new)
+}
+
+#[test]
+fn the_roster_the_credential_and_the_pass_are_signed_as_known() {
+    for Known { json, members, .. } in all() {
+        let [tenant, reader] = ["tenant", "reader"].map(|who| SigningKey::from_seed(array(&json["secrets"][who])));
+        assert_eq!(encode(&Signed::new(&members.roster, &tenant)), bytes(&json["roster"]));
+        let credential = Credential {
+            holder: "Ada".into(),
+            key: reader.public(),
+            role: Role::Reader,
+            expires_unix_seconds: 4_102_444_800,
+            retrievals_per_second: 20,
+        };
+        let credential = Signed::new(&credential, &tenant);
+        assert_eq!(encode(&credential), bytes(&json["credential"]));
+        let (relay, until) = (members.roster.relays[0].key, json["pass"]["until_unix_seconds"].as_u64().unwrap());
+        let pass = Pass::new(Voucher::Credential(credential), &reader, members.library, relay, until);
+        assert_eq!(encode(&pass), bytes(&json["pass"]["bytes"]));
+    }
+}
+
+#[test]
+fn the_checkpoint_and_the_manifests_give_the_known_catalog() {
+    for known in all() {
+        let (index, listing) = (known.catch_up::<Index>(), known.catch_up::<Listing>());
+        assert_eq!(index.to_bytes(), bytes(&known.json["index"]));
+        assert_eq!(listing.to_bytes(), bytes(&known.json["listing"]));
+        let describe = |one: Listed| {
+            let Listed { name, bytes, parts, is_text, details } = one;
+            serde_json::json!({"name": name, "bytes": bytes, "parts": parts, "is_text": is_text, "details": details.owned()})
+        };
+        assert_eq!(&listing.iter().map(describe).collect::<Vec<_>>(), list(&known.json["documents"]));
+    }
+}
+
+#[test]
+fn a_librarian_lays_out_and_labels_the_stripes_as_known() {
+    for known in all() {
+        let (scheme, catalog) = (known.members.roster.scheme, known.catch_up::<Catalog>());
+        assert_eq!(catalog.stripes().len(), list(&known.json["stripes"]).len());
+        for (stripe, json) in catalog.stripes().iter().flatten().zip(list(&known.json["stripes"])) {
+            let seats = (0..scheme.seats).map(|seat| json["seats"].get(seat.to_string()).map_or(Vec::new(), bytes));
+            let seats = Seated::read_back(&scheme, stripe, seats.collect()).unwrap();
+            let longest = seats.iter().flatten().map(|seated| seated.bytes.len()).max().unwrap();
+            assert_eq!(scheme.stripe_width(longest), stripe.width as usize);
+            let (_, seats) = Seated::lay_out(&scheme, stripe.width, &seats);
+            for (label, root) in list(&json["labels"]).iter().zip(stripe.roots.iter()) {
+                let (attempt, number, slice, _): (Attempt, u32, usize, Vec<Digest>) = exactly(label);
+                assert_eq!(Piece::encode(&scheme, attempt, number, slice, stripe.width, &seats)[0].label.root(), *root);
+            }
+        }
+    }
+}
+
+#[test]
+fn each_known_retrieval_gives_its_document_or_says_why_not() {
+    for known in all() {
+        for retrieval in list(&known.json["retrievals"]) {
+            let (outcome, document) = match known.retrieve(retrieval, None) {
+                Ok(Retrieved { bytes: None, .. }) => ("missing", None),
+                Ok(Retrieved { bytes: Some(bytes), .. }) => ("found", Some(hex::encode(bytes))),
+                Err(Error::Long { .. }) => ("long", None),
+                Err(error) => panic!("{}: {error}", retrieval["about"]),
+            };
+            assert_eq!(retrieval["outcome"], outcome, "{}", retrieval["about"]);
+            assert_eq!(retrieval["document"].as_str(), document.as_deref(), "{}", retrieval["about"]);
+        }
+    }
+}
+
+#[test]
+fn one_damaged_bit_in_any_slot_fails_the_retrieval() {
+    for known in all() {
+        for retrieval in list(&known.json["retrievals"]) {
+            assert!(!matches!(known.retrieve(retrieval, None), Err(Error::Verification(_))));
+            for part in 0..list(&retrieval["slots"]).len() {
+                assert!(matches!(known.retrieve(retrieval, Some(part)), Err(Error::Verification(_))));
+            }
+        }
+    }
+}
+
+impl Known {
+    fn new(text: &str) -> Self {
+        let json: Value = serde_json::from_str(text).unwrap();
+        let (library, roster) = (PublicKey(array(&json["library"])), exactly(&json["roster"]));
+        let members = Membership::new(library, roster, Arc::new(NoNetwork), |_| Ok(())).unwrap().members();
+        let PinRound { nonces, pinned } = reply_to(Pin(array(&json["pin"]["nonce"])), &json["pin"]);
+        let head = verify_pin(&members, &pinned, PinRound::challenge(&nonces)).unwrap().head;
+        assert_eq!(head, exactly(&json["head"]));
+        Self { json, members, head }
+    }
+
+    fn catch_up<P: Part>(&self) -> P {
+        let (calls, pinned) = (&self.json["catching_up"], self.head.id);
+        let outline = reply_to(GetOutline(pinned), &calls[0]);
+        let checkpoint = Manifest::parse_as(pinned, outline.manifest).unwrap().checkpoint;
+        let contents = Blob { digest: checkpoint.contents, compressed: outline.contents.unwrap() };
+        let contents = Contents::parse(&contents.open().unwrap()).unwrap();
+        let section = |&section: &Section| {
+            let digest = contents.blobs(section)[0];
+            let compressed = match section {
+                Section::Index => reply_to(GetBlob { checkpoint: checkpoint.number, digest }, &calls[1]),
+                _ => bytes(&self.json["checkpoint"]["blobs"][section as usize]["compressed"]).into(),
+            };
+            Blob { digest, compressed }.open().unwrap().into()
+        };
+        let mut part = P::parse(&P::SECTIONS.iter().map(section).collect::<Vec<_>>()).unwrap();
+        let Page(manifests) = reply_to(GetManifests { newest: pinned, above: checkpoint.number }, &calls[2]);
+        manifests.into_iter().rev().for_each(|bytes| part.apply(&Manifest::parse(bytes).unwrap()).unwrap());
+        assert_eq!(part.id(), pinned);
+        part
+    }
+
+    fn retrieve(&self, retrieval: &Value, damaged: Option<usize>) -> Result<Retrieved, Error> {
+        let (slots, index) = (list(&retrieval["slots"]), Arc::new(self.catch_up::<Index>()));
+        let name = Name::new(retrieval["name"].as_str().unwrap()).unwrap();
+        let wanted = Wanted::new(&name, Class::long(slots.len()).unwrap_or_default());
+        let fetch = |(part, known): (usize, &Value)| {
+            let order =
+                Order { part, head: self.head, index: index.clone(), keys: SealingKeys::of(self.members.clone()) };
+            let target = wanted.target(&order);
+            assert!(known["slot"] == target.location.slot.0 && known["stripes"] == target.stripes);
+
+            let sealed: Vec<_> = list(&known["sealed"]).iter().map(|one| bytes(one).into()).collect();
+            let share = known["ask"]["share"].as_u64().unwrap() as usize;
+            let Request::Ask(Ask { widths, .. }) = exactly(&known["ask"]["request"]) else { panic!("not an Ask") };
+            let answer = reply_to(Ask::new(self.head, Clone::clone(&sealed[share]), 77, widths), &known["ask"]);
+            assert_eq!(answer.sums.0.len(), widths.len());
+
+            let masks =
+                sealed.iter().enumerate().map(|(share, sealed)| self.open_query(known, share, sealed)).collect();
+            let sound = reply_to(Retrieve { head: self.head, sealed, second_try: false }, known);
+            let Folds(folds) = if damaged == Some(part) { exactly(&known["damaged_reply"]) } else { sound };
+            let opener = Opener { scheme: order.keys.scheme(), limits: order.keys.limits(), target, masks };
+            (opener, (part, Replies::Folds(folds)))
+        };
+        let (openers, replies) = slots.iter().enumerate().map(fetch).unzip();
+        Delivery::new(openers, Received { replies, at: tokio::time::Instant::now() }).open()
+    }
+
+    fn open_query(&self, known: &Value, share: usize, sealed: &[u8]) -> Mask {
+        let key = OpeningKey::from_seed(array(&self.json["secrets"]["opening_keys"][share]));
+        assert_eq!(key.public(), self.members.roster.shares[share].sealing_key);
+        let (query, mask) = key.open(&Ask::context(&self.members.library, share, self.head.id), sealed).unwrap();
+        assert_eq!(query.as_bytes(), bytes(&known["queries"][share]));
+        mask
+    }
+}
+
+/// The known reply to a call, whose bytes must be those of the known request.
+fn reply_to<C: Call>(call: C, known: &Value) -> C::Reply {
+    assert_eq!(encode(&call.into()), bytes(&known["request"]));
+    exactly(&known["reply"])
+}
+
+/// Decodes a value that must encode to the same bytes again.
+fn exactly<T: Serialize + DeserializeOwned>(known: &Value) -> T {
+    let value = decode(&bytes(known)).expect("the format has changed; see testing/vectors/README.md");
+    assert_eq!(encode(&value), bytes(known));
+    value
+}
+
+fn bytes(known: &Value) -> Vec<u8> {
+    hex::decode(known.as_str().unwrap()).unwrap()
+}
+
+fn array<const N: usize>(known: &Value) -> [u8; N] {
+    bytes(known).try_into().unwrap()
+}
+
+fn list(known: &Value) -> &Vec<Value> {
+    known.as_array().filter(|list| !list.is_empty()).unwrap()
+}
+
+struct NoNetwork;
+
+impl Network for NoNetwork {
+    fn link(&self, _: &Node) -> Arc<dyn Link> {
+        unreachable!("every reply is in the vectors")
+    }
+}
