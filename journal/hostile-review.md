@@ -39,7 +39,7 @@ the slice and the width now all do.
 | Finding | Shown by | Fix |
 | --- | --- | --- |
 | For several names, the pause began at the last *successful* arrival. Peers that answer one name and hold another until it fails have the pause doubled to seconds, and choose how much of it is left for opening. One bit about the time of opening then shows as a gap of seconds. | `get_all` returned 762 ms after the deadline | It begins after the last failure too |
-| A fold may have 37 to 192 sums, as the relay likes, and the pause was the same for all. On a slow device the relay could bring the work close to the pause's end. | The pause was the same for 192 sums. That a real device overruns it is by reading | The pause grows in proportion beyond 40 sums. With 6 servers down it is 8.5 ms for 5 |
+| A fold may have 37 to 192 sums, as the relay likes, and the pause was the same for all. On a slow device the relay could bring the work close to the pause's end. | The pause was the same for 192 sums. That a real device overruns it is by reading | The pause grows in proportion beyond 40 sums. With 6 servers down it is then 8.5 ms instead of 5 |
 | The command waited at most 2 s for its pause. With 67 names, or 3 with `--long --direct`, it exited 2 s after its work, which so showed. | By reading; a unit test of `FixedDelay::rest` | The limit is at least twice the pause. A list of 1,000 names now does take its 30 s |
 
 ## One party against the others
