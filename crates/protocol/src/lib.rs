@@ -39,14 +39,3 @@ pub async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stati
         Err(_) => std::future::pending().await,
     }
 }
-
-/// For comparing rules: the number in the environment variable `TRY_<name>`, or else the usual one.
-#[macro_export]
-macro_rules! tried {
-    ($name:literal, $usual:expr) => {{
-        static VALUE: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("TRY_", $name)).ok().and_then(|text| text.parse().ok()).unwrap_or($usual)
-        });
-        *VALUE
-    }};
-}

@@ -311,9 +311,12 @@ pub struct Load {
 }
 
 impl Load {
+    /// A wait from which a server counts as busy, whatever its batch.
+    pub const HEAVY_WAIT: std::time::Duration = std::time::Duration::from_millis(300);
+
     /// Whether a queue in front of the server would be no surprise.
     pub fn is_heavy(self) -> bool {
-        self.crowded || self.wait_ms >= 300
+        self.crowded || u128::from(self.wait_ms) >= Self::HEAVY_WAIT.as_millis()
     }
 }
 

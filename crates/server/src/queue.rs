@@ -74,9 +74,8 @@ impl Queue {
         let (turn, state) = ((self.turn)(), self.state.lock());
         Load {
             wait_ms: state.wait(turn).as_millis().try_into().unwrap_or(u16::MAX),
-            // From here on a larger batch is hardly more efficient, so more queries only make the wait grow.
-            crowded: state.waiting() > 0
-                || state.scanning() as f32 > self.largest_batch as f32 * lanternfold_protocol::tried!("CROWDED", 0.85),
+            // The batch is nearly full, so the next few queries would have to wait for a place.
+            crowded: state.waiting() > 0 || state.scanning() > self.largest_batch * 85 / 100,
         }
     }
 

@@ -167,17 +167,8 @@ impl Gathering {
                 self.times.answer_limit.get_or_insert(elapsed.mul_f32(1.5) + LATENESS);
             }
             if self.servers.len() >= fewest && self.times.narrow_at.is_none() {
-                self.times.narrow_at = Some(
-                    self.times.started
-                        + patience(
-                            if self.plan.is_roomy {
-                                elapsed.mul_f32(lanternfold_protocol::tried!("ROOMY", 1.25))
-                            } else {
-                                elapsed
-                            },
-                            self.narrowing_cost.get(),
-                        ),
-                );
+                let patience = patience(elapsed, self.plan.margin, self.narrowing_cost.get());
+                self.times.narrow_at = Some(self.times.started + patience);
             }
         }
         self.times.narrowed_at.inspect(|at| self.narrowing_cost.note(at.elapsed()));
@@ -272,7 +263,7 @@ impl Gathering {
     /// Once the stragglers are late, asks the servers at hand for the fewest sums that do without them.
     fn narrow(&mut self) {
         let Self { scheme, shares, gathered, times, .. } = self;
-        if times.narrow_at.is_none_or(|at| at > Instant::now()) || lanternfold_protocol::tried!("NARROW", 1.0) == 0.0 {
+        if times.narrow_at.is_none_or(|at| at > Instant::now()) {
             return;
         }
         let at_hand: Vec<Option<usize>> =
