@@ -29,7 +29,7 @@ pub enum Cause {
     Overload,
     #[error("{}", Refusal::Throttled)]
     Throttled,
-    #[error("too few servers answered in time")]
+    #[error("{}", Refusal::TimedOut)]
     Deadline,
     /// Something that it needs is down, broken or not there yet.
     #[error("{0}")]
@@ -64,7 +64,7 @@ impl From<Refusal> for Error {
             Refusal::Malformed | Refusal::Fork(_) => Self::Verification(refusal.to_string()),
             Refusal::Busy => Self::Refused(Cause::Overload),
             Refusal::Throttled => Self::Refused(Cause::Throttled),
-            Refusal::Behind => Self::Refused(Cause::Deadline),
+            Refusal::Behind | Refusal::TimedOut | Refusal::OtherLibrarian => Self::Refused(Cause::Deadline),
             Refusal::Missing => {
                 Self::unavailable("the servers have lost a snapshot that was committed; tell the library's tenant")
             }

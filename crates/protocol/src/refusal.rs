@@ -23,6 +23,7 @@ pub enum Refusal {
     Busy,
     #[error("this credential is over its rate limit; slow down")]
     Throttled,
+    /// The node itself has yet to learn something that the request needs, such as a snapshot, a piece or a key.
     #[error("still catching up")]
     Behind,
     /// The request rests on a snapshot that is too old. Start afresh from this head.
@@ -47,12 +48,18 @@ pub enum Refusal {
     /// The request was certainly not carried out. This refusal keeps its number in every version.
     #[error("{0}")]
     Incompatible(Incompatible),
+    /// Whoever says so was waiting for other nodes, and its time for that ran out.
+    #[error("too few servers answered in time")]
+    TimedOut,
+    /// A librarian sends the writer on to the one that is committing. The write was certainly not applied.
+    #[error("another librarian is committing")]
+    OtherLibrarian,
 }
 
 impl Refusal {
     /// Whether the same node may well answer a moment later.
     pub fn is_passing(&self) -> bool {
-        matches!(self, Self::Unreachable | Self::Broken | Self::Behind)
+        matches!(self, Self::Unreachable | Self::Broken | Self::Behind | Self::TimedOut)
     }
 }
 

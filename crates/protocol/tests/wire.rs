@@ -56,6 +56,7 @@ fn replies_and_refusals_keep_their_bytes() {
     assert_eq!(encode(&Page(vec!["a".into(), "bc".into()])), bytes("02 01 61 02 6263"));
     assert_eq!(encode(&Refusal::Denied("no".into())), bytes("03 02 6e6f"));
     assert_eq!(encode(&Refusal::Busy), bytes("05"));
+    assert_eq!(encode(&(Refusal::TimedOut, Refusal::OtherLibrarian)), bytes("10 11"));
     let mismatch = Incompatible { node: Versions { oldest: 3, newest: 4 }, caller: Versions::only(2) };
     assert_eq!(encode(&Refusal::Incompatible(mismatch)), bytes("0f 03 04 02 02"));
     let expired = Refusal::Expired(decode(&bytes(HEAD)).unwrap());

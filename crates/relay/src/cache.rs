@@ -53,7 +53,7 @@ impl Relay {
                 return Ok(cached);
             }
             let rest = peers.get_or_init(|| self.peers(newest.manifest)).manifests(GetManifests { newest, ..wanted });
-            match timeout_at(deadline, rest).await.unwrap_or(Err(Refusal::Behind)) {
+            match timeout_at(deadline, rest).await.unwrap_or(Err(Refusal::TimedOut)) {
                 Ok(rest) => {
                     let mut manifests = self.cache.manifests.lock();
                     for manifest in rest.iter().rev() {

@@ -141,7 +141,7 @@ impl Relay {
             Gathering::new(members, &slices[slice], &self.records, Breadth::Fitted, head, sealed, ticket).enough().await
         };
         let gathered = timeout(RELAY_RETRIEVAL_LIMIT, try_join_all((0..slices.len()).map(gather))).await;
-        let gathered = gathered.unwrap_or(Err(Refusal::Behind));
+        let gathered = gathered.unwrap_or(Err(Refusal::TimedOut));
         permit.finish(gathered.as_ref().err());
         gathered
     }
@@ -211,7 +211,9 @@ impl Service for Relay {
         };
         // Readers take our word that too few servers are up, but go around a relay that they have lost.
         reply.map_err(|refusal| match refusal {
-            Refusal::Unavailable(_) | Refusal::Behind if was_cut_off || self.is_cut_off() => Refusal::Broken,
+            Refusal::Unavailable(_) | Refusal::Behind | Refusal::TimedOut if was_cut_off || self.is_cut_off() => {
+                Refusal::Broken
+            }
             refusal => refusal,
         })
     }

@@ -63,7 +63,7 @@ impl Server {
         let members = self.members();
         let newest = timeout(2 * LINK_PATIENCE, newest_head(&members, &self.key.public()))
             .await
-            .map_err(|_| Refusal::Behind)??;
+            .map_err(|_| Refusal::TimedOut)??;
         let own = self.inventory.lock().head;
         let head = own.filter(|own| own.number() > newest.number()).unwrap_or(newest);
         // Even our own is written again: the process that wrote it may have died before its sync.

@@ -125,7 +125,7 @@ impl Plan {
 
     pub fn reason_at_the_deadline(&self) -> Refusal {
         let full = self.refusals().find(|refusal| matches!(refusal, Refusal::Busy | Refusal::Throttled));
-        full.cloned().unwrap_or(Refusal::Behind)
+        full.cloned().unwrap_or(Refusal::TimedOut)
     }
 
     /// The servers' word counts, unless they could not be asked and two relays agree that we may not read.
@@ -158,7 +158,7 @@ impl Progress {
 
     /// Its relay turned it away as an overloaded one would.
     pub fn is_full(&self) -> bool {
-        matches!(self.refusal(), Some(Refusal::Busy | Refusal::Throttled | Refusal::Behind))
+        matches!(self.refusal(), Some(Refusal::Busy | Refusal::Throttled | Refusal::Behind | Refusal::TimedOut))
     }
 
     pub fn is_at_work(&self) -> bool {

@@ -18,6 +18,8 @@ use crate::Error;
 
 /// For asking the other librarians whether they could do better.
 const SEARCH_LIMIT: Duration = Duration::from_secs(1);
+/// A snapshot that was learned within this time is recent enough for the next write.
+const BASE_LIFETIME: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(100);
 
 impl NetworkHalf {
@@ -28,120 +30,168 @@ impl NetworkHalf {
         _ = timeout(WRITER_SHORT_PATIENCE, any_of(&members.librarians, BEAT, learn)).await;
     }
 
+    /// Tries one librarian after another until the write is acknowledged, or trying again is of no use.
     pub async fn write(&self, id: WriteId, name: Name, document: Option<Upload>) -> Result<Receipt, Error> {
-        let started = Instant::now();
-        let mut write = Write { id, after: 0, name, document };
-        let (mut maybe_applied, mut tries) = (false, 0);
-        let mut turned_down: Option<Refusal> = None;
-        let (mut search_deadline, mut in_vain) = (started + WRITER_SEARCH_DEADLINE, Vec::new());
+        let (mut write, mut tries) = (Write { id, after: 0, name, document }, Tries::new());
         loop {
-            let members = self.members();
-            let turn = self.librarian.load(Relaxed);
-            let librarian = &members.librarians[turn % members.librarians.len()];
-            let base = match turned_down.as_ref().filter(|_| !maybe_applied) {
+            let (members, turn) = (self.members(), self.librarian.load(Relaxed));
+            let at = turn % members.librarians.len();
+            let librarian = &members.librarians[at];
+
+            // 1. Learn a recent snapshot. Once a librarian has turned the write down, there is little time for that.
+            let base = match tries.turned_down.clone().filter(|_| !tries.maybe_applied) {
                 None => self.base(librarian).await,
-                Some(refusal) => match timeout_at(started + WRITER_SHORT_PATIENCE, self.base(librarian)).await {
+                Some(refusal) => match timeout_at(tries.started + WRITER_SHORT_PATIENCE, self.base(librarian)).await {
                     Ok(base) => base,
-                    Err(_) if self.turn_to_an_able_librarian(&members, &mut in_vain, search_deadline).await => continue,
-                    Err(_) => return Err(refusal.clone().into()),
+                    Err(_) if self.turn_to_an_able_librarian(&members, &mut tries).await => continue,
+                    Err(_) => return Err(refusal.into()),
                 },
             };
-            let refusal = match base {
+
+            // 2. Send the write.
+            let outcome = async { self.send(librarian, &mut write, base?, &mut tries).await };
+            let refusal = match outcome.await {
+                Ok(receipt) => return Ok(receipt),
                 Err(refusal) => refusal,
-                Ok(base) => {
-                    if !maybe_applied {
-                        write.after = base;
-                    }
-                    match timeout(WRITER_CALL_LIMIT, librarian.call(write.clone()))
-                        .await
-                        .unwrap_or(Err(Refusal::Broken))
-                    {
-                        Ok(receipt) => {
-                            *self.write_base.lock() = Some((receipt.snapshot, Instant::now()));
-                            return Ok(receipt);
-                        }
-                        Err(refusal) => {
-                            maybe_applied |=
-                                matches!(refusal, Refusal::Broken | Refusal::Undecided(_) | Refusal::Malformed);
-                            refusal
-                        }
-                    }
-                }
             };
-            let silent = matches!(refusal, Refusal::Broken | Refusal::Unreachable);
+
+            // 3. Choose the snapshot and the librarian for the next try, which may be another write's.
+            tries.note(&refusal);
             match &refusal {
-                Refusal::Expired(head) => *self.write_base.lock() = Some((head.number(), Instant::now())),
+                Refusal::Expired(head) => self.remember_base(head.number()),
                 Refusal::Busy | Refusal::Throttled | Refusal::Denied(_) | Refusal::Invalid(_) => {}
                 _ => {
                     *self.write_base.lock() = None;
                     _ = self.librarian.compare_exchange(turn, turn + 1, Relaxed, Relaxed);
                 }
             }
-            tries += 1;
-            if matches!(refusal, Refusal::Unavailable(_)) {
-                turned_down = Some(refusal.clone());
+
+            // 4. Try again while there is time.
+            if tries.may_go_on_after(&refusal, members.librarians.len()) {
+                sleep(PAUSE).await;
+                continue;
             }
-            let retry = match &refusal {
-                Refusal::Denied(_) | Refusal::Invalid(_) | Refusal::Stalling => false,
-                Refusal::Expired(_) => !maybe_applied && started.elapsed() < WRITER_PATIENCE,
-                Refusal::Busy | Refusal::Throttled => started.elapsed() < 2 * WRITER_PATIENCE,
-                // Another librarian is the one that commits.
-                Refusal::Behind => started.elapsed() < WRITER_PATIENCE_IN_DOUBT,
-                _ if silent && maybe_applied => started.elapsed() < WRITER_PATIENCE_IN_DOUBT,
-                _ => started.elapsed() < WRITER_PATIENCE || (silent && tries < members.librarians.len()),
-            };
-            if silent && maybe_applied {
-                search_deadline = started + WRITER_PATIENCE_IN_DOUBT;
-            }
-            if !retry {
-                if silent || matches!(refusal, Refusal::Unavailable(_) | Refusal::Undecided(_)) {
-                    in_vain.push(turn % members.librarians.len());
-                    if self.turn_to_an_able_librarian(&members, &mut in_vain, search_deadline).await {
-                        continue;
-                    }
+
+            // 5. If the fault may be this librarian's alone, look for one that hears from the servers.
+            if is_silence(&refusal) || matches!(refusal, Refusal::Unavailable(_) | Refusal::Undecided(_)) {
+                tries.in_vain.push(at);
+                if self.turn_to_an_able_librarian(&members, &mut tries).await {
+                    continue;
                 }
-                return Err(match refusal {
-                    Refusal::Undecided(why) => Error::UnknownOutcome(why),
-                    _ if maybe_applied => Error::UnknownOutcome(refusal.to_string()),
-                    _ if silent => {
-                        turned_down.map_or_else(|| Error::unavailable("no librarian can be reached"), Error::from)
-                    }
-                    _ => refusal.into(),
-                });
             }
-            sleep(PAUSE).await;
+            return Err(tries.into_error(refusal));
         }
     }
 
+    async fn send(
+        &self,
+        librarian: &Peer,
+        write: &mut Write,
+        base: u64,
+        tries: &mut Tries,
+    ) -> Result<Receipt, Refusal> {
+        // A librarian looks for the write's id in the commits after this snapshot, so it must not pass an earlier try.
+        if !tries.maybe_applied {
+            write.after = base;
+        }
+        let outcome = timeout(WRITER_CALL_LIMIT, librarian.call(write.clone())).await.unwrap_or(Err(Refusal::Broken));
+        tries.maybe_applied |= matches!(outcome, Err(Refusal::Broken | Refusal::Undecided(_) | Refusal::Malformed));
+        outcome.inspect(|receipt| self.remember_base(receipt.snapshot))
+    }
+
     /// A librarian cannot tell its own partition from an outage, and there is no time to let each in turn find out. So we
-    /// ask all that are not `in_vain` at once whether they hear from the servers. Returns whether one does.
-    async fn turn_to_an_able_librarian(&self, members: &Members, in_vain: &mut Vec<usize>, deadline: Instant) -> bool {
+    /// ask all that have not been tried in vain at once whether they hear from the servers. Returns whether one does.
+    async fn turn_to_an_able_librarian(&self, members: &Members, tries: &mut Tries) -> bool {
         let ask = async |at: usize| match members.librarians[at].call(GetStatus).await {
             Ok(status) if status.reaches_servers && status.state == State::Ready => Ok((at, status.applied)),
             _ => Err(()),
         };
-        let others = (0..members.librarians.len()).filter(|at| !in_vain.contains(at));
+        let others = (0..members.librarians.len()).filter(|at| !tries.in_vain.contains(at));
         let calls: Vec<_> = others.map(|at| Box::pin(ask(at))).collect();
         if calls.is_empty() {
             return false;
         }
-        let first = timeout_at(deadline.min(Instant::now() + SEARCH_LIMIT), select_ok(calls)).await;
+        let first = timeout_at(tries.search_deadline.min(Instant::now() + SEARCH_LIMIT), select_ok(calls)).await;
         let Ok(Ok(((able, snapshot), _))) = first else { return false };
-        in_vain.push(able);
+        tries.in_vain.push(able);
         self.librarian.store(able, Relaxed);
-        *self.write_base.lock() = Some((snapshot, Instant::now()));
+        self.remember_base(snapshot);
         true
     }
 
     /// A recent snapshot. Asking for it also finds out that a librarian is gone before a write is put in doubt by that.
     async fn base(&self, librarian: &Peer) -> Result<u64, Refusal> {
         let known = *self.write_base.lock();
-        if let Some((snapshot, _)) = known.filter(|(_, at)| at.elapsed() < Duration::from_secs(1)) {
+        if let Some((snapshot, _)) = known.filter(|(_, at)| at.elapsed() < BASE_LIFETIME) {
             return Ok(snapshot);
         }
         let status = timeout(WRITER_SHORT_PATIENCE, librarian.call(GetStatus)).await;
         let snapshot = status.unwrap_or(Err(Refusal::Unreachable))?.applied;
-        *self.write_base.lock() = Some((snapshot, Instant::now()));
+        self.remember_base(snapshot);
         Ok(snapshot)
     }
+
+    fn remember_base(&self, snapshot: u64) {
+        *self.write_base.lock() = Some((snapshot, Instant::now()));
+    }
+}
+
+/// What the tries of one write have shown so far.
+struct Tries {
+    started: Instant,
+    count: usize,
+    /// Whether one of them may have taken effect, so that the write can no longer be reported as refused.
+    maybe_applied: bool,
+    /// The last word of a librarian that it cannot commit.
+    turned_down: Option<Refusal>,
+    /// The positions of the librarians that are not worth turning to again.
+    in_vain: Vec<usize>,
+    /// When to stop looking for another.
+    search_deadline: Instant,
+}
+
+impl Tries {
+    fn new() -> Self {
+        let started = Instant::now();
+        let search_deadline = started + WRITER_SEARCH_DEADLINE;
+        Self { started, count: 0, maybe_applied: false, turned_down: None, in_vain: Vec::new(), search_deadline }
+    }
+
+    fn note(&mut self, refusal: &Refusal) {
+        self.count += 1;
+        if matches!(refusal, Refusal::Unavailable(_)) {
+            self.turned_down = Some(refusal.clone());
+        }
+        if is_silence(refusal) && self.maybe_applied {
+            self.search_deadline = self.started + WRITER_PATIENCE_IN_DOUBT;
+        }
+    }
+
+    fn may_go_on_after(&self, refusal: &Refusal, librarians: usize) -> bool {
+        let within = |patience| self.started.elapsed() < patience;
+        match refusal {
+            Refusal::Denied(_) | Refusal::Invalid(_) | Refusal::Stalling => false,
+            Refusal::Expired(_) => !self.maybe_applied && within(WRITER_PATIENCE),
+            Refusal::Busy | Refusal::Throttled => within(2 * WRITER_PATIENCE),
+            Refusal::OtherLibrarian => within(WRITER_PATIENCE_IN_DOUBT),
+            _ if is_silence(refusal) && self.maybe_applied => within(WRITER_PATIENCE_IN_DOUBT),
+            _ => within(WRITER_PATIENCE) || (is_silence(refusal) && self.count < librarians),
+        }
+    }
+
+    /// What the caller is told when `last` ended the last try.
+    fn into_error(self, last: Refusal) -> Error {
+        match last {
+            Refusal::Undecided(why) => Error::UnknownOutcome(why),
+            _ if self.maybe_applied => Error::UnknownOutcome(last.to_string()),
+            _ if is_silence(&last) => {
+                self.turned_down.map_or_else(|| Error::unavailable("no librarian can be reached"), Error::from)
+            }
+            _ => last.into(),
+        }
+    }
+}
+
+fn is_silence(refusal: &Refusal) -> bool {
+    matches!(refusal, Refusal::Broken | Refusal::Unreachable)
 }

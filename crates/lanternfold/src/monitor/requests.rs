@@ -41,6 +41,8 @@ impl Observer for Requests {
             Refusal::Throttled => "throttled",
             Refusal::Busy => "busy",
             Refusal::Behind => "behind",
+            Refusal::TimedOut => "timed_out",
+            Refusal::OtherLibrarian => "other_librarian",
             Refusal::Expired(_) => "expired",
             Refusal::Missing => "missing",
             Refusal::Retired => "retired",

@@ -55,7 +55,7 @@ export class Progress {
 
   /** Its relay turned it away as an overloaded one would. */
   get isFull(): boolean {
-    return ["busy", "throttled", "behind"].includes(this.refusal?.kind ?? "");
+    return ["busy", "throttled", "behind", "timed-out"].includes(this.refusal?.kind ?? "");
   }
 
   get isHeard(): boolean {
@@ -118,7 +118,7 @@ export class Plan {
     const refusals = this.#refusals();
     const full = refusals.find(({ kind }) => kind === "busy" || kind === "throttled");
     if (full) return full;
-    if (this.attempts.some(({ isRunning }) => isRunning)) return { kind: "behind" };
+    if (this.attempts.some(({ isRunning }) => isRunning)) return { kind: "timed-out" };
     if (refusals.length === 0) return { kind: "unavailable", why: "the library has no relay that a page can reach" };
     // Relays that could not be reached say nothing. Of the others' words, the most common counts.
     const words = refusals.filter(({ kind }) => kind !== "broken" && kind !== "unreachable");

@@ -107,7 +107,8 @@ function patienceAfter(kind: Reason["kind"], maybeApplied: boolean): number {
     case "busy":
     case "throttled":
       return 2 * PATIENCE_MS;
-    // Another librarian is the one that commits.
+    // The second is a front that cannot yet get the provider's keys.
+    case "other-librarian":
     case "behind":
       return PATIENCE_WHEN_IN_DOUBT_MS;
     case "broken":

@@ -88,6 +88,8 @@ export const Refusal = variants({
   retired: nothing,
   stalling: nothing,
   incompatible: struct({ node: Versions, caller: Versions }),
+  "timed-out": nothing,
+  "other-librarian": nothing,
 });
 
 export const Voucher = variants({

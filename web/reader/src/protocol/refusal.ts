@@ -68,6 +68,8 @@ export function errorOf(reason: Reason): ReaderError {
     case "throttled":
       return new ReaderError("throttled", "this sign-in is over its rate limit; slow down");
     case "behind":
+    case "timed-out":
+    case "other-librarian":
       return new ReaderError("deadline", "too few servers answered in time");
   }
 }

@@ -1,0 +1,75 @@
+//! Keeping the librarian's catalog equal to the snapshot that the register holds.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use lanternfold_net::gather::history::{self, Peers, Progress};
+use lanternfold_net::gather::newest_head;
+use lanternfold_protocol::catalog::Manifest;
+use lanternfold_protocol::timing::REGISTER_LIMIT;
+use lanternfold_protocol::{Members, Refusal, offload};
+use tokio::time::timeout;
+
+use super::{Committer, Current, in_time};
+use crate::seating::Seating;
+
+impl Committer {
+    /// Brings our state up to what the register holds, unless that is evidently not the truth.
+    pub(super) async fn follow_register(&mut self, members: &Members) -> Result<(), Refusal> {
+        let have = self.current.as_ref().map(|current| current.manifest.id());
+        if have.is_some() && self.published.is_some() && in_time(self.register.read()).await? == have {
+            return Ok(());
+        }
+        // The servers first: whatever head they have was in the register before they had it.
+        let on_servers = timeout(REGISTER_LIMIT, newest_head(members, &self.librarian.key.public())).await;
+        let on_servers = on_servers.unwrap_or(Err(Refusal::TimedOut))?.id;
+        let known = have.filter(|have| have.number > on_servers.number).unwrap_or(on_servers);
+        let held = in_time(self.register.read()).await?;
+        let Some(target) = held.filter(|held| held.number > known.number || *held == known) else {
+            let state = held.map_or("is empty or damaged".into(), |held| {
+                format!("holds another snapshot, numbered {}", held.number)
+            });
+            return Err(Refusal::Unavailable(format!(
+                "writes are stopped: the servers have snapshot {}, but the register {state}; \
+                 an operator must run `lanternfold recover-register`",
+                known.number
+            )));
+        };
+        if have != Some(target) {
+            let peers = Peers::new(members.servers(), target.number as usize);
+            let (have, progress) = (have.filter(|have| have.number < target.number), Progress::default());
+            let update = match history::fetch(&peers, have, target, &progress).await {
+                // What we have was won in a register that had been set back, and no server took it.
+                Err(Refusal::Fork(_)) => history::fetch(&peers, None, target, &progress).await?,
+                update => update?,
+            };
+            if let Some(checkpoint) = update.checkpoint {
+                let scheme = members.roster.scheme;
+                let seating = offload(move || Seating::new(scheme, checkpoint)).await;
+                self.current = Some(Current { seating, manifest: update.manifests[0].clone() });
+            }
+            update.manifests.into_iter().try_for_each(|manifest| self.apply(manifest))?;
+        }
+        Ok(())
+    }
+
+    /// Takes in a committed manifest, which then has yet to be published.
+    pub(super) fn apply(&mut self, manifest: Arc<Manifest>) -> Result<(), Refusal> {
+        let current = self.current.as_mut().expect("manifests are applied on top of a checkpoint");
+        let replaced = manifest
+            .stripes
+            .iter()
+            .filter_map(|&(number, _)| current.seating.catalog.stripes().get(number as usize)?.as_ref());
+        let replaced: BTreeSet<_> = replaced.flat_map(|stripe| stripe.roots.iter().copied()).collect();
+        current.seating.apply(&manifest)?;
+        self.stripe_cache.retain(|root| !replaced.contains(root));
+        self.librarian.undelivered.lock().retain(|(root, _)| !replaced.contains(root));
+        self.checkpoints.note(&manifest);
+        if manifest.checkpoint != current.manifest.checkpoint {
+            // Otherwise the names changed since the start would pile up beside the first checkpoint.
+            current.seating.catalog.compact();
+        }
+        (current.manifest, self.published) = (manifest, None);
+        Ok(())
+    }
+}
