@@ -181,52 +181,6 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Overview" }
         default: { $ref: "#/components/responses/Problem" }
-  /v1/pdf/text:
-    post:
-      operationId: pdfText
-      summary: The pages and lines of text of the PDF sent
-      description: Sends nothing to the library. Lengths are in points from the top left corner.
-      requestBody: { $ref: "#/components/requestBodies/Bytes" }
-      responses:
-        "200":
-          description: One entry for each page
-          content:
-            application/json:
-              schema:
-                type: array
-                items:
-                  type: object
-                  required: [width, height, lines]
-                  properties:
-                    width: { type: number }
-                    height: { type: number }
-                    lines:
-                      type: array
-                      items:
-                        type: object
-                        required: [text, left, right, baseline, size]
-                        properties:
-                          text: { type: string }
-                          left: { type: number }
-                          right: { type: number }
-                          baseline: { type: number }
-                          size: { type: number }
-        default: { $ref: "#/components/responses/Problem" }
-  /v1/pdf/picture:
-    post:
-      operationId: pdfPicture
-      summary: A picture of one page of the PDF sent
-      description: Sends nothing to the library. Neither side will be longer than 4,096 pixels.
-      parameters:
-        - { name: page, in: query, required: true, schema: { type: integer, minimum: 1 } }
-        - { name: width, in: query, required: true, schema: { type: integer, minimum: 1, maximum: 4096 } }
-      requestBody: { $ref: "#/components/requestBodies/Bytes" }
-      responses:
-        "200":
-          description: The page
-          content:
-            image/png: {}
-        default: { $ref: "#/components/responses/Problem" }
   /v1/openapi.yaml:
     get:
       operationId: describe
@@ -256,7 +210,6 @@ components:
         | 409 | `exists` | The name is taken, and `replace` was false |
         | 409 | `long` | The document lies in more slots than were fetched. See the parameter `long` |
         | 413 | `too_large` | Larger than the library takes |
-        | 422 | `unreadable` | The PDF could not be drawn |
         | 500 | `internal` | Anything else |
         | 502 | `verification` | The answer was wrong. Do not retry on this by yourself |
         | 503 | `refused` | Too few servers, overload or the deadline. Safe to retry |
@@ -309,7 +262,7 @@ components:
       required: [error, message]
       properties:
         error:
-          enum: [bad_input, forbidden, not_authorised, not_found, exists, long, too_large, unreadable, internal,
+          enum: [bad_input, forbidden, not_authorised, not_found, exists, long, too_large, internal,
                  verification, refused, no_catalog, unknown_outcome]
         message: { type: string }
     Status:

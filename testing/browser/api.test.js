@@ -54,9 +54,6 @@ test("every operation answers as the description that the room serves says", asy
     [200, "get", "status"],
     [200, "get", "overview"],
     [200, "post", "refresh"],
-    [200, "post", "pdf/text", RULINGS[PDF]],
-    [200, "post", "pdf/picture?page=3&width=200", RULINGS[PDF]],
-    [422, "post", "pdf/picture?page=4&width=200", RULINGS[PDF]],
     [200, "get", "openapi.yaml"],
   ];
   const untried = new Set(Object.values(description.paths).flatMap(Object.values).filter(({ responses }) => responses));

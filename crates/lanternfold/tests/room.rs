@@ -115,7 +115,8 @@ impl Visit {
         let (sender, calls) = mpsc::unbounded_channel();
         let library = Arc::new(Recorder { has_catalog, calls: sender, answers: Semaphore::new(answers) });
         let (token, refresh_period) = (TOKEN.parse().unwrap(), Duration::from_secs(3600));
-        let settings = Settings { port: 0, token, refresh_period, draw_command: vec!["false".into()], page: None };
+        let page = axum::Router::new().route("/", axum::routing::get(async || "the page"));
+        let settings = Settings { port: 0, token, refresh_period, pdf_command: vec!["false".into()], page };
         let room = Room::bind(library.clone(), settings).await.unwrap();
         let mut visit = Self { host: room.address().split('/').nth(2).unwrap().to_owned(), library, calls };
         tokio::spawn(room.serve());
@@ -244,7 +245,6 @@ async fn searching_the_overview_and_a_crash_while_drawing_ask_the_library_nothin
     assert_eq!([&first["documents"][0]["name"], &second["documents"][0]["name"]], ["Reyes-v-Alder.txt", "spoiled.txt"]);
     assert_eq!((&second["total"], &second["next"]), (&json!(2), &Value::Null));
     assert_eq!(visit.ask("GET", "search?year=soon", "").await.json()["error"], "bad_input");
-    assert_eq!(visit.ask("POST", "pdf/text", "%PDF-").await.json()["error"], "unreadable");
     assert_eq!(visit.ask("GET", "overview", "").await.json()["catalog"], json!({ "snapshot": 0, "documents": 2 }));
     visit.expect_no_more().await;
 }

@@ -18,7 +18,7 @@ use serde_json::json;
 
 use crate::details::split_citations;
 use crate::room::backend::Backend;
-use crate::room::pdf::{Job, Sandbox};
+use crate::room::pdf::Sandbox;
 use crate::room::problem::{Kind, Problem};
 
 pub const OPENAPI: &str = include_str!("../../../../docs/openapi.yaml");
@@ -42,7 +42,7 @@ impl FromRef<Services> for Arc<Backend> {
 type Route = (Method, &'static str, MethodRouter<Services>);
 
 /// A list, where a router would do, so that a test can hold the description against it.
-pub fn routes() -> [Route; 11] {
+pub fn routes() -> [Route; 9] {
     fn route<T: 'static>(method: Method, path: &'static str, handler: impl Handler<T, Services>) -> Route {
         (method.clone(), path, on(method.try_into().expect("a standard method"), handler))
     }
@@ -55,8 +55,6 @@ pub fn routes() -> [Route; 11] {
         route(Method::GET, "/v1/status", status),
         route(Method::GET, "/v1/overview", async |State(backend): State<Arc<Backend>>| Json(backend.overview())),
         route(Method::POST, "/v1/refresh", refresh),
-        route(Method::POST, "/v1/pdf/text", pdf_text),
-        route(Method::POST, "/v1/pdf/picture", pdf_picture),
         route(Method::GET, "/v1/openapi.yaml", async || ([(CONTENT_TYPE, "application/yaml")], OPENAPI)),
     ]
 }
@@ -167,26 +165,6 @@ async fn status(State(backend): State<Arc<Backend>>) -> Reply {
 async fn refresh(State(backend): State<Arc<Backend>>) -> Reply {
     backend.refresh().await?;
     Ok(Json(backend.overview()).into_response())
-}
-
-#[derive(Deserialize)]
-struct Picture {
-    page: usize,
-    width: u16,
-}
-
-async fn pdf_text(State(services): State<Services>, pdf: Body) -> Reply {
-    draw(&services.pdfs, Job::Text, pdf?, "application/json").await
-}
-
-async fn pdf_picture(State(services): State<Services>, picture: Parameters<Picture>, pdf: Body) -> Reply {
-    let Picture { page, width } = picture?.0;
-    draw(&services.pdfs, Job::Picture { page, width }, pdf?, "image/png").await
-}
-
-async fn draw(pdfs: &Sandbox, job: Job, pdf: Bytes, content_type: &'static str) -> Reply {
-    let unreadable = |_| Problem::new(Kind::Unreadable, "This PDF is damaged, locked or too complex to draw.");
-    Ok(([(CONTENT_TYPE, content_type)], pdfs.run(&job, pdf).await.map_err(unreadable)?).into_response())
 }
 
 #[cfg(test)]

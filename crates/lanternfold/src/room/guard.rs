@@ -9,10 +9,8 @@ use axum::response::{IntoResponse, Response};
 
 use crate::room::problem::{Kind, Problem};
 
-/// The page may load its own script and style and talk to this room. Nothing may turn text into markup.
-const CONTENT_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' blob:; \
-    connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
-    require-trusted-types-for 'script'; trusted-types 'none'";
+/// For the API's replies, none of which a browser should make anything of.
+const CONTENT_POLICY: &str = "default-src 'none'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 const ON_EVERY_RESPONSE: [(&str, &str); 6] = [
     // A cached document would spare a retrieval, which servers would notice, and would stay on disk.

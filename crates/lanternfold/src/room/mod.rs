@@ -1,14 +1,14 @@
 //! The reading room: a page and an HTTP API on loopback, through which people and programs use a library.
 //!
-//! `guard` admits requests, `api` and `page` answer them, and `backend` alone speaks to the library. Searches go to the
-//! `search_index` and PDFs to `pdf`, neither of which can reach the network. `docs/reading-room.md` is the guide.
+//! `guard` admits requests, `api` and the built page answer them, and `backend` alone speaks to the library. Searches
+//! go to the `search_index` and uploaded PDFs to `pdf`, neither of which can reach the network.
+//! `docs/reading-room.md` is the guide.
 
 mod api;
 mod backend;
 pub mod forward;
 mod guard;
 mod library;
-mod page;
 pub mod pdf;
 mod problem;
 mod search_index;
@@ -40,9 +40,9 @@ pub struct Settings {
     /// The wait between refreshes of the catalog and the status.
     pub refresh_period: Duration,
     /// A program and its arguments that calls [`pdf::run_job`].
-    pub draw_command: Vec<OsString>,
-    /// The page and the routes that it calls, in place of the one that is compiled in.
-    pub page: Option<Router>,
+    pub pdf_command: Vec<OsString>,
+    /// The page and the routes that it calls.
+    pub page: Router,
 }
 
 pub struct Room {
@@ -55,7 +55,7 @@ pub struct Room {
 
 impl Room {
     pub async fn bind(library: Arc<dyn Library>, settings: Settings) -> io::Result<Self> {
-        let Settings { port, token, refresh_period, draw_command, page } = settings;
+        let Settings { port, token, refresh_period, pdf_command, page } = settings;
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await?;
         let local = listener.local_addr()?;
         let root = format!("/{}", token.as_str());
@@ -63,17 +63,11 @@ impl Room {
         let (body_bytes, backend) =
             (lanternfold_client::MAX_PARTS * library.limits().slot_bytes, backend::Backend::new(library));
         let services =
-            api::Services { backend: backend.clone(), pdfs: Arc::new(pdf::Sandbox::new(draw_command, PDFS_AT_ONCE)) };
+            api::Services { backend: backend.clone(), pdfs: Arc::new(pdf::Sandbox::new(pdf_command, PDFS_AT_ONCE)) };
         let guard = Arc::new(guard::Guard { port: local.port(), token });
-        let page = page.map_or_else(
-            || page::router(&root),
-            |page| {
-                Router::new()
-                    .nest_service(&format!("{root}/"), page)
-                    .route(&root, get(Redirect::temporary(&format!("{root}/"))))
-            },
-        );
-        let routes = api::router(&root, services, body_bytes).merge(page);
+        let routes = api::router(&root, services, body_bytes)
+            .nest_service(&format!("{root}/"), page)
+            .route(&root, get(Redirect::temporary(&format!("{root}/"))));
         // The guard stands before the routing, whose answers would otherwise tell a right token from a wrong one.
         let router =
             Router::new().fallback_service(routes).layer(axum::middleware::from_fn_with_state(guard, guard::check));

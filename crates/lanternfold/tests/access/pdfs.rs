@@ -1,15 +1,10 @@
-//! Any writer can put a PDF before a reader. Whatever is in it, the reading room draws it or says that it cannot.
-
-use std::process::Stdio;
+//! A writer may upload any PDF. Whatever is in it, its inspection gives its text or nothing, and comes to an end.
 
 use futures::StreamExt;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use serde_json::Value;
-use tokio::io::{AsyncBufReadExt, BufReader};
-use tokio::process::Command;
 
-use crate::{PROGRAM, Tenancy, exchange};
+use crate::PROGRAM;
 
 /// Text in a usual font and in one of its own, a path, a picture and a form. Its words are apart, to be replaced.
 const SEED: &str = "%PDF-1.7
@@ -48,42 +43,19 @@ fn edited() -> Vec<Vec<u8>> {
 }
 
 #[tokio::test]
-async fn an_edited_pdf_is_drawn_or_called_unreadable_and_the_room_goes_on() {
-    let tenancy = Tenancy::start(3).await;
-    let (dir, mut open) = (&tenancy.library.plan.dir, Command::new(PROGRAM));
-    open.args(["open", "--no-browser", "--profile"]).arg(dir.join("reader.toml")).arg("--state").arg(dir.join("state"));
-    let mut room = open.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
-    let address = BufReader::new(room.stdout.take().unwrap()).lines().next_line().await.unwrap().unwrap();
-    let (host, root) = address.trim_start_matches("http://").split_once('/').unwrap();
-
-    let draw = async |job: &str, pdf: &[u8]| {
-        let length = pdf.len();
-        let head = format!("POST /{root}v1/pdf/{job} HTTP/1.0\r\nhost: {host}\r\ncontent-length: {length}\r\n\r\n");
-        let reply = exchange(host, &[head.as_bytes(), pdf].concat()).await;
-        let body = reply.windows(4).position(|window| window == b"\r\n\r\n").expect("the room replies") + 4;
-        let status = str::from_utf8(&reply[9..12]).unwrap();
-        assert!(["200", "422"].contains(&status), "{status} for {}", pdf.escape_ascii());
-        (status == "200").then(|| reply[body..].to_vec())
-    };
-    let text_and_picture = async |pdf: Vec<u8>| {
-        let text = draw("text", &pdf).await.map(|text| serde_json::from_slice::<Value>(&text).unwrap());
-        let picture = draw("picture?page=1&width=200", &pdf).await;
-        if let Some(png) = &picture {
-            let [width, height] = [16, 20].map(|at| u32::from_be_bytes(*png[at..].first_chunk().unwrap()));
-            assert!(png.starts_with(b"\x89PNG") && width <= 200 && height <= 4096, "{}", pdf.escape_ascii());
-        }
-        text.zip(picture)
-    };
-    let drawn: Vec<_> = futures::stream::iter(edited()).map(text_and_picture).buffered(2).collect().await;
-    let (count, all) = (drawn.iter().flatten().count(), drawn.len());
-    println!("{count} of {all} were drawn");
-    assert!((all / 2..all).contains(&count), "the edits must reach both the drawing and its failure");
-    assert_eq!(text_and_picture(SEED.into()).await.unwrap().0[0]["lines"][0]["text"], "We reverse.");
+async fn an_edited_pdf_is_read_or_called_unreadable_and_the_sandbox_goes_on() {
+    let sandbox = lanternfold::room::pdf::Sandbox::new(vec![PROGRAM.into(), "inspect-pdf".into()], 2);
+    let inspect = |pdf: Vec<u8>| sandbox.inspect(pdf.into(), 2);
+    let read: Vec<_> = futures::stream::iter(edited()).map(inspect).buffered(2).collect().await;
+    let (count, all) = (read.iter().flatten().count(), read.len());
+    println!("{count} of {all} were read");
+    assert!((all / 2..all).contains(&count), "the edits must reach both the reading and its failure");
+    assert!(sandbox.text(SEED.into()).await.unwrap().starts_with("We reverse.\n"));
 }
 
 #[tokio::test]
 async fn inspecting_gives_a_pdfs_metadata_and_text_and_nothing_of_a_damaged_one() {
-    let sandbox = lanternfold::room::pdf::Sandbox::new(vec![PROGRAM.into(), "draw-pdf".into()], 1);
+    let sandbox = lanternfold::room::pdf::Sandbox::new(vec![PROGRAM.into(), "inspect-pdf".into()], 1);
     let info =
         "7 0 obj << /Title (Lafler v. Cooper) /CreationDate (D:20120321100000Z) >> endobj trailer << /Info 7 0 R";
     let pdf = SEED.replace("trailer <<", info);

@@ -52,7 +52,7 @@ enum Command {
     Open(open::Open),
     /// Parse a PDF for the reading room or for `put`, which start this themselves
     #[command(hide = true)]
-    DrawPdf,
+    InspectPdf,
     /// Show every node's state, and how many more failures the library can take
     Status(status::Status),
     /// Copy the whole library into a folder, with an admin's profile
@@ -87,7 +87,7 @@ fn main() -> ExitCode {
         Command::Ls(ls) => ls.run(&session),
         Command::Search(search) => search.run(&session),
         Command::Open(open) => open.run(&session),
-        Command::DrawPdf => lanternfold::room::pdf::run_job().map_err(Into::into),
+        Command::InspectPdf => lanternfold::room::pdf::run_job().map_err(Into::into),
         Command::Status(status) => status.run(&session),
         Command::Serve(serve) => serve.run(),
         Command::Cluster(cluster) => cluster.run(),

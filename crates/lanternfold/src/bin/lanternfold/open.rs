@@ -37,13 +37,17 @@ impl Open {
         let token = std::env::var(TOKEN_VARIABLE).map_or_else(|_| Ok(Token::random()), |token| token.parse());
         let token = token.map_err(Failure::bad_input)?;
         let client = Arc::new(session.reader(self.direct)?);
-        let (site, calls) = (forward::site(&client)?, forward::router(client.clone(), session.profile()?, self.direct));
+        let (mut site, calls) = (forward::site(&client)?, forward::router(client.clone(), session.profile()?, self.direct));
+        site.config["refreshSeconds"] = self.refresh_seconds.into();
+        if let Err(why) = site.check_built() {
+            eprintln!("Only the HTTP API is served, since {why}.");
+        }
         let settings = Settings {
-            page: site.check_built().is_ok().then(|| site.router().merge(calls)),
+            page: site.router().merge(calls),
             port: self.port.unwrap_or(0),
             token,
             refresh_period: Duration::from_secs(self.refresh_seconds.into()),
-            draw_command: pdf_command()?,
+            pdf_command: pdf_command()?,
         };
         online(async {
             let stop = stop_signal()?;
@@ -61,7 +65,7 @@ impl Open {
 
 /// What starts the process of a [`lanternfold::room::pdf::Sandbox`].
 pub fn pdf_command() -> Result<Vec<std::ffi::OsString>> {
-    Ok(vec![std::env::current_exe()?.into(), "draw-pdf".into()])
+    Ok(vec![std::env::current_exe()?.into(), "inspect-pdf".into()])
 }
 
 /// Starts the browser on a file that only this user can read and that leads to the address, which would otherwise be

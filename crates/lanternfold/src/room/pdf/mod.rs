@@ -1,9 +1,7 @@
-//! Turns a PDF into pictures, plain text and metadata, so that no browser and no process with a key has to parse one.
+//! Reads the text and the metadata of a PDF that is being uploaded, so that no process with a key has to parse one.
 //!
-//! A browser's own viewer runs the scripts in a PDF and follows its links. This one has no script engine and opens
-//! nothing. It runs in a process of its own, with limits, so that a hostile document can neither end the reading room
-//! nor stall it: servers would see either, and learn what had been opened. That process is given no key and no
-//! environment, and gives up opening files and sockets before it reads the document.
+//! That is done in a process of its own, with limits on time and memory. It is given no key and no environment, and
+//! gives up opening files and sockets before it reads the document.
 
 mod inspection;
 mod text;
@@ -15,10 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hayro::hayro_syntax::Pdf;
-use hayro::hayro_syntax::page::Page;
-use hayro::vello_cpu::color::palette::css::WHITE;
 use rustix::process::{Resource, Rlimit};
-use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::Command;
 use tokio::sync::Semaphore;
@@ -29,18 +24,6 @@ const TIME_LIMIT: Duration = Duration::from_secs(20);
 const MEMORY_LIMIT_BYTES: u64 = 1 << 30;
 const OUTPUT_LIMIT_BYTES: u64 = 32 << 20;
 const MAX_PAGES: usize = 2000;
-const MAX_SIDE_PIXELS: f32 = 4096.0;
-
-/// What to make of a PDF.
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Job {
-    /// The size and the lines of text of every page, as JSON.
-    Text,
-    /// One page, counted from 1, as a PNG.
-    Picture { page: usize, width: u16 },
-    /// An [`Inspection`] of up to this many pages, as JSON.
-    Inspect { most_pages: usize },
-}
 
 /// Parses PDFs, each in a process of its own.
 pub struct Sandbox {
@@ -60,7 +43,7 @@ impl Sandbox {
         if !document[..document.len().min(1024)].windows(5).any(|window| window == b"%PDF-") {
             return None;
         }
-        serde_json::from_slice(&self.run(&Job::Inspect { most_pages }, document).await.ok()?).ok()
+        serde_json::from_slice(&self.run(most_pages, document).await.ok()?).ok()
     }
 
     /// The whole text of a PDF, if it has any and can be read.
@@ -68,7 +51,7 @@ impl Sandbox {
         self.inspect(document, MAX_PAGES).await?.text()
     }
 
-    pub(crate) async fn run(&self, job: &Job, pdf: Bytes) -> io::Result<Vec<u8>> {
+    async fn run(&self, most_pages: usize, pdf: Bytes) -> io::Result<Vec<u8>> {
         let _turn = self.turns.acquire().await.map_err(io::Error::other)?;
         let (program, arguments) = self.command.split_first().ok_or(io::ErrorKind::NotFound)?;
         let mut child = Command::new(program)
@@ -81,8 +64,7 @@ impl Sandbox {
             .spawn()?;
         let (mut stdin, stdout) = child.stdin.take().zip(child.stdout.take()).expect("both were piped");
         let exchange = async {
-            // The job goes in here too: other users of the machine can read a command line.
-            stdin.write_all(&[serde_json::to_vec(job)?.as_slice(), b"\n", &pdf].concat()).await?;
+            stdin.write_all(&[format!("{most_pages}\n").as_bytes(), &pdf].concat()).await?;
             drop(stdin);
             let mut output = Vec::new();
             stdout.take(OUTPUT_LIMIT_BYTES).read_to_end(&mut output).await?;
@@ -92,7 +74,7 @@ impl Sandbox {
     }
 }
 
-/// The whole work of the process that a [`Sandbox`] starts: one job from standard input.
+/// The whole work of the process that a [`Sandbox`] starts: a number of pages on a line, and a PDF, from standard input.
 pub fn run_job() -> io::Result<()> {
     // No core file: it would leave the document on disk. Not every system limits memory, so failure is no error.
     let limits = [
@@ -104,36 +86,15 @@ pub fn run_job() -> io::Result<()> {
     for (resource, limit) in limits {
         let _ = rustix::process::setrlimit(resource, Rlimit { current: Some(limit), maximum: Some(limit) });
     }
-    let (mut job, mut pdf) = (String::new(), Vec::new());
-    io::stdin().read_line(&mut job)?;
+    let (mut most_pages, mut pdf) = (String::new(), Vec::new());
+    io::stdin().read_line(&mut most_pages)?;
     io::stdin().read_to_end(&mut pdf)?;
     let pdf = Pdf::new(pdf).map_err(|error| io::Error::other(format!("not a readable PDF: {error:?}")))?;
     let pages = pdf.pages();
     if !(1..=MAX_PAGES).contains(&pages.len()) {
         return Err(io::Error::other("too many pages, or none"));
     }
-    let output = match serde_json::from_str(&job)? {
-        Job::Text => serde_json::to_vec(&text::of(pages))?,
-        Job::Inspect { most_pages } => serde_json::to_vec(&Inspection::of(&pdf, most_pages))?,
-        Job::Picture { page, width } => {
-            picture(pages.get(page.wrapping_sub(1)).ok_or(io::ErrorKind::NotFound)?, width)?
-        }
-    };
-    io::stdout().write_all(&output)?;
+    let most_pages = most_pages.trim().parse().map_err(io::Error::other)?;
+    io::stdout().write_all(&serde_json::to_vec(&Inspection::of(&pdf, most_pages))?)?;
     io::stdout().flush()
-}
-
-fn picture<'pdf>(page: &'pdf Page<'pdf>, width_pixels: u16) -> io::Result<Vec<u8>> {
-    let (width, height) = page.render_dimensions();
-    let scale = (f32::from(width_pixels) / width).min(MAX_SIDE_PIXELS / width.max(height));
-    let settings = hayro::PixmapSettings { x_scale: scale, y_scale: scale, bg_color: WHITE };
-    let pixels = hayro::render(page, &hayro::RenderCache::new(), &Default::default(), &Default::default(), &settings);
-
-    let mut picture = Vec::new();
-    let mut encoder = png::Encoder::new(&mut picture, pixels.width().into(), pixels.height().into());
-    encoder.set_color(png::ColorType::Rgba);
-    // It only crosses loopback.
-    encoder.set_compression(png::Compression::Fast);
-    encoder.write_header()?.write_image_data(pixels.data_as_u8_slice())?;
-    Ok(picture)
 }

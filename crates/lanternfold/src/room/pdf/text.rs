@@ -1,4 +1,4 @@
-//! Finds a PDF's lines of text and where they lie, for screen readers, selecting and finding in the page.
+//! Finds a PDF's lines of text.
 
 use hayro::hayro_interpret::font::{Glyph, GlyphRun};
 use hayro::hayro_interpret::hayro_cmap::BfString;
@@ -8,7 +8,6 @@ use hayro::hayro_interpret::{
 };
 use hayro::hayro_syntax::page::Page;
 use hayro::kurbo::{BezPath, Point, Rect};
-use serde::Serialize;
 
 /// Glyphs are measured in thousandths of their font's size.
 const GLYPH_UNITS: f64 = 1000.0;
@@ -16,15 +15,11 @@ const GLYPH_UNITS: f64 = 1000.0;
 const WORD_GAP: f64 = 0.15;
 const COLUMN_GAP: f64 = 2.0;
 
-/// Lengths are in points, from the top left corner.
-#[derive(Serialize)]
 pub struct PageText {
-    width: f32,
-    height: f32,
     lines: Vec<Line>,
 }
 
-#[derive(Serialize)]
+/// Lengths are in points, from the top left corner.
 struct Line {
     text: String,
     left: f64,
@@ -39,7 +34,7 @@ pub fn of<'pdf>(pages: &'pdf [Page<'pdf>]) -> Vec<PageText> {
         let (width, height) = page.render_dimensions();
         let area = Rect::new(0.0, 0.0, width.into(), height.into());
         let to_page = page.initial_transform(true).to_kurbo();
-        let mut text = PageText { width, height, lines: Vec::new() };
+        let mut text = PageText { lines: Vec::new() };
         interpret_page(page, &mut Context::new(to_page, area, &cache, page.xref(), Default::default()), &mut text);
         text
     };

@@ -1,0 +1,113 @@
+// Builds the page into dist/, or the folder named, and prints its hash. The same sources give the same bytes anywhere.
+
+import { createHash } from "node:crypto";
+import { mkdirSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
+import { basename, dirname, join, resolve } from "node:path";
+import { fileURLToPath } from "node:url";
+import { gzipSync } from "node:zlib";
+import { build } from "esbuild";
+
+const here = dirname(fileURLToPath(import.meta.url));
+const pdfjs = dirname(fileURLToPath(import.meta.resolve("pdfjs-dist/package.json")));
+const sha256 = (bytes) => createHash("sha256").update(bytes).digest("hex");
+
+/** Changes to PDF.js's worker. The build fails if a new version no longer has the text that one replaces. */
+const WORKER_PATCHES = [
+  // A small stream can unpack to gigabytes and end the tab, which a relay would see as its connection closing.
+  ["  ensureBuffer(requested) {\n", "  ensureBuffer(requested) {\n    globalThis.limitUnpacking(requested);\n"],
+  // Many opinions end a line with a soft hyphen. PDF.js drops it, and a search then misses the word that it broke.
+  [
+    "    this.unicode = unicode;\n    this.accent",
+    '    this.unicode = unicode === "\\xad" && width > 0 ? "-" : unicode;\n    this.accent',
+  ],
+];
+
+const adaptPdfjs = {
+  name: "adapt PDF.js",
+  setup({ onLoad }) {
+    onLoad({ filter: /pdf\.worker\.mjs$/ }, ({ path }) => {
+      const patch = (source, [from, to]) => {
+        if (source.split(from).length !== 2) throw new Error(`PDF.js no longer has exactly one ${JSON.stringify(from)}`);
+        return source.replace(from, to);
+      };
+      return { contents: WORKER_PATCHES.reduce(patch, readFileSync(path, "utf8")) };
+    });
+    // An icon that is fetched when it is first shown would tell the host that a PDF is open.
+    onLoad({ filter: /pdf_viewer\.css$/ }, ({ path }) => ({
+      contents: readFileSync(path, "utf8").replace(/url\("?images\/[^)]*\)/g, "none"),
+      loader: "css",
+    }));
+  },
+};
+
+async function bundle(entryPoints, options) {
+  const { outputFiles } = await build({
+    entryPoints,
+    absWorkingDir: here,
+    outdir: "dist",
+    write: false,
+    bundle: true,
+    minify: true,
+    format: "esm",
+    target: "es2023",
+    conditions: ["source"],
+    legalComments: "eof",
+    plugins: [adaptPdfjs],
+    ...options,
+  });
+  return outputFiles.map(({ path, contents }) => [basename(path), contents]);
+}
+
+/** Everything that PDF.js may ask for, as one file: the length of a JSON table of `[name, bytes]`, it, and the files. */
+function pack(pdfWorker) {
+  const from = (folder, wanted) =>
+    readdirSync(join(pdfjs, folder))
+      .filter((name) => wanted.test(name))
+      .sort()
+      .map((name) => [name, readFileSync(join(pdfjs, folder, name))]);
+  const files = [
+    ...pdfWorker,
+    ...from("cmaps", /\.bcmap$/),
+    ...from("standard_fonts", /\.(pfb|ttf)$/),
+    ...from("wasm", /^(jbig2|openjpeg)\.wasm$/),
+  ];
+  const table = Buffer.from(JSON.stringify(files.map(([name, bytes]) => [name, bytes.length])));
+  const length = Buffer.alloc(4);
+  length.writeUInt32LE(table.length);
+  return Buffer.concat([length, table, ...files.map(([, bytes]) => bytes)]);
+}
+
+/** The notices of every package that the page holds a copy of. */
+function licences() {
+  const { packages } = JSON.parse(readFileSync(join(here, "../package-lock.json")));
+  const shipped = Object.keys(packages).filter((path) => /node_modules/.test(path) && !["dev", "optional", "link"].some((is) => packages[path][is]));
+  const folders = [...shipped, ...["cmaps", "standard_fonts", "wasm"].map((part) => `node_modules/pdfjs-dist/${part}`)];
+  const notices = (folder) =>
+    readdirSync(join(here, "..", folder))
+      .filter((name) => /^licen[cs]e/i.test(name))
+      .sort()
+      .map((name) => `==== ${folder}/${name}\n\n${readFileSync(join(here, "..", folder, name))}\n`);
+  return folders.flatMap(notices).join("");
+}
+
+const files = [
+  ...(await bundle({ room: "src/main.ts" }, { splitting: true, chunkNames: "[name]-[hash]" })),
+  ...(await bundle({ room: "src/style/room.css" })),
+  ...(await bundle({ search: "src/search/worker.ts", network: "@lanternfold/reader/worker" })),
+  ["viewer.bin", pack(await bundle({ worker: "src/viewer/pdf-worker.ts" }))],
+  ["index.html", readFileSync(join(here, "src/index.html"))],
+  ["csp.txt", readFileSync(join(here, "csp.txt"))],
+  ["licences.txt", licences()],
+].sort(([one], [other]) => (one < other ? -1 : 1));
+const sums = files.map(([name, bytes]) => `${sha256(bytes)}  ${name}\n`).join("");
+
+const out = process.argv[2] ? resolve(process.argv[2]) : join(here, "dist");
+if (!process.argv[2]) rmSync(out, { recursive: true, force: true });
+mkdirSync(out);
+for (const [name, bytes] of files) {
+  writeFileSync(join(out, name), bytes);
+  // These depend on Node's zlib, so the hash covers what they unpack to and not them.
+  if (!name.endsWith(".txt")) writeFileSync(join(out, `${name}.gz`), gzipSync(bytes));
+}
+writeFileSync(join(out, "SHA256SUMS"), sums);
+console.log(`The page's hash is ${sha256(sums)}`);

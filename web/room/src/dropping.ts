@@ -1,0 +1,46 @@
+/** Files and folders that are dragged onto the page. */
+
+import { byId, showView } from "./dom.ts";
+
+export interface Named {
+  name: string;
+  file: File;
+}
+
+export const named = (file: File): Named => ({ name: file.name, file });
+
+/** A drop is caught even without `accept`, since a browser would open the file and put its name in the history. */
+export function catchDrops(accept?: (files: Named[]) => void) {
+  const caught = (event: DragEvent) => event.dataTransfer!.types.includes("Files") && (event.preventDefault(), true);
+  const welcome = (event: DragEvent) => {
+    if (!caught(event)) return;
+    event.dataTransfer!.dropEffect = accept ? "copy" : "none";
+    if (accept && byId("write").hidden) showView("write");
+    document.body.classList.add("dragging");
+  };
+  addEventListener("dragenter", welcome);
+  addEventListener("dragover", welcome);
+  addEventListener("dragleave", () => document.body.classList.remove("dragging"));
+  addEventListener("drop", async (event) => {
+    document.body.classList.remove("dragging");
+    if (!caught(event) || !accept) return;
+    const items = [...event.dataTransfer!.items].filter(({ kind }) => kind === "file");
+    for (const [entry, file] of items.map((item) => [item.webkitGetAsEntry(), item.getAsFile()!] as const)) {
+      accept(entry?.isDirectory ? await Array.fromAsync(filesIn(entry)) : [named(file)]);
+    }
+  });
+}
+
+/** As `lanternfold put` names them: a folder's files by their paths below it. Hidden ones stay out. */
+async function* filesIn(entry: FileSystemEntry, prefix?: string): AsyncGenerator<Named> {
+  if (entry.isFile) {
+    const file = await new Promise<File>((found, failed) => (entry as FileSystemFileEntry).file(found, failed));
+    return yield { name: prefix + entry.name, file };
+  }
+  const below = prefix === undefined ? "" : `${prefix}${entry.name}/`;
+  const folder = (entry as FileSystemDirectoryEntry).createReader();
+  const next = () => new Promise<FileSystemEntry[]>((found, failed) => folder.readEntries(found, failed));
+  for (let batch; (batch = await next()).length > 0; ) {
+    for (const child of batch) if (!child.name.startsWith(".")) yield* filesIn(child, below);
+  }
+}

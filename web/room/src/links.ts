@@ -1,0 +1,35 @@
+/** A link to a document keeps its name in the fragment, which a browser never sends: `#document=NAME&page=3`. */
+
+export interface Link {
+  name: string;
+  page: number;
+}
+
+const KEPT = "lanternfold link";
+const here = () => location.origin + location.pathname;
+
+export function linkTo({ name, page }: Link): string {
+  return `${here()}#${new URLSearchParams(page > 1 ? { document: name, page: `${page}` } : { document: name })}`;
+}
+
+/** Reads an address of this page, or gives `undefined` for any other text. */
+export function parseLink(address: string): Link | undefined {
+  if (!address.startsWith(`${here()}#`)) return;
+  const parts = new URLSearchParams(address.slice(here().length + 1));
+  const name = parts.get("document");
+  return name ? { name, page: Number(parts.get("page")) || 1 } : undefined;
+}
+
+/** The link that led here, if any. It is taken out of the address, so that going back or reloading opens nothing. */
+export function takeLink(): Link | undefined {
+  const link = parseLink(here() + location.hash);
+  if (link) history.replaceState(null, "", location.pathname + location.search);
+  const kept = sessionStorage.getItem(KEPT);
+  sessionStorage.removeItem(KEPT);
+  return link ?? parseLink(kept ?? "");
+}
+
+/** Keeps a link for the tab's return from the sign-in provider, who must not see it. */
+export function keepLink(link: Link) {
+  sessionStorage.setItem(KEPT, linkTo(link));
+}

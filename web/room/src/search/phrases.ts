@@ -1,0 +1,111 @@
+/** Compares what was typed with a vocabulary, once for each search, and lists the words that would satisfy it. */
+
+import abbreviations from "../../../../crates/client/src/search/abbreviations.txt";
+import { MAX_REFERENCES, MAX_TERMS, type Term, type Typed } from "./typed.ts";
+import { type Vocabulary, isNumber, letters } from "./words.ts";
+
+/** A term shorter than this, mistyped, would resemble the beginning of too many words. */
+const SHORTEST_MISTYPED_BEGINNING = 5;
+/** The most terms that may spell one word or one abbreviation. */
+const LONGEST_RUN = 8;
+
+/** The forms that an abbreviation or its full words stand for, by their letters run together. */
+const ABBREVIATIONS = new Map<string, string[]>();
+for (const line of abbreviations.split("\n").filter((line) => !line.startsWith("#"))) {
+  for (const form of line.split(", ")) {
+    const key = form.replaceAll(" ", "");
+    ABBREVIATIONS.set(key, [...(ABBREVIATIONS.get(key) ?? []), ...line.split(", ")]);
+  }
+}
+
+/** How well a phrase fits, best first. `equivalent` is an abbreviation, or the same letters with other spaces. */
+export const Grade = { exact: 0, equivalent: 1, beginning: 2, oneSlip: 3, rough: 4 } as const;
+
+/** Words that satisfy some parts of what was typed, if a document has them in a row. */
+export interface Phrase {
+  first: number;
+  rest: number[];
+  /** One bit for each term, then one for each reference, then one for each reference's kind. */
+  parts: number;
+  grade: number;
+}
+
+export function phrasesOf({ terms, references }: Typed, vocabulary: Vocabulary): Phrase[] {
+  const phrases: Phrase[] = [];
+  const add = (words: string[], parts: number, grade: number) => {
+    const ids = words.map((word) => vocabulary.id(word));
+    if (!ids.includes(-1)) phrases.push({ first: ids[0], rest: ids.slice(1), parts, grade });
+  };
+  references.forEach(({ spellings, kind }, at) => {
+    const part = 1 << (MAX_TERMS + at);
+    for (const words of spellings) add(words, part, Grade.exact);
+    add([kind], part << MAX_REFERENCES, Grade.exact);
+  });
+  terms.forEach(({ text }, first) => {
+    add([text], 1 << first, Grade.exact);
+    // One term may be two words: "walmart" for Wal-Mart. That "10209" means 10-209 is only a guess.
+    for (let middle = 1; middle < text.length; middle++) {
+      const halves = [text.slice(0, middle), text.slice(middle)];
+      if (isNumber(text)) add(halves, 1 << first, Grade.oneSlip);
+      else if (!halves.includes("v")) add(halves, 1 << first, Grade.equivalent);
+    }
+    // Several terms may be one word, as "de shaney" is, and one or several may have an abbreviation.
+    let [joined, parts] = ["", 0];
+    for (let at = first; at < Math.min(terms.length, first + LONGEST_RUN) && !isNumber(terms[at].text); at++) {
+      joined += terms[at].text;
+      parts |= 1 << at;
+      for (const form of [...(ABBREVIATIONS.get(joined) ?? []), joined]) {
+        const isAsTyped = form === text && at === first;
+        if (!isAsTyped) add(form.split(" "), parts, Grade.equivalent);
+        // A document's initials are separate words.
+        if (form.length > 1) add([...form], parts, isAsTyped ? Grade.exact : Grade.equivalent);
+      }
+    }
+  });
+  terms.forEach((term, at) => {
+    const [slips, typed] = [allowedSlips(term.text), letters(term.text)];
+    // A lone letter begins too many words, unless the rest of it is still being typed.
+    if (term.isOptional || typed === 0 || (term.text.length === 1 && at + 1 < terms.length)) return;
+    for (let first = 0; first < vocabulary.words.length; first++) {
+      const has = vocabulary.letters[first];
+      // Each letter that the word lacks takes a slip, which rules out most words at once.
+      if (has === 0 || countBits(typed & ~has) > slips) continue;
+      const grade = looseGrade(term, vocabulary.words[first], slips);
+      if (grade !== undefined) phrases.push({ first, rest: [], parts: 1 << at, grade });
+    }
+  });
+  return phrases;
+}
+
+function looseGrade({ text, isShortened }: Term, word: string, slips: number): number | undefined {
+  if (word === text) return;
+  if (word.startsWith(text)) return isShortened ? Grade.equivalent : Grade.beginning;
+  if (slips === 0) return;
+  if (within(text, 0, word, 0, 1, true)) return Grade.oneSlip;
+  const isUnfinished = text.length >= SHORTEST_MISTYPED_BEGINNING && within(text, 0, word, 0, 1, false);
+  if (isUnfinished || (slips > 1 && within(text, 0, word, 0, slips, true))) return Grade.rough;
+}
+
+/** In a short term, a slip would match almost anything. */
+const allowedSlips = (term: string) => (term.length <= 3 ? 0 : term.length <= 7 ? 1 : 2);
+
+/** Whether at most `slips` wrong, extra, missing or swapped characters turn the term into the word, or its beginning. */
+function within(term: string, t: number, word: string, w: number, slips: number, isWhole: boolean): boolean {
+  while (t < term.length && w < word.length && term.charCodeAt(t) === word.charCodeAt(w)) (t++, w++);
+  if (t === term.length) return !isWhole || word.length - w <= slips;
+  if (w === word.length) return term.length - t <= slips;
+  if (slips-- === 0) return false;
+  const isSwapped = term[t] === word[w + 1] && term[t + 1] === word[w];
+  return (
+    (isSwapped && within(term, t + 2, word, w + 2, slips, isWhole)) ||
+    within(term, t + 1, word, w + 1, slips, isWhole) ||
+    within(term, t + 1, word, w, slips, isWhole) ||
+    within(term, t, word, w + 1, slips, isWhole)
+  );
+}
+
+export function countBits(bits: number): number {
+  let count = 0;
+  for (; bits !== 0; bits &= bits - 1) count++;
+  return count;
+}

@@ -1,0 +1,183 @@
+/** Shows PDFs with PDF.js, set up so that a document can run nothing, load nothing and lead nowhere. */
+
+import { AnnotationEditorType, AnnotationMode, type PDFDocumentProxy, PDFWorker, PixelsPerInch, VerbosityLevel, getDocument } from "pdfjs-dist/legacy/build/pdf.mjs";
+import { EventBus, PDFFindController, PDFLinkService, PDFViewer } from "pdfjs-dist/legacy/web/pdf_viewer.mjs";
+import { make } from "../dom.ts";
+import { startWorker } from "../workers.ts";
+import type { Place, Shown } from "./index.ts";
+
+const MAX_PAGES = 10_000;
+const MAX_IMAGE_PIXELS = 80e6;
+const MAX_CANVAS_PIXELS = 2 ** 24;
+/** A PDF whose first page takes longer is given up. */
+const PATIENCE_MS = 30_000;
+const WIDEST_PAGE_PX = 880;
+const PRINT_DPI = 200;
+/** PDF.js draws a note's icon from this address followed by a file name. */
+const NOTE_ICON = "data:image/svg+xml,%3Csvg xmlns='http://www.w3.org/2000/svg'/%3E#";
+
+/** Whoever made the PDF chose every word of it. */
+export interface Inspection {
+  title?: string;
+  pages: string[];
+}
+
+export class Pdfs {
+  #files: Map<string, Uint8Array<ArrayBuffer>>;
+  #workerAddress: string;
+  /** Started ahead of its document. */
+  #spare: Worker;
+
+  constructor(files: Map<string, Uint8Array<ArrayBuffer>>) {
+    this.#files = files;
+    this.#workerAddress = URL.createObjectURL(new Blob([files.get("worker.js")!], { type: "text/javascript" }));
+    this.#spare = startWorker(this.#workerAddress);
+  }
+
+  async show(bytes: Uint8Array, place: Place): Promise<Shown | undefined> {
+    const trouble = new AbortController();
+    const signal = AbortSignal.any([place.signal, trouble.signal]);
+    const patience = setTimeout(() => trouble.abort(), PATIENCE_MS);
+    const onDrawn = () => (clearTimeout(patience), performance.mark("drawn"));
+    const showing = this.#load(bytes, signal, trouble).then((pdf) => present(pdf, { ...place, signal }, onDrawn));
+    const shown = await unlessAborted(showing, signal);
+    // After the viewer's own listener, which empties the desk.
+    if (shown) signal.addEventListener("abort", place.onTrouble);
+    else trouble.abort();
+    return shown;
+  }
+
+  async inspect(bytes: Uint8Array, mostPages: number): Promise<Inspection | undefined> {
+    const done = new AbortController();
+    const patience = setTimeout(() => done.abort(), 4 * PATIENCE_MS);
+    const read = async (pdf: PDFDocumentProxy) => {
+      const info = (await pdf.getMetadata()).info as { Title?: string };
+      const pages = [];
+      for (let page = 1; page <= Math.min(pdf.numPages, mostPages); page++) {
+        const { items } = await (await pdf.getPage(page)).getTextContent();
+        pages.push(items.map((item) => ("str" in item ? item.str + (item.hasEOL ? "\n" : "") : "")).join("") + "\n");
+      }
+      return { title: info.Title, pages };
+    };
+    const inspection = await unlessAborted(this.#load(bytes, done.signal, done).then(read), done.signal);
+    clearTimeout(patience);
+    done.abort();
+    return inspection;
+  }
+
+  /** Each document has a worker of its own, which ends with it, so that one can neither stall nor see the next. */
+  async #load(bytes: Uint8Array, signal: AbortSignal, trouble: AbortController): Promise<PDFDocumentProxy> {
+    const [port, files] = [this.#spare, this.#files];
+    this.#spare = startWorker(this.#workerAddress);
+    port.addEventListener("message", ({ data }) => data === "too large" && trouble.abort());
+    const task = getDocument({
+      data: bytes.slice(),
+      worker: PDFWorker.create({ port, verbosity: VerbosityLevel.ERRORS }),
+      verbosity: VerbosityLevel.ERRORS,
+      maxImageSize: MAX_IMAGE_PIXELS,
+      enableXfa: false,
+      useSystemFonts: false,
+      useWorkerFetch: false,
+      BinaryDataFactory: class {
+        async fetch({ filename }: { filename: string }) {
+          if (!files.has(filename)) throw new Error("the page has no such file");
+          return files.get(filename)!.slice();
+        }
+      },
+    });
+    signal.addEventListener("abort", () => {
+      // A worker that is stuck would never let the first of these finish.
+      task.destroy().catch(() => {});
+      setTimeout(() => port.terminate(), 200);
+    });
+    const pdf = await task.promise;
+    if (pdf.numPages > MAX_PAGES) throw new Error("too many pages");
+    return pdf;
+  }
+}
+
+/** `undefined` on any failure, too. */
+function unlessAborted<T>(work: Promise<T>, signal: AbortSignal): Promise<T | undefined> {
+  return new Promise((resolve) => {
+    signal.addEventListener("abort", () => resolve(undefined));
+    work.then(resolve, () => resolve(undefined));
+  });
+}
+
+async function present(pdf: PDFDocumentProxy, { desk, signal, onPage, onMatches }: Place, onDrawn: () => void): Promise<Shown> {
+  const firstWidth = (await pdf.getPage(1)).getViewport({ scale: PixelsPerInch.PDF_TO_CSS_UNITS }).width;
+  signal.throwIfAborted();
+  const pages = make("div", { class: "pdfViewer" });
+  desk.replaceChildren(pages);
+  const eventBus = new EventBus();
+  const linkService = Object.assign(new PDFLinkService({ eventBus }), { externalLinkEnabled: false });
+  const options = {
+    container: desk as HTMLDivElement,
+    viewer: pages,
+    eventBus,
+    linkService,
+    findController: new PDFFindController({ eventBus, linkService }),
+    annotationMode: AnnotationMode.ENABLE,
+    annotationEditorMode: AnnotationEditorType.DISABLE,
+    enableAutoLinking: false,
+    imageResourcesPath: NOTE_ICON,
+    maxCanvasPixels: MAX_CANVAS_PIXELS,
+    removePageBorders: true,
+    abortSignal: signal,
+  };
+  const viewer = new PDFViewer(options);
+  linkService.setViewer(viewer);
+  signal.addEventListener("abort", () => viewer.setDocument(null!));
+
+  let factor = 1;
+  const fit = () => {
+    const width = Math.min(desk.clientWidth - (desk.clientWidth < 600 ? 16 : 48), WIDEST_PAGE_PX);
+    if (width > 0) viewer.currentScale = (factor * width) / firstWidth;
+  };
+  const resizes = new ResizeObserver(() => requestAnimationFrame(() => signal.aborted || fit()));
+  signal.addEventListener("abort", () => resizes.disconnect());
+  const on = <News>(event: string, listener: (news: News) => void, once = false) => eventBus.on(event, listener, { signal, once });
+  type Counted = { matchesCount: { current: number; total: number }; state?: number };
+  const PENDING = 3;
+  for (const event of ["updatefindmatchescount", "updatefindcontrolstate"]) {
+    on<Counted>(event, ({ matchesCount, state }) => state !== PENDING && onMatches(matchesCount.current, matchesCount.total));
+  }
+  on<{ pageNumber: number }>("pagechanging", ({ pageNumber }) => onPage(pageNumber));
+  on("pagerendered", onDrawn, true);
+  // Stamps and notes are drawn, but nothing in a PDF can be followed, filled in or pressed.
+  on("annotationlayerrendered", () => {
+    for (const link of pages.querySelectorAll(".annotationLayer a")) link.remove();
+    for (const layer of pages.querySelectorAll<HTMLElement>(".annotationLayer")) layer.inert = true;
+  });
+  await new Promise((ready) => {
+    on("pagesinit", ready);
+    viewer.setDocument(pdf);
+    linkService.setDocument(pdf);
+  });
+  resizes.observe(desk);
+
+  return {
+    pages: pdf.numPages,
+    goTo: (page) => void (viewer.currentPageNumber = page),
+    zoom: (wanted) => ((factor = wanted), fit()),
+    find(query, step) {
+      const type = step === 0 ? "" : "again";
+      eventBus.dispatch("find", { type, query: query.trim(), findPrevious: step < 0, highlightAll: true });
+    },
+    paperPage: (page) => paperPage(pdf, page),
+  };
+}
+
+async function paperPage(pdf: PDFDocumentProxy, number: number): Promise<HTMLElement> {
+  const page = await pdf.getPage(number);
+  const { width, height } = page.getViewport({ scale: 1 });
+  const scale = Math.min(PRINT_DPI / PixelsPerInch.PDF, Math.sqrt(MAX_CANVAS_PIXELS / (width * height)));
+  const viewport = page.getViewport({ scale, rotation: page.rotate + (width > height ? 270 : 0) });
+  const canvas = Object.assign(make("canvas"), { width: viewport.width, height: viewport.height });
+  await page.render({ canvas, viewport, intent: "print" }).promise;
+  const picture = await new Promise<Blob | null>((made) => canvas.toBlob(made));
+  canvas.width = canvas.height = 0;
+  const image = make("img", { src: URL.createObjectURL(picture!), alt: `Page ${number}` });
+  await new Promise((loaded, failed) => Object.assign(image, { onload: loaded, onerror: failed }));
+  return make("div", {}, image);
+}

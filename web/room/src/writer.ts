@@ -1,0 +1,164 @@
+/**
+ * Adding, replacing and deleting. A change counts as made only once the library has acknowledged it. It is kept apart
+ * from reading: operators see every write, and one that follows an opening would give that away.
+ */
+
+import { ReaderError } from "@lanternfold/reader";
+import { detailsOf } from "./details.ts";
+import { type Child, type Tone, button, byId, confirm, counted, fill, input, make, number, onClick, setText, showView, size } from "./dom.ts";
+import { catchDrops, named } from "./dropping.ts";
+import { summary } from "./finder.ts";
+import { type Library, isRefusal } from "./library.ts";
+import type { Hit } from "./search/index.ts";
+import type { Viewer } from "./viewer/index.ts";
+
+const AT_ONCE = 4;
+const CHANGEABLE_SHOWN = 5;
+
+/** One without a file is a deletion. */
+interface Change {
+  name: string;
+  file?: File;
+  mayReplace?: boolean;
+}
+type Entry = Change & { row: HTMLElement };
+
+export function startWriter(library: Library, viewer: Promise<Viewer>) {
+  if (!library.canWrite) return catchDrops();
+  const batch = new Batch(library, viewer);
+  catchDrops((files) => batch.submit(files));
+  byId("write-tab").hidden = false;
+  onClick("choose", () => byId("files").click());
+  input("files").addEventListener("change", () => {
+    batch.submit([...input("files").files!].map(named));
+    input("files").value = "";
+  });
+
+  function replace(name: string) {
+    const picker = input("replacement");
+    picker.onchange = async () => {
+      const [file] = picker.files!;
+      picker.value = "";
+      const detail = `${file.name} will take the place of ${name} for every reader.`;
+      if (await confirm("Replace this document?", detail, "Replace")) batch.submit([{ name, file, mayReplace: true }]);
+    };
+    picker.click();
+  }
+
+  async function remove(name: string) {
+    const detail = `${name} will be gone for every reader. This cannot be undone.`;
+    if (await confirm("Delete this document?", detail, "Delete")) batch.submit([{ name }]);
+  }
+
+  function changeable({ name, details }: Hit) {
+    const action = (verb: string, act: (name: string) => void) =>
+      Object.assign(button(`${verb}…`, () => act(name)), { ariaLabel: `${verb} ${name}` });
+    const label = make("span", { class: "name" }, details.title ? `${details.title} (${name})` : name);
+    return make("li", {}, label, action("Replace", replace), action("Delete", remove));
+  }
+
+  async function findChangeable() {
+    const text = input("change-query").value;
+    const page = text.trim() && library.overview.catalog ? await library.search({ text, limit: CHANGEABLE_SHOWN }) : null;
+    if (text !== input("change-query").value) return;
+    setText("change-count", page ? summary(true, page) : "Nothing is opened, and no search leaves this device.");
+    byId("changeable").replaceChildren(...(page?.documents ?? []).map(changeable));
+  }
+  byId("change-query").addEventListener("input", findChangeable);
+
+  let snapshot: number | undefined = -1;
+  library.watch(() => {
+    setText("limit", `Each can be up to ${size(library.about.documentBytes)}, and is listed under its file name.`);
+    if (library.overview.catalog?.snapshot !== snapshot) findChangeable();
+    snapshot = library.overview.catalog?.snapshot;
+  });
+}
+
+/** The changes of this visit, a few of which are on their way at a time. */
+class Batch {
+  #library: Library;
+  #viewer: Promise<Viewer>;
+  #waiting: Entry[] = [];
+  #running = 0;
+  #tally = { changes: 0, acknowledged: 0, failed: 0 };
+
+  constructor(library: Library, viewer: Promise<Viewer>) {
+    this.#library = library;
+    this.#viewer = viewer;
+    addEventListener("beforeunload", (event) => this.#running > 0 && event.preventDefault());
+  }
+
+  submit(changes: Change[]) {
+    showView("write");
+    byId("batch").hidden = false;
+    const entries = changes.map((change) => ({ ...change, row: make("li", { tabindex: "-1" }) }));
+    for (const { row } of entries.toReversed()) byId("writes").prepend(row);
+    this.#tally.changes += entries.length;
+    for (const entry of entries) this.#enqueue(entry);
+    entries[0]?.row.scrollIntoView({ block: "nearest" });
+  }
+
+  async #enqueue(entry: Entry) {
+    this.#report(entry, undefined, "Waiting");
+    this.#waiting.push(entry);
+    if (this.#running === AT_ONCE) return;
+    this.#running++;
+    while (this.#waiting.length > 0) await this.#write(this.#waiting.shift()!);
+    this.#running--;
+  }
+
+  async #write(entry: Entry) {
+    this.#report(entry, undefined, "Waiting for the servers to acknowledge…");
+    const outcome = await this.#send(entry).catch((error: Error) => new ReaderError("input", error.message));
+    if (outcome !== "taken" && !(outcome instanceof ReaderError)) {
+      const done = !entry.file ? (outcome.existed ? "Deleted" : "Already gone") : outcome.existed ? "Replaced" : "Added";
+      this.#tally.acknowledged++;
+      return this.#report(entry, "good", `✓ ${done}. Acknowledged at snapshot ${number(outcome.snapshot)}.`);
+    }
+    const verb = entry.file ? "stored" : "deleted";
+    const again = (label: string, mayReplace = entry.mayReplace) =>
+      button(label, () => {
+        entry.row.focus();
+        this.#tally.failed--;
+        this.#enqueue({ ...entry, mayReplace });
+      });
+    this.#tally.failed++;
+    if (outcome === "taken") {
+      this.#report(entry, "warn", "Not stored: this name is taken.", again("Replace it", true));
+    } else if (outcome.kind === "unknown-outcome") {
+      this.#report(entry, "warn", `Not acknowledged: it may or may not have been ${verb}.`, again("Send it again"));
+    } else {
+      this.#report(entry, "bad", `Not ${verb}: ${outcome.message}`, isRefusal(outcome) && again("Try again"));
+    }
+  }
+
+  async #send({ name, file, mayReplace }: Change) {
+    const library = this.#library;
+    if (!file) return library.delete(name);
+    const limit = library.about.documentBytes;
+    if (file.size > limit) return new ReaderError("input", `it is ${size(file.size)}, and the limit is ${size(limit)}.`);
+    const problem = await library.refresh();
+    if (problem) return problem;
+    const earlier = await library.lookUp(name);
+    if (earlier && !mayReplace) return "taken";
+
+    const [bytes, viewer] = [new Uint8Array(await file.arrayBuffer()), await this.#viewer];
+    const text = async () => {
+      const whole = (await viewer.inspect(bytes, Infinity))?.pages.join("\f");
+      return whole && /[\p{L}\p{N}]/u.test(whole) ? whole : undefined;
+    };
+    // The page has no form for details, so a replacement keeps those that someone gave with the command.
+    const details = { ...detailsOf(await viewer.inspect(bytes, 1)), ...definedIn(earlier?.details ?? {}) };
+    return library.put(name, bytes, { details, text });
+  }
+
+  #report({ name, row }: Entry, tone: Tone | undefined, outcome: string, action?: Child) {
+    const { changes, acknowledged, failed } = this.#tally;
+    fill(row, make("span", { class: "name" }, name), make("span", { class: "outcome", "data-tone": tone }, outcome), action);
+    const attention = failed ? `, ${number(failed)} to look at` : "";
+    setText("batch-count", `${number(acknowledged)} of ${counted(changes, "change")} acknowledged${attention}`);
+    Object.assign(byId("batch-progress"), { max: changes, value: acknowledged + failed });
+  }
+}
+
+const definedIn = (record: object) => Object.fromEntries(Object.entries(record).filter(([, value]) => value?.length));
