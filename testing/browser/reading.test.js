@@ -1,105 +1,235 @@
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { existsSync, readFileSync, readdirSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
-import { assertAccessible, open, sees } from "./support/browser.js";
-import { PDF, RULINGS, TEXT } from "./support/documents.js";
+import { assertAccessible, click, fill, open, sees, texts, until } from "./support/browser.js";
+import { PDF, RULINGS, TEXT, demandingPdf } from "./support/documents.js";
+import { run } from "./support/library.js";
 import { suite } from "./support/suite.js";
 
-const others = { "archive.zip": Buffer.from([80, 75, 3, 4, 0, 255]), "blank.txt": "", "old.txt": Buffer.from("Peña § 4", "latin1") };
-const { library, enter } = await suite({ ...RULINGS, ...others });
-const room = await library.room("reader");
+const others = {
+  "archive.zip": Buffer.from([80, 75, 3, 4, 0, 255]),
+  "blank.txt": "",
+  "old.txt": Buffer.from("Peña § 4", "latin1"),
+  "demanding.pdf": demandingPdf(),
+};
+const { library, browser, enter, retrievalsDuring } = await suite({ ...RULINGS, ...others }, ["--documents", "70", "--case-names"]);
+const value = (page, selector) => page.$eval(selector, (field) => field.value);
+const focused = (page) => page.evaluate(() => document.activeElement.id);
 
-test("search forgives word order, punctuation and typos", async () => {
-  const page = await enter(room);
-  await sees(page, "#count", "15 documents in the library");
+test("search forgives word order, punctuation and typos, and marks what is only a near miss", async () => {
+  const page = await enter();
+  await sees(page, "#count", "86 documents in the library");
   await assertAccessible(page);
-  for (const typed of ["alder reyes", "Reyse vs. Adler Court", "20-418", "No. 20418"]) {
-    await page.getByRole("combobox").fill("quagga");
-    await sees(page, "#count", "No name matches");
-    await page.getByRole("combobox").fill(typed);
-    await sees(page, "[role=option]:first-child", "Reyes v. Alder Court Housing LLC");
+  const typings = { "alder reyes": 0, "20-418": 0, "Reyse vs. Adler Court": 1, "No. 20418": 1, "Reyes v. Alder, No. 20-419": 1 };
+  for (const [typed, marks] of Object.entries(typings)) {
+    await fill(page, "#query", "quagga");
+    await sees(page, "#count", "Nothing matches");
+    await fill(page, "#query", typed);
+    await sees(page, "#result-0", "Reyes v. Alder Court Housing LLC");
+    await until(async () => (await texts(page, "#result-0 .near")).length === marks, () => typed);
   }
+  await assertAccessible(page);
+});
+
+test("results come page by page and by court and year, as the command gives them, and a citation finds its case", async () => {
+  const [page, room] = [await enter(), await library.room("reader")];
+  await until(async () => (await fetch(`${room.address}v1/search`)).ok);
+  const command = async (query) => (await (await fetch(`${room.address}v1/search?limit=999&${new URLSearchParams(query)}`)).json()).documents;
+  const lists = async (documents) => {
+    const names = () => page.$$eval("[role=option]", (options) => options.map(({ title }) => title).join());
+    await until(async () => (await names()) === documents.map(({ name }) => name).join(), names);
+  };
+  const all = await command({});
+  await click(page, "Show more (56 left)");
+  await click(page, "Show more (26 left)");
+  await lists(all);
+  assert.deepEqual(await texts(page, "#more"), []);
+
+  const { court, date, citations, title } = all.find(({ citations, court, date }) => citations && court && date);
+  await fill(page, "#court", court);
+  await lists(await command({ court }));
+  await fill(page, "#years", date.slice(0, 4));
+  await lists(await command({ court, year: date.slice(0, 4) }));
+  await fill(page, "#years", "soon");
+  await sees(page, "#count", "Write a year as");
+  await page.focus("#query");
+  await page.keyboard.press("Escape");
+  await sees(page, "#count", "in the library");
+  await fill(page, "#query", `${title}, ${citations[0]} (${date.slice(0, 4)})`);
+  await sees(page, "#count", "1 document found");
+  for (const shown of [title, citations[0], court]) await sees(page, "#result-0", shown);
 });
 
 test("a PDF is drawn, can be read aloud and copied, and says where it was verified", async () => {
-  const page = await enter(room);
-  await open(page, "reyes");
-  const picture = page.getByRole("group", { name: "Page 1 of 3" }).locator("img");
-  const inked = await picture.evaluate(async (image) => {
-    await image.decode();
-    const canvas = new OffscreenCanvas(image.naturalWidth, image.naturalHeight).getContext("2d");
-    canvas.drawImage(image, 0, 0);
-    const { data } = canvas.getImageData(0, 0, image.naturalWidth, image.naturalHeight);
+  const page = await enter();
+  await open(page, "reyes alder");
+  await sees(page, ".textLayer", /hearing her defence\. We reverse\./);
+  const inked = await page.$eval(".page canvas", (drawn) => {
+    const { data } = drawn.getContext("2d").getImageData(0, 0, drawn.width, drawn.height);
     return data.filter((value) => value < 128).length / data.length;
   });
   assert.ok(inked > 0.005 && inked < 0.2, `${inked} of the page is dark`);
-  assert.match(await page.locator("#sheets").ariaSnapshot(), /hearing her defence\. We reverse\./);
-  const copied = await page.evaluate(() => (getSelection().selectAllChildren(sheets), getSelection().toString()));
-  assert.match(copied, /failed for most\s+of a winter/);
+  assert.equal(await page.$eval(".textLayer span", (span) => span.closest("[aria-hidden=true], [inert]")), null);
+  await page.$eval(".textLayer", (layer) => (layer.focus(), getSelection().selectAllChildren(layer)));
+  await shortcut(page, "c");
+  await page.evaluate(() => addEventListener("paste", ({ clipboardData }) => (window.pasted = clipboardData.getData("text"))));
+  await page.focus("#court");
+  await shortcut(page, "v");
+  assert.match(await page.evaluate(() => window.pasted), /failed for most\s+of a winter/);
 
-  const { snapshot } = await (await fetch(`${room.address}v1/status`)).json();
+  const { snapshot } = JSON.parse(await library.command("status", "--json"));
   await sees(page, "#seal", `Verified at snapshot ${snapshot}. No server can tell which document this was.`);
-  await page.getByText("Why?").click();
+  await click(page, "Why?", "span");
   await sees(page, "#seal p", "Any four servers that compare notes see only noise");
   await sees(page, "#seal .for-tests", "this is a test library");
   await assertAccessible(page);
 });
 
+async function shortcut(page, key) {
+  await page.keyboard.down("Control");
+  await page.keyboard.press(key);
+  await page.keyboard.up("Control");
+}
+
+test("a PDF that needs a character map shows its words", async () => {
+  const page = await enter();
+  await open(page, "demanding");
+  await sees(page, ".textLayer", /判決.*demanding/);
+});
+
 test("a text is shown exactly, page by page", async () => {
-  const page = await enter(room);
-  await open(page, "lindqvist");
+  const page = await enter();
+  await open(page, "lindqvist harbor");
   await sees(page, ".sheet", "So ordered");
-  assert.deepEqual(await page.locator(".sheet").allTextContents(), RULINGS[TEXT].toString().split("\f"));
+  assert.deepEqual(await texts(page, ".sheet"), RULINGS[TEXT].toString().split("\f"));
   await assertAccessible(page);
   await open(page, "old.txt");
   await sees(page, ".sheet", "Peña § 4");
 });
 
+test("finding crosses the ends of lines and words that they break, and reaches pages not yet drawn", async () => {
+  const page = await enter();
+  for (const [typed, matches] of [["lindqvist harbor", 1], ["okafor human", 180]]) {
+    await open(page, typed);
+    await sees(page, "#announcer", new RegExp(`${typed.split(" ")[0]}.* is open`, "i"));
+    await shortcut(page, "f");
+    for (const phrase of ["failed for most of a winter", "court entered judgment"]) {
+      await fill(page, "#find-query", "quagga");
+      await sees(page, "#find-count", "Not found");
+      await fill(page, "#find-query", phrase);
+      await sees(page, "#find-count", new RegExp(`^1 of ${matches}$`));
+    }
+    await assertAccessible(page);
+  }
+  await click(page, "Previous match");
+  await sees(page, "#find-count", "180 of 180");
+  await sees(page, '[data-page-number="90"] .highlight.selected', "court en");
+  await until(async () => (await value(page, "#page")) === "90");
+});
+
+test("a page number leads to its page, and a link to its document and page, with one retrieval and no trace in the address", async () => {
+  const page = await enter();
+  await open(page, "okafor human");
+  await sees(page, "#pages", "of 90");
+  await fill(page, "#page", "45");
+  await page.keyboard.press("Enter");
+  await sees(page, ".textLayer", "Page 45");
+  await click(page, "Copy link");
+  await sees(page, "#link", "Link copied");
+  await fill(page, "#query", "");
+  await shortcut(page, "v");
+  const link = await value(page, "#query");
+  assert.match(link, /\/#document=Okafor.*&page=45$/);
+
+  const entries = await page.evaluate(() => history.length);
+  const ways = [() => page.keyboard.press("Enter"), () => page.evaluate((link) => location.replace(link), link)];
+  ways.push(() => page.evaluate((link) => (history.replaceState(null, "", link), location.reload()), link));
+  for (const follow of ways) {
+    await click(page, "Close the document");
+    assert.equal(await retrievalsDuring(async () => (await follow(), sees(page, ".textLayer", "Page 45"))), 1);
+    assert.equal(await value(page, "#page"), "45");
+    assert.deepEqual(await page.evaluate(() => [location.href, history.length]), [library.page(), entries]);
+  }
+});
+
+test("printing gives one sheet with ink on it for each page, of a PDF or a text, and nothing of the room", async () => {
+  const page = await enter();
+  await page.evaluate(() => void (window.print = () => (window.printed = true)));
+  for (const [typed, pages] of [["okafor human", 90], ["lindqvist harbor", 2]]) {
+    await open(page, typed);
+    await sees(page, "#pages", `of ${pages}`);
+    await shortcut(page, "p");
+    await until(() => page.evaluate(() => window.printed && delete window.printed));
+    const file = join(library.dir, `printed-${pages}.pdf`);
+    writeFileSync(file, await page.pdf());
+    assert.match((await run("pdfinfo", [file])).stdout, new RegExp(`Pages: +${pages}\n`));
+    assert.doesNotMatch((await run("pdftotext", [file, "-"])).stdout, /Lanternfold|Verified|To print/);
+    await run("pdftoppm", ["-gray", "-r", "30", file, `${file}-sheet`]);
+    const sheets = readdirSync(library.dir).filter((name) => name.startsWith(`printed-${pages}.pdf-`));
+    const ink = sheets.map((name) => readFileSync(join(library.dir, name)).subarray(20).filter((value) => value < 230).length);
+    assert.ok(ink.length === pages && ink.every((pixels) => pixels > (pages > 2 ? 2000 : 20) && pixels < 30_000), ink.join());
+  }
+});
+
 test("any document can be saved, byte for byte, even one that cannot be shown", async () => {
-  const page = await enter(room);
+  const page = await enter();
   for (const [name, shown] of [[PDF, "We reverse"], ["archive.zip", "cannot be shown here"], ["blank.txt", "is empty"]]) {
     await open(page, name);
     await sees(page, "#sheets", shown);
-    const [download] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name: "Save" }).click()]);
-    assert.equal(download.suggestedFilename(), name);
-    assert.deepEqual(readFileSync(await download.path()), Buffer.from(RULINGS[name] ?? others[name]));
+    await click(page, "Save");
+    const [saved, bytes] = [join(browser.downloads, name), Buffer.from(RULINGS[name] ?? others[name])];
+    await until(() => existsSync(saved) && readFileSync(saved).equals(bytes));
+    await page.bringToFront();
   }
 });
 
 test("the keyboard alone finds, opens, reaches and closes a document", async () => {
-  const page = await enter(room);
-  const focused = () => page.evaluate(() => document.activeElement.id);
-  await page.keyboard.type("housing");
+  const page = await enter();
+  await sees(page, "#count", "in the library");
+  await page.keyboard.type("housing quillmarsh");
   await sees(page, "#count", "8 documents found");
   for (const key of ["ArrowDown", "ArrowDown", "ArrowUp"]) await page.keyboard.press(key);
-  assert.equal(await page.getByRole("combobox").getAttribute("aria-activedescendant"), "result-1");
-  const title = await page.locator("#result-1 .title").textContent();
+  assert.equal(await page.$eval("#query", (field) => field.getAttribute("aria-activedescendant")), "result-1");
+  const [title] = await texts(page, "#result-1 .title");
   await page.keyboard.press("Enter");
   await sees(page, "#announcer", `${title} is open, verified at snapshot`);
 
   const stops = [];
-  while (stops.length < 10 && stops.at(-1) !== "sheets") stops.push(await page.keyboard.press("Tab").then(focused));
-  assert.ok(["save", "close", "sheets"].every((id) => stops.includes(id)), stops.join());
+  while (stops.length < 16 && stops.at(-1) !== "sheets") stops.push(await page.keyboard.press("Tab").then(() => focused(page)));
+  assert.ok(["save", "print", "close", "sheets"].every((id) => stops.includes(id)), stops.join());
   await page.keyboard.press("/");
-  assert.equal(await focused(), "query");
-  await page.locator("#close").press("Enter");
+  assert.equal(await focused(page), "query");
+  await page.focus("#close");
+  await page.keyboard.press("Enter");
   await sees(page, "#welcome", "No server learns");
-  assert.equal(await focused(), "query");
+  assert.match(await focused(page), /query|listed/);
 });
 
-test("a narrow window needs no sideways scrolling", async () => {
-  const page = await enter(room);
-  await page.setViewportSize({ width: 360, height: 700 });
-  await open(page, "reyes");
-  await page.locator(".sheet").first().scrollIntoViewIfNeeded();
-  await page.locator(".sheet img").first().waitFor();
-  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 360);
+test("a phone needs no sideways scrolling, and its pages keep their shape", async () => {
+  const page = await enter();
+  await page.setViewport({ width: 360, height: 700 });
+  const widths = () => page.evaluate(() => [document.documentElement.scrollWidth, sheets.scrollWidth - sheets.clientWidth]);
+  await sees(page, "#count", "in the library");
+  assert.deepEqual(await widths(), [360, 0]);
+  await open(page, "reyes alder");
+  await sees(page, ".textLayer", "We reverse");
+  assert.deepEqual(await widths(), [360, 0]);
+  const { width, height } = await (await page.$(".page canvas")).boundingBox();
+  assert.ok(width > 320 && Math.abs(width / height - 612 / 792) < 0.01, `${width} by ${height}`);
+  await assertAccessible(page);
+  await click(page, "Close the document");
+  await sees(page, "#result-0", "Reyes");
 });
 
-test("a room that has stopped says so", async () => {
-  const shortLived = await library.room("reader");
-  const page = await enter(shortLived);
-  await sees(page, "#count", "15 documents");
-  await shortLived.stop();
+test("`open` serves the same page, which reads through it and says when it has stopped", async () => {
+  const room = await library.room("reader");
+  const sums = async (address) => (await fetch(`${address}SHA256SUMS`)).text();
+  assert.equal(await sums(room.address), await sums(library.page()));
+  const page = await enter(room.address);
+  await open(page, "reyes alder");
+  await sees(page, ".textLayer", "We reverse");
+  assert.deepEqual(await texts(page, "#account"), []);
+  await room.stop();
   await sees(page, "#banner", "The reading room has stopped");
 });

@@ -1,60 +1,114 @@
-// Chromium, and what the tests do and check in the page.
+// Chromium or Firefox, as BROWSER_NAME says, and what the tests do and check in the page.
 
 import assert from "node:assert/strict";
+import { mkdirSync } from "node:fs";
+import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import axe from "axe-core";
-import { chromium } from "playwright-core";
+import puppeteer from "puppeteer-core";
 
 /** Only so that a hang ends: no test measures speed. */
-const PATIENCE_MS = 120_000;
+const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 120_000);
+export const isFirefox = process.env.BROWSER_NAME === "firefox";
 
-export async function launch(profileFolder, options = {}) {
-  const settings = { executablePath: process.env.CHROMIUM, viewport: { width: 1280, height: 800 }, ...options };
-  const browser = await chromium.launchPersistentContext(profileFolder, settings);
-  browser.setDefaultTimeout(PATIENCE_MS);
-  return browser;
+/** The browser keeps its profile in `folder`, and saves into `browser.downloads`. */
+export async function launch(folder, { proxy, args = [], preferences } = {}) {
+  const downloads = `${folder}-downloads`;
+  for (const path of [folder, downloads]) mkdirSync(path, { recursive: true });
+  const chromium = {
+    executablePath: process.env.CHROMIUM,
+    args: ["--no-sandbox", ...args, ...(proxy ? [`--proxy-server=127.0.0.1:${proxy.port}`, "--proxy-bypass-list=<-loopback>"] : [])],
+    downloadBehavior: { policy: "allow", downloadPath: downloads },
+  };
+  const throughProxy = proxy && {
+    "network.proxy.type": 1,
+    "network.proxy.http": "127.0.0.1",
+    "network.proxy.http_port": proxy.port,
+    "network.proxy.allow_hijacking_localhost": true,
+  };
+  const firefox = {
+    browser: "firefox",
+    executablePath: process.env.FIREFOX,
+    extraPrefsFirefox: { "browser.download.folderList": 2, "browser.download.dir": downloads, "browser.download.alwaysOpenPanel": false, ...throughProxy, ...preferences },
+  };
+  const settings = { userDataDir: join(folder), defaultViewport: { width: 1280, height: 800 }, timeout: PATIENCE_MS };
+  return Object.assign(await puppeteer.launch({ ...settings, ...(isFirefox ? firefox : chromium) }), { downloads });
 }
 
-/** Opens the room. `page.surprises` gathers script errors, dialogs, new windows and requests to anywhere else. */
-export async function visit(browser, room) {
+/** Opens the page. `page.surprises` gathers script errors, breaches of the policy, dialogs and new windows. */
+export async function visit(browser, address) {
   const page = await browser.newPage();
+  page.setDefaultTimeout(PATIENCE_MS);
   page.surprises = [];
-  page.on("pageerror", (error) => page.surprises.push(`error: ${error}`));
-  page.on("console", (message) => /Content Security|Trusted/i.test(message.text()) && page.surprises.push(message.text()));
+  page.on("pageerror", (error) => page.surprises.push(`error: ${error?.stack ?? error}`));
+  page.on("console", (message) => /Content.Security|Trusted/i.test(message.text()) && page.surprises.push(message.text()));
   page.on("dialog", (dialog) => (page.surprises.push(`dialog: ${dialog.message()}`), dialog.dismiss()));
-  page.on("popup", (popup) => page.surprises.push(`window: ${popup.url()}`));
-  page.on("request", (request) => {
-    const own = [room.address, `blob:${new URL(room.address).origin}/`].some((start) => request.url().startsWith(start));
-    if (!own) page.surprises.push(`request: ${request.url()}`);
+  page.on("popup", (popup) => page.surprises.push(`window: ${popup?.url()}`));
+  await page.evaluateOnNewDocument(() => {
+    addEventListener("securitypolicyviolation", (breach) => console.log(`Content Security: ${breach.violatedDirective} ${breach.blockedURI}`));
   });
-  await page.goto(room.address);
+  await page.goto(address);
   return page;
 }
 
-/** Waits until something that `selector` matches shows this text. */
-export const sees = (page, selector, text) => page.locator(selector, { hasText: text }).first().waitFor();
+export async function until(holds, explain = () => `never: ${holds}`) {
+  for (const end = Date.now() + PATIENCE_MS; !(await holds()); await sleep(50)) if (Date.now() > end) assert.fail(await explain());
+}
+
+/** The text of everything visible that `selector` matches. */
+export const texts = (page, selector) =>
+  page.evaluate((selector) => [...document.querySelectorAll(selector)].filter((one) => one.checkVisibility()).map((one) => one.textContent), selector);
+
+/** Waits until something visible that `selector` matches shows this text, across any navigation. */
+export function sees(page, selector, wanted = "") {
+  const shows = (text) => (typeof wanted === "string" ? text.includes(wanted) : wanted.test(text));
+  const now = (selector) => texts(page, selector).catch(() => []);
+  const explain = async () => `${selector} never showed ${wanted}, but ${await now(selector)}. ${await now(".notice, #banner, #gate, #arrival")} ${page.surprises}`;
+  return until(async () => (await now(selector)).some(shows), explain);
+}
+
+/** Clicks the visible button, or other element, that has this label. */
+export async function click(page, label, selector = "button", options) {
+  const find = (selector, label) =>
+    [...(document.querySelector("dialog[open]") ?? document).querySelectorAll(selector)].find(
+      (one) => one.checkVisibility() && (one.ariaLabel ?? one.textContent).trim().startsWith(label),
+    );
+  let found;
+  await until(async () => (found = (await page.evaluateHandle(find, selector, label)).asElement()), () => `nothing is labelled ${label}`);
+  await found.click(options);
+}
+
+export async function fill(page, selector, text) {
+  await page.$eval(selector, (field) => (field.focus(), field.select()));
+  await (text ? page.keyboard.type(text) : page.keyboard.press("Backspace"));
+}
 
 /** Types and presses Enter. */
 export async function open(page, typed) {
-  await sees(page, "#count", /document|matches/);
-  await page.getByRole("combobox").fill(typed);
+  await sees(page, "#count", /document|match|empty/);
+  await fill(page, "#query", typed);
   await page.keyboard.press("Enter");
 }
 
-export async function until(holds) {
-  for (const end = Date.now() + PATIENCE_MS; !(await holds()); await sleep(100)) assert.ok(Date.now() < end, `never: ${holds}`);
+/** Waits until the page has loaded all that it ever will, and knows the library's status. */
+export async function settled(page) {
+  await until(() => page.evaluate(() => performance.getEntriesByName("viewer loaded").length > 0));
+  await sees(page, "#count", /document|match|empty/);
+  await sees(page, "#health", "shares up");
+  await linger();
 }
 
 /** Time for something that must not happen to happen. A slow machine can hide it, but cannot fail the test. */
 export const linger = () => sleep(1200);
 
-/** What axe can check of WCAG and good practice, in light and in dark. */
+/** What axe can check of WCAG and good practice. Only Chromium lets a test turn the page dark. */
 export async function assertAccessible(page) {
-  await page.evaluate(axe.source);
-  for (const colorScheme of ["dark", "light"]) {
-    await page.emulateMedia({ colorScheme });
+  await page.evaluate(`${axe.source}; null`);
+  for (const value of isFirefox ? ["light"] : ["dark", "light"]) {
+    if (!isFirefox) await page.emulateMediaFeatures([{ name: "prefers-color-scheme", value }]);
     // A PDF's own text is unseen on purpose, over its picture.
-    const { violations } = await page.evaluate(() => axe.run({ exclude: [".sheet.pdf span"] }, { preload: false }));
-    assert.deepEqual(violations.flatMap(({ id, nodes }) => nodes.map(({ html }) => `${colorScheme} ${id} ${html}`)), []);
+    const run = async () => JSON.stringify((await axe.run({ exclude: [".textLayer span"] }, { preload: false })).violations);
+    const violations = JSON.parse(await page.evaluate(run));
+    assert.deepEqual(violations.flatMap(({ id, nodes }) => nodes.map(({ html }) => `${value} ${id} ${html}`)), []);
   }
 }

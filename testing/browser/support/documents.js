@@ -1,16 +1,17 @@
 // Invented rulings and hostile files for the tests. No party, court or case here is real.
 
+import { randomBytes } from "node:crypto";
 import { deflateSync } from "node:zlib";
 
 /** A PDF of the given objects, numbered from 1. The first is its root. */
-function pdf(objects) {
+function pdf(objects, info = "") {
   let file = "%PDF-1.7\n";
   let table = `xref\n0 ${objects.length + 1}\n0000000000 65535 f \n`;
   objects.forEach((object, index) => {
     table += `${String(file.length).padStart(10, "0")} 00000 n \n`;
     file += `${index + 1} 0 obj\n${object}\nendobj\n`;
   });
-  const trailer = `trailer\n<< /Size ${objects.length + 1} /Root 1 0 R >>\nstartxref\n${file.length}\n%%EOF\n`;
+  const trailer = `trailer\n<< /Size ${objects.length + 1} /Root 1 0 R ${info} >>\nstartxref\n${file.length}\n%%EOF\n`;
   return Buffer.from(file + table + trailer, "latin1");
 }
 
@@ -20,7 +21,7 @@ const FONTS = `/Font << /R ${font("Times-Roman")} /B ${font("Times-Bold")} /I ${
 const line = (x, y, text, style = "/R 12") => `BT ${style} Tf ${x} ${y} Td (${text}) Tj ET\n`;
 
 /** One page for each stream. `more` are further objects, numbered from 3. */
-function pages(streams, { root = "", page = "", resources = "", more = [] } = {}) {
+function pages(streams, { root = "", page = "", resources = "", more = [], title } = {}) {
   const first = 3 + more.length;
   const kids = streams.map((_, index) => `${first + 2 * index} 0 R`).join(" ");
   const common = `/Type /Page /Parent 2 0 R /MediaBox [0 0 612 792] /Resources << ${FONTS} ${resources} >> ${page}`;
@@ -29,13 +30,14 @@ function pages(streams, { root = "", page = "", resources = "", more = [] } = {}
     `<< /Type /Pages /Count ${streams.length} /Kids [${kids}] >>`,
     ...more,
     ...streams.flatMap((content, index) => [`<< ${common} /Contents ${first + 2 * index + 1} 0 R >>`, content]),
-  ]);
+    `<< /Title (${title ?? ""}) >>`,
+  ], `/Info ${first + 2 * streams.length} 0 R`);
 }
 
 const OPINION = [
   "    The tenant withheld two months of rent after the heating in her building failed for most",
-  "of a winter. The landlord served a notice to quit and sued for possession. The trial court",
-  "entered judgment for the landlord without hearing her defence. We reverse.",
+  "of a winter. The landlord served a notice to quit and sued for possession. The trial court en\xad",
+  "tered judgment for the landlord without hearing her defence. We reverse.",
   "    Every residential lease carries a warranty that the premises are fit to live in. The duty to",
   "pay rent depends on that warranty, and a tenant may raise its breach in an action for",
   "possession. The landlord does not dispute that he had written notice of the defect, or that",
@@ -45,7 +47,7 @@ const OPINION = [
   "within thirty days, she is entitled to keep her home.",
 ];
 
-export function rulingPdf(parties, docket, pageCount = 3) {
+export function rulingPdf(parties, docket, pageCount = 3, title) {
   const caption =
     line(198, 716, "QUILLMARSH COURT OF APPEALS", "/B 13") +
     line(268, 698, "Second Division", "/I 12") +
@@ -55,11 +57,32 @@ export function rulingPdf(parties, docket, pageCount = 3) {
     line(90, 594, "Opinion of the Court", "/I 12");
   const body = (top) => [...OPINION, ...OPINION].map((text, index) => line(90, top - 19 * index, text)).join("");
   const content = (_, index) => (index ? body(700) : caption + body(570)) + line(290, 60, `Page ${index + 1}`);
-  return pages(Array.from({ length: pageCount }, content).map((text) => stream(text)));
+  return pages(Array.from({ length: pageCount }, content).map((text) => stream(text)), { title });
 }
 
 export const rulingText = (parties, docket) =>
-  Buffer.from(`QUILLMARSH COURT OF APPEALS\n\n${parties}\nNo. ${docket}\n\n${OPINION.join("\n")}\n\fSo ordered — § 12(b).\n`);
+  Buffer.from(`QUILLMARSH COURT OF APPEALS\n\n${parties}\nNo. ${docket}\n\n${OPINION.join("\n").replace("\xad", "-")}\n\fSo ordered — § 12(b).\n`);
+
+/** A comment after its end makes a PDF long, and leaves it a PDF. */
+export function lengthened(pdf) {
+  const padding = Buffer.from(`%${randomBytes(600_000).toString("base64")}\n`);
+  return Buffer.concat([pdf, padding, pdf.subarray(pdf.lastIndexOf("startxref"))]);
+}
+
+/** Needs a character map, unusual fonts, both image decoders and a note's icon, which a viewer might fetch on demand. */
+export function demandingPdf() {
+  const japanese = `<< /Type /Font /Subtype /Type0 /BaseFont /Ryumin-Light /Encoding /90ms-RKSJ-H /DescendantFonts [<< /Type /Font
+    /Subtype /CIDFontType0 /BaseFont /Ryumin-Light /CIDSystemInfo << /Registry (Adobe) /Ordering (Japan1) /Supplement 2 >>
+    /FontDescriptor << /Type /FontDescriptor /FontName /Ryumin-Light /Flags 6 >> >>] >>`;
+  const image = (filter) => stream("damaged", `/Subtype /Image /Width 8 /Height 8 /BitsPerComponent 1 /ColorSpace /DeviceGray /Filter /${filter}`);
+  const resources = `/Resources << /Font << /J ${japanese} /Z << /Subtype /Type1 /BaseFont /ZapfDingbats >> /C ${font("Courier")} >> >>`;
+  const text = line(90, 700, "\x94\xbb\x8c\x88", "/J 20") + line(90, 650, "abc", "/Z 12") + line(90, 600, "demanding", "/C 12");
+  return pages([stream("/Text Do 9 0 0 9 90 90 cm /Jpx Do /Jbig Do")], {
+    page: "/Annots [<< /Type /Annot /Subtype /Text /Name /Comment /Rect [9 9 40 40] /Contents (a note) >>]",
+    resources: "/XObject << /Text 3 0 R /Jpx 4 0 R /Jbig 5 0 R >>",
+    more: [stream(text, `/Subtype /Form /BBox [0 0 612 792] ${resources}`), image("JPXDecode"), image("JBIG2Decode")],
+  });
+}
 
 export const PDF = "Reyes-v-Alder-Court-Housing-LLC_2021_No-20-418.pdf";
 export const LONG_PDF = "Okafor-v-Department-of-Human-Services_2019_No-18-1172.pdf";
@@ -92,6 +115,7 @@ export function hostile(trap) {
   const markup = `<script>alert(1); fetch("${trap}/script")</script><img src="${trap}/img" onerror="alert(2)">`;
   return {
     "script.pdf": pages([stream(`${line(90, 700, "<img src=x onerror=alert\\(3\\)> looks harmless")} /Far Do`)], {
+      title: `script.pdf v. <img src=${trap}/title onerror=alert\\(6\\)>`,
       root: `/OpenAction << /S /JavaScript /JS (${script}) /Next << /S /URI /URI (${trap}/next) >> >>`,
       page: `/Annots [<< /Type /Annot /Subtype /Link /Rect [0 0 612 792] /A << /S /URI /URI (${trap}/link) >> >>]`,
       resources: "/XObject << /Far 3 0 R >>",

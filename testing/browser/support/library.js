@@ -31,6 +31,7 @@ async function stop(child) {
 export class Library {
   dir = mkdtempSync(join(tmpdir(), "lanternfold-room-"));
   #children = [];
+  #running;
 
   /** Starts one that holds `documents`, a map from name to bytes. `options` are for `up`. */
   static async holding(documents, options = []) {
@@ -39,7 +40,7 @@ export class Library {
     const folder = join(library.dir, "documents");
     mkdirSync(folder);
     for (const [name, bytes] of Object.entries(documents)) writeFileSync(join(folder, name), bytes);
-    await library.command("put", folder);
+    if (Object.keys(documents).length > 0) await library.command("put", folder);
     return library;
   }
 
@@ -48,10 +49,23 @@ export class Library {
     for (let attempt = 0; attempt < 3; attempt += 1) {
       this.home = join(this.dir, `library-${attempt}`);
       const port = 10_000 + 100 * randomInt(200);
-      const up = await start(["up", "--dir", this.home, "--documents", "0", "--port", port, ...options], /^ready/);
-      if (up) return this.#children.push(up.child);
+      const up = await start(["up", "--dir", this.home, "--port", port, ...options], /^ready/);
+      if (up) return (this.#running = up.child);
     }
     throw new Error("the library did not start");
+  }
+
+  /** Stops every node, does something to the library's folder, and starts them again. */
+  async restart(meanwhile) {
+    await stop(this.#running);
+    await meanwhile(this.home);
+    this.#running = (await start(["up", "--dir", this.home], /^ready/)).child;
+  }
+
+  /** The address of the page that `up` serves: one that signs in a test reader or writer, or without a role nobody. */
+  page(role) {
+    const address = readFileSync(join(this.home, role === "writer" ? "writer-page.url" : "page.url"), "utf8").trim();
+    return role ? address : address.split("#")[0];
   }
 
   #as(role, state) {
@@ -63,10 +77,10 @@ export class Library {
     return (await run(PROGRAM, [...args, ...this.#as("writer", "command-line")], { encoding: "buffer" })).stdout;
   }
 
-  /** How many retrievals the relay has been asked for. */
+  /** How many retrievals the relays have been asked for. */
   async retrievals() {
     const { nodes } = JSON.parse(await this.command("status", "--json"));
-    return nodes.find(({ role }) => role === "relay").retrievals;
+    return nodes.filter(({ role }) => role === "relay").reduce((sum, { retrievals }) => sum + retrievals, 0);
   }
 
   /** Sends a signal to the nodes that `chosen` picks from nodes.json. */
@@ -74,7 +88,7 @@ export class Library {
     for (const { pid } of JSON.parse(readFileSync(join(this.home, "nodes.json"))).filter(chosen)) process.kill(pid, signal);
   }
 
-  /** A room with no catalog yet. Its timer is too slow to fire, so any traffic is the test's doing. */
+  /** `lanternfold open`, with no catalog yet. Its timer is too slow to fire, so any traffic is the test's doing. */
   async room(role, { args = ["--no-browser"], refreshSeconds = 3600, env } = {}) {
     const options = [...args, "--refresh-seconds", refreshSeconds, ...this.#as(role, `room-${this.#children.length}`)];
     const { child, line: address } = await start(["open", ...options], /^/, env);
@@ -83,7 +97,7 @@ export class Library {
   }
 
   async stop() {
-    for (const child of this.#children) await stop(child);
+    for (const child of [...this.#children, this.#running]) await stop(child);
     rmSync(this.dir, { recursive: true, force: true });
   }
 }
