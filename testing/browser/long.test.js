@@ -1,29 +1,48 @@
 import assert from "node:assert/strict";
-import { randomBytes } from "node:crypto";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
-import { assertAccessible, open, sees } from "./support/browser.js";
-import { rulingPdf } from "./support/documents.js";
+import { assertAccessible, click, open, sees, texts } from "./support/browser.js";
+import { lengthened, rulingPdf } from "./support/documents.js";
 import { suite } from "./support/suite.js";
 
-// A comment after the end makes it long, and leaves it a PDF.
-const ruling = rulingPdf("Vance v. Orchard County", "22-301");
-const padding = Buffer.from(`%${randomBytes(600_000).toString("base64")}\n`);
-const long = Buffer.concat([ruling, padding, ruling.subarray(ruling.lastIndexOf("startxref"))]);
+const documents = {
+  "Vance-v-Orchard-County.pdf": lengthened(rulingPdf("Vance v. Orchard County", "22-301")),
+  "transcript.txt": lengthened(Buffer.from("The transcript. startxref")),
+};
+const { library, enter, retrievalsDuring } = await suite(documents, ["--long-documents"]);
+const WARNING = /servers will be able to tell that you asked for a long document, though not which/;
 
-const { library, enter, retrievalsDuring } = await suite({ "Vance-v-Orchard-County.pdf": long }, ["--long-documents"]);
-const room = await library.room("reader");
-
-async function choose(label) {
-  const page = await enter(room);
-  await open(page, "vance pdf");
-  await sees(page, ".notice", "This is a long document");
+test("a long PDF opens as its text with one retrieval, and its original, 16, comes only after a warning and a yes", async () => {
+  const page = await enter();
+  await sees(page, "#count", "2 documents in the library");
+  assert.equal(await retrievalsDuring(async () => (await open(page, "vance"), sees(page, ".sheet", "Orchard County"))), 1);
   await assertAccessible(page);
-  if (label) await page.getByRole("button", { name: label }).click();
-  if (label) await sees(page, "#sheets .sheet", /Orchard County/i);
-}
+  const answer = (label) => async () => {
+    await click(page, "Get the original…");
+    await sees(page, "dialog", WARNING);
+    await assertAccessible(page);
+    await click(page, label);
+    await sees(page, label === "Cancel" ? ".sheet" : ".textLayer", "Orchard County");
+  };
+  assert.equal(await retrievalsDuring(answer("Cancel")), 0);
+  assert.equal(await retrievalsDuring(answer("Get the original")), 16);
+  assert.deepEqual(await texts(page, "#as-text"), []);
+});
 
-test("choosing a long document sends nothing, its text is one retrieval, and the whole of it is 16", async () => {
-  assert.equal(await retrievalsDuring(() => choose()), 0);
-  assert.equal(await retrievalsDuring(() => choose("Read its text")), 1);
-  assert.equal(await retrievalsDuring(() => choose("Retrieve the whole document")), 16);
+test("a long document without a text is one retrieval too, and then waits for a person", async () => {
+  const page = await enter();
+  assert.equal(await retrievalsDuring(async () => (await open(page, "transcript"), sees(page, ".notice", WARNING))), 1);
+  await assertAccessible(page);
+  const whole = async () => (await click(page, "Get the whole document"), sees(page, ".sheet", "The transcript."));
+  assert.equal(await retrievalsDuring(whole), 16);
+});
+
+test("a long PDF that is uploaded in the page is stored with its text", async () => {
+  const [page, file] = [await enter(library.page("writer")), join(library.dir, "ibarra.pdf")];
+  writeFileSync(file, lengthened(rulingPdf("Ibarra v. Holt", "22-9")));
+  await click(page, "Add or delete");
+  await (await page.$("#files")).uploadFile(file);
+  await sees(page, "#writes li", "Added");
+  assert.match((await library.command("get", "ibarra.pdf.txt")).toString(), /Ibarra v\. Holt[^]*We reverse[^]*\f[^]*Page 3/);
 });

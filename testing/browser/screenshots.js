@@ -1,38 +1,71 @@
 // Draws the README's pictures from a running library: testing/browser/run screenshots
 
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
-import { launch, open, sees, visit } from "./support/browser.js";
-import { RULINGS } from "./support/documents.js";
+import { click, fill, launch, linger, open, sees, visit } from "./support/browser.js";
+import { RULINGS, lengthened } from "./support/documents.js";
 import { Library } from "./support/library.js";
+import { TestProvider } from "./support/provider.js";
 
-const library = await Library.holding(RULINGS);
+const LONG = "Haddad-v-Quillmarsh-Housing-Commission_2022_No-21-640.pdf";
+const [provider, dir] = [await TestProvider.start(), mkdtempSync(join(tmpdir(), "lanternfold-provider-"))];
+const library = await Library.holding({ ...RULINGS, [LONG]: lengthened(RULINGS[LONG]) }, ["--long-documents", "--sign-in", provider.writeSettings(dir)]);
+const cite = (name, at) => `${name},${310 + 7 * at} Q.R.2d ${41 + 53 * at},${name.match(/_(\d{4})_/)[1]}`;
+writeFileSync(join(dir, "details.csv"), ["name,citations,date", ...Object.keys(RULINGS).map(cite)].join("\n"));
+await library.command("put", join(library.dir, "documents"), "--details", join(dir, "details.csv"));
 const browser = await launch(join(library.dir, "browser"));
 try {
-  const page = await visit(browser, await library.room("writer"));
-  const shoot = (name) => page.screenshot({ path: fileURLToPath(new URL(`../../docs/images/${name}.png`, import.meta.url)) });
+  const page = await visit(browser, library.page());
+  const scheme = (value) => page.emulateMediaFeatures([{ name: "prefers-color-scheme", value }]);
+  const shoot = async (name) => {
+    await linger();
+    await page.screenshot({ path: fileURLToPath(new URL(`../../docs/images/room-${name}.png`, import.meta.url)) });
+  };
 
+  await scheme("light");
+  await shoot("sign-in");
+  await click(page, "Sign in");
+  await sees(page, "form");
+  await page.type("input[name=login]", "clara\n");
   await sees(page, "#health", "40 of 40");
-  await open(page, "housign");
-  await page.getByRole("option", { name: "Reyes" }).click();
-  await sees(page, ".sheet:has(img)", "Reyes");
-  await page.locator(".sheet img").first().evaluate((image) => image.decode());
-  await shoot("room-light");
+  await fill(page, "#query", "housing");
+  await sees(page, "#count", "8 documents found");
+  await click(page, "Reyes", "[role=option]");
+  await sees(page, ".textLayer", "Reyes");
+  await click(page, "Find");
+  await page.keyboard.type("failed for most of a winter");
+  await sees(page, "#find-count", "1 of 6");
+  await page.$eval("#sheets", (desk) => desk.scrollTo(0, 0));
+  await shoot("light");
 
-  await page.emulateMedia({ colorScheme: "dark" });
-  await page.getByRole("option", { name: "Castellano" }).click();
-  await sees(page, ".sheet", "Castellano");
-  await page.getByText("Why?").click();
-  await shoot("room-dark");
+  await scheme("dark");
+  await open(page, "hadad housing");
+  await sees(page, ".sheet", "Haddad");
+  await click(page, "Why?", "span");
+  await shoot("dark");
+  await click(page, "Why?", "span");
 
-  await page.emulateMedia({ colorScheme: "light" });
+  await scheme("light");
+  await page.setViewport({ width: 390, height: 780, deviceScaleFactor: 2 });
+  await click(page, "Close the document");
+  await fill(page, "#query", "housing");
+  await shoot("phone-search");
+  await click(page, "Reyes", "[role=option]");
+  await sees(page, ".textLayer", "Reyes");
+  await shoot("phone-reading");
+
+  await page.setViewport({ width: 1280, height: 800 });
   library.signal("SIGKILL", ({ role, index }) => role === "server" && [6, 21, 33].includes(index));
-  await page.getByRole("button", { name: "Status" }).click();
+  await linger();
+  await click(page, "Status");
   await sees(page, "#status-lead", "3 of 40");
   await sees(page, "#checked", "Checked");
-  await page.setViewportSize({ width: 1280, height: 760 });
-  await shoot("room-status");
+  await shoot("status");
 } finally {
   await browser.close();
   await library.stop();
+  await provider.stop();
+  rmSync(dir, { recursive: true });
 }

@@ -95,6 +95,7 @@ const files = [
   ...(await bundle({ room: "src/style/room.css" })),
   ...(await bundle({ search: "src/search/worker.ts", network: "@lanternfold/reader/worker" })),
   ["viewer.bin", pack(await bundle({ worker: "src/viewer/pdf-worker.ts" }))],
+  ["zstd.wasm", readFileSync(join(here, "../node_modules/@bokuweb/zstd-wasm/dist/web/zstd.wasm"))],
   ["index.html", readFileSync(join(here, "src/index.html"))],
   ["csp.txt", readFileSync(join(here, "csp.txt"))],
   ["licences.txt", licences()],

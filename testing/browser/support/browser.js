@@ -29,7 +29,7 @@ export async function launch(folder, { proxy, args = [], preferences } = {}) {
   const firefox = {
     browser: "firefox",
     executablePath: process.env.FIREFOX,
-    extraPrefsFirefox: { "browser.download.folderList": 2, "browser.download.dir": downloads, "browser.download.alwaysOpenPanel": false, ...throughProxy, ...preferences },
+    extraPrefsFirefox: { "browser.download.folderList": 2, "browser.download.dir": downloads, "browser.download.alwaysOpenPanel": false, "pdfjs.disabled": true, ...throughProxy, ...preferences },
   };
   const settings = { userDataDir: join(folder), defaultViewport: { width: 1280, height: 800 }, timeout: PATIENCE_MS };
   return Object.assign(await puppeteer.launch({ ...settings, ...(isFirefox ? firefox : chromium) }), { downloads });

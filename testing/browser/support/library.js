@@ -77,6 +77,11 @@ export class Library {
     return (await run(PROGRAM, [...args, ...this.#as("writer", "command-line")], { encoding: "buffer" })).stdout;
   }
 
+  async put(name, contents) {
+    writeFileSync(join(this.dir, name), contents);
+    await this.command("put", join(this.dir, name));
+  }
+
   /** How many retrievals the relays have been asked for. */
   async retrievals() {
     const { nodes } = JSON.parse(await this.command("status", "--json"));

@@ -1,0 +1,101 @@
+// Signing in and out in the page, with a real OpenID Connect provider.
+
+import assert from "node:assert/strict";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { assertAccessible, click, open, sees, texts } from "./support/browser.js";
+import { RULINGS, TEXT } from "./support/documents.js";
+import { TestProvider } from "./support/provider.js";
+import { suite } from "./support/suite.js";
+
+const [provider, dir] = [await TestProvider.start(), mkdtempSync(join(tmpdir(), "lanternfold-provider-"))];
+const { library, enter, proxy } = await suite(RULINGS, ["--sign-in", provider.writeSettings(dir)]);
+after(() => (rmSync(dir, { recursive: true }), provider.stop()));
+
+async function signIn(login, address = library.page(), isNew = true) {
+  const page = await enter(address, { isNew });
+  await click(page, "Sign in");
+  await sees(page, "form", "Name");
+  await page.type("input[name=login]", login);
+  await page.keyboard.press("Enter");
+  return page;
+}
+
+test("before signing in the page sends nothing to the library", async () => {
+  const sent = await proxy.during(async () => {
+    const page = await enter(library.page(), { isNew: true });
+    await sees(page, "#gate", "Sign in with your work account");
+    await assertAccessible(page);
+  });
+  assert.deepEqual(sent.filter(({ url }) => !url.startsWith(library.page())), []);
+});
+
+test("a caseworker signs in, reads, stays in across a reload, and is offered no writing", async () => {
+  const page = await signIn("ada");
+  await open(page, "reyes");
+  await sees(page, ".textLayer", "We reverse");
+  assert.equal(await page.evaluate(() => location.href), library.page());
+  await page.reload();
+  await open(page, "lindqvist");
+  await sees(page, ".sheet", "So ordered");
+  assert.deepEqual(await texts(page, "#person, #write-tab"), ["ada"]);
+});
+
+test("a link outlasts signing in, and neither the provider nor the host sees it", async () => {
+  const sent = await proxy.during(async () => {
+    const page = await signIn("ben", `${library.page()}#document=${TEXT}`);
+    await sees(page, ".sheet", "So ordered");
+    assert.doesNotMatch(await page.evaluate(() => location.href + JSON.stringify(sessionStorage)), /Lindqvist/);
+  });
+  assert.ok(sent.some(({ url }) => url.startsWith(provider.issuer)));
+  for (const { url, headers, body } of sent) assert.doesNotMatch(url + JSON.stringify(headers) + body, /Lindqvist/);
+});
+
+test("a clerk signs in and uploads", async () => {
+  const page = await signIn("clara");
+  await sees(page, "#write-tab");
+  await click(page, "Add or delete");
+  writeFileSync(join(dir, "memo.txt"), "from clara");
+  await (await page.$("#files")).uploadFile(join(dir, "memo.txt"));
+  await sees(page, "#writes li", "Added. Acknowledged");
+  assert.equal((await library.command("get", "memo.txt")).toString(), "from clara");
+});
+
+test("someone without a role is told so, and gets no catalog", async () => {
+  const page = await signIn("visitor");
+  await sees(page, "#gate-problem, #arrival-title", /role|not let you in/);
+  assert.deepEqual(await texts(page, "[role=option]"), []);
+});
+
+test("a sign-in that has run out says so, and signing in again mends it", async () => {
+  provider.tokenSeconds = 10;
+  const page = await signIn("ada");
+  await sees(page, "#count", "in the library");
+  provider.tokenSeconds = 600;
+  await provider.stop();
+  await new Promise((wake) => setTimeout(wake, 11_000));
+  await open(page, "lindqvist");
+  await sees(page, ".notice", "Your sign-in has ended").finally(() => provider.resume());
+  await assertAccessible(page);
+  await Promise.all([page.waitForNavigation(), click(page, "Sign in again")]);
+  await open(page, "lindqvist");
+  await sees(page, ".sheet", "So ordered");
+});
+
+test("signing out closes the document in every tab, and leaves no token", async () => {
+  const first = await signIn("ben", library.page(), false);
+  await sees(first, "#count", "in the library");
+  const second = await enter(library.page());
+  // The provider still knows who this is.
+  await click(second, "Sign in");
+  await open(second, "lindqvist");
+  await sees(second, ".sheet", "So ordered");
+  await first.bringToFront();
+  await click(first, "Sign out");
+  for (const page of [first, second]) {
+    await sees(page, "#gate", "Sign in with your work account");
+    assert.deepEqual(await page.evaluate(() => [sessionStorage.length, /So ordered/.test(document.body.textContent)]), [0, false]);
+  }
+});
