@@ -21,7 +21,7 @@ test("search forgives word order, punctuation and typos, and marks what is only 
   const page = await enter();
   await sees(page, "#count", "86 documents in the library");
   await assertAccessible(page);
-  const typings = { "alder reyes": 0, "20-418": 0, "Reyse vs. Adler Court": 1, 20418: 1, "Reyes v. Alder, No. 20-419": 1 };
+  const typings = { "alder reyes": 0, "20-418": 0, "Reyse vs. Adler Court": 1, "No. 20418": 0, "Reyes v. Alder, No. 20-419": 1 };
   for (const [typed, marks] of Object.entries(typings)) {
     await fill(page, "#query", "quagga");
     await sees(page, "#count", "Nothing matches");

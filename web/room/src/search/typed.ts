@@ -133,7 +133,9 @@ function docket(all: Token[], followsNo: boolean): Found {
   let spellings = [numbered];
   if (numbered.length === 1) {
     if (!followsNo) return;
-    spellings = [["no", first], ["nos", first], [marker.DOCKET, first, marker.END]];
+    // "No. 20418" may be 20-418 without its hyphen.
+    const numbers = first.length >= 5 ? [[first], [first.slice(0, 2), first.slice(2)]] : [[first]];
+    spellings = numbers.flatMap((one) => [["no", ...one], ["nos", ...one], [marker.DOCKET, ...one, marker.END]]);
   } else if (numbered.length === 3 && !isNumber(numbered[1])) {
     // Some states cite their cases as "2012-Ohio-1234".
     spellings.push([first, marker.reporter(numbered[1]), numbered[2]]);
