@@ -57,6 +57,7 @@ export function startFinder(library: Library, openings: Openings) {
       if (now.asked !== shown.asked) byId("listed").scrollTop = 0;
       if (!after) (list.replaceChildren(), (documents = []));
       list.append(...page.documents.map((hit) => row(hit, documents.push(hit) - 1)));
+      if (!shown.page) performance.mark("listed");
       shown = { ...now, page };
       choose(Math.max(0, documents.findIndex(({ name }) => name === kept)));
       report({ ...page, documents }, span === null);
