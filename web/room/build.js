@@ -27,7 +27,8 @@ const adaptPdfjs = {
   setup({ onLoad }) {
     onLoad({ filter: /pdf\.worker\.mjs$/ }, ({ path }) => {
       const patch = (source, [from, to]) => {
-        if (source.split(from).length !== 2) throw new Error(`PDF.js no longer has exactly one ${JSON.stringify(from)}`);
+        if (source.split(from).length !== 2)
+          throw new Error(`PDF.js no longer has exactly one ${JSON.stringify(from)}`);
         return source.replace(from, to);
       };
       return { contents: WORKER_PATCHES.reduce(patch, readFileSync(path, "utf8")) };
@@ -80,7 +81,9 @@ function pack(pdfWorker) {
 /** The notices of every package that the page holds a copy of. */
 function licences() {
   const { packages } = JSON.parse(readFileSync(join(here, "../package-lock.json")));
-  const shipped = Object.keys(packages).filter((path) => /node_modules/.test(path) && !["dev", "optional", "link"].some((is) => packages[path][is]));
+  const shipped = Object.keys(packages).filter(
+    (path) => /node_modules/.test(path) && !["dev", "optional", "link"].some((is) => packages[path][is]),
+  );
   const folders = [...shipped, ...["cmaps", "standard_fonts", "wasm"].map((part) => `node_modules/pdfjs-dist/${part}`)];
   const notices = (folder) =>
     readdirSync(join(here, "..", folder))

@@ -19,12 +19,16 @@ export function detailsOf(pdf: Inspection | undefined): Details {
   const { docket, title, citation, month, day, year, alone, ending } = label.match(LABEL)!.groups!;
   const date = alone ? dateOf(alone) : year && dateOf(year, month, day);
   if (!/\S vs?\.? \S|^(in re\b|(in the )?matter of|in the interest of|ex parte)/i.test(title) && !(docket && date)) {
-    const isJunk = /[\\_]|^\S*$|^(untitled|document|microsoft|scan)|^\P{L}*$/iu.test(title) || ending || /^Microsoft/.test(label);
+    const isJunk =
+      /[\\_]|^\S*$|^(untitled|document|microsoft|scan)|^\P{L}*$/iu.test(title) || ending || /^Microsoft/.test(label);
     return isJunk ? {} : { title };
   }
   // A court that reuses a file may leave another case's name in it.
   const text = pdf!.pages.join("").toLowerCase();
-  const telling = title.toLowerCase().match(/[\p{L}\p{N}]{3,}/gu)?.filter((word) => !/^(united|states?|the|inc)$/.test(word));
+  const telling = title
+    .toLowerCase()
+    .match(/[\p{L}\p{N}]{3,}/gu)
+    ?.filter((word) => !/^(united|states?|the|inc)$/.test(word));
   if (text.trim() && telling?.length && !telling.some((word) => text.includes(word))) return {};
   return { title, docket: docket?.replace("–", "-"), date: date || undefined, citations: citation ? [citation] : [] };
 }

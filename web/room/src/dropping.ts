@@ -40,7 +40,7 @@ async function* filesIn(entry: FileSystemEntry, prefix?: string): AsyncGenerator
   const below = prefix === undefined ? "" : `${prefix}${entry.name}/`;
   const folder = (entry as FileSystemDirectoryEntry).createReader();
   const next = () => new Promise<FileSystemEntry[]>((found, failed) => folder.readEntries(found, failed));
-  for (let batch; (batch = await next()).length > 0; ) {
+  for (let batch; (batch = await next()).length > 0;) {
     for (const child of batch) if (!child.name.startsWith(".")) yield* filesIn(child, below);
   }
 }

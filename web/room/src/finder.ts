@@ -37,7 +37,7 @@ export function startFinder(library: Library, openings: Openings) {
   /** Brings the results up to what is typed. One search runs at a time, and keys pressed meanwhile share the next. */
   function search() {
     searching ??= (async () => {
-      for (let step; (step = nextStep()); ) await step();
+      for (let step; (step = nextStep());) await step();
     })().finally(() => (searching = undefined));
   }
 
@@ -51,7 +51,13 @@ export function startFinder(library: Library, openings: Openings) {
     return async () => {
       const span = parseYears(years.value);
       const limit = after ? wanted - documents.length : wanted;
-      const page = await library.search({ text: query.value, court: court.value, years: span ?? undefined, after, limit });
+      const page = await library.search({
+        text: query.value,
+        court: court.value,
+        years: span ?? undefined,
+        after,
+        limit,
+      });
       // When only the catalog has changed, the choice stays on its document.
       const kept = now.asked === shown.asked ? documents[chosen]?.name : undefined;
       if (now.asked !== shown.asked) byId("listed").scrollTop = 0;
@@ -59,7 +65,12 @@ export function startFinder(library: Library, openings: Openings) {
       list.append(...page.documents.map((hit) => row(hit, documents.push(hit) - 1)));
       if (!shown.page) performance.mark("listed");
       shown = { ...now, page };
-      choose(Math.max(0, documents.findIndex(({ name }) => name === kept)));
+      choose(
+        Math.max(
+          0,
+          documents.findIndex(({ name }) => name === kept),
+        ),
+      );
       report({ ...page, documents }, span === null);
     };
   }
@@ -161,5 +172,8 @@ function showArrival({ overview: { catalog, download, refreshProblem } }: Librar
   if (download) Object.assign(progress, { max: download.total, value: download.done });
   setText("count", "Search starts when the catalog is here.");
   setText("arrival-title", "Fetching the catalog");
-  setText("arrival-detail", "Every reader fetches the whole list of names, once, so that no search ever leaves this device.");
+  setText(
+    "arrival-detail",
+    "Every reader fetches the whole list of names, once, so that no search ever leaves this device.",
+  );
 }

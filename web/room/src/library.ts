@@ -5,7 +5,18 @@
  * retrieval and nothing else. None looks at a name that is read, or at how a retrieval ended.
  */
 
-import { type Config, type LibraryStatus, type ListingUpdate, type Progress, type PutOptions, type Retrieved, type Session, type Slots, Reader, ReaderError } from "@lanternfold/reader";
+import {
+  type Config,
+  type LibraryStatus,
+  type ListingUpdate,
+  type Progress,
+  type PutOptions,
+  type Retrieved,
+  type Session,
+  type Slots,
+  Reader,
+  ReaderError,
+} from "@lanternfold/reader";
 import { transfer, wrap } from "comlink";
 import { sleep } from "./dom.ts";
 import type { Catalog } from "./search/worker.ts";
@@ -126,9 +137,15 @@ export class Library {
   /** The command remembers heads across its starts, which a page at a new port cannot. Asking it sends nothing further. */
   async #watchCommand() {
     for (; ; await sleep(COMMAND_POLL_MS)) {
-      const overview = await fetch("v1/overview").then((response) => (response.ok ? response.json() : null), () => null);
+      const overview = await fetch("v1/overview").then(
+        (response) => (response.ok ? response.json() : null),
+        () => null,
+      );
       const problem = overview?.refresh_problem;
-      const command = { hasStopped: !overview, objection: problem?.error === "verification" ? problem.message : undefined };
+      const command = {
+        hasStopped: !overview,
+        objection: problem?.error === "verification" ? problem.message : undefined,
+      };
       if (JSON.stringify(command) !== JSON.stringify(this.overview.command)) this.#note({ command });
     }
   }

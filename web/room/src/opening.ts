@@ -4,7 +4,22 @@
  */
 
 import { ReaderError, type Slots } from "@lanternfold/reader";
-import { type Child, type Tone, announce, button, byId, confirm, icon, make, number, onClick, setText, showView, size, sleep } from "./dom.ts";
+import {
+  type Child,
+  type Tone,
+  announce,
+  button,
+  byId,
+  confirm,
+  icon,
+  make,
+  number,
+  onClick,
+  setText,
+  showView,
+  size,
+  sleep,
+} from "./dom.ts";
 import { type Library, isRefusal } from "./library.ts";
 import type { Link } from "./links.ts";
 import { describe } from "./names.ts";
@@ -137,33 +152,56 @@ export class Openings {
 
   #showWaiting() {
     const detail = "Every server is working through its share. None of them knows what for.";
-    notify({ symbol: "split", title: "Retrieving privately", detail, actions: [make("progress", { "aria-label": "Retrieving" })] });
+    notify({
+      symbol: "split",
+      title: "Retrieving privately",
+      detail,
+      actions: [make("progress", { "aria-label": "Retrieving" })],
+    });
   }
 
   #failure(error: ReaderError, { choice, slots, page }: Opening): Notice {
     const retry = button("Try again", () => this.open(choice, slots, page), "primary");
     const [cause, actions] = [error.message, [retry, button("See the library’s status", () => showView("status"))]];
     if (this.#library.overview.command?.hasStopped) {
-      return { tone: "bad", title: "The reading room has stopped", detail: "Start Lanternfold again to go on reading." };
+      return {
+        tone: "bad",
+        title: "The reading room has stopped",
+        detail: "Start Lanternfold again to go on reading.",
+      };
     }
     if (error.kind === "throttled") {
       const detail = "You have opened many documents in a short time. Wait a moment.";
       return { tone: "warn", title: "The library asks you to slow down", detail, actions: [retry] };
     }
     if (isRefusal(error)) {
-      const detail = "Too few servers answered, or they are too busy. The attempt revealed nothing about what you wanted.";
+      const detail =
+        "Too few servers answered, or they are too busy. The attempt revealed nothing about what you wanted.";
       return { tone: "warn", title: "The library cannot answer right now", detail, cause, actions };
     }
     if (error.kind === "verification") {
       // No button: whoever spoiled the answer could learn from a prompt second try that it mattered.
-      const detail = "What came back does not match what the library signed, so none of it is shown. Tell whoever runs your library.";
+      const detail =
+        "What came back does not match what the library signed, so none of it is shown. Tell whoever runs your library.";
       return { tone: "bad", title: "The answer failed verification", detail, cause };
     }
     if (error.kind === "sign-in-expired") {
-      return { tone: "warn", symbol: "lock", title: "Your sign-in has ended", detail: "Sign in again to go on reading.", actions: [retry] };
+      return {
+        tone: "warn",
+        symbol: "lock",
+        title: "Your sign-in has ended",
+        detail: "Sign in again to go on reading.",
+        actions: [retry],
+      };
     }
     if (error.kind === "not-authorised") {
-      return { tone: "bad", symbol: "lock", title: "The library does not let you in", detail: "Ask whoever runs it for access.", cause };
+      return {
+        tone: "bad",
+        symbol: "lock",
+        title: "The library does not let you in",
+        detail: "Ask whoever runs it for access.",
+        cause,
+      };
     }
     return { tone: "bad", title: "This document could not be opened", detail: cause, actions };
   }
@@ -184,6 +222,12 @@ function cannotShow(bytes: Uint8Array): Notice {
   if (bytes.length === 0) {
     return { symbol: "search", title: "This document is empty", detail: "It arrived intact, and holds nothing." };
   }
-  const why = isPdf(bytes) ? "This PDF is damaged, locked or too complex to draw." : "The reading room shows PDFs and plain text.";
-  return { symbol: "save", title: "This document cannot be shown here", detail: `${why} It arrived intact, and you can save it.` };
+  const why = isPdf(bytes)
+    ? "This PDF is damaged, locked or too complex to draw."
+    : "The reading room shows PDFs and plain text.";
+  return {
+    symbol: "save",
+    title: "This document cannot be shown here",
+    detail: `${why} It arrived intact, and you can save it.`,
+  };
 }

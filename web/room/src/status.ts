@@ -22,9 +22,15 @@ export function startStatus(library: Library) {
     for (const caveat of document.querySelectorAll<HTMLElement>(".for-tests")) caveat.hidden = !library.about.test;
     const objection = command?.objection ?? (refreshProblem?.kind === "verification" && refreshProblem.message);
     const unknown = (line: string, banner: string) => ((drawn = []), showUnknown(line, banner));
-    if (command?.hasStopped) return unknown("Not running", "The reading room has stopped. Start Lanternfold again to go on.");
-    if (objection) return unknown("Failed verification", `The library’s catalog failed verification. Tell whoever runs it: ${objection}`);
-    if (!status) return statusProblem && unknown("Not connected", `The library did not say how it is: ${statusProblem.message}`);
+    if (command?.hasStopped)
+      return unknown("Not running", "The reading room has stopped. Start Lanternfold again to go on.");
+    if (objection)
+      return unknown(
+        "Failed verification",
+        `The library’s catalog failed verification. Tell whoever runs it: ${objection}`,
+      );
+    if (!status)
+      return statusProblem && unknown("Not connected", `The library did not say how it is: ${statusProblem.message}`);
 
     const { tone, title, detail } = verdict(status);
     const stale = catalog && refreshProblem && `The list of names may be out of date: ${refreshProblem.message}`;
@@ -32,7 +38,10 @@ export function startStatus(library: Library) {
     if (wasRefused && tone !== "bad") showHealth("warn", "The last opening was refused");
     else showHealth(tone, `${status.sharesUp} of ${status.shares} shares up`, banner);
     const minutes = Math.floor((Date.now() - status.asked) / 60_000);
-    setText("checked", isChecking ? "Checking…" : `Checked ${minutes ? counted(minutes, "minute") : "less than a minute"} ago`);
+    setText(
+      "checked",
+      isChecking ? "Checking…" : `Checked ${minutes ? counted(minutes, "minute") : "less than a minute"} ago`,
+    );
     if (drawn[0] !== status || drawn[1] !== catalog) draw(status, catalog?.documents);
     drawn = [status, catalog];
   }
@@ -109,8 +118,15 @@ function tile(share: number, servers: NodeStatus[]) {
   const up = servers.filter(({ state }) => state === "ready").length;
   const isMixed = servers.some(({ state }) => state !== servers[0].state);
   const [tone, label] = isMixed ? ["warn", `${up} of ${servers.length} up`] : STATES[servers[0]?.state ?? "down"];
-  const title = servers.map(({ operator, address, trouble }) => [operator, address, trouble].filter(Boolean).join(", ")).join("\n");
-  return make("li", { "data-tone": tone, title }, make("b", {}, make("span", { class: "unseen" }, "Share "), `${share} `), label);
+  const title = servers
+    .map(({ operator, address, trouble }) => [operator, address, trouble].filter(Boolean).join(", "))
+    .join("\n");
+  return make(
+    "li",
+    { "data-tone": tone, title },
+    make("b", {}, make("span", { class: "unseen" }, "Share "), `${share} `),
+    label,
+  );
 }
 
 function service({ role, index, state, address }: NodeStatus) {

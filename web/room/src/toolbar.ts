@@ -114,7 +114,10 @@ export class Toolbar {
 
   async #copyLink() {
     const copying = navigator.clipboard.writeText(linkTo({ name: this.#held!.linked, page: this.page }));
-    const outcome = await copying.then(() => "Link copied", () => "Could not copy");
+    const outcome = await copying.then(
+      () => "Link copied",
+      () => "Could not copy",
+    );
     setText("link-label", outcome);
     announce(`${outcome}. Anyone who sees the link can tell which document it is.`);
     byId("link-label").classList.remove("wide");

@@ -5,7 +5,22 @@
 
 import { ReaderError } from "@lanternfold/reader";
 import { detailsOf } from "./details.ts";
-import { type Child, type Tone, button, byId, confirm, counted, fill, input, make, number, onClick, setText, showView, size } from "./dom.ts";
+import {
+  type Child,
+  type Tone,
+  button,
+  byId,
+  confirm,
+  counted,
+  fill,
+  input,
+  make,
+  number,
+  onClick,
+  setText,
+  showView,
+  size,
+} from "./dom.ts";
 import { catchDrops, named } from "./dropping.ts";
 import { summary } from "./finder.ts";
 import { type Library, isRefusal } from "./library.ts";
@@ -52,14 +67,18 @@ export function startWriter(library: Library, viewer: Promise<Viewer>) {
 
   function changeable({ name, details }: Hit) {
     const action = (verb: string, act: (name: string) => void) =>
-      Object.assign(button(`${verb}…`, () => act(name)), { ariaLabel: `${verb} ${name}` });
+      Object.assign(
+        button(`${verb}…`, () => act(name)),
+        { ariaLabel: `${verb} ${name}` },
+      );
     const label = make("span", { class: "name" }, details.title ? `${details.title} (${name})` : name);
     return make("li", {}, label, action("Replace", replace), action("Delete", remove));
   }
 
   async function findChangeable() {
     const text = input("change-query").value;
-    const page = text.trim() && library.overview.catalog ? await library.search({ text, limit: CHANGEABLE_SHOWN }) : null;
+    const page =
+      text.trim() && library.overview.catalog ? await library.search({ text, limit: CHANGEABLE_SHOWN }) : null;
     if (text !== input("change-query").value) return;
     setText("change-count", page ? summary(true, page) : "Nothing is opened, and no search leaves this device.");
     byId("changeable").replaceChildren(...(page?.documents ?? []).map(changeable));
@@ -111,7 +130,13 @@ class Batch {
     this.#report(entry, undefined, "Waiting for the servers to acknowledge…");
     const outcome = await this.#send(entry).catch((error: Error) => new ReaderError("input", error.message));
     if (outcome !== "taken" && !(outcome instanceof ReaderError)) {
-      const done = !entry.file ? (outcome.existed ? "Deleted" : "Already gone") : outcome.existed ? "Replaced" : "Added";
+      const done = !entry.file
+        ? outcome.existed
+          ? "Deleted"
+          : "Already gone"
+        : outcome.existed
+          ? "Replaced"
+          : "Added";
       this.#tally.acknowledged++;
       return this.#report(entry, "good", `✓ ${done}. Acknowledged at snapshot ${number(outcome.snapshot)}.`);
     }
@@ -136,7 +161,8 @@ class Batch {
     const library = this.#library;
     if (!file) return library.delete(name);
     const limit = library.about.documentBytes;
-    if (file.size > limit) return new ReaderError("input", `it is ${size(file.size)}, and the limit is ${size(limit)}.`);
+    if (file.size > limit)
+      return new ReaderError("input", `it is ${size(file.size)}, and the limit is ${size(limit)}.`);
     const problem = await library.refresh();
     if (problem) return problem;
     const earlier = await library.lookUp(name);
@@ -154,7 +180,12 @@ class Batch {
 
   #report({ name, row }: Entry, tone: Tone | undefined, outcome: string, action?: Child) {
     const { changes, acknowledged, failed } = this.#tally;
-    fill(row, make("span", { class: "name" }, name), make("span", { class: "outcome", "data-tone": tone }, outcome), action);
+    fill(
+      row,
+      make("span", { class: "name" }, name),
+      make("span", { class: "outcome", "data-tone": tone }, outcome),
+      action,
+    );
     const attention = failed ? `, ${number(failed)} to look at` : "";
     setText("batch-count", `${number(acknowledged)} of ${counted(changes, "change")} acknowledged${attention}`);
     Object.assign(byId("batch-progress"), { max: changes, value: acknowledged + failed });

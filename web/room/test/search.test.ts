@@ -19,18 +19,36 @@ for (const [behaviour, searches] of Object.entries<Case[]>(cases.searches)) {
   test(behaviour, () => {
     // The same documents, half of which were written after the table was made.
     const later = new Map(documents.filter((_, at) => at % 2).map((one) => [one.name, one]));
-    for (const one of [index(documents), index(documents.filter((_, at) => at % 4 !== 1), later)]) {
+    for (const one of [
+      index(documents),
+      index(
+        documents.filter((_, at) => at % 4 !== 1),
+        later,
+      ),
+    ]) {
       for (const { q, court, year = "", offset = 0, limit = 50, results } of searches) {
         const page = one.search({ text: q, court, years: parseYears(year)!, limit: offset + limit });
-        assert.deepEqual(page.documents.slice(offset).map(({ name, near }) => [name, near]), results, q);
+        assert.deepEqual(
+          page.documents.slice(offset).map(({ name, near }) => [name, near]),
+          results,
+          q,
+        );
       }
     }
   });
 }
 
 test("pages neither repeat nor skip a document, and a deleted one is on none", () => {
-  const many = Array.from({ length: 300 }, (_, at) => listed(`${at}.pdf`, { title: `Doe v. Roe${" Jr".repeat(at % 7)}` }));
-  const changed = index(many, new Map([["7.pdf", undefined], ["70x.pdf", listed("70x.pdf", { title: "Doe" })]]));
+  const many = Array.from({ length: 300 }, (_, at) =>
+    listed(`${at}.pdf`, { title: `Doe v. Roe${" Jr".repeat(at % 7)}` }),
+  );
+  const changed = index(
+    many,
+    new Map([
+      ["7.pdf", undefined],
+      ["70x.pdf", listed("70x.pdf", { title: "Doe" })],
+    ]),
+  );
   const paged = [];
   let after: Cursor | undefined;
   do {
@@ -43,8 +61,14 @@ test("pages neither repeat nor skip a document, and a deleted one is on none", (
 });
 
 test("a long PDF is listed once, and names its text", () => {
-  const long = index([{ ...listed("a.pdf"), parts: 3 }, { ...listed("a.pdf.txt"), isText: true }]);
-  assert.deepEqual(long.search({ text: "", limit: 5 }).documents.map(({ name, text }) => [name, text]), [["a.pdf", "a.pdf.txt"]]);
+  const long = index([
+    { ...listed("a.pdf"), parts: 3 },
+    { ...listed("a.pdf.txt"), isText: true },
+  ]);
+  assert.deepEqual(
+    long.search({ text: "", limit: 5 }).documents.map(({ name, text }) => [name, text]),
+    [["a.pdf", "a.pdf.txt"]],
+  );
 });
 
 test("years that are no years or run backwards are refused", () => {

@@ -57,7 +57,13 @@ export class Matcher {
     this.#numbers = references(({ kind }) => kind !== marker.YEAR);
     this.#identifying = references(({ identifies }) => identifies);
     this.#year = references(({ kind }) => kind === marker.YEAR);
-    const before = (1 << Math.max(0, typed.terms.findIndex(({ text }) => text === "v"))) - 1;
+    const before =
+      (1 <<
+        Math.max(
+          0,
+          typed.terms.findIndex(({ text }) => text === "v"),
+        )) -
+      1;
     if (this.#required & before && this.#required & ~before) this.#firstParty = before;
   }
 

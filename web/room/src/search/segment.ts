@@ -212,7 +212,9 @@ class Texts {
     for (let at = start; at < end; at++) key = words[at] < 2 ** 17 ? key * 2 ** 17 + words[at] : NaN;
     let id = this.#reporters.get(key);
     if (id !== undefined) return id;
-    id = vocabulary.intern(marker.reporter(Array.from(words.subarray(start, end), (id) => vocabulary.words[id]).join("")));
+    id = vocabulary.intern(
+      marker.reporter(Array.from(words.subarray(start, end), (id) => vocabulary.words[id]).join("")),
+    );
     if (!Number.isNaN(key)) this.#reporters.set(key, id);
     return id;
   }

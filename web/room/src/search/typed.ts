@@ -15,7 +15,9 @@ const OPTIONAL = set(`v of the and for in re ex rel parte matter et al ux vir no
 /** Short words that stand between two numbers without being part of a citation or a docket number. */
 const NEVER_IN_A_REFERENCE = set("v no nos at and of to in");
 /** Words in a reporter's name that have over three letters. Others count only when they are typed with a period. */
-const LONG_REPORTER_WORDS = set("supp fsupp appx fappx lexis rptr dist misc mass wash mich conn minn ohio iowa utah idaho");
+const LONG_REPORTER_WORDS = set(
+  "supp fsupp appx fappx lexis rptr dist misc mass wash mich conn minn ohio iowa utah idaho",
+);
 /** Reporters that are recognised without a page, as in `566 U.S. ___`. */
 const WELL_KNOWN_REPORTERS = set("#us #sct #led2d #f2d #f3d #f4th");
 
@@ -127,7 +129,8 @@ function docket(all: Token[], followsNo: boolean): Found {
   const first = all[0].word;
   if (!isNumber(first)) return;
   const goesOn = ({ word }: Token, at: number) =>
-    ["", "-", ":", "/"].includes(all[at].gap) && (isNumber(word) || (word.length <= 4 && !NEVER_IN_A_REFERENCE.has(word)));
+    ["", "-", ":", "/"].includes(all[at].gap) &&
+    (isNumber(word) || (word.length <= 4 && !NEVER_IN_A_REFERENCE.has(word)));
   const whole = wordsOf(all.slice(0, 1 + leading(all.slice(1), goesOn)));
   const numbered = whole.slice(0, 1 + whole.findLastIndex(isNumber));
   let spellings = [numbered];
@@ -135,7 +138,11 @@ function docket(all: Token[], followsNo: boolean): Found {
     if (!followsNo) return;
     // "No. 20418" may be 20-418 without its hyphen.
     const numbers = first.length >= 5 ? [[first], [first.slice(0, 2), first.slice(2)]] : [[first]];
-    spellings = numbers.flatMap((one) => [["no", ...one], ["nos", ...one], [marker.DOCKET, ...one, marker.END]]);
+    spellings = numbers.flatMap((one) => [
+      ["no", ...one],
+      ["nos", ...one],
+      [marker.DOCKET, ...one, marker.END],
+    ]);
   } else if (numbered.length === 3 && !isNumber(numbered[1])) {
     // Some states cite their cases as "2012-Ohio-1234".
     spellings.push([first, marker.reporter(numbered[1]), numbered[2]]);

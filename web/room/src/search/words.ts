@@ -184,7 +184,7 @@ export function tokens(text: string): Token[] {
   const ascii = toAscii(text);
   const [bytes, vocabulary] = [encoder.encode(ascii), new Vocabulary()];
   const found: Token[] = [];
-  for (let id; (id = vocabulary.next(bytes, vocabulary.at, bytes.length)) >= 0; ) {
+  for (let id; (id = vocabulary.next(bytes, vocabulary.at, bytes.length)) >= 0;) {
     found.push({ word: vocabulary.words[id], gap: ascii.slice(vocabulary.at).match(/^[^a-z0-9]*/i)![0] });
   }
   return found;

@@ -40,7 +40,10 @@ export interface Shown {
 }
 
 /** By its bytes, not its name. Everything else, web pages and drawings too, is shown as plain text or not at all. */
-export const isPdf = (bytes: Uint8Array) => String.fromCharCode(...bytes.subarray(0, 1024)).trimStart().startsWith("%PDF-");
+export const isPdf = (bytes: Uint8Array) =>
+  String.fromCharCode(...bytes.subarray(0, 1024))
+    .trimStart()
+    .startsWith("%PDF-");
 
 /** Loads all that any document could need. Loading some of it later would tell the host what kind had been opened. */
 export async function loadViewer(): Promise<Viewer> {

@@ -1,6 +1,14 @@
 /** Shows PDFs with PDF.js, set up so that a document can run nothing, load nothing and lead nowhere. */
 
-import { AnnotationEditorType, AnnotationMode, type PDFDocumentProxy, PDFWorker, PixelsPerInch, VerbosityLevel, getDocument } from "pdfjs-dist/legacy/build/pdf.mjs";
+import {
+  AnnotationEditorType,
+  AnnotationMode,
+  type PDFDocumentProxy,
+  PDFWorker,
+  PixelsPerInch,
+  VerbosityLevel,
+  getDocument,
+} from "pdfjs-dist/legacy/build/pdf.mjs";
 import { EventBus, PDFFindController, PDFLinkService, PDFViewer } from "pdfjs-dist/legacy/web/pdf_viewer.mjs";
 import { make } from "../dom.ts";
 import { startWorker } from "../workers.ts";
@@ -104,7 +112,11 @@ function unlessAborted<T>(work: Promise<T>, signal: AbortSignal): Promise<T | un
   });
 }
 
-async function present(pdf: PDFDocumentProxy, { desk, signal, onPage, onMatches }: Place, onDrawn: () => void): Promise<Shown> {
+async function present(
+  pdf: PDFDocumentProxy,
+  { desk, signal, onPage, onMatches }: Place,
+  onDrawn: () => void,
+): Promise<Shown> {
   const firstWidth = (await pdf.getPage(1)).getViewport({ scale: PixelsPerInch.PDF_TO_CSS_UNITS }).width;
   signal.throwIfAborted();
   const pages = make("div", { class: "pdfViewer" });
@@ -136,11 +148,15 @@ async function present(pdf: PDFDocumentProxy, { desk, signal, onPage, onMatches 
   };
   const resizes = new ResizeObserver(() => requestAnimationFrame(() => signal.aborted || fit()));
   signal.addEventListener("abort", () => resizes.disconnect());
-  const on = <News>(event: string, listener: (news: News) => void, once = false) => eventBus.on(event, listener, { signal, once });
+  const on = <News>(event: string, listener: (news: News) => void, once = false) =>
+    eventBus.on(event, listener, { signal, once });
   type Counted = { matchesCount: { current: number; total: number }; state?: number };
   const PENDING = 3;
   for (const event of ["updatefindmatchescount", "updatefindcontrolstate"]) {
-    on<Counted>(event, ({ matchesCount, state }) => state !== PENDING && onMatches(matchesCount.current, matchesCount.total));
+    on<Counted>(
+      event,
+      ({ matchesCount, state }) => state !== PENDING && onMatches(matchesCount.current, matchesCount.total),
+    );
   }
   on<{ pageNumber: number }>("pagechanging", ({ pageNumber }) => onPage(pageNumber));
   on("pagerendered", onDrawn, true);

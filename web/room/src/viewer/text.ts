@@ -15,7 +15,11 @@ export function showText(bytes: Uint8Array, { desk, signal, onPage, onMatches }:
   while (!split.at(-1)!.trim()) split.pop();
   const pages = split.length > MAX_PAGES ? [text] : split;
   // Text that was laid out in lines keeps them, at a size that fits. Text with a paragraph to a line flows.
-  const widths = text.split("\n").map((line) => line.trimEnd().length).filter(Boolean).sort((a, b) => a - b);
+  const widths = text
+    .split("\n")
+    .map((line) => line.trimEnd().length)
+    .filter(Boolean)
+    .sort((a, b) => a - b);
   const columns = widths[Math.floor(widths.length * 0.98)];
   const pre = (page: string) => make("pre", { class: columns > WIDEST_LAYOUT ? "flowing" : "laid-out" }, page);
   const sheets = pages.map((page, at) =>
@@ -31,7 +35,9 @@ export function showText(bytes: Uint8Array, { desk, signal, onPage, onMatches }:
   const notePage = () => {
     // The last pages may be too short to reach the top.
     if (desk.scrollTop === wentTo) return;
-    onPage(Math.max(1, 1 + sheets.findLastIndex(({ offsetTop }) => offsetTop <= desk.scrollTop + desk.clientHeight / 3)));
+    onPage(
+      Math.max(1, 1 + sheets.findLastIndex(({ offsetTop }) => offsetTop <= desk.scrollTop + desk.clientHeight / 3)),
+    );
   };
   desk.addEventListener("scroll", notePage, { signal });
   signal.addEventListener("abort", () => CSS.highlights?.clear());
@@ -53,12 +59,16 @@ export function showText(bytes: Uint8Array, { desk, signal, onPage, onMatches }:
       const top = desk.getBoundingClientRect().top;
       if (step === 0) {
         matches = query.trim() ? rangesOf(pattern(query), sheets) : [];
-        current = Math.max(0, matches.findIndex((range) => range.getBoundingClientRect().top >= top));
+        current = Math.max(
+          0,
+          matches.findIndex((range) => range.getBoundingClientRect().top >= top),
+        );
       } else current = (current + step + matches.length) % Math.max(1, matches.length);
       onMatches(current + 1, matches.length);
       CSS.highlights?.set("match", new Highlight(...matches));
       CSS.highlights?.set("chosen-match", new Highlight(...matches.slice(current, current + 1)));
-      if (matches[current]) desk.scrollTop += matches[current].getBoundingClientRect().top - top - desk.clientHeight / 4;
+      if (matches[current])
+        desk.scrollTop += matches[current].getBoundingClientRect().top - top - desk.clientHeight / 4;
     },
     paperNow: () => pages.map(pre),
   };
