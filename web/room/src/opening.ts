@@ -106,7 +106,7 @@ export class Openings {
     const { bytes, snapshot } = retrieved;
     performance.mark("verified");
     const { title, facts } = describe(choice.name, choice.details);
-    setText("details", [...facts, name, size(bytes.length)].join(" · "));
+    showFacts([...facts, name, size(bytes.length)]);
     setText("verified", `Verified at snapshot ${number(snapshot)}.`);
     byId("seal").hidden = false;
     byId("as-text").hidden = name === choice.name;
@@ -139,7 +139,7 @@ export class Openings {
     this.#current = opening;
     const caption = opening && describe(opening.choice.name, opening.choice.details);
     setText("title", caption?.title ?? "");
-    setText("details", opening ? [...caption!.facts, opening.choice.name].join(" · ") : "");
+    showFacts(opening ? [...caption!.facts, opening.choice.name] : []);
     byId("sheets").replaceChildren();
     byId("read").classList.toggle("reading", Boolean(opening));
     byId("welcome").hidden = Boolean(opening);
@@ -205,6 +205,10 @@ export class Openings {
     }
     return { tone: "bad", title: "This document could not be opened", detail: cause, actions };
   }
+}
+
+function showFacts(facts: string[]) {
+  setText("details", (byId("details").title = facts.join(" · ")));
 }
 
 function notify({ tone, symbol = "alert", title, detail, cause, actions }: Notice) {

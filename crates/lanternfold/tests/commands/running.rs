@@ -144,7 +144,7 @@ fn keys_are_their_owners_alone_and_a_node_refuses_any_that_are_not() {
 fn the_demo_shows_a_private_retrieval() {
     let mut demo = std::process::Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/demo"));
     demo.env("LANTERNFOLD", env!("CARGO_BIN_EXE_lanternfold")).env("PORT", free_ports());
-    let ran = crate::Ran(demo.output().unwrap());
-    assert!(ran.lines().iter().any(|line| line.contains("bytes were verified")));
-    assert!(ran.lines().last().unwrap().starts_with("http://127.0.0.1:"), "it ends with the page's address");
+    let lines = crate::Ran(demo.output().unwrap()).lines();
+    assert!(lines.iter().any(|line| line.contains("bytes were verified")));
+    assert!(lines.last().unwrap().starts_with("http://127.0.0.1:"), "it ends with the page's address");
 }

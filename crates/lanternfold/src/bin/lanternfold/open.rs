@@ -37,7 +37,8 @@ impl Open {
         let token = std::env::var(TOKEN_VARIABLE).map_or_else(|_| Ok(Token::random()), |token| token.parse());
         let token = token.map_err(Failure::bad_input)?;
         let client = Arc::new(session.reader(self.direct)?);
-        let (mut site, calls) = (forward::site(&client)?, forward::router(client.clone(), session.profile()?, self.direct));
+        let (mut site, calls) =
+            (forward::site(&client)?, forward::router(client.clone(), session.profile()?, self.direct));
         site.config["refreshSeconds"] = self.refresh_seconds.into();
         if let Err(why) = site.check_built() {
             eprintln!("Only the HTTP API is served, since {why}.");
