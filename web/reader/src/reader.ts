@@ -101,7 +101,7 @@ export class Reader {
     checkName(name);
     if (![1, 4, 16].includes(slots)) throw new ReaderError("input", "a retrieval fetches 1, 4 or 16 slots");
     const number = this.#retrievals++;
-    const [, opened] = await Promise.all([this.#network.retrieve(number, slots), this.#secret.want(number, name)]);
+    const [, { opened }] = await Promise.all([this.#network.retrieve(number, slots), this.#secret.want(number, name)]);
     if (opened!.outcome === "failed") throw new ReaderError("verification", opened!.why);
     return opened!;
   }

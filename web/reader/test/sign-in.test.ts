@@ -1,4 +1,4 @@
-// Signing in with a real provider, and renewing. The page's own part, which needs a browser, is tested with the page.
+// Signing in with a real provider, and renewing. browser.test.ts has the part that needs a browser.
 
 import assert from "node:assert/strict";
 import { once } from "node:events";

@@ -14,7 +14,7 @@ const CALL_LIMIT_MS = 120_000;
 const PATIENCE_PER_REPLY_MS = 500;
 /** The time that relays may spend on pages of history that are neither full nor the last. */
 const SHORT_PAGES_LIMIT_MS = 1000;
-/** A download has stalled if so long brings no reply, and fewer bytes than the slowest link that we expect would carry. */
+/** A download has stalled if so long brings fewer bytes than the slowest link that we expect would carry. */
 const STALL = { ms: 2000, bytes: 32 << 10 };
 
 /**
@@ -28,7 +28,6 @@ export class Source {
   /** A forwarder has no addresses for blobs. */
   readonly #hasBlobs: boolean;
   #underWay = 0;
-  #replies = 0;
   #onShortPages = 0;
 
   constructor(relays: Front[], traffic: Traffic, hasBlobs: boolean, signal: AbortSignal) {
@@ -86,12 +85,10 @@ export class Source {
       relay.isDoubtful || waited > PATIENCE_PER_REPLY_MS * this.#underWay;
     this.#underWay++;
     try {
-      const reply = await firstOf(relays, this.#signal, isLate, (relay, signal) => {
+      return await firstOf(relays, this.#signal, isLate, (relay, signal) => {
         this.#line = [...this.#line.filter((other) => other !== relay), relay];
         return scoped(signal, CALL_LIMIT_MS, (signal) => this.#unlessStalled(ask(relay, signal)));
       });
-      this.#replies++;
-      return reply;
     } finally {
       this.#underWay--;
     }
@@ -99,10 +96,10 @@ export class Source {
 
   #unlessStalled<T>(call: Promise<T>): Promise<T> {
     return new Promise((resolve, reject) => {
-      let [replies, received] = [this.#replies, this.#traffic.received];
+      let { received } = this.#traffic;
       const watch = setInterval(() => {
-        if (this.#replies === replies && this.#traffic.received < received + STALL.bytes) reject(refused("broken"));
-        [replies, received] = [this.#replies, this.#traffic.received];
+        if (this.#traffic.received < received + STALL.bytes) reject(refused("broken"));
+        received = this.#traffic.received;
       }, STALL.ms);
       call.then(resolve, reject).finally(() => clearInterval(watch));
     });

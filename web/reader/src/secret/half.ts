@@ -51,12 +51,14 @@ export class SecretHalf implements Handover {
   ready() {}
 
   /** For the caller. It brings nothing if the network half gave up. */
-  async want(number: number, name: string): Promise<Opened | undefined> {
+  async want(number: number, name: string): Promise<{ opened?: Opened; transfer: ArrayBuffer[] }> {
     const retrieval = this.#retrieval(number);
     retrieval.setName(name);
     await retrieval.released;
     this.#retrievals.delete(number);
-    return retrieval.opened;
+    // The bytes are moved, since copying them would take longer for a longer document, and after the fixed moment.
+    const { opened } = retrieval;
+    return { opened, transfer: [opened?.outcome === "found" ? opened.bytes.buffer : new ArrayBuffer(0)] };
   }
 
   async prepare(order: Order): Promise<number> {
