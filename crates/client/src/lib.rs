@@ -18,6 +18,8 @@
 //! `threads` keeps them off each other's threads and off the caller's. To follow a retrieval, read [`Device::get_all`]
 //! and then `network/retrieval.rs`.
 
+#![warn(missing_docs)]
+
 mod device;
 mod error;
 mod handover;
@@ -54,6 +56,7 @@ use crate::network::{NetworkHalf, NewestHead};
 use crate::state::State;
 use crate::threads::Threads;
 
+/// How a [`Client`] works. The default suits one person, but keeps nothing on disk.
 #[derive(Clone, Debug)]
 pub struct Options {
     /// Where to keep the newest head, the catalog and the roster. Without it they last only as long as the client.
@@ -202,10 +205,12 @@ impl Client {
         Device { newest: NewestHead::new(None).into(), ..self.device.clone() }
     }
 
+    /// Whether the profile is a writer's.
     pub fn can_write(&self) -> bool {
         self.role == Role::Writer
     }
 
+    /// The library's parameters.
     pub fn scheme(&self) -> Scheme {
         self.members().roster.scheme
     }
@@ -215,6 +220,7 @@ impl Client {
         self.device.network.members()
     }
 
+    /// The bytes that this client has sent and received.
     pub fn traffic(&self) -> &Traffic {
         &self.device.network.traffic
     }

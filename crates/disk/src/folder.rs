@@ -32,6 +32,7 @@ impl Folder {
         fs::write(self.0.path.join(name), bytes)
     }
 
+    /// Makes every write to this folder's file system durable.
     pub fn sync_everything(&self) -> io::Result<()> {
         Ok(rustix::fs::syncfs(&self.0.handle)?)
     }

@@ -1,5 +1,7 @@
 //! Durable files. A server sees its disk only as a [`Disk`], so a simulation can stand in for it.
 
+#![warn(missing_docs)]
+
 mod folder;
 
 use std::fs::{self, File, TryLockError};
@@ -13,8 +15,10 @@ pub use folder::Folder;
 /// A flat folder of files.
 #[async_trait::async_trait]
 pub trait Disk: Send + Sync {
+    /// The names of the files.
     async fn list(&self) -> io::Result<Vec<String>>;
 
+    /// The whole of one file.
     async fn read(&self, name: &str) -> io::Result<Vec<u8>>;
 
     /// Reads what the device holds, rather than what the system remembers writing to it.

@@ -20,8 +20,10 @@ pub enum Kernel {
 /// Why a kernel that was asked for by name cannot be used.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum KernelError {
+    /// No kernel has this name.
     #[error("there is no kernel named {0:?}; set {VARIABLE} to portable, avx2 or gfni, or unset it")]
     Unknown(String),
+    /// This processor lacks the kernel's instructions.
     #[error("this processor cannot run the {0} kernel; unset {VARIABLE} to use the fastest one it can")]
     Unsupported(Kernel),
 }

@@ -4,6 +4,8 @@
 //! instruction set, and [`Kernel`] picks among them at run time. Each does a small product plainly, and a large one in
 //! 24 bit planes (`planes`).
 
+#![warn(missing_docs)]
+
 #[cfg(target_arch = "x86_64")]
 #[allow(unsafe_code)]
 mod avx2;

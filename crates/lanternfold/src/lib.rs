@@ -2,6 +2,8 @@
 //! its nodes ([`deploy`]), a node's metrics ([`monitor`]) and its port for pages ([`front`]), the page's files ([`site`]),
 //! the details of an upload ([`details`]), and the reading room's local API ([`room`]).
 
+#![warn(missing_docs)]
+
 pub mod deploy;
 pub mod details;
 pub mod front;

@@ -35,6 +35,7 @@ const OTHER_HEADERS: [(&str, &str); 5] = [
     ("x-dns-prefetch-control", "off"),
 ];
 
+/// The page's files and headers for one library.
 pub struct Site {
     folder: PathBuf,
     /// The page's `config.json`.

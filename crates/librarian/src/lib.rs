@@ -3,6 +3,8 @@
 //! It keeps nothing on disk, and needs no election: any number may run, and the register decides between them.
 //! Writers try them in the roster's order, so that one does the work while the others follow along.
 
+#![warn(missing_docs)]
+
 mod checkpoints;
 mod commit;
 mod delivery;
@@ -35,6 +37,7 @@ const QUEUE: usize = 512;
 const QUEUE_PATIENCE: Duration = Duration::from_secs(1);
 const UNDELIVERED_BYTES: usize = 1 << 30;
 
+/// One librarian. It keeps nothing on disk, and any number may run.
 pub struct Librarian {
     key: SigningKey,
     membership: Arc<Membership>,
@@ -73,6 +76,7 @@ impl Librarian {
         })
     }
 
+    /// What it replies to `GetStatus`.
     pub fn status(&self) -> Status {
         let members = self.membership.members();
         let heard = |cell: &[Arc<Peer>]| cell.iter().filter(|peer| !peer.health().is_doubtful()).count();

@@ -13,26 +13,42 @@ use tokio::time::timeout;
 
 use crate::register::{Register, RegisterError};
 
+/// What recovering a register did.
 #[derive(Debug)]
 pub struct Recovered {
     /// What the register held before, if that could be read.
     pub was: Option<SnapshotId>,
+    /// The snapshot that the register holds now.
     pub is: SnapshotId,
     /// The servers and librarians that gave no valid head.
     pub unheard: Vec<String>,
 }
 
+/// Why a register could not be recovered.
 #[derive(Debug, thiserror::Error)]
 pub enum RecoveryError {
+    /// Too few servers of a cell replied to be sure of the newest head.
     #[error(
         "nothing was changed: only {heard} servers of cell {cell} gave a head, and {needed} must; \
          bring some of these back and try again: {}", unheard.join(", ")
     )]
-    TooFewServers { cell: u32, heard: usize, needed: usize, unheard: Vec<String> },
+    TooFewServers {
+        /// The cell's id.
+        cell: u32,
+        /// How many of its servers replied.
+        heard: usize,
+        /// How many must.
+        needed: usize,
+        /// Those that did not.
+        unheard: Vec<String>,
+    },
+    /// The nodes hold two snapshots with one number.
     #[error("nothing was changed: {0}")]
     Fork(#[from] Fork),
+    /// The register changed meanwhile.
     #[error("the register changed meanwhile; see `lanternfold status`, and try again if writes are still stopped")]
     Contended,
+    /// The register itself failed.
     #[error(transparent)]
     Register(#[from] RegisterError),
 }

@@ -39,11 +39,14 @@ pub trait Service: Send + Sync {
 
 /// Told how each request went, by its kind, and never who sent it.
 pub trait Observer: Send + Sync {
+    /// A request was answered after this long.
     fn served(&self, request: &'static str, took: Duration);
 
+    /// A request was refused.
     fn refused(&self, request: &'static str, refusal: &Refusal);
 }
 
+/// Stands before a [`Service`]: admits callers, and holds each to its role, its rate and its share of memory.
 pub struct AccessControl {
     observer: OnceLock<Arc<dyn Observer>>,
     build: OnceLock<&'static str>,
@@ -79,6 +82,7 @@ struct Reserved {
 const UNREAD: &str = "Unread";
 
 impl AccessControl {
+    /// For `service`, admitting whom the newest roster in `membership` allows.
     pub fn new(membership: Arc<Membership>, service: Arc<dyn Service>) -> Arc<Self> {
         let people_kibibytes = Arc::new(Semaphore::new(2 * LARGEST_ACCOUNT_MIB * 1024));
         Arc::new(Self {
@@ -177,6 +181,7 @@ impl Caller {
         })
     }
 
+    /// Checks one encoded request against the caller's role and rate, and hands it to the service.
     pub async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
         let read = self.check_still_allowed().and_then(|()| Request::decode_from(self.role, &{ request }));
         let request = read.inspect_err(|refusal| self.access.note(UNREAD, refusal))?;

@@ -13,6 +13,7 @@ use crate::{Health, Refusal};
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 
+/// The calls that are waiting on one link.
 #[derive(Default)]
 pub struct Calls {
     state: Mutex<State>,
@@ -22,7 +23,9 @@ pub struct Calls {
 
 /// The called end owes a sign of life within [`BEAT`] for either, even if it does not know the call.
 pub enum Outgoing {
+    /// A call's number and its request.
     Call(u64, Bytes),
+    /// The number of a call that was sent, and whose caller has gone.
     Cancel(u64),
 }
 
@@ -58,6 +61,7 @@ impl Calls {
         receiver.await.unwrap_or(Err(Refusal::Broken))
     }
 
+    /// What the calls so far show of the link.
     pub fn health(&self) -> Health {
         let state = self.state.lock();
         let now = Instant::now();
@@ -75,6 +79,7 @@ impl Calls {
         }
     }
 
+    /// Takes the next thing that the connection should send, if there is one.
     pub fn next_to_send(&self) -> Option<Outgoing> {
         let mut state = self.state.lock();
         let next = state.unsent.pop_front()?;
@@ -84,6 +89,7 @@ impl Calls {
         Some(next)
     }
 
+    /// Notes that a connection has opened.
     pub fn note_connected(&self) {
         let mut state = self.state.lock();
         (state.down, state.silent_since) = (false, None);
@@ -95,6 +101,7 @@ impl Calls {
         (state.silent_since, state.heard_at) = (None, Some(Instant::now()));
     }
 
+    /// Hands a call's outcome to its caller, if that still waits.
     pub fn note_reply(&self, call: u64, outcome: Result<Bytes, Refusal>) {
         if let Some(caller) = self.state.lock().waiting.remove(&call) {
             _ = caller.send(outcome);

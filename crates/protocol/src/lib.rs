@@ -3,6 +3,8 @@
 //!
 //! Nothing here opens a socket. The net crate supplies a real [`Network`], and the simulation an unreal one.
 
+#![warn(missing_docs)]
+
 mod access;
 mod account;
 mod calls;

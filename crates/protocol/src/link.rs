@@ -11,7 +11,9 @@ use crate::timing::{BEAT, LINK_PATIENCE};
 use crate::trust::Node;
 use crate::trust::encoding::{decode_sharing, encode};
 
+/// A way to reach nodes: TLS over TCP, or a simulation.
 pub trait Network: Send + Sync {
+    /// A link to `node`, which has yet to connect.
     fn link(&self, node: &Node) -> Arc<dyn Link>;
 
     /// The bytes that have come over all its links, if it counts them. They tell a slow link from a stalling node.
@@ -27,6 +29,7 @@ pub trait Link: Send + Sync {
     /// Fails once the node has been silent for [`LINK_PATIENCE`], but a live node may take any time.
     async fn call(&self, request: Bytes) -> Result<Bytes, Refusal>;
 
+    /// What its latest calls have shown.
     fn health(&self) -> Health;
 }
 
@@ -60,16 +63,19 @@ impl Health {
 
 /// Another node of the library.
 pub struct Peer {
+    /// Its key and address.
     pub node: Node,
     network: Arc<dyn Network>,
     link: OnceLock<Arc<dyn Link>>,
 }
 
 impl Peer {
+    /// A peer that `network` makes a link to when it is first called.
     pub fn new(node: Node, network: Arc<dyn Network>) -> Self {
         Self { node, network, link: OnceLock::new() }
     }
 
+    /// Sends one request, and decodes its reply.
     pub async fn call<C: Call>(&self, call: C) -> Result<C::Reply, Refusal> {
         let request = encode(&call.into());
         Ok(decode_sharing(&self.call_encoded(request.into()).await?)?)
@@ -80,6 +86,7 @@ impl Peer {
         self.link.get_or_init(|| self.network.link(&self.node)).call(request).await
     }
 
+    /// What the latest calls to it have shown.
     pub fn health(&self) -> Health {
         self.link.get().map_or(Health { unheard: Duration::MAX, ..Health::default() }, |link| link.health())
     }

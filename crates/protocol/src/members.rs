@@ -15,11 +15,17 @@ use crate::{Network, Peer, Refusal};
 
 /// One version of the roster, with a peer for each node. The lists run parallel to the roster's.
 pub struct Members {
+    /// The tenant's key, which names the library.
     pub library: PublicKey,
+    /// The roster, with its signature checked.
     pub roster: Roster,
+    /// The same as it was signed, for passing on.
     pub signed: Signed<Roster>,
+    /// The servers, by cell and then by share.
     pub cells: Vec<Vec<Arc<Peer>>>,
+    /// The relays.
     pub relays: Vec<Arc<Peer>>,
+    /// The librarians.
     pub librarians: Vec<Arc<Peer>>,
     by_key: BTreeMap<PublicKey, (Role, Arc<Peer>)>,
 }
@@ -55,6 +61,7 @@ impl Members {
         Ok(Self { library, roster, signed, cells, relays, librarians, by_key })
     }
 
+    /// The role of the node with this key, if the roster has one.
     pub fn role_of(&self, key: &PublicKey) -> Option<Role> {
         self.by_key.get(key).map(|&(role, _)| role)
     }
@@ -64,6 +71,7 @@ impl Members {
         (0..self.cells.len()).filter(|&cell| self.roster.cells[cell].slice == slice).collect()
     }
 
+    /// The servers of every cell.
     pub fn servers(&self) -> impl Iterator<Item = &Arc<Peer>> {
         self.cells.iter().flatten()
     }
@@ -73,6 +81,7 @@ impl Members {
         self.servers().chain(&self.relays).chain(&self.librarians)
     }
 
+    /// Checks that `head` is signed by someone who may commit to this library.
     pub fn verify(&self, head: &Head) -> Result<(), Forged> {
         head.verify(&self.library, &self.roster)
     }
@@ -90,6 +99,7 @@ impl Membership {
         Ok(Arc::new(Self { members, network, keep: Mutex::new(Box::new(keep)) }))
     }
 
+    /// The nodes of the newest roster. Keep the result for one operation, so that it sees one roster throughout.
     pub fn members(&self) -> Arc<Members> {
         self.members.read().clone()
     }

@@ -13,8 +13,10 @@ use crate::{Members, Refusal, Versions};
 
 /// A request, tied to the type of its reply.
 pub trait Call: Into<Request> {
+    /// What a node answers it with.
     type Reply: Serialize + DeserializeOwned;
 
+    /// Encodes a reply, which must be of the type that goes with this request.
     fn reply(outcome: Result<Self::Reply, Refusal>) -> Result<Bytes, Refusal> {
         outcome.map(|reply| encode(&reply).into())
     }
@@ -22,8 +24,14 @@ pub trait Call: Into<Request> {
 
 macro_rules! requests {
     ($($name:ident -> $reply:ty, from $roles:pat,)*) => {
+        /// Any request, as it is sent.
         #[derive(Clone, Serialize, Deserialize)]
-        pub enum Request { $($name($name),)* }
+        pub enum Request {
+            $(
+                #[doc = concat!("See [`", stringify!($name), "`].")]
+                $name($name),
+            )*
+        }
 
         impl Request {
             /// Decodes a request that `role` may send. Of any other, only the kind is read.
@@ -38,6 +46,7 @@ macro_rules! requests {
                 Ok(decode_sharing(bytes)?)
             }
 
+            /// Its kind, for metrics and logs.
             pub fn name(&self) -> &'static str {
                 match self { $(Self::$name(_) => stringify!($name),)* }
             }
@@ -80,8 +89,10 @@ requests! {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct GetStatus;
 
+/// How a node is doing, by its own word.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
+    /// Whether it can do its work.
     pub state: State,
     /// The version of the node's roster.
     pub roster: u64,
@@ -113,13 +124,16 @@ impl Status {
     pub const MOST_LIARS: usize = 256;
 }
 
+/// Whether a node can do its work.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum State {
     /// Yet to learn the newest head.
     #[default]
     Starting,
+    /// Knows the newest head, but has yet to apply it or to fetch its pieces.
     CatchingUp,
+    /// Does its work.
     Ready,
     /// Needs its operator: see the trouble.
     Blocked,
@@ -136,6 +150,7 @@ pub struct Survey(#[serde(deserialize_with = "at_most::<16384, _, _>")] pub Vec<
 /// To any node: its roster, if that is newer.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct GetRoster {
+    /// The version that the caller holds.
     pub newer_than: u64,
 }
 
@@ -146,7 +161,9 @@ pub struct OfferRoster(pub Signed<Roster>);
 /// To a server or relay: the manifest of `newest` and its ancestors above a number, newest first, as many as fit a page.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct GetManifests {
+    /// The snapshot to start from.
     pub newest: SnapshotId,
+    /// The manifests of this number and below are not wanted.
     pub above: u64,
 }
 
@@ -168,7 +185,9 @@ impl FromIterator<Bytes> for Page {
 /// To a server or relay: a compressed part of a checkpoint.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct GetBlob {
+    /// The number of the checkpoint's snapshot.
     pub checkpoint: u64,
+    /// The blob's hash.
     pub digest: Digest,
 }
 
@@ -177,8 +196,10 @@ pub struct GetBlob {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct GetOutline(pub SnapshotId);
 
+/// The reply to [`GetOutline`].
 #[derive(Serialize, Deserialize)]
 pub struct Outline {
+    /// The snapshot's manifest.
     pub manifest: Bytes,
     /// The blob of the contents of the checkpoint that the manifest names, if the node has it.
     pub contents: Option<Bytes>,
@@ -188,8 +209,10 @@ pub struct Outline {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Attest(pub Digest);
 
+/// A server's signed reply to [`Attest`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Attestation {
+    /// The newest head on its disk.
     pub head: Head,
     /// The version of the server's roster.
     pub roster: u64,
@@ -199,12 +222,18 @@ pub struct Attestation {
     pub signature: Signature,
 }
 
+/// What the signature in an [`Attestation`] covers.
 #[derive(Serialize)]
 pub struct Attested {
+    /// The tenant's key.
     pub library: PublicKey,
+    /// What the caller sent in [`Attest`].
     pub challenge: Digest,
+    /// The snapshot of the server's head.
     pub head: SnapshotId,
+    /// The version of the server's roster.
     pub roster: u64,
+    /// How busy the server is.
     pub load: Load,
 }
 
@@ -215,7 +244,9 @@ impl Statement for Attested {
 /// To a server: one sealed query, to be answered from exactly this snapshot.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Ask {
+    /// The snapshot to answer from.
     pub head: Head,
+    /// The query, sealed to this server's share.
     pub sealed: Bytes,
     /// Random, and the same for all servers of one retrieval. Overloaded servers all turn the highest tickets away, so
     /// they shed the same retrievals instead of each spoiling different ones.
@@ -231,8 +262,10 @@ pub struct Ask {
 }
 
 impl Ask {
+    /// The most answers that one query may list as finished.
     pub const MOST_FINISHED: usize = 256;
 
+    /// A query that lists no earlier answers as finished.
     pub fn new(head: Head, sealed: Bytes, ticket: u32, widths: Widths) -> Self {
         Self { head, sealed, ticket, widths, finished: Vec::new(), relay: None }
     }
@@ -267,10 +300,14 @@ impl Ask {
     }
 }
 
+/// A server's reply to [`Ask`].
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Answer {
+    /// Those that were asked for at once.
     pub sums: Sums,
+    /// Names this answer in [`GetSums`] and [`Ask::finished`].
     pub id: AnswerId,
+    /// How busy the server is now.
     pub load: Load,
 }
 
@@ -284,7 +321,9 @@ pub struct Sums(#[serde(deserialize_with = "at_most::<{ Widths::MOST }, _, _>")]
 /// Each has a mask of its own: under one mask, a relay could cancel it between two widths and see a lane's sum.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Sum {
+    /// With the query's secret, decides the mask.
     pub nonce: MaskNonce,
+    /// The sum under its mask.
     #[serde(deserialize_with = "shared")]
     pub masked: Bytes,
 }
@@ -323,21 +362,27 @@ impl Load {
 /// To a server: further sums of an answer, each of which it gives once. They cost no second scan.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct GetSums {
+    /// The answer that they belong to.
     pub answer: AnswerId,
+    /// Which of its sums to send.
     pub widths: Widths,
 }
 
 /// To a server: its piece under this root, committed or only staged. To a librarian: a piece that it could not deliver.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct GetPiece {
+    /// The hash of the piece's label.
     pub root: Digest,
+    /// Whose piece is wanted.
     pub share: usize,
 }
 
 /// To a server, which replies once the manifest and its pieces of the changed stripes are on its disk.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Stage {
+    /// The manifest, encoded.
     pub manifest: Bytes,
+    /// This server's piece of each stripe that it writes.
     #[serde(deserialize_with = "at_most::<4096, _, _>")]
     pub pieces: Vec<Piece>,
 }
@@ -345,7 +390,9 @@ pub struct Stage {
 /// As [`Stage`], but the server gets the pieces from a sibling: its share's server in another replica of its slice.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct StageCopy {
+    /// The manifest, encoded.
     pub manifest: Bytes,
+    /// The server of the same share and slice to copy the pieces from.
     pub sibling: PublicKey,
 }
 
@@ -360,18 +407,23 @@ pub struct Publish(pub Head);
 /// To a server, which builds the checkpoint from its own manifests and replies once it is on its disk.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Compact {
+    /// The snapshot to make a checkpoint of.
     pub snapshot: SnapshotId,
+    /// The checkpoint that must come of it.
     pub checkpoint: CheckpointId,
 }
 
 /// To a librarian: a put, or without a document a delete.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Write {
+    /// The same in every try, so that the write is applied at most once.
     pub id: WriteId,
     /// A snapshot from before the first try. A librarian that no longer remembers every write since then cannot tell
     /// a retry from a new write, and says that it has expired.
     pub after: u64,
+    /// The name to put or delete.
     pub name: Name,
+    /// What to put, or `None` to delete.
     pub document: Option<Upload>,
 }
 
@@ -382,11 +434,14 @@ pub struct Pin(pub [u8; 16]);
 /// One round of attestations serves every reader whose nonce came in time for it.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PinRound {
+    /// The nonces of all the readers who share this round.
     pub nonces: Vec<[u8; 16]>,
+    /// The servers' attestations to the [challenge](Self::challenge) of those nonces.
     pub pinned: Pinned,
 }
 
 impl PinRound {
+    /// What the servers are asked to sign for these nonces.
     pub fn challenge(nonces: &[[u8; 16]]) -> Digest {
         Digest::of(nonces.as_flattened())
     }
@@ -395,7 +450,9 @@ impl PinRound {
 /// What one cell's servers attested to one challenge, by share.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pinned {
+    /// The id of the cell whose servers attested.
     pub cell: u32,
+    /// Each with the share of the server that signed it.
     pub attestations: Vec<(usize, Attestation)>,
 }
 
@@ -418,7 +475,9 @@ impl Pinned {
 /// To a relay: one sealed query for each share. The reply has a fold for each slice.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Retrieve {
+    /// The snapshot to answer from.
     pub head: Head,
+    /// One sealed query for each share, in order.
     #[serde(deserialize_with = "shared_list::<256, _>")]
     pub sealed: Vec<Bytes>,
     /// Another relay is late with this retrieval. One that has a queue too then refuses at once, since
@@ -426,14 +485,17 @@ pub struct Retrieve {
     pub second_try: bool,
 }
 
+/// A relay's reply to [`Retrieve`]: one fold for each slice.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Folds(#[serde(deserialize_with = "at_most::<64, _, _>")] pub Vec<Fold>);
 
 /// The fold of masked sums, and whose they were, so that the reader can fold the same masks and take them off.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Fold {
+    /// Which sums went into it, step by step.
     #[serde(deserialize_with = "at_most::<{ Widths::MOST }, _, _>")]
     pub steps: Vec<Folded>,
+    /// The folded sums, still under their masks.
     #[serde(deserialize_with = "shared")]
     pub masked: Bytes,
 }

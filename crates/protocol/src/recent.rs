@@ -9,14 +9,17 @@ pub struct Recent<K, V> {
 }
 
 impl<K: Ord + Clone, V: Clone> Recent<K, V> {
+    /// An empty cache that holds up to `budget` bytes.
     pub fn new(budget: usize) -> Self {
         Self { values: BTreeMap::new(), arrivals: VecDeque::new(), bytes: 0, budget }
     }
 
+    /// The value for this key, if it is still held.
     pub fn get(&self, key: &K) -> Option<V> {
         self.values.get(key).cloned()
     }
 
+    /// Keeps a value that takes so many bytes, and drops the oldest until the budget is met.
     pub fn insert(&mut self, key: K, value: V, bytes: usize) {
         if self.values.insert(key.clone(), value).is_none() {
             self.arrivals.push_back((key, bytes));
@@ -30,6 +33,7 @@ impl<K: Ord + Clone, V: Clone> Recent<K, V> {
         }
     }
 
+    /// Drops the values whose keys are not wanted.
     pub fn retain(&mut self, wanted: impl Fn(&K) -> bool) {
         self.values.retain(|key, _| wanted(key));
         self.arrivals.retain(|(key, _)| wanted(key));

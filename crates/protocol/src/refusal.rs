@@ -13,14 +13,19 @@ pub enum Refusal {
     /// The request may have been carried out.
     #[error("the connection broke or fell silent")]
     Broken,
+    /// A message could not be decoded, or its signature or hash is wrong.
     #[error("a message was damaged or did not verify")]
     Malformed,
+    /// The caller's key or role is not allowed this.
     #[error("not authorised: {0}")]
     Denied(#[serde(deserialize_with = "printable")] String),
+    /// The request cannot be right, so sending it again will not help.
     #[error("{0}")]
     Invalid(#[serde(deserialize_with = "printable")] String),
+    /// The node has more to do than it can carry, and did not carry out the request.
     #[error("the library is overloaded; try again shortly")]
     Busy,
+    /// The caller has asked for more than its rate.
     #[error("this credential is over its rate limit; slow down")]
     Throttled,
     /// The node itself has yet to learn something that the request needs, such as a snapshot, a piece or a key.
@@ -29,6 +34,7 @@ pub enum Refusal {
     /// The request rests on a snapshot that is too old. Start afresh from this head.
     #[error("the snapshot has expired")]
     Expired(Box<Head>),
+    /// The node does not hold the piece, blob or manifest that was asked for.
     #[error("not held here")]
     Missing,
     /// Too few servers, or a broken disk or register. A write was certainly not applied.
@@ -37,6 +43,7 @@ pub enum Refusal {
     /// A write may or may not take effect.
     #[error("the outcome is not known: {0}")]
     Undecided(#[serde(deserialize_with = "printable")] String),
+    /// There are two snapshots with this number.
     #[error("{}", Fork(*.0))]
     Fork(u64),
     /// The server holds a roster that has dropped it.

@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 /// A run of versions, with both ends included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Versions {
+    /// The first version of the range.
     pub oldest: u8,
+    /// The last, which is included.
     pub newest: u8,
 }
 
@@ -24,6 +26,7 @@ pub struct Versions {
 pub struct Incompatible {
     /// What the called end speaks.
     pub node: Versions,
+    /// The versions that its caller speaks.
     pub caller: Versions,
 }
 

@@ -3,6 +3,8 @@
 //! It is trusted with nothing. It cannot open a query or unmask an answer, and the reader checks all that it passes on.
 //! It keeps nothing on disk, and takes no other relay's word for anything, so there can be any number.
 
+#![warn(missing_docs)]
+
 mod admission;
 mod cache;
 mod pins;
@@ -32,6 +34,7 @@ use crate::pins::Pins;
 use crate::probes::Probes;
 use crate::surveys::Surveys;
 
+/// One relay. It can read neither the queries nor the answers that it carries.
 pub struct Relay {
     key: PublicKey,
     membership: Arc<Membership>,
@@ -83,6 +86,7 @@ impl Relay {
         tokio::join!(biased; self.serve_pins(), self.watch_servers(), self.probe_servers(), self.membership.keep_current(self.key));
     }
 
+    /// What it replies to `GetStatus`.
     pub fn status(&self) -> Status {
         let (roster, retrievals) = (self.membership.members().roster.version, self.retrievals.load(Relaxed));
         let liars = self.records.liars().into_iter().take(Status::MOST_LIARS).collect();

@@ -6,6 +6,8 @@
 //! reader, who knows the seat, can [unfold](Scheme::unfold) that. A reader that has the answers themselves can
 //! [correct](Scheme::correct) wrong ones, and a relay can [prove](Scheme::wrong_answers) who lied to a query of its own.
 
+#![warn(missing_docs)]
+
 mod code;
 mod correct;
 mod decode;

@@ -18,18 +18,23 @@ pub struct Slot(pub u32);
 /// What one share is asked: for each lane and axis, its Shamir share of a unit vector.
 pub struct Query(Zeroizing<Vec<u8>>);
 
+/// Some bytes are not as long as a query over that many stripes is.
 #[derive(Debug, thiserror::Error)]
 #[error("the query has {got} bytes, but this snapshot takes queries of {expected}")]
 pub struct QueryLengthError {
+    /// Their length.
     pub got: usize,
+    /// The length of such a query.
     pub expected: usize,
 }
 
 impl Scheme {
+    /// The slot of this seat of this stripe.
     pub fn slot(&self, stripe: usize, seat: usize) -> Slot {
         Slot((stripe * self.seats + seat) as u32)
     }
 
+    /// The inverse of [`Self::slot`].
     pub fn stripe_and_seat(&self, slot: Slot) -> (usize, usize) {
         // In 64 bits, the compiler would skip the division for the slots of the first stripe.
         let seats = self.seats as u32;
@@ -96,6 +101,7 @@ impl Scheme {
 }
 
 impl Query {
+    /// Its coefficients.
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }

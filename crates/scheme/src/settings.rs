@@ -37,6 +37,7 @@ impl Default for Settings {
 #[serde(try_from = "Settings", into = "Settings")]
 pub struct Scheme(Settings);
 
+/// The rule that some [`Settings`] break.
 #[derive(Debug, thiserror::Error)]
 #[error("these settings cannot work: {0}")]
 pub struct SettingsError(&'static str);

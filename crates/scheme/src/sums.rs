@@ -13,7 +13,9 @@ use crate::linear::product;
 /// The sum of one width from this many servers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Step {
+    /// The width of the sums that this step uses.
     pub width: usize,
+    /// How many servers' sums it uses.
     pub servers: usize,
 }
 
@@ -88,10 +90,12 @@ impl Widths {
     /// The most lanes that a library can have.
     pub const MOST: usize = 32;
 
+    /// Whether the sum of this width is among them.
     pub fn contains(self, width: usize) -> bool {
         (1..=Self::MOST).contains(&width) && self.0 >> (width - 1) & 1 == 1
     }
 
+    /// Adds a width, which must be from 1 to [`Self::MOST`].
     pub fn insert(&mut self, width: usize) {
         self.0 |= 1 << (width - 1);
     }
@@ -101,10 +105,12 @@ impl Widths {
         (1..=Self::MOST).rev().filter(move |&width| self.contains(width))
     }
 
+    /// How many widths there are.
     pub fn len(self) -> usize {
         self.0.count_ones() as usize
     }
 
+    /// Whether there are none.
     pub fn is_empty(self) -> bool {
         self.0 == 0
     }

@@ -3,6 +3,8 @@
 //! The [inventory](inventory) is what it knows, and the [store](store) what it has on disk. Requests and the tasks of
 //! [catching up](catch_up), [repair] and [upkeep] change those two, and otherwise do not know of each other.
 
+#![warn(missing_docs)]
+
 mod catch_up;
 mod inventory;
 mod kept;
@@ -32,6 +34,7 @@ use crate::queue::Queue;
 use crate::scan::Scanner;
 use crate::store::Store;
 
+/// One server: its shard in memory and on disk, and the scan that answers queries from it.
 pub struct Server {
     key: SigningKey,
     opening_key: OpeningKey,
@@ -93,6 +96,7 @@ impl Server {
         tokio::join!(biased; self.track_peers(), healing, self.membership.keep_current(self.key.public()));
     }
 
+    /// What the scan has done since the start.
     pub fn scan_totals(&self) -> crate::scan::Totals {
         self.scanner.totals()
     }

@@ -55,6 +55,7 @@ impl Service for Server {
 }
 
 impl Server {
+    /// What it replies to `GetStatus`.
     pub fn status(&self) -> Status {
         let inventory = self.inventory.lock();
         let (head, applied) = (inventory.head, inventory.applied().unwrap_or_default().number);

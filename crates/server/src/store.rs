@@ -26,10 +26,12 @@ const HEAD_FILE_BYTES: usize = 256;
 /// Damage does not give this many pieces the same first byte.
 const PIECES_SAMPLED: usize = 3;
 
+/// What a file in a server's folder is, which decides its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum File {
     /// Two, written in turn, so that a torn write leaves the other.
     Head(bool),
+    /// This snapshot's manifest, committed or only staged.
     Manifest(SnapshotId),
     /// A checkpoint's number, and the hash of one of its blobs.
     Blob(u64, Digest),
@@ -193,6 +195,7 @@ impl Store {
     }
 }
 
+/// The contents of a piece's file.
 pub fn piece_file(piece: &Piece) -> Bytes {
     encode_after(vec![Versions::folder().newest], piece).into()
 }
@@ -212,6 +215,7 @@ pub fn head_file(head: &Head) -> Bytes {
     [&format[..], &Digest::of_parts([&format[..], &body]).0, &body].concat().into()
 }
 
+/// The head in a head's file, unless that is damaged or of another format.
 pub fn parse_head(file: &[u8]) -> Option<Head> {
     Versions::folder()
         .contains(format_of_head(file)?)
@@ -233,6 +237,7 @@ fn unpadded(body: &[u8]) -> Option<&[u8]> {
 }
 
 impl File {
+    /// The file that has this name, if it is one of ours.
     pub fn parse(name: &str) -> Option<Self> {
         Some(match name.split('-').collect::<Vec<_>>()[..] {
             ["head", which @ ("0" | "1")] => Self::Head(which == "1"),

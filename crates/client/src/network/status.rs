@@ -16,36 +16,47 @@ use super::failover::{Attempt, AttemptError, Failover};
 use super::plan::Stage;
 use crate::Error;
 
+/// How the library's nodes are doing.
 #[derive(Clone, Debug, Serialize)]
 pub struct LibraryStatus {
+    /// The library's name, from its roster.
     pub name: String,
     /// The newest that any server has.
     pub snapshot: u64,
     /// How many more servers the worst cell can lose. Below zero, writes are refused, and retrievals too unless
     /// another replica stands in.
     pub spare_failures: i64,
+    /// Every node of the roster, whether it replied or not.
     pub nodes: Vec<NodeStatus>,
 }
 
+/// How one node is doing, by its own word.
 #[derive(Clone, Debug, Serialize)]
 pub struct NodeStatus {
+    /// Whether it is a server, a relay or a librarian.
     pub role: Role,
     /// Among the nodes of its role.
     pub index: usize,
+    /// Its host and port, from the roster.
     pub address: String,
     /// For a server.
     pub cell: Option<u32>,
+    /// The share that a server holds.
     pub share: Option<usize>,
+    /// Who runs that share.
     pub operator: Option<String>,
     /// `ready`, `starting`, `catching-up`, `blocked`, `lying` or `down`. A server is `lying` if most of the relays
     /// that were heard say so. If any does, `trouble` says which.
     pub state: &'static str,
+    /// The newest snapshot that it has applied, if it replied.
     pub snapshot: Option<u64>,
     /// Snapshots behind the newest.
     pub behind: u64,
+    /// The pieces that a server has yet to rebuild.
     pub missing_pieces: u64,
     /// Queries or retrievals taken since the node started.
     pub retrievals: u64,
+    /// What its operator should know.
     pub trouble: Option<String>,
     /// Its release and commit, by its own account.
     pub build: Option<String>,

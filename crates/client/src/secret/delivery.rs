@@ -21,6 +21,7 @@ pub struct Delivery {
 
 /// The verified outcome of a retrieval.
 pub struct Retrieved {
+    /// The snapshot that was read.
     pub snapshot: u64,
     /// `None` if the snapshot has no such document.
     pub bytes: Option<Vec<u8>>,

@@ -15,14 +15,18 @@ use serde::{Deserialize, Serialize};
 /// Written as `documents:sizes:seed`, such as `20000:full:7`, and then `:cases` for case names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Generated {
+    /// How many documents there are.
     pub documents: usize,
+    /// How long they are.
     pub sizes: Sizes,
+    /// Decides every document's bytes.
     pub seed: u64,
     /// Names and details as long and as varied as real ones, which make the catalog its true size.
     #[serde(default)]
     pub case_names: bool,
 }
 
+/// The lengths of generated documents.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Sizes {
@@ -34,11 +38,13 @@ pub enum Sizes {
 }
 
 impl Generated {
+    /// The name of document number `index`.
     pub fn name(&self, index: usize) -> Name {
         let name = if self.case_names { self.case(index).0 } else { format!("doc-{index:06}") };
         Name::new(&name).expect("a valid name")
     }
 
+    /// Its title, citations and so on, which it has only if the documents are named like cases.
     pub fn details(&self, index: usize) -> Details {
         let fields = if self.case_names { self.case(index).1 } else { Fields::default() };
         Details::new(&fields).expect("valid details")
@@ -48,6 +54,7 @@ impl Generated {
         cases::case(index, u64::from_le_bytes(self.secret(index).0.as_chunks().0[2]))
     }
 
+    /// Its length in bytes.
     pub fn length(&self, scheme: &Scheme, index: usize) -> usize {
         let [.., a, b, c, d] = self.secret(index).0;
         match self.sizes {
@@ -56,6 +63,7 @@ impl Generated {
         }
     }
 
+    /// Its bytes.
     pub fn document(&self, scheme: &Scheme, index: usize) -> Vec<u8> {
         let mut bytes = vec![0; self.length(scheme, index)];
         let key = UnboundCipherKey::new(&AES_128, &self.secret(index).0[..16]).and_then(EncryptingKey::ctr);

@@ -24,8 +24,10 @@ use tokio::time::timeout;
 use crate::deploy::generated::Generated;
 use crate::deploy::settings::NodeSettings;
 
+/// Snapshot 1 of a library, which every server starts from.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Genesis {
+    /// Its head.
     pub head: Head,
     /// The documents that the library begins with: for a real one, none.
     pub generated: Generated,
@@ -130,6 +132,7 @@ impl Founders {
         )
     }
 
+    /// Writes the files of `genesis` into these servers' folders.
     pub async fn install(self, genesis: &Genesis) -> Result<()> {
         for (_, _, folder) in &self.servers {
             folder.sync_everything()?;

@@ -159,6 +159,7 @@ pub fn allow_many_connections() {
     _ = setrlimit(Resource::Nofile, limit);
 }
 
+/// The number of cores that this process may use.
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, NonZero::get)
 }

@@ -22,13 +22,17 @@ use crate::deploy::settings::{NodeKeys, NodeSettings, read_binary, write_binary,
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Card {
+    /// What the node is to be.
     pub role: Role,
+    /// Who runs it.
     pub operator: String,
     /// `host:port`, as the others reach it.
     pub address: String,
+    /// The key by which it signs and is known.
     pub key: PublicKey,
     /// For a server.
     pub share: Option<usize>,
+    /// For a server, the key to which its share's queries are sealed.
     pub sealing_key: Option<SealingKey>,
     /// For a relay or librarian that pages reach: the address of its front, such as `https://relay.example.org`.
     pub web: Option<String>,
@@ -38,10 +42,14 @@ pub struct Card {
 pub enum Duty {
     /// A share's first server makes the key that opens its queries. Its other servers are given that key.
     Server {
+        /// The share's number.
         share: usize,
+        /// The key that opens the share's queries, if another server of that share has made it already.
         opening: Option<OpeningKey>,
     },
+    /// Relaying retrievals.
     Relay,
+    /// Committing writes.
     Librarian,
 }
 

@@ -21,9 +21,11 @@ use crate::front::FrontSettings;
 pub struct NodeSettings {
     /// The tenant's public key.
     pub library: PublicKey,
+    /// Where it takes connections.
     pub listen: SocketAddr,
     /// Where to serve metrics, health and readiness. They take no credential, so keep it off the open network.
     pub monitor: Option<SocketAddr>,
+    /// The file of its [`NodeKeys`].
     pub keys: PathBuf,
     /// The node replaces this file when it learns of a newer roster.
     pub roster: PathBuf,
@@ -43,6 +45,7 @@ pub struct NodeSettings {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeKeys {
+    /// The key by which it signs and is known.
     pub signing: SigningKey,
     /// For a server. All the servers of one share have the same.
     pub opening: Option<OpeningKey>,
@@ -80,11 +83,13 @@ impl NodeSettings {
         Ok(settings)
     }
 
+    /// Reads the node's secret keys.
     pub fn load_keys(&self) -> Result<NodeKeys> {
         read_secret_toml(&self.keys)
     }
 
-    pub fn load_roster(&self) -> Result<(Signed<Roster>, Roster)> {
+    /// Reads the node's roster, both as it was signed and opened.
+    pub(crate) fn load_roster(&self) -> Result<(Signed<Roster>, Roster)> {
         ensure!(self.roster.exists(), "{} is missing; run `lanternfold node join`", self.roster.display());
         let signed: Signed<Roster> = read_binary(&self.roster)?;
         let roster = open_roster(&signed, &self.library, &self.roster)?;
@@ -92,6 +97,7 @@ impl NodeSettings {
         Ok((signed, roster))
     }
 
+    /// The register that these settings name: in etcd, or else in a file.
     pub fn register(&self) -> Result<Arc<dyn Register>> {
         Ok(match &self.etcd {
             Some(etcd) => Arc::new(EtcdRegister::new(etcd, &self.library)?),
@@ -105,11 +111,13 @@ pub fn port_of(address: &str) -> Option<u16> {
     address.rsplit_once(':').filter(|(host, _)| !host.is_empty())?.1.parse().ok().filter(|&port| port != 0)
 }
 
+/// Reads a TOML file. An error names the file, and never quotes it.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     // Only the message: the whole error quotes the line, which may hold a secret.
     toml::from_slice(&read(path)?).map_err(|error| anyhow!("{} is damaged: {}", path.display(), error.message()))
 }
 
+/// As [`read_toml`], but refuses a file that other users can read.
 pub fn read_secret_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let secret = read_toml(path)?;
     let private = std::fs::metadata(path)?.permissions().mode() & 0o077 == 0;
@@ -125,6 +133,7 @@ pub(crate) fn open_roster(signed: &Signed<Roster>, library: &PublicKey, path: &P
     })
 }
 
+/// Reads a file in the protocol's binary encoding.
 pub fn read_binary<T: DeserializeOwned>(path: &Path) -> Result<T> {
     decode(&read(path)?).with_context(|| format!("cannot use {}", path.display()))
 }
@@ -134,10 +143,12 @@ pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
     write(path, toml::to_string(value)?.as_bytes())
 }
 
-pub fn write_binary(path: &Path, value: &impl Serialize) -> Result<()> {
+/// Replaces a file with a value in the protocol's binary encoding.
+pub(crate) fn write_binary(path: &Path, value: &impl Serialize) -> Result<()> {
     write(path, &encode(value))
 }
 
+/// Replaces a file durably and all at once.
 pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
     lanternfold_disk::replace(path, bytes).with_context(|| format!("cannot write {}", path.display()))
 }

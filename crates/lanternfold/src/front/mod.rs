@@ -38,6 +38,7 @@ use self::provider::Provider;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FrontSettings {
+    /// Where it takes connections.
     pub listen: SocketAddr,
     /// The certificate and its chain, in PEM. Without it the front speaks plain HTTP, which it does only on loopback.
     pub certificate: Option<PathBuf>,
@@ -47,6 +48,7 @@ pub struct FrontSettings {
     pub provider_ca: Option<PathBuf>,
 }
 
+/// A front that is bound to its port, and has yet to serve.
 pub struct Front {
     access: Arc<AccessControl>,
     passes: Passes,
@@ -56,10 +58,12 @@ pub struct Front {
 }
 
 impl FrontSettings {
+    /// For plain HTTP, with no certificate.
     pub fn plain(listen: SocketAddr) -> Self {
         Self { listen, certificate: None, certificate_key: None, provider_ca: None }
     }
 
+    /// The paths that it names, so that relative ones can be resolved.
     pub fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
         [&mut self.certificate, &mut self.certificate_key, &mut self.provider_ca].into_iter().flatten()
     }

@@ -30,6 +30,7 @@ use crate::monitor::requests::Requests;
 /// Reads a server's scan totals.
 pub type Scan = Box<dyn Fn() -> Totals + Send + Sync>;
 
+/// Collects one node's metrics and serves them.
 pub struct Monitor {
     key: PublicKey,
     membership: Arc<Membership>,

@@ -29,6 +29,7 @@ pub struct Token(String);
 impl Token {
     const SHORTEST: usize = 22;
 
+    /// A new token of 128 random bits.
     pub fn random() -> Self {
         Self(hex::encode(rand::random::<[u8; 16]>()))
     }
@@ -38,6 +39,7 @@ impl Token {
     }
 }
 
+/// A token was given that is too easy to guess, or that cannot be part of an address.
 #[derive(Debug, thiserror::Error)]
 #[error(
     "a token needs at least {} characters, all letters, digits, - or _; try `openssl rand -hex 16`",

@@ -13,28 +13,41 @@ use crate::room::pdf::Sandbox;
 /// Only `refresh`, `status`, `get_all`, `put` and `delete` use the network. [`Client`] describes them.
 #[async_trait]
 pub trait Library: Send + Sync + 'static {
+    /// See [`Client::listing`].
     fn listing(&self) -> Option<Arc<Listing>>;
+    /// See [`Client::progress`].
     fn progress(&self) -> Option<(u64, u64)>;
+    /// See [`Client::can_write`].
     fn can_write(&self) -> bool;
+    /// How large a document may be.
     fn limits(&self) -> Limits;
     /// Whether the roster waives the rule that no operator runs too many shares.
     fn is_test(&self) -> bool;
 
+    /// Brings what the device knows of the catalog up to the newest snapshot, and returns that one's number.
     async fn refresh(&self) -> Result<u64, Error>;
+    /// See [`Client::tidy`].
     async fn tidy(&self);
+    /// See [`Client::status`].
     async fn status(&self) -> Result<Status, Error>;
+    /// See [`Client::get_all_as`].
     async fn get_all(&self, names: &[Name], class: Class) -> Vec<Result<Retrieved, Error>>;
+    /// Stores a document. The text of a PDF is extracted in `pdfs`.
     async fn put(&self, name: Name, bytes: Bytes, details: Details, pdfs: &Sandbox) -> Result<Receipt, Error>;
+    /// Removes a document.
     async fn delete(&self, name: Name) -> Result<Receipt, Error>;
 }
 
 /// What `lanternfold status` reports, and what that means for a reader.
 #[derive(Clone, Serialize)]
 pub struct Status {
+    /// How many shares the library has.
     pub shares: usize,
+    /// How many of them a retrieval needs.
     pub shares_needed: usize,
     /// In the slice with the fewest. A share is up if any replica of it is ready.
     pub shares_up: usize,
+    /// Each node's state.
     #[serde(flatten)]
     pub library: LibraryStatus,
 }

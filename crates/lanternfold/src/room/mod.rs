@@ -33,9 +33,11 @@ use tokio::net::TcpListener;
 /// PDFs that the room parses at a time.
 const PDFS_AT_ONCE: usize = 2;
 
+/// How a [`Room`] is served.
 pub struct Settings {
     /// 0 takes any free one.
     pub port: u16,
+    /// The secret that every request's address must hold.
     pub token: Token,
     /// The wait between refreshes of the catalog and the status.
     pub refresh_period: Duration,
@@ -45,6 +47,7 @@ pub struct Settings {
     pub page: Router,
 }
 
+/// A reading room that is bound to its port, and has yet to serve.
 pub struct Room {
     listener: TcpListener,
     address: String,
@@ -54,6 +57,7 @@ pub struct Room {
 }
 
 impl Room {
+    /// Takes the port on loopback.
     pub async fn bind(library: Arc<dyn Library>, settings: Settings) -> io::Result<Self> {
         let Settings { port, token, refresh_period, pdf_command, page } = settings;
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await?;

@@ -45,6 +45,7 @@ pub struct EtcdSettings {
     pub identity: Option<PathBuf>,
 }
 
+/// What is wrong with some [`EtcdSettings`].
 #[derive(Debug, thiserror::Error)]
 #[error("cannot use the etcd settings: {0}")]
 pub struct EtcdSettingsError(String);
@@ -70,6 +71,7 @@ impl EtcdSettings {
 }
 
 impl EtcdRegister {
+    /// The register of this library in the etcd that `settings` describe. Sends nothing yet.
     pub fn new(settings: &EtcdSettings, library: &PublicKey) -> Result<Self, EtcdSettingsError> {
         let members = settings.members()?;
         let authorities = settings.ca.as_deref().map(|path| read_pem(path, Certificate::from_pem_bundle));

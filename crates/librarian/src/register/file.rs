@@ -10,6 +10,7 @@ use crate::register::{Register, RegisterError, from_text, to_text};
 pub struct FileRegister(PathBuf);
 
 impl FileRegister {
+    /// The register that is kept in this folder.
     pub fn new(folder: &Path) -> Self {
         Self(folder.into())
     }

@@ -21,10 +21,13 @@ pub trait Register: Send + Sync {
     async fn swap(&self, from: Option<SnapshotId>, to: SnapshotId) -> Result<bool, RegisterError>;
 }
 
+/// Why the register could not be read or swapped.
 #[derive(Debug, thiserror::Error)]
 pub enum RegisterError {
+    /// It cannot be reached, or its disk failed. A swap may or may not have happened.
     #[error("the register does not respond: {0}")]
     Unavailable(String),
+    /// It was written by a release with another format.
     #[error("cannot use the register: {0}")]
     Format(OtherFormat),
 }

@@ -32,6 +32,7 @@ pub trait Source: Sync {
 
 /// The way to a snapshot: from a checkpoint, or without one from the snapshot that the caller has.
 pub struct Update<P> {
+    /// The state to start from, if the manifests do not continue the snapshot that the caller has.
     pub checkpoint: Option<P>,
     /// The bytes that `checkpoint` was read from.
     pub sections: Vec<Bytes>,

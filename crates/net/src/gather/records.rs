@@ -15,6 +15,7 @@ const FADING: Duration = Duration::from_secs(1);
 /// A server's word that it is crowded holds for this long.
 const CROWDED_FOR: Duration = Duration::from_millis(300);
 
+/// What a relay or reader has found each server to be like, by its key.
 #[derive(Default)]
 pub struct ServerRecords {
     servers: Mutex<BTreeMap<PublicKey, Arc<Mutex<ServerRecord>>>>,
@@ -65,6 +66,7 @@ pub(crate) struct Outstanding {
 pub(crate) struct NarrowingCost(Arc<Mutex<Option<(Duration, Instant)>>>);
 
 impl ServerRecords {
+    /// Notes whether a server says that it is ready. One that is not is asked last.
     pub fn set_ready(&self, peer: &Peer, ready: bool) {
         self.of(peer).lock().unready = !ready;
     }
@@ -74,6 +76,7 @@ impl ServerRecords {
         self.servers.lock().entry(server).or_default().lock().convicted = convicted;
     }
 
+    /// The servers that are left out for answering wrongly.
     pub fn liars(&self) -> Vec<PublicKey> {
         self.servers.lock().iter().filter(|(_, record)| record.lock().is_convicted()).map(|(&key, _)| key).collect()
     }

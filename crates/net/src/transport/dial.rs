@@ -32,6 +32,7 @@ pub struct Dialer {
 }
 
 impl Dialer {
+    /// Dials as the holder of `key`. A person shows a credential, and a node needs none.
     pub fn new(key: SigningKey, credential: Option<Signed<Credential>>) -> Self {
         Self { key, hello: encode(&credential).into(), source: None, traffic: Arc::default() }
     }
@@ -41,6 +42,7 @@ impl Dialer {
         Self { source, ..self }
     }
 
+    /// The bytes that pass over all its links.
     pub fn traffic(&self) -> Arc<Traffic> {
         self.traffic.clone()
     }

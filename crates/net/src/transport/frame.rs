@@ -9,12 +9,16 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 const HEADER_BYTES: usize = 13;
 
+/// What a frame is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     /// The caller's first frame: its credential, if it is a person. Calls may follow at once.
     Hello,
+    /// Carries a request.
     Call,
+    /// Withdraws a call.
     Cancel,
+    /// Carries a call's reply.
     Reply,
     /// For call 0, it refuses the whole connection.
     Refusal,
@@ -22,26 +26,35 @@ pub enum Kind {
     Beat,
 }
 
+/// One message on a connection.
 #[derive(Debug)]
 pub struct Frame {
+    /// What it is for.
     pub kind: Kind,
+    /// The number of the call that it belongs to.
     pub call: u64,
+    /// What it carries.
     pub body: Bytes,
 }
 
 /// The start of a frame, from which its receiver decides whether to take the rest.
 #[derive(Clone, Copy, Debug)]
 pub struct Header {
+    /// What the frame is for.
     pub kind: Kind,
+    /// The number of the call that it belongs to.
     pub call: u64,
+    /// The length of its body, in bytes.
     pub length: usize,
 }
 
 impl Frame {
+    /// A frame of these parts.
     pub fn new(kind: Kind, call: u64, body: impl Into<Bytes>) -> Self {
         Self { kind, call, body: body.into() }
     }
 
+    /// The frame that ends a call with its reply or its refusal.
     pub fn reply(call: u64, outcome: Result<Bytes, Refusal>) -> Self {
         match outcome {
             Ok(body) => Self::new(Kind::Reply, call, body),
@@ -131,7 +144,8 @@ impl Header {
         Ok(body.into())
     }
 
-    pub async fn skip_body(&self, from: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
+    /// Reads the body and throws it away.
+    pub(crate) async fn skip_body(&self, from: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
         tokio::io::copy(&mut from.take(self.length as u64), &mut tokio::io::sink()).await.map(drop)
     }
 }

@@ -35,6 +35,7 @@ const IDLE_LIMIT: Duration = Duration::from_secs(300);
 /// How long a caller has to read our last frames: why it is cut off, or a stopping node's replies.
 const LINGER: Duration = Duration::from_secs(1);
 
+/// Listens at `address`.
 pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;

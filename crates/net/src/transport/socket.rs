@@ -30,10 +30,12 @@ pub struct Traffic {
 }
 
 impl Traffic {
+    /// Bytes sent so far.
     pub fn sent_bytes(&self) -> u64 {
         self.sent.load(Relaxed)
     }
 
+    /// Bytes received so far.
     pub fn received_bytes(&self) -> u64 {
         self.received.load(Relaxed)
     }

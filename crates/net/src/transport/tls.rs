@@ -50,6 +50,7 @@ pub fn server_config(key: &SigningKey) -> Arc<ServerConfig> {
     Arc::new(config)
 }
 
+/// The Ed25519 key that a peer presented in its handshake, if that is what it presented.
 pub fn key_of(presented: &CertificateDer) -> Option<PublicKey> {
     presented.strip_prefix(&KEY_PREFIX)?.try_into().ok().map(PublicKey)
 }

@@ -16,10 +16,13 @@ const LEVEL: i32 = 6;
 /// A checkpoint's snapshot number, and the hash of its [`Contents`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CheckpointId {
+    /// The number of the snapshot that it holds.
     pub number: u64,
+    /// The hash of its [`Contents`].
     pub contents: Digest,
 }
 
+/// The parts of a checkpoint that can be fetched apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Section {
     /// The [`Index`](crate::catalog::Index), for retrieving.
@@ -34,11 +37,13 @@ pub enum Section {
 
 /// What someone keeps of a library. It begins from sections of a checkpoint, and then follows the manifests.
 pub trait Part: Clone + Send + Sync + 'static {
+    /// The sections that it is read from.
     const SECTIONS: &[Section];
 
     /// From the bytes of its [`Self::SECTIONS`], in that order.
     fn parse(sections: &[Bytes]) -> Result<Self, Malformed>;
 
+    /// The snapshot that it describes.
     fn id(&self) -> SnapshotId;
 
     /// Moves on to the next snapshot.
@@ -50,6 +55,7 @@ pub trait ReadersPart: Part {
     /// What its files are called.
     const NAME: &str;
 
+    /// The form in which a device stores it.
     fn to_bytes(&self) -> Vec<u8>;
 
     /// The same part, with whatever has piled up beside its checkpoint merged in.
@@ -72,19 +78,24 @@ pub struct Contents([Vec<Digest>; 4]);
 /// A compressed part of a checkpoint, named by the hash of its plain bytes: any node can serve it to anyone.
 #[derive(Clone, Debug)]
 pub struct Blob {
+    /// The hash that it is asked for by.
     pub digest: Digest,
+    /// Its bytes as they are stored and sent.
     pub compressed: Bytes,
 }
 
 impl Section {
+    /// Every section, in the order of a checkpoint's contents.
     pub const ALL: [Self; 4] = [Self::Index, Self::Listing, Self::Summary, Self::Slots];
 }
 
 impl Checkpoint {
+    /// The bytes of one section.
     pub fn section(&self, section: Section) -> &Bytes {
         &self.sections[section as usize]
     }
 
+    /// Reads the part of the catalog that `P` is.
     pub fn open<P: Part>(&self) -> Result<P, Malformed> {
         P::parse(&P::SECTIONS.iter().map(|&section| self.section(section).clone()).collect::<Vec<_>>())
     }
@@ -114,12 +125,14 @@ impl Contents {
         decode(plain)
     }
 
+    /// The hashes of one section's blobs, in order.
     pub fn blobs(&self, section: Section) -> &[Digest] {
         &self.0[section as usize]
     }
 }
 
 impl Blob {
+    /// The most that one blob holds before it is compressed.
     pub const MAX_BYTES: usize = 1 << 20;
 
     fn new(plain: &[u8]) -> Self {

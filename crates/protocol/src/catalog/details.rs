@@ -26,8 +26,10 @@ pub struct Fields {
     /// Such as `10-209`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub docket: Option<String>,
+    /// The court that the document comes from.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub court: Option<String>,
+    /// When it was decided or filed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub date: Option<Date>,
 }
@@ -40,23 +42,40 @@ pub struct Date {
     month_and_day: Option<(u8, u8)>,
 }
 
+/// Why some [`Fields`] cannot be a document's details.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DetailsError {
+    /// A field is longer than it may be.
     #[error("the {field} has {bytes} bytes, and the limit is {limit}")]
-    TooLong { field: &'static str, bytes: usize, limit: usize },
+    TooLong {
+        /// Which field.
+        field: &'static str,
+        /// Its length.
+        bytes: usize,
+        /// The most that it may have.
+        limit: usize,
+    },
+    /// This field holds a control character.
     #[error("the {0} cannot hold control characters")]
     Control(&'static str),
+    /// There are this many citations, which is more than [`Details::MAX_CITATIONS`].
     #[error("there are {0} citations, and the limit is {limit}", limit = Details::MAX_CITATIONS)]
     TooManyCitations(usize),
+    /// The date is not a year or a day.
     #[error("a date is written as 2012-03-21, or as 2012")]
     Date,
 }
 
 impl Details {
+    /// The longest title.
     pub const MAX_TITLE_BYTES: usize = 400;
+    /// The longest docket number.
     pub const MAX_DOCKET_BYTES: usize = 64;
+    /// The longest name of a court.
     pub const MAX_COURT_BYTES: usize = 128;
+    /// The longest citation.
     pub const MAX_CITATION_BYTES: usize = 64;
+    /// The most citations of one document.
     pub const MAX_CITATIONS: usize = 6;
     /// Of the whole line, which the limits above keep within this.
     pub(crate) const MAX_BYTES: usize = 1024;
@@ -93,31 +112,38 @@ impl Details {
 }
 
 impl<'a> Details<&'a str> {
+    /// The title, if there is one.
     pub fn title(self) -> Option<&'a str> {
         self.field(0)
     }
 
+    /// The date, if there is one.
     pub fn date(self) -> Option<Date> {
         self.field(1)?.parse().ok()
     }
 
+    /// The docket number, if there is one.
     pub fn docket(self) -> Option<&'a str> {
         self.field(2)
     }
 
+    /// The court, if there is one.
     pub fn court(self) -> Option<&'a str> {
         self.field(3)
     }
 
+    /// The citations, in the order that they were given.
     pub fn citations(self) -> impl Iterator<Item = &'a str> {
         self.0.split('\t').skip(4)
     }
 
+    /// All of them, as they could be given again.
     pub fn fields(self) -> Fields {
         let [title, docket, court] = [self.title(), self.docket(), self.court()].map(|text| text.map(String::from));
         Fields { title, citations: self.citations().map(String::from).collect(), docket, court, date: self.date() }
     }
 
+    /// A copy that borrows nothing.
     pub fn owned(self) -> Details {
         Details(self.0.into())
     }
@@ -159,10 +185,12 @@ impl Date {
         is_valid.then_some(Self { year, month_and_day }).ok_or(DetailsError::Date)
     }
 
+    /// The year, which is always known.
     pub fn year(self) -> u16 {
         self.year
     }
 
+    /// The month and the day, each counted from 1, if they are known.
     pub fn month_and_day(self) -> Option<(u8, u8)> {
         self.month_and_day
     }

@@ -6,13 +6,16 @@ use crate::trust::{Digest, Forged, PublicKey, Roster, Signature, SigningKey, Sta
 /// A snapshot's number and the hash of its manifest. The default is snapshot 0, which has no manifest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SnapshotId {
+    /// Counts the commits. The genesis is 1.
     pub number: u64,
+    /// The hash of its manifest.
     pub manifest: Digest,
 }
 
 /// A librarian's word that a snapshot was committed. The first is the tenant's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
+    /// The snapshot that was committed.
     pub id: SnapshotId,
     /// The version of the roster whose cells this commit, and every later one, waits for.
     pub roster: u64,
@@ -28,11 +31,13 @@ impl Statement for Committed<'_> {
 }
 
 impl Head {
+    /// Attests that `manifest` was committed.
     pub fn sign(library: &PublicKey, manifest: &Manifest, key: &SigningKey) -> Self {
         let (id, roster) = (manifest.id(), manifest.roster);
         Self { id, roster, signer: key.public(), signature: key.sign(&Committed(library, id, roster)) }
     }
 
+    /// Checks that the tenant or one of the roster's librarians signed it.
     pub fn verify(&self, library: &PublicKey, roster: &Roster) -> Result<(), Forged> {
         if self.signer != *library && roster.librarians.iter().all(|librarian| librarian.key != self.signer) {
             return Err(Forged);
@@ -45,6 +50,7 @@ impl Head {
         roster.revoked.contains(&self.signer)
     }
 
+    /// The snapshot's number.
     pub fn number(&self) -> u64 {
         self.id.number
     }

@@ -23,6 +23,7 @@ pub struct Listing {
 /// One document of a listing.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Listed<'a> {
+    /// The name that it is retrieved by.
     pub name: &'a str,
     /// Its length before compression.
     pub bytes: u32,
@@ -30,6 +31,7 @@ pub struct Listed<'a> {
     pub parts: usize,
     /// Whether it is the text of a long PDF. That has no details of its own.
     pub is_text: bool,
+    /// Its title, citations and so on.
     pub details: Details<&'a str>,
 }
 
@@ -38,6 +40,7 @@ impl Listing {
         Self { id, base: Arc::new(table), changes: BTreeMap::new() }
     }
 
+    /// The number of the snapshot that it lists.
     pub fn snapshot(&self) -> u64 {
         self.id.number
     }

@@ -24,10 +24,14 @@ pub struct Manifest {
     digest: Digest,
 }
 
+/// What a [`Manifest`] says.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Commit {
+    /// The number of the snapshot that it makes.
     pub number: u64,
+    /// The hash of the manifest before it.
     pub parent: Digest,
+    /// Which librarian's try at this number it is.
     pub attempt: Attempt,
     /// The version of the roster whose cells the librarian waited for. It never goes down.
     pub roster: u64,
@@ -35,6 +39,7 @@ pub struct Commit {
     pub checkpoint: CheckpointId,
     /// The numbers of the checkpoints before that one, newest first. Manifests are kept back to the last of them.
     pub earlier_checkpoints: [u64; 3],
+    /// The number of stripes afterwards.
     pub stripe_count: u32,
     /// `None` deletes.
     #[serde(deserialize_with = "stored_names")]
@@ -58,12 +63,14 @@ pub struct Commit {
 pub struct Attempt {
     /// Drawn at random by a librarian each time it starts.
     pub author: u64,
+    /// Rises with each commit that this author stages.
     pub count: u64,
 }
 
 /// Where a document lies, or one part of a long document.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
+    /// Where the document lies.
     pub slot: Slot,
     /// Of the whole document, before compression. It is 0 in the entries of further parts.
     pub length: u32,
@@ -78,6 +85,7 @@ pub struct WriteId(pub [u8; 16]);
 /// What became of a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
+    /// The snapshot that applied the write.
     pub snapshot: u64,
     /// Whether the name had a document just before.
     pub existed: bool,
@@ -87,6 +95,7 @@ impl Manifest {
     /// Nearly twice the largest commit. A longer one would not fit a page.
     pub const MAX_BYTES: usize = 2 << 20;
 
+    /// Encodes and hashes a commit.
     pub fn new(commit: Commit) -> Self {
         let bytes = Bytes::from(encode_after(vec![FORMAT], &commit));
         Self { commit, digest: Digest::of(&bytes), bytes }
@@ -98,6 +107,7 @@ impl Manifest {
         Self::parse(bytes).ok().filter(|manifest| manifest.number == id.number).ok_or(Malformed)
     }
 
+    /// Reads a manifest. The caller must compare its [id](Self::id) with one that it trusts.
     pub fn parse(bytes: Bytes) -> Result<Self, Malformed> {
         let body = bytes.strip_prefix(&[FORMAT]).filter(|_| bytes.len() <= Self::MAX_BYTES);
         let commit: Commit = decode(body.ok_or(Malformed)?)?;
@@ -107,10 +117,12 @@ impl Manifest {
         Ok(Self { commit, digest: Digest::of(&bytes), bytes })
     }
 
+    /// The snapshot that it makes.
     pub fn id(&self) -> SnapshotId {
         SnapshotId { number: self.number, manifest: self.digest }
     }
 
+    /// The snapshot that it changes.
     pub fn parent_id(&self) -> SnapshotId {
         SnapshotId { number: self.number - 1, manifest: self.parent }
     }
@@ -119,6 +131,7 @@ impl Manifest {
         if self.parent_id() == snapshot { Ok(()) } else { Err(Fork(snapshot.number)) }
     }
 
+    /// Its encoding, which is what is hashed, stored and sent.
     pub fn bytes(&self) -> &Bytes {
         &self.bytes
     }

@@ -20,19 +20,25 @@ pub struct Name(Arc<str>);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct NameKey(pub(crate) Digest);
 
+/// Why some text cannot be a [`Name`].
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NameError {
+    /// There is no text.
     #[error("a name cannot be empty")]
     Empty,
+    /// It has this many bytes, which is more than [`Name::MAX_BYTES`].
     #[error("the name has {0} bytes, and the limit is {limit}", limit = Name::MAX_BYTES)]
     TooLong(usize),
+    /// It holds a control character.
     #[error("a name cannot hold control characters, such as a tab or a line break")]
     Control,
 }
 
 impl Name {
+    /// The longest name.
     pub const MAX_BYTES: usize = 1024;
 
+    /// Checks that `text` can be a name.
     pub fn new(text: &str) -> Result<Self, NameError> {
         match text.len() {
             0 => Err(NameError::Empty),
@@ -42,6 +48,7 @@ impl Name {
         }
     }
 
+    /// The name as text.
     pub fn as_str(&self) -> &str {
         &self.0
     }
@@ -67,12 +74,14 @@ impl Name {
         Self::new(&format!("{}.txt", self.0)).ok()
     }
 
+    /// The hash by which the index knows it.
     pub fn key(&self) -> NameKey {
         NameKey::of(&self.0)
     }
 }
 
 impl NameKey {
+    /// The hash of this text.
     pub fn of(name: &str) -> Self {
         Self(Digest::of(name.as_bytes()))
     }

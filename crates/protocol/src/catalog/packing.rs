@@ -36,6 +36,7 @@ pub struct Packed {
 /// What one put stores.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Upload {
+    /// The document itself.
     pub document: Packed,
     /// The text of a long PDF. It lies in one slot, so a plain retrieval brings it.
     pub text: Option<Packed>,
@@ -46,8 +47,15 @@ pub struct Upload {
 /// Why a library does not take a document.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unfit {
+    /// It needs more slots than the library gives one document.
     #[error("the document has {bytes} bytes, and the limit is {limit}")]
-    TooLarge { bytes: u64, limit: u64 },
+    TooLarge {
+        /// Its size.
+        bytes: u64,
+        /// The most that would fit.
+        limit: u64,
+    },
+    /// Its parts do not agree with what it says of itself.
     #[error("the document's parts do not agree with its declared length")]
     Inconsistent,
 }
@@ -55,8 +63,10 @@ pub enum Unfit {
 /// Why verified parts do not give a document.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum UnpackError {
+    /// The document has more parts than were given.
     #[error("the document lies in more slots than were fetched")]
     Long,
+    /// The bytes are not a packed document.
     #[error("the document does not expand to its declared length; whoever uploaded it is at fault")]
     Damaged,
 }
@@ -64,12 +74,14 @@ pub enum UnpackError {
 /// The sizes of the documents that a library takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
+    /// What one slot holds.
     pub slot_bytes: usize,
     /// 1, or with long documents [`MAX_PARTS`].
     pub parts: usize,
 }
 
 impl Limits {
+    /// The limits of the library that has this roster.
     pub fn of(roster: &crate::trust::Roster) -> Self {
         Self { slot_bytes: roster.scheme.slot_bytes, parts: if roster.long_documents { MAX_PARTS } else { 1 } }
     }

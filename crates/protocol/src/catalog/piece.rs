@@ -31,17 +31,22 @@ pub struct Label {
     pieces: Arc<[Digest]>,
 }
 
+/// One share's coded lanes of one stripe, with the label that proves them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {
+    /// The same for every share's piece of this stripe and slice.
     pub label: Label,
+    /// The coded lanes, end to end.
     pub data: Bytes,
 }
 
 impl Label {
+    /// The hash by which manifests name these pieces.
     pub fn root(&self) -> Digest {
         Digest::of(&encode(self))
     }
 
+    /// Whether `data` is this share's piece.
     pub fn describes(&self, share: usize, data: &[u8]) -> bool {
         self.pieces.get(share) == Some(&Digest::of_piece(data))
     }

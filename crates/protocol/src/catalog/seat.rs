@@ -19,7 +19,9 @@ use crate::trust::{Digest, Forged};
 /// A document, ready for any seat.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Seated {
+    /// The hash of the document's name.
     pub name: NameKey,
+    /// The document, as it was packed.
     pub bytes: Bytes,
     leaf: Digest,
 }
@@ -27,6 +29,7 @@ pub struct Seated {
 /// What to fetch for a name at one snapshot, and how to recognise it. It tells the name, so it has no `Debug`.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Location {
+    /// The slot to retrieve.
     pub slot: Slot,
     pub(crate) name: NameKey,
     /// Of the slot's stripe.

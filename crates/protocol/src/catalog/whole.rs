@@ -49,22 +49,27 @@ impl Catalog {
         Self { listing: Listing::new((summary.id, Table::new(rows))), summary }
     }
 
+    /// The snapshot that it describes.
     pub fn id(&self) -> SnapshotId {
         self.summary.id
     }
 
+    /// That snapshot's number.
     pub fn snapshot(&self) -> u64 {
         self.id().number
     }
 
+    /// Every stripe by its number, with `None` for one that is empty.
     pub fn stripes(&self) -> &[Option<Stripe>] {
         self.summary.stripes()
     }
 
+    /// Every document's name and details.
     pub fn listing(&self) -> &Listing {
         &self.listing
     }
 
+    /// The entry for this name, if there is one.
     pub fn get(&self, name: &Name) -> Option<Entry> {
         self.listing.row(name.as_str()).map(|row| row.entry)
     }
@@ -89,6 +94,7 @@ impl Catalog {
         self.listing = self.listing.compacted();
     }
 
+    /// The whole catalog as a checkpoint.
     pub fn to_checkpoint(&self) -> Checkpoint {
         let [listing, slots] = Table::to_sections(self.id(), self.listing.rows(""));
         let sections = [Index::of(self).to_bytes(), listing, encode(&self.summary), slots];
@@ -115,6 +121,7 @@ impl Part for Catalog {
 }
 
 impl Summary {
+    /// Every stripe by its number, with `None` for one that is empty.
     pub fn stripes(&self) -> &[Option<Stripe>] {
         &self.stripes
     }

@@ -15,22 +15,30 @@ use crate::trust::{PublicKey, Roster, Signed, SigningKey, Statement};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
+    /// A person who may retrieve and list.
     Reader,
     /// A reader who may also put and delete.
     Writer,
     /// A reader who may also export the library.
     Admin,
+    /// A node that carries retrievals for readers.
     Relay,
+    /// A node that commits writes.
     Librarian,
+    /// A node that holds one share of one slice.
     Server,
 }
 
 /// The tenant's word that the holder of a key has a role, for a time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Credential {
+    /// Whom it is for, in the tenant's own words.
     pub holder: String,
+    /// The key that its holder must prove.
     pub key: PublicKey,
+    /// What its holder may do.
     pub role: Role,
+    /// When it stops being accepted.
     pub expires_unix_seconds: u64,
     /// One retrieval costs a scan on every server, so nobody may take them without limit.
     pub retrievals_per_second: u32,
@@ -42,21 +50,28 @@ pub struct Credential {
 pub struct Profile {
     /// The tenant's key.
     pub library: PublicKey,
+    /// The key that the credential is for.
     pub secret_key: SigningKey,
     /// For a test library, the recipe of the documents that it began with.
     pub generated: Option<String>,
+    /// The tenant's word on that key.
     #[serde(with = "armored")]
     pub credential: Signed<Credential>,
+    /// The roster to start from. Nodes supply newer ones.
     #[serde(with = "armored")]
     pub roster: Signed<Roster>,
 }
 
+/// Why the [`Profile`] at some path could not be loaded.
 #[derive(Debug, thiserror::Error)]
 pub enum ProfileError {
+    /// The file cannot be read.
     #[error("cannot read the profile {}: {}; name the one you were given with --profile", .0.display(), .1)]
     Unreadable(PathBuf, io::Error),
+    /// It is not a profile.
     #[error("the profile {} is damaged ({}); ask the library's tenant for a new one", .0.display(), .1)]
     Damaged(PathBuf, String),
+    /// It was written by a release with another format.
     #[error("cannot use the profile {}: {}", .0.display(), .1)]
     Format(PathBuf, OtherFormat),
 }
@@ -66,6 +81,7 @@ impl Statement for Credential {
 }
 
 impl Role {
+    /// Whether this is a person's role, which takes a credential, rather than a node's.
     pub fn is_person(self) -> bool {
         matches!(self, Self::Reader | Self::Writer | Self::Admin)
     }
@@ -78,6 +94,7 @@ impl fmt::Display for Role {
 }
 
 impl Profile {
+    /// Reads a profile from its file.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, ProfileError> {
         let path = path.as_ref();
         let mut bytes = Vec::new();
@@ -92,6 +109,7 @@ impl Profile {
         })
     }
 
+    /// Reads a profile from the bytes of its file. An error never quotes them.
     pub fn parse(bytes: &[u8]) -> Result<Self, String> {
         // Only the message: the whole error quotes the line, which may be the secret key's.
         let profile: Self = toml::from_slice(bytes).map_err(|error| error.message().to_owned())?;
@@ -103,12 +121,14 @@ impl Profile {
         }
     }
 
+    /// The text of its file, secret key included.
     pub fn to_toml(&self) -> String {
         let body = toml::to_string(self).expect("a profile is plain TOML");
         format!("# A Lanternfold profile. It holds a secret key: keep it to yourself.\n{body}")
     }
 }
 
+/// The time now by this machine's clock, as credentials count it.
 pub fn unix_seconds() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
 }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+/// Some bytes are not what they should be an encoding of.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the bytes are damaged, or in a format that this version does not know")]
 pub struct Malformed;
@@ -33,6 +34,7 @@ impl From<OtherFormat> for std::io::Error {
     }
 }
 
+/// The bytes of `value`.
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     encode_after(Vec::new(), value)
 }
@@ -147,10 +149,12 @@ pub mod armored {
 
     use super::*;
 
+    /// Writes the value's encoding as Base64.
     pub fn serialize<S: Serializer>(value: &impl Serialize, serializer: S) -> Result<S::Ok, S::Error> {
         STANDARD.encode(encode(value)).serialize(serializer)
     }
 
+    /// Reads what [`serialize`] wrote.
     pub fn deserialize<'de, D: Deserializer<'de>, T: DeserializeOwned>(deserializer: D) -> Result<T, D::Error> {
         let bytes = STANDARD.decode(String::deserialize(deserializer)?).map_err(D::Error::custom)?;
         decode(&bytes).map_err(D::Error::custom)

@@ -15,6 +15,7 @@ use crate::trust::encoding::{decode, encode, encode_after, hexadecimal, shown_as
 
 /// Something that can be signed. The purpose keeps a signature on one kind from passing for another.
 pub trait Statement: Serialize {
+    /// Is signed together with it, so that a signature on one kind of statement cannot pass for another.
     const PURPOSE: &'static str;
 }
 
@@ -31,6 +32,7 @@ pub struct PublicKey(#[serde(with = "hexadecimal")] pub [u8; 32]);
 
 shown_as_hexadecimal!(PublicKey);
 
+/// An Ed25519 signature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signature([[u8; 32]; 2]);
 
@@ -43,24 +45,29 @@ pub struct Signed<T> {
     statement: PhantomData<T>,
 }
 
+/// A signature is not that of the key that should have made it.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a signature does not match")]
 pub struct Forged;
 
 impl SigningKey {
+    /// A new random key.
     pub fn generate() -> Self {
         Self::from_seed(rand::random())
     }
 
+    /// The key that follows from these secret bytes.
     pub fn from_seed(seed: [u8; 32]) -> Self {
         let pair = Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes are a seed");
         Self { seed: Zeroizing::new(seed), pair: Arc::new(pair) }
     }
 
+    /// The key that verifies its signatures.
     pub fn public(&self) -> PublicKey {
         PublicKey(self.pair.public_key().as_ref().try_into().expect("an Ed25519 key has 32 bytes"))
     }
 
+    /// Signs a statement together with its purpose.
     pub fn sign<T: Statement>(&self, statement: &T) -> Signature {
         let signature = self.pair.sign(&encode_after(encode(&T::PURPOSE), statement));
         Signature(signature.as_ref().as_chunks().0.try_into().expect("an Ed25519 signature has 64 bytes"))
@@ -79,6 +86,7 @@ impl PublicKey {
         point.is_some_and(|point| point.compress().0 == self.0 && point.is_torsion_free() && !point.is_small_order())
     }
 
+    /// Checks that this key signed `statement`.
     pub fn verify<T: Statement>(&self, statement: &T, signature: &Signature) -> Result<(), Forged> {
         self.verify_encoded(T::PURPOSE, &encode(statement), signature)
     }
@@ -90,10 +98,12 @@ impl PublicKey {
 }
 
 impl<T: Statement + DeserializeOwned> Signed<T> {
+    /// Signs `statement`, and keeps the very bytes that were signed.
     pub fn new(statement: &T, key: &SigningKey) -> Self {
         Self { encoded: encode(statement).into(), signature: key.sign(statement), statement: PhantomData }
     }
 
+    /// The statement, if `signer` signed it.
     pub fn open(&self, signer: &PublicKey) -> Result<T, Forged> {
         signer.verify_encoded(T::PURPOSE, &self.encoded, &self.signature)?;
         decode(&self.encoded).map_err(|_| Forged)

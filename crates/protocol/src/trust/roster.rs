@@ -11,27 +11,36 @@ use crate::trust::{PublicKey, Role, SealingKey, Signed, Statement, Web};
 /// A library's settings and nodes. A higher version replaces a lower one everywhere, without a restart.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Roster {
+    /// What people call the library.
     pub name: String,
+    /// Rises with every change. A node takes only a higher one.
     pub version: u64,
     /// Marks a library that makes no claim to privacy, such as one whose shares are all on one machine.
     pub test: bool,
+    /// The library's parameters.
     pub scheme: Scheme,
     /// Whether writers may store documents that are longer than a slot. Once it is on, it stays on.
     pub long_documents: bool,
+    /// Who runs each share, in the order of the shares.
     pub shares: Vec<Share>,
+    /// The servers.
     pub cells: Vec<Cell>,
+    /// The relays.
     pub relays: Vec<Node>,
     /// In the order that writers try them.
     pub librarians: Vec<Node>,
     /// The keys of credentials that no longer count.
     pub revoked: BTreeSet<PublicKey>,
+    /// How pages get in.
     pub web: Web,
 }
 
 /// One position of the code. All of its servers, in every cell, belong to one operator and open the same queries.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Share {
+    /// Who runs this share's servers.
     pub operator: String,
+    /// The key to which its queries are sealed.
     pub sealing_key: SealingKey,
 }
 
@@ -40,32 +49,48 @@ pub struct Share {
 pub struct Cell {
     /// Never reused, so that it means the same in every version of the roster.
     pub id: u32,
+    /// Which slice of every piece it holds.
     pub slice: usize,
     /// The version of the roster that added the cell. Commits made under earlier ones did not wait for it.
     pub since: u64,
+    /// Its servers, in the order of the shares.
     pub servers: Vec<Node>,
 }
 
+/// A node, as the roster lists it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Node {
     /// `host:port`.
     pub address: String,
+    /// The key by which it signs and is known.
     pub key: PublicKey,
 }
 
+/// Why a [`Roster`] cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum RosterError {
+    /// It breaks this rule on what it must list.
     #[error("the roster is incomplete: {0}")]
     Incomplete(&'static str),
+    /// It uses one key twice.
     #[error("two nodes or shares have the same key; each must make its own")]
     SharedKey,
+    /// What it says of pages and signing in is wrong in this way.
     #[error("{0}")]
     Web(String),
+    /// One operator runs too many shares.
     #[error(
         "{operator} would run {shares} shares, and more than {limit} together can tell what is read; \
          spread the shares over more operators, or mark the library as a test"
     )]
-    Concentrated { operator: String, shares: usize, limit: usize },
+    Concentrated {
+        /// Which operator.
+        operator: String,
+        /// How many shares it runs.
+        shares: usize,
+        /// The most that one may.
+        limit: usize,
+    },
 }
 
 impl Statement for Roster {
@@ -83,6 +108,7 @@ impl Signed<Roster> {
 }
 
 impl Roster {
+    /// Checks the rules that every roster must meet, whoever signed it.
     pub fn validate(&self) -> Result<(), RosterError> {
         let require = |holds: bool, rule| if holds { Ok(()) } else { Err(RosterError::Incomplete(rule)) };
         let Self { scheme, cells, .. } = self;

@@ -45,6 +45,7 @@ pub struct Mask(Zeroizing<[u8; 16]>);
 pub type MaskNonce = [u8; 12];
 
 impl Sealer {
+    /// A sealer with a fresh key, for the queries of one slot.
     pub fn generate() -> Self {
         Self { ephemeral: KeyPair::from_seed(&Zeroizing::new(rand::random())), contexts: Vec::new() }
     }
@@ -87,18 +88,22 @@ impl SealingKey {
 }
 
 impl OpeningKey {
+    /// A new random key.
     pub fn generate() -> Self {
         Self::from_seed(rand::random())
     }
 
+    /// The key that follows from these secret bytes.
     pub fn from_seed(seed: [u8; 32]) -> Self {
         Self { pair: Arc::new(KeyPair::from_seed(&seed)), seed: Zeroizing::new(seed) }
     }
 
+    /// The key that queries are sealed to.
     pub fn public(&self) -> SealingKey {
         SealingKey(self.pair.public)
     }
 
+    /// Opens a query that was sealed for this `context`, and returns it with the mask for its answer.
     pub fn open(&self, context: &[u8], sealed: &[u8]) -> Result<(Query, Mask), Malformed> {
         let (sender, sealed) = sealed.split_first_chunk().ok_or(Malformed)?;
         let (key, nonce) = self.pair.opening(sender, &[PURPOSE, context].concat())?;

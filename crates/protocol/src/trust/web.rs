@@ -16,6 +16,7 @@ use crate::trust::{Credential, Digest, Forged, PublicKey, Role, Signature, Signe
 pub struct Web {
     /// The origin, such as `https://relay.example.org`, of each relay and librarian that pages can reach.
     pub fronts: BTreeMap<PublicKey, String>,
+    /// The provider with which people may sign in, if there is one.
     pub sign_in: Option<SignIn>,
 }
 
@@ -27,6 +28,7 @@ pub struct SignIn {
     pub issuer: String,
     /// The page's name at the provider, and so the audience of its tokens.
     pub client_id: String,
+    /// The scopes that a page asks the provider for.
     pub scope: String,
     /// The claim that lists a person's roles or groups: its name, or failing that a path with dots.
     pub roles_claim: String,
@@ -41,10 +43,13 @@ pub struct SignIn {
 /// Somebody's word for whose a key is.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Voucher {
+    /// The tenant's credential for the page's key.
     Credential(Signed<Credential>),
     /// The `id_token` has the key's [nonce](SignIn::nonce). A `renewal` is a later one for the same person.
     Provider {
+        /// The provider's ID token, whose nonce binds it to the page's key.
         id_token: String,
+        /// A later ID token for the same person, once the first has run out.
         renewal: Option<String>,
     },
 }
@@ -52,9 +57,13 @@ pub enum Voucher {
 /// What a page shows with each call. It is made out to one node, which therefore cannot use it at another.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Pass {
+    /// Who vouches for the key.
     pub voucher: Voucher,
+    /// The page's key.
     pub key: PublicKey,
+    /// When it stops being accepted.
     pub until_unix_seconds: u64,
+    /// By that key, on a `Visit`.
     pub signature: Signature,
 }
 
@@ -74,6 +83,7 @@ impl Pass {
     /// Providers put up to 200 groups in a token, and a pass may have two tokens.
     pub const MOST_BYTES: usize = 32 << 10;
 
+    /// A pass for one node of one library, good until that Unix time.
     pub fn new(voucher: Voucher, key: &SigningKey, library: PublicKey, node: PublicKey, until: u64) -> Self {
         let signature = key.sign(&Visit { library, node, voucher: &voucher, until_unix_seconds: until });
         Self { voucher, key: key.public(), until_unix_seconds: until, signature }

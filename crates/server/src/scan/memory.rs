@@ -23,6 +23,7 @@ pub struct Resident {
 }
 
 impl Resident {
+    /// A copy of `bytes` in that memory.
     pub fn new(bytes: &[u8]) -> Self {
         let address = take(footprint(bytes.len()));
         // SAFETY: `take` gave these mapped bytes to us alone.

@@ -18,14 +18,17 @@ pub struct View<P> {
 }
 
 impl<P> View<P> {
+    /// The number of stripes, empty ones included.
     pub fn stripes(&self) -> usize {
         self.stripes
     }
 
+    /// The piece of this stripe, unless the stripe is empty.
     pub fn get(&self, stripe: usize) -> Option<&Arc<P>> {
         self.blocks.get(stripe / BLOCK)?[stripe % BLOCK].as_ref()
     }
 
+    /// The pieces of the stripes that are not empty, in order.
     pub fn pieces(&self) -> impl Iterator<Item = &Arc<P>> {
         self.blocks.iter().flat_map(|block| block.iter().flatten())
     }
@@ -37,6 +40,7 @@ impl<P> View<P> {
         }
     }
 
+    /// Adds empty stripes at the end, or drops the last ones.
     pub fn resize(&mut self, stripes: usize) {
         (stripes..self.stripes).for_each(|stripe| self.set(stripe, None));
         self.blocks.resize_with(stripes.div_ceil(BLOCK), || Arc::new([const { None }; BLOCK]));

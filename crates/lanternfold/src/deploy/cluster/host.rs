@@ -24,6 +24,7 @@ const ETCD_PATIENCE: Duration = Duration::from_secs(300);
 
 /// One machine's running nodes. Dropping it kills them.
 pub struct Host {
+    /// The nodes that run on this host.
     pub nodes: Vec<Process>,
     _claim: File,
 }

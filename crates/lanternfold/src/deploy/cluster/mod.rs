@@ -23,10 +23,15 @@ use crate::deploy::settings::{NodeKeys, NodeSettings, write_binary, write_toml};
 use crate::deploy::test_library::{enlist, hand_out};
 use crate::deploy::{BadInput, require};
 
+/// What library to make, and on which hosts.
 pub struct Plan {
+    /// The library's parameters.
     pub scheme: Scheme,
+    /// Whether a document may take several slots.
     pub long_documents: bool,
+    /// The number of cells that hold each slice.
     pub replicas: usize,
+    /// The documents that it starts with.
     pub generated: Generated,
     /// Each host's nodes take the ports from this one upward.
     pub port: u16,

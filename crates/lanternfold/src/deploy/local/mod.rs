@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::deploy::generated::{Generated, Sizes};
 
+/// The first port of a library whose plan names none.
 pub const DEFAULT_PORT: u16 = 7400;
 
 /// With enough servers ready, how long the others are waited for.
@@ -31,26 +32,35 @@ const STRAGGLER_PATIENCE: Duration = Duration::from_secs(20);
 /// What to start. For a folder that already holds a library, only `dir`, `port`, `web` and turning on `long_documents` count.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Plan {
+    /// The folder for every node's keys, data and log, and for the profiles.
     #[serde(skip)]
     pub dir: PathBuf,
     /// The first of the nodes' ports. By default the one used before, or [`DEFAULT_PORT`].
     pub port: Option<u16>,
+    /// The documents that it starts with.
     pub generated: Generated,
+    /// The library's parameters.
     pub scheme: Scheme,
+    /// Whether a document may take several slots.
     pub long_documents: bool,
+    /// The number of cells that hold each slice.
     pub replicas: usize,
+    /// The number of relays.
     pub relays: usize,
+    /// The number of librarians.
     pub librarians: usize,
     /// Gives each node a loopback address of its own, to listen on and dial from, so that a firewall can cut it off.
     pub distinct_addresses: bool,
     /// Where the register is, if not in a file.
     pub etcd: Option<EtcdSettings>,
+    /// How pages get in.
     pub web: WebPlan,
 }
 
 /// How pages get in. By default over plain HTTP, and only with a credential.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct WebPlan {
+    /// The provider with which people may sign in.
     pub sign_in: Option<SignIn>,
     /// The fronts' certificate and its key.
     pub certificate: Option<(PathBuf, PathBuf)>,
@@ -58,6 +68,7 @@ pub struct WebPlan {
 
 /// A running library. Dropping it kills the nodes.
 pub struct Library {
+    /// What it was started from.
     pub plan: Plan,
     /// Servers cell after cell, then relays, then librarians.
     pub nodes: Vec<Process>,
@@ -65,6 +76,7 @@ pub struct Library {
 }
 
 impl Plan {
+    /// The usual library, in `dir`, with so many generated documents.
     pub fn new(dir: impl Into<PathBuf>, documents: usize) -> Self {
         Self {
             dir: dir.into(),
@@ -136,14 +148,17 @@ impl Library {
         Ok(library)
     }
 
+    /// A profile that may read.
     pub fn reader(&self) -> Result<Profile> {
         Ok(Profile::load(self.plan.dir.join("reader.toml"))?)
     }
 
+    /// A profile that may also write.
     pub fn writer(&self) -> Result<Profile> {
         Ok(Profile::load(self.plan.dir.join("writer.toml"))?)
     }
 
+    /// One node, by its number among those of its role.
     pub fn node(&mut self, role: Role, index: usize) -> Result<&mut Process> {
         self.nodes
             .iter_mut()

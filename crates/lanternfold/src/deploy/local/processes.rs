@@ -20,17 +20,23 @@ use crate::deploy::test_library::data_folder;
 /// One node of a local library, as `nodes.json` lists it. Dropping it kills the process.
 #[derive(Debug, Serialize)]
 pub struct Process {
+    /// Whether it is a server, a relay or a librarian.
     pub role: Role,
     /// Among the nodes of its role.
     pub index: usize,
     /// Of its latest start.
     pub pid: u32,
+    /// Where it listens.
     pub address: SocketAddr,
     /// Where a relay's or librarian's front listens.
     pub front: Option<SocketAddr>,
+    /// Its data folder.
     pub data: PathBuf,
+    /// The program and arguments that run it.
     pub command: Vec<PathBuf>,
+    /// Its settings file.
     pub settings: PathBuf,
+    /// The file that its output goes to.
     pub log: PathBuf,
     /// Added to its environment at each start.
     #[serde(skip)]
@@ -68,6 +74,7 @@ impl Process {
         NodeSettings::load(&self.settings)
     }
 
+    /// Runs it. Fails if it is running already.
     pub fn start(&mut self) -> Result<()> {
         ensure!(!self.is_running(), "{} {} is already running", self.role, self.index);
         let log = File::options().create(true).append(true).open(&self.log)?;

@@ -13,10 +13,15 @@ use crate::deploy::settings::{read_toml, write_toml};
 
 const ISSUED: &str = "issued.toml";
 
+/// What a new credential is to allow.
 pub struct Terms {
+    /// Whom it is for, in the tenant's own words.
     pub holder: String,
+    /// Reader, writer or administrator.
     pub role: Role,
+    /// How long it lasts.
     pub lifetime: Duration,
+    /// Its rate limit.
     pub retrievals_per_second: u32,
 }
 
@@ -89,6 +94,7 @@ impl Tenant {
 }
 
 impl Grant {
+    /// Makes a profile of it, with the secret key that it was issued for.
     pub fn into_profile(self, secret_key: SigningKey) -> Result<Profile, BadInput> {
         let Self { library, credential, roster } = self;
         let profile = Profile { library, secret_key, generated: None, credential, roster };

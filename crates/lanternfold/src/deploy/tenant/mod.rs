@@ -32,6 +32,7 @@ const ROSTER: &str = "roster";
 /// Every roster that may have reached a running node.
 const PUBLISHED: &str = "published";
 
+/// A tenant's folder, opened.
 pub struct Tenant {
     dir: PathBuf,
     key: SigningKey,
@@ -49,6 +50,7 @@ impl Tenant {
         Self::open(dir)
     }
 
+    /// Opens a folder that was set up earlier.
     pub fn open(dir: &Path) -> Result<Self> {
         ensure!(
             dir.join(KEYS).exists(),

@@ -27,7 +27,9 @@ const CALL_LIMIT: Duration = Duration::from_secs(10);
 /// A cell that was just added is ready a moment before the librarian's first commit lets it speak for the library.
 const SETTLING: Duration = Duration::from_secs(5);
 
+/// How putting a roster in force went.
 pub struct Published {
+    /// The roster's version.
     pub version: u64,
     /// How many of its nodes hold it.
     pub reached: usize,

@@ -16,6 +16,7 @@ impl Gathered {
         self.0.entry(width).or_default().entry(share).or_insert((sum, sender));
     }
 
+    /// Whether this share's sum of this width has come.
     pub fn has(&self, width: usize, share: usize) -> bool {
         self.0.get(&width).is_some_and(|sums| sums.contains_key(&share))
     }
