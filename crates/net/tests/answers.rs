@@ -156,7 +156,8 @@ async fn a_crowded_cell_is_spared_the_scans_that_only_save_bytes() {
 #[tokio::test(start_paused = true)]
 async fn six_servers_that_hang_cost_narrower_sums_and_no_second_scan() {
     let cost = last_of(1, |share, _| Does::Answer(if share < 6 { 60_000 } else { 20 })).await.unwrap();
-    assert!(cost.scans == 38 && cost.milliseconds < 40, "{cost:?}");
+    // Half as long again as the others and 8 ms, and then one round trip.
+    assert_eq!((cost.scans, cost.milliseconds), (38, 30 + 8 + 2));
 }
 
 #[tokio::test(start_paused = true)]
