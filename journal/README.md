@@ -23,6 +23,7 @@ what we guessed wrongly. Where a loser was built, its commit is named.
 | [one-hostile-party](one-hostile-party.md) | Keeping what cannot be read; formats; bad keys; dripping peers; floods |
 | [naming-liars](naming-liars.md) | Probes that look like readers, verdicts that liars cannot steer, and correction in constant work |
 | [two-halves](two-halves.md) | A reader whose decoding no peer can time; the leak that we had listed as defended |
+| [reader-in-typescript](reader-in-typescript.md) | The same two halves in a page: workers, pauses that fit the device, and what 400,000 names cost there |
 | [no-final-word](no-final-word.md) | What a reader does about a relay that refuses, stalls, drips or returns rubbish |
 | [reading-room](reading-room.md), [search](search.md) | The page, and finding a case by its name, citation or docket number |
 

@@ -29,10 +29,10 @@ async function visit(retrievals) {
   return { ...times, gets };
 }
 
-/** The memory that the page's process has to itself or shares, in MB. It holds the workers too. */
+/** The memory that the page's process has written to, in MB. It holds the workers too. */
 async function rendererMegabytes(browser) {
   const { processInfo } = await (await browser.newBrowserCDPSession()).send("SystemInfo.getProcessInfo");
-  const size = ({ id }) => readFileSync(`/proc/${id}/smaps_rollup`, "utf8").match(/^Pss: +(\d+)/m)[1] / 1000;
+  const size = ({ id }) => readFileSync(`/proc/${id}/smaps_rollup`, "utf8").match(/^Anonymous: +(\d+)/m)[1] / 1000;
   return Math.max(...processInfo.filter(({ type }) => type === "renderer").map(size));
 }
 
