@@ -60,7 +60,8 @@ replaced or refused are still violations. With all the histories the check is ex
 | A proxy in front of each node | Its kernel goes on acknowledging packets, and it adds copies to every byte |
 | A blackhole route, or a drop on the way out | The sender gets an error at once, which is a reset in all but name |
 | Running `nft` on the machine's own firewall | Needs the program and root, and a killed trial leaves its rules behind |
-| **nf_tables over netlink, in a namespace of our own** | Chosen: about 180 lines, drops on arrival, and dies with the last process |
+| nf_tables over our own netlink, in a namespace of our own | Used at first (88e7430), since it needs no program. But its 180 lines of kernel constants did what two commands do |
+| **`nft` and `ip`, in a namespace of our own** | Chosen: 65 lines, drops on arrival, and dies with the last process |
 
 The first three were ruled out by reasoning, not built. The chosen one was seen to work as root and as `nobody`: a
 connection times out while cut, and succeeds once healed.

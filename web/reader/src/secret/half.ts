@@ -9,7 +9,7 @@ import { compress, decompress } from "../protocol/zstd.ts";
 import { makeQueries, noiseBytes, unfold } from "../scheme/retrieval.ts";
 import type { Retrieved } from "../types.ts";
 import { type Envelope, makeEnvelopes, MASK_BYTES, newEphemeralKey, unmask } from "./sealing.ts";
-import { emptyDigest, find, openSeat, type Place } from "./seat.ts";
+import { emptyDigest, find, openSeat, type Location } from "./seat.ts";
 
 /** A failure is a value here, so that nothing but the caller can learn of it. */
 export type Opened = Retrieved | { outcome: "failed"; why: string };
@@ -20,7 +20,7 @@ interface QuerySet {
   /** Sealing takes them, so a set cannot be sealed twice. */
   envelopes: Envelope[];
   masks: Bytes[];
-  place?: Place;
+  location?: Location;
 }
 
 class Retrieval {
@@ -73,10 +73,10 @@ export class SecretHalf implements Handover {
     const retrieval = this.#retrieval(number);
     const set = retrieval.sets[at];
     const { scheme, index, part } = set.order;
-    set.place = find(scheme, index, nameKey(await retrieval.name, part), this.#empty!);
+    set.location = find(scheme, index, nameKey(await retrieval.name, part), this.#empty!);
     // The stripe after the last is empty, so a name that does not exist still has a slot to fetch and verify.
     const stripes = index.stripes + 1;
-    const queries = makeQueries(scheme, set.place.slot, stripes, randomBytes(noiseBytes(scheme, stripes)));
+    const queries = makeQueries(scheme, set.location.slot, stripes, randomBytes(noiseBytes(scheme, stripes)));
     return Promise.all(set.envelopes.splice(0).map((envelope, share) => envelope(set.masks[share], queries[share])));
   }
 
@@ -112,8 +112,8 @@ async function open(replies: Retrieval["replies"]): Promise<Opened> {
   // The empty slots past the document's end count too, or damage aimed at one would find out where that is.
   const seats = await Promise.allSettled(
     replies.map(async ({ set, slices }) => {
-      const lanes = slices.map(({ steps, fold }) => unfold(scheme, steps, fold, set.place!.slot % scheme.seats));
-      return openSeat(scheme, set.place!, lanes);
+      const lanes = slices.map(({ steps, fold }) => unfold(scheme, steps, fold, set.location!.slot % scheme.seats));
+      return openSeat(scheme, set.location!, lanes);
     }),
   );
   const slots = seats.flatMap((seat) => (seat.status === "fulfilled" ? [seat.value] : []));

@@ -12,7 +12,7 @@ import { assemble } from "../scheme/retrieval.ts";
 import { bindingBytes, paddedBytes, pathBytes, type Scheme } from "../scheme/settings.ts";
 
 /** What to fetch for a name at one snapshot, and how to recognise it. */
-export interface Place {
+export interface Location {
   slot: number;
   name: Bytes;
   /** Of the slot's stripe. */
@@ -24,7 +24,7 @@ export interface Place {
 export const emptyDigest = (scheme: Scheme) => climb(scheme, 0, new Uint8Array(paddedBytes(scheme)));
 
 /** Reads all of the index and branches on none of it. A name that is absent gets the empty stripe after the last. */
-export function find(scheme: Scheme, index: Index, name: Bytes, empty: Bytes): Place {
+export function find(scheme: Scheme, index: Index, name: Bytes, empty: Bytes): Location {
   const [low, high] = shortKey(name);
   // Only a rogue librarian seats a document outside the library. It then counts as absent.
   const slot = Math.min((search(index.keys, low, high) - 1) >>> 0, index.stripes * scheme.seats);
@@ -52,13 +52,13 @@ function search(keys: Int32Array, low: number, high: number): number {
  * What the seat holds under the place's name, if anything, from what each slice unfolded to. Throws `Malformed` unless
  * every decoded byte is right: damage aimed at bytes that went unchecked would reveal the length or the seat by passing.
  */
-export async function openSeat(scheme: Scheme, place: Place, slices: Bytes[]): Promise<Bytes | undefined> {
-  const padded = assemble(scheme, slices, place.width);
-  check(equal(await climb(scheme, place.slot % scheme.seats, padded), place.digest));
+export async function openSeat(scheme: Scheme, location: Location, slices: Bytes[]): Promise<Bytes | undefined> {
+  const padded = assemble(scheme, slices, location.width);
+  check(equal(await climb(scheme, location.slot % scheme.seats, padded), location.digest));
   const [name, start] = [padded.subarray(pathBytes(scheme), pathBytes(scheme) + 32), bindingBytes(scheme)];
   const end = start + readU32(padded, start - 4);
   check(end <= padded.length);
-  return equal(name, place.name) ? padded.subarray(start, end) : undefined;
+  return equal(name, location.name) ? padded.subarray(start, end) : undefined;
 }
 
 /** The root that a seat's bytes lead to. */

@@ -14,7 +14,10 @@ use lanternfold_scheme::{Query, Scheme};
 use lanternfold_wiretap::{Bench, Condition, Experiment, Move, Pair, Route, Stage, Visit};
 use walkdir::WalkDir;
 
-const LANTERNFOLD: &str = env!("CARGO_BIN_EXE_lanternfold");
+/// The command, which `cargo build` puts beside the trial's own.
+fn program() -> PathBuf {
+    Path::new(env!("CARGO_BIN_EXE_lanternfold-trial")).with_file_name("lanternfold")
+}
 
 /// One library at a time: each is over 40 processes.
 static TURN: Mutex<()> = Mutex::new(());
@@ -22,7 +25,7 @@ static TURN: Mutex<()> = Mutex::new(());
 #[test]
 fn a_retrieval_leaves_no_trace_of_its_target() {
     let _turn = TURN.lock();
-    let stage = Stage::start(Path::new(LANTERNFOLD), Stage::SMALL_SLOT_BYTES).unwrap();
+    let stage = Stage::start(&program(), Stage::SMALL_SLOT_BYTES).unwrap();
     the_state_and_chatter_of_get_are_the_same_for_every_target(&stage);
     no_log_status_or_debug_string_holds_a_name_slot_or_query(&stage);
 }
@@ -31,14 +34,14 @@ fn a_retrieval_leaves_no_trace_of_its_target() {
 #[test]
 fn the_moment_at_which_get_disconnects_does_not_tell_the_seat() {
     let _turn = TURN.lock();
-    let stage = Stage::start(Path::new(LANTERNFOLD), Scheme::default().slot_bytes).unwrap();
+    let stage = Stage::start(&program(), Scheme::default().slot_bytes).unwrap();
     let experiment = Experiment {
         rounds: 200,
         pairs: vec![Pair::FirstAndLastSlot],
         conditions: vec![Condition::ServersAimAtSeat],
         routes: vec![Route::Direct],
         readers: Some(2),
-        get_with: Some(LANTERNFOLD.into()),
+        get_with: Some(program()),
     };
     let report = experiment.run(&stage, |_| {}).unwrap();
     assert!(report.is_conclusive() && report.alarms().is_empty() && report.comparisons[0].failures > 200, "{report}");
@@ -51,11 +54,11 @@ fn get_looks_up_all_its_names_before_it_sends_anything() {
     use std::time::{Duration, Instant};
 
     let _turn = TURN.lock();
-    let stage = Stage::start(Path::new(LANTERNFOLD), Stage::SMALL_SLOT_BYTES).unwrap();
+    let stage = Stage::start(&program(), Stage::SMALL_SLOT_BYTES).unwrap();
     let (names, lookup) = ([stage.names.first.clone(), stage.names.missing.clone()], Duration::from_secs(2));
     let bench = Bench::new(&stage, Route::Relayed, 0).unwrap();
     let is_shorter_than_a_lookup = |_| {
-        let (mut slow, started) = (Command::new(LANTERNFOLD), Instant::now());
+        let (mut slow, started) = (Command::new(program()), Instant::now());
         slow.env("LANTERNFOLD_PLANT", lanternfold_planted::SLOW_LOOKUP);
         // The first query of each visit is turned down, so that a second attempt is timed as well.
         let script = Condition::Refusals.script(stage.scheme, Route::Relayed, false);
@@ -143,7 +146,7 @@ fn no_log_status_or_debug_string_holds_a_name_slot_or_query(stage: &Stage) {
 }
 
 fn lanternfold(stage: &Stage, home: &Path) -> Command {
-    let mut command = Command::new(LANTERNFOLD);
+    let mut command = Command::new(program());
     command.env_clear().env("HOME", home).env("TMPDIR", home).env("LANTERNFOLD_LOG", "trace");
     command.env("LANTERNFOLD_PROFILE", stage.folder().join("library/reader.toml"));
     command
