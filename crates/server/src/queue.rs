@@ -11,12 +11,11 @@ use std::time::Duration;
 
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::Load;
+use lanternfold_protocol::timing::SERVER_QUEUE_WAIT;
 use lanternfold_protocol::trust::PublicKey;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-/// The longest that a query is made to wait, its turn on the scan included. A reader's deadline is a second more.
-const LONGEST_WAIT: Duration = Duration::from_millis(3200);
 /// On a slow machine the batch is kept small enough for a turn to take no longer than this.
 const LONGEST_TURN: Duration = Duration::from_millis(1200);
 const SMALLEST_BATCH: usize = 16;
@@ -62,7 +61,7 @@ impl Queue {
             state.arrivals += 1;
             state.lines.entry(relay).or_default().waiting.insert(state.arrivals, (ticket, sender));
             self.start_scans(state, turn);
-            if state.wait(turn) > LONGEST_WAIT {
+            if state.wait(turn) > SERVER_QUEUE_WAIT {
                 state.shed();
             }
             Permit { queue: self, relay, arrival: state.arrivals }
