@@ -53,6 +53,7 @@ impl Device {
         opened.expect("the secret half lasts as long as the client")
     }
 
+    /// Runs both halves of one retrieval until its replies are in. Decoding them is left to [`Delivery::open`].
     pub(crate) async fn fetch(&self, wanted: Wanted) -> Result<Delivery, Error> {
         let (sealer, orders) = handover::channel();
         let (network, newest, class) = (self.network.clone(), self.newest.clone(), wanted.class);

@@ -15,8 +15,8 @@
 //!
 //! The rule holds by structure. The `secret` half knows the name and has no I/O. The `network` half holds the
 //! connections, and never sees a name, a slot or a decoded byte. `handover` is all that passes between them, and
-//! `threads` keeps them off each other's threads and off the caller's. To follow a retrieval, read [`Device::get_all`]
-//! and then `network/retrieval.rs`.
+//! `threads` keeps them off each other's threads and off the caller's. To follow a retrieval, read
+//! [`Device::get_all_as`] and then `network/retrieval.rs`.
 
 #![warn(missing_docs)]
 

@@ -111,7 +111,8 @@ impl Committer {
         self.pending.retain(|pending| !pending.reply.is_closed());
     }
 
-    /// Makes at most one commit. Returns whether it tidied, and so whether more of that may be due.
+    /// Makes at most one commit. With `housekeeping` it may also tidy, which is to move documents out of sparse stripes.
+    /// Returns whether it did, and so whether more of that may be due.
     async fn turn(&mut self, housekeeping: bool) -> Result<bool, TurnError> {
         let members = self.librarian.membership.members();
 
@@ -121,7 +122,7 @@ impl Committer {
         self.publish(&members).await?;
         self.give_way_if_outrun();
 
-        // 1. Stage the pieces and the manifest on a write quorum of every cell.
+        // 1. Seat the writes, code their stripes, and stage the pieces and the manifest on a write quorum of every cell.
         let Some(Staged { manifest, tidied }) = self.stage(&members, housekeeping).await? else { return Ok(false) };
 
         // 2. Swap the register. This is the commit point. If we lose, the writes go into the next turn.

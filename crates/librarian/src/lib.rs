@@ -94,6 +94,7 @@ impl Librarian {
         }
     }
 
+    /// Queues a write for the task that commits, and waits for its receipt.
     async fn write(&self, mut write: Write) -> Result<Receipt, Refusal> {
         let members = self.membership.members();
         let (scheme, limits) = (members.roster.scheme, Limits::of(&members.roster));

@@ -1,4 +1,4 @@
-//! Who sits where, and the plan of one commit's changes. No I/O.
+//! Which document has which seat, and the plan of one commit's changes. No I/O.
 //!
 //! A stripe seats only documents of its own width, so that servers neither store nor scan padding.
 
@@ -39,6 +39,7 @@ pub struct Put {
     details: Details,
 }
 
+/// A stripe as it will be after the commit.
 #[derive(Default)]
 pub struct Row {
     pub width: usize,

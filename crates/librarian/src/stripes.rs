@@ -1,4 +1,4 @@
-//! From a plan's rows to coded pieces, which takes reading back the documents that stay.
+//! Coding the stripes that a commit changes. A stripe is coded whole, so the documents that stay are read back first.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

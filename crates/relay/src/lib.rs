@@ -108,6 +108,8 @@ impl Relay {
         }
     }
 
+    /// A reader's retrieval: checks its shape, gathers the servers' sums, and folds them. It reaches [`Self::gather`]
+    /// by way of the `probes` module, which now and then sends a probe beside it.
     async fn retrieve(self: &Arc<Self>, Retrieve { head, sealed, second_try }: Retrieve) -> Result<Vec<Fold>, Refusal> {
         let members = self.membership.members();
         let scheme = members.roster.scheme;

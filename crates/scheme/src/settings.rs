@@ -22,7 +22,7 @@ pub struct Settings {
     pub axes: usize,
     /// Cells that split every piece between them.
     pub slices: usize,
-    /// The largest document.
+    /// The most of a document that one slot holds. A longer one takes several.
     pub slot_bytes: usize,
 }
 

@@ -4,6 +4,8 @@
 //! from `interference + e` servers gives e equations, which settle lanes w − e to w − 1 once the lanes below are known.
 //! So a fold is a series of *steps* that begins at the full width and narrows until no lane is left. More servers mean
 //! longer steps and fewer bytes; the fewest that can do it take one step for each lane.
+//!
+//! A sum's width counts lanes, and has nothing to do with a stripe's width, which is in bytes.
 
 use serde::{Deserialize, Serialize};
 

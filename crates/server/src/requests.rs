@@ -86,6 +86,7 @@ impl Server {
         Status { state, roster, head, applied, missing_pieces, retrievals, trouble, ..Status::default() }
     }
 
+    /// Signs our newest head with the caller's challenge, as one voice in a pin.
     fn attest(&self, challenge: Digest) -> Result<Attestation, Refusal> {
         let members = self.members();
         if members.role_of(&self.key.public()).is_none() {
@@ -100,6 +101,8 @@ impl Server {
         Ok(Attestation { head, roster, load, signature })
     }
 
+    /// Opens a sealed query, waits for its snapshot and for room on the scan, and replies with the masked sums that
+    /// were asked for. The lanes are kept, in case sums of other widths are wanted.
     async fn answer(self: &Arc<Self>, ask: Ask) -> Result<Answer, Refusal> {
         let Ask { head, sealed, ticket, widths, finished, relay } = ask;
         self.queries.fetch_add(1, Relaxed);
@@ -151,6 +154,7 @@ impl Server {
         }
     }
 
+    /// The last step of a commit. Returns once `head` is on disk and its manifest is applied.
     async fn publish(self: &Arc<Self>, head: Head) -> Result<(), Refusal> {
         self.learn(head).await?;
         self.soon(|inventory| inventory.applied().filter(|applied| applied.number >= head.number())).await?;
@@ -159,6 +163,7 @@ impl Server {
         self.inventory.lock().manifest(head.id).map(drop).ok_or_else(stray)
     }
 
+    /// Builds and stores a snapshot's checkpoint, which must come out as the librarian's did.
     async fn compact(&self, Compact { snapshot, checkpoint }: Compact) -> Result<(), Refusal> {
         // Fetching history that we have not applied would take a staged manifest for a committed one.
         self.soon(|inventory| inventory.applied().filter(|applied| (1..=applied.number).contains(&snapshot.number)))

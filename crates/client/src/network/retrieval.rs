@@ -28,11 +28,12 @@ impl NetworkHalf {
         Ok(Received { replies: join_all(replies).await, at: Instant::now() })
     }
 
-    /// The first two steps alone, for either part. Returns the newest snapshot's number.
+    /// Only pins and catches up, for the index or the listing. Returns the newest snapshot's number.
     pub async fn refresh(&self, mirror: &Mirror<impl ReadersPart>, newest: &NewestHead) -> Result<u64, Error> {
         Failover::new(self).run(|attempt| self.refresh_by(attempt, mirror, newest)).await
     }
 
+    /// One try at a retrieval, by one route. Returns the replies for each slot, with the number of their set of queries.
     async fn attempt(
         &self,
         attempt: Attempt<'_>,
@@ -40,14 +41,17 @@ impl NetworkHalf {
         class: Class,
         sealer: &Sealer,
     ) -> Result<Vec<(usize, Answered)>, AttemptError> {
+        // 1. Learn the newest head.
         let head = self.pin(&attempt, newest).await?;
 
+        // 2. Bring the index up to it. If that took so long that servers may have dropped the snapshot, pin again.
         let pinned_at = Instant::now();
         let index = self.catch_up(&attempt, &self.index, head).await?;
         if pinned_at.elapsed() > LONG_CATCH_UP || !index.covers(head.id).map_err(Refusal::from)? {
             return Err(AttemptError::Afresh);
         }
 
+        // 3. For each slot, have the secret half make the queries, and send them.
         let members = self.members();
         let fetch = |part| {
             let order = Order { part, head, index: index.clone(), keys: SealingKeys::of(members.clone()) };

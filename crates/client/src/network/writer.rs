@@ -38,7 +38,8 @@ impl NetworkHalf {
             let at = turn % members.librarians.len();
             let librarian = &members.librarians[at];
 
-            // 1. Learn a recent snapshot. Once a librarian has turned the write down, there is little time for that.
+            // 1. Learn a recent snapshot, the write's base: librarians look for its id in the commits after that one.
+            // Once a librarian has turned the write down, there is little time for this.
             let base = match tries.turned_down.clone().filter(|_| !tries.maybe_applied) {
                 None => self.base(librarian).await,
                 Some(refusal) => match timeout_at(tries.started + WRITER_SHORT_PATIENCE, self.base(librarian)).await {

@@ -1,4 +1,5 @@
-//! Opening takes a time that depends on the document, so it hides in a pause whose end was set before it began.
+//! Opening a reply (decoding, verifying and decompressing it) takes a time that depends on the document. So it hides in
+//! a pause whose end was set before it began.
 
 use std::time::Duration;
 
@@ -79,7 +80,7 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_cover_ends_at_one_of_few_moments_however_long_the_work_took() {
+    async fn a_delay_ends_at_one_of_few_moments_however_long_the_work_took() {
         let (ms, delay) =
             (Duration::from_millis, FixedDelay { from: Instant::now(), length: Duration::from_millis(5) });
         for (worked, expected) in [(0, 5), (1, 5), (4, 5), (6, 10), (9, 10), (11, 20), (70, 80)] {

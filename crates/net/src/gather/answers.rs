@@ -3,6 +3,9 @@
 //! The quickest servers are asked for the sums that their number calls for (see [`plan`]). If some are late once the
 //! fewest that decode have answered, those are asked for narrower sums, which takes a round trip and no second scan.
 //! Other servers scan only in place of ones that refuse, or when too many are late for that.
+//!
+//! [`Gathering::enough`] is the loop. In it, a *stand-in* is such another server, to *narrow* is to ask for the narrower
+//! sums, and a server is *at hand* if it has answered and so can give them.
 
 mod gathered;
 mod plan;

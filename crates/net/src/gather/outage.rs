@@ -1,4 +1,4 @@
-//! Promise 3: with more shares out than the library allows for, retrievals are refused.
+//! Telling an outage: with more shares out than the library allows for, retrievals are refused.
 //!
 //! Narrower sums would decode from a few shares less, but those spares are for slow servers. A library that went on
 //! using them up would stop without warning, and would answer while it can no longer take a write.
