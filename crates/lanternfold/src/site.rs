@@ -22,7 +22,7 @@ use tower_http::services::ServeDir;
 
 use crate::deploy::BadInput;
 
-/// Names the folder of the built page, in place of the source tree's.
+/// Names the folder of the built page, in place of the package's or the source tree's.
 pub const VARIABLE: &str = "LANTERNFOLD_PAGE";
 /// For a page that brings no `csp.txt`.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' blob:; \
@@ -55,9 +55,8 @@ impl Site {
             })
         });
         let provider = web.sign_in.and_then(|sign_in| Web::origin(&sign_in.issuer, test));
-        let in_tree = || Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).expect("a crate is two deep");
         Ok(Self {
-            folder: std::env::var_os(VARIABLE).map_or_else(|| in_tree().join("web/room/dist"), PathBuf::from),
+            folder: std::env::var_os(VARIABLE).map_or_else(default_folder, PathBuf::from),
             config: json!({ "library": library, "roster": STANDARD.encode(encode(signed)), "signIn": sign_in }),
             connect: web.fronts.into_values().chain(provider).collect(),
         })
@@ -109,6 +108,15 @@ impl Site {
         let headers: String = self.headers().iter().map(|(name, value)| format!("  {name}: {value}\n")).collect();
         Ok(std::fs::write(to.join("_headers"), format!("/*\n{headers}"))?)
     }
+}
+
+/// The package's page if this program was installed from one, and otherwise that of the tree it was built in.
+/// The package's comes first, since on the machine where it is installed anyone might own the tree's path.
+fn default_folder() -> PathBuf {
+    let program = std::env::current_exe().unwrap_or_default();
+    let installed = program.ancestors().nth(2).map(|prefix| prefix.join("share/lanternfold/page"));
+    let tree = Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).expect("a crate is two deep");
+    installed.filter(|folder| folder.is_dir()).unwrap_or_else(|| tree.join("web/room/dist"))
 }
 
 /// The end of an address that signs the page in as the holder of a profile. It holds their secret key.

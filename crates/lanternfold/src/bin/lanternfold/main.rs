@@ -18,6 +18,7 @@ mod terminal;
 mod up;
 
 use std::io::Write;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
@@ -72,6 +73,9 @@ enum Command {
     Cluster(cluster::Cluster),
     /// Print a script that completes these commands in a shell
     Completions { shell: clap_complete::Shell },
+    /// Write a manual page for each command into a folder, for the package
+    #[command(hide = true)]
+    Manuals { folder: PathBuf },
     /// Set a lost, damaged or stale register from the newest head on the servers, so that writes resume
     RecoverRegister(recover::RecoverRegister),
 }
@@ -96,6 +100,7 @@ fn main() -> ExitCode {
         Command::Tenant(tenant) => tenant.run(),
         Command::Node(node) => node.run(),
         Command::Completions { shell } => completions(shell),
+        Command::Manuals { folder } => clap_mangen::generate_to(Cli::command(), folder).map_err(Into::into),
         Command::RecoverRegister(recover) => recover.run(),
     })
 }
