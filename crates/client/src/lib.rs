@@ -26,6 +26,8 @@ mod handover;
 mod network;
 pub mod search;
 mod secret;
+// Public only so that the format of its log can be fuzzed.
+#[doc(hidden)]
 pub mod state;
 mod threads;
 mod writes;

@@ -2,6 +2,7 @@
 //!
 //! Each relation is checked when this crate is compiled, so a limit cannot be changed without those that rest on it.
 //! A pause or a limit that concerns one module alone stays in that module.
+//! The reader in `web/reader` has its own copies of the limits for readers and writers, which must be kept equal.
 
 use std::time::Duration;
 

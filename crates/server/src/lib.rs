@@ -1,7 +1,7 @@
 //! A server holds one share of one slice, and answers a query from exactly the snapshot that it names, or not at all.
 //!
-//! The [inventory](inventory) is what it knows, and the [store](store) what it has on disk. Requests and the tasks of
-//! [catching up](catch_up), [repair] and [upkeep] change those two, and otherwise do not know of each other.
+//! The `inventory` is what it knows, and the [`store`] what it has on disk. Requests and the tasks of
+//! `catch_up`, `repair` and `upkeep` change those two, and otherwise do not know of each other.
 
 #![warn(missing_docs)]
 

@@ -16,7 +16,7 @@ use super::route::Route;
 use super::{NetworkHalf, NewestHead};
 
 /// The wait for a newer roster that only so few servers speak of that they may all be lying.
-const UNCONFIRMED_HEAD_PATIENCE: Duration = Duration::from_millis(100);
+const UNCONFIRMED_ROSTER_PATIENCE: Duration = Duration::from_millis(100);
 
 impl NetworkHalf {
     /// The newest head that a quorum of servers attest to now, or the reader's own if that is newer.
@@ -61,7 +61,7 @@ impl NetworkHalf {
             let share = ahead[self.informant.fetch_add(1, Relaxed) % ahead.len()];
             let cell = members.roster.cells.iter().position(|cell| cell.id == pinned.cell);
             if let Some(peer) = route.relay().or_else(|| members.cells[cell?].get(share)) {
-                let patience = if is_certain { RELAY_SILENCE } else { UNCONFIRMED_HEAD_PATIENCE };
+                let patience = if is_certain { RELAY_SILENCE } else { UNCONFIRMED_ROSTER_PATIENCE };
                 _ = timeout(patience, self.membership.learn_from(peer)).await;
             }
         }

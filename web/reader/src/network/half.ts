@@ -33,7 +33,7 @@ import { now, scoped } from "./waiting.ts";
 import { Writer } from "./writer.ts";
 
 /** The wait for a newer roster that only so few servers speak of that they may all be lying. */
-const RUMOUR_PATIENCE_MS = 100;
+const UNCONFIRMED_ROSTER_PATIENCE_MS = 100;
 /** Under overload many readers find no relay that will pin, so each asks for the roster only so often. */
 const ROSTER_CHECK = { limitMs: 500, spacingMs: 10_000 };
 /** Fetching up to this many commits is part of any retrieval. More is a download, which the deadline waits for. */
@@ -244,7 +244,8 @@ export class NetworkHalf {
     // withholds it must get no query sealed to the old ones.
     const ahead = round.attestations.filter((attestation) => attestation.roster > roster.version).length;
     const isCertain = ahead > roster.scheme.colluders;
-    if (ahead > 0) await this.#membership.learnFrom(relay, isCertain ? SILENCE_MS : RUMOUR_PATIENCE_MS, signal);
+    if (ahead > 0)
+      await this.#membership.learnFrom(relay, isCertain ? SILENCE_MS : UNCONFIRMED_ROSTER_PATIENCE_MS, signal);
     if (isCertain || this.#membership.roster !== roster) throw new Afresh();
 
     const head = await verifyPin(roster, round, nonce).catch((error) => {

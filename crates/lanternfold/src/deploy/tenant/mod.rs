@@ -1,6 +1,6 @@
-//! The tenant's folder: its key, the [description] that it edits, and a record of what it has signed.
+//! The tenant's folder: its key, the description that it edits, and a record of what it has signed.
 //!
-//! A roster is signed first and [published](publish) later, because new nodes need it before they can start. Each new
+//! A roster is signed first and published later, because new nodes need it before they can start. Each new
 //! one is worked out from the last that was published, so one that was signed and then abandoned leaves no trace.
 
 mod credentials;
