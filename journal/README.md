@@ -1,59 +1,107 @@
 # The journal
 
-One file for each design decision: the problem and how we knew, what was tried with its numbers, what was chosen, and
-what we guessed wrongly. Where a loser was built, its commit is named.
+The journal says why Lanternfold is built as it is. Each entry covers one decision: the problem and how we knew of it, what was tried
+and with what figures, what was chosen, and what we guessed wrongly. Where a losing option was built, its commit is named.
 
-## The design
+Read [ARCHITECTURE.md](../ARCHITECTURE.md) first, since the entries use its words. An entry records what was true when it was written. One that a later
+decision has changed says so in its first lines, and is marked † below. For the system as it is now, see [the protocol](../docs/protocol.md) and
+[the capacity guide](../docs/capacity.md).
 
-| Entry | Decides |
+If you read only five, read [scheme-and-layout](scheme-and-layout.md), [query-shape](query-shape.md), [two-halves](two-halves.md),
+[register-and-failover](register-and-failover.md) and [simulation](simulation.md).
+
+## Retrieving a document
+
+| Entry | The question that it answers |
 | --- | --- |
-| [scheme-and-layout](scheme-and-layout.md) | Stripes of like-sized documents, with no padding stored or scanned; what a missing name fetches |
-| [query-shape](query-shape.md) | Two factors through a relay, against a plain vector and against asking directly |
-| [shard-format](shard-format.md) | A file for each piece; huge pages in memory |
-| [transport](transport.md) | Our own frames over TLS, against HTTP/2 |
-| [messages](messages.md) | What a retrieval costs apart from the scan: copies, keys, allocators, and above all bytes |
-| [long-documents](long-documents.md) | Compression, documents of several slots, and who chooses the class of a retrieval |
-| [catalog](catalog.md) | An index of short hashes for retrieving and a listing for searching; binding a document from inside its slot |
-| [register-and-failover](register-and-failover.md) | etcd, and librarians that need no election |
-| [healing](healing.md) | Catching up, rebuilding, scrubbing and bounded space |
-| [roster-and-credentials](roster-and-credentials.md) | Keys that operators make themselves; changes without a restart |
-| [versions](versions.md) | Agreeing on a version, upgrading in turn and going back; the known answers |
-| [doors](doors.md) | Who gets in, and how much they may take |
-| [front-and-sign-in](front-and-sign-in.md) | HTTPS for pages with no preflights; a provider's tokens that are of no use to a relay |
-| [one-hostile-party](one-hostile-party.md) | Keeping what cannot be read; formats; bad keys; dripping peers; floods |
-| [naming-liars](naming-liars.md) | Probes that look like readers, verdicts that liars cannot steer, and correction in constant work |
-| [two-halves](two-halves.md) | A reader whose decoding no peer can time; the leak that we had listed as defended |
-| [reader-in-typescript](reader-in-typescript.md) | The same two halves in a page: workers, pauses that fit the device, and what 400,000 names cost there |
-| [no-final-word](no-final-word.md) | What a reader does about a relay that refuses, stalls, drips or returns rubbish |
-| [reading-room](reading-room.md), [search](search.md) | The page, and finding a case by its name, citation or docket number |
+| [scheme-and-layout](scheme-and-layout.md) † | Why this retrieval scheme? How is padding kept off the disks, and what does a missing name fetch? |
+| [query-shape](query-shape.md) † | Why is a query sent as two short factors, and why through a relay? |
+| [catalog](catalog.md) | How does a device find and verify one of 400,000 documents without asking about it, after a small download? |
+| [long-documents](long-documents.md) | How are documents compressed, and how is one of several slots fetched without showing its length? |
+| [search](search.md) | How is a case found by its name, citation or docket number, on the reader's own device? |
+
+## Writing, storing and operating
+
+| Entry | The question that it answers |
+| --- | --- |
+| [register-and-failover](register-and-failover.md) | How does a commit get one winner, with several librarians and no election? |
+| [replica-writes](replica-writes.md) | How does a write reach many replicas when the librarian sends it only once? |
+| [shard-format](shard-format.md) | Why does a server keep a file for each piece, and copy them all into huge pages? |
+| [healing](healing.md) † | How does a server that is late, empty or damaged catch up, and why does its disk not fill? |
+| [roster-and-credentials](roster-and-credentials.md) † | How do 40 operators set up a library, and change it while it runs, without sharing keys? |
+| [versions](versions.md) | How do they upgrade one at a time, and go back? |
+
+## Parties that lie
+
+| Entry | The question that it answers |
+| --- | --- |
+| [two-halves](two-halves.md) | How did 4 servers learn what was read by timing the reader, and what stops that now? |
+| [naming-liars](naming-liars.md) | How does a relay, which cannot read answers, prove which servers give wrong ones? |
+| [no-final-word](no-final-word.md) | What does a reader do about a relay that refuses, stalls or returns rubbish? |
+| [one-hostile-party](one-hostile-party.md) | What harm could one bad key, slow server, flooding writer or unknown file format do, and what limits it now? |
+| [access-control](access-control.md) | Who may connect to a node, and how much may they take of it? |
+
+## In a browser
+
+| Entry | The question that it answers |
+| --- | --- |
+| [reader-in-typescript](reader-in-typescript.md) | How can a web page be the whole reader, and what does that cost? |
+| [front-and-sign-in](front-and-sign-in.md) | How does a page reach the library and sign a person in, without giving a relay a token that it could use? |
+| [reading-room](reading-room.md) † | What must a page avoid, so that the browser does not give away what is read? |
 
 ## Speed
 
-| Entry | Decides or measures |
+| Entry | The question that it answers |
 | --- | --- |
-| [baseline](baseline.md) | The first version against the present one |
-| [scan-kernel](scan-kernel.md) | Strassen's and Winograd's tricks on the field's multiplier, since replaced |
-| [scan-planes](scan-planes.md) | The product in 24 bit planes, units that own their columns, and rests on a shared machine |
-| [scan-schedule](scan-schedule.md) | A circular scan, against back-to-back passes |
-| [relay](relay.md) | Whom to ask, and hedges that fed on themselves |
-| [choosing-a-relay](choosing-a-relay.md) | A late pin goes to a second relay |
-| [overload](overload.md) | Shedding whole retrievals |
-| [replica-writes](replica-writes.md) | Replicas copy a write from each other, so the librarian sends it once |
-| [one-cell-run](one-cell-run.md) | 600 a second on 40 machines, with faults and power loss |
-| [full-size-run](full-size-run.md) | 100 GB on 480 to 960 cores; slices against replicas |
-| [wide-run](wide-run.md) | Up to 16 replica cells, on 254 machines |
+| [scan-planes](scan-planes.md) | How was the scan made about twice as fast, by multiplying in 24 bit planes? |
+| [scan-kernel](scan-kernel.md) † | What did the kernel before it gain from Strassen's and Winograd's methods? |
+| [scan-schedule](scan-schedule.md) † | Why does a query join a scan that goes round and round, and not wait for the next pass? |
+| [messages](messages.md) | What does a retrieval cost apart from the scan, and what reduced that? |
+| [transport](transport.md) † | Why do nodes use frames of our own and not HTTP/2? |
+| [relay](relay.md) † | Which servers should a relay ask, and when should it ask more? |
+| [choosing-a-relay](choosing-a-relay.md) † | How does one slow relay not decide the slowest 1% of waits? |
+| [overload](overload.md) † | What happens when a library is offered more than it can do? |
 
-## Evidence
+## Measurements of whole libraries
 
-| Entry | Shows |
+| Entry | What was run |
 | --- | --- |
-| [trial-and-checkers](trial-and-checkers.md) | Load and faults on real processes, and how a history is judged |
-| [simulation](simulation.md) | A thousand seeds, and the bugs that they found |
-| [hostile-seeds](hostile-seeds.md) | Servers and relays that lie, drip, equivocate and accuse, drawn from a seed |
-| [privacy-evidence](privacy-evidence.md) | The exact test, the wiretap, and three real leaks |
-| [checking-the-checkers](checking-the-checkers.md) | Planted bugs outside the product; excuses that hid a real failure |
-| [hostile-review](hostile-review.md) | A relay that learned of the target from sums of the wrong width, the lesser findings, and the attacks that failed |
-| [audit](audit.md) | What an independent audit and a newcomer's reading found |
+| [baseline](baseline.md) † | The first version against later ones, on one machine |
+| [one-cell-run](one-cell-run.md) † | 20,000 documents at 600 retrievals a second on 40 machines, with faults and power loss |
+| [full-size-run](full-size-run.md) † | 400,000 documents (100 GB) on 480 to 960 cores, with slices and with replicas |
+| [wide-run](wide-run.md) † | 20,000 documents on up to 16 replicas, on 254 machines |
+
+## Tests and reviews
+
+Every review and audit here was made within the project, by someone who had not written the code. None is a third party's.
+
+| Entry | The question that it answers |
+| --- | --- |
+| [trial-and-checkers](trial-and-checkers.md) † | How are real processes put under load and faults, and how is the record of a run judged? |
+| [simulation](simulation.md) | What did a thousand simulated runs with random faults find? |
+| [hostile-seeds](hostile-seeds.md) | What did they find once servers and relays could lie as well as fail? |
+| [privacy-evidence](privacy-evidence.md) † | How is privacy tested, in the algebra and on the wire, and which leaks did that find? |
+| [checking-the-checkers](checking-the-checkers.md) | Would the tests notice a bug, and what had they been excusing? |
+| [audit](audit.md) † | What did four rounds of checking the promises from outside find? |
+| [hostile-review](hostile-review.md) | What did an attack on the code find, and which attacks failed? |
+| [a-first-reading](a-first-reading.md) | Where did an engineer who was new to the code get lost? |
+
+## Words that the entries use
+
+| Word | Meaning |
+| --- | --- |
+| promise 1 to 4 | [The README's four](../README.md#what-it-promises): privacy, exact bytes, retrievals with 6 servers down, and durable, visible uploads |
+| the peak | 600 retrievals and 10 writes a second, the load that the library is meant for |
+| p50, p99 | The median wait, and the wait that the slowest 1% exceed. "A refusal" in its place means that over 1% were refused. |
+| full, mixed | A generated library in which every document fills its slot, or one with sizes spread evenly up to that |
+| direct, relayed | A reader that asks the servers itself, or one that goes through a relay |
+| batch | The queries that share a server's scan at one time |
+| hedge | A second request, sent to another node because the first is late |
+| to drip | To reply truthfully, but as slowly or in as small pieces as will be tolerated |
+| sitting | A set of runs made together on the same machines. Figures from different sittings should not be compared. |
+| stolen time | Processor time that a virtual machine's host gave to others |
+| seed, story | A simulated run whose faults are drawn at random from a number, or one whose faults follow a script |
+| `88e7430` | The commit at which a review found several leaks and outages, and after which much was redesigned. Entries often compare with it. |
 
 ## Former names
 

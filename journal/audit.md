@@ -1,7 +1,12 @@
 # What the audit found
 
-An independent audit had the documents and the programs, but neither the code nor our checkers. It wrote its own
-(`testing/audit/`), and [docs/promises.md](../docs/promises.md) has its verdict on each promise. Separately, someone who had not
+> **This covers the code up to `4b024ca`.** A review of `88e7430` then found what these four rounds had not, including
+> [a leak that broke promise 1](two-halves.md) and [excuses in the audit's own checker](checking-the-checkers.md).
+> [docs/promises.md](../docs/promises.md) has the newest verdicts.
+
+The audit was made within the project, apart from the code: it is no third party's. The auditors had the documents and the
+programs, but neither the source nor our checkers. They wrote their own
+(`testing/audit/`), and [docs/promises.md](../docs/promises.md) has their verdict on each promise. Separately, someone who had not
 written the code read it, and checked each change that anyone had made to a fault test of their own.
 
 ## The first round
@@ -21,7 +26,7 @@ None of the four promises was broken in 22 scenarios. It found:
 
 After those fixes, at `2985623`, it ran again in full, and also on 40 one-core machines with 5 GB under partitions and
 real power loss. The four promises held. It found that the operators' rehearsal failed when pasted into a shell with a
-release build: retiring a cell came half a second before the new one could speak for the library, and the script then
+release build: retiring a cell came half a second before readers would accept the new one's pins, and the script then
 stopped the old cell anyway. Our own tests of the guide had passed. `tenant publish` now waits for that, and the audit
 on one machine was repeated. At first only pasting the guide into a release build failed without that fix. A test on a paused
 clock now does (`a_cell_can_be_retired_right_after_its_successor_became_ready`).
@@ -62,7 +67,7 @@ The replicas were to have 120 machines, which could not be had, so each of 40 he
 7 writes were refused just after a partition had healed: the returning member of etcd forced an election, which took about 4 s.
 That breaks no promise, and is listed among the limits.
 
-## The reading
+## What reading the code found
 
 | Finding | Commit, with its test |
 | --- | --- |

@@ -1,5 +1,9 @@
 # The baseline, and what came after
 
+> **Figures of an earlier design,** from before [sums of several widths](../docs/protocol.md#folding-and-unfolding) and
+> [the plane kernel](scan-planes.md). [The capacity guide](../docs/capacity.md) has the newest.
+> The newest commit compared here is `4b024ca`.
+
 The tag `baseline` is `2b58c4e`: a plain query vector (7 lanes, 1 axis), straight from reader to servers, back-to-back
 passes, the plain kernel. "New" is `b72b678`: factored queries, a relay, a circular scan.
 
@@ -9,7 +13,7 @@ passes, the plain kernel. "New" is `b72b678`: factored queries, a relay, a circu
 Measured on an otherwise idle 32-core EPYC (Zen 3), which runs all 40 servers and the load. It has no GFNI, so both
 versions use the AVX2 kernel, and Strassen's and Winograd's tricks play no part. 20,000 documents, Zipf reads from 60,000
 clients, 10 writes/s. The versions ran alternately, three times each; every run is in
-`bench/results/wait-against-load-zen3.csv`. No run broke a promise.
+`bench/results/wait-against-load-zen3.csv`. The checkers found no violation, but they then excused refusals for overload.
 
 ![Wait against load](../docs/images/wait-against-load.png)
 
@@ -33,20 +37,20 @@ The wait is a half to a third of the baseline's. Capacity on this machine moved 
 same multiplications with the same kernel. We expected the CPU time of a retrieval to fall too. Below capacity it does
 not: both scan whenever anyone waits, so it is just 32 cores divided by the rate ([scan-schedule.md](scan-schedule.md)).
 
-## The final code
+## At `4b024ca`
 
 `4b024ca` against the baseline, alternately, three times each on the same arrivals and on the same kind of machine: 12 s at
-each rate, full sizes, every run. No promise was broken.
+each rate, full sizes, every run. The checkers again found no violation.
 
     lanternfold-trial run --documents 20000 --sizes full --dir lib --rate R --writes 10 --seconds 12 --seed 4R
 
-| Rate | Baseline p50 | Final p50 | Baseline p99 | Final p99 | Baseline CPU ms a get | Final CPU ms a get |
+| Rate | Baseline p50 | Its p50 | Baseline p99 | Its p99 | Baseline CPU ms a get | Its CPU ms a get |
 | --- | --- | --- | --- | --- | --- | --- |
 | 20 | 474, 306, 355 | 265, 190, 229 | 625, 512, 503 | 425, 359, 344 | 1619, 1584, 1605 | 1527, 1474, 1523 |
 | 50 | 1092, 888, 895 | 430, 340, 428 | 1528, 1468, 1424 | 616, 544, 842 | 613, 609, 613 | 601, 601, 603 |
 | 75 | 2375, 1271, 1876 | 656, 548, 628 | ✗, 1706, 3165 | 1168, 945, 1509 | 453, 436, 441 | 430, 432, 430 |
 
-The baseline refused 13 of 1,015 in its first run at 75/s, and the final version nothing.
+The baseline refused 13 of 1,015 in its first run at 75/s, and `4b024ca` nothing.
 
 ## In between
 

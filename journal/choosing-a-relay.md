@@ -1,6 +1,7 @@
 # One bad relay must not decide the wait
 
-The hedged pin below still stands. How a reader chooses and leaves its relays has [since changed](no-final-word.md).
+> **Superseded in part.** Asking a second relay for a late pin still stands. How a reader chooses and leaves its relays has
+> [since changed](no-final-word.md).
 
 ## The problem
 

@@ -1,8 +1,14 @@
 # The whole library: 400,000 documents
 
+> **Figures of an earlier design,** from before [sums of several widths](../docs/protocol.md#folding-and-unfolding) and
+> [the plane kernel](scan-planes.md). [The capacity guide](../docs/capacity.md) has the newest.
+
 **Target:** 600 retrievals/s with no refusal and a p99 of at most 500 ms, through the loss of 6 shares, on at most 1,000
 server cores. **Narrowly missed.** On 960 cores none of 108,430 retrievals was refused. The p99 was 299 ms while
-healthy, **546 ms with 6 down**, and 512 ms over the whole run. No answer was wrong in any run.
+healthy, **546 ms with 6 servers of each cell down**, and 512 ms over the whole run. No answer was wrong in any run.
+
+**The 546 ms is for a milder fault than the target's.** Every cell had 6 servers down, but not the same 6, so two of the three
+slices still had 35 shares and one to spare. The loss of 6 whole shares was not measured on 960 cores.
 
 All figures are measured, with 400,000 documents that all fill their 256 KiB, 10 writes/s, and a server on each four-core
 AMD EPYC (Zen 5) virtual machine. The library was generated in place, and did not pass through the librarian. Traffic went
@@ -40,8 +46,9 @@ only five more, since with 7 down a cell rightly refuses writes. So every cell h
 slices had 35 shares, two of them with one replica. Three machines had eight cores and two servers each.
 
 Each library's operations were checked as one history, corrected by the generators' measured clock offsets with 5 ms allowed.
-Every read was explained and no promise broken. Refusals were for overload, but for 27 in the 4 × 1 run that missed their
-deadline. That they count as overload does not excuse them: the peak is what the library is for.
+Every read was explained, and the checkers found no violation. But they then excused every refusal for overload, which was the
+reason for all refusals except 27 in the 4 × 1 run that missed their deadline. We count them as failures: the peak is what the
+library is for.
 
 ## The bottleneck: the scan of the slowest servers
 
@@ -78,7 +85,7 @@ but refused 9% of 500/s. See the [capacity guide](../docs/capacity.md).
 ## An ordinary day
 
 In the first sitting, the same documents in one slice on 40 machines (160 cores, a shard of 4.4 GB each) and 14 relays,
-healthy, with one write a second and 10 s a step. Nothing was refused and no promise broken.
+healthy, with one write a second and 10 s a step. Nothing was refused, and the checkers found no violation.
 
 | Offered a second | 60 | 100 | 140 | 180 |
 | --- | --- | --- | --- | --- |

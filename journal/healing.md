@@ -1,9 +1,12 @@
 # How servers heal, and why space stays bounded
 
+> **Superseded in part.** A file that a server cannot read is now [set aside and not deleted](one-hostile-party.md), and checkpoints
+> fall due [by another rule](catalog.md#round-trips-and-the-log). The rest stands.
+
 ## The problem
 
 Servers come back late, empty, or with old or damaged disks, and must never answer from such a state. The hard case is
-an outage that moves: an upload lands on 34, the other 6 return, and a different 6 fail. Then 28 hold the upload and 34
+an outage that moves: an upload lands on 34 servers, the other 6 return, and a different 6 fail. Then 28 hold the upload and 34
 must answer, so the 6 have to heal while a query waits.
 
 ## One mechanism
@@ -14,10 +17,10 @@ newest snapshot needs with what it holds, and fetches the difference. An old dis
 
 | Part of `crates/server/src` | Does |
 | --- | --- |
-| `ledger.rs` | What is known and held, the *gaps* between them, and what may be forgotten. No I/O |
+| `inventory.rs` | What is known and held, the *gaps* between them, and what may be forgotten. No I/O |
 | `catch_up.rs` | Learns the newest head from 21 peers before trusting its own, then asks one peer four times a second. Applies manifests, which only notes gaps |
 | `repair.rs` | Fills gaps, each piece checked against its manifest |
-| `upkeep.rs` | Makes the disk equal the ledger: saves, removes and scrubs |
+| `upkeep.rs` | Makes the disk equal the inventory: saves, removes and scrubs |
 
 **State, not replay.** Replaying missed commits would fetch every version of a busy stripe, and take longer the longer a
 server was away. Applying manifests first costs only the versions that are still wanted. Replay was not built.

@@ -13,10 +13,10 @@ SEEDS=41 cargo test -p lanternfold-simulation seeds_with_hostile_nodes -- --noca
 
 ## What is drawn
 
-A hostile node runs the production service, and its conduct stands between that and the door (`hostile/` in
+A hostile node runs the production service, and a wrapper that misbehaves stands between that and the access control (`hostile/` in
 `testing/simulation/src`). So the product has no code for misbehaving, and a hostile node has only its own keys. Each seed
-turns up to as many shares as may collude (4 of 40, fewer in the small codes), and in two seeds of three a relay. Two seeds
-in three have the ordinary faults as well. These are seeds of their own, so the first thousand keep their meaning.
+makes some shares hostile, at most as many as may collude (4 of 40, fewer in the small codes), and two seeds of three make a relay hostile too. Two seeds
+in three have the ordinary faults as well. These seeds are a separate series, so the ordinary thousand draw what they drew before.
 
 | | Tricks, of which each node draws a few |
 | --- | --- |
@@ -60,7 +60,7 @@ The last showed in one seed of 700, so a longer search is likely to find more. O
 shows, since other changes gave its seed another run: with too many servers out and the register landing late, a write was
 refused after 5.09 s. That appears to be the limit which [the simulation's entry](simulation.md) already records.
 
-## Does silence mean anything?
+## Would it notice a bug?
 
 Three bugs were put in by hand, once, and run against seeds 0 to 39.
 
@@ -72,6 +72,6 @@ Three bugs were put in by hand, once, and run against seeds 0 to 39.
 
 ## What it does not cover
 
-Hostile nodes send no requests of their own: floods are in `spoilers.rs` and the tests of the doors. A message is whole or
-absent, so bytes that drip within one are not simulated. The door answers requests for the roster before the conduct sees
-them. Liars do not time a reader; that is the wiretap's job.
+Hostile nodes send no requests of their own: floods are in `spoilers.rs` and the tests of access control. A message is whole or
+absent, so bytes that drip within one are not simulated. The access control answers requests for the roster before the
+wrapper sees them. Liars do not time a reader; that is the wiretap's job.

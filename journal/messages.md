@@ -44,7 +44,7 @@ turn, all on 9067c66 except the first. The last three rows each add one change t
 | The system's allocator | 375, 377, 386 | 31.1, 31.7, 30.3 | 5.6-6.3 | 218-254 |
 | mimalloc (e9e6afd) | 374, 369, 359 | 33.2, 34.1, 35.4 | 6.1-6.9 | 288-313 |
 | mimalloc without huge pages | 354, 372, 366 | 36.0, 34.2, 34.2 | 5.7-6.4 | 252-277 |
-| Reno for BBR (e9e6afd) | 341, 372, 363 | 35.8, 33.5, 34.5 | 6.1-6.4 | 301-327 |
+| TCP's Reno in place of BBR (e9e6afd) | 341, 372, 363 | 35.8, 33.5, 34.5 | 6.1-6.4 | 301-327 |
 | Pins 20 ms apart | 376, 388, 429 | 32.8, 32.2, 29.4 | 6.0-6.3 | 296-323 |
 | The plain scheduler | 381, 383, 396 | 32.8, 33.1, 31.9 | 6.3-6.5 | 296-313 |
 

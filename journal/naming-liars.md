@@ -24,12 +24,12 @@ A probe now goes through the same function as a reader's retrieval, and so has t
 later requests and ticket. What is left is its time and its head, and no one kind of probe gets both right.
 
 - A **twin** leaves together with a reader's retrieval, in an order drawn by lot. It matches whatever a liar could
-  notice about the head, the load or the moment. But it never comes alone.
+  notice about the head, the load or the moment. But it always comes in a pair, so a liar could lie only to queries that come alone.
 - **Lone** probes come at random times. After a real pin they replay what followed some reader's pin: as many queries,
   as late, and as many snapshots behind. They replayed single retrievals at first, which would have let a liar keep to
   bursts of exactly 4 or 16, the slots of a long document.
 
-One more sign turned up on reading. Any server may ask a relay for its status, whose count of retrievals rose just before
+Reading the code showed one more way to tell a probe. Any server may ask a relay for its status, whose count of retrievals rose just before
 a reader's queries left and never before a probe's. It now rises afterwards.
 
 Probes are scans, so all relays share 5 a second for each cell, in proportion to their readers. That is 0.8% of the
@@ -52,7 +52,7 @@ says what each server should answer to that query. The 40 queries lie on a polyn
 say what each server should have answered in the probe. Nothing is concluded unless 28 answers of each round agree, of
 which 24 must be honest. So the verdict is right with any number down, and there always is one with up to 8 down.
 
-A convicted server gets no ordinary probes, which it could point out to its friends. After 30 s it must answer one query
+A convicted server gets no readers' queries, so it gets no ordinary probes either: it would know them, and could warn the other liars. After 30 s it must answer one query
 rightly to return. It knows that this is a test, so each new conviction doubles the time, up to about an hour.
 
 ## How soon

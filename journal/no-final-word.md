@@ -14,8 +14,8 @@ server's key. The threat model said that servers see only the relay, and that it
 - **That a reader learns of a new roster.** It learns of one from a pin, so a relay that gives no pin keeps it ignorant.
 - **That a reader should keep to one relay.** A relay that returns rubbish then spoils all of that reader's retrievals, and
   the reader may not react, since nothing that it sends may depend on decoding.
-- **That status is not reading.** We tested who the servers see during a retrieval, and nothing else that a reader does.
-- **That the code's threshold is an access rule.** It takes 24 pieces to rebuild a stripe, but any server may ask for them.
+- **That asking for the library's status shows nothing.** We tested who the servers see during a retrieval, and nothing else that a reader does.
+- **That it takes 24 servers to read the contents.** It takes 24 pieces to rebuild a stripe, but any one server may ask for them.
 
 ## The design
 
@@ -24,12 +24,12 @@ route, and [a plan](../crates/client/src/network/plan.rs) with no I/O says when 
 
 | Question | Chosen | Not chosen |
 | --- | --- | --- |
-| A relay holds the queries | After 1.5 s a second relay gets a fresh set, and the first keeps its own | Cancelling at 55% of the deadline, as before. An honest relay may queue a retrieval for 3.6 s, and that lost its place |
+| A relay takes the queries and does not reply | After 1.5 s a second relay gets a fresh set, and the first keeps its own | Cancelling at 55% of the deadline, as before. An honest relay may queue a retrieval for 3.6 s, and that lost its place |
 | A relay claims an outage | Ask two other relays for their status, or failing that the servers, for 0.4 s | A second attempt. A relay needs 1.4 s to find an outage, so two would take over 2 s |
 | Relays say that they are full | Believe two of them, and never go to the servers | Going to the servers, which would put all that admission turns away on them |
 | No relay gives a pin | Ask 5 servers for the roster, at most every 10 s | Asking at every refusal. A valid pin already proves the roster, so ordinary overload asks nobody |
 | A relay returns rubbish | Take three relays in turn | Test retrievals of a public slot. They cost scans, and a person who reads once in 100 s would learn too late |
-| A relay is slow | Pass it over if it takes over 1 s and three times as long as every other | Preferring the quickest. Rubbish needs no scan, so the liar would always win |
+| A relay is slow | Pass it over if it takes over 1 s and three times as long as every other | Preferring the quickest. A relay that returns rubbish need not wait for any scan, so it would always be the quickest |
 
 None of the options in the last column was built, apart from the first.
 

@@ -1,10 +1,14 @@
 # 600 retrievals a second on 40 machines
 
+> **Figures of an earlier design,** from before [sums of several widths](../docs/protocol.md#folding-and-unfolding) and
+> [the plane kernel](scan-planes.md). [The capacity guide](../docs/capacity.md) has the newest.
+
 All measured, with 20,000 documents, TLS, Zipf traffic from 60,000 clients offered open loop, 10 writes/s, and every
 answer checked. 40 two-core servers, 24 two-core relays, a four-core librarian and 8 two-core load generators, all Zen 5
 virtual machines. They shared their hosts (10-18% of their time was stolen), their traffic went through tunnels that run
-on their own cores, and their speeds differed by a factor of two. The library was generated in place. Commit `8a6be69`
-unless said otherwise.
+on their own cores, and their speeds differed by a factor of two. The library was generated in place. The commit is `8a6be69`, of
+4 January 2027, unless said otherwise. **The raw data of these runs was not kept,** so their figures, the 143 ms among them,
+cannot be checked again.
 
 ```sh
 lanternfold cluster plan plan --servers HOST... --relays HOST... --librarians HOST --documents 20000 --sizes mixed
@@ -64,8 +68,8 @@ switching every 10 s within one run: the p99 was 319-393 ms without, 367-398 res
 resting twice as long, which is no difference. What would help is machines that do not stall, or a second replica.
 
 The 395 refusals came in one episode, when the median wait rose past 800 ms. A server that falls behind turns queries
-away, and with none to spare that failed the retrieval, though 33 others had done their work. The gatherer now asks such
-a server again (`gather/tests/answers.rs`). That change has not been measured on these machines.
+away, and with none to spare that failed the retrieval, though 33 others had done their work. The relay now asks such
+a server again (`crates/net/tests/answers.rs`). That change has not been measured on these machines.
 
 ## A caseworker's link
 

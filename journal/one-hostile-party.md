@@ -29,8 +29,8 @@ one which cannot be *parsed*: the likeliest cause is our own next version, and t
 even asserted the removal. Redundancy covers independent faults, and the program is the one thing that all servers share.
 
 **"Every byte is checked against a hash, so any source will do."** A hash shows that a reply is true. It does not show that
-the reply is as long or as prompt as it could be. Our hedge was for each request, and had no memory, so a peer that stayed
-just inside it was chosen again for every page.
+the reply is as long or as prompt as it could be. We asked a second peer when one was late, but judged each request by itself, so a peer that
+replied just before another would have been asked was chosen again for every page of manifests.
 
 **"The tenant's signature makes the roster good."** The tenant signs what 40 operators wrote. And we passed the failure to
 seal one query up with `?`, as if it were our own fault and not that share's.
@@ -55,7 +55,7 @@ reader's folder has no file that is always there, so it is marked by a file's na
 
 **Whoever was asked goes to the back of the line.** Punishing short pages would punish honest servers that began from a
 checkpoint, and would miss one that sends full pages slowly. Choosing the peer by the wanted hash needs no memory, but a
-dripper can end each page where the next hash leads back to itself. Taking turns needs no judgement of anyone. The
+peer that is slow on purpose can end each page where the next hash leads back to itself. Taking turns needs no judgement of anyone. The
 patience for a peer is half a second for each large reply that is sharing our link, so it shortens when only the slow one
 is left. When all refuse, the reason given is the commonest: before, the last to speak could say `Fork`, and mark a server
 as blocked.

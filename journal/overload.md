@@ -1,10 +1,14 @@
 # Overload
 
+> **Superseded in part.** Admitting whole retrievals and shedding by ticket still stand. But relays and servers now queue a burst for
+> up to about 3 s rather than refuse it, so the target of refusing within 1 s, and the figures below, are those of `88e7430` and before.
+> [`admission.rs`](../crates/relay/src/admission.rs) and [`queue.rs`](../crates/server/src/queue.rs) have the present rules.
+
 The target: offered three times its capacity, a library completes 80% of capacity, refuses the rest within 1 s, and is
 back to normal within 5 s. A retrieval needs 34 of 40 servers, so servers that each shed different queries complete
 almost nothing. There are two controls. A relay admits whole retrievals, as many as have lately been finishing in 750 ms
 (`crates/relay/src/admission.rs`). Servers rank queries by a random ticket that is the same for all 40, and give out a
-limited number of places in the scan (`places.rs` in the scan crate, at 88e7430). Direct readers meet only the second. Since these runs, a reader
+limited number of places in the scan. Readers without a relay meet only the second control. Since these runs, a reader
 that a relay turns away [tries one other](choosing-a-relay.md).
 
 **Relayed, refusal and recovery meet the target, and throughput did where capacity was measured beside it. Direct, the

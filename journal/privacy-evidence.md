@@ -1,5 +1,9 @@
 # Evidence for privacy
 
+> **Superseded in part.** The exact test and the wiretap still stand. The fix for leak 1 protected the command but not the reading
+> room, and was replaced by [a reader in two halves](two-halves.md). The fix for leak 3 gave way to
+> [a lookup of constant cost](catalog.md#what-a-retrieval-needs-no-names). [A later review](hostile-review.md) found one more leak.
+
 A reviewer should be able to check promise 1 rather than believe it. A history cannot show it, since a leaking reader
 returns the right bytes. So it has tests of its own. They found two real leaks, and reading found a third.
 All runs were on a 32-thread Xeon (16 cores) that other work kept at a load of 60 to 190, with the optimised debug
@@ -19,6 +23,10 @@ wrong for one seat. The retrieval fails either way, so the *outcome* is the same
 led to the first leak.
 
 ## The wire
+
+The *wiretap* (`testing/wiretap`) records all that 4 servers and a relay see of a reader, through *taps* on their connections. A *visit*
+is one reader's whole exchange with the library. Each *pair* is two targets that must not be told apart, and each *condition* is
+some trouble that the reader meets meanwhile.
 
 | Choice | Instead of | Why |
 | --- | --- | --- |

@@ -1,7 +1,11 @@
 # The query's shape, and its route
 
-A plain vector (7 lanes, 1 axis) grows with the library. Two factors (3 lanes, 2 axes) grow with its square root, but
-leave fewer lanes, so each answer is larger. A relay folds the answers into one. Which matters on a reader's link? All
+> **Superseded in part.** Two factors through a relay are still the design, but with 6 lanes where this entry has 3. That doubles the
+> queries, and allows [sums of several widths](../docs/protocol.md#folding-and-unfolding). What a reader receives from a relay is about the same.
+
+A query can be a plain vector with a coefficient for each stripe (7 lanes, 1 axis), which grows with the library. Or it can be two
+short factors that the server multiplies out (3 lanes, 2 axes). Those grow with the library's square root, but allow fewer lanes,
+so each answer is larger. A relay folds the answers into one. Which matters on a reader's link? All
 four pairings are settings of one implementation (`up --lanes 7 --axes 1`, `get --direct`).
 
     unshare --net --map-root-user bench/reader plain --documents 400000 --slot-bytes 192 --lanes 7 --axes 1

@@ -1,5 +1,9 @@
 # The reading room
 
+> **Superseded in part.** This entry describes the first page, which a program on the reader's machine served and drew PDFs for.
+> The page is now [the whole reader](reader-in-typescript.md), and draws PDFs itself. The local program's token, and the rules on what may cause
+> traffic, still stand.
+
 ## The problem
 
 Caseworkers need a page, and a browser undoes the privacy rules by default. Its cache spares retrievals, its PDF viewer
@@ -43,7 +47,7 @@ a command line. `Host` and `Origin` are checked too.
 
 ## What may cause traffic
 
-All of it starts in `crates/lanternfold/src/room/desk.rs`. The search index is a copy with no handle to the library. The page polls
+All of it starts in `crates/lanternfold/src/room/backend.rs`. The search index is a copy with no handle to the library. The page polls
 only the room's own memory.
 
 - **The timer is slow.** 60,000 rooms asking 40 servers every 10 s would be 240,000 requests a second. At five minutes it

@@ -28,7 +28,7 @@ One that is too old to tell is reported as unknown, never applied again.
 Each library has one key, `lanternfold/<library>/register`. Its value is the same checksummed line as the file's. Reads
 are linearizable. A call goes to the member that answered last, and to the next as well after 400 ms or an error,
 since a follower that forwards to a dead leader does not fail: it waits. A swap may therefore be carried out twice. That is
-harmless because no value ever returns, and a swap that finds its own value counts as won.
+harmless because the register never holds the same value twice, and a swap that finds its own value counts as won.
 
 `up --etcd URL,...` uses it on one machine. Elsewhere it is part of a librarian's settings:
 
@@ -82,8 +82,8 @@ Over a real network the librarian sends 40/24 of what it takes in, so one gigabi
 
 ## What the tests found
 
-`testing/trial/tests/recovery` runs real processes under the trial's load and has each history judged. A debug
-librarian can freeze itself at six steps of a commit. There it is killed, or woken after another has taken over and
+`testing/trial/tests/recovery` runs real processes under the trial's load and has each history judged. In
+[the build with planted bugs](checking-the-checkers.md), a librarian can freeze itself at six steps of a commit. There it is killed, or woken after another has taken over and
 replaced the same document.
 
 - **A stray head was accepted.** A librarian froze between staging and its swap, another made several commits, and the

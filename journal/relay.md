@@ -1,9 +1,14 @@
 # Whom the relay asks, and when it asks more
 
+> **Superseded.** A relay now decodes from 32 to 37 servers, with [sums of several widths](../docs/protocol.md#folding-and-unfolding).
+> It does without a late server by asking the others for further sums, and no longer by the rules for spare queries below.
+> How it ranks servers, and why a late answer is judged by that server's own habit, still stand.
+
 ## The problem
 
 Any 34 answers decode. Asking all 40 hides the slowest 6 for free, if scans are free; they are nearly the whole cost.
-Asking just 34 makes every retrieval as slow as the unluckiest server.
+Asking just 34 makes every retrieval as slow as the unluckiest server. In between, a relay can send *spares*, which are extra
+queries sent at once, and *hedges*, which are extra queries sent when an answer is late.
 
 Unless said otherwise, figures are measured at 600/s and 10 writes/s with 20,000 documents, on 40 two-core machines and 16 two-core relays,
 in runs of 20 s. The machines shared their hosts (10-18% of their time was stolen) and runs minutes apart differed by a
@@ -19,14 +24,14 @@ Mixed sizes, where servers have time to spare:
 | 36, and hedges | 39 / 55 ms | 63-71 ms | 207-255 ms; 156-169 ms in an earlier run |
 | All 40 | 35 / 50 ms | 64-93 ms | 181-228 ms |
 
-Two spares buy most of what six do at the relay, for a third of the extra work. At the reader the difference drowned in
-something else (below). So the first rule asked 36 while waits were under 100 ms, 35 under 250 ms, and then 34: when
+Two spares buy most of what six do at the relay, for a third of the extra work. At the reader the difference was hidden by
+[slow relays](#the-slowest-1-were-the-slowest-relays). So the first rule asked 36 while waits were under 100 ms, 35 under 250 ms, and then 34: when
 servers are busy, a scan saved is worth more than a straggler skipped.
 
 ## A long wait is not a busy server
 
-That rule gave no spares to a library whose turn is simply long, [where they ride almost free](scan-schedule.md).
-`22ed049` has it and three others behind a setting, with `bench/spares` to run them; `eb807ea` takes them out.
+That rule gave no spares to a library whose turn is simply long, [where they cost almost nothing](scan-schedule.md).
+`22ed049` has that rule and three others behind a setting, with a benchmark to run them; `eb807ea` takes them out.
 
 - **All:** always 40.
 - **Floor:** 40 while the wait is 100 to 600 ms and under three times the least that the relay has seen.
@@ -77,7 +82,7 @@ for a retrieval rose by up to 5% at 20/s. On separate machines with 5 relays, th
 reason that we have not found. Those at lower rates were spoilt by a load generator that missed its start. There 40 answers in place
 of 34 are a sixth more bytes at the relay, though only at under 160 retrievals/s for each replica.
 
-## Hedges that fed on themselves
+## Hedges that made the servers slower still
 
 The first rule (commit `f2d0b66`) called an answer late at 1.5 times the wait for half of the others. With full-size
 documents one run had a p99 of 280-290 ms, the next 320-370, and the third collapsed into refusals, with **all 40 shares

@@ -1,5 +1,8 @@
 # The roster and credentials
 
+> **Since extended.** People in a browser can now [sign in with the tenant's provider](front-and-sign-in.md)
+> and need no credential. The tenant's command also [checks the operators' keys](one-hostile-party.md).
+
 ## The problem
 
 Forty operators must set a library up without anyone holding another's key, and the tenant must be able to change its
@@ -55,8 +58,8 @@ and four readers (480 documents of 32 KB): replace two machines, add a cell, ret
 
 The first guess was that readers waited on servers that were still copying. But a new server asked the old cell for the
 head, was turned away as a stranger, took that as final, and waited out a 4 s limit on its own empty cell before it asked
-again. A librarian allows 3.5 s for publishing. Now the new server knocks at one old server every 100 ms, and a denial
-counts as passing.
+again. A librarian allows 3.5 s for publishing. Now the new server asks one old server every 100 ms, and takes a
+denial as temporary.
 
 **A device that knew only retired servers was stuck,** although those were running and held the newer roster: readers
 learned of rosters from attestations, which retired servers rightly refuse. The refusal now says why, and the device asks
@@ -83,8 +86,8 @@ The guide again, with a tenth of the documents of 200 KB and the rest of 500 byt
 
 - A new cell must fetch the catalog before the first write after `publish` can end. At 400,000 names that is unmeasured;
   if it takes over 3.5 s, writes are refused meanwhile. A librarian could go on under the old roster until then.
-- The count of servers that leave unawares is for one roster. Dead machines that were replaced over many rosters must
-  stay dead.
-- A librarian's key can be shut out at the doors, but heads that it signed still verify. The tenant's key cannot be
+- The limit of 16 servers that leave without being told is counted for each roster by itself. Machines that were dead when
+  they were replaced, over many rosters, must never be started again.
+- A librarian's key can be refused by every node, but heads that it signed still verify. The tenant's key cannot be
   changed, except by exporting into a new library.
 - Operators are told apart by the names on their cards, which the tenant has to check.

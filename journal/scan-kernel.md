@@ -1,6 +1,7 @@
 # The scan's kernel
 
-This entry describes the kernel and its benchmark up to 88e7430. Large batches now run [in 24 bit planes](scan-planes.md).
+> **Superseded.** This entry describes the kernel and its benchmark up to `88e7430`. Large batches now run
+> [in 24 bit planes](scan-planes.md), and the code for Strassen's and Winograd's methods is gone.
 
 Nearly all of a library's CPU time is one matrix product over GF(2^8): queries × pieces (`crates/field`). A MAC is one
 multiply-add on one byte, always counted as the plain product would need them.
@@ -63,7 +64,7 @@ compiler spilled them.
 
 ## Fewer multiplications
 
-Two identities, both exact in this field (`gfni/strassen.rs` explains them). Winograd's turns two multiplications into
+Two identities, both exact in this field (the `strassen` module of the `field` crate explains them, at `88e7430`). Winograd's turns two multiplications into
 one and two additions; used on half the rows it balances the two ports. Strassen's does 7 block products for 8 at each
 level. One program tried them all (`a6a4ac6`; one thread, bands of 4,096 bytes, one run each):
 

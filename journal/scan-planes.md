@@ -10,7 +10,9 @@ matrix product in 3/8 of the instructions (`crates/field/src/planes`), and the s
 All figures are measured, on three eight-core Zen 5 virtual machines, unless another machine is named. A MAC is one
 multiply-add on one byte, counted as the plain product would need them. The machines' cores are threads that share a
 physical core with each other or with other tenants, so **the same program runs at either of two speeds, about a factor of 2
-apart**. Both benchmarks check their answers: the first in one column of every band, the second in one column of every answer.
+apart**. A *batch* is the queries that
+share a pass, and a *band* is the stretch of a lane's bytes that the kernel works on at a time. Both benchmarks check their
+answers: the first in one column of every band, the second in one column of every answer.
 
 ## The result
 
@@ -44,7 +46,7 @@ given that commit's interface and three lanes.
 
 Three more runs at 600/s, under a profiler, were worse: a p99 of 219, 227 and 415 ms. Runs lasted 5 to 7 s, and an
 earlier set at ce72e81 had a limit as low as 645. **An idle server gained nothing**: it reads 42 to 50 GB/s, where a plain sequential
-read got 43 to 73. With 256 riders the benchmark's whole process held 4.53 GB for the 4.38 GB shard, and 310 MB for
+read got 43 to 73. With 256 queries on the scan the benchmark's whole process held 4.53 GB for the 4.38 GB shard, and 310 MB for
 the 0.22 GB one, against limits of 5.57 GB and 374 MB. A server also holds its messages and the sums that it keeps.
 
 ## Where the time goes now
@@ -93,7 +95,7 @@ that does not see them. At first these had a product of their own, and sums stil
 took eight one-thread servers with 0.22 GB each from 1,069–1,214 to 1,301–1,385 queries a second on two machines. The third changed speed
 between runs. At full size it changed nothing.
 
-Coefficients are still turned into matrices for every band. Keeping the matrices of each group of eight riders would
+Coefficients are still turned into matrices for every band. Keeping the matrices of each group of eight queries would
 treble the bytes to fetch, and fetching is already 70% of that step. It was not built.
 
 ## Servers that share a machine
@@ -106,7 +108,7 @@ Each cell has the median of three runs on each machine; the two halves of the ta
 | When the thread is kept waiting, it | p99 at 400/s, ms | Queries/s at the limit |
 | --- | --- | --- |
 | does nothing | 277, 314, 99 | 626, 569, 781 |
-| sleeps as long again as it waited, less with more riders | 152, 196, 81 | 664, 600, 900 |
+| sleeps as long again as it waited, less with more queries | 152, 196, 81 | 664, 600, 900 |
 | takes at least 100 ms for a turn | 146, 145, 112 | 721, 632, 1,042 |
 | uses at most half a core | 135, 177, 65 | 569, 534, 1,034 |
 | does nothing | 304, 362, 275 | 626, 534, 690 |
@@ -115,7 +117,8 @@ Each cell has the median of three runs on each machine; the two halves of the ta
 | keeps to its own mean share of a core, to the power of 1.5 | 133, 166, 100 | 644, 550, 844 |
 
 The rest was chosen (331db8f, `scan/rest.rs`). A shortest turn gave more capacity and a cap of 0.6 slightly shorter waits, but
-each is a number that fits this machine and shard alone. It has not been compared with no rest on 32 cores. A scan that was given every core never rests, nor does one with 192 riders.
+each is a number that fits this machine and shard alone. It has not been compared with no rest on 32 cores. A scan that was given
+every core never rests, nor does one with 192 queries.
 With everything above, this layout went from 451 (425–522) to 762 (697–834) queries a second, and its p99 at 400/s from 838
 (590–1,045) to 121 ms (94–132).
 

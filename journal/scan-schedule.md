@@ -1,7 +1,11 @@
 # When a query joins the scan
 
-With back-to-back passes a query waits for the present pass to end and then rides the next: one and a half passes on
-average. In a circular scan it boards at the next unit and leaves one turn later. `d13271d` has both, and four more
+> **Superseded in part.** The scan is still circular. Its kernel and its units of work have [since been rebuilt](scan-planes.md), and
+> relays no longer choose servers as described here, so the figures are those of an earlier design.
+
+A server answers many queries in one pass over its shard, which it works through in small *units*. If passes run back to back, a
+new query waits for the present pass to end and then takes part in the next: one and a half passes on average. In a circular scan
+it joins at the next unit, and is done one turn later. `d13271d` has both, and four more
 ideas, behind settings in one program; `c7c7778` takes them out again.
 
     TRY_PASSES=1 bench/sweep passes 20 55 --seconds 6    # at d13271d
@@ -25,14 +29,14 @@ and save no processor time.
 
 ## Cores for each retrieval
 
-At these rates some query is always riding, so every server scans without pause and the machine is full: the time of a
+At these rates some query is always being scanned, so every server scans without pause and the machine is full: the time of a
 retrieval is 32 cores divided by the rate, about 94% of it in the servers. Nothing above changed that.
 
 - Gathering lengthens the wait, and saves nothing, because queries have nearly always waited that long when a pass ends.
 - We expected asking exactly 34 to let 6 servers idle. It saved nothing: 34 still fill 32 cores.
 - We expected more threads to even out servers that share a core. Two and four were worse, and yielding was erratic.
-- Asking all 40 was the surprise, and the best in the table. While a turn is bound by memory a spare query rides almost
-  free, and it cuts off the slowest servers. Longer runs confirmed that at 20/s but not at 55/s, so a relay now asks all
+- Asking all 40 was the surprise, and the best in the table. While a turn is bound by memory a spare query costs almost
+  nothing, and it cuts off the slowest servers. Longer runs confirmed that at 20/s but not at 55/s, so a relay now asks all
   40 [while the servers' batches are small](relay.md#a-long-wait-is-not-a-busy-server).
 
 ## 300 a second on one machine: missed

@@ -1,13 +1,20 @@
 # The scheme, and how documents lie in it
 
+> **Superseded in part.** Stripes of like-sized documents and the empty stripe for a missing name still stand. A document now has
+> 6 lanes, and answers are [sums of several widths](../docs/protocol.md#folding-and-unfolding). Its hash has moved
+> [from the catalog into its seat](catalog.md), and liars are [found differently](naming-liars.md).
+
 ## The problem
 
-A retrieval must stay private against any 4 servers and decode from any 34 of 40, over a [40, 24] code. The scan is
-nearly all of its cost, and the query is nearly all of what a caseworker's link must carry.
+A retrieval must stay private against any 4 servers, and decode from any 34 of 40. The documents are stored in a [40, 24]
+Reed-Solomon code, so that any 24 servers' pieces rebuild them. Two costs matter. Each server must pass over all of its data for every
+query, which is nearly all of the processor time. And in the published schemes the query is far larger than the document, and must
+cross a caseworker's link.
 
 ## The scheme
 
-These were worked out, and the kernel figures measured, before the first line of this code.
+These were worked out, and the kernel figures measured, before the first line of this code. *Lanes* are the parts of a document
+that one query fetches side by side. With two *axes*, a query is sent as two short vectors whose product is the long one.
 
 | Per retrieval, 400,000 documents (calculated) | Passes | Reader sends | Reader receives |
 | --- | --- | --- | --- |
@@ -25,7 +32,7 @@ and the last is the default ([query-shape.md](query-shape.md)).
 
 ## Padding is neither stored nor scanned
 
-The tenant's figures pad every document to 256 KiB, but the 180 sample opinions average 76 KB. Scanning zeros changes no answer.
+The tenant's own estimates pad every document to 256 KiB, but the 180 sample opinions average 76 KB. Scanning zeros changes no answer.
 What stood in the way of skipping them is that a stripe mixes 24 documents, so it is as wide as its longest.
 
 | Option | Verdict |
@@ -36,8 +43,8 @@ What stood in the way of skipping them is that a stripe mixes 24 documents, so i
 
 Stripes come in 16 widths, and a piece holds only that many bytes of each lane. An answer is always the full width, and
 is byte for byte what the padded library would give, so the privacy argument is untouched: the work depends on the
-library, which operators know, and never on the query. The price is in the librarian. A replacement of another size
-moves to another stripe and rewrites two, and each width keeps a partly empty stripe.
+library, which operators know, and never on the query. The librarian pays for this. A document that is
+replaced by one of another size moves to another stripe, so two stripes are rewritten. And each width keeps a partly empty stripe.
 
 Measured on 40 two-core machines at 600/s with 20,000 documents ([one-cell-run.md](one-cell-run.md)): with sizes spread
 evenly up to the slot a turn of the scan took 8-20 ms (median, by machine), and with every document full 50-140 ms,
@@ -53,8 +60,8 @@ document. That needs a second lookup, which may have been deleted by the pinned 
 Instead a query spans one stripe more than the snapshot has. That stripe is empty by definition, so it decodes to zeros
 with a known hash.
 
-It paid off twice. A relay's probe asks for the same stripe: with the outcome known the answers have no poles, which
-leaves 9 spare answers rather than 6, and so names 4 liars rather than 3. (That was true of 40 answers alone. With fewer, liars
+The empty stripe has a second use. A relay that tests the servers asks for it too. As the document is known to be zeros, there
+are 3 unknowns fewer to solve for. That leaves 9 spare answers rather than 6, which can name 4 liars rather than 3. (That was true of 40 answers alone. With fewer, liars
 could [have honest servers named](naming-liars.md).)
 
 ## One hash over every decoded byte
@@ -64,5 +71,6 @@ holds the hash of the document *with* its padding and filler, so verifying is th
 
 ## Correcting liars
 
-Columns of an answer share their liars, and decoding them together can find up to 5 among 40. But past 3, whether that
-succeeds depends on the seat, which 4 liars could test for. The reader stops at half of its spare answers.
+Each byte position across the 40 answers is a codeword, and the same servers lie in all of them. Decoding the positions together
+can therefore find up to 5 liars, where one position alone finds 3. But past 3, whether that succeeds depends on the wanted seat,
+so 4 liars could learn the seat from it. The reader therefore corrects no more than half as many answers as it has to spare.

@@ -13,7 +13,7 @@ SEEDS=417 cargo test -p lanternfold-simulation every_seed -- --nocapture    # on
 
 ## Choices
 
-**One runtime, fenced at the edges.** Production code spawns tasks, which a simulated kill cannot find. A runtime for
+**One runtime for all nodes.** Production code spawns tasks, which a simulated kill cannot find. A runtime for
 each node would contain them, but must be stepped for every node at every tick; that was not built. Instead a task
 reaches the world only through the network, the disk and the register, and those never answer a dead process, or a
 paused one until it wakes. What a leftover task computes meanwhile, it might as well have computed just before.
@@ -38,8 +38,8 @@ nothing else.
 
 ## What it found
 
-No run lost an acknowledged write, returned wrong bytes or went back a snapshot. It found these, each now a story in
-`regressions.rs`:
+No run lost an acknowledged write, returned wrong bytes or went back a snapshot. It found these. Each is now a *story*, which is a
+simulated run whose faults follow a script and not a seed, in `regressions.rs`:
 
 | Bug | Fix |
 | --- | --- |
@@ -48,8 +48,8 @@ No run lost an acknowledged write, returned wrong bytes or went back a snapshot.
 | Retrievals were refused for up to a second after a partition had healed: a lost link got 400 ms to show that it was back, and its next SYN was a second away. | It gets 1.4 s. The price is that a refusal in a standing outage takes that long. |
 | A rebuild gave up on holders whose connections were reset, and then waited 2 s for servers that were gone, with a query waiting for it. | It asks again after a reset. |
 | A reader whose request for the newer roster was reset went on with the old one, and counted a replaced server as a seventh failure. | It starts afresh when more servers than can lie claim a newer roster. That change was made for privacy at the same time. |
-| A writer on a slower librarian starved while another committed back to back. Found by reading, and then reproduced. | After three lost turns a librarian sends its writers on. |
-| A manifest that had lost its number stayed on a server that caught up from a checkpoint. | Jumping to a checkpoint drops all but its ancestors. |
+| A writer on a slower librarian starved while another committed back to back. Found by reading, and then reproduced. | After losing three commits in a row, a librarian tells its writers to use another. |
+| A staged manifest whose commit another librarian had won stayed on a server that caught up from a checkpoint. | Jumping to a checkpoint drops all but its ancestors. |
 | A manifest that lost while it was being written was removed first and written afterwards, and stayed until a restart. | A finished write has its file looked at again. |
 | The same for an old checkpoint, which could also be fetched back for a librarian that was behind. | Old checkpoints are cleared at every sweep. |
 
@@ -65,9 +65,10 @@ file, the folder's sync had failed, and a later head was written over a file who
 with a manifest instead closed only that way in: a head's file that was first created while syncs failed did the same.
 Each has a story, which ends with 7 disks of 10 on the old code. Now a head's file is written afresh after any failure.
 
-## An independent review
+## A review made apart from the code
 
-It restored the first workload, which had been cut to save time: 12 to 30 s of faults rather than 10 to 20, and more
+This review was made within the project, by someone who had not written the simulation. It restored the first workload, which had
+been cut to save time: 12 to 30 s of faults rather than 10 to 20, and more
 libraries of 40 servers, with more cells and relays. It also narrowed the excuse for failing librarians (below). Then 4
 seeds of 1,000 had a write, never in doubt, wait over 5 s for its refusal (5.05 to 5.7 s). One librarian had turned it
 down just inside the writer's 2 s of patience, and the next was silent or waited 3 s for the register. After a refusal
@@ -77,8 +78,9 @@ whose writers had got through by retrying: it now sends them on.
 Seeds 1,000 to about 2,300 later had four more such refusals, of 5.02 to 5.9 s, each in an outage of servers while the
 register was slow. In three, staging failed after 2 s, and the librarian then waited 3 s for the register only to learn
 whether its number had been taken: it now waits 1 s. In the fourth a writer spent 2 s on a silent librarian first, and now
-spends 1.5. By the arithmetic 5 s can still be passed, in an outage of servers, if two librarians are silent, or if the
-register answers just inside its 3 s before staging begins. The check does not excuse that.
+spends 1.5. **So a write's refusal within 5 s is not guaranteed.** Adding up the time limits shows that it can take longer, in an outage of
+servers, if two librarians are silent, or if the register answers just inside its 3 s before staging begins. The check does not
+excuse that, and [one later seed](hostile-seeds.md#what-it-found) took 5.09 s.
 
 After the review, seeds 0 to 999 passed: 295 of the [40, 24] code, 55,091 commits, 65,938 retrievals and 462,605 acknowledged
 writes, in 24 minutes of processor time, and 216 s on 12 threads of the same busy Xeon.
@@ -102,11 +104,11 @@ two at once (`seeds_with_many_relays`). They passed at the first try.
 The threads of the main search had been waiting for one lock ([shard format](shard-format.md)). Without it, seeds 0 to 999
 take 72 s on 24 threads of the busy Xeon, and 19 minutes of processor time.
 
-The review also confirmed that a server which takes a head that lost, as only a register that was set back allows, stays on it,
-and that it called itself ready until the next commit. It now says that it is blocked and must be restarted, which heals
+The review also confirmed that a server can be left on a head that is not in the others' history, though only after the register
+has been restored from an old copy. Such a server called itself ready until the next commit. It now says that it is blocked and must be restarted, which heals
 it. It does not drop its history by itself: if it is the others that were restored from old copies, its own is the true one.
 
-## Does silence mean anything?
+## Would it notice a bug?
 
 A test shows that the planted early acknowledgment, stale pin, wrong snapshot and lying server are caught. Six more were
 put in by hand, once, and run against seeds 0 to 19:

@@ -1,5 +1,8 @@
 # The transport: our own frames, or HTTP/2
 
+> **Superseded in part.** The frames still carry all calls but those of web pages, for which relays and librarians now have
+> [an HTTPS front](front-and-sign-in.md). A reply is now one or more sums of 44 KB, and [its cost was cut](messages.md).
+
 ## The problem
 
 One retrieval is 34 to 40 calls from a relay, each with an 87 KB reply, and a share of a round of 25 to 40 tiny ones for its
@@ -12,7 +15,7 @@ more. This entry checks that guess.
 
 ## The measurement
 
-Both carriers use the same TLS settings, socket buffers and door. HTTP/2 has windows and a frame size too large to get
+Both carriers use the same TLS settings, socket buffers and access control. HTTP/2 has windows and a frame size too large to get
 in its way. Both ends run on one thread over loopback, and the figure is that thread's CPU for each call, the kernel's
 share included: the median of 9 alternating rounds, with the least and the most. One run, on a 32-thread Xeon
 (16 cores) that was heavily loaded with other work, so the ratios deserve more trust than the times.
@@ -24,8 +27,8 @@ share included: the median of 9 alternating rounds, with the least and the most.
 | 87,424 B | 1 | 46.2 (45.9 to 48.3) | 56.2 (55.5 to 63.6) |
 | 87,424 B | 32 | 97.6 (96.4 to 133.1) | 107.1 (104.4 to 149.1) |
 
-The benchmark is `crates/net/examples/carriers.rs` at commit 64a5c3c, and was removed afterwards:
-`cargo run --release -p lanternfold-net --example carriers`.
+The benchmark was removed afterwards. At commit `64a5c3c` it runs with
+`cargo run --release -p lanternfold-transport --example carriers`.
 
 ## What it shows
 
@@ -40,10 +43,10 @@ flight falls out of the cache, but that was not looked into.
 
 The frames stay, for reasons that were argued and not measured:
 
-- A node that owes a reply sends a beat every 100 ms, and a caller counts any byte as a sign of life, even in the middle
+- A node that owes a reply sends an empty frame, a *beat*, every 100 ms, and a caller counts any byte as a sign of life, even in the middle
   of a large reply. Hedging and quick refusals rest on that. With HTTP/2 it would have to be built beside hyper's pings.
 - A caller must know whether a write was certainly not sent or may have been. The frames give that exactly.
-- Memory is set aside from a frame's header, against the caller's key (see [doors](doors.md)). All that a stranger can
+- Memory is set aside from a frame's header, against the caller's key (see [access control](access-control.md)). All that a stranger can
   reach is TLS and one 13-byte header.
 
 The price is real: a web page cannot speak this protocol, so the reading room runs as a program on the reader's own

@@ -1,7 +1,9 @@
 # The trial and its checkers
 
+> **Superseded in part.** The checkers described here [excused too much, and were tightened](checking-the-checkers.md).
+
 The problem: show that promises 2, 3 and 4 hold under load and faults, with a tool that is also the benchmark. It must
-not cry wolf, must be seen to catch real bugs, and must take little processor, because on one machine whatever it takes
+raise no false alarm, must be seen to catch real bugs, and must take little processor, because on one machine whatever it takes
 is taken from the library. How to use it is in [docs/trial.md](../docs/trial.md). Figures are from a 32-thread Xeon
 (16 cores) that was busy with builds throughout.
 
@@ -49,7 +51,7 @@ one never was), and for 17 s: the 12, and 5 for its last try.
 ## Libraries that others write to
 
 A second run on one library, or one part of a shared load, reads bytes that its own history does not explain. Calling
-that a violation would be false, and ignoring all mismatches would check nothing. Strangers show as snapshots that the
+that a violation would be false, and ignoring all mismatches would check nothing. Other writers show as snapshots that the
 recorded writes cannot have made. Only then are *unknown* bytes excused, and counted; bytes that the history knows to be
 replaced or refused are still violations. With all the histories the check is exact again.
 
@@ -68,7 +70,7 @@ connection times out while cut, and succeeds once healed.
 
 ## Can the checkers fail?
 
-Each has a hand-made bad history beside its innocent twin. On real processes, with a bug planted in [a copy of the source](checking-the-checkers.md):
+Each has a hand-made bad history beside a nearly identical good one. On real processes, with a bug planted in [a copy of the source](checking-the-checkers.md):
 
 | Planted | Must be caught as |
 | --- | --- |
@@ -103,7 +105,7 @@ they show what can go wrong and not how fast the library is.
 | At 353d312 | 10 | 32 | 261 | 3.3 s | 0 |
 | At 353d312 | 0 | 4 | 400 | 1.9 s | 0 |
 
-The first guess was a convoy: retrievals that share a catalog each fetched only their own head's manifests, one after
+The first guess was that retrievals queued behind each other: those that share a catalog each fetched only their own head's manifests, one after
 another. That was real (20 round trips where 2 do) and 353d312 mends it, but the slow refusals stayed. The last two rows
 point elsewhere: manifests wait behind other clients' folds on a shared connection, and the time spent fetching them
 does not count against the deadline. That is inferred, not traced. A reader with a connection to itself has no such

@@ -2,14 +2,15 @@
 
 ## The problem
 
-A review made within the project, apart from the code, learned the seat from the reading room. Four liars aimed their damage
-so that finding them took 5.7 ms for one seat and 8.5 ms for the others. One of them answered last. A moment later another
-closed its side of its connection, and timed how long the room took to close the other. It guessed 100 of 140 openings.
+A review made within the project, apart from the code, showed that 4 servers could learn which seat of a stripe the reading room
+was fetching. They gave wrong answers, chosen so that the reader's search for the liars took 5.7 ms for one seat and 8.5 ms for the others.
+One of them answered last, which started the decoding. A moment later another closed its side of its connection, and timed how long
+the room took to close the other side. From that time they guessed rightly for 100 of 140 documents opened.
 
 ## What we had believed, and why it was wrong
 
 - **That a reader with nothing left to send shows nothing.** We had made sure that no query or cancellation came after
-  decoding. But a peer can always provoke a reaction, and the thread that owed it was the one that was decoding.
+  decoding. But a peer can always provoke a reaction, and the thread that had to react was the one that was decoding.
 - **That the command's order was the design.** The command disconnects before it decodes, and the wiretap's readers copied
   the command. The room stays connected. So the test could not see the leak, and the threat model listed it as defended.
 - **That a caveat would do for other programs.** We told integrators to call `look_up`, `fetch`, `settle` and `open` rather
@@ -24,8 +25,8 @@ closed its side of its connection, and timed how long the room took to close the
 | Two pools: network and secret | The network half waits for queries, which would queue behind another retrieval's decoding. Not built |
 | **Three pools: network, making queries, opening** | Chosen, `7bd7aff` |
 
-Threads do not settle when `get` returns. A caller that at once asks for the next document, or exits, shows that moment to
-the servers. Holding back the next message instead would miss a caller that waits a fixed time first. So `get` returns at a
+Separate threads do not hide the moment at which `get` returns. A caller that at once asks for the next document, or exits, shows
+that moment to the servers. Holding back the next message instead would miss a caller that waits a fixed time first. So `get` returns at a
 moment that is set when the last reply arrives. For the same reason a direct retrieval now always waits for its spare
 answers, for up to 0.4 s, where before it waited only if the first answers did not verify.
 

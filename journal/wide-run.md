@@ -1,12 +1,15 @@
 # Do more machines give more retrievals?
 
+> **Figures of an earlier design,** from before [sums of several widths](../docs/protocol.md#folding-and-unfolding) and
+> [the plane kernel](scan-planes.md). [The capacity guide](../docs/capacity.md) has the newest.
+
 **Target:** the 5 GB library on as near 1,000 small machines as can be had, at 6,000 retrievals/s with a p99 of at most 500 ms,
 and with 80% of one cell's rate per server. **Missed.** We had 254 machines, which ran 16 cells. They held **4,800/s** with a p99 of
-372 ms, and **4,400/s with 6 shares dead**. That is 70% and 92% of one cell's rate per server. No answer was wrong.
+372 ms, and **4,400/s with 6 servers of each cell dead**. That is 70% and 92% of one cell's rate per server. No answer was wrong.
 
-Requests for 177 and for 229 machines at once failed for want of machines. We got 179, and later 77 more; two
-of these 256 were faulty. At 2 to 3 s for each machine to start, 1,000 would have used up the run's allowance before the first
-retrieval, so we did not ask.
+That many machines could not be had. We got 179, and later 77 more; two of these 256 were faulty. At 2 to 3 s for each machine,
+starting 1,000 would have taken all the machine time that we had,
+so we did not try.
 
 ![Retrievals a second against replica cells, and wait against load](../docs/images/scaling.png)
 
@@ -18,7 +21,7 @@ machines' own cores, and such machines differ by a factor of two. Each run was m
 
 Commit `ad58298`: 632 servers (8 of the 640 were on the faulty machines), 75 relays, 20 load generators and a librarian, with
 10 writes/s. One cell with 5 relays ran the same commit just afterwards, on other machines. Steps lasted 8 to 10 s, and were
-made with `bench/steps`. A cell of the table is the p99, or the share refused where that is over 1%.
+made with `bench/steps`. Each entry of the table is the p99, or the percentage refused where that is over 1%.
 
 | Offered a second, for each cell | 190 | 285 | 356 | 430 | 500 | Highest within 500 ms | Answered when overloaded |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -37,7 +40,8 @@ One cell with 6 dead had a last step of 400/s, and refused 529 of 4,173 retrieva
 before that step ended, which accounts for 149 of those refusals and for one refused write.
 
 **The peak** was 4,800/s for 65 s. At 25 s the servers of shares 0-5 were killed in every cell. Four cells already lacked
-another share, and there we killed five.
+another share, and there we killed five, so each cell had 6 servers down, but not all the same 6. A relay can take a share from
+another replica, so for the relays of those four cells this was milder than losing 6 whole shares.
 
 | | Refused | p50 | p99 | Writes: p50 / p99 |
 | --- | --- | --- | --- | --- |
@@ -48,7 +52,9 @@ With 6 down a write waits for every one of 544 servers, twice, and [copies pass 
 siblings. No write was refused. At 4,400/s, with writes that only added documents, their p99 was 650 ms.
 
 All 774,244 operations on the 16 cells were checked as one history, corrected by measured clock offsets with 5 ms
-allowed. Every read was explained and no promise broken. Refusals came only in the steps from 5,700/s up. Linearizability
+allowed. Every read was explained, and none returned wrong or stale bytes. **Refusals were counted but not judged,** because the history
+did not say which nodes were down when. So this run does not show that promise 3 was kept. There were 43,915 of them, all in the
+steps from 5,700/s up. Linearizability
 is not promised with replicas, and was not checked there. A reader sent 12 KB, counting second tries, and received 269 KB a retrieval.
 
 ## The bottleneck: the servers' CPU
@@ -81,7 +87,7 @@ Commit `9a2b5c0`, on 153 machines that were about half as quick again, with 7 re
 | 8 cells | 162 ms | 260 ms | 531 ms, 2 refused | 6% | 4,000 | 5,450 |
 
 A run of 50 s at 4,000/s then missed: healthy it refused 311 of 96,055 with a p99 of 756 ms, and with 6 shares dead it refused 1,535
-of 95,817. No promise was broken. That sitting showed two faults of design, both since repaired:
+of 95,817. The checkers found no violation, but they then excused every refusal for overload. That sitting showed two faults of design, both since repaired:
 
 - All the healthy refusals came from one relay of 56, which lost 47% of its time to its host. Now [readers get around
   it](choosing-a-relay.md). The second sitting had such a relay too, and no refusal at its peak.

@@ -1,4 +1,4 @@
-# Doors: who gets in, and how much they may take
+# Access control: who gets in, and how much they may take
 
 ## The problem
 
@@ -9,7 +9,7 @@ the library.
 ## The design
 
 Both ends of a connection prove a key in the TLS handshake. A node's role comes from the tenant's roster, and a
-person's from a credential that the tenant signed. One `Door` stands before every kind of node, and one table in
+person's from a credential that the tenant signed. Every kind of node takes its requests through the same `AccessControl`, and one table in
 `crates/protocol/src/messages.rs` says which roles may send each request. Expiry and revocation are checked at every
 request, so they reach open connections.
 
@@ -42,7 +42,7 @@ it was not. All of these were fixed in 7f3a8e7 and 3101ab6. The factors are work
 
 The reading room's port had a like hole, found later: it waited for ever for a request's head. It now waits 30 s.
 
-Growth of a node's peak memory under each attack in `crates/lanternfold/tests/doors/abuse.rs`, with 9 servers, test
+Growth of a node's peak memory under each attack in `crates/lanternfold/tests/access/abuse.rs`, with 9 servers, test
 builds and a busy 32-thread Xeon (16 cores). Other callers write and read meanwhile.
 
 | Attack | Server | Relay | Librarian |
@@ -75,8 +75,9 @@ libFuzzer, 300 s for each target on the same busy machine, with overflow checks 
 
 The last three are shallow at those counts, and `liar` never got beyond one edit. They deserve hours.
 
-PDFs are not among those targets. A panic or an endless loop in the drawing is allowed, since it has a process of its own,
-so what counts is what the reading room makes of it. `crates/lanternfold/tests/doors/pdfs.rs` gives a real room 532 edits of
+PDFs are not among those targets. (This paragraph is of `88e7430`, when the reading room drew them. The test now gives the same
+files to the process that reads an upload's text.) A panic or an endless loop in the drawing is allowed, since it has a process of its own,
+so what counts is what the reading room makes of it. `crates/lanternfold/tests/access/pdfs.rs` gives a real room 532 edits of
 one small PDF: each number in turn replaced, and random bytes. It drew 458, called the rest unreadable, and went on. The test
 fails if the limit on a picture's size is raised. It is not guided by coverage, and has no embedded font or compressed picture.
 
