@@ -106,3 +106,8 @@ A test counts instructions under valgrind, outside the C library, for 6 seats an
 equal. With the old search in its place, the counts ran from 290,824 to 340,915. It also found a branch that we had not
 written: for a 64-bit division the compiler takes a short cut when the dividend is small, which was so for the slots of
 the first stripe.
+
+Later the same test failed in a build without incremental compilation, with 26 different counts, about 100 apart in 4.9 million. The field's
+scalar product masked by one bit at a time, and there the compiler had turned the masks back into branches, inside the
+inversion of a matrix that depends on the seat. We had believed that code without an `if` has no branch. The product is now
+one integer multiplication of operands whose bits are spread apart, which leaves the compiler no mask to recognise.

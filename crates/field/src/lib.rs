@@ -23,15 +23,27 @@ pub use coefficients::Coefficients;
 pub use kernel::{Kernel, KernelError};
 
 /// The product of two elements, in a time that depends on neither.
-pub const fn mul(mut a: u8, mut b: u8) -> u8 {
-    let (mut out, mut bit) = (0, 0);
-    while bit < 8 {
-        out ^= a & 0u8.wrapping_sub(b & 1);
-        a = (a << 1) ^ (0x1b & 0u8.wrapping_sub(a >> 7));
-        b >>= 1;
-        bit += 1;
+///
+/// The usual loop that masks by one bit at a time will not do: the compiler recognises the masks, and in some builds
+/// turns them back into branches. This uses one integer multiplication instead.
+pub const fn mul(a: u8, b: u8) -> u8 {
+    /// Each bit gets a nibble of its own, where up to eight products can add up without a carry into the next.
+    const fn spread(byte: u8) -> u64 {
+        let bits = byte as u64;
+        let bits = (bits | bits << 12) & 0x000f_000f;
+        let bits = (bits | bits << 6) & 0x0303_0303;
+        (bits | bits << 3) & 0x1111_1111
     }
-    out
+    /// Replaces x⁸ by x⁴ + x³ + x + 1, once.
+    const fn reduce(bits: u64) -> u64 {
+        let high = bits >> 8;
+        (bits & 0xff) ^ high ^ high << 1 ^ high << 3 ^ high << 4
+    }
+    let bits = spread(a).wrapping_mul(spread(b)) & 0x1111_1111_1111_1111;
+    let bits = (bits | bits >> 3) & 0x0303_0303_0303_0303;
+    let bits = (bits | bits >> 6) & 0x000f_000f_000f_000f;
+    let bits = (bits | bits >> 12) & 0x0000_00ff_0000_00ff;
+    reduce(reduce((bits | bits >> 24) & 0xffff)) as u8
 }
 
 /// The inverse of a nonzero element; zero for zero.

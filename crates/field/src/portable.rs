@@ -7,9 +7,21 @@ pub fn multiply(coefficients: &Coefficients, inputs: &[&[u8]], outputs: &mut [&m
     for (o, output) in outputs.iter_mut().enumerate() {
         for (i, input) in inputs.iter().enumerate() {
             let coefficient = coefficients.get(o, i);
-            for (sum, &byte) in output.iter_mut().zip(*input) {
+            let length = output.len().min(input.len());
+            let ((sums, last_sums), (words, last_bytes)) =
+                (output[..length].as_chunks_mut(), input[..length].as_chunks());
+            let multiples = std::array::from_fn(|bit| mul(1 << bit, coefficient));
+            for (sum, &word) in sums.iter_mut().zip(words) {
+                *sum = (u64::from_ne_bytes(*sum) ^ scale(u64::from_ne_bytes(word), multiples)).to_ne_bytes();
+            }
+            for (sum, &byte) in last_sums.iter_mut().zip(last_bytes) {
                 *sum ^= mul(byte, coefficient);
             }
         }
     }
+}
+
+/// Eight bytes at once, times the coefficient whose `multiples` by each power of x are given.
+fn scale(word: u64, multiples: [u8; 8]) -> u64 {
+    (0..8).fold(0, |sum, bit| sum ^ (word >> bit & 0x0101_0101_0101_0101).wrapping_mul(multiples[bit].into()))
 }
