@@ -91,7 +91,7 @@ impl Committer {
             }
             self.take_waiting(&mut writes);
             let housekeeping = Instant::now() >= next_tick;
-            match self.turn(housekeeping).await {
+            match self.turn_unless_servers_are_lost(housekeeping).await {
                 Ok(tidied) if housekeeping && !(tidied && writes.is_empty()) => next_tick = Instant::now() + TICK,
                 Ok(_) => {}
                 Err(error) => {
@@ -111,19 +111,29 @@ impl Committer {
         self.pending.retain(|pending| !pending.reply.is_closed());
     }
 
+    /// Each step of a turn would find an outage by itself, but only after the steps before it had waited for the register.
+    /// A turn may be dropped at any wait: a swap that is under way stays undecided, and the next turn settles it.
+    async fn turn_unless_servers_are_lost(&mut self, housekeeping: bool) -> Result<bool, TurnError> {
+        let librarian = self.librarian.clone();
+        let members = librarian.membership.members();
+        tokio::select! {
+            biased;
+            outcome = self.turn(&members, housekeeping) => outcome,
+            refusal = librarian.until_servers_are_lost(&members) => Err(refusal.into()),
+        }
+    }
+
     /// Makes at most one commit. With `housekeeping` it may also tidy, which is to move documents out of sparse stripes.
     /// Returns whether it did, and so whether more of that may be due.
-    async fn turn(&mut self, housekeeping: bool) -> Result<bool, TurnError> {
-        let members = self.librarian.membership.members();
-
+    async fn turn(&mut self, members: &Arc<Members>, housekeeping: bool) -> Result<bool, TurnError> {
         // First finish the last commit, whoever made it: its author may have died before publishing it.
         self.swap().await?;
-        self.follow_register(&members).await?;
-        self.publish(&members).await?;
+        self.follow_register(members).await?;
+        self.publish(members).await?;
         self.give_way_if_outrun();
 
         // 1. Seat the writes, code their stripes, and stage the pieces and the manifest on a write quorum of every cell.
-        let Some(Staged { manifest, tidied }) = self.stage(&members, housekeeping).await? else { return Ok(false) };
+        let Some(Staged { manifest, tidied }) = self.stage(members, housekeeping).await? else { return Ok(false) };
 
         // 2. Swap the register. This is the commit point. If we lose, the writes go into the next turn.
         self.propose(&manifest);
@@ -134,10 +144,10 @@ impl Committer {
         self.apply(Arc::new(manifest))?;
 
         // 3. Publish the head to a write quorum of every cell, and acknowledge.
-        self.publish(&members).await?;
+        self.publish(members).await?;
 
         let current = self.current.as_ref().expect("a commit was just applied");
-        self.checkpoints.begin_if_due(members, &current.seating);
+        self.checkpoints.begin_if_due(members.clone(), &current.seating);
         Ok(tidied)
     }
 
@@ -151,7 +161,7 @@ impl Committer {
     /// Carries out the undecided swap, if there is one. Returns whether this call won it.
     async fn swap(&mut self) -> Result<bool, Refusal> {
         let Some((from, to)) = self.undecided else { return Ok(false) };
-        let won = in_time(self.register.swap(Some(from), to)).await?;
+        let won = in_time(&self.librarian, self.register.swap(Some(from), to)).await?;
         self.undecided = None;
         Ok(won)
     }
@@ -216,9 +226,14 @@ fn acknowledge(pending: &mut Vec<Pending>, catalog: &Catalog, head: Head) {
     }
 }
 
-async fn in_time<T>(operation: impl Future<Output = Result<T, RegisterError>>) -> Result<T, Refusal> {
+async fn in_time<T>(
+    librarian: &Librarian,
+    operation: impl Future<Output = Result<T, RegisterError>>,
+) -> Result<T, Refusal> {
+    *librarian.register_asked.lock() = Some(Instant::now());
     let outcome = timeout(REGISTER_LIMIT, operation)
         .await
         .unwrap_or_else(|_| Err(RegisterError::Unavailable("no reply in time".into())));
+    *librarian.register_asked.lock() = None;
     outcome.map_err(|error| Refusal::Unavailable(error.to_string()))
 }

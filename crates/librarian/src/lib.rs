@@ -18,14 +18,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use lanternfold_net::gather::lost;
 use lanternfold_protocol::catalog::{Limits, Piece, Receipt};
-use lanternfold_protocol::messages::{Call, GetPiece, GetStatus, Request, Status, Write};
-use lanternfold_protocol::timing::LIBRARIAN_WATCH_PAUSE;
+use lanternfold_protocol::messages::{Call, GetPiece, GetStatus, Request, State, Status, Write};
+use lanternfold_protocol::timing::{BEAT, LIBRARIAN_WATCH_PAUSE, REGISTER_LATE};
 use lanternfold_protocol::trust::{Digest, SigningKey};
-use lanternfold_protocol::{Membership, Peer, Recent, Refusal, Service, offload};
+use lanternfold_protocol::{Members, Membership, Peer, Recent, Refusal, Service, offload};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::commit::Committer;
 pub use crate::recovery::{Recovered, RecoveryError, recover_register};
@@ -43,6 +44,8 @@ pub struct Librarian {
     membership: Arc<Membership>,
     queue: mpsc::Sender<Pending>,
     status: Mutex<Status>,
+    /// When the call that the register has yet to answer was made.
+    register_asked: Mutex<Option<Instant>>,
     /// Pieces that did not reach their servers, by root and share. A server that returns can fetch one of these
     /// instead of a whole stripe's worth from its peers.
     undelivered: Mutex<Recent<(Digest, usize), Piece>>,
@@ -69,7 +72,14 @@ impl Librarian {
     ) -> (Arc<Self>, impl Future<Output = ()>) {
         let (queue, writes) = mpsc::channel(QUEUE);
         let undelivered = Mutex::new(Recent::new(UNDELIVERED_BYTES));
-        let librarian = Arc::new(Self { key, membership, queue, status: Mutex::default(), undelivered });
+        let librarian = Arc::new(Self {
+            key,
+            membership,
+            queue,
+            status: Mutex::default(),
+            register_asked: Mutex::default(),
+            undelivered,
+        });
         let (committer, this) = (Committer::new(librarian.clone(), register, author), librarian.clone());
         (librarian, async move {
             _ = tokio::join!(biased; committer.run(writes), this.watch_servers(), this.membership.keep_current(this.key.public()))
@@ -81,7 +91,23 @@ impl Librarian {
         let members = self.membership.members();
         let heard = |cell: &[Arc<Peer>]| cell.iter().filter(|peer| !peer.health().is_doubtful()).count();
         let reaches_servers = members.cells.iter().all(|cell| heard(cell) >= members.roster.scheme.write_quorum());
-        Status { roster: members.roster.version, reaches_servers, ..self.status.lock().clone() }
+        let mut status = Status { roster: members.roster.version, reaches_servers, ..self.status.lock().clone() };
+        // Or a writer whom another librarian has refused would come here, and wait for the same register again.
+        if status.state == State::Ready && self.register_asked.lock().is_some_and(|at| at.elapsed() > REGISTER_LATE) {
+            (status.state, status.trouble) = (State::Blocked, Some("the register is slow to respond".into()));
+        }
+        status
+    }
+
+    /// Returns once some cell has lost too many servers to take a commit.
+    async fn until_servers_are_lost(&self, members: &Members) -> Refusal {
+        let started = Instant::now();
+        loop {
+            sleep(BEAT / 2).await;
+            if let Some(refusal) = (0..members.cells.len()).find_map(|cell| lost(members, &[cell], started)) {
+                return refusal;
+            }
+        }
     }
 
     /// An idle link says nothing of its server, and a standby must be able to tell writers whether it could take over.

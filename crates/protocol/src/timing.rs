@@ -150,6 +150,8 @@ fit!(LINK_PATIENCE + REGISTER_LIMIT + PUBLISH_LIMIT, within WRITER_PATIENCE_IN_D
 
 /// How long a librarian waits for the register.
 pub const REGISTER_LIMIT: Duration = ms(3000);
+/// A librarian that has waited this long for the register no longer says that it is ready.
+pub const REGISTER_LATE: Duration = ms(1500);
 /// How long an operation on etcd is retried. That is enough for an election at etcd's default timing, which begins
 /// within two seconds of a leader's death.
 pub const ETCD_LIMIT: Duration = ms(2900);
@@ -169,6 +171,8 @@ pub const LIBRARIAN_WATCH_PAUSE: Duration = ms(1000);
 // Staging fails, for servers that are gone or that stall, and the writers are still refused in time.
 fit!(LINK_PATIENCE + REGISTER_RECHECK_LIMIT, within REFUSAL_DUE);
 fit!(COMMIT_STRAGGLER_LIMIT + REGISTER_RECHECK_LIMIT, within REFUSAL_DUE);
+// A writer may meet two silent librarians, and the third then refuses for an outage that it already knows of.
+fit!(WRITER_SHORT_PATIENCE + WRITER_SHORT_PATIENCE + SECOND_CHANCE + BEAT, within REFUSAL_DUE);
 // Whoever is waited for gives up first, so that its own reason is the one that is reported.
 fit!(ETCD_LIMIT, within REGISTER_LIMIT);
 fit!(SERVER_CATCH_UP_WAIT, within PUBLISH_LIMIT);
@@ -176,3 +180,5 @@ fit!(STAGING_COPY_LIMIT, within STAGING_CALL_LIMIT);
 fit!(STAGING_CALL_LIMIT + REGISTER_LIMIT + PUBLISH_LIMIT, within WRITER_CALL_LIMIT);
 // When one librarian gives up on the servers, another's news of them is at least as fresh.
 fit!(LIBRARIAN_WATCH_PAUSE, within LINK_PATIENCE);
+// When one gives up on the register, the others, who look as often, have found it late.
+fit!(LIBRARIAN_WATCH_PAUSE + REGISTER_LATE, within ETCD_LIMIT);

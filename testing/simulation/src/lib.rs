@@ -36,6 +36,7 @@ mod machine;
 mod network;
 mod newcomers;
 mod outages;
+mod prompt;
 mod readers;
 mod refusals;
 mod register;

@@ -87,7 +87,7 @@ pub fn observe(library: &Library) {
     condition.out.extend(relays.iter().enumerate().filter_map(|(at, relay)| Some((Node::Relay(at), is_out(relay)?))));
     condition.readable_with = sound_since.into_iter().try_fold(1, |newest, since| Some(since?.max(newest)));
     let register = library.register.lock();
-    if register.ailment.is_some() || register.late > 0 {
+    if register.ailment.is_some() || register.late > 0 || !register.delay.is_zero() {
         // The history knows no register, and to a writer this is the same as losing the librarians.
         for librarian in std::mem::take(&mut condition.librarians) {
             condition.out.insert(librarian, Out::Maybe);

@@ -1,6 +1,7 @@
 //! A linearizable register whose calls can fail, lose their replies, or land long after their caller gave up.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use lanternfold_librarian::register::{Register, RegisterError};
 use lanternfold_protocol::catalog::SnapshotId;
@@ -16,6 +17,8 @@ pub struct Stored {
     pub ailment: Option<Ailment>,
     /// Calls that are held up on their way.
     pub late: usize,
+    /// Added to every call.
+    pub delay: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -43,9 +46,10 @@ impl Remote {
         let library = self.library.clone();
         // Reads mostly get through, or a librarian would never get as far as a swap.
         let ailment = library.register.lock().ailment.filter(|_| is_swap || dice::one_in(4));
+        let delay = library.register.lock().delay;
         // Not a task of the process: a request that has left lands even if its sender dies.
         let landing = tokio::spawn(async move {
-            sleep(dice::millis(1..=5)).await;
+            sleep(dice::millis(1..=5) + delay).await;
             if ailment == Some(Ailment::Down) {
                 return None;
             }

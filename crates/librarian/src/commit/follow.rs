@@ -17,14 +17,14 @@ impl Committer {
     /// Brings our state up to what the register holds, unless that is evidently not the truth.
     pub(super) async fn follow_register(&mut self, members: &Members) -> Result<(), Refusal> {
         let have = self.current.as_ref().map(|current| current.manifest.id());
-        if have.is_some() && self.published.is_some() && in_time(self.register.read()).await? == have {
+        if have.is_some() && self.published.is_some() && in_time(&self.librarian, self.register.read()).await? == have {
             return Ok(());
         }
         // The servers first: whatever head they have was in the register before they had it.
         let on_servers = timeout(REGISTER_LIMIT, newest_head(members, &self.librarian.key.public())).await;
         let on_servers = on_servers.unwrap_or(Err(Refusal::TimedOut))?.id;
         let known = have.filter(|have| have.number > on_servers.number).unwrap_or(on_servers);
-        let held = in_time(self.register.read()).await?;
+        let held = in_time(&self.librarian, self.register.read()).await?;
         let Some(target) = held.filter(|held| held.number > known.number || *held == known) else {
             let state = held.map_or("is empty or damaged".into(), |held| {
                 format!("holds another snapshot, numbered {}", held.number)

@@ -15,7 +15,7 @@ mod survey;
 
 pub use answers::{Breadth, Gathered, Gathering};
 pub use heads::{VerifiedPin, attestations, newest_head, verify_pin};
-pub use outage::{outage, until_enough_are_up};
+pub use outage::{lost, outage, until_enough_are_up};
 pub use pieces::{fetch_piece, read_stripe, stripe_pieces};
 pub use records::ServerRecords;
 pub use survey::survey;

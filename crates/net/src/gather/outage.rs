@@ -47,7 +47,7 @@ pub async fn until_enough_are_up(members: &Members, cells: &[usize]) -> Result<(
 }
 
 /// The refusal to give if so many shares are lost that work which `started` then is waiting in vain.
-pub(crate) fn lost(members: &Members, cells: &[usize], started: Instant) -> Option<Refusal> {
+pub fn lost(members: &Members, cells: &[usize], started: Instant) -> Option<Refusal> {
     (started.elapsed() > SECOND_CHANCE).then(|| shortfall(members, cells, |health| !health.is_lost()))?
 }
 

@@ -1,0 +1,75 @@
+//! A write that cannot be carried out is refused within 5 s, however many things are wrong at once.
+//!
+//! Each part has a time limit of its own. These stories line the limits up one after another, which seeds seldom do.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use lanternfold_history::Outcome;
+use lanternfold_protocol::timing::REFUSAL_DUE;
+use lanternfold_protocol::trust::Role;
+use tokio::time::{Instant, sleep};
+
+use crate::faults::{MachineFault, inject};
+use crate::library::Library;
+use crate::outages::observe;
+use crate::regressions::holds;
+use crate::shape::Shape;
+use crate::{dice, report};
+
+/// Writers begin at every tenth of a second for 8 s after `trouble`, and each must be turned away in time.
+fn writes_are_refused_in_time(trouble: impl Fn(&Library)) {
+    for librarians in 1..=3 {
+        holds(Shape { librarians, ..Shape::small() }, async |load| {
+            let writers: Vec<_> = (0..80).map(|_| load.person(Role::Writer)).collect();
+            // Half of them are connected already.
+            join_all(writers.iter().step_by(2).map(|writer| load.write(writer, load.name(0), true))).await;
+            sleep(dice::millis(1100..=3000)).await;
+            trouble(&load.library);
+            observe(&load.library);
+            let write = async |(at, writer)| {
+                sleep(Duration::from_millis(100) * at).await;
+                let started = Instant::now();
+                let outcome = load.write(writer, load.name(1), true).await;
+                let took = started.elapsed();
+                if !matches!(outcome, Outcome::Refused { .. }) || took > REFUSAL_DUE {
+                    report::violation(format!("writer {at} of {librarians} librarians: {outcome:?} after {took:?}"));
+                }
+            };
+            join_all((0..).zip(&writers).map(write)).await;
+        });
+    }
+}
+
+fn lose_too_many_servers(library: &Library, fault: MachineFault) {
+    library.cells()[0][..=library.shape.scheme.silent].iter().for_each(|server| inject(library, server, fault));
+}
+
+#[test]
+fn while_the_register_answers_nobody() {
+    writes_are_refused_in_time(|library| library.register.lock().delay = Duration::from_secs(60));
+}
+
+#[test]
+fn while_too_many_servers_are_out_and_the_register_is_slow() {
+    for delay in [500, 1000, 1500, 2000, 2500, 2950, 60_000] {
+        for fault in [MachineFault::Kill, MachineFault::Pause] {
+            writes_are_refused_in_time(|library| {
+                library.register.lock().delay = Duration::from_millis(delay);
+                lose_too_many_servers(library, fault);
+            });
+        }
+    }
+}
+
+#[test]
+fn while_too_many_servers_are_out_and_all_librarians_but_the_last_are_silent() {
+    for delay in [0, 1500, 2950] {
+        writes_are_refused_in_time(|library| {
+            library.register.lock().delay = Duration::from_millis(delay);
+            lose_too_many_servers(library, MachineFault::Pause);
+            let librarians = library.machines_of(&library.roster().librarians);
+            librarians.iter().rev().skip(1).for_each(|librarian| inject(library, librarian, MachineFault::Pause));
+        });
+    }
+}
