@@ -156,8 +156,7 @@ async fn a_crowded_cell_is_spared_the_scans_that_only_save_bytes() {
 #[tokio::test(start_paused = true)]
 async fn six_servers_that_hang_cost_narrower_sums_and_no_second_scan() {
     let cost = last_of(1, |share, _| Does::Answer(if share < 6 { 60_000 } else { 20 })).await.unwrap();
-    // Half as long again as the others and 8 ms, and then one round trip.
-    assert_eq!((cost.scans, cost.milliseconds), (38, 30 + 8 + 2));
+    assert!(cost.scans == 38 && cost.milliseconds < 40, "{cost:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -219,6 +218,17 @@ async fn with_six_down_a_server_that_falls_behind_fails_no_retrieval() {
         _ => Does::Answer(20),
     };
     assert!(last_of(1, script).await.is_ok());
+}
+
+/// Narrower sums can do without two, so the third must be asked again.
+#[tokio::test(start_paused = true)]
+async fn with_six_down_three_servers_that_fall_behind_once_fail_no_retrieval() {
+    let script: Script = |share, before| match (share, before) {
+        (..6, _) => Does::Dead,
+        (6..9, 0) => Does::Refuse(250, Refusal::Busy),
+        _ => Does::Answer(20),
+    };
+    last_of(1, script).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -156,7 +156,10 @@ impl Gathering {
         while self.servers.len() < fewest || self.gathered.steps(&self.scheme).is_none() {
             let now = Instant::now();
             if next_review <= now {
-                self.check_possible()?;
+                match self.check_possible() {
+                    Err(Refusal::Busy) if self.give_the_busy_another_chance() => continue,
+                    possible => possible?,
+                }
                 self.ask_more();
                 self.narrow();
                 next_review = now + if self.times.narrowed_at.is_some() { LATENESS } else { TICK };
@@ -217,6 +220,20 @@ impl Gathering {
             }
             refusal => refusal,
         })
+    }
+
+    /// Once most servers have done their part, those that turned the query away have only fallen behind, and giving up
+    /// would waste the others' scans. So they are asked once more, with the ticket that is shed last. Returns whether so.
+    fn give_the_busy_another_chance(&mut self) -> bool {
+        if self.ticket == 0 || self.servers.len() * 4 < self.scheme.fewest_answers() * 3 {
+            return false;
+        }
+        self.ticket = 0;
+        let replicas = self.shares.iter_mut().flat_map(|share| &mut share.replicas);
+        for replica in replicas.filter(|replica| replica.refusal() == Some(&Refusal::Busy)) {
+            replica.stage = Stage::Free(Instant::now() + TICK);
+        }
+        true
     }
 
     /// Sends queries until enough shares are likely to answer, or there is nobody left to ask.

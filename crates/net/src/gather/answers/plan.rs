@@ -68,5 +68,6 @@ impl Plan {
 
 /// How long a server is worth waiting for when enough others take `wait`, and doing without it takes `narrowing` more.
 pub fn patience(wait: Duration, margin: f32, narrowing: Duration) -> Duration {
-    wait.mul_f32(margin) + narrowing + LATENESS
+    // A wider margin already covers the noise that LATENESS allows for.
+    wait.mul_f32(margin).max(wait.mul_f32(MARGIN) + LATENESS) + narrowing
 }
