@@ -165,7 +165,11 @@ async fn requests_that_never_end_use_up_their_senders_allowance_and_nobody_elses
 #[tokio::test]
 async fn large_replies_that_are_never_read_do_not_pile_up() {
     let attack = async |tenancy: &Tenancy, node: &Node| {
-        let hostile = tenancy.caller(Role::Server);
+        // A relay hands history to people alone. Like a server, this one is held back by no rate.
+        let hostile = match node == tenancy.node(Role::Relay) {
+            true => tenancy.person(Role::Reader, |credential| credential.retrievals_per_second = 1_000_000),
+            false => tenancy.caller(Role::Server),
+        };
         let (peer, newest) = (hostile.peer(node), tenancy.head().await.id);
         let page = peer.call(GetManifests { newest, above: 0 }).await.unwrap();
         let blob = |digest| GetBlob { checkpoint: 0, digest };

@@ -24,6 +24,9 @@ fn an_operator_of_several_shares_draws_a_warning_and_of_five_is_refused_unless_i
     shell.prints("lanternfold tenant sign", "warning: acme runs 5 shares");
     shell.run("sed -i 's/^test = true/test = false/' tenant/library.toml");
     shell.run(&rename("4", "Other"));
+    shell.refuses("tenant sign", 2, "the sealing key of share 4 has been another's");
+    shell.run("lanternfold node init other --library $LIBRARY --share 4 --operator Other --address other:1");
+    shell.run("cp other/card.toml tenant/cards/cell-0/4.toml");
     shell.prints("lanternfold tenant sign", "warning: acme runs 4 shares");
 
     shell.run("mv tenant/cards/cell-0/17.toml .");
