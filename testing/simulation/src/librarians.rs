@@ -44,6 +44,8 @@ fn writes_succeed_despite(faults: &[MachineFault]) {
 
 #[test]
 fn librarians_that_die_fail_no_write() {
+    writes_succeed_despite(&[MachineFault::Kill]);
+    writes_succeed_despite(&[MachineFault::PowerLoss]);
     writes_succeed_despite(&[MachineFault::Kill, MachineFault::PowerLoss]);
 }
 

@@ -12,7 +12,9 @@ use lanternfold_librarian::Librarian;
 use lanternfold_protocol::catalog::{Manifest, Piece};
 use lanternfold_protocol::messages::Request;
 use lanternfold_protocol::trust::encoding::decode;
-use lanternfold_protocol::trust::{Cell, Credential, Node, OpeningKey, Role, Roster, Share, Signed, SigningKey};
+use lanternfold_protocol::trust::{
+    Cell, Credential, Node, OpeningKey, PublicKey, Role, Roster, Share, Signed, SigningKey,
+};
 use lanternfold_protocol::{AccessControl, Membership, Network, Refusal, Service};
 use lanternfold_relay::Relay;
 use lanternfold_server::Server;
@@ -222,8 +224,13 @@ impl Library {
     }
 
     pub fn client(self: &Arc<Self>, role: Role, options: Options) -> Client {
+        self.client_and_key(role, options).0
+    }
+
+    pub fn client_and_key(self: &Arc<Self>, role: Role, options: Options) -> (Client, PublicKey) {
         let (profile, network) = self.network_of(role);
-        Client::open_over(&profile, Options { home: dice::below(1000), ..options }, network).expect("a valid profile")
+        let client = Client::open_over(&profile, Options { home: dice::below(1000), ..options }, network);
+        (client.expect("a valid profile"), profile.secret_key.public())
     }
 
     /// Kills everything, which also lets go of what the machines and the library hold of each other.

@@ -1,14 +1,13 @@
 //! Readers and writers, and the record of what they saw.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
 use lanternfold_client::{Class, Client, Error, Name, Options};
 use lanternfold_history::{Action, Digest, Header, History, Micros, Operation, Outcome, Refusal};
 use lanternfold_protocol::catalog::WriteId;
-use lanternfold_protocol::trust::Role;
+use lanternfold_protocol::trust::{PublicKey, Role};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -23,7 +22,8 @@ pub const NAMES: usize = 150;
 pub struct Load {
     pub library: Arc<Library>,
     operations: Mutex<Vec<Operation>>,
-    people: AtomicU32,
+    /// Their keys, by their numbers.
+    people: Mutex<Vec<PublicKey>>,
     /// Reading what was written last is the likeliest way to catch a stale or a wrong answer.
     last_written: Mutex<Option<Name>>,
 }
@@ -43,12 +43,14 @@ impl Person {
 
 impl Load {
     pub fn new(library: Arc<Library>) -> Self {
-        Self { library, operations: Mutex::default(), people: AtomicU32::new(0), last_written: Mutex::default() }
+        Self { library, operations: Mutex::default(), people: Mutex::default(), last_written: Mutex::default() }
     }
 
     pub fn person(&self, role: Role) -> Person {
         let options = Options { direct: dice::one_in(3), ..Options::default() };
-        Person { number: self.people.fetch_add(1, Relaxed), client: self.library.client(role, options) }
+        let ((client, key), mut people) = (self.library.client_and_key(role, options), self.people.lock());
+        people.push(key);
+        Person { number: people.len() as u32 - 1, client }
     }
 
     pub fn name(&self, index: usize) -> Name {
@@ -125,7 +127,7 @@ impl Load {
                 Outcome::Read { snapshot: retrieved.snapshot, value: retrieved.bytes.as_deref().map(Digest::of) }
             }
             // It has no place in the history, whose checker knows of no liars. It read nothing and changed nothing.
-            Ok(Err(Error::Verification(message))) if self.library.lies.may_have_spoiled(&self.library, called.0) => {
+            Ok(Err(Error::Verification(message))) if self.was_spoiled(reader, called.0) => {
                 report::count("retrievals spoiled by a lie");
                 return Outcome::Failed { message };
             }
@@ -136,6 +138,13 @@ impl Load {
             Err(_) => Outcome::Stalled,
         };
         self.record(reader, name, action, called, outcome)
+    }
+
+    /// A lie excuses only the reader who was told it, and not for taking longer.
+    fn was_spoiled(&self, reader: &Person, since: Micros) -> bool {
+        let key = self.people.lock().get(reader.number as usize).copied();
+        key.is_some_and(|key| self.library.lies.may_have_spoiled(&self.library, key, since))
+            && now() - since <= outages::LONGEST_RETRIEVAL
     }
 
     /// Puts bytes that were never put before, or deletes.

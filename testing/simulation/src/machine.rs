@@ -46,6 +46,8 @@ pub struct State {
     pub conduct: Option<Conduct>,
     /// Whether the checks are to count it as out for that.
     pub is_hostile: bool,
+    /// Whether it acknowledges what it has not stored.
+    pub pretends: bool,
     /// Why a server would not start.
     pub last_words: Option<String>,
     pub bytes_sent: usize,

@@ -85,9 +85,15 @@ impl Link for Connection {
             outages::note_write(&line.dialer.library, write.name.as_str(), &line.to);
         }
         let query = process.machine.role.is_person().then(|| decode(&request));
+        let lies = &line.dialer.library.lies;
+        match &query {
+            Some(Ok(Request::Ask(ask))) => lies.note_queries(&process.machine, std::slice::from_ref(&ask.sealed)),
+            Some(Ok(Request::Retrieve(retrieve))) => lies.note_queries(&process.machine, &retrieve.sealed),
+            _ => {}
+        }
         let reply = line.calls.call(request).await?;
         if let Some(Ok(Request::Ask(ask))) = query {
-            line.dialer.library.lies.note_answer_heard(ask.ticket, &line.to);
+            lies.note_answer_heard(ask.ticket, &line.to);
         }
         Ok(reply)
     }

@@ -204,19 +204,34 @@ fn a_relay_that_was_cut_off_at_any_time_during_a_pin_does_not_blame_the_servers(
 #[test]
 fn a_reset_connection_does_not_keep_a_reader_on_an_old_roster() {
     holds(Shape::small(), async |load| {
-        let library = &load.library;
         let readers: Vec<_> = (0..10).map(|_| load.person(Role::Reader)).collect();
         let everyone_reads = || join_all(readers.iter().map(|reader| load.get(reader, load.name(0))));
         everyone_reads().await;
-        let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
-        roster.cells[0].servers[0] = library.add_machine("successor".into(), Role::Server).node();
-        publish(library, roster).await;
-        sleep(3 * SECOND).await;
-        let servers = library.cells().concat();
-        [&servers[1], &servers[2]].into_iter().for_each(|server| inject(library, server, MachineFault::Pause));
-        servers.iter().for_each(|server| server.replug(|cable| cable.flaky = true));
+        replace_a_server_and_reset_connections(load).await;
         everyone_reads().await;
     });
+}
+
+#[test]
+fn a_reset_connection_does_not_keep_a_newcomer_on_an_old_roster() {
+    holds(Shape::small(), async |load| {
+        replace_a_server_and_reset_connections(load).await;
+        for _ in 0..10 {
+            load.get(&load.person(Role::Reader), load.name(0)).await;
+        }
+    });
+}
+
+/// Two more are paused, so the old roster no longer lists enough that answer.
+async fn replace_a_server_and_reset_connections(load: &Load) {
+    let library = &load.library;
+    let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
+    roster.cells[0].servers[0] = library.add_machine("successor".into(), Role::Server).node();
+    publish(library, roster).await;
+    sleep(3 * SECOND).await;
+    let servers = library.cells().concat();
+    [&servers[1], &servers[2]].into_iter().for_each(|server| inject(library, server, MachineFault::Pause));
+    servers.iter().for_each(|server| server.replug(|cable| cable.flaky = true));
 }
 
 #[test]

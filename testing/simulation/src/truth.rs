@@ -96,7 +96,7 @@ pub fn check_acknowledgment(library: &Library, write: WriteId, receipt: Receipt)
         let Some(versions) = versions.collect::<Option<Vec<_>>>() else { continue };
         let holders = |holds: &dyn Fn(&Machine) -> bool| {
             // Nobody can tell that a hostile server's acknowledgment is false. The quorums leave room for that.
-            let counts = |machine: Arc<Machine>| holds(&machine) || machine.state.lock().is_hostile;
+            let counts = |machine: Arc<Machine>| holds(&machine) || machine.state.lock().pretends;
             let has_it =
                 |share: &usize| versions.iter().any(|cell| counts(library.machine(&cell.servers[*share].address)));
             (0..cell.servers.len()).filter(has_it).count()

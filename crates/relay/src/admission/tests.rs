@@ -86,7 +86,8 @@ async fn two_seconds_after_an_overload_nothing_is_refused_and_the_queue_drains()
     let library = Library::new(600);
     assert!(library.offer(1800, 10).await.refused > 0);
     library.offer(300, 2).await;
-    assert_eq!(library.offer(300, 5).await.refused, 0);
+    let draining = library.offer(300, 5).await;
+    assert!(draining.refused == 0 && draining.longest_wait < Duration::from_secs(4), "{draining:?}");
     assert_eq!(library.offer(300, 5).await.longest_wait, TICK / 2);
 }
 
@@ -96,7 +97,9 @@ async fn the_limit_follows_a_library_that_slows_down_and_recovers() {
     library.offer(900, 5).await;
     library.per_tick.store(3, Relaxed);
     library.offer(900, 8).await;
-    assert!(library.offer(900, 3).await.longest_with_servers < Duration::from_secs(1));
+    let tally = library.offer(900, 3).await;
+    assert!(tally.longest_with_servers < Duration::from_secs(1), "{tally:?}");
+    assert!(tally.longest_wait < Duration::from_secs(4), "{tally:?}");
     library.per_tick.store(12, Relaxed);
     library.offer(900, 2).await;
     assert_eq!(library.offer(900, 3).await.refused, 0);

@@ -54,6 +54,10 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
                 (Promise::PromptRefusal, "completed while too many servers were down to answer it".into())
             }
             _ if impossible > Some(limit) => (Promise::PromptRefusal, "waited over 5 s in an outage".into()),
+            // Neither an outage nor load explains a failed verification, or any other error that is not a refusal.
+            Outcome::Failed { message } if faults_known || case.within_capacity => {
+                (Promise::Completion, format!("failed, and not with a refusal: {message}"))
+            }
             _ if met_outage => continue,
             Outcome::Refused { why, message } if case.within_capacity && *why != Refusal::Unavailable => {
                 (Promise::Completion, format!("was refused though the load was within capacity: {message}"))
@@ -75,9 +79,7 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
             {
                 (Promise::Completion, format!("failed though a librarian and enough servers were up: {message}"))
             }
-            Outcome::Refused { message, .. } | Outcome::Failed { message } | Outcome::Unknown { message }
-                if faults_known && op.is_get() =>
-            {
+            Outcome::Refused { message, .. } | Outcome::Unknown { message } if faults_known && op.is_get() => {
                 (Promise::Completion, format!("failed though enough servers were up: {message}"))
             }
             _ => continue,

@@ -25,6 +25,16 @@ fn six_down_excuse_no_refusal_and_seven_do() {
     }
 }
 
+#[test]
+fn an_outage_excuses_a_refusal_and_no_other_error() {
+    let failed = || Outcome::Failed { message: "verification failed".into() };
+    for down in [0, 7] {
+        let faults = [fault(0, Kill, 0..down)];
+        assert_eq!(under(&faults, operation(100..200, Action::Get, failed())), [Promise::Completion]);
+        assert_eq!(under(&faults, put(100..200, "new", failed())), [Promise::Completion]);
+    }
+}
+
 fn within_capacity(history: History) -> Vec<Promise> {
     broken_given(&[history], Given { within_capacity: true, ..Given::default() })
 }

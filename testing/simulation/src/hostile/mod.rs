@@ -40,7 +40,7 @@ impl Machine {
         let state = &mut *self.state.lock();
         // A server that only pretended to store commits has some catching up to do.
         state.recovering |= std::mem::take(&mut state.is_hostile);
-        state.conduct = None;
+        (state.conduct, state.pretends) = (None, false);
     }
 }
 

@@ -85,10 +85,10 @@ impl HostileRelay {
                 }
                 Pin::reply(Ok(round))
             }
-            Request::Retrieve(_) if has(Trick::Lie) && dice::one_in(4) => {
+            Request::Retrieve(retrieve) if has(Trick::Lie) && dice::one_in(4) => {
                 let Folds(mut folds) = decode(&truth)?;
                 folds[0].masked = garble(&folds[0].masked);
-                self.lies.note_wrong_fold();
+                self.lies.note_wrong_fold(&retrieve);
                 Retrieve::reply(Ok(Folds(folds)))
             }
             _ => Ok(truth),

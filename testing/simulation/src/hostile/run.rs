@@ -89,6 +89,7 @@ fn turn_hostile(load: &Load) -> Vec<Arc<Machine>> {
             }
             let (tricks, key, lies) = (tricks.clone(), machine.key.clone(), lies.clone());
             machine.state.lock().is_hostile = true;
+            machine.state.lock().pretends = tricks.contains(&server::Trick::Pretend);
             let conduct = Arc::new(HostileServer {
                 tricks,
                 damage,

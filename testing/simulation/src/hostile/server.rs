@@ -12,7 +12,7 @@ use lanternfold_protocol::trust::{PublicKey, SigningKey};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::lies::Asker;
+use super::lies::Question;
 use super::{Lies, Reply, any_refusal, drip, garble};
 use crate::{dice, report};
 
@@ -55,7 +55,7 @@ pub struct HostileServer {
     /// Every head that it has attested to.
     pub heads: Mutex<Vec<Head>>,
     /// Whom each answer went to.
-    pub askers: Mutex<BTreeMap<AnswerId, Asker>>,
+    pub askers: Mutex<BTreeMap<AnswerId, Question>>,
 }
 
 impl HostileServer {
@@ -113,10 +113,10 @@ impl HostileServer {
             }
             Request::Ask(ask) => {
                 let mut answer: Answer = decode(&truth.await?)?;
-                self.askers.lock().insert(answer.id, Asker::of(&ask));
+                self.askers.lock().insert(answer.id, self.lies.question(&ask));
                 if self.tricks.iter().any(|trick| matches!(trick, Trick::Lie(rarity) if dice::one_in(*rarity))) {
                     self.spoil(&mut answer.sums);
-                    self.lies.note_wrong_answer(self.key.public(), Asker::of(&ask));
+                    self.lies.note_wrong_answer(self.key.public(), self.lies.question(&ask));
                 }
                 let load = if has(Trick::Stall) { Load::default() } else { answer.load };
                 Ask::reply(Ok(Answer { load, ..answer }))
