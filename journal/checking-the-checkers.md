@@ -64,12 +64,64 @@ rule in two ways:
 | Have a librarian give up sooner when most servers are silent | A librarian that is merely short of processor would drop commits that were about to succeed. |
 | **Ask the others, all at once, whether they hear from the servers** | Chosen. It takes one round trip, and in a real outage they all say no. |
 
-Only the last was built. Each librarian now asks every server for its status once a second, so that it can answer. One cost
-remains: when the register fails for all librarians, the first writes may be tried on a second one, and are refused after about
-6 s where it was 3.
+Only the last was built. Each librarian now asks every server for its status once a second, so that it can answer. It had one cost,
+[since removed](#writes-that-were-refused-late): when the register failed for all librarians, the first writes could be tried
+on a second one, and were refused after about 6 s.
 
 ## A planted bug found a blind spot
 
 When answers became sums of several widths (`fb8d425`), the wiretap went on passing, but no longer caught `unchecked-filler`.
 Its liars added the damage meant for the last lane to every sum, also to those that do not hold that lane. Every seat then
 failed alike, so the attack was no longer aimed and could not have found a leak. The damage now follows each sum's width.
+
+## The changed tests, checked
+
+Every change to a fault test or a checker since `88e7430`, and three earlier ones, had a check made within the project by someone
+who had not written the change. It asked two things of each diff. Was the old test really wrong? And is the new one as strict,
+excusing only what the promises do?
+
+These were not as strict, and have been tightened:
+
+| Change | What had been lost | Now |
+| --- | --- | --- |
+| `fb8d425`: a server that falls behind with 6 down | The test kept passing only because narrower sums do without two servers. The code that asks a busy server again had gone, so three such servers failed a retrieval. | A test with three failed. Busy servers are again asked once more, as a last resort. |
+| `274e8b8`: six servers that hang | A limit of under 40 ms was raised to fit a wider margin for stragglers. | The limit is back. The wider margin no longer has the allowance for noise added to it. |
+| `cbe0a70`: what a lie excuses | Any lie to any relay, even to a probe, excused every reader's failed verification, and such a retrieval could take any time. | The lie must answer one of that reader's own queries, and the 5 s apply. |
+| `cbe0a70`: who holds a commit | Every hostile server counted as holding it. | Only one that acknowledges falsely does. |
+| `d59ac81`: the history's checker | Unlike the audit's, it still let an outage excuse a failed verification, and never judged a write that ended in such an error. | Only a refusal or an unknown outcome is excused. |
+| `fb8d425`: admission | Overload is now meant to queue, so the old limits were wrong. But two tests were left with no limit on the whole wait. | Both have the 4 s of the third. |
+| `93b16df`: an old roster | The story was given readers that had the catalog, which dropped the case of a new device. | Both stories run. |
+| `a161822`: librarians that die | Two runs, of kills and of power losses, became one mixed run. This had not been declared. | All three run. |
+
+These were found sound:
+
+| Change | Finding |
+| --- | --- |
+| `7600cfa`: what counts as destroyed | Stricter in each case, with the same faults and three tests of its own. |
+| `8d29531`: SIGTERM | The old test raced the scan. The new one knows that at least 20 answers are owed, and still requires every one. |
+| `3206fb1`: 2 s after a seventh server goes | The design of narrower sums grants this. The 2 s count to a retrieval's start, as the old rule did, and its bytes are still checked. |
+| `d59ac81`, otherwise, and `939690a` | Stricter. The audit's excuse for writes in a declared overload was there before. The scripted story covers both seeds that it replaces. |
+| `88105ec`: signed load | It removes an excuse, and two stories now also run with a lone relay. Two others rightly need busy servers. But they forge that load, and no test shows real servers reporting it under a real overload. |
+| `499fd64`, `3b9d3bb`, `5d9729b`: planted bugs | The same tests, limits and rounds. They now run only in `scripts/planted test`. |
+| `a8d4ced`: damaged files | The old test asserted the bug. The check of stray drafts did move to the simulation. |
+| `2999e80`: liars | It drives the real decoders, over more mixes. Each seat is now aimed at in one width for each number of answers, and every seat is still compared. |
+| `ddc2b1e`, `6748ca8`, `52de1ff`: long documents | Additions. A retrieval that is only told of a long document is still held to its snapshot and to the order of snapshots. |
+| `bd85cd4`, `4f3f560`, `7bd7aff`, `b846025`, `d6c949c`, `da4240a`, `e23fe3b`, `9f07c3d` | They follow changed formats or interfaces. No limit or assertion is weaker, and the test of erased documents keeps its positive control. |
+| `4a481b8`: cuts by `nft` | The same rules, in one batch. |
+| `3c23ebc`: the page's outages | The same servers, signals and assertions. Its other tests were rewritten for a new page, and were not compared line by line. |
+| `4d55efc`, `72c18d0`, `77c75bc` | New tests, corrected before their first commit. There is no earlier version to compare. |
+
+A search of all the tests' diffs for changed numbers and dropped assertions found no other loosened limit.
+
+## Writes that were refused late
+
+Three entries had noted that a write could be refused after more than 5 s, and each time the seed that showed it had moved on.
+`simulation/src/prompt.rs` lines the waits up on purpose, and all three of its stories failed. In simulated time:
+
+| Trouble | Refused after | Cause | Fix |
+| --- | --- | --- | --- |
+| Too many servers out, and a slow register | 5.3 s, or 6.3 s with a silent librarian too | Each step of a commit found the outage by itself, after the step before had waited for the register. | A librarian gives up its turn as soon as it knows that too many servers are lost. |
+| A register that answers nobody | 6.4 s | A standby still said that it was ready while its own call was overdue, so the writer tried it next. | After 1.5 s without a reply it says that it is blocked. |
+
+We had believed that short limits for each step would add up to the promise. They did not, whichever we shortened. With three or
+more librarians silent at once, a writer still spends 1.5 s on each, and so can pass the 5 s.

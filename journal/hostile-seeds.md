@@ -56,9 +56,9 @@ a story in `spoilers.rs` or `refusals.rs`.
 | A server that lied only in further sums spoiled a direct read that had all 40 answers. | That more sums can only help. | The reader corrects from the widths that have most to spare, chosen by counts alone (`6031444`). |
 | One server that never answered made a direct reader drop the spare answers that had come, so one liar spoiled the read. | That running out of time loses only what is late. | The wait ends with what has come. |
 
-The last showed in one seed of 700, so a longer search is likely to find more. One failure is not mended and no longer
-shows, since other changes gave its seed another run: with too many servers out and the register landing late, a write was
-refused after 5.09 s. That appears to be the limit which [the simulation's entry](simulation.md) already records.
+The last showed in one seed of 700, so a longer search is likely to find more. One failure went out of
+sight, since other changes gave its seed another run: with too many servers out and the register landing late, a write was
+refused after 5.09 s. It was [reproduced and mended later](checking-the-checkers.md#writes-that-were-refused-late).
 
 ## Would it notice a bug?
 

@@ -78,9 +78,9 @@ whose writers had got through by retrying: it now sends them on.
 Seeds 1,000 to about 2,300 later had four more such refusals, of 5.02 to 5.9 s, each in an outage of servers while the
 register was slow. In three, staging failed after 2 s, and the librarian then waited 3 s for the register only to learn
 whether its number had been taken: it now waits 1 s. In the fourth a writer spent 2 s on a silent librarian first, and now
-spends 1.5. **So a write's refusal within 5 s is not guaranteed.** Adding up the time limits shows that it can take longer, in an outage of
-servers, if two librarians are silent, or if the register answers just inside its 3 s before staging begins. The check does not
-excuse that, and [one later seed](hostile-seeds.md#what-it-found) took 5.09 s.
+spends 1.5. Adding up the time limits showed that a refusal could still take over 5 s, in an outage of servers, if two librarians
+were silent, or if the register answered just inside its 3 s before staging began. [One later seed](hostile-seeds.md#what-it-found)
+took 5.09 s. Both cases have [since been reproduced and mended](checking-the-checkers.md#writes-that-were-refused-late).
 
 After the review, seeds 0 to 999 passed: 295 of the [40, 24] code, 55,091 commits, 65,938 retrievals and 462,605 acknowledged
 writes, in 24 minutes of processor time, and 216 s on 12 threads of the same busy Xeon.
