@@ -165,9 +165,10 @@ async fn requests_that_never_end_use_up_their_senders_allowance_and_nobody_elses
 #[tokio::test]
 async fn large_replies_that_are_never_read_do_not_pile_up() {
     let attack = async |tenancy: &Tenancy, node: &Node| {
-        // A relay hands history to people alone. Like a server, this one is held back by no rate.
+        // A relay hands history to people alone. This rate brings the 64 MiB that a server may hold, and lets every
+        // call below through.
         let hostile = match node == tenancy.node(Role::Relay) {
-            true => tenancy.person(Role::Reader, |credential| credential.retrievals_per_second = 1_000_000),
+            true => tenancy.person(Role::Reader, |credential| credential.retrievals_per_second = 64),
             false => tenancy.caller(Role::Server),
         };
         let (peer, newest) = (hostile.peer(node), tenancy.head().await.id);
