@@ -111,3 +111,4 @@ Later the same test failed in a build without incremental compilation, with 26 d
 scalar product masked by one bit at a time, and there the compiler had turned the masks back into branches, inside the
 inversion of a matrix that depends on the seat. We had believed that code without an `if` has no branch. The product is now
 one integer multiplication of operands whose bits are spread apart, which leaves the compiler no mask to recognise.
+`scripts/test` now also counts in a release build, which it had never done.

@@ -45,7 +45,6 @@ pub fn inv_secret(secret: u8) -> u8 {
 pub fn invert(mut rows: Vec<Vec<u8>>) -> Vec<u8> {
     let size = rows.len();
     rows.iter_mut().enumerate().for_each(|(at, row)| row.extend((0..size).map(|column| u8::from(column == at))));
-    let add = |row: &mut [u8], other: &[u8], factor| row.iter_mut().zip(other).for_each(|(a, &b)| *a ^= mul(factor, b));
     for column in 0..size {
         // In place of a search for the pivot: each later row is added for as long as the pivot is zero.
         let mut pivot = rows[column].clone();
@@ -62,4 +61,11 @@ pub fn invert(mut rows: Vec<Vec<u8>>) -> Vec<u8> {
         rows[column] = pivot;
     }
     rows.iter().flat_map(|row| &row[size..]).copied().collect()
+}
+
+/// Inlined, it would first compare the rows' addresses. They are no secret, but would blur the count of instructions by
+/// which a test shows that decoding always does the same work.
+#[inline(never)]
+fn add(row: &mut [u8], other: &[u8], factor: u8) {
+    row.iter_mut().zip(other).for_each(|(a, &b)| *a ^= mul(factor, b));
 }
