@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { assertAccessible, click, fill, open, sees, settled, texts } from "./support/browser.js";
+import { assertAccessible, click, fill, open, sees, settled, texts, until } from "./support/browser.js";
 import { RULINGS } from "./support/documents.js";
 import { suite } from "./support/suite.js";
 
@@ -63,9 +63,11 @@ for (const [way, address] of [["through `open`", room.address], ["in a hosted pa
     library.signal("SIGSTOP", servers(25));
     try {
       await open(page, "lindqvist");
+      // One that began before the relay could know of the seventh may still be decoded, from 33 answers.
+      await sees(page, ".notice, .sheet", /The library cannot answer right now|So ordered/);
+      await until(async () => (await look(), (await texts(page, "#banner")).join().includes("7 of 40 shares are down")));
+      await open(page, "lindqvist");
       await sees(page, ".notice", "The library cannot answer right now");
-      await look();
-      await sees(page, "#banner", "7 of 40 shares are down");
       assert.deepEqual(await texts(page, "#seal, .sheet"), []);
       await assertAccessible(page);
       await fill(page, "#query", "housing");
@@ -79,6 +81,20 @@ for (const [way, address] of [["through `open`", room.address], ["in a hosted pa
     await sees(page, ".sheet", "So ordered");
   });
 }
+
+test("with too few left to decode from, an opening is refused even before the relay can know of them", async () => {
+  const page = await enter();
+  await settled(page);
+  library.signal("SIGSTOP", servers(24, 25, 26));
+  try {
+    await open(page, "lindqvist");
+    await sees(page, ".notice", "The library cannot answer right now");
+    assert.deepEqual(await texts(page, "#seal, .sheet"), []);
+  } finally {
+    library.signal("SIGCONT", servers(24, 25, 26));
+  }
+  await sees(await enter(room.address), "#banner", "6 of 40 shares are down");
+});
 
 test("a refusal takes the place of an older, better status", async () => {
   const page = await enter();

@@ -162,10 +162,10 @@ test("printing gives one sheet with ink on it for each page, of a PDF or a text,
     await shortcut(page, "p");
     await until(() => page.evaluate(() => window.printed && delete window.printed));
     const file = join(library.dir, `printed-${pages}.pdf`);
-    writeFileSync(file, await page.pdf({ timeout: 0 }));
+    writeFileSync(file, await page.pdf({ format: "letter", timeout: 0 }));
     assert.match((await run("pdfinfo", [file])).stdout, new RegExp(`Pages: +${pages}\n`));
     assert.doesNotMatch((await run("pdftotext", [file, "-"])).stdout, /Lanternfold|Verified|To print/);
-    await run("pdftoppm", ["-gray", "-r", "30", file, `${file}-sheet`]);
+    await run("pdftoppm", ["-gray", "-scale-to", "330", file, `${file}-sheet`]);
     const sheets = readdirSync(library.dir).filter((name) => name.startsWith(`printed-${pages}.pdf-`));
     const ink = sheets.map((name) => readFileSync(join(library.dir, name)).subarray(20).filter((value) => value < 230).length);
     assert.ok(ink.length === pages && ink.every((pixels) => pixels > (pages > 2 ? 2000 : 20) && pixels < 30_000), ink.join());

@@ -8,7 +8,7 @@ import { assertAccessible, click, open, sees, settled, texts } from "./support/b
 import { RULINGS } from "./support/documents.js";
 import { suite } from "./support/suite.js";
 
-const { library, enter, proxy } = await suite(RULINGS);
+const { library, enter } = await suite(RULINGS);
 
 const put = (name) => library.put(name, `This is ${name}.`);
 
@@ -62,14 +62,23 @@ test("a library that is rolled back is refused in every tab, also one that never
   await sees(await enter(room.address), "#results", "undone");
   await library.restart((home) => (rmSync(home, { recursive: true }), cpSync(backup, home, { recursive: true })));
 
-  // The last of these has storage of its own, as it would at each start of `open`, but the command remembers.
-  for (const page of [witness, idle, await enter(), await enter(room.address, { isNew: true })]) {
-    if (page !== witness && page !== idle) await page.bringToFront().then(() => sees(page, "#banner", "failed verification"));
-    const sent = await proxy.during(() => reads(page, "lindqvist", "The answer failed verification"));
-    assert.deepEqual([sent.filter(({ isRetrieval }) => isRetrieval), await texts(page, "#seal, .sheet")], [[], []]);
-  }
-  await idle.bringToFront();
-  await assertAccessible(idle);
+  const refuses = async (page, notice) => {
+    await reads(page, "lindqvist", notice);
+    assert.deepEqual(await texts(page, "#seal, .sheet"), []);
+  };
+  // A library that is merely behind looks like servers that have yet to catch up.
+  const tabs = [witness, idle, await enter()];
+  for (const page of tabs) await refuses(page, "The library cannot answer right now");
+  // This page has storage of its own, as it would at each start of `open`, but the command remembers.
+  await refuses(await enter(room.address, { isNew: true }), "The answer failed verification");
   // A device without a memory cannot know, and the threat model says so.
   await reads(await enter(library.page("reader"), { isNew: true }), "lindqvist", "So ordered");
+
+  // Once it has gone on from there, it shows another history.
+  rmSync(join(library.dir, "command-line"), { recursive: true });
+  for (const name of ["instead.txt", "later.txt"]) await put(name);
+  for (const page of tabs) await refuses(page, "The answer failed verification");
+  await tabs[2].reload();
+  await sees(tabs[2], "#banner", "failed verification");
+  await assertAccessible(tabs[2]);
 });

@@ -93,10 +93,14 @@ function licences() {
   return folders.flatMap(notices).join("");
 }
 
+const SEARCH_VERSION = JSON.stringify(sha256((await bundle({ cutting: "src/search/cutting.ts" }))[0][1]));
 const files = [
   ...(await bundle({ room: "src/main.ts" }, { splitting: true, chunkNames: "[name]-[hash]" })),
   ...(await bundle({ room: "src/style/room.css" })),
-  ...(await bundle({ search: "src/search/worker.ts", network: "@lanternfold/reader/worker" })),
+  ...(await bundle(
+    { search: "src/search/worker.ts", network: "@lanternfold/reader/worker" },
+    { define: { SEARCH_VERSION } },
+  )),
   ["viewer.bin", pack(await bundle({ worker: "src/viewer/pdf-worker.ts" }))],
   ["zstd.wasm", readFileSync(join(here, "../node_modules/@bokuweb/zstd-wasm/dist/web/zstd.wasm"))],
   ["index.html", readFileSync(join(here, "src/index.html"))],

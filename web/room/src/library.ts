@@ -34,7 +34,7 @@ const catalog = wrap<Catalog>(startWorker("search.js"));
 
 /** What the page knows without asking anyone. */
 export interface Overview {
-  catalog?: ReturnType<Catalog["update"]>;
+  catalog?: Awaited<ReturnType<Catalog["update"]>>;
   download?: Progress;
   refreshProblem?: ReaderError;
   status?: LibraryStatus & { asked: number };
@@ -42,14 +42,15 @@ export interface Overview {
   /** Whether the last opening was refused, with no status since. It changes what is shown, and never what is sent. */
   wasRefused?: boolean;
   hasExpired?: boolean;
-  /** Of `lanternfold open`, if that serves the page: whether it has ended, and any history that it has refused. */
-  command?: { hasStopped: boolean; objection?: string };
+  /** Of `lanternfold open`, if that serves the page: whether it has ended, and what it knows of the library's history. */
+  command?: { hasStopped: boolean; snapshot?: number; objection?: string };
 }
 
 export class Library {
   readonly search = catalog.search;
   readonly lookUp = catalog.get;
   overview: Overview = {};
+  #key!: string;
   #reader!: Reader;
   #watchers: (() => void)[] = [];
   #listingUpdates: Promise<unknown> = Promise.resolve();
@@ -57,10 +58,14 @@ export class Library {
 
   static async open(config: Config & { refreshSeconds?: number }, session: Session): Promise<Library> {
     const library = new Library();
+    library.#key = config.library;
     const onProgress = (download: Progress) => download.of === "listing" && library.#note({ download });
     library.#reader = await Reader.open({ config, session, onProgress, worker: () => startWorker("network.js") });
     library.#keepCurrent(config.refreshSeconds ?? REFRESH_SECONDS);
-    if (config.via) library.#watchCommand();
+    if (config.via) {
+      await library.#askCommand();
+      setInterval(() => library.#askCommand(), COMMAND_POLL_MS);
+    }
     return library;
   }
 
@@ -79,11 +84,12 @@ export class Library {
   }
 
   async retrieve(name: string, slots: Slots): Promise<Retrieved | ReaderError> {
-    const objection = this.overview.command?.objection;
+    const { objection, snapshot = 0 } = this.overview.command ?? {};
     if (objection) return new ReaderError("verification", objection);
     const outcome = await this.#attempt(this.#reader.get(name, { slots }));
     this.#note({ wasRefused: outcome instanceof ReaderError && isRefusal(outcome) });
-    return outcome;
+    if (outcome instanceof ReaderError || outcome.snapshot >= snapshot) return outcome;
+    return new ReaderError("verification", "the library shows an older snapshot than this computer has seen");
   }
 
   put(name: string, bytes: Uint8Array, options: PutOptions) {
@@ -135,19 +141,14 @@ export class Library {
   }
 
   /** The command remembers heads across its starts, which a page at a new port cannot. Asking it sends nothing further. */
-  async #watchCommand() {
-    for (; ; await sleep(COMMAND_POLL_MS)) {
-      const overview = await fetch("v1/overview").then(
-        (response) => (response.ok ? response.json() : null),
-        () => null,
-      );
-      const problem = overview?.refresh_problem;
-      const command = {
-        hasStopped: !overview,
-        objection: problem?.error === "verification" ? problem.message : undefined,
-      };
-      if (JSON.stringify(command) !== JSON.stringify(this.overview.command)) this.#note({ command });
-    }
+  async #askCommand() {
+    const overview = await fetch("v1/overview")
+      .then((reply) => (reply.ok ? reply.json() : null))
+      .catch(() => null);
+    const problem = overview?.refresh_problem;
+    const objection = problem?.error === "verification" ? problem.message : undefined;
+    const command = { hasStopped: !overview, snapshot: overview?.catalog?.snapshot, objection };
+    if (JSON.stringify(command) !== JSON.stringify(this.overview.command)) this.#note({ command });
   }
 
   async #write<Receipt>(sent: Promise<Receipt>): Promise<Receipt | ReaderError> {
@@ -157,7 +158,7 @@ export class Library {
   }
 
   async #index(update: ListingUpdate | undefined) {
-    if (update) this.#note({ catalog: await catalog.update(transfer(update, update.transfer)) });
+    if (update) this.#note({ catalog: await catalog.update(this.#key, transfer(update, update.transfer)) });
   }
 
   /** Each update of the listing builds on the one before. */

@@ -1,6 +1,6 @@
 /** The listing of a checkpoint, read from its columns (docs/catalog-formats.md) into one run of text. */
 
-import { type Bytes, check, fromUtf8, readU32, utf8 } from "../protocol/bytes.ts";
+import { type Bytes, check, fromUtf8, hex, readU32, utf8 } from "../protocol/bytes.ts";
 import { Input } from "../protocol/postcard.ts";
 import type { Listed } from "../types.ts";
 import { readHeader } from "./manifest.ts";
@@ -23,6 +23,8 @@ const IN_WORD = new Uint8Array(256).map((_, byte) => Number(byte > 127 || /[a-z\
 /** Documents in name order, without an object for each. The hidden parts of long documents have no rows. */
 export class Table {
   readonly size: number;
+  /** Names the snapshot that it lists, for a program that keeps something made from it. */
+  readonly checkpoint: string;
   /** UTF-8: each row's name, and then its details as `title ⇥ date ⇥ docket ⇥ court ⇥ citation ⇥ citation…`. */
   readonly text: Uint8Array;
   /** Row r's name is `text[bounds[2r]..bounds[2r+1]]`, and its details run on to `bounds[2r+2]`. */
@@ -34,6 +36,8 @@ export class Table {
   /** @internal Without a section it is empty. */
   constructor(section?: Bytes) {
     const rows = section ? readRows(section) : newRows(0, 0);
+    const id = section && readHeader(new Input(section), 0).id;
+    this.checkpoint = id ? `${id.number} ${hex(id.manifest)}` : "";
     [this.size, this.text, this.bounds] = [rows.size, rows.text, rows.bounds];
     [this.#lengths, this.#parts] = [rows.lengths, rows.parts];
   }

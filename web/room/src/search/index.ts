@@ -1,11 +1,12 @@
 /**
  * Search over a library's names, titles, citations and docket numbers, as docs/search.md describes it. This is a port
- * of crates/client/src/search, file for file, and both are held to that folder's `cases.json`. It does no I/O.
+ * of crates/client/src/search, and both are held to that folder's `cases.json`. It does no I/O.
  */
 
 import type { Listed } from "@lanternfold/reader";
+import { type Cut, type Rows, cut } from "./cutting.ts";
 import { NEAR, type Near } from "./matcher.ts";
-import { type Rows, Segment } from "./segment.ts";
+import { Segment } from "./segment.ts";
 import { understand } from "./typed.ts";
 
 export interface Query {
@@ -53,15 +54,15 @@ export class Index {
   /** For each segment, a 1 in the rows that are outdated. */
   #hidden: Uint8Array[];
 
-  /** Shares most of an `earlier` index, if that has the same table. */
-  constructor(listing: Source, earlier?: Index) {
+  /** `ofTable` is the listing's table, cut. It lasts from one index to the next, and from one visit to the next. */
+  constructor(listing: Source, ofTable: Cut = cut(listing.table)) {
     const { table, changes } = listing;
-    const base = earlier && earlier.#listing.table === table ? earlier.#segments[0] : new Segment(table);
-    const recent = new Segment(rowsOf([...changes.values()].filter((listed) => listed !== undefined)));
+    const written = rowsOf([...changes.values()].filter((listed) => listed !== undefined));
+    const [base, recent] = [new Segment(table, ofTable), new Segment(written, cut(written))];
     this.#listing = listing;
     this.#segments = [base, recent];
     this.#hidden = this.#segments.map(({ rows }) => new Uint8Array(rows.size));
-    this.size = base.size + recent.size;
+    this.size = base.cut.size + recent.cut.size;
     for (const name of changes.keys()) {
       const row = table.position(name);
       if (row === table.size || table.name(row) !== name || table.isText(row)) continue;
@@ -71,7 +72,7 @@ export class Index {
   }
 
   get courts(): string[] {
-    return [...new Set(this.#segments.flatMap(({ courts }) => courts))].sort();
+    return [...new Set(this.#segments.flatMap(({ cut }) => cut.courtNames))].sort();
   }
 
   get(name: string): Hit | undefined {
@@ -82,11 +83,12 @@ export class Index {
   search({ text, court, years, after, limit }: Query): Page {
     const typed = understand(text);
     const filters = { court: court?.trim() ? understand(court) : undefined, years };
+    const scans = this.#segments.map((segment, at) => {
+      const wanted = { rank: after?.rank ?? 0, row: after ? countUpTo(segment.rows, after.name) : 0, most: limit };
+      return segment.scan(typed, filters, this.#hidden[at], wanted);
+    });
     const pass = (isLenient: boolean) =>
-      this.#segments.map((segment, at) => {
-        const wanted = { rank: after?.rank ?? 0, row: after ? countUpTo(segment.rows, after.name) : 0, most: limit };
-        return { rows: segment.rows, ...segment.scan(typed, filters, this.#hidden[at], wanted, isLenient) };
-      });
+      scans.map((scan, at) => ({ rows: this.#segments[at].rows, ...scan(isLenient) }));
     let matches = pass(false);
     // A wrong word among several should not hide a case. Beside better results, such matches would only be noise.
     if (typed.terms.length >= 3 && matches.every(({ total }) => total === 0)) matches = pass(true);

@@ -45,8 +45,8 @@ export class Matcher {
 
   constructor(typed: Typed, vocabulary: Vocabulary) {
     this.#phrases = phrasesOf(typed, vocabulary).sort((one, other) => one.first - other.first);
-    this.#touches = new Int32Array(vocabulary.words.length);
-    this.#starts = new Int32Array(vocabulary.words.length);
+    this.#touches = new Int32Array(vocabulary.data.size);
+    this.#starts = new Int32Array(vocabulary.data.size);
     for (let at = this.#phrases.length - 1; at >= 0; at--) {
       this.#touches[this.#phrases[at].first] |= this.#phrases[at].parts;
       this.#starts[this.#phrases[at].first] = at;
@@ -67,12 +67,25 @@ export class Matcher {
     if (this.#required & before && this.#required & ~before) this.#firstParty = before;
   }
 
-  /** The cost of `words[start..end]`, or -1 if it is not to be listed. With `isLenient` it may lack some terms. */
-  judge(words: Int32Array, start: number, end: number, titleWords: number, isLenient: boolean): number {
-    if ((this.#required | this.#numbers) === 0) return (this.near = 0);
+  /** The parts that `words[start..end]` might satisfy. */
+  touched(words: Int32Array, start: number, end: number): number {
+    if ((this.#required | this.#numbers) === 0) return 0;
     const touches = this.#touches;
     let touched = 0;
     for (let at = start; at < end; at++) touched |= touches[words[at]];
+    return touched;
+  }
+
+  /** Their cost, or -1 if they are not to be listed. With `isLenient` they may lack some terms. */
+  judge(
+    words: Int32Array,
+    start: number,
+    end: number,
+    touched: number,
+    titleWords: number,
+    isLenient: boolean,
+  ): number {
+    if ((this.#required | this.#numbers) === 0) return (this.near = 0);
     return this.#isEnough(touched, isLenient) ? this.#lookClosely(words, start, end, titleWords, isLenient) : -1;
   }
 

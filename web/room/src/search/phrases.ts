@@ -66,11 +66,14 @@ export function phrasesOf({ terms, references }: Typed, vocabulary: Vocabulary):
     const [slips, typed] = [allowedSlips(term.text), letters(term.text)];
     // A lone letter begins too many words, unless the rest of it is still being typed.
     if (term.isOptional || typed === 0 || (term.text.length === 1 && at + 1 < terms.length)) return;
-    for (let first = 0; first < vocabulary.words.length; first++) {
-      const has = vocabulary.letters[first];
+    const { size, letters: all } = vocabulary.data;
+    for (let first = 0; first < size; first++) {
       // Each letter that the word lacks takes a slip, which rules out most words at once.
-      if (has === 0 || countBits(typed & ~has) > slips) continue;
-      const grade = looseGrade(term, vocabulary.words[first], slips);
+      let lacking = typed & ~all[first];
+      if (slips > 0) lacking &= lacking - 1;
+      if (slips > 1) lacking &= lacking - 1;
+      if (lacking !== 0 || all[first] === 0) continue;
+      const grade = looseGrade(term, vocabulary.word(first), slips);
       if (grade !== undefined) phrases.push({ first, rest: [], parts: 1 << at, grade });
     }
   });

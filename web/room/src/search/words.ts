@@ -35,21 +35,37 @@ const [ST, TH, ND, RD] = ["st", "th", "nd", "rd"].map(pair);
 const [APOSTROPHE, AMPERSAND, ZERO, D, V] = [..."'&0dv"].map((one) => one.charCodeAt(0));
 const mix = (hash: number, byte: number) => Math.imul(hash ^ byte, 0x01000193);
 
-/**
- * Every distinct word of some documents. It works on bytes and makes a string only of a new word, because a large
- * library has ten million words, and they are cut at every visit.
- */
-export class Vocabulary {
-  readonly words: string[] = [];
+/** A vocabulary as plain data. */
+export interface Words {
+  size: number;
+  /** An open-addressed table of pairs: a hash, and a word's number plus one. */
+  table: Int32Array;
+  /** Every word, end to end, and where each starts. */
+  spelled: Uint8Array;
+  starts: Int32Array;
   /** One bit for each letter of each word. */
-  readonly letters: number[] = [];
+  letters: Int32Array;
+}
+
+/** Every distinct word of some documents. It works on bytes, because a large library has ten million words to cut. */
+export class Vocabulary {
+  readonly data: Words;
   /** Where the word that `next` returned ends. */
   at = 0;
-  /** An open-addressed table of pairs: a hash, and a word's number plus one. */
-  #table = new Int32Array(2048);
-  #spelled = new Uint8Array(1 << 14);
-  #starts = [0];
   #word = new Uint8Array(1 << 14);
+  #text = "";
+
+  constructor(data?: Words) {
+    const [table, starts, letters] = [2048, 1024, 1024].map((length) => new Int32Array(length));
+    this.data = data ?? { size: 0, table, spelled: new Uint8Array(1 << 14), starts, letters };
+  }
+
+  word(id: number): string {
+    const { spelled, starts, size } = this.data;
+    if (this.#text.length < starts[id + 1])
+      this.#text += decoder.decode(spelled.subarray(this.#text.length, starts[size]));
+    return this.#text.slice(starts[id], starts[id + 1]);
+  }
 
   /**
    * The number of the next word of `bytes[at..end]`, -1 at the end, or -2 on meeting a byte that is not ASCII. A word
@@ -105,7 +121,7 @@ export class Vocabulary {
   }
 
   isNumber(id: number): boolean {
-    return isDigit(this.#spelled[this.#starts[id + 1] - 1]);
+    return isDigit(this.data.spelled[this.data.starts[id + 1] - 1]);
   }
 
   #is(text: string, length: number): boolean {
@@ -121,40 +137,37 @@ export class Vocabulary {
   }
 
   #find(length: number, hash: number, adds: boolean): number {
-    const table = this.#table;
-    const spelled = this.#spelled;
+    const { table, spelled, starts } = this.data;
     const word = this.#word;
     const mask = table.length - 2;
     for (let slot = (hash ^ (hash >>> 15)) & mask; ; slot = (slot + 2) & mask) {
       const id = table[slot + 1] - 1;
       if (id < 0) return adds ? this.#add(slot, length, hash) : -1;
       if (table[slot] !== hash) continue;
-      const start = this.#starts[id];
+      const start = starts[id];
       let same = 0;
       while (same < length && spelled[start + same] === word[same]) same++;
-      if (same === length && this.#starts[id + 1] === start + length) return id;
+      if (same === length && starts[id + 1] === start + length) return id;
     }
   }
 
   #add(slot: number, length: number, hash: number): number {
-    const [start, word] = [this.#starts[this.words.length], this.#word.subarray(0, length)];
-    if (start + length > this.#spelled.length) {
-      const larger = new Uint8Array(2 * this.#spelled.length);
-      larger.set(this.#spelled);
-      this.#spelled = larger;
-    }
-    this.#spelled.set(word, start);
-    this.#starts.push(start + length);
-    const count = this.words.push(decoder.decode(word));
-    this.letters.push(letters(this.words[count - 1]));
-    this.#table[slot] = hash;
-    this.#table[slot + 1] = count;
-    if (4 * count > this.#table.length) this.#grow();
-    return count - 1;
+    const { data } = this;
+    const [id, word] = [data.size++, this.#word];
+    const start = data.starts[id];
+    if (start + length > data.spelled.length) data.spelled = doubled(data.spelled);
+    if (data.size === data.starts.length) [data.starts, data.letters] = [doubled(data.starts), doubled(data.letters)];
+    for (let at = 0; at < length; at++) data.spelled[start + at] = word[at];
+    for (let at = 0; at < length && isLetter(word[at]); at++) data.letters[id] |= 1 << (word[at] - 97);
+    data.starts[id + 1] = start + length;
+    data.table[slot] = hash;
+    data.table[slot + 1] = id + 1;
+    if (4 * data.size > data.table.length) this.#grow();
+    return id;
   }
 
   #grow() {
-    const [old, table] = [this.#table, new Int32Array(2 * this.#table.length)];
+    const [old, table] = [this.data.table, new Int32Array(2 * this.data.table.length)];
     const mask = table.length - 2;
     for (let from = 0; from < old.length; from += 2) {
       if (old[from + 1] === 0) continue;
@@ -163,8 +176,14 @@ export class Vocabulary {
       table[slot] = old[from];
       table[slot + 1] = old[from + 1];
     }
-    this.#table = table;
+    this.data.table = table;
   }
+}
+
+export function doubled<T extends Uint8Array | Int32Array>(old: T): T {
+  const larger = new (old.constructor as new (length: number) => T)(2 * old.length);
+  larger.set(old);
+  return larger;
 }
 
 /** One bit for each letter of a word. A word that begins with anything else has none. */
@@ -185,7 +204,7 @@ export function tokens(text: string): Token[] {
   const [bytes, vocabulary] = [encoder.encode(ascii), new Vocabulary()];
   const found: Token[] = [];
   for (let id; (id = vocabulary.next(bytes, vocabulary.at, bytes.length)) >= 0;) {
-    found.push({ word: vocabulary.words[id], gap: ascii.slice(vocabulary.at).match(/^[^a-z0-9]*/i)![0] });
+    found.push({ word: vocabulary.word(id), gap: ascii.slice(vocabulary.at).match(/^[^a-z0-9]*/i)![0] });
   }
   return found;
 }

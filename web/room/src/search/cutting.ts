@@ -1,0 +1,211 @@
+/** Cuts every row of a listing into word numbers. At 400,000 names this is the slowest step of a first visit. */
+
+import type { Table } from "@lanternfold/reader";
+import { Vocabulary, type Words, doubled, marker, toAscii } from "./words.ts";
+
+export type Rows = Pick<Table, "size" | "text" | "bounds" | "name" | "isText" | "at" | "position">;
+
+/** Texts as word numbers, end to end, so that a search reads memory in order. Text t runs from `ends[t]`. */
+export interface Numbered {
+  vocabulary: Words;
+  words: Int32Array;
+  ends: Int32Array;
+}
+
+/** Plain data, which the device can keep. */
+export interface Cut {
+  /** How many rows are searched. The text of a long PDF is not, since it is found and opened as that PDF. */
+  size: number;
+  documents: Numbered;
+  /** Each distinct court. */
+  courts: Numbered;
+  courtNames: string[];
+  /** For each row: its court or -1, its year or 0, and the words of its title or else of its name. */
+  court: Int32Array;
+  year: Uint16Array;
+  titleWords: Uint16Array;
+}
+
+const TAB = 9;
+const [encoder, decoder] = [new TextEncoder(), new TextDecoder()];
+
+export const cut = (rows: Rows): Cut => new Cutter(rows).run();
+
+class Cutter {
+  readonly rows: Rows;
+  readonly courts: string[] = [];
+  #documents: Texts;
+  #courts = new Texts(0);
+  #courtNumbers = new Map<number, { bytes: Uint8Array; number: number }[]>();
+  #court: Int32Array;
+  #year: Uint16Array;
+  #titleWords: Uint16Array;
+
+  constructor(rows: Rows) {
+    this.rows = rows;
+    this.#documents = new Texts(rows.text.length >> 2);
+    this.#court = new Int32Array(rows.size).fill(-1);
+    this.#year = new Uint16Array(rows.size);
+    this.#titleWords = new Uint16Array(rows.size);
+  }
+
+  run(): Cut {
+    let size = 0;
+    for (let row = 0; row < this.rows.size; row++) {
+      if (!this.rows.isText(row)) (this.#add(row), size++);
+      this.#documents.finish();
+    }
+    const facts = { court: this.#court, year: this.#year, titleWords: this.#titleWords };
+    return { size, documents: this.#documents.done(), courts: this.#courts.done(), courtNames: this.courts, ...facts };
+  }
+
+  #add(row: number) {
+    const { text, bounds } = this.rows;
+    const texts = this.#documents;
+    const title = bounds[2 * row + 1];
+    const end = bounds[2 * row + 2];
+    // Each is one past the tab that ends the field before it.
+    const date = fieldEnd(text, title, end) + 1;
+    const docket = fieldEnd(text, date, end) + 1;
+    const court = fieldEnd(text, docket, end) + 1;
+    const citations = fieldEnd(text, court, end) + 1;
+
+    const titleWords = date > title + 1 ? texts.pushText(text, title, date - 1) : -1;
+    const nameWords = texts.pushText(text, bounds[2 * row], title);
+    if (titleWords >= 0) texts.dropIfRepeated(titleWords, nameWords);
+    this.#titleWords[row] = titleWords < 0 ? nameWords : titleWords;
+    if (court > docket + 1) {
+      texts.push(DOCKET);
+      texts.pushText(text, docket, court - 1);
+    } else if (texts.hasTwoNumbersInARow(nameWords)) {
+      // A name such as `Bell-v-Kelly_No-07-1223.txt` tells its docket number too.
+      texts.push(DOCKET);
+      texts.push(END);
+    }
+    for (let at = citations, to; at < end; at = to + 1) texts.pushCitation(text, at, (to = fieldEnd(text, at, end)));
+    if (docket > date + 1) {
+      texts.push(YEAR);
+      texts.push(texts.vocabulary.next(text, date, date + 4));
+      for (let at = date; at < date + 4; at++) this.#year[row] = 10 * this.#year[row] + text[at] - 48;
+    }
+    if (citations > court + 1) this.#court[row] = this.#courtNumber(text, court, citations - 1);
+  }
+
+  #courtNumber(text: Uint8Array, start: number, end: number): number {
+    let hash = end - start;
+    for (let at = start; at < end; at += 2) hash = (31 * hash + text[at]) & 0xffffff;
+    const alike = this.#courtNumbers.get(hash) ?? [];
+    for (const { bytes, number } of alike) {
+      let same = 0;
+      while (same < bytes.length && bytes[same] === text[start + same]) same++;
+      if (same === end - start && same === bytes.length) return number;
+    }
+    const bytes = text.subarray(start, end);
+    this.#courtNumbers.set(hash, [...alike, { bytes, number: this.courts.length }]);
+    this.#courts.pushText(text, start, end);
+    this.#courts.finish();
+    return this.courts.push(decoder.decode(bytes)) - 1;
+  }
+}
+
+function fieldEnd(text: Uint8Array, at: number, end: number): number {
+  while (at < end && text[at] !== TAB) at++;
+  return at;
+}
+
+/** The markers are the first words of every vocabulary. */
+const [END, DOCKET, YEAR] = [0, 1, 2];
+
+class Texts {
+  readonly vocabulary = new Vocabulary();
+  words: Int32Array;
+  readonly ends = [0];
+  #length = 0;
+  /** The markers of reporters, by the numbers of their one to three words. */
+  #reporters = new Map<number, number>();
+
+  /** Room that is never written to takes no memory, so the guess should be high. */
+  constructor(guess: number) {
+    this.words = new Int32Array(guess + 1024);
+    for (const word of [marker.END, marker.DOCKET, marker.YEAR]) this.vocabulary.intern(word);
+  }
+
+  push(word: number) {
+    if (this.#length === this.words.length) this.words = doubled(this.words);
+    this.words[this.#length++] = word;
+  }
+
+  /** Adds the words of one field and its end, and returns how many words there were. */
+  pushText(bytes: Uint8Array, start: number, end: number): number {
+    const { vocabulary } = this;
+    const before = this.#length;
+    let word = vocabulary.next(bytes, start, end);
+    for (; word >= 0; word = vocabulary.next(bytes, vocabulary.at, end)) this.push(word);
+    if (word === -2) {
+      this.#length = before;
+      const ascii = encoder.encode(toAscii(decoder.decode(bytes.subarray(start, end))));
+      return this.pushText(ascii, 0, ascii.length);
+    }
+    this.push(END);
+    return this.#length - 1 - before;
+  }
+
+  /** As its volume, its reporter's marker and its page. What does not have that shape is kept as plain words. */
+  pushCitation(bytes: Uint8Array, start: number, end: number) {
+    let volume = this.#length;
+    this.pushText(bytes, start, end);
+    const first = volume;
+    const { words, vocabulary } = this;
+    while (volume < this.#length && !vocabulary.isNumber(words[volume])) volume++;
+    let page = volume + 1;
+    while (page < this.#length && !vocabulary.isNumber(words[page])) page++;
+    if (page >= this.#length || page === volume + 1) return;
+    const reporter = this.#reporter(volume + 1, page);
+    words[first] = words[volume];
+    words[first + 1] = reporter;
+    words[first + 2] = words[page];
+    this.#length = first + 3;
+    this.push(END);
+  }
+
+  #reporter(start: number, end: number): number {
+    const { words, vocabulary } = this;
+    let key = end - start <= 3 ? 0 : NaN;
+    for (let at = start; at < end; at++) key = words[at] < 2 ** 17 ? key * 2 ** 17 + words[at] : NaN;
+    let id = this.#reporters.get(key);
+    if (id !== undefined) return id;
+    id = vocabulary.intern(
+      marker.reporter(Array.from(words.subarray(start, end), (id) => vocabulary.word(id)).join("")),
+    );
+    if (!Number.isNaN(key)) this.#reporters.set(key, id);
+    return id;
+  }
+
+  /** Drops the last field but one if the last begins with it, as a name often does with its title. No search can tell. */
+  dropIfRepeated(earlierWords: number, laterWords: number) {
+    const { words } = this;
+    const later = this.#length - 1 - laterWords;
+    const earlier = later - 1 - earlierWords;
+    for (let at = 0; at < earlierWords; at++) if (words[earlier + at] !== words[later + at]) return;
+    for (let at = earlierWords; at <= laterWords; at++) words[earlier + at] = words[later + at];
+    this.#length -= earlierWords + 1;
+  }
+
+  hasTwoNumbersInARow(lastWords: number): boolean {
+    for (let at = this.#length - lastWords; at < this.#length - 1; at++) {
+      if (this.vocabulary.isNumber(this.words[at - 1]) && this.vocabulary.isNumber(this.words[at])) return true;
+    }
+    return false;
+  }
+
+  finish() {
+    this.ends.push(this.#length);
+  }
+
+  done(): Numbered {
+    const words = this.words.slice(0, this.#length);
+    // Frees it now, where a browser can, and not at some later collection.
+    (this.words.buffer as ArrayBuffer).transfer?.(0);
+    return { vocabulary: this.vocabulary.data, words, ends: Int32Array.from(this.ends) };
+  }
+}
