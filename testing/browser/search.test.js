@@ -6,9 +6,9 @@ import { sees, until } from "./support/browser.js";
 import { suite } from "./support/suite.js";
 
 const { library, enter } = await suite({}, ["--documents", "6000", "--case-names", "--slot-bytes", "1024"]);
-const command = async (typed, ...options) => JSON.parse(await library.command("search", "--json", ...options, "--", ...typed)).documents;
+const command = async (typed, ...options) => JSON.parse(await library.command("search", "--json", ...options, ...typed)).documents;
 
-const typings = (await command([], "--limit", "6000"))
+const typings = (await command([""], "--limit", "6000"))
   .filter((_, at) => at % 750 === 0)
   .flatMap(({ title, citations = [], docket, date }) => [
     title,

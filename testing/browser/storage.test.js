@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { cpSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { assertAccessible, click, open, sees, settled, texts } from "./support/browser.js";
+import { assertAccessible, click, open, sees, settled, texts, until } from "./support/browser.js";
 import { RULINGS } from "./support/documents.js";
 import { suite } from "./support/suite.js";
 
@@ -52,33 +52,41 @@ test("a page whose storage is evicted goes on reading, and so does its next visi
 });
 
 test("a library that is rolled back is refused in every tab, also one that never saw the newer snapshot itself", async () => {
-  const [backup, room] = [join(library.dir, "backup"), await library.room("reader", { refreshSeconds: 1 })];
+  const backup = join(library.dir, "backup");
+  const restore = () => library.restart((home) => (rmSync(home, { recursive: true }), cpSync(backup, home, { recursive: true })));
   await library.restart((home) => cpSync(home, backup, { recursive: true }));
   const idle = await enter();
   await settled(idle);
   await put("undone.txt");
   const witness = await enter();
   await reads(witness, "undone", "This is undone.txt.");
-  await sees(await enter(room.address), "#results", "undone");
-  await library.restart((home) => (rmSync(home, { recursive: true }), cpSync(backup, home, { recursive: true })));
-
+  const room = await library.room("reader", { state: "remembering" });
+  await until(async () => (await (await fetch(`${room.address}v1/overview`)).json()).catalog);
+  await room.stop();
   const refuses = async (page, notice) => {
     await reads(page, "lindqvist", notice);
     assert.deepEqual(await texts(page, "#seal, .sheet"), []);
   };
-  // A library that is merely behind looks like servers that have yet to catch up.
-  const tabs = [witness, idle, await enter()];
-  for (const page of tabs) await refuses(page, "The library cannot answer right now");
-  // This page has storage of its own, as it would at each start of `open`, but the command remembers.
-  await refuses(await enter(room.address, { isNew: true }), "The answer failed verification");
-  // A device without a memory cannot know, and the threat model says so.
-  await reads(await enter(library.page("reader"), { isNew: true }), "lindqvist", "So ordered");
 
-  // Once it has gone on from there, it shows another history.
-  rmSync(join(library.dir, "command-line"), { recursive: true });
+  // A device without a memory cannot know, and the threat model says so. To the others, the servers are behind.
+  await restore();
+  const stranger = await enter(library.page("reader"), { isNew: true });
+  await reads(stranger, "lindqvist", "So ordered");
+  const later = await enter();
+  for (const page of [idle, witness, later]) await refuses(page, "The library cannot answer right now");
+  for (const page of [stranger, later]) await page.close();
+
+  // If it has gone on from there before they come, it shows them another history.
+  await restore();
+  rmSync(join(library.dir, "command-line"), { recursive: true, force: true });
   for (const name of ["instead.txt", "later.txt"]) await put(name);
-  for (const page of tabs) await refuses(page, "The answer failed verification");
-  await tabs[2].reload();
-  await sees(tabs[2], "#banner", "failed verification");
-  await assertAccessible(tabs[2]);
+  for (const page of [idle, witness]) await refuses(page, "The answer failed verification");
+  await witness.reload();
+  await sees(witness, "#banner", "failed verification");
+  await assertAccessible(witness);
+
+  // At each start of `open` the page has new storage, but the command remembers.
+  const opened = await enter((await library.room("reader", { state: "remembering" })).address);
+  await sees(opened, "#banner", "failed verification");
+  await refuses(opened, "The answer failed verification");
 });

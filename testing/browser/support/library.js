@@ -94,8 +94,8 @@ export class Library {
   }
 
   /** `lanternfold open`, with no catalog yet. Its timer is too slow to fire, so any traffic is the test's doing. */
-  async room(role, { args = ["--no-browser"], refreshSeconds = 3600, env } = {}) {
-    const options = [...args, "--refresh-seconds", refreshSeconds, ...this.#as(role, `room-${this.#children.length}`)];
+  async room(role, { args = ["--no-browser"], refreshSeconds = 3600, env, state = `room-${this.#children.length}` } = {}) {
+    const options = [...args, "--refresh-seconds", refreshSeconds, ...this.#as(role, state)];
     const { child, line: address } = await start(["open", ...options], /^/, env);
     this.#children.unshift(child);
     return { address, stop: () => stop(child), traffic: () => traffic(child.pid, new URL(address).port) };
