@@ -74,7 +74,7 @@ export class Library {
 
   /** Runs the command line as a writer, and resolves to the bytes it printed. */
   async command(...args) {
-    return (await run(PROGRAM, [...args, ...this.#as("writer", "command-line")], { encoding: "buffer" })).stdout;
+    return (await run(PROGRAM, [...args, ...this.#as("writer", "command-line")], { encoding: "buffer", maxBuffer: 1 << 26 })).stdout;
   }
 
   async put(name, contents) {
