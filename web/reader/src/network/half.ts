@@ -261,9 +261,14 @@ export class NetworkHalf {
   /** The later of `pinned` and the newest head seen before, which is stored before anything is done with it. */
   async #raise(pinned: Head): Promise<Head> {
     const later = (head: Head) => (this.#newest && this.#newest.id.number >= head.id.number ? this.#newest : head);
-    const offered = later(pinned);
-    const held = await raise(this.#store, "head", { version: offered.id.number, bytes: encode(Head, offered) });
-    const stored = decode(Head, held.bytes);
+    const offer = async (head: Head) =>
+      decode(Head, (await raise(this.#store, "head", { version: head.id.number, bytes: encode(Head, head) })).bytes);
+    if (this.#newest && pinned.id.number > this.#newest.id.number) {
+      // Another tab may have seen a head between these two, and the way to the new one must lead through it.
+      const { id } = await offer(this.#newest);
+      for (const mirror of Object.values(this.#mirrors)) mirror.expect(id);
+    }
+    const stored = await offer(later(pinned));
     const head = later(stored);
     if ([head, stored].some(({ id }) => id.number === pinned.id.number && !isSame(id, pinned.id))) {
       throw errorOf({ kind: "fork", number: pinned.id.number });

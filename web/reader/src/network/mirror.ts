@@ -39,6 +39,8 @@ export class Mirror {
   #replaces?: number;
   /** Ends when whoever fetches for all is done, or has had its time. */
   #turn?: Promise<unknown>;
+  /** Snapshots ahead of the part that the device has seen, oldest first. */
+  #expected: SnapshotId[] = [];
 
   constructor(part: Part, store: Store, onProgress: (progress: Progress) => void) {
     this.#part = part;
@@ -56,6 +58,11 @@ export class Mirror {
       if (this.copy.isLong) this.#replaces = base.number;
     };
     return (this.#loading ??= load());
+  }
+
+  /** Refuses from now on any history that has another snapshot of this number. */
+  expect(seen: SnapshotId) {
+    this.#expected = [...this.#expected.filter(({ number }) => number > (this.id?.number ?? -1)), seen].slice(0, NEAR);
   }
 
   /** Whether reaching this snapshot takes more than a few commits. */
@@ -123,6 +130,9 @@ export class Mirror {
   /** Applies as much of an update as is still new. */
   #take({ checkpoint, manifests }: Update) {
     if (this.id && this.id.number >= manifests.at(-1)!.number) return;
+    for (const seen of this.#expected) {
+      if (manifests.some(({ id }) => id.number === seen.number && !isSame(id, seen))) throw forked(seen.number);
+    }
     this.#replaces = undefined;
     if (checkpoint) {
       // What we had is dropped only for a history that includes it, as far as the manifests at hand can show.
