@@ -1,7 +1,7 @@
 # The reading room
 
 > **Superseded in part.** This entry describes the first page, which a program on the reader's machine served and drew PDFs for.
-> The page is now [the whole reader](reader-in-typescript.md), and draws PDFs itself. The local program's token, and the rules on what may cause
+> The page is now [the whole reader](reader-in-typescript.md), and [draws PDFs itself](page.md). The local program's token, and the rules on what may cause
 > traffic, still stand.
 
 ## The problem

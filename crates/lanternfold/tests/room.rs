@@ -235,7 +235,7 @@ async fn several_names_go_to_the_library_together() {
 }
 
 #[tokio::test]
-async fn searching_the_overview_and_a_crash_while_drawing_ask_the_library_nothing() {
+async fn searching_and_the_overview_ask_the_library_nothing() {
     let mut visit = Visit::start(true, 0).await;
     let found = visit.ask("GET", "search?q=adler+reyes", "").await.json();
     let hit = json!({ "name": "Reyes-v-Alder.txt", "near": "spelling", "bytes": 8, "slots": 1, "text": null });
