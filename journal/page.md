@@ -24,13 +24,13 @@ read. A long document that has no text still costs one plain retrieval, so every
 
 It is a port of the [command's search](search.md), in a worker, on the listing's bytes. Both pass one file of cases, and a browser test compares
 them on 6,000 generated cases. The first version (`1642071`) cut the listing into words at every visit, and kept a string for each distinct word.
-The second (the next commit) keeps the cut listing in IndexedDB, holds the vocabulary in typed arrays, and drops a title that its name repeats.
+The second (`ba3ebb5`) keeps the cut listing in IndexedDB, holds the vocabulary in typed arrays, and drops a title that its name repeats.
 
 Measured in Chromium with `testing/browser/run bench`, at 400,000 generated cases, over a simulated line of 100/20 Mbit/s and 30 ms
 (HTTP/1.1, no slow start). It ran on **one 32-core machine that was overloaded by other work** (load average 60 to 210), with the library on it
 too. So the times are rough, and the two columns had different loads. "Slowed" pauses every process of the browser for three quarters of the time.
 
-| | Target | `1642071`, one run | the next commit, two runs |
+| | Target | `1642071`, one run | `ba3ebb5`, two runs |
 | --- | --- | --- | --- |
 | First visit to a working search (16 MB with the index and the viewer) | 3 s | 4.6 s | 2.8 and 3.4 s |
 | Later visit | 1 s | 2.7 s | 1.0 and 1.2 s |
@@ -49,7 +49,7 @@ index would be the next thing to try, at a cost in memory. A first visit spends 
 
 ## What a relay can time
 
-The same benchmark, at the next commit, opens five kinds of document in random order, 20 times each, and times the gap between a pin and its queries.
+The same benchmark, at `ba3ebb5`, opens five kinds of document in random order, 20 times each, and times the gap between a pin and its queries.
 It does so for the opening itself, and for a second tab whose pin the relay holds back until the first tab is drawing. Medians, on that same machine:
 
 | | Text | Short PDF | PDF of 90 pages | Failed verification | Missing | Shuffled names differ as much in |

@@ -4,7 +4,8 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { assertAccessible, click, fill, open, sees, settled, texts, until } from "./support/browser.js";
+import { setTimeout as sleep } from "node:timers/promises";
+import { assertAccessible, click, fill, open, sees, settled, texts } from "./support/browser.js";
 import { RULINGS } from "./support/documents.js";
 import { suite } from "./support/suite.js";
 
@@ -61,13 +62,16 @@ for (const [way, address] of [["through `open`", room.address], ["in a hosted pa
     const look = async () => address === room.address || (await click(page, "Status"), await sees(page, "#checked", "Checked"), click(page, "Library"));
     await settled(page);
     library.signal("SIGSTOP", servers(25));
+    const relayKnows = sleep(2000);
     try {
       await open(page, "lindqvist");
       // One that began before the relay could know of the seventh may still be decoded, from 33 answers.
       await sees(page, ".notice, .sheet", /The library cannot answer right now|So ordered/);
-      await until(async () => (await look(), (await texts(page, "#banner")).join().includes("7 of 40 shares are down")));
+      await relayKnows;
       await open(page, "lindqvist");
       await sees(page, ".notice", "The library cannot answer right now");
+      await look();
+      await sees(page, "#banner", "7 of 40 shares are down");
       assert.deepEqual(await texts(page, "#seal, .sheet"), []);
       await assertAccessible(page);
       await fill(page, "#query", "housing");
