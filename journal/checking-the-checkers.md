@@ -92,6 +92,7 @@ These were not as strict, and have been tightened:
 | `fb8d425`: admission | Overload is now meant to queue, so the old limits were wrong. But two tests were left with no limit on the whole wait. | Both have the 4 s of the third. |
 | `93b16df`: an old roster | The story was given readers that had the catalog, which dropped the case of a new device. | Both stories run. |
 | `a161822`: librarians that die | Two runs, of kills and of power losses, became one mixed run. This had not been declared. | All three run. |
+| The page with 7 servers down | A read in the first moment may rightly complete. But the refusal was then required only once the status showed the outage, whenever that was. | It is required 2 s after the fault (`f6aa015`). |
 
 These were found sound:
 
@@ -109,9 +110,16 @@ These were found sound:
 | `bd85cd4`, `4f3f560`, `7bd7aff`, `b846025`, `d6c949c`, `da4240a`, `e23fe3b`, `9f07c3d` | They follow changed formats or interfaces. No limit or assertion is weaker, and the test of erased documents keeps its positive control. |
 | `4a481b8`: cuts by `nft` | The same rules, in one batch. |
 | `3c23ebc`: the page's outages | The same servers, signals and assertions. Its other tests were rewritten for a new page, and were not compared line by line. |
+| The page's test of a rollback | Its first form expected what the system never promised. It now tries a rollback and a fork apart, and shows nothing of the document in either. The same edited PDFs go to the inspector that replaced the old drawing. |
+| The audit, with long documents, liars and the reader in TypeScript | No limit is looser, and three rules are new. A liar excuses failed verification for 30 s, for direct readers too, so their correction is tested only elsewhere. Runs with `AUDIT_SLOT_BYTES` below the default carry a lighter load, and must say so. |
 | `4d55efc`, `72c18d0`, `77c75bc` | New tests, corrected before their first commit. There is no earlier version to compare. |
 
 A search of all the tests' diffs for changed numbers and dropped assertions found no other loosened limit.
+
+The first run of the whole suite after these changes (`804ffbe`) had five failures. Two were the system's: the six servers above,
+and [branches that the compiler had added](naming-liars.md). In three, a test had been overtaken by a new rule (`83a6fed`, `282561e`).
+A relay gives history only to people, so the caller who never reads is now a reader with a server's allowance of memory. A share that
+changes operator needs a new sealing key. And the planted `one-mask` had stopped biting once masks depended on the width.
 
 ## Writes that were refused late
 
