@@ -142,6 +142,10 @@ impl Store {
         None
     }
 
+    pub fn is_set_aside(&self, file: &File) -> bool {
+        self.set_aside.lock().contains(file)
+    }
+
     /// Takes those of the files set aside that `may_go`, for the caller to remove.
     pub fn take_set_aside(&self, may_go: impl Fn(&File) -> bool) -> Vec<File> {
         self.set_aside.lock().extract_if(.., may_go).collect()

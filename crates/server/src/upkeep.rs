@@ -27,7 +27,10 @@ impl Server {
             self.kept.lock().expire();
             let unwanted = {
                 let mut inventory = self.inventory.lock();
-                [inventory.sweep(), self.store.take_set_aside(|file| inventory.is_whole_without(file))].concat()
+                let mut swept = inventory.sweep();
+                // A damaged file outlasts its snapshot, since it may be all that is left to repair a stripe from.
+                swept.retain(|file| !self.store.is_set_aside(file));
+                [swept, self.store.take_set_aside(|file| inventory.is_whole_without(file))].concat()
             };
             self.store.remove(unwanted).await;
             let next_sweep = Instant::now() + SWEEP_PAUSE;

@@ -24,6 +24,7 @@ use crate::ending::heal;
 use crate::faults::{MachineFault, inject, publish, restore};
 use crate::hostile::{Reply, garble};
 use crate::load::{Load, Person};
+use crate::machine::Machine;
 use crate::network::Dialer;
 use crate::regressions::holds;
 use crate::shape::Shape;
@@ -319,4 +320,38 @@ fn files_that_no_server_can_read_stay_until_somebody_can() {
             heal(load).await;
         });
     }
+}
+
+/// The piece of a snapshot that has just been replaced may be the only version of its stripe that can be repaired.
+#[test]
+fn a_damaged_piece_that_no_snapshot_needs_stays_until_the_shard_is_whole() {
+    holds(Shape::small(), async |load| {
+        let (library, servers) = (&load.library, load.library.cells().concat());
+        let pieces = |server: &Machine| {
+            server.drive.files().into_iter().filter(|(name, _)| name.starts_with("piece")).collect::<Vec<_>>()
+        };
+        let on_disk = || servers.iter().map(|server| pieces(server)).collect::<Vec<_>>();
+        commit_one_by_one(load, 3).await;
+        sleep(SECOND / 2).await;
+        servers.iter().for_each(|server| inject(library, server, MachineFault::Kill));
+        let sound = on_disk();
+        for (server, sound) in servers.iter().zip(&sound) {
+            server.drive.install(sound.iter().map(|(name, bytes)| (name.clone(), bytes.iter().map(|b| !b).collect())));
+        }
+        let damaged = on_disk();
+        servers.iter().for_each(|server| restore(library, server));
+        sleep(30 * SECOND).await;
+        assert!(on_disk() == damaged, "a piece was destroyed");
+
+        // The others are repaired by hand. The first is not restarted, and has to mend and tidy by itself.
+        for (server, sound) in servers.iter().zip(&sound).skip(1) {
+            inject(library, server, MachineFault::Kill);
+            server.drive.install(sound.clone());
+            restore(library, server);
+        }
+        sleep(30 * SECOND).await;
+        let left = pieces(&servers[0]);
+        assert!(left.len() < sound[0].len() && left.iter().all(|file| sound[0].contains(file)), "damage was left");
+        heal(load).await;
+    });
 }
