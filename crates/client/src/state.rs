@@ -1,6 +1,7 @@
 //! What a reader keeps on disk: the newest head it has seen, the catalog and the roster. They are the same for every
 //! reader at a snapshot, so they tell nothing of what was read. Several processes may share the folder.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -9,10 +10,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternfold_disk::{create_private_folder, replace, replace_with, take_turn};
-use lanternfold_protocol::catalog::{Head, Manifest, ReadersPart};
+use lanternfold_protocol::catalog::{Fork, Head, Manifest, ReadersPart, SnapshotId};
 use lanternfold_protocol::messages::GetBlob;
 use lanternfold_protocol::trust::encoding::{FORMAT, OtherFormat, decode, encode};
 use lanternfold_protocol::trust::{Digest, PublicKey, Roster, Signed};
+use parking_lot::Mutex;
 
 use crate::Error;
 
@@ -22,14 +24,19 @@ const LOG: &str = ".changes";
 const DOWNLOAD: &str = ".download";
 /// The end of the log from its first damaged record on, until sound changes have taken its place.
 const SET_ASIDE: &str = ".changes.damaged";
+/// A snapshot that the device had seen, and that a longer history left out. That history's head has taken its place.
+const CONTRADICTED: &str = "contradicted";
+const HEADS_REMEMBERED: usize = 256;
 
 pub(crate) struct State {
     folder: PathBuf,
+    /// The last heads that were found in the folder. Another process may have stored one that our catalog has not reached.
+    heads_found: Mutex<BTreeSet<SnapshotId>>,
 }
 
 impl State {
     pub fn open(parent: &Path, library: &PublicKey) -> Result<Self, Error> {
-        let state = Self { folder: parent.join(format!("{library:.16}")) };
+        let state = Self { folder: parent.join(format!("{library:.16}")), heads_found: Mutex::default() };
         create_private_folder(&state.folder).and_then(|()| state.claim_format()).map_err(|error| state.error(error))?;
         Ok(state)
     }
@@ -66,12 +73,34 @@ impl State {
                 Err(error) if error.kind() == ErrorKind::NotFound => None,
                 Err(error) => return Err(error),
             };
+            stored.inspect(|stored| self.remember(stored.id));
             match stored.filter(|stored| stored.number() >= head.number()) {
                 Some(stored) => Ok(stored),
                 None => replace(&path, &record(&encode(&head))).map(|()| head),
             }
         };
         raise().map_err(|error| self.error(error))
+    }
+
+    fn remember(&self, head: SnapshotId) {
+        let mut found = self.heads_found.lock();
+        found.insert(head);
+        if found.len() > HEADS_REMEMBERED {
+            found.pop_first();
+        }
+    }
+
+    /// Fails if one of `manifests` stands in the place of a head that the device has seen. Later processes then fail too.
+    pub fn check_history(&self, manifests: &[Arc<Manifest>]) -> Result<(), Fork> {
+        let (path, found) = (self.folder.join(CONTRADICTED), self.heads_found.lock().clone());
+        let contradicted = fs::read(&path).ok().and_then(|file| decode(split_record(&file)?.0).ok());
+        let is_left_out =
+            |seen: &SnapshotId| manifests.iter().any(|one| one.number == seen.number && one.id() != *seen);
+        let Some(seen) = contradicted.into_iter().chain(found).find(is_left_out) else { return Ok(()) };
+        if contradicted != Some(seen) {
+            _ = replace(&path, &record(&encode(&seen)));
+        }
+        Err(Fork(seen.number))
     }
 
     pub fn roster(&self) -> Option<Signed<Roster>> {

@@ -99,6 +99,7 @@ impl<P: ReadersPart> Mirror<P> {
         }
         let (current, state) = (self.current.clone(), self.state.clone());
         offload(move || {
+            state.as_ref().map_or(Ok(()), |state| state.check_history(&update.manifests))?;
             let (is_anew, old) = (update.checkpoint.is_some(), current.lock().clone());
             // A copy, since the secret half may be reading the old one.
             let mut part =
@@ -161,8 +162,8 @@ impl<P: ReadersPart> Source for Resuming<'_, P> {
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-    use lanternfold_protocol::catalog::{Commit, Index};
-    use lanternfold_protocol::trust::Digest;
+    use lanternfold_protocol::catalog::{Commit, Head, Index, Name};
+    use lanternfold_protocol::trust::{Digest, SigningKey};
 
     use super::*;
 
@@ -222,6 +223,33 @@ mod tests {
             );
             assert!(first.is_ok() && matches!(second, Ok(Ok(()))));
             assert_eq!(mirror.id(), Some(quick.chain[19].id()));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_longer_history_must_lead_through_the_head_that_another_process_has_stored() {
+        let (key, source) = (SigningKey::generate(), twenty_commits(Duration::ZERO));
+        let head = |manifest: &Manifest| Head::sign(&key.public(), manifest, &key);
+        let (parent, names) = (source.chain[4].id().manifest, vec![(Name::new("rival").unwrap(), None)]);
+        let rival = Manifest::new(Commit { number: 6, parent, names, ..Commit::default() });
+        for (seen_by_the_other, outcome, reached) in
+            [(&*source.chain[5], Ok(()), 9), (&rival, Err(Refusal::Fork(6)), 4)]
+        {
+            let folder = tempfile::tempdir().unwrap();
+            let open = || Arc::new(State::open(folder.path(), &key.public()).unwrap());
+            let (ours, other) = (open(), open());
+            let mirror = Mirror { state: Some(ours.clone()), ..new_mirror() };
+            let read_at = async |index: usize| {
+                let target = ours.raise_head(head(&source.chain[index])).unwrap().id;
+                mirror.advance(&source, target, SECOND).await
+            };
+            read_at(4).await.unwrap();
+            other.raise_head(head(seen_by_the_other)).unwrap();
+            // By the second try, the other's head is no longer in the folder.
+            assert_eq!([read_at(8).await, read_at(9).await], [outcome.clone(), outcome.clone()]);
+            assert_eq!(mirror.id(), Some(source.chain[reached].id()));
+            let restarted = Mirror { state: Some(open()), ..new_mirror() };
+            assert_eq!(restarted.advance(&source, source.chain[9].id(), SECOND).await, outcome);
         }
     }
 
