@@ -8,7 +8,7 @@ import { assertAccessible, click, open, sees, settled, texts, until } from "./su
 import { RULINGS } from "./support/documents.js";
 import { suite } from "./support/suite.js";
 
-const { library, enter } = await suite(RULINGS);
+const { library, enter, proxy } = await suite(RULINGS);
 
 const put = (name) => library.put(name, `This is ${name}.`);
 
@@ -80,7 +80,11 @@ test("a library that is rolled back is refused in every tab, also one that never
   await restore();
   rmSync(join(library.dir, "command-line"), { recursive: true, force: true });
   for (const name of ["instead.txt", "later.txt"]) await put(name);
-  for (const page of [idle, witness]) await refuses(page, "The answer failed verification");
+  const refusesUnasked = async (page) => {
+    const sent = await proxy.during(() => refuses(page, "The answer failed verification"));
+    assert.deepEqual(sent.filter(({ isRetrieval }) => isRetrieval), []);
+  };
+  for (const page of [idle, witness]) await refusesUnasked(page);
   await witness.reload();
   await sees(witness, "#banner", "failed verification");
   await assertAccessible(witness);
@@ -88,5 +92,5 @@ test("a library that is rolled back is refused in every tab, also one that never
   // At each start of `open` the page has new storage, but the command remembers.
   const opened = await enter((await library.room("reader", { state: "remembering" })).address);
   await sees(opened, "#banner", "failed verification");
-  await refuses(opened, "The answer failed verification");
+  await refusesUnasked(opened);
 });

@@ -147,6 +147,13 @@ mod tests {
         assert!(kept.take(&id, widths(&[1])).is_ok());
     }
 
+    /// A relay can send a query twice, and the second time its mask and its widths are the same.
+    #[test]
+    fn a_sum_that_is_given_again_has_another_nonce() {
+        let nonce = || unsent().take(widths(&[3])).unwrap().0[0].nonce;
+        assert_ne!(nonce(), nonce());
+    }
+
     #[tokio::test(start_paused = true)]
     async fn what_is_kept_is_bounded_in_bytes_and_in_time() {
         let mut kept = Kept::default();
