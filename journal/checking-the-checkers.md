@@ -121,6 +121,27 @@ and [branches that the compiler had added](naming-liars.md). In three, a test ha
 A relay gives history only to people, so the caller who never reads is now a reader with a server's allowance of memory. A share that
 changes operator needs a new sealing key. And the planted `one-mask` had stopped biting once masks depended on the width.
 
+## The changes that came of that check, checked in turn
+
+These too had a check made within the project by someone who had not written the change. It read each diff beside the product's
+code, and ran only the two tests that it tightened.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| `83a6fed`, `282561e`: replies that are never read | Yes. Since `72c18d0` a relay refuses history to nodes, which `simulation/src/attacks.rs` tests. | Yes. A reader at 64 a second has the server's 64 MiB, and its 2,000 calls cost 100 of a burst of 320, so none is throttled. The limit of 100 MB is the same. But the first port, at 1,000,000 a second, failed with 1,135 MB, and was changed after it failed. That is within such a credential's allowance of 2 GiB, which [the limits](../docs/protocol.md) now state. No test holds a node to that ceiling. |
+| `83a6fed`: an operator of several shares | Yes. It passed a sealing key to another operator, which `a8d4ced` forbids. | Stricter. It requires that refusal, and then all that it required before. |
+| `282561e`: the planted `one-mask` | Yes. The test is about one mask for all widths, which a fixed nonce no longer causes. | The wiretap's test is unchanged. But a fixed nonce alone now got past the wiretap and the server's test of masks, and it would reuse a mask when a relay sends a query twice. A new unit test fails with that bug. |
+| `eb0625b`, `a1130f2` | They excused too much. | Stricter. Every edit narrows an excuse, restores a limit or adds a case. |
+| `ba3ebb5`: the page's test of a rollback | In part. After a mere rollback a reader rightly sends queries for its own head, and is refused. | **No.** It had also dropped the requirement that no query is sent on a fork, where the page catches up before it asks. That is back, and passes in both browsers. |
+| `ba3ebb5`: printing (not declared, and no fault test) | It left the size of the paper to the browser. | Yes. 330 pixels is the 30 to the inch that it had, on letter paper, and the bounds are the same. |
+| `ba3ebb5`, `f6aa015`: the page's outages | Yes. 33 answers may decode for 2 s. | Yes, with the refusal required at 2 s, and at once with 9 down. |
+
+Two faults of the system were found at about the same time, and each has a test that failed before its fix. A server removed the
+damaged piece of a snapshot that had just been replaced, though its shard was not whole (`41afaa5`). And a reader whose catalog was
+behind the head that another process had stored accepted a longer fork that left that head out (`c38db2c`), as the page once did.
+The reader still cannot tell if it starts afresh from a later checkpoint, or if the one process that knew of the replaced head ends
+before it has fetched the manifests.
+
 ## Writes that were refused late
 
 Three entries had noted that a write could be refused after more than 5 s, and each time the seed that showed it had moved on.
