@@ -16,6 +16,8 @@ use tokio::time::{Instant, timeout};
 
 /// Over this long, finished retrievals are counted.
 const WINDOW: Duration = Duration::from_secs(3);
+/// And over this long, to see a rate that has just risen.
+const LATEST: Duration = Duration::from_millis(750);
 /// What all relays together let in before they know how quick the library is.
 const BURST: f64 = 384.0;
 const SMALLEST_BURST: f64 = 48.0;
@@ -130,10 +132,13 @@ impl State {
         }
     }
 
-    /// The recent rate is too low when a burst begins, and the one from Little's law when the limit has just shrunk.
+    /// It goes by the most hopeful of three rates, since a wait is better than a refusal. The usual one is too low for
+    /// seconds after a burst begins, the latest for a moment, and the one from Little's law when the limit has shrunk.
     fn likely_wait(&self) -> Duration {
         let by_littles_law = self.under_way as f64 / self.wait.as_secs_f64().max(1e-3);
-        Duration::from_secs_f64(self.waiting.len() as f64 / self.rate().max(by_littles_law).max(1.0))
+        let latest = self.finished.len() - self.finished.partition_point(|at| at.elapsed() > LATEST);
+        let rate = self.rate().max(by_littles_law).max(latest as f64 / LATEST.as_secs_f64());
+        Duration::from_secs_f64(self.waiting.len() as f64 / rate.max(1.0))
     }
 
     fn shrink(&mut self) {
