@@ -121,6 +121,10 @@ and [branches that the compiler had added](naming-liars.md). In three, a test ha
 A relay gives history only to people, so the caller who never reads is now a reader with a server's allowance of memory. A share that
 changes operator needs a new sealing key. And the planted `one-mask` had stopped biting once masks depended on the width.
 
+A later run (`f6aa015`) had a front grow by 82 MB under a flood of strangers, against a limit of 80. Twelve repeats gave 48 to 70 MB,
+and 42 to 47 with one arena of the allocator, so the rest was buffers freed on one thread and taken anew on another. A new connection
+now displaces the stranger with the longest unfinished pass once those passes exceed 4 MiB. Twelve more repeats gave 22 to 39 MB.
+
 ## The changes that came of that check, checked in turn
 
 These too had a check made within the project by someone who had not written the change. It read each diff beside the product's

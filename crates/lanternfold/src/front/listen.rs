@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::body::Body;
@@ -27,6 +27,9 @@ use super::Routes;
 const STRANGERS: usize = 512;
 /// The passes that one connection may have on their way in at once, in bytes.
 const UNCHECKED_BYTES: usize = 256 << 10;
+/// Once the strangers' unfinished passes add up to more, a new connection displaces the one that holds the most. Buffers
+/// that are freed and taken again on many threads cost up to twice their size, so a flood must keep few of them.
+const STRANGERS_BYTES: usize = 4 << 20;
 /// What HTTP/2 lets a caller send ahead of our reading. At a round trip of 30 ms it carries 130 Mbit/s.
 const WINDOW_BYTES: u32 = 512 << 10;
 const HEAD_BYTES: usize = 16 << 10;
@@ -61,10 +64,11 @@ pub async fn serve(
 ) {
     let stopping = watch::Sender::new(false);
     let accept = async {
-        let mut strangers: VecDeque<std::sync::Weak<Connection>> = VecDeque::new();
+        let mut strangers: VecDeque<Weak<Connection>> = VecDeque::new();
         loop {
             let accepted = listener.accept().await;
             strangers.retain(|stranger| stranger.upgrade().is_some_and(|open| open.permit.lock().is_none()));
+            displace_the_heaviest(&mut strangers);
             // A failure is most likely for want of file descriptors.
             if (strangers.len() == STRANGERS || accepted.is_err())
                 && let Some(oldest) = strangers.pop_front().and_then(|oldest| oldest.upgrade())
@@ -95,6 +99,19 @@ pub async fn serve(
     drop(listener);
     stopping.send_replace(true);
     _ = timeout(DRAIN_LIMIT, stopping.closed()).await;
+}
+
+/// Hangs up on strangers, the oldest of equals first, until their passes fit [`STRANGERS_BYTES`].
+fn displace_the_heaviest(strangers: &mut VecDeque<Weak<Connection>>) {
+    let held = |stranger: &Weak<Connection>| {
+        stranger.upgrade().map_or(0, |open| UNCHECKED_BYTES - open.unchecked_bytes.available_permits())
+    };
+    while strangers.iter().map(held).sum::<usize>() > STRANGERS_BYTES {
+        let heaviest = (0..strangers.len()).rev().max_by_key(|&at| held(&strangers[at]));
+        if let Some(open) = heaviest.and_then(|at| strangers.remove(at)?.upgrade()) {
+            open.hang_up.notify_one();
+        }
+    }
 }
 
 async fn greet(
