@@ -54,6 +54,7 @@ If you read only five, read [scheme-and-layout](scheme-and-layout.md), [query-sh
 
 | Entry | The question that it answers |
 | --- | --- |
+| [sums](sums.md) | How does one scan decode from 32 servers, or from 37 in half the bytes, and who waits in an overload? |
 | [scan-planes](scan-planes.md) | How was the scan made about twice as fast, by multiplying in 24 bit planes? |
 | [scan-kernel](scan-kernel.md) † | What did the kernel before it gain from Strassen's and Winograd's methods? |
 | [scan-schedule](scan-schedule.md) † | Why does a query join a scan that goes round and round, and not wait for the next pass? |
@@ -67,6 +68,7 @@ If you read only five, read [scheme-and-layout](scheme-and-layout.md), [query-sh
 
 | Entry | What was run |
 | --- | --- |
+| [peak-on-forty-servers](peak-on-forty-servers.md) | 400,000 documents at 600 retrievals a second on 320 and 480 cores, with 6 down, slow servers, bursts and overload |
 | [baseline](baseline.md) † | The first version against later ones, on one machine |
 | [one-cell-run](one-cell-run.md) † | 20,000 documents at 600 retrievals a second on 40 machines, with faults and power loss |
 | [full-size-run](full-size-run.md) † | 400,000 documents (100 GB) on 480 to 960 cores, with slices and with replicas |

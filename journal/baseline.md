@@ -1,6 +1,6 @@
 # The baseline, and what came after
 
-> **Figures of an earlier design,** from before [sums of several widths](../docs/protocol.md#folding-and-unfolding) and
+> **Figures of an earlier design,** from before [sums of several widths](sums.md) and
 > [the plane kernel](scan-planes.md). [The capacity guide](../docs/capacity.md) has the newest.
 > The newest commit compared here is `4b024ca`.
 

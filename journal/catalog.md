@@ -90,7 +90,7 @@ Slots have 180 bytes, so that the library fits one machine. The link has 25/3 Mb
 
 A device that both reads and searches fetches both parts, 14 to 16 MB in all.
 
-**The target for a crowd was missed.** 1,000 new devices in a minute were to raise the other readers' p99 by at most a fifth. All were
+**On one machine, the target for a crowd was missed.** 1,000 new devices in a minute were to raise the other readers' p99 by at most a fifth. All were
 served, but:
 
 | Other readers' rate, with 10 writes a second | p99 without them | p99 with them | Change |
@@ -103,6 +103,10 @@ scans of 16,667 stripes keep busy: the median wait is 70 ms without any crowd. A
 load at 60 a second, and would be 3% at 600. On a very busy machine, so only as a hint, a new device's download cost the relay 5 to 7 ms of processor time, while any one
 retrieval cost the servers over 500 ms. So we believe that the retrievals did the harm and not the downloads, but we have not shown it. That takes a machine for each
 server, or spells with equal numbers of retrievals. The crowd also takes 0.6 Gbit/s of the relays' links, which loopback does not charge for.
+
+It was later measured with a machine for each server (`791c18e`, 400,000 full documents with short names, 600 retrievals a second, one run). There
+1,001 new devices in a minute were all served, and moved the others' p99 from 356 to 359 ms, so the target is met where it matters.
+See [the peak on forty servers](peak-on-forty-servers.md).
 
 ## What went wrong
 

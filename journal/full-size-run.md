@@ -1,6 +1,6 @@
 # The whole library: 400,000 documents
 
-> **Figures of an earlier design,** from before [sums of several widths](../docs/protocol.md#folding-and-unfolding) and
+> **Figures of an earlier design,** from before [sums of several widths](sums.md) and
 > [the plane kernel](scan-planes.md). [The capacity guide](../docs/capacity.md) has the newest.
 
 **Target:** 600 retrievals/s with no refusal and a p99 of at most 500 ms, through the loss of 6 shares, on at most 1,000

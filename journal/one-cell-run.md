@@ -1,6 +1,6 @@
 # 600 retrievals a second on 40 machines
 
-> **Figures of an earlier design,** from before [sums of several widths](../docs/protocol.md#folding-and-unfolding) and
+> **Figures of an earlier design,** from before [sums of several widths](sums.md) and
 > [the plane kernel](scan-planes.md). [The capacity guide](../docs/capacity.md) has the newest.
 
 All measured, with 20,000 documents, TLS, Zipf traffic from 60,000 clients offered open loop, 10 writes/s, and every

@@ -1,7 +1,7 @@
 # The query's shape, and its route
 
 > **Superseded in part.** Two factors through a relay are still the design, but with 6 lanes where this entry has 3. That doubles the
-> queries, and allows [sums of several widths](../docs/protocol.md#folding-and-unfolding). What a reader receives from a relay is about the same.
+> queries, and allows [sums of several widths](sums.md). What a reader receives from a relay is about the same.
 
 A query can be a plain vector with a coefficient for each stripe (7 lanes, 1 axis), which grows with the library. Or it can be two
 short factors that the server multiplies out (3 lanes, 2 axes). Those grow with the library's square root, but allow fewer lanes,

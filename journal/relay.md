@@ -1,6 +1,6 @@
 # Whom the relay asks, and when it asks more
 
-> **Superseded.** A relay now decodes from 32 to 37 servers, with [sums of several widths](../docs/protocol.md#folding-and-unfolding).
+> **Superseded.** A relay now decodes from 32 to 37 servers, with [sums of several widths](sums.md).
 > It does without a late server by asking the others for further sums, and no longer by the rules for spare queries below.
 > How it ranks servers, and why a late answer is judged by that server's own habit, still stand.
 

@@ -1,7 +1,7 @@
 # The scheme, and how documents lie in it
 
 > **Superseded in part.** Stripes of like-sized documents and the empty stripe for a missing name still stand. A document now has
-> 6 lanes, and answers are [sums of several widths](../docs/protocol.md#folding-and-unfolding). Its hash has moved
+> 6 lanes, and answers are [sums of several widths](sums.md). Its hash has moved
 > [from the catalog into its seat](catalog.md), and liars are [found differently](naming-liars.md).
 
 ## The problem

@@ -1,6 +1,6 @@
 # Do more machines give more retrievals?
 
-> **Figures of an earlier design,** from before [sums of several widths](../docs/protocol.md#folding-and-unfolding) and
+> **Figures of an earlier design,** from before [sums of several widths](sums.md) and
 > [the plane kernel](scan-planes.md). [The capacity guide](../docs/capacity.md) has the newest.
 
 **Target:** the 5 GB library on as near 1,000 small machines as can be had, at 6,000 retrievals/s with a p99 of at most 500 ms,
