@@ -87,6 +87,32 @@ In the last row above, the servers take 7.8 ms apart from their scans, the relay
 A write of 256 KiB costs the librarian about 12 ms and the 40 servers about 30 (one profile, at 60 writes a second), which
 at 10 a second is under half a core. It was left alone.
 
+## One machine at its limit, before and after
+
+The target was that one 32-core machine which runs everything at 5 GB answers 1.7 times as many retrievals a second as 88e7430.
+**It answered about 1.5 times as many, which is a miss.** The target was set on a processor with GFNI, and no quiet one was to be had.
+
+This was measured with `bench/cost` on the EPYC: 20,000 full documents, 10 writes a second, and 30 s at each of three rates. The
+versions took turns three times, each on a new library. The trial checked every answer and found no violation.
+[The results](../bench/results/one-machine-capacity-epyc.csv) have every step.
+
+| | 88e7430 | 4478f71 |
+| --- | --- | --- |
+| Offered a second | 200, 250, 330 | 250, 340, 460 |
+| Answered a second at the best step of each run | 108, 119, 129 | 164, 182, 211 |
+| The same at the worst step | 94, 111, 109 | 160, 169, 169 |
+| The scan at the best step, ms a retrieval | 233, 214, 197 | 128, 111, 98 |
+| All but the scan at that step, ms | 57, 50, 48 | 44, 45, 38 |
+| The largest server's peak, in the script's unit of 1,000 KiB | 318, 314, 313 | 383, 375, 383 |
+
+- The three pairs give 1.52, 1.53 and 1.64 times. At the one rate that both were offered, 250, they give 1.67, 1.42 and 1.31.
+- Every step was more than the machine could do: each refused over a quarter of its retrievals. So these are rates under overload.
+  Either version may answer more when it is offered just what it can do, and that was not measured.
+- Under overload the new version keeps readers waiting longer. Its median was 2.8 to 4.0 s, against 1.1 to 1.2 s, wherever fewer than half were refused.
+- **The target for memory was missed too.** It allows 1.25 times the shard of 218 MB and 100 MB more, or 372 MB, at 600 a second. The largest server
+  reached 357 to 361 MB when 250 were offered, and 384 to 392 MB when 460 were. This machine cannot answer 600 a second, so its queues were full,
+  and a server that keeps up may need less.
+
 ## Wrong guesses
 
 - **That a better allocator is a free gain.** `malloc` and `free` stood high in the profile, and did shrink. Memory grew by

@@ -47,6 +47,17 @@ The figures in bold miss their targets, and the two visits at full speed sit on 
 word such as "state" then has it judge a large part of them closely. Typing is never held up, since that happens in the worker. An inverted
 index would be the next thing to try, at a cost in memory. A first visit spends about a second of processor time in cutting words.
 
+The visits were measured again at `c38db2c`, twice each, on a 32-core EPYC that ran **nothing but the library and the browser**. They were
+no quicker, so other work does not explain the misses. The processors differ, though: the figures above are from a Xeon.
+
+| | Target | Full speed | Slowed (twice the time is allowed for a visit) |
+| --- | --- | --- | --- |
+| First visit to a working search | 3 s | **3.3 and 4.1 s** | **9.8 and 11.2 s** |
+| Later visit | 1 s | **1.2 and 1.3 s** | **3.6 and 4.2 s** |
+| A key to its results, of 304: median, 95%, worst | 50 ms | 49, **114, 184 ms** | 162, 424, 511 ms |
+| The page's process just after an opening | 250 MB | **281-292 MB** | **259-279 MB** |
+| The same 20 s later, once for each kind of visit | 250 MB | 195 and 211 MB | |
+
 ## What a relay can time
 
 The same benchmark, at `ba3ebb5`, opens five kinds of document in random order, 20 times each, and times the gap between a pin and its queries.

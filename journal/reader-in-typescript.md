@@ -64,7 +64,10 @@ verification, and on a simulated clock that the network half acts only at its fi
 
 **Real timing is not settled.** `web/reader/bench/reactions.ts` times two reactions as a relay would, in Node. In two runs of about 1,100
 retrievals, no document stood out (|z| at most 2.1). But on that busy machine neither did its control, a deliberate 2 ms (z of 2.4 and 1.8). So
-the runs exclude only leaks of several milliseconds. It needs a quiet machine, and a run in a browser.
+the runs exclude only leaks of several milliseconds. A run at `c38db2c` on a quiet 32-core EPYC, with 1,400 retrievals, did no better.
+No document stood out (|z| at most 1.6), and **the control was missed again** (z of 2.2, where 4 tells two apart). So other work was not the cause. The gaps were
+65 ms from pin to query and 44 ms from fold to next pin. The control's median did move by 2.1 ms, but so did those of two documents, by 2.0 and 2.6 ms.
+At this spread the control would need some 700 samples of each kind, not 200. [The page's entry](page.md#what-a-relay-can-time) has a run in a browser.
 
 Two wrong guesses were found by reading:
 
