@@ -93,7 +93,8 @@ The target was that one 32-core machine which runs everything at 5 GB answers 1.
 **It answered about 1.5 times as many, which is a miss.** The target was set on a processor with GFNI, and no quiet one was to be had.
 
 This was measured with `bench/cost` on the EPYC: 20,000 full documents, 10 writes a second, and 30 s at each of three rates. The
-versions took turns three times, each on a new library. The trial checked every answer and found no violation.
+versions took turns three times, each on a new library. Every answer was verified against the catalog, and the trial found no violation.
+(Each step is a trial of its own, so it cannot also compare a document that an earlier step wrote with what was uploaded.)
 [The results](../bench/results/one-machine-capacity-epyc.csv) have every step.
 
 | | 88e7430 | 4478f71 |

@@ -71,8 +71,16 @@ It does so for the opening itself, and for a second tab whose pin the relay hold
 The first row shows nothing, although 20 samples would miss a difference of a few milliseconds. **The second is probably a leak.** No thread is
 shared: a test blocks the page's thread and sees the queries leave. We take the cause to be the processors, which drawing a PDF uses more than
 showing a text does, and which had no time to spare. It needs a person who opens documents in two tabs within seconds, and it tells a kind of
-document and not a name. It is not mended, and the [threat model](../docs/threat-model.md#readers-in-a-browser) lists it. Running the benchmark
-on an idle machine would test our explanation.
+document and not a name. It is not mended, and the [threat model](../docs/threat-model.md#readers-in-a-browser) lists it.
+
+One run at `6253562` on the quiet EPYC, with 30 openings of each kind, did not settle it:
+
+| | Text | Short PDF | PDF of 90 pages | Failed verification | Missing | Shuffled names differ as much in |
+| --- | --- | --- | --- | --- | --- | --- |
+| The opening itself | 32.4 ms | 37.6 | 36.0 | 36.0 | 36.2 | 5.7% of shuffles |
+| The other tab | 37.1 ms | 41.8 | 41.1 | 36.8 | 36.4 | 8.9% |
+
+Neither row is beyond chance. But in the other tab both PDFs were again the slowest, by 4 to 5 ms, so an idle machine is not shown to be safe.
 
 ## What we guessed wrongly
 

@@ -46,7 +46,7 @@ navigation, on a page that has the package and nothing else. Each cell is the ra
 | The Rust reader's | 151–171 ms | 146–242 ms | 148–188 ms |
 | The difference within a run | −14 to −3 ms | −32 to +58 ms | +16 to +48 ms |
 
-- Retrievals were within the target of 60 ms of the Rust reader in every run. A median is of 11 or 15 retrievals, and of as few as 4 for the
+- Retrievals were within the target of 60 ms of the Rust reader in each of these runs, though not on a quiet machine (below). A median is of 11 or 15 retrievals, and of as few as 4 for the
   Rust reader, so the differences are mostly noise. 400,000 names and full slots together were not measured.
 - A working search needs an index on top of the listing. The listing alone takes most of the 3 s allowed for a first visit, and **all of the
   1 s allowed for a later one**. Of that second, 0.35 s goes on loading the page and its workers, 0.35 s on reading and checking the blobs, and 0.25 s on parsing.
@@ -56,6 +56,11 @@ navigation, on a page that has the package and nothing else. Each cell is the ra
 
 The next thing to try, for both misses, is to leave the details in their columns and decode only the rows that are shown, with the search
 index stored on the device.
+
+The last column was measured again at `6253562`, three times, on a 32-core EPYC that ran **nothing else**. The listing was ready after 0.75 to 0.77 s
+on a first visit and 0.35 to 0.39 s on a later one. The median retrieval took 196, 191 and 182 ms, and the Rust reader's 118, 140 and 119 ms. So the
+differences were **78, 51 and 63 ms, and two of the three miss the target of 60 ms**. The Rust reader was quicker than on the busy machine, and the page hardly so.
+The 400,000 cases were not measured again with this benchmark; [the page's entry](page.md#search) has whole visits at that size.
 
 ## Privacy
 
