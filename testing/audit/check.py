@@ -5,16 +5,20 @@ import bisect
 import json
 import math
 import random
+import re
 import sys
 from collections import Counter, defaultdict
 
 INF = math.inf
 GRACE = 5  # seconds that a node may count as down after it is back, as docs/trial.md says
+NOTICE, RECOVERY = 2, 3  # seconds until an outage is refused as one, and from its end until reads are not refused
 STALL = 30  # the longest that any operation may take
 PROMPT, IN_DOUBT = 5, 17  # the longest wait while too many are down, and that of a write that lost its librarian too
-UNSURE = ("spoil", "sever")  # such a server may still do some of its work
+LEFT_OUT = 30  # seconds until a server that answers wrongly spoils no more reads
+UNSURE = ("spoil", "sever", "lie")  # such a server may still do some of its work
 UNDOES = {"start": ("kill", "wipe"), "resume": ("pause",), "heal": ("cut",), "calm": ("overload",), "mend": UNSURE}
-ANSWERED = ("ok", "not_found")
+ANSWERED = ("ok", "not_found", "long")
+OUTAGE = re.compile(r"only \d+ of \d+|servers are available|too few")
 EXPLICIT = ANSWERED + ("refused", "verification", "unknown_outcome", "closed")
 
 
@@ -39,6 +43,10 @@ class Outages:
     def may(self, op, grace=GRACE):
         spans = (s for s in self.spans if s["kind"] != "sever" or not op["client"].endswith("-direct"))
         return {s["node"] for s in spans if s["may"][0] <= op["end"] and op["start"] <= s["may"][1] + grace}
+
+    def lying(self, op):
+        """Whether a server had begun to lie so lately that it may still spoil the read."""
+        return any(s["kind"] == "lie" and s["may"][0] <= op["end"] and op["start"] <= s["may"][0] + LEFT_OUT for s in self.spans)
 
     def surely(self, op):
         spans = (s for s in self.spans if s["kind"] not in UNSURE)
@@ -90,7 +98,7 @@ def check_name(ops, one_cell):
     """Every read of one name must be explained by a write that nothing had surely replaced."""
     reads = [op for op in ops if op["op"] == "get" and op["outcome"] in ANSWERED]
     first_read, held, previous, gone = {}, {}, None, set()
-    for read in sorted((r for r in reads if "snapshot" in r), key=lambda r: r["snapshot"]):
+    for read in sorted((r for r in reads if "sha256" in r), key=lambda r: r["snapshot"]):
         value = read["sha256"]
         first_read.setdefault(value, read["snapshot"])
         if held.setdefault(read["snapshot"], value) != value:
@@ -117,7 +125,10 @@ def check_name(ops, one_cell):
     shown = Floor((r["end"], w["low"]) for r in reads if "sha256" in r for w in by_value[r["sha256"]])
 
     for read in reads:
-        sources = [w for w in by_value[read.get("sha256")] if w["start"] < read["end"]]
+        sources = by_value[read.get("sha256")]
+        if read["outcome"] == "long":  # any document that needs more slots than were fetched explains it
+            sources = [w for w in writes if w.get("slots", 1) > read["slots"]]
+        sources = [w for w in sources if w["start"] < read["end"]]
         if sources and all(w["outcome"] == "refused" for w in sources):
             yield "a refused write never applies", read
             continue
@@ -136,7 +147,7 @@ def check_name(ops, one_cell):
             yield "one name's operations are linearizable", read
 
 
-def check_progress(ops, outages, slices, replicas, librarians, figures):
+def check_progress(ops, outages, slices, replicas, librarians, relays, figures):
     def down(nodes):
         counts = Counter(i // 40 for role, i in nodes if role == "servers")
         return [counts[cell] for cell in range(slices * replicas)]
@@ -150,6 +161,12 @@ def check_progress(ops, outages, slices, replicas, librarians, figures):
     def hopeless(nodes):  # a share may be answered from any cell of the slice
         lost = Counter((i // 40 % slices, i % 40) for role, i in nodes if role == "servers")
         return max(Counter(part for (part, _), cells in lost.items() if cells == replicas).values(), default=0) > 6
+
+    def no_front(op, nodes):  # the TypeScript reader cannot turn to the servers
+        return op["client"] == "typescript" and all(("relays", i) in nodes for i in range(relays))
+
+    def highest(name, figure):
+        figures[name] = max(figures[name], round(figure, 1))
 
     for op in ops:
         wait, answered = op["end"] - op["start"], op["outcome"] in ANSWERED
@@ -174,19 +191,27 @@ def check_progress(ops, outages, slices, replicas, librarians, figures):
                 yield "writes complete with a librarian and 34 up in each cell", op
         elif hopeless(surely):
             figures["reads refused with 7 or more down"] += not answered
-            figures["their longest wait, s"] = max(figures["their longest wait, s"], round(wait, 1))
+            highest("their longest wait, s", wait)
             # Until the loss is noticed, narrower sums may still decode.
-            noticed = hopeless(outages.surely(op | {"start": op["start"] - 2}))
+            noticed = hopeless(outages.surely(op | {"start": op["start"] - NOTICE}))
             if (answered and noticed) or op["outcome"] == "verification":
                 yield "3: refused with more than 6 down", op
+            elif noticed and op["outcome"] == "refused" and not no_front(op, may) and not OUTAGE.search(op.get("message", "")):
+                yield "an outage is reported as one", op
         elif answered:
             figures["reads completed with 6 down"] += max(down(surely)) >= 6
-        elif ("load", 0) in may and op["outcome"] == "refused":
+        elif ("load", 0) in outages.may(op, RECOVERY) and op["outcome"] == "refused":
             figures["reads refused in overload"] += 1
+        elif op["outcome"] == "verification" and outages.lying(op):
+            figures["reads spoiled by a liar"] += 1
+        elif op["outcome"] == "refused" and no_front(op, may):
+            figures["reads refused for want of a front"] += 1
         elif op["outcome"] != "closed" and readable(may):
             yield "3: completes with up to 6 down", op
         elif op["outcome"] != "closed" and covered(may):
             yield "any replica answers for its share", op
+        elif op["outcome"] != "closed" and readable(outages.may(op, RECOVERY)):
+            yield "recovers within 3 s", op
         elif op["outcome"] != "closed" and readable(outages.may(op, grace=0)):
             figures["reads refused within the grace"] += 1
 
@@ -219,12 +244,13 @@ def check(lines, slack=0):
     ops = [line for line in lines if "op" in line]
     shape = next(line for line in lines if "slices" in line)
     slices, replicas = shape["slices"], shape["replicas"]
-    figures = Counter(f"{op['op']} {op['outcome']}" for op in ops)
+    sent = [op for op in ops if "listed" not in op]  # an entry of the catalog is no retrieval
+    figures = Counter(f"{op['op']} {op['outcome']}" for op in sent)
     broken = list(check_snapshots(ops))
     for same in grouped(ops, "name"):
         broken += check_name(same, replicas == 1)
     outages = Outages([line for line in lines if "fault" in line], slack)
-    broken += check_progress(ops, outages, slices, replicas, shape.get("librarians", 1), figures)
+    broken += check_progress(sent, outages, slices, replicas, shape.get("librarians", 1), shape.get("relays", 1), figures)
     visits = [line for line in lines if "seen" in line]
     broken += check_wire(visits)
     counted = [line for line in lines if "disks" in line]
@@ -234,6 +260,11 @@ def check(lines, slack=0):
     if not (figures["get ok"] and figures["put ok"]):
         broken.append(("the record shows some work", {}))
     figures.update({"visits": len(visits), "uploads traced to disk": len(counted), "other claims": len(claims)})
+    figures["titles checked"] = len(ops) - len(sent)
+    figures["long retrievals"] = sum(op["op"] == "get" and op.get("slots", 1) > 1 for op in ops)
+    figures["by the TypeScript reader"] = sum(op["client"] == "typescript" for op in ops)
+    figures["load average"] = round(shape.get("load_average", 0))
+    dict.update(figures, *(line["figures"] for line in lines if "figures" in line))
     figures["reads among several"] = sum("among" in op for op in ops)
     figures["longest wait, s"] = round(max((op["end"] - op["start"] for op in ops), default=0), 1)
     figures["longest stall of the recorder, s"] = round(max(line.get("machine_stall", 0) for line in lines), 1)

@@ -7,7 +7,7 @@ from check import check
 def doctorings(lines):
     """Yields a promise and lines that break it when they are added to the record."""
     ops = [line for line in lines if "op" in line]
-    reads = [op for op in ops if op["op"] == "get" and op["outcome"] == "ok" and "hot" in op["name"]]
+    reads = [op for op in ops if op["op"] == "get" and op["outcome"] == "ok" and "hot" in op["name"] and "listed" not in op]
     last = max(reads, key=lambda op: op["start"])
     old = min((op for op in reads if op["name"] == last["name"]), key=lambda op: op["snapshot"])
     end = max(op["end"] for op in ops)
@@ -38,6 +38,13 @@ def doctorings(lines):
     yield "a write applies at most once", [open_ended, {**open_ended, "sha256": "b"}, *again]
     absent = {**failed, "outcome": "not_found", "start": end + 5, "end": end + 6}
     yield "one name's operations are linearizable", [{**put, "end": end + 9}, get, absent]
+    back = {**seven, "fault": "start", "at": end + 1}
+    yield "recovers within 3 s", [seven, back, {**failed, "start": end + 4.5, "end": end + 4.6}]
+    yield "an outage is reported as one", [seven, {**failed, "start": end + 3, "end": end + 4, "message": "overloaded"}]
+    liar = {"fault": "lie", "at": end, "servers": [0]}
+    yield "3: completes with up to 6 down", [liar, {**failed, "outcome": "verification", "start": end + 31, "end": end + 32}]
+    yield "2: exact bytes", [put, {**failed, "outcome": "long", "slots": 1, "start": end + 3, "end": end + 4}]
+    yield "2: exact bytes", [{**last, "listed": True, "sha256": old["sha256"]}]
     three = {"slices": 1, "replicas": 3}
     yield "any replica answers for its share", [three, {**seven, "servers": [*range(7), *range(47, 54), *range(94, 101)]}, failed]
     yield "writes complete with a librarian and 34 up in each cell", [three, {**open_ended, "outcome": "refused"}]

@@ -11,15 +11,15 @@ from time import sleep
 
 from check import GRACE
 from library import DOCUMENTS, Library
-from record import PROGRAM, Command, Load, digest, now
+from record import PROGRAM, SLOT, Command, Load, digest, now
 
 SETTLE = GRACE + 1  # after this, what was undone excuses nothing
 
 
 @contextlib.contextmanager
-def loaded(record, folder, **shape):
-    library = Library(record, folder, **shape)
-    load = Load(record, library.profile, folder, DOCUMENTS)
+def loaded(record, folder, options=(), **shape):
+    library = Library(record, folder, options=[*options, "--long-documents"], **shape)
+    load = Load(record, library.profile, folder, DOCUMENTS, long=True)
     sleep(SETTLE)
     yield library, load
     sleep(SETTLE)
@@ -194,7 +194,7 @@ def bulk_import(record, folder):
         os.mkdir(f"{folder}/import")
         for i in range(3000):
             with open(f"{folder}/import/import-{i}", "wb") as file:
-                file.write(body := os.urandom(random.randint(16, 40_000)))
+                file.write(body := os.urandom(random.randint(16, min(SLOT, 40_000))))
         line = {"op": "put", "client": "importer", "name": f"import-{i}", "sha256": digest(body), "start": now()}
         ran = Command("importer", library.profile, folder).run("put", f"{folder}/import")
         record.add(**line, end=now(), outcome="unknown_outcome" if ran.returncode else "ok")

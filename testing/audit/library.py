@@ -9,7 +9,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from record import PROGRAM, Command, now
+from record import PROGRAM, SLOT, Command, now
 
 DOCUMENTS = 300
 # Each node gets a group of its own, by which the firewall knows the connections that it opens. That takes real root.
@@ -26,7 +26,7 @@ class Library:
         home = self.folder / "library"
         self.profile = home / "writer.toml"
         words = [PROGRAM, "up", "--dir", home, "--documents", str(DOCUMENTS), "--port", "7000"]
-        words += ["--slices", str(slices), "--replicas", str(replicas), *options]
+        words += ["--slices", str(slices), "--replicas", str(replicas), "--slot-bytes", str(SLOT), *options]
         with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as up:
             ready = up.stdout.readline()
             up.terminate()
@@ -35,10 +35,13 @@ class Library:
         self.everyone = {role: [i for r, i in self.nodes if r == role] for role in ("servers", "relays", "librarians")}
         for group, node in enumerate(self.nodes.values(), 20000):
             node.update(group=group, port=int(node["address"].rsplit(":")[-1]), data=Path(node["data"]))
+            ports = [address.rsplit(":")[-1] for address in (node["address"], node.get("front")) if address]
+            node["ports"] = "{ " + ",".join(ports) + " }"  # with its front's
         self.watcher = Command("watcher", self.profile, folder, forgetful=True)
         nft("add table ip audit\nadd chain ip audit out { type filter hook output priority 0; }\n"
             "add chain ip audit in { type filter hook input priority 0; }")
-        record.add(slices=slices, replicas=replicas, librarians=len(self.everyone["librarians"]), at=now())
+        counts = {role: len(self.everyone[role]) for role in ("relays", "librarians")}
+        record.add(slices=slices, replicas=replicas, **counts, at=now(), load_average=os.getloadavg()[0])
         self.start(**self.everyone)
 
     def pick(self, **who):
@@ -53,7 +56,7 @@ class Library:
 
     def status(self):
         with contextlib.suppress(ValueError):
-            return json.loads(self.watcher.run("status", "--json").stdout)["nodes"]
+            return json.loads(self.watcher.run("status", "--json", "--direct").stdout)["nodes"]
         return []
 
     def await_ready(self, **who):
@@ -102,7 +105,7 @@ class Library:
     def cut(self, **who):
         with self.fault("cut", who) as nodes:
             for node in nodes:
-                rules = [f"in tcp dport {node['port']}", f"in tcp sport {node['port']}"]
+                rules = [f"in tcp dport {node['ports']}", f"in tcp sport {node['ports']}"]
                 self.cuts += [(node["port"], rule) for rule in rules + [f"out meta skgid {node['group']}"] * GROUPS]
             self.firewall()
 

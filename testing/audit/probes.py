@@ -125,17 +125,17 @@ def acknowledgments(record, folder, replicas=1):
     tracer = subprocess.Popen(words + [f"-p{node['process'].pid}" for node in servers], stderr=subprocess.PIPE)
     for _ in servers:
         tracer.stderr.readline()
-    uploads = []
+    uploads, length = [], min(SLOT, 200_000)
 
     def fewest(held):
         return min(sum(held[40 * cell:40 * cell + 40]) for cell in range(replicas))
 
     def upload():
         before = [set(node["data"].glob("piece-*")) for node in servers]
-        line = record.call(room, "put", f"audit/{now()}", os.urandom(200_000))
+        line = record.call(room, "put", f"audit/{now()}", os.urandom(length))
         if line["outcome"] == "ok":
             fresh = [set(node["data"].glob("piece-*")) - old for node, old in zip(servers, before)]
-            uploads.append((line, fewest([any(size(file) >= 200_000 for file in new) for new in fresh])))
+            uploads.append((line, fewest([any(size(file) >= length for file in new) for new in fresh])))
         time.sleep(0.3)
         record.call(room, "get", line["name"])
         return line
@@ -177,7 +177,7 @@ def commands(record, folder):
     writer = Command("writer", library.profile, folder)
     reader, admin = (Command(name, library.profile.with_name(f"{name}.toml"), folder) for name in ("reader", "admin"))
     names = ["../escape", "a", "a/b", "Müller v. État, No. 24-117.txt", "x" * 200]
-    bodies = {name: os.urandom(length) for name, length in zip(names, [1, 0, SLOT, SLOT - 1, 87382])}
+    bodies = {name: os.urandom(length) for name, length in zip(names, [1, 0, SLOT, SLOT - 1, SLOT // 3 + 1])}
     for name, body in bodies.items():
         record.call(writer, "put", name, body)
         record.call(reader, "get", name)

@@ -2,11 +2,13 @@
 """Loads a running library through its command and its reading room, and records what every client sent and got."""
 import argparse
 import base64
+import contextlib
 import hashlib
 import http.client
 import itertools
 import json
 import os
+import queue
 import random
 import shutil
 import subprocess
@@ -18,8 +20,9 @@ from urllib.parse import urlencode, urlsplit
 
 PROGRAM = os.environ.get("LANTERNFOLD") or str(Path(__file__).resolve().parents[2] / "target/release/lanternfold")
 PATIENCE = 45  # longer than any wait that the checker allows
-SLOT = 262144
-EXITS = {0: "ok", 3: "not_found", 4: "refused", 5: "verification", 7: "unknown_outcome"}
+SLOT = int(os.environ.get("AUDIT_SLOT_BYTES", 262144))
+TYPESCRIPT = Path(__file__).resolve().parents[2] / "web/reader/dist/node.js"
+EXITS = {0: "ok", 3: "not_found", 4: "refused", 5: "verification", 7: "unknown_outcome", 8: "long"}
 EPOCH = time.time() - time.monotonic()
 
 
@@ -46,12 +49,13 @@ class Record:
     def claim(self, what, held, detail=""):
         self.add(claim=what, held=bool(held), detail=str(detail)[:400], at=now())
 
-    def call(self, client, op, name, body=None):
-        line = {"op": op, "client": client.name, "name": name}
+    def call(self, client, op, name, body=None, slots=1):
+        """A put's title is the hash of its bytes. Its `slots` are those that it needs, and a get's those that it fetches."""
+        line = {"op": op, "client": client.name, "name": name, "slots": slots}
         if op == "put":
-            line["sha256"] = digest(body)
+            line.update(sha256=digest(body), bytes=len(body))
         line["start"] = now()
-        line.update(client.call(op, name, body))
+        line.update(client.call(op, name, body, slots))
         return self.add(**line, end=now())
 
     def several(self, client, names):
@@ -73,14 +77,15 @@ class Command:
         words = [PROGRAM, *words, "--profile", self.profile, "--state", state or self.folder / "state"]
         return subprocess.run(words, capture_output=True, text=True, errors="replace", timeout=PATIENCE)
 
-    def call(self, op, name, body):
+    def call(self, op, name, body, slots=1):
         with tempfile.TemporaryDirectory(dir=self.folder) as scratch:
-            file = Path(scratch) / "document"
+            file, details = Path(scratch) / "document", Path(scratch) / "details.json"
             if op == "put":
                 file.write_bytes(body)
+                details.write_text(json.dumps([{"name": name, "title": digest(body)}]))
             words = {
-                "get": ["get", name, "-o", file, "--json"] + ["--direct"] * self.direct,
-                "put": ["put", file, "--name", name],
+                "get": ["get", name, "-o", file, "--json"] + ["--direct"] * self.direct + [f"--long={slots}"] * (slots > 1),
+                "put": ["put", file, "--name", name, "--details", details],
                 "delete": ["rm", name],
             }[op]
             try:
@@ -116,7 +121,7 @@ class Command:
                     return {"outcome": "not_found"}
                 # Code 3 says that the names which failed do not exist, so it is no honest report of this one.
                 outcome = "unfetched, with exit 3" if ran.returncode == 3 else EXITS.get(ran.returncode, f"exit {ran.returncode}")
-                return {"outcome": outcome, "message": ran.stderr.strip()[-300:]}
+                return {"outcome": outcome, "message": ran.stderr.strip()[:1500]}
 
             return [result(name) for name in names]
 
@@ -154,10 +159,14 @@ class Room:
         finally:
             connection.close()
 
-    def call(self, op, name, body):
-        life = self.life
+    def call(self, op, name, body, slots=1):
+        life, query = self.life, {"name": name}
+        if op == "put":
+            query["title"] = digest(body)
+        elif slots > 1:
+            query["long"] = slots
         try:
-            status, headers, data = self.request(op.upper(), "document?" + urlencode({"name": name}), body)
+            status, headers, data = self.request(op.upper(), "document?" + urlencode(query), body)
         except TimeoutError:
             return {"outcome": "stalled"}
         except (OSError, http.client.HTTPException) as error:
@@ -183,10 +192,40 @@ class Room:
         ]
 
 
+class Script:
+    """A device that runs the TypeScript reader in Node. It reaches relays and librarians only, through their fronts."""
+
+    def __init__(self, name, profile, folder):
+        words = ["node", Path(__file__).with_name("reader.mjs"), TYPESCRIPT, profile, Path(folder) / name]
+        self.process = subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self.name, self.lock, self.waiting, self.serial = name, threading.Lock(), {}, itertools.count()
+        self.process.stdout.readline()
+        threading.Thread(target=self.listen, daemon=True).start()
+
+    def listen(self):
+        for reply in map(json.loads, self.process.stdout):
+            self.waiting.pop(reply.pop("id")).put(reply)
+
+    def call(self, op, name, body, slots=1):
+        call = {"id": next(self.serial), "op": op, "name": name, "slots": slots, "body": base64.b64encode(body or b"").decode()}
+        self.waiting[call["id"]] = replies = queue.SimpleQueue()
+        with self.lock:
+            print(json.dumps(call), file=self.process.stdin, flush=True)
+        try:
+            return replies.get(timeout=PATIENCE)
+        except queue.Empty:
+            return {"outcome": "stalled"}
+
+
+def prose(size):
+    """Bytes that are unlike any others, and compress to almost nothing."""
+    return (os.urandom(16).hex().encode() * size)[:size]
+
+
 class Load:
     """Readers and writers who fight over a few names. Each acknowledged write is read at once by another device."""
 
-    def __init__(self, record, profile, folder, documents, readers=12, writers=4, pause=0.3):
+    def __init__(self, record, profile, folder, documents, readers=12, writers=4, pause=0.3, long=False):
         self.record, self.documents, self.pause = record, documents, pause
         self.prefix, self.serial = f"audit/{os.urandom(4).hex()}/", itertools.count()
         self.hot, self.written = [f"{self.prefix}hot-{i}" for i in range(6)], set()
@@ -195,7 +234,9 @@ class Load:
         shared = Command("command", profile, folder)
         commands = [shared, shared, Command("command-direct", profile, folder, direct=True)]
         commands.append(Command("newcomer", profile, folder, forgetful=True))
-        self.devices = self.rooms[:3] * 3 + self.rooms[3:] + commands
+        self.script = Script("typescript", profile, folder)
+        self.devices = [self.script] * 2 + self.rooms[:3] * 3 + self.rooms[3:] + commands
+        self.long = [f"{self.prefix}long-{i}" for i in range(2)] * long
         self.stopping, self.threads = threading.Event(), []
         for i in range(readers):
             self.repeat(self.read, self.rooms[i % 3], pause)
@@ -204,6 +245,12 @@ class Load:
         for i in range(writers):
             self.repeat(self.write, self.rooms[i % 3], 0.4)
         self.repeat(self.write, shared, 1)
+        self.repeat(self.read, self.script, pause)
+        self.repeat(self.write, self.script, 1)
+        self.repeat(self.read_titles, self.rooms[1], 1)
+        if long:
+            self.repeat(self.write_long, None, 1)
+            self.repeat(self.read_long, None, 0.7)
         self.repeat(self.feel_machine, None, 0)
 
     def repeat(self, act, device, pause, until=None):
@@ -221,8 +268,34 @@ class Load:
         """Notes when the recorder itself is kept waiting, to tell a slow machine from a slow library."""
         before = now()
         time.sleep(0.1)
-        if now() - before > 0.6:
+        if now() - before > 0.3:
             self.record.add(machine_stall=now() - before - 0.1, at=before)
+
+    def read_titles(self, room):
+        """A title is the hash of its document, so the catalog is checked as if each entry were a read."""
+        line = {"op": "get", "client": room.name, "listed": True, "start": now()}
+        with contextlib.suppress(OSError, http.client.HTTPException):  # a scenario may close the room
+            if room.request("POST", "refresh")[0] != 200:
+                return
+            status, _, data = room.request("GET", "search?limit=1000")
+            page = json.loads(data)
+            if status != 200 or not (page["next"] is None or page["documents"][-1]["name"].startswith("doc-")):
+                return
+            titles = {one["name"]: one.get("title", "none") for one in page["documents"]}
+            for name in self.hot + self.long:
+                found = {"outcome": "ok", "sha256": titles[name]} if name in titles else {"outcome": "not_found"}
+                self.record.add(**line, **found, name=name, snapshot=page["snapshot"], end=now())
+
+    def write_long(self, _):
+        """Two names change between long, short and absent. What compresses into one slot must not count as long."""
+        name, device, slots = random.choice(self.long), random.choice(self.devices), random.choice([2, 4, 5, 16])
+        body, slots = random.choice([(os.urandom(slots * SLOT - random.randrange(99)), slots)] * 3
+                                    + [(prose(16 * SLOT), 4), (prose(3 * SLOT), 1), (None, 1)])
+        if self.record.call(device, "put" if body else "delete", name, body, slots)["outcome"] == "ok":
+            self.record.call(random.choice(self.devices), "get", name, slots=16)
+
+    def read_long(self, _):
+        self.record.call(random.choice(self.devices), "get", random.choice(self.long), slots=random.choice([1, 4, 16]))
 
     def read(self, device):
         names = [random.choice(self.hot), f"doc-{random.randrange(self.documents):06}", self.prefix + "never"]
@@ -248,7 +321,7 @@ class Load:
             line = self.record.call(device, "delete", name)
         else:
             size = random.choice([16, SLOT, random.randint(16, 4096), random.randint(16, SLOT)])
-            line = self.record.call(device, "put", name, os.urandom(size))
+            line = self.record.call(device, "put", name, random.choice([os.urandom, os.urandom, prose])(size))
         if line["outcome"] == "ok":
             self.record.call(random.choice(self.devices), "get", name)
 
@@ -262,9 +335,12 @@ class Load:
         self.read_all()
         for room in self.rooms:
             room.close()
+        self.script.process.kill()
 
     def read_all(self):
         names = sorted(self.written)
+        for name in self.long:
+            self.record.call(self.rooms[0], "get", name, slots=16)
 
         def sweep(part):
             for name in names[part::6]:
@@ -288,10 +364,12 @@ def main():
     parser.add_argument("--pause", type=float, default=0.3, help="a reader's mean rest, in seconds")
     parser.add_argument("--slices", type=int, default=1)
     parser.add_argument("--replicas", type=int, default=1)
+    parser.add_argument("--relays", type=int, default=1)
+    parser.add_argument("--long-documents", action="store_true", help="the library takes them")
     given = parser.parse_args()
     record, folder = Record(given.record), tempfile.mkdtemp(prefix="lanternfold-audit.")
-    record.add(slices=given.slices, replicas=given.replicas, at=now())
-    load = Load(record, given.profile, folder, given.documents, given.readers, given.writers, given.pause)
+    record.add(slices=given.slices, replicas=given.replicas, relays=given.relays, at=now())
+    load = Load(record, given.profile, folder, given.documents, given.readers, given.writers, given.pause, given.long_documents)
     load.add_readers_of_several()
     print(f"loading from {now():.1f}", flush=True)
     time.sleep(given.seconds)

@@ -46,7 +46,7 @@ def troubled_relay(record, folder):
             with slow(library, relay, rest=0.5):
                 sleep(5)
         for relay, node in enumerate(library.pick(relays=range(3))):  # what it sends to readers is held to 2 Mbit/s
-            with library.dropping([f"in tcp sport {node['port']} limit rate over 250 kbytes/second"]):
+            with library.dropping([f"in tcp sport {node['ports']} limit rate over 250 kbytes/second"]):
                 sleep(5)
         for relay, lost in enumerate([range(40), order[6:7], order[6:26]]):
             library.sever(lost, relays=[relay])

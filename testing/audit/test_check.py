@@ -17,6 +17,7 @@ def broken(op, outcome, *faults):
     put = {"op": "put", "client": "a", "name": "first", "outcome": "ok", "sha256": "a", "snapshot": 2, "start": 1, "end": 2}
     get = {**put, "op": "get", "start": 3, "end": 4}
     last = {"op": op, "client": "a", "name": "second", "outcome": outcome, "start": 20, "end": 21}
+    last["message"] = "only 33 of 40 servers are available"
     return [promise for promise, _ in check([{"slices": 1, "replicas": 1, "librarians": 2}, put, get, *faults, last])[0]]
 
 

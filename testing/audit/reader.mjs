@@ -1,0 +1,30 @@
+// The TypeScript reader as one of the recorder's devices: a line of JSON in for each call, and one out for its outcome.
+import { createHash } from "node:crypto";
+import { createInterface } from "node:readline";
+
+const [module, profile, state] = process.argv.slice(2);
+const { loadProfile, openReader } = await import(module);
+const reader = await openReader({ ...(await loadProfile(profile)), state });
+const digest = (bytes) => createHash("sha256").update(bytes).digest("hex");
+const REFUSALS = ["overload", "throttled", "deadline", "unavailable"];
+
+async function call({ op, name, slots, body }) {
+  if (op === "get") {
+    const { outcome, snapshot, bytes } = await reader.get(name, { slots });
+    return { outcome: { found: "ok", missing: "not_found", long: "long" }[outcome], snapshot, sha256: bytes && digest(bytes) };
+  }
+  const bytes = new Uint8Array(Buffer.from(body, "base64"));
+  const receipt = await (op === "put" ? reader.put(name, bytes, { details: { title: digest(bytes) } }) : reader.delete(name));
+  return { outcome: "ok", snapshot: receipt.snapshot };
+}
+
+function failure({ kind = "untyped error", message }) {
+  return { outcome: REFUSALS.includes(kind) ? "refused" : kind.replace("-", "_"), message: `${kind}: ${message}` };
+}
+
+console.log("open");
+for await (const line of createInterface({ input: process.stdin })) {
+  const asked = JSON.parse(line);
+  call(asked).catch(failure).then((reply) => console.log(JSON.stringify({ id: asked.id, ...reply })));
+}
+await reader.close();
