@@ -1,6 +1,6 @@
 # What the audit found
 
-> **This covers the code up to `4b024ca`.** A review of `88e7430` then found what these four rounds had not, including
+> **The first four rounds cover the code up to `4b024ca`.** A review of `88e7430` then found what they had not, including
 > [a leak that broke promise 1](two-halves.md) and [excuses in the audit's own checker](checking-the-checkers.md).
 > [docs/promises.md](../docs/promises.md) has the newest verdicts.
 
@@ -85,3 +85,18 @@ librarian was in trouble, and the simulation's runs had been shortened to save t
 whose outcome is in doubt (`885cd5e`, `68f9140`) and the runs restored (`a06dcdb`), 4 seeds in 1,000 failed: refusals took
 5.05-5.7 s. The writer was fixed (`2ae3bf0`), and that uncovered one more bug (`8ede10e`). [simulation.md](simulation.md)
 has the rest.
+
+## The fifth round
+
+A new auditor added long documents, titles, the TypeScript reader, liars, bursts and unreadable files, and made three passes of 33 scenarios with
+slots of 16 KiB on one busy 32-core machine. The last, at `58aca15`, broke no promise in 74,275 reads and 11,273 writes. The first found that
+servers removed a damaged piece of a replaced snapshot too early (`41afaa5`). It also had 3 writes refused with 6 full disks, probably because the
+machine was starved; [the verdicts](../docs/promises.md#failures-in-the-earlier-passes) have the evidence. Nothing ran on separate machines.
+
+Four failures were mistakes in the audit's new code, which was then changed. Someone else checked the first three changes.
+
+- The first liar was a server whose shard was damaged in memory. Such a server finds that itself in about 13 s and falls silent, so the limit of
+  30 s could never have been passed. The liar now skips the masking of its sums, which it cannot notice.
+- The recorder kept only the end of a long error message, and so lost the words that reported an outage.
+- One claim about a replaced piece was made before the 8 s for which servers keep it.
+- With small slots, `full_relay` did not always fill the relay, and said so. It has its slots of 256 KiB again.
