@@ -31,7 +31,7 @@ The two versions ran alternately. Shares 0 to 5 were killed at 80 s of 180 (at 2
 | `88e7430`, three runs | 365, 366, 362 a second answered | 310, 305, 308 a second answered | 39% / 49% | 3.1 / 3.2 |
 
 A reader sent 65 KB and received 269 KB. Of their 64 cores the relays used about 15 while healthy and 22 with 6 down. Writes had a p99 of at most 173 ms.
-No server took more than 4.75 GB of memory, in an overload either; the limit is 5.6 GB.
+No server took more than 5.1 GB of memory, in an overload either; the limit is 5.6 GB.
 
 **Capacity** is about 780 a second while healthy. With 6 down it was 641 and 634 in two runs of 14 s (just before `8fa9c50`), which is 2.07 times the old version's.
 So the peak with 6 down has only 6% to spare. The bottleneck is the scan, which takes 7 of each server's 8 cores.

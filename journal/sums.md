@@ -66,9 +66,10 @@ already has is refused if the queue is longer than 0.3 s, since otherwise a burs
 Servers queue too, for readers without a relay. They serve in order of arrival, so that a burst only waits, and when full they drop their highest ticket, so that all drop
 the same queries. Each relay has a line of its own, so one that floods delays only its own readers.
 
-| Measured | Result |
+| Measured, once unless it says otherwise | Result |
 | --- | --- |
-| 2,200/s for 16 s, on a capacity of about 780/s | 794/s answered, and nothing refused from 3 s after its end |
+| 1,800/s for 12 s, before the tuning above, from 3 generators that fell 1.8 s behind | **463/s answered**, at 8.8 MB each, and 34 refusals later than 3 s after its end |
+| 2,200/s for 16 s on a capacity of about 780/s, after it, from 7 generators | 794/s answered, and nothing refused from 3 s after its end |
 | Twice the capacity for 2 s, on 320 cores (`791c18e`) | **183 refused**, of about 3,200 in the burst |
 | The same on servers held to 160 cores (capacity 376/s) | None refused in 2 bursts at `791c18e`, or in 3 with `6229ee8` |
 | 7 down at 600/s | All 9,008 refusals said "outage", after 1.4 s at the median and 2.3 s at most |
