@@ -57,7 +57,7 @@ struct Snapshot {
 
 /// This server's piece of one version of a stripe, which may not have come yet.
 pub struct LocalPiece {
-    pub root: Digest,
+    pub(crate) root: Digest,
     piece: OnceLock<(Label, Resident)>,
 }
 
@@ -191,6 +191,12 @@ impl Inventory {
         whole.then(|| Ok(view.clone()))
     }
 
+    /// The shard at the newest snapshot, if it lacks nothing.
+    pub fn newest_whole_view(&self) -> Option<Arc<View<LocalPiece>>> {
+        let newest = self.snapshots.back()?;
+        self.current_gaps().next().is_none().then(|| newest.view.clone())
+    }
+
     /// The pieces that the newest snapshot lacks.
     pub fn current_gaps(&self) -> impl Iterator<Item = (&Digest, &Gap)> {
         self.gaps.iter().filter(|(root, gap)| self.snapshots.back().is_some_and(|newest| gap.is_in(root, &newest.view)))
@@ -285,12 +291,12 @@ impl Inventory {
 }
 
 impl LocalPiece {
-    pub fn has_come(&self) -> bool {
+    pub(crate) fn has_come(&self) -> bool {
         self.piece.get().is_some()
     }
 
     /// A copy of the piece, if it has come.
-    pub fn piece(&self) -> Option<Piece> {
+    pub(crate) fn piece(&self) -> Option<Piece> {
         self.piece.get().map(|(label, bytes)| Piece { label: label.clone(), data: bytes.to_vec().into() })
     }
 }

@@ -28,10 +28,11 @@ use lanternfold_scheme::Scheme;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::inventory::{Inventory, LocalPiece};
+use crate::inventory::Inventory;
+pub use crate::inventory::LocalPiece;
 use crate::kept::Kept;
 use crate::queue::Queue;
-use crate::scan::Scanner;
+use crate::scan::{Scan, Scanner};
 use crate::store::Store;
 
 /// One server: its shard in memory and on disk, and the scan that answers queries from it.
@@ -46,7 +47,7 @@ pub struct Server {
     inventory: Mutex<Inventory>,
     /// Signals each change to the inventory that anyone waits for.
     changed: Notify,
-    scanner: Arc<Scanner<LocalPiece>>,
+    scanner: Arc<dyn Scan<LocalPiece>>,
     queue: Queue,
     kept: Mutex<Kept>,
     queries: AtomicU64,
@@ -61,6 +62,19 @@ impl Server {
         disk: Arc<dyn Disk>,
         scan_threads: usize,
     ) -> io::Result<Arc<Self>> {
+        let scheme = membership.members().roster.scheme;
+        let scanner = Arc::new(Scanner::new(scan_threads, scheme.lanes, scheme.answer_bytes()));
+        Self::open_with(key, opening_key, membership, disk, scanner).await
+    }
+
+    /// As [`Self::open`], with any scan that was made for the roster's scheme.
+    pub async fn open_with(
+        key: SigningKey,
+        opening_key: OpeningKey,
+        membership: Arc<Membership>,
+        disk: Arc<dyn Disk>,
+        scanner: Arc<dyn Scan<LocalPiece>>,
+    ) -> io::Result<Arc<Self>> {
         let members = membership.members();
         let position = members.roster.cell_and_share(&key.public());
         let (cell, share) = position.ok_or_else(|| io::Error::other("the roster has no server with this key"))?;
@@ -69,7 +83,6 @@ impl Server {
         }
         let (store, head, manifests) = Store::open(disk).await?;
         let scheme = members.roster.scheme;
-        let scanner = Arc::new(Scanner::new(scan_threads, scheme.lanes, scheme.answer_bytes()));
         Ok(Arc::new(Self {
             key,
             opening_key,
@@ -106,7 +119,12 @@ impl Server {
     }
 
     fn change<T>(&self, change: impl FnOnce(&mut Inventory) -> T) -> T {
-        let outcome = change(&mut self.inventory.lock());
+        let mut inventory = self.inventory.lock();
+        let outcome = change(&mut inventory);
+        if let Some(view) = inventory.newest_whole_view() {
+            self.scanner.prepare(view);
+        }
+        drop(inventory);
         self.changed.notify_waiters();
         outcome
     }

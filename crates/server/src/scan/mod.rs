@@ -3,6 +3,7 @@
 //! One query is bound by memory, and a few dozen cost little more, so all that wait share each trip through it.
 //! Queries are grouped by arrival alone, and the work is the same for any coefficients.
 
+mod interface;
 mod memory;
 mod pace;
 mod rest;
@@ -11,6 +12,7 @@ mod shape;
 mod unit;
 mod view;
 
+pub use interface::Scan;
 pub use memory::Resident;
 pub use scanner::{Scanner, Totals};
 pub use view::{Scannable, View};

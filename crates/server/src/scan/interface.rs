@@ -1,0 +1,44 @@
+//! What a server asks of a scan, whether the processor or a graphics card does the work.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::scan::{Scannable, Scanner, Totals, View};
+
+/// Answers queries over views of a shard. The processor's is [`Scanner`], whose methods say more.
+#[async_trait::async_trait]
+pub trait Scan<P>: Send + Sync {
+    /// Each lane's sum over `view`, end to end, written over `buffer`. Dropping the future cancels the query.
+    async fn answer_into(&self, view: Arc<View<P>>, coefficients: Vec<Vec<u8>>, buffer: Vec<u8>) -> Vec<u8>;
+
+    /// Says that queries will soon name `view`, for a scan that keeps its own copy of the pieces. It does not block.
+    fn prepare(&self, _view: Arc<View<P>>) {}
+
+    /// How long a query that came now would take.
+    fn expected_turn(&self) -> Duration;
+
+    /// The most queries that it should be given at once.
+    fn largest_batch(&self) -> usize;
+
+    /// The work done so far.
+    fn totals(&self) -> Totals;
+}
+
+#[async_trait::async_trait]
+impl<P: Scannable> Scan<P> for Scanner<P> {
+    async fn answer_into(&self, view: Arc<View<P>>, coefficients: Vec<Vec<u8>>, buffer: Vec<u8>) -> Vec<u8> {
+        Scanner::answer_into(self, view, coefficients, buffer).await
+    }
+
+    fn expected_turn(&self) -> Duration {
+        Scanner::expected_turn(self)
+    }
+
+    fn largest_batch(&self) -> usize {
+        Scanner::largest_batch(self)
+    }
+
+    fn totals(&self) -> Totals {
+        Scanner::totals(self)
+    }
+}
