@@ -105,6 +105,7 @@ impl Library {
     /// Starts a new library, lets `visit` use it, and ends it.
     pub fn with<T>(tap: impl FnMut(&mut Exchange) + Send + 'static, visit: impl AsyncFnOnce(&Arc<Self>) -> T) -> T {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+        lanternfold_protocol::simulate_on_this_thread();
         runtime.block_on(async {
             let library = Arc::new(Self { nodes: Mutex::default(), tap: Mutex::new(Box::new(tap)) });
             let mut nodes = Vec::new();

@@ -43,6 +43,7 @@ fn shaped_at_random(seed: u64, shape: fn() -> Shape) -> Report {
 pub fn run(seed: u64, shape: impl FnOnce() -> Shape, story: impl AsyncFnOnce(&Load)) -> Report {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
     let runtime = runtime.expect("a runtime without threads starts");
+    lanternfold_protocol::simulate_on_this_thread();
     dice::seed(seed);
     let load = runtime.block_on(async {
         report::begin();
