@@ -41,6 +41,7 @@ pub fn run(settings: &NodeSettings) -> Result<()> {
         "pages do not call servers; remove [web] from the settings"
     );
     allow_many_connections();
+    lanternfold_net::transport::choose_congestion_control(settings.congestion_control.as_deref());
     if std::env::var_os(TIED_TO_INPUT).is_some() {
         std::thread::spawn(|| {
             _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());

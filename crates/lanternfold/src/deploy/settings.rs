@@ -35,6 +35,8 @@ pub struct NodeSettings {
     pub scan_threads: Option<usize>,
     /// Threads that carry messages. By default one for each core, and on a server one for every four.
     pub message_threads: Option<usize>,
+    /// TCP's congestion control, by Linux's name for it, or `system` to ask for none. By default `bbr`.
+    pub congestion_control: Option<String>,
     /// For a librarian whose register is in etcd, as it must be for librarians on several machines.
     pub etcd: Option<EtcdSettings>,
     /// For a relay or librarian that pages reach.
@@ -66,6 +68,7 @@ impl NodeSettings {
             data: "data".into(),
             scan_threads: None,
             message_threads: None,
+            congestion_control: None,
             etcd: None,
             web: None,
         }

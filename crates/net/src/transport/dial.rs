@@ -17,7 +17,7 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use crate::transport::frame::{Batch, Frame, Kind};
 use crate::transport::socket::{Observer, Socket, TLS_BUFFER_BYTES};
-use crate::transport::{Traffic, tls, version};
+use crate::transport::{Traffic, congestion, tls, version};
 
 /// The longest reply: a page of manifests that ends with a large one, or a fold of the largest slot.
 const REPLY_LIMIT: usize = 4 << 20;
@@ -27,6 +27,7 @@ const REPLY_LIMIT: usize = 4 << 20;
 pub struct Dialer {
     key: SigningKey,
     hello: Bytes,
+    is_node: bool,
     source: Option<IpAddr>,
     traffic: Arc<Traffic>,
 }
@@ -34,7 +35,8 @@ pub struct Dialer {
 impl Dialer {
     /// Dials as the holder of `key`. A person shows a credential, and a node needs none.
     pub fn new(key: SigningKey, credential: Option<Signed<Credential>>) -> Self {
-        Self { key, hello: encode(&credential).into(), source: None, traffic: Arc::default() }
+        let is_node = credential.is_none();
+        Self { key, hello: encode(&credential).into(), is_node, source: None, traffic: Arc::default() }
     }
 
     /// Dials from this address, so that a firewall can tell apart the nodes of one machine.
@@ -142,6 +144,10 @@ impl Line {
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             // Otherwise a connection that is given a stopped node's port as its own would keep that node from starting.
             socket.set_reuseaddr(true)?;
+            // A person's device sends little that is waited for, and its system is not ours to tune.
+            if self.dialer.is_node {
+                congestion::apply(&socket);
+            }
             if let Some(source) = self.dialer.source.filter(|source| source.is_ipv4() == address.is_ipv4()) {
                 socket.bind(SocketAddr::new(source, 0))?;
             }

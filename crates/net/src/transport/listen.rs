@@ -23,7 +23,7 @@ use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 use crate::transport::frame::{Batch, Frame, Header, Kind};
 use crate::transport::socket::{Observer, Socket, TLS_BUFFER_BYTES};
-use crate::transport::{tls, version};
+use crate::transport::{congestion, tls, version};
 
 /// Connections that have yet to show who they are. One more displaces the oldest, so strangers who hold connections
 /// open keep nobody out.
@@ -35,10 +35,11 @@ const IDLE_LIMIT: Duration = Duration::from_secs(300);
 /// How long a caller has to read our last frames: why it is cut off, or a stopping node's replies.
 const LINGER: Duration = Duration::from_secs(1);
 
-/// Listens at `address`.
+/// Listens at `address`, with the [chosen](super::choose_congestion_control) congestion control.
 pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
+    congestion::apply(&socket);
     socket.bind(address)?;
     socket.listen(4096)
 }

@@ -3,6 +3,7 @@
 //! Both ends prove an Ed25519 key (RFC 7250): the caller checks the node's against the roster, and the node's access
 //! control decides about the caller's. There are no certificates, so no clock or authority stands between two nodes.
 
+mod congestion;
 mod dial;
 pub mod frame;
 mod listen;
@@ -10,6 +11,7 @@ mod socket;
 pub mod tls;
 mod version;
 
+pub use congestion::choose_congestion_control;
 pub use dial::Dialer;
 pub use listen::{bind, serve};
 pub use socket::Traffic;
