@@ -26,6 +26,8 @@ const DOWNLOAD: &str = ".download";
 const SET_ASIDE: &str = ".changes.damaged";
 /// A snapshot that the device had seen, and that a longer history left out. That history's head has taken its place.
 const CONTRADICTED: &str = "contradicted";
+/// A head that a later one has replaced, until the manifests between them have been checked.
+const REPLACED: &str = "replaced";
 const HEADS_REMEMBERED: usize = 256;
 
 pub(crate) struct State {
@@ -73,11 +75,19 @@ impl State {
                 Err(error) if error.kind() == ErrorKind::NotFound => None,
                 Err(error) => return Err(error),
             };
-            stored.inspect(|stored| self.remember(stored.id));
-            match stored.filter(|stored| stored.number() >= head.number()) {
-                Some(stored) => Ok(stored),
-                None => replace(&path, &record(&encode(&head))).map(|()| head),
+            if let Some(stored) = stored {
+                self.remember(stored.id);
+                if stored.number() >= head.number() {
+                    return Ok(stored);
+                }
+                if self.noted(REPLACED).is_none() {
+                    // Not synced, since every new head would wait for that.
+                    let mut file = File::options();
+                    file.write(true).create(true).truncate(true).mode(0o600);
+                    file.open(self.folder.join(REPLACED))?.write_all(&record(&encode(&stored.id)))?;
+                }
             }
+            replace(&path, &record(&encode(&head))).map(|()| head)
         };
         raise().map_err(|error| self.error(error))
     }
@@ -90,17 +100,28 @@ impl State {
         }
     }
 
-    /// Fails if one of `manifests` stands in the place of a head that the device has seen. Later processes then fail too.
+    /// Fails if `manifests`, oldest first, or the snapshot that they follow, stand in the place of a head that the device
+    /// has seen. Later processes then fail too. `testing/vectors/forks.json` has the cases.
     pub fn check_history(&self, manifests: &[Arc<Manifest>]) -> Result<(), Fork> {
-        let (path, found) = (self.folder.join(CONTRADICTED), self.heads_found.lock().clone());
-        let contradicted = fs::read(&path).ok().and_then(|file| decode(split_record(&file)?.0).ok());
-        let is_left_out =
-            |seen: &SnapshotId| manifests.iter().any(|one| one.number == seen.number && one.id() != *seen);
-        let Some(seen) = contradicted.into_iter().chain(found).find(is_left_out) else { return Ok(()) };
-        if contradicted != Some(seen) {
-            _ = replace(&path, &record(&encode(&seen)));
+        let Some(oldest) = manifests.first() else { return Ok(()) };
+        let history = || manifests.iter().map(|manifest| manifest.id()).chain([oldest.parent_id()]);
+        let is_left_out = |seen: &SnapshotId| history().any(|id| id.number == seen.number && id != *seen);
+        let (contradicted, replaced) = (self.noted(CONTRADICTED), self.noted(REPLACED));
+        let found = self.heads_found.lock().clone();
+        if let Some(seen) = contradicted.into_iter().chain(replaced).chain(found).find(is_left_out) {
+            if contradicted != Some(seen) {
+                _ = replace(&self.folder.join(CONTRADICTED), &record(&encode(&seen)));
+            }
+            return Err(Fork(seen.number));
         }
-        Err(Fork(seen.number))
+        if replaced.is_some_and(|replaced| history().any(|id| id.number > replaced.number)) {
+            _ = fs::remove_file(self.folder.join(REPLACED));
+        }
+        Ok(())
+    }
+
+    fn noted(&self, name: &str) -> Option<SnapshotId> {
+        decode(split_record(&fs::read(self.folder.join(name)).ok()?)?.0).ok()
     }
 
     pub fn roster(&self) -> Option<Signed<Roster>> {

@@ -63,8 +63,11 @@ impl<P: ReadersPart> Mirror<P> {
     /// Brings the copy up to `target`, unless it is already there or beyond. Others who need the same wait for this
     /// fetch, but no longer than `patience`: their sources may be quicker.
     pub async fn advance(&self, source: &dyn Source, target: SnapshotId, patience: Duration) -> Result<(), Refusal> {
-        let is_current = |have: Option<SnapshotId>| have.is_some_and(|have| have.number >= target.number);
-        if is_current(self.id()) {
+        let is_current = |have: Option<SnapshotId>| match have {
+            Some(have) if have.number == target.number && have != target => Err(Refusal::Fork(have.number)),
+            _ => Ok(have.is_some_and(|have| have.number >= target.number)),
+        };
+        if is_current(self.id())? {
             return Ok(());
         }
         {
@@ -74,7 +77,7 @@ impl<P: ReadersPart> Mirror<P> {
         let turn = self.fetching.lock().await;
         // Read once: a fetch that has given up its turn may move the copy on at any moment, even past the target.
         let have = self.id();
-        if is_current(have) {
+        if is_current(have)? {
             return Ok(());
         }
         let target = target.max(std::mem::take(&mut self.awaited.lock()));

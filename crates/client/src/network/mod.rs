@@ -6,6 +6,8 @@
 //! each relay did.
 
 mod failover;
+#[cfg(test)]
+mod fork_cases;
 mod history;
 mod long;
 mod mirror;

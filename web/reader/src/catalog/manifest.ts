@@ -12,7 +12,7 @@ const BLOBS_AT_ONCE = 6;
 /** The most that Zstandard makes of a blob that does not compress. */
 export const MOST_COMPRESSED_BYTES = BLOB_BYTES + BLOB_BYTES / 256;
 
-const Commit = struct({
+export const Commit = struct({
   number: uint,
   parent: digest,
   attempt: struct({ author: uint, count: uint }),

@@ -12,10 +12,9 @@ import { MOST_PARTS, pack } from "../catalog/packing.ts";
 import { ReaderError } from "../error.ts";
 import type { Answered, Handover, Order } from "../handover.ts";
 import { type Bytes, check, Malformed, randomBytes } from "../protocol/bytes.ts";
-import { GetSurvey, Head, isSame, Pin, Retrieve } from "../protocol/messages.ts";
+import { GetSurvey, type Head, isSame, Pin, Retrieve } from "../protocol/messages.ts";
 import type { Fold, Packed, Upload } from "../protocol/messages.ts";
-import { decode, encode } from "../protocol/postcard.ts";
-import { errorOf, refused } from "../protocol/refusal.ts";
+import { refused } from "../protocol/refusal.ts";
 import { verifyPin } from "../protocol/roster.ts";
 import { answerBytes, areSteps, type Scheme } from "../scheme/settings.ts";
 import type { Identity } from "../session/identity.ts";
@@ -23,8 +22,9 @@ import type { About, Config, LibraryStatus, Progress, Receipt } from "../types.t
 import { FixedDelay } from "./fixed-delay.ts";
 import { Source } from "./history.ts";
 import { fetchAll } from "./long.ts";
-import { Membership, raise } from "./membership.ts";
-import { Mirror } from "./mirror.ts";
+import { Membership } from "./membership.ts";
+import { Mirror, type Part } from "./mirror.ts";
+import { NewestHead } from "./newest.ts";
 import { Afresh, type Attempt, type Context, LONGEST_DOWNLOAD_MS, withFailover } from "./failover.ts";
 import { IN_TURN, Relays, SILENCE_MS } from "./relays.ts";
 import { describe } from "./status.ts";
@@ -58,7 +58,7 @@ export type News = { about: About } | { progress: Progress };
 
 export class NetworkHalf {
   readonly #setup: Setup;
-  readonly #store: Store;
+  readonly #newest: NewestHead;
   readonly #delay: FixedDelay;
   readonly #membership: Membership;
   readonly #relays: Relays;
@@ -71,8 +71,6 @@ export class NetworkHalf {
   #handedOver?: Index;
   /** What the caller has yet to be given of the listing. */
   #unlisted: { section?: Bytes; changes: Change[] } = { changes: [] };
-  /** The newest head seen, which outlasts a store that is evicted while we run. */
-  #newest?: Head;
   /** The newest head that the index has been brought to. */
   #indexed?: Head;
   #rosterCheck?: { at: number; done: Promise<unknown> };
@@ -85,7 +83,7 @@ export class NetworkHalf {
     tell: (news: News) => void,
   ) {
     this.#setup = setup;
-    this.#store = store;
+    this.#newest = new NewestHead(store);
     this.#membership = membership;
     this.#delay = new FixedDelay(secret);
     this.#writer = new Writer(membership);
@@ -107,7 +105,8 @@ export class NetworkHalf {
       apply: (manifest: Manifest) => changesOf(manifest).forEach((change) => this.#unlisted.changes.push(change)),
     };
     const onProgress = (progress: Progress) => tell({ progress });
-    this.#mirrors = { index: new Mirror(index, store, onProgress), listing: new Mirror(listing, store, onProgress) };
+    const mirrorOf = (part: Part) => new Mirror(part, store, this.#newest, onProgress);
+    this.#mirrors = { index: mirrorOf(index), listing: mirrorOf(listing) };
   }
 
   static async open(setup: Setup, store: Store, secret: Handover, tell: (news: News) => void): Promise<NetworkHalf> {
@@ -255,25 +254,7 @@ export class NetworkHalf {
     });
     this.#relays.notePin(now() - began);
     attempt.notePinned();
-    return this.#raise(head);
-  }
-
-  /** The later of `pinned` and the newest head seen before, which is stored before anything is done with it. */
-  async #raise(pinned: Head): Promise<Head> {
-    const later = (head: Head) => (this.#newest && this.#newest.id.number >= head.id.number ? this.#newest : head);
-    const offer = async (head: Head) =>
-      decode(Head, (await raise(this.#store, "head", { version: head.id.number, bytes: encode(Head, head) })).bytes);
-    if (this.#newest && pinned.id.number > this.#newest.id.number) {
-      // Another tab may have seen a head between these two, and the way to the new one must lead through it.
-      const { id } = await offer(this.#newest);
-      for (const mirror of Object.values(this.#mirrors)) mirror.expect(id);
-    }
-    const stored = await offer(later(pinned));
-    const head = later(stored);
-    if ([head, stored].some(({ id }) => id.number === pinned.id.number && !isSame(id, pinned.id))) {
-      throw errorOf({ kind: "fork", number: pinned.id.number });
-    }
-    return (this.#newest = head);
+    return this.#newest.raise(head);
   }
 
   /** Brings a part of the catalog up to `head`, or finds it there or beyond. */

@@ -2,7 +2,7 @@
 
 import { type IDBPDatabase, openDB } from "idb";
 import type { Bytes } from "../protocol/bytes.ts";
-import type { Store, Versioned } from "./store.ts";
+import type { Held, Store, Versioned } from "./store.ts";
 
 export class IndexedDbStore implements Store {
   readonly #name: string;
@@ -16,14 +16,14 @@ export class IndexedDbStore implements Store {
     return new IndexedDbStore(name);
   }
 
-  async raise(name: string, offered: Versioned): Promise<Versioned> {
+  async raise(name: string, offered: Versioned): Promise<Held> {
     // Heads have an object store to themselves, so that they never wait behind megabytes of catalog.
     const transaction = (await this.#database()).transaction("newest", "readwrite", { durability: "strict" });
     const choose = async () => {
       const held: Versioned | undefined = await transaction.store.get(name);
       if (held && held.version >= offered.version) return held;
       await transaction.store.put(offered, name);
-      return offered;
+      return { ...offered, replaced: held?.bytes };
     };
     return (await Promise.all([choose(), transaction.done]))[0];
   }

@@ -8,14 +8,14 @@ import { type Node, openRoster, type Roster } from "../protocol/roster.ts";
 import type { Identity } from "../session/identity.ts";
 import type { Config } from "../types.ts";
 import { Front, type Traffic } from "./front.ts";
-import type { Store, Versioned } from "./store.ts";
+import type { Held, Store, Versioned } from "./store.ts";
 import { Queue, scoped, unlessRefused } from "./waiting.ts";
 
 /** A page's clock may be wrong, and its voucher ends sooner anyway. */
 const PASS_SECONDS = 24 * 3600;
 
 /** As `Store.raise`, with a failure in the caller's terms. */
-export async function raise(store: Store, name: "head" | "roster", offered: Versioned): Promise<Versioned> {
+export async function raise(store: Store, name: "head" | "roster", offered: Versioned): Promise<Held> {
   try {
     return await store.raise(name, offered);
   } catch (error) {

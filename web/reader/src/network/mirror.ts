@@ -8,6 +8,7 @@ import { forked } from "../protocol/refusal.ts";
 import type { Progress } from "../types.ts";
 import { Copy } from "./copy.ts";
 import type { Source } from "./history.ts";
+import type { NewestHead } from "./newest.ts";
 import type { Store } from "./store.ts";
 import { unlessRefused, within } from "./waiting.ts";
 
@@ -33,16 +34,16 @@ export class Mirror {
   id?: SnapshotId;
   readonly copy: Copy;
   readonly #part: Part;
+  readonly #newest: NewestHead;
   readonly #onProgress: (progress: Progress) => void;
   #loading?: Promise<void>;
   /** The stored log was long, so the first catching up begins from a newer checkpoint if there is one. */
   #replaces?: number;
   /** Ends when whoever fetches for all is done, or has had its time. */
   #turn?: Promise<unknown>;
-  /** Snapshots ahead of the part that the device has seen, oldest first. */
-  #expected: SnapshotId[] = [];
 
-  constructor(part: Part, store: Store, onProgress: (progress: Progress) => void) {
+  constructor(part: Part, store: Store, newest: NewestHead, onProgress: (progress: Progress) => void) {
+    this.#newest = newest;
     this.#part = part;
     this.copy = new Copy(store, part.name);
     this.#onProgress = onProgress;
@@ -58,11 +59,6 @@ export class Mirror {
       if (this.copy.isLong) this.#replaces = base.number;
     };
     return (this.#loading ??= load());
-  }
-
-  /** Refuses from now on any history that has another snapshot of this number. */
-  expect(seen: SnapshotId) {
-    this.#expected = [...this.#expected.filter(({ number }) => number > (this.id?.number ?? -1)), seen].slice(0, NEAR);
   }
 
   /** Whether reaching this snapshot takes more than a few commits. */
@@ -90,18 +86,20 @@ export class Mirror {
 
   /** For a newcomer this takes two round trips: one for the outline, and one for the blobs and the manifests since. */
   async #fetch(source: Source, target: SnapshotId): Promise<Update> {
-    const known = this.id?.number ?? -Infinity;
+    const have = this.id;
+    const known = have?.number ?? -Infinity;
     const outline = this.isFarFrom(target, NEAR) ? await source.outline(target) : undefined;
     const chain = outline ? [outline.manifest] : await source.manifests(target, known);
     const { checkpoint, earlierCheckpoints } = chain[0];
     const fromLog = async () => ({ manifests: (await source.extend(chain, known)).toReversed() });
 
-    if (!this.id || (this.#replaces ?? Infinity) >= checkpoint.number) {
-      if (known >= checkpoint.number) return fromLog();
-      // Servers that themselves began from the checkpoint lack what came before it.
-      const update = known >= earlierCheckpoints.third && (await unlessRefused(fromLog()));
-      if (update) return update;
-    }
+    // Servers that themselves began from the checkpoint lack what came before it.
+    const canFollow = known >= earlierCheckpoints.third;
+    const update = known >= checkpoint.number ? await fromLog() : canFollow && (await unlessRefused(fromLog()));
+    // Even a copy that is about to be replaced must be on the way to the target.
+    if (update && !isSame(update.manifests[0].parentId, have!)) throw forked(known);
+    if (update && (this.#replaces ?? Infinity) >= checkpoint.number) return update;
+
     const [log, fetched] = await Promise.all([
       source.extend(chain, checkpoint.number),
       this.#fetchSection(source, checkpoint, outline?.contents),
@@ -128,11 +126,9 @@ export class Mirror {
   }
 
   /** Applies as much of an update as is still new. */
-  #take({ checkpoint, manifests }: Update) {
+  async #take({ checkpoint, manifests }: Update) {
+    await this.#newest.checkHistory(manifests);
     if (this.id && this.id.number >= manifests.at(-1)!.number) return;
-    for (const seen of this.#expected) {
-      if (manifests.some(({ id }) => id.number === seen.number && !isSame(id, seen))) throw forked(seen.number);
-    }
     this.#replaces = undefined;
     if (checkpoint) {
       // What we had is dropped only for a history that includes it, as far as the manifests at hand can show.

@@ -7,12 +7,17 @@ export interface Versioned {
   bytes: Bytes;
 }
 
+export interface Held extends Versioned {
+  /** What was held before, if the call replaced it. */
+  replaced?: Bytes;
+}
+
 export interface Store {
   /**
    * Keeps `offered` if its version is higher than the one held, and returns the one held afterwards. This is atomic
    * among all who share the store, and durable before it returns.
    */
-  raise(name: "head" | "roster", offered: Versioned): Promise<Versioned>;
+  raise(name: "head" | "roster", offered: Versioned): Promise<Held>;
   get(key: string): Promise<Bytes | undefined>;
   /** It need not be durable, since all that is read back is checked against a hash. */
   put(key: string, bytes: Bytes): Promise<void>;
@@ -26,8 +31,10 @@ export class MemoryStore implements Store {
   readonly #newest = new Map<string, Versioned>();
 
   async raise(name: string, offered: Versioned) {
-    if (offered.version > (this.#newest.get(name)?.version ?? -1)) this.#newest.set(name, offered);
-    return this.#newest.get(name)!;
+    const held = this.#newest.get(name);
+    if (held && held.version >= offered.version) return held;
+    this.#newest.set(name, offered);
+    return { ...offered, replaced: held?.bytes };
   }
 
   get = async () => undefined;

@@ -3,7 +3,7 @@
 import { randomUUID } from "node:crypto";
 import { link, mkdir, open, readdir, readFile, rename, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
-import type { Store, Versioned } from "../network/store.ts";
+import type { Held, Store, Versioned } from "../network/store.ts";
 import type { Bytes } from "../protocol/bytes.ts";
 
 export class FolderStore implements Store {
@@ -14,12 +14,14 @@ export class FolderStore implements Store {
   }
 
   /** Each version is a file that is made once and never changed, and one is removed only when a later one is durable. */
-  async raise(name: string, offered: Versioned): Promise<Versioned> {
+  async raise(name: string, offered: Versioned): Promise<Held> {
     const wanted = `${name}.${String(offered.version).padStart(16, "0")}`;
+    let replaced: Bytes | undefined;
     for (;;) {
       const held = await this.keys(`${name}.`);
       const newest = held.at(-1);
       if (!newest || newest < wanted) {
+        if (newest) replaced = await this.get(newest);
         await this.#create(wanted, offered.bytes);
         continue;
       }
@@ -27,7 +29,7 @@ export class FolderStore implements Store {
       await this.#syncFolder();
       const bytes = await this.get(newest);
       await Promise.all(held.slice(0, -1).map((older) => this.delete(older)));
-      if (bytes) return { version: Number(newest.slice(name.length + 1)), bytes };
+      if (bytes) return { version: Number(newest.slice(name.length + 1)), bytes, replaced };
     }
   }
 

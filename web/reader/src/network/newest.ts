@@ -1,0 +1,82 @@
+/**
+ * The newest head that a device has seen, which never goes down, and the earlier ones that every later history must
+ * include. testing/vectors/forks.json has the cases.
+ */
+
+import type { Manifest } from "../catalog/manifest.ts";
+import { Head, isSame, SnapshotId } from "../protocol/messages.ts";
+import { decode, encode } from "../protocol/postcard.ts";
+import { errorOf, forked } from "../protocol/refusal.ts";
+import { raise } from "./membership.ts";
+import type { Store } from "./store.ts";
+
+/** A head that a later one has replaced in the store, until the manifests between them have been checked. */
+const REPLACED = "replaced";
+/** A snapshot that the device had seen, and that a longer history left out. */
+const CONTRADICTED = "contradicted";
+const HEADS_REMEMBERED = 256;
+
+export class NewestHead {
+  readonly #store: Store;
+  /** It outlasts a store that is evicted while we run. */
+  #head?: Head;
+  /** The last heads that were found in the store. Another tab may have stored one that our catalog has not reached. */
+  #found: SnapshotId[] = [];
+
+  constructor(store: Store) {
+    this.#store = store;
+  }
+
+  /** The later of `pinned` and the newest head seen before, which is stored before anything is done with it. */
+  async raise(pinned: Head): Promise<Head> {
+    const later = (head: Head) => (this.#head && this.#head.id.number >= head.id.number ? this.#head : head);
+    const offered = later(pinned);
+    const held = await raise(this.#store, "head", { version: offered.id.number, bytes: encode(Head, offered) });
+    const stored = decode(Head, held.bytes);
+    if (held.replaced) {
+      const { id } = decode(Head, held.replaced);
+      this.#remember(id);
+      if (!(await this.#read(REPLACED))) await this.#write(REPLACED, id);
+    }
+    this.#remember(stored.id);
+
+    const head = later(stored);
+    if ([head, stored].some(({ id }) => id.number === pinned.id.number && !isSame(id, pinned.id))) {
+      throw errorOf({ kind: "fork", number: pinned.id.number });
+    }
+    return (this.#head = head);
+  }
+
+  /**
+   * Throws if `manifests`, oldest first, or the snapshot that they follow, stand in the place of a head that the device
+   * has seen. Tabs that are opened later then throw too.
+   */
+  async checkHistory(manifests: Manifest[]) {
+    const history = [manifests[0].parentId, ...manifests.map(({ id }) => id)];
+    const isLeftOut = (seen: SnapshotId) => history.some((id) => id.number === seen.number && !isSame(id, seen));
+    const [contradicted, replaced] = await Promise.all([this.#read(CONTRADICTED), this.#read(REPLACED)]);
+    const leftOut = [contradicted, replaced, ...this.#found].find((seen) => seen && isLeftOut(seen));
+    if (leftOut) {
+      await this.#write(CONTRADICTED, leftOut);
+      throw forked(leftOut.number);
+    }
+    if (replaced && replaced.number < history.at(-1)!.number) await this.#store.delete(REPLACED).catch(() => {});
+  }
+
+  #remember(id: SnapshotId) {
+    if (!this.#found.some((found) => isSame(found, id))) this.#found = [...this.#found, id].slice(-HEADS_REMEMBERED);
+  }
+
+  async #read(key: string): Promise<SnapshotId | undefined> {
+    try {
+      const bytes = await this.#store.get(key);
+      return bytes && decode(SnapshotId, bytes);
+    } catch {
+      return undefined;
+    }
+  }
+
+  #write(key: string, id: SnapshotId): Promise<void> {
+    return this.#store.put(key, encode(SnapshotId, id)).catch(() => {});
+  }
+}

@@ -1,0 +1,117 @@
+// Holds this reader to testing/vectors/forks.json, as the Rust reader is held.
+
+import assert from "node:assert/strict";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { Commit, Contents } from "../src/catalog/manifest.ts";
+import type { Front } from "../src/network/front.ts";
+import { Source } from "../src/network/history.ts";
+import { Mirror } from "../src/network/mirror.ts";
+import { NewestHead } from "../src/network/newest.ts";
+import { FolderStore } from "../src/node/folder.ts";
+import { type Bytes, concat, hex, sha256 } from "../src/protocol/bytes.ts";
+import { GetBlob, GetOutline, isSame, type SnapshotId } from "../src/protocol/messages.ts";
+import { decode, encode } from "../src/protocol/postcard.ts";
+import { refused } from "../src/protocol/refusal.ts";
+import { compress, loadZstd } from "../src/protocol/zstd.ts";
+
+interface Step {
+  process: number;
+  part: "index" | "listing";
+  pin: string;
+  withheld?: boolean;
+  head_lost?: boolean;
+  outcome: string;
+}
+
+await loadZstd();
+const FORMAT = Uint8Array.of(2);
+const cases: { name: string; checkpoint: number; steps: Step[] }[] = JSON.parse(
+  readFileSync("../../testing/vectors/forks.json", "utf8"),
+);
+
+/** The snapshots of both histories by their names in the cases, and a relay that serves them. */
+async function historiesWith(checkpointAt: number) {
+  const snapshots = new Map<string, SnapshotId>();
+  const files = new Map<string, Bytes>();
+  const keep = async (plain: Bytes) => {
+    const digest = await sha256(plain);
+    files.set(hex(digest), plain);
+    return digest;
+  };
+  const checkpointOf = async ({ number, manifest }: SnapshotId) => {
+    const section = await keep(concat([FORMAT, Uint8Array.of(number, 0, 0, 0, 0, 0, 0, 0), manifest]));
+    const contents = { index: [section], listing: [section], summary: [], slots: [] };
+    return { number, contents: await keep(encode(Contents, contents)) };
+  };
+  for (const names of ["1 2 3 4 5 6", "1 2 3 4b 5b 6b"]) {
+    let id: SnapshotId = { number: 0, manifest: new Uint8Array(32) };
+    let checkpoint = await checkpointOf(id);
+    for (const name of names.split(" ")) {
+      if (id.number === checkpointAt) checkpoint = await checkpointOf(id);
+      const commit = encode(Commit, {
+        ...{ number: id.number + 1, parent: id.manifest, roster: 0, checkpoint, stripeCount: 0 },
+        ...{ names: [], details: [], vacated: [], stripes: [], writes: [] },
+        attempt: { author: Number(name.endsWith("b")), count: 0 },
+        earlierCheckpoints: { first: 0, second: 0, third: 0 },
+      });
+      id = { number: id.number + 1, manifest: await keep(concat([FORMAT, commit])) };
+      snapshots.set(name, id);
+    }
+  }
+
+  const page = (digest: Bytes, count: number): Bytes[] => {
+    const manifest = files.get(hex(digest))!;
+    return count === 0 ? [] : [manifest, ...page(decode(Commit, manifest.subarray(1)).parent, count - 1)];
+  };
+  const call = async (request: unknown, asked: any) => {
+    if (request === GetBlob) return compress(files.get(hex(asked.digest))!, 1);
+    if (request === GetOutline) return { manifest: files.get(hex(asked.manifest)) };
+    return page(asked.newest.manifest, asked.newest.number - asked.above);
+  };
+  return { snapshots, relay: { call } as unknown as Front };
+}
+
+const withholding = { call: () => Promise.reject(refused("missing")) } as unknown as Front;
+
+function startProcess(store: FolderStore) {
+  const newest = new NewestHead(store);
+  const mirrorOf = (name: Step["part"]) => new Mirror({ name, begin() {}, apply() {} }, store, newest, () => {});
+  return { newest, index: mirrorOf("index"), listing: mirrorOf("listing") };
+}
+
+for (const { name, checkpoint, steps } of cases) {
+  test(name, async (t) => {
+    const folder = mkdtempSync(join(tmpdir(), "lanternfold-forks-"));
+    t.after(() => rmSync(folder, { recursive: true }));
+    const store = new FolderStore(folder);
+    const { snapshots, relay } = await historiesWith(checkpoint);
+    const processes: ReturnType<typeof startProcess>[] = [];
+    const outcomes = [];
+    for (const step of steps) {
+      if (step.head_lost) for (const key of await store.keys("head.")) await store.delete(key);
+      const { newest, [step.part]: mirror } = (processes[step.process] ??= startProcess(store));
+      const pinned = {
+        id: snapshots.get(step.pin)!,
+        roster: 0,
+        signer: new Uint8Array(32),
+        signature: new Uint8Array(64),
+      };
+      const source = new Source([step.withheld ? withholding : relay], { received: 0 }, false, t.signal);
+      try {
+        await mirror.load();
+        await mirror.advance(source, (await newest.raise(pinned)).id, 60_000);
+        outcomes.push([...snapshots].find(([, id]) => isSame(id, mirror.id!))![0]);
+      } catch (error: any) {
+        outcomes.push(error.kind === "verification" || error.reason?.kind === "fork" ? "fork" : "refused");
+      }
+      await mirror.copy.flush();
+    }
+    assert.deepEqual(
+      outcomes,
+      steps.map(({ outcome }) => outcome),
+    );
+  });
+}
