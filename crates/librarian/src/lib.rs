@@ -23,7 +23,7 @@ use lanternfold_protocol::catalog::{Limits, Piece, Receipt};
 use lanternfold_protocol::messages::{Call, GetPiece, GetStatus, Request, State, Status, Write};
 use lanternfold_protocol::timing::{BEAT, LIBRARIAN_WATCH_PAUSE, REGISTER_LATE};
 use lanternfold_protocol::trust::{Digest, SigningKey};
-use lanternfold_protocol::{Members, Membership, Peer, Recent, Refusal, Service, offload};
+use lanternfold_protocol::{Account, Members, Membership, Peer, Recent, Refusal, Service, offload};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
@@ -140,7 +140,7 @@ impl Librarian {
 
 #[async_trait::async_trait]
 impl Service for Librarian {
-    async fn handle(self: Arc<Self>, request: Request) -> Result<Bytes, Refusal> {
+    async fn handle_for(self: Arc<Self>, _: &Arc<Account>, request: Request) -> Result<Bytes, Refusal> {
         match request {
             Request::GetStatus(_) => GetStatus::reply(Ok(self.status())),
             Request::Write(write) => Write::reply(self.write(write).await),

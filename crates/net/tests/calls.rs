@@ -14,7 +14,7 @@ use lanternfold_protocol::messages::{Call, GetBlob, Request};
 use lanternfold_protocol::timing::{BEAT, LINK_PATIENCE};
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Cell, Digest, Node, OpeningKey, Roster, Share, Signed, SigningKey};
-use lanternfold_protocol::{AccessControl, Membership, Peer, Refusal, Service};
+use lanternfold_protocol::{AccessControl, Account, Membership, Peer, Refusal, Service};
 use lanternfold_scheme::Scheme;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -43,7 +43,7 @@ fn ask(bytes: u64) -> GetBlob {
 
 #[async_trait::async_trait]
 impl Service for Obedient {
-    async fn handle(self: Arc<Self>, request: Request) -> Result<Bytes, Refusal> {
+    async fn handle_for(self: Arc<Self>, _: &Arc<Account>, request: Request) -> Result<Bytes, Refusal> {
         struct Held<'a>(&'a Obedient);
         impl Drop for Held<'_> {
             fn drop(&mut self) {

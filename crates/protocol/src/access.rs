@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
-use crate::account::{Account, LARGEST_ACCOUNT_MIB};
+use crate::account::{Account, AccountId, Common, Reservation};
 use crate::messages::{Ask, Call, GetManifests, GetRoster, GetStatus, OfferRoster, Request, Status};
 use crate::trust::encoding::decode;
 use crate::trust::{Credential, Digest, PublicKey, Role, Signed, unix_seconds};
@@ -18,8 +18,13 @@ use crate::{Membership, Refusal, Versions};
 /// A server, relay or librarian. It sees only requests that their sender's role permits, and never which person sent them.
 #[async_trait::async_trait]
 pub trait Service: Send + Sync {
-    /// The future is dropped if the caller cancels or goes away.
-    async fn handle(self: Arc<Self>, request: Request) -> Result<Bytes, Refusal>;
+    /// Answers a request that is made on `account`. The future is dropped if the caller cancels or goes away.
+    async fn handle_for(self: Arc<Self>, account: &Arc<Account>, request: Request) -> Result<Bytes, Refusal>;
+
+    /// Answers a request of the node's own.
+    async fn handle(self: Arc<Self>, request: Request) -> Result<Bytes, Refusal> {
+        self.handle_for(&Account::own(), request).await
+    }
 
     /// For a server, the share that it holds.
     fn share(&self) -> Option<usize> {
@@ -54,7 +59,7 @@ pub struct AccessControl {
     service: Arc<dyn Service>,
     /// One for each key that the tenant has vouched for and that has come, so strangers cannot grow it.
     accounts: Mutex<BTreeMap<PublicKey, Arc<Account>>>,
-    people_kibibytes: Arc<Semaphore>,
+    common: Common,
 }
 
 /// One admitted connection, or one call from a page.
@@ -65,12 +70,6 @@ pub struct Caller {
     credential: Option<Credential>,
     account: Arc<Account>,
     _connection: Option<OwnedSemaphorePermit>,
-}
-
-/// Memory that is set aside until this is dropped.
-pub struct Reservation {
-    _own: OwnedSemaphorePermit,
-    _common: Option<OwnedSemaphorePermit>,
 }
 
 struct Reserved {
@@ -84,14 +83,13 @@ const UNREAD: &str = "Unread";
 impl AccessControl {
     /// For `service`, admitting whom the newest roster in `membership` allows.
     pub fn new(membership: Arc<Membership>, service: Arc<dyn Service>) -> Arc<Self> {
-        let people_kibibytes = Arc::new(Semaphore::new(2 * LARGEST_ACCOUNT_MIB * 1024));
         Arc::new(Self {
             observer: OnceLock::new(),
             build: OnceLock::new(),
             membership,
             service,
             accounts: Mutex::default(),
-            people_kibibytes,
+            common: Common::default(),
         })
     }
 
@@ -142,8 +140,11 @@ impl AccessControl {
         let members = self.membership.members();
         let is_sibling =
             || members.roster.cell_and_share(&key).is_some_and(|(_, share)| Some(share) == self.service.share());
-        let open = || Arc::new(Account::new(role, credential.as_ref(), is_sibling()));
-        let account = self.accounts.lock().entry(key).or_insert_with(open).clone();
+        let mut accounts = self.accounts.lock();
+        let id = AccountId(accounts.len() as u64 + 1);
+        let open = || Arc::new(Account::new(id, role, credential.as_ref(), is_sibling(), self.common.clone()));
+        let account = accounts.entry(key).or_insert_with(open).clone();
+        drop(accounts);
         let caller = Caller { access: self.clone(), key, role, credential, account, _connection: None };
         caller.check_still_allowed().map(|()| caller)
     }
@@ -170,15 +171,7 @@ impl Caller {
 
     /// Sets memory aside for a request of this length and its reply, to be held until the reply has been sent.
     pub fn reserve(&self, request_bytes: usize) -> Result<Reservation, Refusal> {
-        let kibibytes = request_bytes.div_ceil(1024) as u32 + 256;
-        let take = |from: &Arc<Semaphore>| {
-            let permit = from.clone().try_acquire_many_owned(kibibytes).map_err(|_| Refusal::Busy);
-            permit.inspect_err(|refusal| self.access.note(UNREAD, refusal))
-        };
-        Ok(Reservation {
-            _own: take(&self.account.kibibytes)?,
-            _common: self.role.is_person().then(|| take(&self.access.people_kibibytes)).transpose()?,
-        })
+        self.account.reserve(request_bytes + (256 << 10)).inspect_err(|refusal| self.access.note(UNREAD, refusal))
     }
 
     /// Checks one encoded request against the caller's role and rate, and hands it to the service.
@@ -205,7 +198,7 @@ impl Caller {
                 GetRoster::reply(Ok((members.roster.version > newer_than).then(|| members.signed.clone())))
             }
             request @ Request::GetStatus(_) if let Some(&build) = self.access.build.get() => {
-                let status = decode(&self.access.service.clone().handle(request).await?)?;
+                let status = decode(&self.handle(request).await?)?;
                 GetStatus::reply(Ok(Status { build: build.into(), wire: Versions::wire(), ..status }))
             }
             Request::OfferRoster(OfferRoster(roster)) => OfferRoster::reply(membership.offer(roster)),
@@ -216,18 +209,22 @@ impl Caller {
                     return Err(Refusal::Invalid("nodes get history from servers alone".into()));
                 }
                 let reservation = self.reserve(GetManifests::PAGE_BYTES)?;
-                let reply = self.access.service.clone().handle(request).await?;
+                let reply = self.handle(request).await?;
                 Ok(Bytes::from_owner(Reserved { reply, _reservation: reservation }))
             }
             Request::Ask(ask) if self.role == Role::Relay => {
-                self.access.service.clone().handle(Ask { relay: Some(self.key), ..ask }.into()).await
+                self.handle(Ask { relay: Some(self.key), ..ask }.into()).await
             }
             request @ Request::Write(_) => {
                 let _under_way = self.account.writes.try_acquire().map_err(|_| Refusal::Throttled)?;
-                self.access.service.clone().handle(request).await
+                self.handle(request).await
             }
-            request => self.access.service.clone().handle(request).await,
+            request => self.handle(request).await,
         }
+    }
+
+    async fn handle(&self, request: Request) -> Result<Bytes, Refusal> {
+        self.access.service.clone().handle_for(&self.account, request).await
     }
 
     /// Checked at every request, so that expiry and revocation reach connections that are already open.

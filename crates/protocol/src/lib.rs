@@ -19,8 +19,8 @@ pub mod timing;
 pub mod trust;
 mod versions;
 
-pub use access::{AccessControl, Caller, Observer, Reservation, Service};
-pub use account::Allowance;
+pub use access::{AccessControl, Caller, Observer, Service};
+pub use account::{Account, AccountId, Allowance, Reservation};
 pub use calls::{Calls, Outgoing};
 pub use link::{Health, Link, Network, Peer};
 pub use members::{Members, Membership};

@@ -24,7 +24,7 @@ use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::timing::{BEAT, RELAY_QUEUE_WAIT, RELAY_RETRIEVAL_LIMIT, RELAY_SECOND_QUEUE_WAIT};
 use lanternfold_protocol::trust::{Digest, PublicKey};
-use lanternfold_protocol::{Members, Membership, Refusal, Service};
+use lanternfold_protocol::{Account, Members, Membership, Refusal, Service};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -206,7 +206,7 @@ impl Service for Relay {
         self.cache.blob(digest)
     }
 
-    async fn handle(self: Arc<Self>, request: Request) -> Result<Bytes, Refusal> {
+    async fn handle_for(self: Arc<Self>, _: &Arc<Account>, request: Request) -> Result<Bytes, Refusal> {
         // Asked all along: a partition can begin just before this request, and heal just too late for it.
         let (mut reply, mut was_cut_off) = (pin!(self.reply(request)), false);
         let reply = loop {

@@ -9,7 +9,7 @@ use lanternfold_net::gather::history;
 use lanternfold_protocol::catalog::{Head, Manifest, Piece, SnapshotId};
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::trust::Digest;
-use lanternfold_protocol::{Refusal, Service, offload};
+use lanternfold_protocol::{Account, Refusal, Service, offload};
 
 use crate::Server;
 use crate::kept::Unsent;
@@ -22,7 +22,7 @@ const STUCK_AFTER: Duration = Duration::from_secs(5);
 
 #[async_trait::async_trait]
 impl Service for Server {
-    async fn handle(self: Arc<Self>, request: Request) -> Result<Bytes, Refusal> {
+    async fn handle_for(self: Arc<Self>, _: &Arc<Account>, request: Request) -> Result<Bytes, Refusal> {
         match request {
             Request::GetStatus(_) => GetStatus::reply(Ok(self.status())),
             Request::Attest(Attest(challenge)) => Attest::reply(self.attest(challenge)),

@@ -15,7 +15,7 @@ use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{
     Cell, Credential, Node, OpeningKey, PublicKey, Role, Roster, Share, Signed, SigningKey,
 };
-use lanternfold_protocol::{AccessControl, Membership, Network, Refusal, Service};
+use lanternfold_protocol::{AccessControl, Account, Membership, Network, Refusal, Service};
 use lanternfold_relay::Relay;
 use lanternfold_server::Server;
 use lanternfold_server::store::{File, piece_file};
@@ -249,9 +249,9 @@ struct Watched {
 
 #[async_trait::async_trait]
 impl Service for Watched {
-    async fn handle(self: Arc<Self>, request: Request) -> Result<Bytes, Refusal> {
+    async fn handle_for(self: Arc<Self>, account: &Arc<Account>, request: Request) -> Result<Bytes, Refusal> {
         let write = if let Request::Write(write) = &request { Some(write.id) } else { None };
-        let reply = self.librarian.clone().handle(request).await?;
+        let reply = self.librarian.clone().handle_for(account, request).await?;
         if let Some(write) = write {
             truth::check_acknowledgment(&self.library, write, decode(&reply)?);
             self.process.pass(Step::Acknowledging).await;

@@ -9,7 +9,7 @@ use lanternfold_protocol::catalog::{Piece, WriteId};
 use lanternfold_protocol::messages::{AwaitPiece, Call, Request};
 use lanternfold_protocol::trust::Role;
 use lanternfold_protocol::trust::encoding::decode;
-use lanternfold_protocol::{AccessControl, Membership, Refusal, Service};
+use lanternfold_protocol::{AccessControl, Account, Membership, Refusal, Service};
 use lanternfold_scheme::Settings;
 use lanternfold_server::Server;
 use tokio::time::{Instant, sleep};
@@ -153,9 +153,9 @@ async fn corrupt(load: &Load, machine: &Arc<Machine>, lie: Lie, told: Arc<Atomic
 
 #[async_trait::async_trait]
 impl Service for Liar {
-    async fn handle(self: Arc<Self>, request: Request) -> Result<Bytes, Refusal> {
+    async fn handle_for(self: Arc<Self>, account: &Arc<Account>, request: Request) -> Result<Bytes, Refusal> {
         let is_from_sibling = matches!(request, Request::AwaitPiece(_));
-        let truth = self.server.clone().handle(request);
+        let truth = self.server.clone().handle_for(account, request);
         if !is_from_sibling {
             return truth.await;
         }

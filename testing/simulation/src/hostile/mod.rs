@@ -16,7 +16,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::Request;
-use lanternfold_protocol::{Refusal, Service};
+use lanternfold_protocol::{Account, Refusal, Service};
 
 pub use self::lies::Lies;
 use crate::dice;
@@ -52,11 +52,13 @@ pub struct Fronted {
 
 #[async_trait::async_trait]
 impl Service for Fronted {
-    async fn handle(self: Arc<Self>, request: Request) -> Reply {
+    async fn handle_for(self: Arc<Self>, account: &Arc<Account>, request: Request) -> Reply {
         let conduct = self.machine.state.lock().conduct.clone();
         match conduct {
-            Some(conduct) => conduct(self.honest.clone(), request).await,
-            None => self.honest.clone().handle(request).await,
+            Some(conduct) => {
+                conduct(Arc::new(OnAccount { honest: self.honest.clone(), account: account.clone() }), request).await
+            }
+            None => self.honest.clone().handle_for(account, request).await,
         }
     }
 
@@ -90,4 +92,21 @@ pub fn garble(bytes: &[u8]) -> Bytes {
     let mut bytes = bytes.to_vec();
     bytes.last_mut().into_iter().for_each(|last| *last ^= 1);
     bytes.into()
+}
+
+/// The honest service as a conduct sees it, with every request on the account of the call that it is answering.
+struct OnAccount {
+    honest: Arc<dyn Service>,
+    account: Arc<Account>,
+}
+
+#[async_trait::async_trait]
+impl Service for OnAccount {
+    async fn handle_for(self: Arc<Self>, _: &Arc<Account>, request: Request) -> Reply {
+        self.honest.clone().handle_for(&self.account, request).await
+    }
+
+    fn share(&self) -> Option<usize> {
+        self.honest.share()
+    }
 }
