@@ -1,5 +1,7 @@
 //! The command line.
 
+use std::net::Ipv4Addr;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::str::FromStr;
 
@@ -9,6 +11,7 @@ use lanternfold::deploy::generated::Sizes;
 use lanternfold::deploy::local::{EtcdSettings, Plan};
 use lanternfold_scheme::Settings;
 
+use crate::lines::Lines;
 use crate::privacy::Privacy;
 use crate::trace::PlannedFault;
 
@@ -24,6 +27,9 @@ pub enum Command {
     Check(Check),
     /// Plays 4 colluding servers and the relay, and tries to tell what real readers fetch
     Privacy(Privacy),
+    /// Carries packets over slow lines, for `bench/lines`
+    #[command(hide = true)]
+    Lines(Lines),
     /// Runs a node, so that `--program` can name this program itself
     #[command(hide = true)]
     Serve { settings: PathBuf },
@@ -65,15 +71,25 @@ pub struct Run {
     /// Reaches relays and librarians through their fronts, as pages do. The readers' bytes are then not counted
     #[arg(long, conflicts_with = "direct")]
     pub web: bool,
-    /// Catalogs, each with its own connections, that the clients share [default: 4, or more to use all relays evenly]
+    /// Devices, each with its own catalog and connections, that the clients are dealt out to [default: 4, or more to
+    /// use all relays evenly]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub readers: Option<u16>,
+    /// Retrievals that each device makes before time zero, as one that has been open all morning has
+    #[arg(long, value_name = "N", default_value_t = 0, requires = "readers", conflicts_with = "web")]
+    pub warm_reads: usize,
+    /// The devices dial from this address and those that follow, so that `bench/lines` gives each a line of its own
+    #[arg(long, value_name = "ADDRESS", requires = "readers", conflicts_with = "web")]
+    pub first_address: Option<Ipv4Addr>,
     /// Loads a library that is already running
     #[arg(long, value_name = "FILE", conflicts_with = "Setup")]
     pub profile: Option<PathBuf>,
     /// Offers only the Ith of N parts of the load, counting from 0
     #[arg(long, value_name = "I/N", requires_all = ["profile", "start_at"])]
     pub part: Option<Part>,
+    /// The clients of this part, such as 500..1000, for parts of unequal sizes [default: every Nth]
+    #[arg(long, value_name = "FROM..TO", requires = "part", value_parser = clients)]
+    pub part_clients: Option<Range<u32>>,
     /// Time zero, the same for all parts
     #[arg(long, value_name = "UNIXTIME", value_parser = amount)]
     pub start_at: Option<f64>,
@@ -228,6 +244,11 @@ impl FromStr for Part {
         ensure!(part.index < part.count, "parts count from 0 to N - 1");
         Ok(part)
     }
+}
+
+fn clients(text: &str) -> anyhow::Result<Range<u32>> {
+    let (from, to) = text.split_once("..").context("expected FROM..TO, such as 500..1000")?;
+    Ok(from.parse()?..to.parse()?)
 }
 
 fn amount(text: &str) -> anyhow::Result<f64> {

@@ -3,7 +3,9 @@
 pub mod arguments;
 pub mod clock;
 pub mod cpu;
+pub mod devices;
 pub mod faults;
+pub mod lines;
 pub mod load;
 pub mod network;
 pub mod privacy;

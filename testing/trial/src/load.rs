@@ -7,13 +7,14 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use futures::future::try_join_all;
 use lanternfold::deploy::node::cores;
-use lanternfold_client::{Cause, Class, Client, Device, Error, MAX_PARTS, Options, Profile};
+use lanternfold_client::{Cause, Class, Client, Device, Error, MAX_PARTS, Options, Profile, Traffic};
 use lanternfold_history::{Action, Digest, Operation, Outcome, Refusal};
 use rand::Rng;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::clock::Clock;
+use crate::devices::Devices;
 use crate::trace::{Request, Verb};
 use crate::web::Fronts;
 
@@ -23,6 +24,8 @@ const GIVE_UP: Duration = Duration::from_secs(30);
 /// The simulated clients' way into the library.
 pub struct Clients {
     readers: Vec<Client>,
+    /// Of readers that do not count their own.
+    traffic: Vec<Arc<Traffic>>,
     /// Apart, so that uploads are not counted as the readers' traffic and do not queue before their queries.
     pub writer: Client,
 }
@@ -43,6 +46,17 @@ impl Clients {
         .await
     }
 
+    /// As [`Self::open`], with readers that share the caller's threads.
+    pub async fn open_devices(devices: &Devices, direct: bool, count: u16) -> anyhow::Result<(Self, u64)> {
+        let writer = Client::open(&devices.profile, Options::default())?;
+        let first_home = Options::default().home;
+        let options = |index| Options { direct, home: first_home + index, ..Options::default() };
+        let opened = devices.open((0..count.into()).map(options).collect()).await?;
+        let (readers, traffic): (Vec<Client>, _) = opened.into_iter().unzip();
+        let snapshot = readers.iter().filter_map(Client::snapshot).max().unwrap_or_default();
+        Ok((Self { readers, traffic, writer }, snapshot))
+    }
+
     async fn open_with(
         open: impl Fn(Options) -> anyhow::Result<Client>,
         direct: bool,
@@ -55,12 +69,12 @@ impl Clients {
         let open = |index| open(Options { direct, home: first_home + index, threads, ..Options::default() });
         let readers: Vec<_> = (0..count).map(open).collect::<Result<_, _>>()?;
         let snapshots = try_join_all(readers.iter().map(Client::refresh)).await.context("cannot fetch the catalog")?;
-        Ok((Self { readers, writer }, snapshots.into_iter().max().unwrap_or_default()))
+        Ok((Self { readers, traffic: Vec::new(), writer }, snapshots.into_iter().max().unwrap_or_default()))
     }
 
     /// Bytes sent and received so far.
     pub fn reader_traffic(&self) -> (u64, u64) {
-        let traffic = || self.readers.iter().map(Client::traffic);
+        let traffic = || self.readers.iter().map(Client::traffic).chain(self.traffic.iter().map(Arc::as_ref));
         (traffic().map(|bytes| bytes.sent_bytes()).sum(), traffic().map(|bytes| bytes.received_bytes()).sum())
     }
 

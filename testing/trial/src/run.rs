@@ -18,6 +18,7 @@ use rayon::prelude::*;
 use crate::arguments::{Part, Run, Writes};
 use crate::clock::Clock;
 use crate::cpu::Meter;
+use crate::devices::{Devices, tenant_in};
 use crate::faults::{Saboteur, declared};
 use crate::load::Clients;
 use crate::network::Network;
@@ -27,6 +28,8 @@ use crate::workload::Workload;
 
 /// The snapshot that every library begins with.
 pub const GENESIS: u64 = 1;
+/// More readers than this share their threads.
+const READERS_WITH_THREADS: u16 = 32;
 
 /// Returns whether every promise was kept.
 pub fn run(run: Run) -> Result<bool> {
@@ -76,15 +79,13 @@ async fn record(run: &Run, mut trace: Trace, network: Option<&Network>, scratch:
         }
     };
     let generated = profile.generated.as_deref().map(str::parse::<Generated>).transpose()?;
-    let (clients, first_snapshot) = match run.web {
-        true => Clients::open_as_pages(&profile, run.readers).await?,
-        false => Clients::open(&profile, run.direct, run.readers).await?,
-    };
+    let (clients, first_snapshot) = open_clients(run, &profile, &node_list.with_file_name(""), scratch).await?;
     // Small enough for any JSON reader to keep exact.
     let (seed, part) = (run.seed.unwrap_or_else(|| rand::random::<u64>() >> 16), run.part.unwrap_or(Part::WHOLE));
+    let is_ours = |client| run.part_clients.as_ref().map_or(part.has(client), |ours| ours.contains(&client));
     match workload(run, &clients.writer, generated, seed)? {
-        Some(workload) => trace.requests.extend(workload.requests().filter(|request| part.has(request.client))),
-        None => trace.requests.retain(|request| part.has(request.client)),
+        Some(workload) => trace.requests.extend(workload.requests().filter(|request| is_ours(request.client))),
+        None => trace.requests.retain(|request| is_ours(request.client)),
     }
     let only_reads = trace.requests.iter().all(|request| matches!(request.verb, Verb::Get | Verb::GetLong));
     ensure!(only_reads || clients.writer.can_write(), "the load has writes; give --profile a writer's profile");
@@ -129,6 +130,24 @@ async fn record(run: &Run, mut trace: Trace, network: Option<&Network>, scratch:
     };
     let generated = generated.map(|recipe| first_contents(recipe, &clients.writer.scheme(), &operations));
     Ok(History { header, generated: generated.unwrap_or_default(), operations, faults, costs })
+}
+
+async fn open_clients(run: &Run, profile: &Profile, library: &Path, scratch: &Path) -> Result<(Clients, u64)> {
+    let is_for_devices = run.first_address.is_some() || run.warm_reads > 0;
+    match run.readers {
+        readers if run.web => Clients::open_as_pages(profile, readers).await,
+        Some(count) if is_for_devices || count > READERS_WITH_THREADS => {
+            let devices = Devices {
+                profile: profile.clone(),
+                tenant: tenant_in(library),
+                first_address: run.first_address,
+                warm_reads: run.warm_reads,
+                folder: scratch.join("devices"),
+            };
+            Clients::open_devices(&devices, run.direct, count).await
+        }
+        readers => Clients::open(profile, run.direct, readers).await,
+    }
 }
 
 async fn start_library(run: &Run, distinct_addresses: bool, scratch: &Path) -> Result<Library> {

@@ -1,0 +1,97 @@
+//! Thousands of devices on one machine. Each has its own credential, catalog and connections, and they share threads.
+
+use std::fs;
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use lanternfold::deploy::settings::{NodeKeys, read_toml};
+use lanternfold_client::{Client, Error, Name, Options, Profile, Traffic};
+use lanternfold_net::transport::Dialer;
+use lanternfold_protocol::trust::{Credential, Signed, SigningKey};
+
+/// So many devices open at a time.
+const AT_ONCE: usize = 48;
+/// All generators open their devices together, which may be more than the library can take.
+const TRIES: usize = 5;
+
+/// Where the devices come from.
+pub struct Devices {
+    pub profile: Profile,
+    /// With the tenant's key each device gets a credential of its own, so that a relay's limits for one person apply.
+    pub tenant: Option<SigningKey>,
+    /// The first device dials from this address, and the others from those that follow.
+    pub first_address: Option<Ipv4Addr>,
+    /// Retrievals that each makes before it counts as open.
+    pub warm_reads: usize,
+    /// Where they keep their state.
+    pub folder: PathBuf,
+}
+
+/// The key of a test library's tenant, if that lies in `folder`.
+pub fn tenant_in(folder: &Path) -> Option<SigningKey> {
+    read_toml::<NodeKeys>(&folder.join("tenant.toml")).ok().map(|keys| keys.signing)
+}
+
+impl Devices {
+    /// Opens one for each of `options`, and brings it up to date. The catalog is downloaded once, and copied to each.
+    pub async fn open(&self, options: Vec<Options>) -> Result<Vec<(Client, Arc<Traffic>)>> {
+        let original = self.folder.join("original");
+        let first = Client::open(&self.profile, Options { state: Some(original.clone()), ..Options::default() })?;
+        persist(async || first.refresh().await).await.context("cannot fetch the catalog")?;
+        first.disconnect();
+        let opening = options.into_iter().enumerate().map(|(index, options)| self.open_one(index, options, &original));
+        stream::iter(opening).buffer_unordered(AT_ONCE).try_collect().await
+    }
+
+    async fn open_one(&self, index: usize, options: Options, original: &Path) -> Result<(Client, Arc<Traffic>)> {
+        let state = self.folder.join(index.to_string());
+        copy_folder(original, &state).context("cannot copy the catalog")?;
+        let profile = self.profile_of(index)?;
+        let dialer = self.dialer(index, &profile);
+        let traffic = dialer.traffic();
+        let client = Client::open_over(&profile, Options { state: Some(state), ..options }, Arc::new(dialer))?;
+        persist(async || client.refresh().await).await.context("a device cannot catch up")?;
+        let name = Name::new("warm-up")?;
+        for _ in 0..self.warm_reads {
+            persist(async || client.get(&name).await).await.context("a device cannot make its first retrievals")?;
+        }
+        Ok((client, traffic))
+    }
+
+    pub fn profile_of(&self, index: usize) -> Result<Profile> {
+        let Some(tenant) = &self.tenant else { return Ok(self.profile.clone()) };
+        let (secret_key, usual) = (SigningKey::generate(), self.profile.credential.open(&self.profile.library)?);
+        let credential = Credential { holder: format!("device {index}"), key: secret_key.public(), ..usual };
+        Ok(Profile { secret_key, credential: Signed::new(&credential, tenant), ..self.profile.clone() })
+    }
+
+    pub fn dialer(&self, index: usize, profile: &Profile) -> Dialer {
+        let address = self.first_address.map(|first| Ipv4Addr::from_bits(first.to_bits() + index as u32).into());
+        Dialer::new(profile.secret_key.clone(), Some(profile.credential.clone())).with_source(address)
+    }
+}
+
+async fn persist<T>(work: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+    for _ in 1..TRIES {
+        if let Ok(done) = work().await {
+            return Ok(done);
+        }
+    }
+    work().await
+}
+
+fn copy_folder(from: &Path, to: &Path) -> std::io::Result<()> {
+    fs::create_dir_all(to)?;
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            copy_folder(&entry.path(), &to.join(entry.file_name()))?;
+        } else {
+            fs::copy(entry.path(), to.join(entry.file_name()))?;
+        }
+    }
+    Ok(())
+}
