@@ -156,7 +156,7 @@ class World:
             "masks": masks,
             "queries": queries,
             "sealed": [sealed(share) for share in self.shares],
-            "request": RETRIEVE + self.head + listed(string(sealed(share)) for share in self.shares) + uint(False),
+            "request": RETRIEVE + self.head + listed(string(sealed(share)) for share in self.shares) + uint(4400),
             "ask": {"share": share, "request": ask, "reply": sums + chosen(f"{label} answer", 16) + uint(25, False)},
             "reply": reply,
             "unmasked": unmasked,

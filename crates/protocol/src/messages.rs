@@ -480,9 +480,9 @@ pub struct Retrieve {
     /// One sealed query for each share, in order.
     #[serde(deserialize_with = "shared_list::<256, _>")]
     pub sealed: Vec<Bytes>,
-    /// Another relay is late with this retrieval. One that has a queue too then refuses at once, since
-    /// the trouble is the library's, and waiting twice would only lengthen the queues.
-    pub second_try: bool,
+    /// How much longer the reader will wait. A relay whose queue is too long for that refuses at once. It is never passed
+    /// on to the servers, which could tell readers from probes by it, and one reader's link from another's.
+    pub time_left_ms: u16,
 }
 
 /// A relay's reply to [`Retrieve`]: one fold for each slice.

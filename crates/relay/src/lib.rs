@@ -110,7 +110,10 @@ impl Relay {
 
     /// A reader's retrieval: checks its shape, gathers the servers' sums, and folds them. It reaches [`Self::gather`]
     /// by way of the `probes` module, which now and then sends a probe beside it.
-    async fn retrieve(self: &Arc<Self>, Retrieve { head, sealed, second_try }: Retrieve) -> Result<Vec<Fold>, Refusal> {
+    async fn retrieve(
+        self: &Arc<Self>,
+        Retrieve { head, sealed, time_left_ms }: Retrieve,
+    ) -> Result<Vec<Fold>, Refusal> {
         let members = self.membership.members();
         let scheme = members.roster.scheme;
         if sealed.len() != scheme.servers {
@@ -120,7 +123,7 @@ impl Relay {
         if sealed.iter().any(|query| query.len() > Ask::most_sealed_bytes(&scheme)) {
             return Err(Refusal::Invalid("a query is longer than any library needs".into()));
         }
-        let patience = if second_try { RELAY_SECOND_QUEUE_WAIT } else { RELAY_QUEUE_WAIT };
+        let patience = if time_left_ms < 3000 { RELAY_SECOND_QUEUE_WAIT } else { RELAY_QUEUE_WAIT };
         let slices = self.gather_for_reader(members, head, sealed, patience).await;
         // Only now. Servers can read this count, and would otherwise know a probe by its not rising.
         self.retrievals.fetch_add(1, Relaxed);

@@ -193,7 +193,7 @@ fn a_relay_passes_on_no_query_that_is_longer_than_any_library_needs() {
         let relay = Peer::new(library.machine("relay-0").node(), library.network_of(Role::Writer).1);
         let head = relay.call(Pin([0; 16])).await.unwrap().pinned.newest().unwrap();
         let sealed = vec![Bytes::from(vec![1; 100_000]); library.shape.scheme.servers];
-        assert!(relay.call(Retrieve { head, sealed, second_try: false }).await.is_err());
+        assert!(relay.call(Retrieve { head, sealed, time_left_ms: 4400 }).await.is_err());
         sleep(SECOND).await;
         assert!(longest.load(Relaxed) < 100_000);
     });

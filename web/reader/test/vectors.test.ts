@@ -110,7 +110,7 @@ for (const file of ["standard", "sliced"]) {
           const [masks, keys] = [slot.masks.map(fromHex), roster.shares.map(({ sealingKey }) => sealingKey)];
           const envelopes = await makeEnvelopes(library, keys, head.id, await x25519(slot.ephemeral_secret));
           const sealed = await Promise.all(envelopes.map((envelope, share) => envelope(masks[share], queries[share])));
-          assert.equal(hex(encodeRequest(Retrieve, { head, sealed, secondTry: false })), slot.request);
+          assert.equal(hex(encodeRequest(Retrieve, { head, sealed, timeLeftMs: 4400 })), slot.request);
 
           const open = async (reply: string) => {
             const folds = decode(Retrieve.reply, fromHex(reply));

@@ -7,7 +7,7 @@ use futures::future::{join_all, try_join_all};
 use lanternfold_net::gather::{Breadth, Gathering};
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Fold, Folds, Retrieve};
-use lanternfold_protocol::timing::SPARES_LIMIT;
+use lanternfold_protocol::timing::{ATTEMPT_LATE, READER_DEADLINE, SPARES_LIMIT};
 use lanternfold_protocol::{Members, Peer, Refusal};
 use lanternfold_scheme::Scheme;
 
@@ -45,7 +45,9 @@ impl NetworkHalf {
     ) -> Result<Answered, Refusal> {
         let scheme = members.roster.scheme;
         if let Route::Relay(relay) = &attempt.route {
-            let Folds(folds) = relay.call(Retrieve { head, sealed, second_try: attempt.is_a_second_try() }).await?;
+            let time_left = if attempt.is_a_second_try() { READER_DEADLINE - ATTEMPT_LATE } else { READER_DEADLINE };
+            let Folds(folds) =
+                relay.call(Retrieve { head, sealed, time_left_ms: time_left.as_millis() as u16 }).await?;
             let is_sound = folds.len() == scheme.slices && folds.iter().all(|fold| is_well_formed(&scheme, fold));
             return if is_sound { Ok(Answered::ByRelay(folds)) } else { Err(Refusal::Malformed) };
         }

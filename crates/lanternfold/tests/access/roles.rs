@@ -25,7 +25,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (Attest(digest).into(), &[Reader, Writer, Admin, Relay]),
         (Ask::new(head, "".into(), 0, [1].into_iter().collect()).into(), &[Reader, Writer, Admin, Relay]),
         (Pin([0; 16]).into(), &[Reader, Writer, Admin]),
-        (Retrieve { head, sealed: Vec::new(), second_try: false }.into(), &[Reader, Writer, Admin]),
+        (Retrieve { head, sealed: Vec::new(), time_left_ms: 4400 }.into(), &[Reader, Writer, Admin]),
         (GetPiece { root: digest, share: 0 }.into(), &[Server, Librarian, Admin]),
         (Stage { manifest: "".into(), pieces: Vec::new() }.into(), &[Librarian]),
         (StageCopy { manifest: "".into(), sibling: SigningKey::generate().public() }.into(), &[Librarian]),
@@ -181,7 +181,7 @@ async fn a_credential_over_its_rate_is_held_to_it_and_starves_nobody() {
         let (server, relay) = (greedy.peer(&server), greedy.peer(&relay));
         loop {
             let asked = server.call(Ask::new(head, "".into(), 0, [1].into_iter().collect())).await.err();
-            let retrieved = relay.call(Retrieve { head, sealed: Vec::new(), second_try: false }).await.err();
+            let retrieved = relay.call(Retrieve { head, sealed: Vec::new(), time_left_ms: 4400 }).await.err();
             for (taken, refusal) in taken.iter().zip([asked, retrieved]) {
                 taken.update(|count| count + u32::from(refusal != Some(Refusal::Throttled)));
             }

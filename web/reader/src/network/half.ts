@@ -221,7 +221,8 @@ export class NetworkHalf {
         this.#handedOver = index;
         return { ...order, part, index: isKnown ? undefined : index };
       });
-      const folds = await attempt.relay.call(Retrieve, { head, sealed, secondTry: attempt.isASecondTry }, signal);
+      const timeLeftMs = attempt.isASecondTry ? 2900 : 4400;
+      const folds = await attempt.relay.call(Retrieve, { head, sealed, timeLeftMs }, signal);
       check(folds.length === scheme.slices && folds.every((fold) => isWellFormed(scheme, fold)));
       return { set, folds };
     };

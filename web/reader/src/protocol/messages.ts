@@ -133,6 +133,6 @@ export const Write = call(
   struct({ snapshot: uint, existed: bool }),
 );
 export const Pin = call(12, fixed(16), PinRound);
-export const Retrieve = call(13, struct({ head: Head, sealed: list(bytes), secondTry: bool }), list(Fold, 64));
+export const Retrieve = call(13, struct({ head: Head, sealed: list(bytes), timeLeftMs: uint }), list(Fold, 64));
 export const GetSurvey = call(17, nothing, list(struct({ key, status: Status }), 16384));
 export const GetOutline = call(18, SnapshotId, struct({ manifest: bytes, contents: option(bytes) }));

@@ -163,7 +163,7 @@ impl Known {
 
             let masks =
                 sealed.iter().enumerate().map(|(share, sealed)| self.open_query(known, share, sealed)).collect();
-            let sound = reply_to(Retrieve { head: self.head, sealed, second_try: false }, known);
+            let sound = reply_to(Retrieve { head: self.head, sealed, time_left_ms: 4400 }, known);
             let Folds(folds) = if damaged == Some(part) { exactly(&known["damaged_reply"]) } else { sound };
             let opener = Opener { scheme: order.keys.scheme(), limits: order.keys.limits(), target, masks };
             (opener, (part, Replies::Folds(folds)))
