@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Writes the known answers beside this file. With --check it only says whether they are what it would write."""
 
+import hmac
 import json
 import sys
 from dataclasses import asdict
@@ -106,13 +107,17 @@ class World:
         """One slot, from the reader's randomness to the verified seat."""
         scheme, library, row = self.scheme, self.library, self.library.rows.get(name)
         slot, stripes = row.slot if row else len(library.stripes) * scheme.seats, len(library.stripes) + 1
-        noise = chosen(f"{label} noise", scheme.lanes * scheme.axes * scheme.colluders * scheme.side(stripes))
-        ephemeral, masks = chosen(f"{label} ephemeral", 32), [chosen(f"{label} mask {s}", 16) for s in self.shares]
-        queries = [scheme.query(slot, stripes, noise, share) for share in self.shares]
+        rows = scheme.seats + scheme.lanes * (scheme.axes * scheme.colluders + scheme.axes - 1)
+        noise = chosen(f"{label} noise", rows * scheme.side(stripes))
+        ephemerals = [chosen(f"{label} ephemeral {share}", 32) for share in self.shares]
+        seeds = [chosen(f"{label} seed {share}", 16) for share in self.shares]
+        prepared, aim = [scheme.prepare(stripes, noise, share) for share in self.shares], scheme.aim(slot, stripes, noise)
+        queries = [scheme.finish(stripes, prepared[share], aim, share) for share in self.shares]
+        masks = [hmac.digest(seed, sha256(library.id() + aim), "sha256") for seed in seeds]
 
         def sealed(share):
-            info = b"lanternfold query 2" + self.tenant.public + uint(share) + library.id()
-            return seal(ephemeral, sealing_key(self.opening_keys[share]), info, masks[share] + queries[share])
+            info = b"lanternfold query 3" + self.tenant.public + uint(share)
+            return seal(ephemerals[share], sealing_key(self.opening_keys[share]), info, seeds[share] + prepared[share])
 
         def nonce(slice_, share, width):
             return chosen(f"{label} nonce {slice_} {share} {width}", 12)
@@ -145,18 +150,21 @@ class World:
 
         share, reply = steps[0][0], listed(folds)
         widths = [width for step, width in zip(steps, scheme.widths(steps)) if share in step]
-        ask = ASK + self.head + string(sealed(share)) + uint(77, sum(1 << width - 1 for width in widths)) + listed([])
+        ask = ASK + self.head + string(sealed(share)) + string(aim) + uint(77, sum(1 << width - 1 for width in widths)) + listed([])
         sums = listed(nonce(0, share, width) + string(masked(0, share, width)) for width in widths)
+        enclosed = uint(0) + listed(string(sealed(share)) for share in self.shares)
         return {
             "slot": slot,
             "stripes": stripes,
             "steps": steps,
             "noise": noise,
-            "ephemeral_secret": ephemeral,
-            "masks": masks,
+            "ephemeral_secrets": ephemerals,
+            "mask_seeds": seeds,
+            "prepared": prepared,
+            "aim": aim,
             "queries": queries,
             "sealed": [sealed(share) for share in self.shares],
-            "request": RETRIEVE + self.head + listed(string(sealed(share)) for share in self.shares) + uint(4400),
+            "request": RETRIEVE + self.head + enclosed + string(aim) + uint(4400),
             "ask": {"share": share, "request": ask, "reply": sums + chosen(f"{label} answer", 16) + uint(25, False)},
             "reply": reply,
             "unmasked": unmasked,

@@ -27,6 +27,10 @@ def combine(weights, rows):
     return xor(*(row.translate(MUL[weight]) for weight, row in zip(weights, rows, strict=True)))
 
 
+def evaluate(coefficients, x):
+    return combine([product([x] * degree) for degree in range(len(coefficients))], coefficients)
+
+
 def interpolate(points, rows, x):
     """The value at x of the polynomial of least degree that has these values at these points."""
     return combine([product(MUL[x ^ q][INV[p ^ q]] for q in points if q != p) for p in points], rows)
@@ -98,17 +102,36 @@ class Scheme:
 
         return [lane_of(lane) for lane in range(self.lanes)]
 
-    def query(self, slot, stripes, noise, share):
-        (stripe, seat), side = divmod(slot, self.seats), self.side(stripes)
-        digits = [stripe] if self.axes == 1 else divmod(stripe, side)
-        noise, query = iter(cut(noise, side)), b""
+    def noise(self, stripes, noise):
+        """The pad of each seat, and for each lane the coefficients of a polynomial for each axis."""
+        rows = iter(cut(noise, self.side(stripes)))
+        pads = [next(rows) for _ in range(self.seats)]
+        axes = [[[next(rows) for _ in range(self.colluders + axis)] for _ in range(self.lanes)] for axis in range(self.axes)]
+        assert next(rows, None) is None
+        return pads, axes
+
+    def poles(self, share, lane, rows):
+        return combine([INV[self.alpha(share) ^ self.beta(seat, lane)] for seat in range(self.seats)], rows)
+
+    def prepare(self, stripes, noise, share):
+        (pads, axes), query = self.noise(stripes, noise), b""
         for lane in range(self.lanes):
-            gap = self.alpha(share) ^ self.beta(seat, lane)
-            for axis, digit in enumerate(digits):
-                terms = [bytes(at == digit for at in range(side))] + [next(noise) for _ in range(self.colluders)]
-                factor = combine([product([gap] * degree) for degree in range(len(terms))], terms)
-                query += factor.translate(MUL[INV[gap]]) if axis == 0 else factor
+            first, *second = (evaluate(polynomials[lane], self.alpha(share)) for polynomials in axes)
+            query += xor(first, self.poles(share, lane, pads)) + b"".join(second)
         return query
+
+    def aim(self, slot, stripes, noise):
+        (pads, axes), (stripe, seat), side = self.noise(stripes, noise), divmod(slot, self.seats), self.side(stripes)
+        units = [bytes(at == digit for at in range(side)) for digit in ([stripe] if self.axes == 1 else divmod(stripe, side))]
+        aim = b"".join(xor(pad, units[0]) if at == seat else pad for at, pad in enumerate(pads))
+        for lane in range(self.lanes if self.axes == 2 else 0):
+            aim += xor(evaluate(axes[1][lane], self.beta(seat, lane)), units[1])
+        return aim
+
+    def finish(self, stripes, prepared, aim, share):
+        rows = cut(aim, self.side(stripes))
+        seats, lanes = rows[: self.seats], rows[self.seats :] or [b""] * self.lanes
+        return xor(prepared, b"".join(self.poles(share, lane, seats) + lanes[lane] for lane in range(self.lanes)))
 
     def sum(self, query, shard, width):
         """A server's sum over its first `width` lanes. The query spans one stripe more than the shard has."""

@@ -55,11 +55,11 @@ impl Device {
 
     /// Runs both halves of one retrieval until its replies are in. Decoding them is left to [`Delivery::open`].
     pub(crate) async fn fetch(&self, wanted: Wanted) -> Result<Delivery, Error> {
-        let (sealer, orders) = handover::channel();
+        let (aimer, orders) = handover::channel();
         let (network, newest, class) = (self.network.clone(), self.newest.clone(), wanted.class);
-        let openers = self.threads.on_sealing(wanted.seal_on_order(orders));
+        let openers = self.threads.on_aiming(wanted.aim_on_order(orders));
         let received =
-            self.threads.on_network(async move { network.retrieve(&newest, class, sealer).await }).outcome().await??;
+            self.threads.on_network(async move { network.retrieve(&newest, class, aimer).await }).outcome().await??;
         Ok(Delivery::new(openers.outcome().await?, received))
     }
 

@@ -1,20 +1,20 @@
-//! All that passes between the two halves of a reader. Nothing here depends on the name, except under encryption.
+//! All that passes between the two halves of a reader. Nothing here depends on the name, except under random pads.
 //!
 //! ```text
-//! network half ── Order: a pinned head, and the index and keys for it ────▶ secret half
-//!              ◀── Sealed: queries that only the servers can open ─────────
-//!              ── Received: the replies, unread ──────────────────────────▶
+//! network half ── Order: a head, its index, and the secrets of prepared queries ──▶ secret half
+//!              ◀── Aim: the target, under pads that serve once ─────────────────────
+//!              ── Received: the replies, unread ───────────────────────────────────▶
 //! ```
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternfold_net::gather::Gathered;
-use lanternfold_protocol::catalog::{Head, Index, Limits, SnapshotId};
-use lanternfold_protocol::messages::{Ask, Fold};
-use lanternfold_protocol::trust::Mask;
-use lanternfold_protocol::{Members, Refusal};
-use lanternfold_scheme::{Query, Scheme};
+use lanternfold_protocol::Refusal;
+use lanternfold_protocol::catalog::{Head, Index, Limits};
+use lanternfold_protocol::messages::Fold;
+use lanternfold_protocol::queries::Secrets;
+use lanternfold_scheme::Scheme;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
@@ -30,25 +30,23 @@ pub enum Class {
     Sixteen = 16,
 }
 
-/// What the secret half needs to make one set of queries.
+/// What the secret half needs to aim one set of queries.
 pub struct Order {
     /// Which of the class's slots the queries are for.
     pub part: usize,
     pub head: Head,
     /// A copy of the index that covers `head`. It never changes, so reading it takes no lock.
     pub index: Arc<Index>,
-    pub keys: SealingKeys,
+    pub scheme: Scheme,
+    pub limits: Limits,
+    pub secrets: Secrets,
 }
 
-/// The part of a roster that the secret half may use. It gives no way to the nodes.
-pub struct SealingKeys(Arc<Members>);
-
-/// One set of queries, for one slot.
-pub struct Sealed {
+/// What points one set of queries at a slot.
+pub struct Aim {
     /// Tells the secret half, when it comes back, which set was answered.
     pub number: usize,
-    /// One for each share.
-    pub queries: Vec<Bytes>,
+    pub bytes: Bytes,
 }
 
 /// What came back for a retrieval, all of it from one snapshot.
@@ -69,10 +67,10 @@ pub enum Replies {
 pub type Answers = (Gathered, Vec<(usize, String)>);
 
 /// The network half's end of one retrieval's channel.
-pub struct Sealer(mpsc::UnboundedSender<(Order, oneshot::Sender<Sealed>)>);
+pub struct Aimer(mpsc::UnboundedSender<(Order, oneshot::Sender<Aim>)>);
 
 /// The secret half's end. It never holds more orders than there are sets of queries under way.
-pub type Orders = mpsc::UnboundedReceiver<(Order, oneshot::Sender<Sealed>)>;
+pub type Orders = mpsc::UnboundedReceiver<(Order, oneshot::Sender<Aim>)>;
 
 impl Class {
     /// The slots that it fetches.
@@ -86,35 +84,16 @@ impl Class {
     }
 }
 
-pub fn channel() -> (Sealer, Orders) {
+pub fn channel() -> (Aimer, Orders) {
     let (sender, orders) = mpsc::unbounded_channel();
-    (Sealer(sender), orders)
+    (Aimer(sender), orders)
 }
 
-impl Sealer {
-    /// Has the secret half make queries from fresh randomness.
-    pub async fn seal(&self, order: Order) -> Result<Sealed, Refusal> {
-        let (reply, sealed) = oneshot::channel();
+impl Aimer {
+    /// Has the secret half aim a set of queries.
+    pub async fn aim(&self, order: Order) -> Result<Aim, Refusal> {
+        let (reply, aim) = oneshot::channel();
         _ = self.0.send((order, reply));
-        sealed.await.map_err(|_| Refusal::Broken)
-    }
-}
-
-impl SealingKeys {
-    pub fn of(members: Arc<Members>) -> Self {
-        Self(members)
-    }
-
-    pub fn scheme(&self) -> Scheme {
-        self.0.roster.scheme
-    }
-
-    pub fn limits(&self) -> Limits {
-        Limits::of(&self.0.roster)
-    }
-
-    /// Seals each share's query, and returns the masks that their answers will wear.
-    pub fn seal(&self, snapshot: SnapshotId, queries: Vec<Query>) -> (Vec<Bytes>, Vec<Mask>) {
-        Ask::seal(&self.0, snapshot, queries)
+        aim.await.map_err(|_| Refusal::Broken)
     }
 }

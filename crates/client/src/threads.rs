@@ -2,7 +2,7 @@
 //! how long it took. Hence there are three pools, and none of them is the caller's:
 //!
 //! - the network half, whose every reaction a peer can time;
-//! - making queries, which the network half waits for, and which is the same work for any name;
+//! - aiming queries, which the network half waits for, and which is the same work for any name;
 //! - opening replies, which takes as long as the document and the liars make it, and which only the caller waits for.
 
 use std::io;
@@ -25,7 +25,7 @@ const CLOSING_LIMIT: Duration = Duration::from_millis(500);
 pub enum Threads {
     Own {
         network: Pool,
-        /// Its workers make queries, and its threads for blocking work open replies.
+        /// Its workers aim queries, and its threads for blocking work open replies.
         secret: Pool,
     },
     /// Everything runs on the caller's runtime, whose clock no peer can read.
@@ -55,7 +55,7 @@ impl Threads {
         }
     }
 
-    pub fn on_sealing<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Task<T> {
+    pub fn on_aiming<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Task<T> {
         match self {
             Self::Own { secret, .. } => Task(secret.handle.spawn(work)),
             Self::Simulated => Task(tokio::spawn(work)),

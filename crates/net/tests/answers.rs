@@ -8,6 +8,7 @@ use bytes::Bytes;
 use lanternfold_net::gather::{Breadth, Gathering, ServerRecords};
 use lanternfold_protocol::catalog::{Commit, Head, Manifest};
 use lanternfold_protocol::messages::{Answer, Ask, Call, GetSums, Load, Request, Sum, Sums};
+use lanternfold_protocol::queries::Aimed;
 use lanternfold_protocol::trust::{Cell, Node, OpeningKey, Role, Roster, Share, Signed, SigningKey};
 use lanternfold_protocol::{Health, Link, Membership, Network, Refusal};
 use lanternfold_scheme::{Scheme, Settings, Widths};
@@ -134,7 +135,10 @@ async fn last_of(retrievals: usize, script: Script) -> Result<Cost, Refusal> {
     for _ in 0..retrievals {
         let (scans, sums, started) = (take(|one| &one.scans), take(|one| &one.sums), Instant::now());
         let sealed = vec![Bytes::new(); 40];
-        let gathered = Gathering::new(&members, &[0], &records, Breadth::Fitted, head, &sealed, 7).enough().await?;
+        let gathered =
+            Gathering::new(&members, &[0], &records, Breadth::Fitted, &Aimed { head, sealed, aim: Bytes::new() }, 7)
+                .enough()
+                .await?;
         assert!(scheme().are_steps(&gathered.fold(&scheme()).unwrap().shares()));
         let (scans, sums) = (take(|one| &one.scans) - scans, take(|one| &one.sums) - sums);
         last = Some(Cost { scans, sums, milliseconds: started.elapsed().as_millis() });

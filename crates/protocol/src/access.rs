@@ -160,7 +160,8 @@ impl Caller {
     pub fn request_limit(&self) -> usize {
         let roster = &self.access.membership.members().roster;
         let scheme = roster.scheme;
-        let retrieval = (Ask::most_sealed_bytes(&scheme) * scheme.servers).clamp(1 << 20, 16 << 20);
+        let retrieval =
+            (Ask::most_sealed_bytes(&scheme) * scheme.servers + Ask::most_aim_bytes(&scheme)).clamp(1 << 20, 16 << 20);
         match self.role {
             Role::Librarian => 64 << 20,
             Role::Server => 1 << 20,

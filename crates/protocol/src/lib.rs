@@ -13,6 +13,7 @@ mod link;
 mod members;
 pub mod messages;
 mod offload;
+pub mod queries;
 mod recent;
 mod refusal;
 pub mod timing;

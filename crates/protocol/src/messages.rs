@@ -1,15 +1,15 @@
 //! Every request, its reply, and the roles that may send it.
 
 use bytes::Bytes;
-use lanternfold_scheme::{Query, Scheme, Widths};
+use lanternfold_scheme::{Scheme, Widths};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{CheckpointId, Head, MAX_STRIPES, Name, Piece, Receipt, SnapshotId, Upload, WriteId};
 use crate::refusal::printable_if_any;
 use crate::trust::encoding::{at_most, decode_sharing, decode_start, encode, shared, shared_list};
-use crate::trust::{Digest, Mask, MaskNonce, PublicKey, Role, Roster, Sealer, Signature, Signed, Statement};
-use crate::{Members, Refusal, Versions};
+use crate::trust::{Digest, Mask, MaskNonce, PublicKey, Role, Roster, Signature, Signed, Statement};
+use crate::{Refusal, Versions};
 
 /// A request, tied to the type of its reply.
 pub trait Call: Into<Request> {
@@ -246,8 +246,10 @@ impl Statement for Attested {
 pub struct Ask {
     /// The snapshot to answer from.
     pub head: Head,
-    /// The query, sealed to this server's share.
+    /// The prepared query, sealed to this server's share.
     pub sealed: Bytes,
+    /// What finishes the query. It is the same for all shares.
+    pub aim: Bytes,
     /// Random, and the same for all servers of one retrieval. Overloaded servers all turn the highest tickets away, so
     /// they shed the same retrievals instead of each spoiling different ones.
     pub ticket: u32,
@@ -266,8 +268,8 @@ impl Ask {
     pub const MOST_FINISHED: usize = 256;
 
     /// A query that lists no earlier answers as finished.
-    pub fn new(head: Head, sealed: Bytes, ticket: u32, widths: Widths) -> Self {
-        Self { head, sealed, ticket, widths, finished: Vec::new(), relay: None }
+    pub fn new(head: Head, sealed: Bytes, aim: Bytes, ticket: u32, widths: Widths) -> Self {
+        Self { head, sealed, aim, ticket, widths, finished: Vec::new(), relay: None }
     }
 
     /// No sealed query is longer, however large the library grows.
@@ -275,22 +277,9 @@ impl Ask {
         (scheme.query_bytes(MAX_STRIPES as usize) + 128).min(8 << 20)
     }
 
-    /// What a query is bound to. Sent to another library, share or snapshot, it does not open.
-    pub fn context(library: &PublicKey, share: usize, snapshot: SnapshotId) -> Vec<u8> {
-        encode(&(library, share, snapshot))
-    }
-
-    /// Seals each share's query, and returns the masks that their answers will wear.
-    pub fn seal(members: &Members, snapshot: SnapshotId, queries: Vec<Query>) -> (Vec<Bytes>, Vec<Mask>) {
-        let mut sealer = Sealer::generate();
-        let seal = |(share, query): (usize, Query)| {
-            sealer.seal(
-                &members.roster.shares[share].sealing_key,
-                &Self::context(&members.library, share, snapshot),
-                query,
-            )
-        };
-        queries.into_iter().enumerate().map(seal).collect()
+    /// Nor is any aim.
+    pub fn most_aim_bytes(scheme: &Scheme) -> usize {
+        scheme.aim_bytes(MAX_STRIPES as usize).min(8 << 20)
     }
 
     /// A query spans one stripe more than the snapshot has. That one is empty by definition, so a reader who wants a
@@ -472,17 +461,25 @@ impl Pinned {
     }
 }
 
-/// To a relay: one sealed query for each share. The reply has a fold for each slice.
+/// To a relay: a query for each share, and their aim. The reply has a fold for each slice.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Retrieve {
     /// The snapshot to answer from.
     pub head: Head,
-    /// One sealed query for each share, in order.
-    #[serde(deserialize_with = "shared_list::<256, _>")]
-    pub sealed: Vec<Bytes>,
+    /// The prepared queries.
+    pub queries: Queries,
+    /// What finishes them.
+    pub aim: Bytes,
     /// How much longer the reader will wait. A relay whose queue is too long for that refuses at once. It is never passed
     /// on to the servers, which could tell readers from probes by it, and one reader's link from another's.
     pub time_left_ms: u16,
+}
+
+/// Where a relay finds the prepared queries of a [`Retrieve`].
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Queries {
+    /// One sealed query for each share, in order.
+    Enclosed(#[serde(deserialize_with = "shared_list::<256, _>")] Vec<Bytes>),
 }
 
 /// A relay's reply to [`Retrieve`]: one fold for each slice.

@@ -85,7 +85,7 @@ fn a_roster_in_another_format_is_told_from_a_forged_one() {
 
 #[test]
 fn a_query_opens_only_for_its_share_in_its_context_and_undamaged() {
-    let seal = || opening_key(1).public().seal(b"context", Query::from(vec![7; 50])).0;
+    let seal = || opening_key(1).public().seal(b"context", &Query::from(vec![7; 50])).0;
     let sealed = seal();
     assert_eq!(opening_key(1).open(b"context", &sealed).unwrap().0.as_bytes(), [7; 50]);
     assert_ne!(sealed, seal());
@@ -112,17 +112,19 @@ fn every_made_key_is_sound_but_not_the_same_key_written_another_way() {
 
 #[test]
 fn both_ends_derive_one_keystream_and_no_other_answer_meets_it() {
-    let seal = || opening_key(1).public().seal(b"", Query::from(vec![7]));
+    let seal = || opening_key(1).public().seal(b"", &Query::from(vec![7]));
     let stream = |mask: &Mask, slice, width, nonce| {
         let mut bytes = [0; 100];
         mask.apply(slice, width, &[nonce; 12], &mut bytes);
         bytes
     };
-    let (sealed, readers) = seal();
-    let own = stream(&opening_key(1).open(b"", &sealed).unwrap().1, 0, 1, 0);
+    let ((sealed, seed), aimed) = (seal(), Digest::of(b"an aim"));
+    let readers = seed.mask(&aimed);
+    let own = stream(&opening_key(1).open(b"", &sealed).unwrap().1.mask(&aimed), 0, 1, 0);
     assert_eq!(own, stream(&readers, 0, 1, 0));
+    assert_ne!(own, stream(&seed.mask(&Digest::of(b"another aim")), 0, 1, 0));
     let others = [(1, 1, 0), (0, 2, 0), (0, 1, 1)].map(|(slice, width, nonce)| stream(&readers, slice, width, nonce));
-    assert!(!others.contains(&own) && ![stream(&seal().1, 0, 1, 0), [0; 100]].contains(&own));
+    assert!(!others.contains(&own) && ![stream(&seal().1.mask(&aimed), 0, 1, 0), [0; 100]].contains(&own));
 }
 
 #[test]

@@ -26,14 +26,14 @@ fn requests_keep_their_bytes() {
     assert_eq!((head.id, head.roster), (newest, 1));
     let write = |document| Write { id: WriteId([0xdd; 16]), after: 9, name: Name::new("é").unwrap(), document };
     let widths = [6, 3].into_iter().collect();
-    let ask = Ask { finished: vec![[0xee; 16]], ..Ask::new(head, "abc".into(), 128, widths) };
+    let ask = Ask { finished: vec![[0xee; 16]], ..Ask::new(head, "abc".into(), "de".into(), 128, widths) };
     let known: [(Request, &str); 14] = [
         (GetStatus.into(), "00"),
         (GetRoster { newer_than: 2 }.into(), "01 02"),
         (GetManifests { newest, above: 5 }.into(), "03 ac02 aa*32 05"),
         (GetBlob { checkpoint: 5, digest }.into(), "04 05 aa*32"),
         (Attest(digest).into(), "05 aa*32"),
-        (ask.into(), &format!("06 {HEAD} 03 616263 8001 24 01 ee*16")),
+        (ask.into(), &format!("06 {HEAD} 03 616263 02 6465 8001 24 01 ee*16")),
         (GetSums { answer: [0xee; 16], widths }.into(), "10 ee*16 24"),
         (GetPiece { root: digest, share: 39 }.into(), "07 aa*32 27"),
         (Stage { manifest: "m".into(), pieces: Vec::new() }.into(), "08 01 6d 00"),

@@ -20,8 +20,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use lanternfold_net::gather::{Breadth, Gathered, Gathering, ServerRecords, outage, until_enough_are_up};
-use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::*;
+use lanternfold_protocol::queries::Aimed;
 use lanternfold_protocol::timing::{BEAT, RELAY_QUEUE_WAIT, RELAY_RETRIEVAL_LIMIT, RELAY_SECOND_QUEUE_WAIT};
 use lanternfold_protocol::trust::{Digest, PublicKey};
 use lanternfold_protocol::{Account, Members, Membership, Refusal, Service};
@@ -110,21 +110,21 @@ impl Relay {
 
     /// A reader's retrieval: checks its shape, gathers the servers' sums, and folds them. It reaches [`Self::gather`]
     /// by way of the `probes` module, which now and then sends a probe beside it.
-    async fn retrieve(
-        self: &Arc<Self>,
-        Retrieve { head, sealed, time_left_ms }: Retrieve,
-    ) -> Result<Vec<Fold>, Refusal> {
+    async fn retrieve(self: &Arc<Self>, retrieve: Retrieve) -> Result<Vec<Fold>, Refusal> {
+        let Retrieve { head, queries: Queries::Enclosed(sealed), aim, time_left_ms } = retrieve;
         let members = self.membership.members();
         let scheme = members.roster.scheme;
         if sealed.len() != scheme.servers {
             return Err(Refusal::Invalid(format!("a retrieval has {} queries, one for each share", scheme.servers)));
         }
         // A server would hang up on us, and so on all our readers.
-        if sealed.iter().any(|query| query.len() > Ask::most_sealed_bytes(&scheme)) {
+        if sealed.iter().any(|query| query.len() > Ask::most_sealed_bytes(&scheme))
+            || aim.len() > Ask::most_aim_bytes(&scheme)
+        {
             return Err(Refusal::Invalid("a query is longer than any library needs".into()));
         }
         let patience = if time_left_ms < 3000 { RELAY_SECOND_QUEUE_WAIT } else { RELAY_QUEUE_WAIT };
-        let slices = self.gather_for_reader(members, head, sealed, patience).await;
+        let slices = self.gather_for_reader(members, Aimed { head, sealed, aim }, patience).await;
         // Only now. Servers can read this count, and would otherwise know a probe by its not rising.
         self.retrievals.fetch_add(1, Relaxed);
         Ok(slices?.iter().map(|sums| sums.fold(&scheme).expect("enough sums were gathered")).collect())
@@ -135,8 +135,7 @@ impl Relay {
     async fn gather(
         &self,
         members: &Arc<Members>,
-        head: Head,
-        sealed: &[Bytes],
+        queries: &Aimed,
         patience: Duration,
     ) -> Result<Vec<Gathered>, Refusal> {
         let slices: Vec<_> = (0..members.roster.scheme.slices).map(|slice| self.cells(members, slice)).collect();
@@ -147,7 +146,7 @@ impl Relay {
         self.probes.pace.lock().note_sent();
         let ticket = rand::random();
         let gather = async |slice: usize| {
-            Gathering::new(members, &slices[slice], &self.records, Breadth::Fitted, head, sealed, ticket).enough().await
+            Gathering::new(members, &slices[slice], &self.records, Breadth::Fitted, queries, ticket).enough().await
         };
         let gathered = timeout(RELAY_RETRIEVAL_LIMIT, try_join_all((0..slices.len()).map(gather))).await;
         let gathered = gathered.unwrap_or(Err(Refusal::TimedOut));

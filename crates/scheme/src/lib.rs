@@ -1,7 +1,8 @@
 //! Star-product private retrieval over a Reed-Solomon code, with no I/O.
 //!
 //! The papers' n, k, T, R, L and A are [`Settings`]' `servers`, `seats`, `colluders`, `silent`, `lanes` and `axes`.
-//! A reader makes one [query](Scheme::query) for each share. A server [expands](Scheme::expand) its query into one
+//! A reader [prepares](Scheme::prepare) a query for each share, and [aims](Scheme::aim) them. A server
+//! [finishes](Scheme::finish) its query and [expands](Scheme::expand) it into one
 //! coefficient for each piece of its shard. Anyone can [fold](Scheme::fold) enough servers' sums into one, and only the
 //! reader, who knows the seat, can [unfold](Scheme::unfold) that. A reader that has the answers themselves can
 //! [correct](Scheme::correct) wrong ones, and a relay can [prove](Scheme::wrong_answers) who lied to a query of its own.
@@ -21,6 +22,6 @@ mod sums;
 pub use correct::{Corrected, OfWidth};
 pub use locate::{Fingerprint, Fingerprinter};
 pub use probe::Fingerprints;
-pub use query::{Query, QueryLengthError, Slot};
+pub use query::{Pads, Query, QueryLengthError, Slot};
 pub use settings::{Scheme, Settings, SettingsError};
 pub use sums::{Step, Widths};

@@ -127,7 +127,7 @@ mod tests {
 
     fn unsent() -> Unsent {
         let scheme: Scheme = Settings { slot_bytes: 100, ..Settings::default() }.try_into().unwrap();
-        let (_, mask) = OpeningKey::generate().public().seal(b"", vec![0].into());
+        let mask = OpeningKey::generate().public().seal(b"", &vec![0].into()).1.mask(&Default::default());
         Unsent::new(&scheme, 0, mask, vec![0; scheme.lanes * scheme.answer_bytes()])
     }
 

@@ -104,14 +104,13 @@ impl Server {
     /// Opens a sealed query, waits for its snapshot and for room on the scan, and replies with the masked sums that
     /// were asked for. The lanes are kept, in case sums of other widths are wanted.
     async fn answer(self: &Arc<Self>, ask: Ask) -> Result<Answer, Refusal> {
-        let Ask { head, sealed, ticket, widths, finished, relay } = ask;
+        let Ask { head, ticket, widths, relay, .. } = ask;
         self.queries.fetch_add(1, Relaxed);
-        self.kept.lock().release(&finished);
+        self.kept.lock().release(&ask.finished);
         if widths.iter().any(|width| width > self.scheme.lanes) {
             return Err(Refusal::Invalid(format!("no sum is wider than the {} lanes", self.scheme.lanes)));
         }
-        let context = Ask::context(&self.members().library, self.share, head.id);
-        let (query, mask) = self.opening_key.open(&context, &sealed)?;
+        let (prepared, mask) = ask.open(&self.members().library, self.share, &self.opening_key)?;
         // Once enough servers have answered from a snapshot, no later pin may fall below it.
         self.learn(head).await?;
         if self.inventory.lock().memory_is_damaged {
@@ -119,7 +118,8 @@ impl Server {
         }
         let view = self.soon(|inventory| inventory.view(head.id)).await??;
         let (permit, stripes) = (self.queue.enter(relay, ticket).await?, view.stripes());
-        let coefficients = self.scheme.expand(&query, Ask::stripes(stripes));
+        let query = self.scheme.finish(self.share, &prepared, &ask.aim, Ask::stripes(stripes));
+        let coefficients = query.and_then(|query| self.scheme.expand(&query, Ask::stripes(stripes)));
         let coefficients = coefficients.map_err(|error| Refusal::Invalid(error.to_string()))?;
         let buffer = self.kept.lock().spare_buffer();
         let lanes = self.scanner.answer_into(view, coefficients, buffer).await;

@@ -62,6 +62,10 @@ pub const ONE_MASK: &str = "one-mask";
 pub const LOW_DEGREE: &str = "low-degree";
 /// A reader draws the same noise at every attempt, so a retry repeats it.
 pub const REUSED_RANDOMNESS: &str = "reused-randomness";
+/// A reader draws fresh queries but the same pads, so two aims differ only where their targets do.
+pub const REUSED_PADS: &str = "reused-pads";
+/// The masks do not depend on the aim, so a relay can alter it to make only some targets fail.
+pub const UNBOUND_AIM: &str = "unbound-aim";
 /// A reader sends no query for a name that the catalog lacks.
 pub const NO_QUERY_IF_MISSING: &str = "no-query-if-missing";
 /// Between its pin and its query, a reader takes longer over a name that exists.

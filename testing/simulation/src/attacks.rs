@@ -43,8 +43,9 @@ fn holds_once(shape: Shape, story: impl AsyncFn(&Load)) {
 /// Has the only relay fold the most sums that it can, one step for each lane, with none wider than `widest` among them.
 fn fold_narrowly(load: &Load, widest: usize) {
     async fn fold(scheme: Scheme, servers: Arc<[Peer]>, retrieve: Retrieve, widest: usize) -> Reply {
+        let Retrieve { head, queries: Queries::Enclosed(sealed), aim, .. } = retrieve;
         let ask = |share: usize| {
-            servers[share].call(Ask::new(retrieve.head, retrieve.sealed[share].clone(), 0, (1..=widest).collect()))
+            servers[share].call(Ask::new(head, sealed[share].clone(), aim.clone(), 0, (1..=widest).collect()))
         };
         let mut gathered = Gathered::default();
         for (share, answer) in try_join_all((0..scheme.fewest_answers()).map(ask)).await?.into_iter().enumerate() {
@@ -192,8 +193,11 @@ fn a_relay_passes_on_no_query_that_is_longer_than_any_library_needs() {
         });
         let relay = Peer::new(library.machine("relay-0").node(), library.network_of(Role::Writer).1);
         let head = relay.call(Pin([0; 16])).await.unwrap().pinned.newest().unwrap();
-        let sealed = vec![Bytes::from(vec![1; 100_000]); library.shape.scheme.servers];
-        assert!(relay.call(Retrieve { head, sealed, time_left_ms: 4400 }).await.is_err());
+        let (short, long) = (Bytes::from(vec![1; 100]), Bytes::from(vec![1; 100_000]));
+        for (query, aim) in [(long.clone(), short.clone()), (short, long)] {
+            let queries = Queries::Enclosed(vec![query; library.shape.scheme.servers]);
+            assert!(relay.call(Retrieve { head, queries, aim, time_left_ms: 4400 }).await.is_err());
+        }
         sleep(SECOND).await;
         assert!(longest.load(Relaxed) < 100_000);
     });
@@ -223,7 +227,8 @@ fn a_reader_whose_retrievals_cannot_finish_does_not_keep_others_from_the_relay()
             });
             reader.get(&load.name(0)).await.unwrap();
             let mut stuck = sent.lock().take().unwrap();
-            stuck.sealed[..8].fill(vec![1; 100].into());
+            let Queries::Enclosed(sealed) = &mut stuck.queries;
+            sealed[..8].fill(vec![1; 100].into());
 
             let network = library.network_at_rate(Role::Reader, 10).1;
             let relays: Vec<_> =

@@ -87,8 +87,8 @@ impl Link for Connection {
         let query = process.machine.role.is_person().then(|| decode(&request));
         let lies = &line.dialer.library.lies;
         match &query {
-            Some(Ok(Request::Ask(ask))) => lies.note_queries(&process.machine, std::slice::from_ref(&ask.sealed)),
-            Some(Ok(Request::Retrieve(retrieve))) => lies.note_queries(&process.machine, &retrieve.sealed),
+            Some(Ok(Request::Ask(ask))) => lies.note_aim(&process.machine, &ask.aim),
+            Some(Ok(Request::Retrieve(retrieve))) => lies.note_aim(&process.machine, &retrieve.aim),
             _ => {}
         }
         let reply = line.calls.call(request).await?;

@@ -12,7 +12,7 @@ use lanternfold_scheme::Scheme;
 
 use crate::bench::Route;
 use crate::experiment::Pair;
-use crate::stage::COALITION;
+use crate::stage::{COALITION, LAST_STRIPE};
 use crate::tap::{Move, Post, Script, Timing, is_query};
 
 /// The seat that damage is aimed at: that of the first slot, and of every missing name.
@@ -44,6 +44,8 @@ pub enum Condition {
     RelayAimsAtPadding,
     RelayAimsAtFiller,
     RelayAimsAtSeat,
+    /// The relay alters the aim, in a way that would spoil no retrieval of one seat if the masks stayed the same.
+    RelayAltersTheAim,
     /// The relay spoils the fourth slot of a long retrieval, which is empty for a short document.
     RelaySpoilsOneSlot,
     /// The reader disconnects as soon as `get` returns, so the time that it took to expand the document could show.
@@ -54,7 +56,8 @@ impl Condition {
     pub(crate) fn applies_to(self, route: Route) -> bool {
         match route {
             Route::Direct => {
-                !self.is_a_lie_of(Post::Relay) && !matches!(self, Self::RelayTakesEverySum | Self::RelaySpoilsOneSlot)
+                !self.is_a_lie_of(Post::Relay)
+                    && !matches!(self, Self::RelayTakesEverySum | Self::RelaySpoilsOneSlot | Self::RelayAltersTheAim)
             }
             Route::Relayed => self != Self::ServersTimeAHangUp,
         }
@@ -93,6 +96,9 @@ impl Condition {
             (Self::Timeouts, Post::Server(_), 0) if route == Route::Direct => Move::FallSilent,
             (Self::FewerAtHand, Post::Server(share), _) if busy.contains(&share) => Move::Refuse(Refusal::Busy),
             (Self::RelayTakesEverySum, ..) if let Request::Retrieve(retrieve) = request => Move::TakeEverySum(retrieve),
+            (Self::RelayAltersTheAim, ..) if let Request::Retrieve(retrieve) = request => {
+                Move::pass(Retrieve { aim: alter(&scheme, &retrieve.aim), ..retrieve }.into())
+            }
             _ => {
                 let is_aimed_at = self == Self::RelaySpoilsOneSlot && post == Post::Relay && earlier == 3;
                 let spoil = u8::from(spoil & (earlier < SPOILED_QUERIES) | is_aimed_at);
@@ -173,6 +179,14 @@ impl Condition {
         }
         damage
     }
+}
+
+/// Also asks for the last seat in the library's last row, which has only its first column. A reader of that seat and
+/// another column gets zeros added to its document. For every other reader the decoding breaks.
+fn alter(scheme: &Scheme, aim: &[u8]) -> Bytes {
+    let (mut aim, side) = (aim.to_vec(), aim.len() / (scheme.seats + scheme.lanes));
+    aim[(scheme.seats - 1) * side + LAST_STRIPE / side] ^= 1;
+    aim.into()
 }
 
 fn expired(query: &Request) -> Move {

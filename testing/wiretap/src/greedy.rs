@@ -3,16 +3,19 @@
 use futures::future::join_all;
 use itertools::Itertools;
 use lanternfold_net::gather::Gathered;
-use lanternfold_protocol::messages::{Ask, Fold, Folded, Retrieve};
+use lanternfold_protocol::messages::{Ask, Fold, Folded};
+use lanternfold_protocol::queries::Aimed;
 use lanternfold_protocol::{Members, Refusal};
 use lanternfold_scheme::{Scheme, Widths};
 use rand::seq::IndexedRandom;
 
 /// All the sums that the first cell will give for a retrieval.
-pub async fn take_every_sum(members: &Members, Retrieve { head, sealed, .. }: Retrieve) -> Gathered {
+pub async fn take_every_sum(members: &Members, Aimed { head, sealed, aim }: Aimed) -> Gathered {
     let widths: Widths = (1..=members.roster.scheme.lanes).collect();
-    let asks =
-        members.cells[0].iter().zip(sealed).map(|(server, sealed)| server.call(Ask::new(head, sealed, 0, widths)));
+    let asks = members.cells[0]
+        .iter()
+        .zip(sealed)
+        .map(|(server, sealed)| server.call(Ask::new(head, sealed, aim.clone(), 0, widths)));
     let mut gathered = Gathered::default();
     for (share, answer) in join_all(asks).await.into_iter().enumerate() {
         let sums = widths.iter().zip(answer.map(|answer| answer.sums.0).unwrap_or_default());

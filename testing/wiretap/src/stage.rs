@@ -13,7 +13,7 @@ use lanternfold::deploy::local::{Library, Plan, Process};
 use lanternfold::deploy::settings::{NodeKeys, NodeSettings, read_secret_toml, read_toml, write_toml};
 use lanternfold_client::{Class, Client, Error, Name, Options, Profile, Retrieved};
 use lanternfold_protocol::catalog::MAX_EXPANSION;
-use lanternfold_protocol::messages::{Ask, OfferRoster, Request};
+use lanternfold_protocol::messages::{Ask, OfferRoster, Queries, Request, Retrieve};
 use lanternfold_protocol::trust::{Role, Roster, Signed, SigningKey};
 use lanternfold_scheme::{Scheme, Settings};
 use tempfile::TempDir;
@@ -24,7 +24,9 @@ use crate::tap::{Event, Post};
 /// The shares whose servers pool their views.
 pub const COALITION: [usize; 4] = [3, 11, 20, 31];
 
-const DOCUMENTS: usize = 8 * 24;
+/// The generated documents fill the stripes before it, and the empty one lies in it.
+pub(crate) const LAST_STRIPE: usize = 8;
+const DOCUMENTS: usize = LAST_STRIPE * 24;
 
 pub struct Stage {
     pub scheme: Scheme,
@@ -139,18 +141,23 @@ impl Stage {
         self.documents.get(name).map(Vec::as_slice)
     }
 
-    /// For each share of the coalition, its distinct sealed queries among `events`, opened.
+    /// For each share of the coalition, its distinct queries among `events`, opened and finished.
     pub fn opened_queries(&self, events: &[Event]) -> BTreeMap<usize, Vec<Vec<u8>>> {
         let open = |(share, keys): (usize, &NodeKeys)| {
-            let sealed = events.iter().filter_map(|event| match event.request()? {
-                Request::Ask(ask) if event.post == Post::Server(share) => Some((ask.head.id, &ask.sealed)),
-                Request::Retrieve(retrieve) => Some((retrieve.head.id, &retrieve.sealed[share])),
+            let sent = events.iter().filter_map(|event| match event.request()? {
+                Request::Ask(ask) if event.post == Post::Server(share) => Some((&ask.sealed, &ask.aim)),
+                Request::Retrieve(Retrieve { queries: Queries::Enclosed(sealed), aim, .. }) => {
+                    Some((&sealed[share], aim))
+                }
                 _ => None,
             });
             let key = keys.opening.as_ref().expect("a server has an opening key");
-            let opened = sealed.unique_by(|&(_, sealed)| sealed).map(|(snapshot, sealed)| {
-                let opened = key.open(&Ask::context(&self.reader.library, share, snapshot), sealed);
-                opened.expect("a reader's query opens").0.as_bytes().to_vec()
+            let opened = sent.unique_by(|&(sealed, _)| sealed).map(|(sealed, aim)| {
+                let opened = key.open(&Ask::context(&self.reader.library, share), sealed);
+                let (prepared, _) = opened.expect("a reader's query opens");
+                let side = prepared.as_bytes().len() / (self.scheme.lanes * self.scheme.axes);
+                let query = self.scheme.finish(share, &prepared, aim, side.pow(self.scheme.axes as u32));
+                query.expect("a reader's aim fits its queries").as_bytes().to_vec()
             });
             (share, opened.collect())
         };

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use lanternfold_net::gather::Gathered;
 use lanternfold_net::transport::frame::{Frame, Kind};
 use lanternfold_net::transport::tls;
-use lanternfold_protocol::messages::{Ask, Call, Folds, Request, Retrieve};
+use lanternfold_protocol::messages::{Ask, Call, Folds, Queries, Request, Retrieve};
+use lanternfold_protocol::queries::Aimed;
 use lanternfold_protocol::timing::BEAT;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{PublicKey, SigningKey};
@@ -106,7 +107,7 @@ pub(crate) struct Notes {
     pub script: Option<Script>,
     pub events: Vec<Event>,
     /// What the reader handed the relay. Servers tell the relay's probes from it, and answer those honestly.
-    sealed: HashSet<Bytes>,
+    aims: HashSet<Bytes>,
 }
 
 pub(crate) enum Node {
@@ -232,7 +233,8 @@ impl Tap {
 
     async fn take_every_sum(&self, caller: PublicKey, retrieve: Retrieve) -> Result<Bytes, Refusal> {
         let members = self.pool.members.get().expect("only a relay takes sums");
-        let sums = greedy::take_every_sum(members, retrieve).await;
+        let Retrieve { head, queries: Queries::Enclosed(sealed), aim, .. } = retrieve;
+        let sums = greedy::take_every_sum(members, Aimed { head, sealed, aim }).await;
         let fold = greedy::fold_any_mix(&members.roster.scheme, &sums);
         self.note(caller, true, What::Took(sums));
         self.note(caller, true, What::Replied);
@@ -245,9 +247,9 @@ impl Tap {
         let (concerns_reader, earlier, script) = {
             let notes = &mut *self.pool.notes.lock();
             if let Request::Retrieve(retrieve) = &request {
-                notes.sealed.extend(retrieve.sealed.iter().cloned());
+                notes.aims.insert(retrieve.aim.clone());
             }
-            let is_relayed = matches!(&request, Request::Ask(Ask { sealed, .. }) if notes.sealed.contains(sealed));
+            let is_relayed = matches!(&request, Request::Ask(Ask { aim, .. }) if notes.aims.contains(aim));
             let earlier = notes.events.iter().filter(|event| event.post == self.post && event.is_query()).count();
             (is_relayed || caller == self.pool.reader, earlier, notes.script.clone())
         };

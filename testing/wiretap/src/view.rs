@@ -20,7 +20,7 @@ const SUSPICIOUS_AGREEMENT: usize = 16;
 
 pub type Feature = (&'static str, fn(&View) -> f64);
 
-pub const FEATURES: [Feature; 20] = [
+pub const FEATURES: [Feature; 23] = [
     ("connections opened", |view| view.times(|what| matches!(what, What::Opened)).count() as f64),
     ("calls", |view| view.times(|what| matches!(what, What::Call(..))).count() as f64),
     ("queries", |view| view.queries().count() as f64),
@@ -36,6 +36,9 @@ pub const FEATURES: [Feature; 20] = [
     ("time in all", |view| gap(view.start(), view.close())),
     ("sum of the query bytes", |view| view.query_bytes().map(f64::from).sum()),
     ("zeros among the query bytes", |view| view.query_bytes().filter(|&byte| byte == 0).count() as f64),
+    ("sum of the aim's bytes", |view| view.aims().flatten().map(|&byte| f64::from(byte)).sum()),
+    ("zeros in the aim", |view| view.aims().flatten().filter(|&&byte| byte == 0).count() as f64),
+    ("where the aim is least", |view| view.aims().last().and_then(|aim| aim.iter().position_min()).unwrap_or(0) as f64),
     ("agreement between servers", |view| view.agreement_between_servers() as f64),
     ("agreement between attempts", |view| view.agreements_between_attempts().sum::<usize>() as f64),
     ("target by interpolation", View::interpolate),
@@ -72,7 +75,22 @@ impl View {
 
     /// Reuse is the same for both targets, so comparing them cannot find it. It leaks as soon as the slot moves.
     pub fn reuses_randomness(&self) -> bool {
-        self.agreements_between_attempts().any(|places| places >= SUSPICIOUS_AGREEMENT)
+        self.agreements_between_attempts().any(|places| places >= SUSPICIOUS_AGREEMENT) || self.reuses_pads()
+    }
+
+    /// Whether two sets of queries were aimed under the same pads. Fresh aims agree in one place of 256.
+    fn reuses_pads(&self) -> bool {
+        let aims = self.aims().unique().collect_vec();
+        let are_alike = |[one, other]: [&&[u8]; 2]| 2 * agreement(one, other) > one.len();
+        aims.iter().array_combinations().any(are_alike)
+    }
+
+    fn aims(&self) -> impl Iterator<Item = &[u8]> {
+        self.queries().filter_map(|event| match event.request()? {
+            Request::Ask(ask) => Some(&ask.aim[..]),
+            Request::Retrieve(retrieve) => Some(&retrieve.aim[..]),
+            _ => None,
+        })
     }
 
     fn times(&self, is_wanted: fn(&What) -> bool) -> impl Iterator<Item = Instant> {

@@ -30,12 +30,12 @@ export interface Answered {
   folds: Fold[];
 }
 
-/** The secret half, as the network half calls it. Only `seal` and `open` touch the name or a decoded byte. */
+/** The secret half, as the network half calls it. Only `aim` and `open` touch the name or a decoded byte. */
 export interface Handover {
-  /** Begins a set of queries, and returns its number. */
-  prepare(order: Order): Promise<number>;
-  /** The set's queries from fresh randomness, one for each share. */
-  seal(retrieval: number, set: number): Promise<Bytes[]>;
+  /** A set of queries from fresh randomness, one sealed to each share, and its number. */
+  prepare(order: Order): Promise<{ set: number; sealed: Bytes[] }>;
+  /** Points the set at the wanted slot. */
+  aim(retrieval: number, set: number): Promise<Bytes>;
   /** Takes the masks off the replies, which are in the order of the slots. */
   unmask(retrieval: number, replies: Answered[]): Promise<void>;
   /** Decodes, verifies and expands. It succeeds whatever it finds. */

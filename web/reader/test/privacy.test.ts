@@ -66,18 +66,14 @@ test("damage to any one slot of a long retrieval fails it, even past the documen
   }
 });
 
-test("a document that was just read is fetched again, under a new key that all 40 queries share", async () => {
+test("a document that was just read is fetched again, with a new aim and a new key for each of the 40 queries", async () => {
   const { reader, relays } = await library.reader();
   for (let turn = 0; turn < 3; turn++) await reader.get("full");
   const sets = relays[0].seen
     .filter(({ kind }) => kind === "Retrieve")
     .map((it) => decode(Retrieve.request, it.request));
-  const keys = sets.map(({ sealed }) => new Set(sealed.map((query) => hex(query.subarray(0, 32)))));
-  assert.deepEqual(
-    keys.map(({ size }) => size),
-    [1, 1, 1],
-  );
-  assert.equal(new Set(keys.flatMap((set) => [...set])).size, 3);
+  const keys = sets.flatMap(({ queries }) => queries.sealed.map((query) => hex(query.subarray(0, 32))));
+  assert.deepEqual([sets.length, new Set(sets.map(({ aim }) => hex(aim))).size, new Set(keys).size], [3, 3, 3 * 40]);
 });
 
 test("the network half goes on at one of few moments, however long the secret half took", async ({ mock }) => {
@@ -88,7 +84,8 @@ test("the network half goes on at one of few moments, however long the secret ha
     const work = () => new Promise<never>((done) => setTimeout(done, workMs - 0.5));
     const [began, seen] = [clock, [] as number[]];
     const release = async () => void seen.push(clock - began);
-    const secret: Handover = { prepare: async () => 0, seal: work, unmask: async () => {}, open: work, release };
+    const prepare = async () => ({ set: 0, sealed: [] });
+    const secret: Handover = { prepare, aim: work, unmask: async () => {}, open: work, release };
     const delay = new FixedDelay(secret);
     void delay.seal(() => ({ retrieval: 0 }) as never).then(release);
     // It is held up by the first, which must not show in it either.

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { describe, test } from "node:test";
-import { KEM_DHKEM_X25519_HKDF_SHA256 } from "hpke";
+import { AEAD_AES_128_GCM, CipherSuite, KDF_HKDF_SHA256, KEM_DHKEM_X25519_HKDF_SHA256 } from "hpke";
 import { applyToIndex, parseIndex } from "../src/catalog/index.ts";
 import { changesOf, Listing } from "../src/catalog/listing.ts";
 import { Contents, openBlob, openChain } from "../src/catalog/manifest.ts";
@@ -14,8 +14,9 @@ import { encodeRequest, Head, Pin, Retrieve, Signed } from "../src/protocol/mess
 import { decode } from "../src/protocol/postcard.ts";
 import { openRoster, verifyPin } from "../src/protocol/roster.ts";
 import { loadZstd } from "../src/protocol/zstd.ts";
-import { makeQueries, unfold } from "../src/scheme/retrieval.ts";
-import { makeEnvelopes, unmask } from "../src/secret/sealing.ts";
+import { aimAt, prepare, unfold } from "../src/scheme/retrieval.ts";
+import { sideOf } from "../src/scheme/settings.ts";
+import { masksOf, seal, unmask } from "../src/secret/sealing.ts";
 import { emptyDigest, find, openSeat } from "../src/secret/seat.ts";
 
 await loadZstd();
@@ -24,6 +25,11 @@ async function x25519(secret: string): Promise<CryptoKeyPair> {
   const privateKey = await KEM_DHKEM_X25519_HKDF_SHA256().DeserializePrivateKey(fromHex(secret), true);
   const { kty, crv, x } = await crypto.subtle.exportKey("jwk", privateKey);
   return { privateKey, publicKey: await crypto.subtle.importKey("jwk", { kty, crv, x }, "X25519", true, []) };
+}
+
+function suiteWith(ephemeral: CryptoKeyPair) {
+  const kem = () => ({ ...KEM_DHKEM_X25519_HKDF_SHA256(), GenerateKeyPair: async () => ephemeral });
+  return new CipherSuite<CryptoKey>(kem, KDF_HKDF_SHA256, AEAD_AES_128_GCM);
 }
 
 const flipped = (bytes: Bytes, at: number) => bytes.map((byte, other) => byte ^ Number(other === at));
@@ -104,13 +110,19 @@ for (const file of ["standard", "sliced"]) {
         for (const [part, slot] of retrieval.slots.entries()) {
           const place = find(scheme, index, nameKey(retrieval.name, part), await emptyDigest(scheme));
           assert.deepEqual([place.slot, index.stripes + 1], [slot.slot, slot.stripes]);
-          const queries = makeQueries(scheme, place.slot, slot.stripes, fromHex(slot.noise));
-          assert.deepEqual(queries.map(hex), slot.queries);
+          const { queries, pads } = prepare(scheme, sideOf(scheme, index.stripes), fromHex(slot.noise));
+          const aim = aimAt(scheme, pads, place.slot);
+          assert.deepEqual([queries.map(hex), hex(aim)], [slot.prepared, slot.aim]);
+          assert.throws(() => aimAt(scheme, pads, place.slot), "pads serve once");
 
-          const [masks, keys] = [slot.masks.map(fromHex), roster.shares.map(({ sealingKey }) => sealingKey)];
-          const envelopes = await makeEnvelopes(library, keys, head.id, await x25519(slot.ephemeral_secret));
-          const sealed = await Promise.all(envelopes.map((envelope, share) => envelope(masks[share], queries[share])));
-          assert.equal(hex(encodeRequest(Retrieve, { head, sealed, timeLeftMs: 4400 })), slot.request);
+          const seeds: Bytes[] = slot.mask_seeds.map(fromHex);
+          const sealOne = async (query: Bytes, share: number) => {
+            const suite = suiteWith(await x25519(slot.ephemeral_secrets[share]));
+            return seal(library, share, roster.shares[share].sealingKey, seeds[share], query, suite);
+          };
+          const enclosed = { kind: "enclosed" as const, sealed: await Promise.all(queries.map(sealOne)) };
+          assert.equal(hex(encodeRequest(Retrieve, { head, queries: enclosed, aim, timeLeftMs: 4400 })), slot.request);
+          const masks = masksOf(seeds, head.id, aim);
 
           const open = async (reply: string) => {
             const folds = decode(Retrieve.reply, fromHex(reply));

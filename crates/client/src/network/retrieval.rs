@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Head, ReadersPart};
+use lanternfold_protocol::catalog::{Head, Limits, ReadersPart};
+use lanternfold_protocol::queries::{Aimed, Prepared};
 use lanternfold_protocol::timing::LONG_CATCH_UP;
+use lanternfold_protocol::{Refusal, offload};
 use tokio::time::Instant;
 
 use super::failover::{Attempt, AttemptError, Failover, LONGEST_DOWNLOAD};
@@ -15,15 +16,15 @@ use super::plan::Stage;
 use super::route::Answered;
 use super::{NetworkHalf, NewestHead, long};
 use crate::Error;
-use crate::handover::{Class, Order, Received, Sealed, Sealer, SealingKeys};
+use crate::handover::{Aim, Aimer, Class, Order, Received};
 
 /// Fetching up to this many commits is part of any retrieval. More is a download, which the deadline waits for.
 const SHORT_CATCH_UP: u64 = 32;
 
 impl NetworkHalf {
-    /// Fetches the replies to whatever queries `sealer` supplies, a set for each slot of the class.
-    pub async fn retrieve(&self, newest: &NewestHead, class: Class, sealer: Sealer) -> Result<Received, Error> {
-        let answered = Failover::new(self).run(|attempt| self.attempt(attempt, newest, class, &sealer)).await?;
+    /// Fetches the replies to whatever queries `aimer` supplies, a set for each slot of the class.
+    pub async fn retrieve(&self, newest: &NewestHead, class: Class, aimer: Aimer) -> Result<Received, Error> {
+        let answered = Failover::new(self).run(|attempt| self.attempt(attempt, newest, class, &aimer)).await?;
         let replies = answered.into_iter().map(|(set, answered)| answered.with_spares().map(move |all| (set, all)));
         Ok(Received { replies: join_all(replies).await, at: Instant::now() })
     }
@@ -39,7 +40,7 @@ impl NetworkHalf {
         attempt: Attempt<'_>,
         newest: &NewestHead,
         class: Class,
-        sealer: &Sealer,
+        aimer: &Aimer,
     ) -> Result<Vec<(usize, Answered)>, AttemptError> {
         // 1. Learn the newest head.
         let head = self.pin(&attempt, newest).await?;
@@ -47,18 +48,18 @@ impl NetworkHalf {
         // 2. Bring the index up to it. If that took so long that servers may have dropped the snapshot, pin again.
         let pinned_at = Instant::now();
         let index = self.catch_up(&attempt, &self.index, head).await?;
-        if pinned_at.elapsed() > LONG_CATCH_UP || !index.covers(head.id).map_err(Refusal::from)? {
-            return Err(AttemptError::Afresh);
-        }
+        let stripes = index.stripes_at(head.id).map_err(Refusal::from)?;
+        let stripes = stripes.filter(|_| pinned_at.elapsed() <= LONG_CATCH_UP).ok_or(AttemptError::Afresh)?;
 
-        // 3. For each slot, have the secret half make the queries, and send them.
+        // 3. For each slot, prepare queries, have the secret half aim them, and send them.
         let members = self.members();
         let fetch = |part| {
-            let order = Order { part, head, index: index.clone(), keys: SealingKeys::of(members.clone()) };
-            let (attempt, members) = (&attempt, &members);
+            let (attempt, members, index) = (&attempt, &members, index.clone());
             async move {
-                let Sealed { number, queries } = sealer.seal(order).await?;
-                Ok((number, self.query(attempt, members, head, queries).await?))
+                let (scheme, limits, keys) = (members.roster.scheme, Limits::of(&members.roster), members.clone());
+                let Prepared { sealed, secrets } = offload(move || Prepared::new(&keys, stripes)).await;
+                let Aim { number, bytes } = aimer.aim(Order { part, head, index, scheme, limits, secrets }).await?;
+                Ok((number, self.query(attempt, members, Aimed { head, sealed, aim: bytes }).await?))
             }
         };
         if class != Class::Plain {

@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use lanternfold_net::gather::{Breadth, Gathering};
-use lanternfold_protocol::catalog::Head;
-use lanternfold_protocol::messages::{Fold, Folds, Retrieve};
+use lanternfold_protocol::messages::{Fold, Folds, Queries, Retrieve};
+use lanternfold_protocol::queries::Aimed;
 use lanternfold_protocol::timing::{ATTEMPT_LATE, READER_DEADLINE, SPARES_LIMIT};
 use lanternfold_protocol::{Members, Peer, Refusal};
 use lanternfold_scheme::Scheme;
@@ -40,21 +39,27 @@ impl NetworkHalf {
         &self,
         attempt: &Attempt<'_>,
         members: &Arc<Members>,
-        head: Head,
-        sealed: Vec<Bytes>,
+        queries: Aimed,
     ) -> Result<Answered, Refusal> {
         let scheme = members.roster.scheme;
         if let Route::Relay(relay) = &attempt.route {
             let time_left = if attempt.is_a_second_try() { READER_DEADLINE - ATTEMPT_LATE } else { READER_DEADLINE };
-            let Folds(folds) =
-                relay.call(Retrieve { head, sealed, time_left_ms: time_left.as_millis() as u16 }).await?;
+            let Aimed { head, sealed, aim } = queries;
+            let Folds(folds) = relay
+                .call(Retrieve {
+                    head,
+                    queries: Queries::Enclosed(sealed),
+                    aim,
+                    time_left_ms: time_left.as_millis() as u16,
+                })
+                .await?;
             let is_sound = folds.len() == scheme.slices && folds.iter().all(|fold| is_well_formed(&scheme, fold));
             return if is_sound { Ok(Answered::ByRelay(folds)) } else { Err(Refusal::Malformed) };
         }
         let ticket = rand::random();
         let gather = |slice| {
             let cells = self.home_first(members.replicas(slice));
-            Gathering::new(members, &cells, &self.records, Breadth::Everyone, head, &sealed, ticket)
+            Gathering::new(members, &cells, &self.records, Breadth::Everyone, &queries, ticket)
         };
         let mut slices: Vec<_> = (0..scheme.slices).map(gather).collect();
         try_join_all(slices.iter_mut().map(Gathering::enough)).await?;

@@ -1,4 +1,4 @@
-//! The half of a reader that knows the name. It finds the slot, makes the queries, and decodes and verifies the replies.
+//! The half of a reader that knows the name. It finds the slot, aims the queries, and decodes and verifies the replies.
 //!
 //! It has no I/O and no way to a node, and it cannot ask the network half for anything: it only answers orders. So
 //! nothing can be sent because of what it finds. What it could still show is how long it takes, which [`delay`] hides.

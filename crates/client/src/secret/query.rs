@@ -1,15 +1,14 @@
-//! The only code that holds the wanted slot: it makes the sealed queries, and turns what comes back into a document.
+//! The only code that holds the wanted slot: it aims the queries, and turns what comes back into a document.
 
-use bytes::Bytes;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Found, Head, Limits, Location, Name, NameKey};
-use lanternfold_protocol::messages::{Ask, Fold, Sum};
+use lanternfold_protocol::messages::{Fold, Sum};
 use lanternfold_protocol::trust::Mask;
 use lanternfold_scheme::{OfWidth, Scheme};
 
 use super::Retrieved;
 use crate::Error;
-use crate::handover::{Answers, Class, Order, Orders, Sealed, SealingKeys};
+use crate::handover::{Aim, Answers, Class, Order, Orders};
 
 /// A name that has been hashed, in a time that depends on its length. Fetching it takes none that depends on it.
 #[derive(Clone)]
@@ -19,18 +18,12 @@ pub struct Wanted {
     parts: Vec<NameKey>,
 }
 
-/// What to fetch. Sealing consumes it, so an attempt's queries cannot be sent in another.
-struct Target {
-    head: Head,
-    stripes: usize,
-    location: Location,
-}
-
 /// What it takes to read the answers to one set of queries.
 pub struct Opener {
     pub scheme: Scheme,
     pub limits: Limits,
-    target: Target,
+    head: Head,
+    location: Location,
     /// One for each share.
     masks: Vec<Mask>,
 }
@@ -40,32 +33,23 @@ impl Wanted {
         Self { class, parts: (0..class.slots()).map(|number| name.part(number).key()).collect() }
     }
 
-    /// Makes fresh queries for each order until the network half is done. Returns every set's opener.
-    pub(crate) async fn seal_on_order(self, mut orders: Orders) -> Vec<Opener> {
+    /// Aims the queries of each order until the network half is done. Returns every set's opener.
+    pub(crate) async fn aim_on_order(self, mut orders: Orders) -> Vec<Opener> {
         let mut openers = Vec::new();
         while let Some((order, reply)) = orders.recv().await {
-            let (queries, opener) = self.target(&order).seal(&order.keys);
-            _ = reply.send(Sealed { number: openers.len(), queries });
-            openers.push(opener);
+            let Found { location, .. } = self.find(&order);
+            let Order { head, scheme, limits, secrets, .. } = order;
+            let (bytes, masks) = secrets.aim(head.id, location.slot);
+            _ = reply.send(Aim { number: openers.len(), bytes });
+            openers.push(Opener { scheme, limits, head, location, masks });
         }
         openers
     }
 
     /// The slot to fetch, found in the same time for every name. A name or a part that does not exist gets an empty one.
-    fn target(&self, Order { part, head, index, keys }: &Order) -> Target {
-        let found = index.find(&keys.scheme(), &self.parts[*part], head.id).ok().flatten();
-        let Found { location, stripes } = found.expect("an order's index covers its head");
-        Target { head: *head, stripes: Ask::stripes(stripes), location }
-    }
-}
-
-impl Target {
-    /// One sealed query for each share, from fresh randomness.
-    fn seal(self, keys: &SealingKeys) -> (Vec<Bytes>, Opener) {
-        let scheme = keys.scheme();
-        let queries = scheme.query(self.location.slot, self.stripes, &mut rand::rng());
-        let (sealed, masks) = keys.seal(self.head.id, queries);
-        (sealed, Opener { scheme, limits: keys.limits(), target: self, masks })
+    fn find(&self, Order { part, head, index, scheme, .. }: &Order) -> Found {
+        let found = index.find(scheme, &self.parts[*part], head.id).ok().flatten();
+        found.expect("an order's index covers its head")
     }
 }
 
@@ -80,8 +64,7 @@ impl Opener {
                 width: *width,
                 answers: sums.iter().map(|(share, sum)| (*share, &sum[..])).collect(),
             });
-            let corrected =
-                self.scheme.correct(&of_width.collect::<Vec<_>>(), self.target.location.slot, &mut rand::rng());
+            let corrected = self.scheme.correct(&of_width.collect::<Vec<_>>(), self.location.slot, &mut rand::rng());
             corrected.map(|corrected| (corrected.lanes, corrected.wrong))
         };
         let corrected: Option<(Vec<_>, Vec<_>)> = slices.iter().enumerate().map(correct).collect();
@@ -96,7 +79,7 @@ impl Opener {
 
     /// From a relay's fold of each slice's masked answers.
     pub fn open_folds(&self, folds: &[Fold]) -> Result<Retrieved, Error> {
-        let Self { scheme, masks, target, .. } = self;
+        let Self { scheme, masks, location, .. } = self;
         let unfold = |(slice, fold): (usize, &Fold)| {
             let (shares, Fold { steps, masked }) = (fold.shares(), fold);
             (scheme.are_steps(&shares) && masked.len() == scheme.lanes * scheme.answer_bytes()).then(|| {
@@ -105,7 +88,7 @@ impl Opener {
                     let (share, nonce) = &steps[step].0[at];
                     masks[*share].apply(slice, widths[step], nonce, keystream)
                 });
-                scheme.unfold(&shares, &fold, target.location.slot)
+                scheme.unfold(&shares, &fold, location.slot)
             })
         };
         let slices: Option<Vec<_>> = folds.iter().enumerate().take(scheme.slices).map(unfold).collect();
@@ -114,10 +97,10 @@ impl Opener {
 
     /// The one way to a [`Retrieved`]. Its bytes are those of one slot, yet to be unpacked.
     fn verify(&self, slices: &[Vec<u8>]) -> Result<Retrieved, Error> {
-        let bytes = self.target.location.open(&self.scheme, slices).map_err(|_| {
+        let bytes = self.location.open(&self.scheme, slices).map_err(|_| {
             Error::Verification("the answers do not add up to the document; a server or relay is at fault".into())
         })?;
-        Ok(Retrieved { snapshot: self.target.head.number(), bytes, liars: Vec::new() })
+        Ok(Retrieved { snapshot: self.head.number(), bytes, liars: Vec::new() })
     }
 }
 

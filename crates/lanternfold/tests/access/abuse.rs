@@ -130,13 +130,14 @@ async fn garbage_and_huge_requests_from_those_who_belong_get_an_error() {
 async fn a_query_of_the_wrong_length_is_refused_with_the_right_one() {
     let mut tenancy = Tenancy::start(3).await;
     let (head, server) = (tenancy.head().await, tenancy.caller(Role::Reader).peer(tenancy.node(Role::Server)));
-    let context = Ask::context(&tenancy.tenant.public(), 0, head.id);
+    let context = Ask::context(&tenancy.tenant.public(), 0);
     for length in [0, 7, 1_000_000] {
-        let sealed = tenancy.roster.shares[0].sealing_key.seal(&context, vec![1; length].into()).0;
-        let refusal = server.call(Ask::new(head, sealed, 0, [1].into_iter().collect())).await.err().unwrap();
+        let sealed = tenancy.roster.shares[0].sealing_key.seal(&context, &vec![1; length].into()).0;
+        let refusal =
+            server.call(Ask::new(head, sealed, vec![0; 60].into(), 0, [1].into_iter().collect())).await.err().unwrap();
         assert_eq!(
             refusal,
-            Refusal::Invalid(format!("the query has {length} bytes, but this snapshot takes queries of 8"))
+            Refusal::Invalid(format!("the query has {length} bytes, but this snapshot takes one of 8"))
         );
     }
     tenancy.assert_serves().await;

@@ -23,9 +23,12 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (GetBlob { checkpoint: 0, digest }.into(), EVERYONE),
         (GetOutline(head.id).into(), EVERYONE),
         (Attest(digest).into(), &[Reader, Writer, Admin, Relay]),
-        (Ask::new(head, "".into(), 0, [1].into_iter().collect()).into(), &[Reader, Writer, Admin, Relay]),
+        (Ask::new(head, "".into(), "".into(), 0, [1].into_iter().collect()).into(), &[Reader, Writer, Admin, Relay]),
         (Pin([0; 16]).into(), &[Reader, Writer, Admin]),
-        (Retrieve { head, sealed: Vec::new(), time_left_ms: 4400 }.into(), &[Reader, Writer, Admin]),
+        (
+            Retrieve { head, queries: Queries::Enclosed(Vec::new()), aim: "".into(), time_left_ms: 4400 }.into(),
+            &[Reader, Writer, Admin],
+        ),
         (GetPiece { root: digest, share: 0 }.into(), &[Server, Librarian, Admin]),
         (Stage { manifest: "".into(), pieces: Vec::new() }.into(), &[Librarian]),
         (StageCopy { manifest: "".into(), sibling: SigningKey::generate().public() }.into(), &[Librarian]),
@@ -91,9 +94,9 @@ async fn no_server_relay_or_person_can_forge_a_snapshot_or_a_roster() {
     for forger in [Server, Relay, Writer, Admin].map(|role| tenancy.caller(role).key) {
         // A query carries a head, which is the one way in that needs no librarian's role.
         let forged = Head::sign(&library, &next, &forger);
-        let context = Ask::context(&library, 0, forged.id);
-        let sealed = tenancy.roster.shares[0].sealing_key.seal(&context, vec![0; 8].into()).0;
-        let asked = reader.peer(target).call(Ask::new(forged, sealed, 0, [1].into_iter().collect())).await;
+        let context = Ask::context(&library, 0);
+        let sealed = tenancy.roster.shares[0].sealing_key.seal(&context, &vec![0; 8].into()).0;
+        let asked = reader.peer(target).call(Ask::new(forged, sealed, "".into(), 0, [1].into_iter().collect())).await;
         assert_eq!(asked.err(), Some(Refusal::Malformed));
         assert_eq!(tenancy.caller(Librarian).peer(target).call(Publish(forged)).await, Err(Refusal::Malformed));
 
@@ -116,9 +119,9 @@ async fn a_revoked_librarians_key_moves_no_server_to_a_new_head() {
 
     let forged =
         Head::sign(&library, &Manifest::new(Commit { number: head.number() + 9, ..Commit::default() }), &stolen);
-    let context = Ask::context(&library, 0, forged.id);
-    let sealed = tenancy.roster.shares[0].sealing_key.seal(&context, vec![0; 8].into()).0;
-    assert!(server.call(Ask::new(forged, sealed, 0, [1].into_iter().collect())).await.is_err());
+    let context = Ask::context(&library, 0);
+    let sealed = tenancy.roster.shares[0].sealing_key.seal(&context, &vec![0; 8].into()).0;
+    assert!(server.call(Ask::new(forged, sealed, "".into(), 0, [1].into_iter().collect())).await.is_err());
     assert!(server.call(GetStatus).await.unwrap().head.unwrap().number() < forged.number());
 }
 
@@ -180,8 +183,11 @@ async fn a_credential_over_its_rate_is_held_to_it_and_starves_nobody() {
     let flood = async |_| {
         let (server, relay) = (greedy.peer(&server), greedy.peer(&relay));
         loop {
-            let asked = server.call(Ask::new(head, "".into(), 0, [1].into_iter().collect())).await.err();
-            let retrieved = relay.call(Retrieve { head, sealed: Vec::new(), time_left_ms: 4400 }).await.err();
+            let asked = server.call(Ask::new(head, "".into(), "".into(), 0, [1].into_iter().collect())).await.err();
+            let retrieved = relay
+                .call(Retrieve { head, queries: Queries::Enclosed(Vec::new()), aim: "".into(), time_left_ms: 4400 })
+                .await
+                .err();
             for (taken, refusal) in taken.iter().zip([asked, retrieved]) {
                 taken.update(|count| count + u32::from(refusal != Some(Refusal::Throttled)));
             }

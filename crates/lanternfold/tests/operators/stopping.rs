@@ -6,6 +6,7 @@ use lanternfold::deploy::generated::Sizes;
 use lanternfold::deploy::local::{Plan, Signal};
 use lanternfold_client::{Client, Options};
 use lanternfold_protocol::messages::{Ask, GetStatus};
+use lanternfold_protocol::queries::Prepared;
 use lanternfold_protocol::trust::Role;
 use tokio::time::sleep;
 
@@ -25,14 +26,15 @@ fn at_sigterm_a_server_answers_every_query_that_it_has_taken() {
         let members = client.members();
         let (server, scheme) = (&members.cells[0][0], members.roster.scheme);
         let head = server.call(GetStatus).await.unwrap().head.unwrap();
-        let queries = scheme.query(scheme.slot(0, 0), Ask::stripes(40), &mut rand::rng());
-        let sealed = Ask::seal(&members, head.id, queries).0.remove(0);
+        let Prepared { sealed, secrets } = Prepared::new(&members, 40);
+        let (aim, _) = secrets.aim(head.id, scheme.slot(0, 0));
 
         // The signal has to find queries under way. A round in which nearly all were answered first shows nothing.
         for _ in 0..50 {
             let before = server.call(GetStatus).await.unwrap().retrievals;
             let ask = |_| {
-                let (server, ask) = (server.clone(), Ask::new(head, sealed.clone(), 0, [1].into_iter().collect()));
+                let (server, ask) =
+                    (server.clone(), Ask::new(head, sealed[0].clone(), aim.clone(), 0, [1].into_iter().collect()));
                 tokio::spawn(async move { server.call(ask).await })
             };
             let mut answers: FuturesUnordered<_> = (0..QUERIES).map(ask).collect();

@@ -21,6 +21,7 @@ use futures::stream::FuturesUnordered;
 pub use gathered::Gathered;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Answer, AnswerId, Ask, GetSums, Sums};
+use lanternfold_protocol::queries::Aimed;
 use lanternfold_protocol::timing::SECOND_CHANCE;
 use lanternfold_protocol::{Members, Peer, Refusal};
 use lanternfold_scheme::{Scheme, Widths};
@@ -48,6 +49,7 @@ pub struct Gathering {
     cells: Vec<usize>,
     scheme: Scheme,
     head: Head,
+    aim: Bytes,
     ticket: u32,
     plan: Plan,
     /// The best first.
@@ -111,14 +113,13 @@ struct Reply {
 }
 
 impl Gathering {
-    /// `sealed` has one query for each share, and `cells` are replicas of the slice.
+    /// `cells` are replicas of the slice.
     pub fn new(
         members: &Arc<Members>,
         cells: &[usize],
         records: &ServerRecords,
         breadth: Breadth,
-        head: Head,
-        sealed: &[Bytes],
+        Aimed { head, sealed, aim }: &Aimed,
         ticket: u32,
     ) -> Self {
         let (scheme, started) = (members.roster.scheme, Instant::now());
@@ -147,7 +148,22 @@ impl Gathering {
         let (answer_limit, narrow_at, narrowed_at, fetches, fetched) = Default::default();
         let times = Times { started, answer_limit, narrow_at, narrowed_at, fetches, fetched };
         let (members, cells, (calls, gathered, servers)) = (members.clone(), cells.to_vec(), Default::default());
-        Self { members, cells, scheme, head, ticket, plan, shares, calls, gathered, servers, times, narrowing_cost }
+        let (head, aim) = (*head, aim.clone());
+        Self {
+            members,
+            cells,
+            scheme,
+            head,
+            aim,
+            ticket,
+            plan,
+            shares,
+            calls,
+            gathered,
+            servers,
+            times,
+            narrowing_cost,
+        }
     }
 
     /// The first sums that decode, or why there will be none.
@@ -269,7 +285,7 @@ impl Gathering {
         let (Replica { peer, record, stage, .. }, widths) = (&mut replicas[from.1], self.plan.widths);
         *stage = Stage::Asked { at: Instant::now(), expected: record.lock().expected_wait() };
         let finished = record.lock().take_finished();
-        let ask = Ask { finished, ..Ask::new(self.head, sealed.clone(), self.ticket, widths) };
+        let ask = Ask { finished, ..Ask::new(self.head, sealed.clone(), self.aim.clone(), self.ticket, widths) };
         let (peer, outstanding) = (peer.clone(), Outstanding::new(record.clone()));
         self.calls.push(Box::pin(async move {
             let outcome = peer.call(ask).await.map(|Answer { sums, id, load }| {

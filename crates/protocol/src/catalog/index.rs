@@ -65,9 +65,9 @@ impl Index {
         index
     }
 
-    /// Whether [`Self::find`] can search the snapshot `pinned`.
-    pub fn covers(&self, pinned: SnapshotId) -> Result<bool, Fork> {
-        Ok(self.way_back(pinned)?.is_some())
+    /// How many stripes the snapshot `pinned` has, if [`Self::find`] can search it.
+    pub fn stripes_at(&self, pinned: SnapshotId) -> Result<Option<usize>, Fork> {
+        Ok(self.way_back(pinned)?.map(|(_, stripes)| stripes))
     }
 
     /// The first step after `pinned`, and how many stripes that snapshot has.

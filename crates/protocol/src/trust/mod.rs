@@ -4,7 +4,6 @@
 mod credential;
 mod digest;
 pub mod encoding;
-mod hpke;
 mod keys;
 mod roster;
 mod sealing;
@@ -14,5 +13,5 @@ pub use credential::{Credential, Profile, ProfileError, Role, unix_seconds};
 pub use digest::Digest;
 pub use keys::{Forged, PublicKey, Signature, Signed, SigningKey, Statement};
 pub use roster::{Cell, Node, Roster, RosterError, Share};
-pub use sealing::{Mask, MaskNonce, OpeningKey, Sealer, SealingKey};
+pub use sealing::{Mask, MaskNonce, MaskSeed, OpeningKey, SealingKey};
 pub use web::{Pass, SignIn, Voucher, Web};

@@ -1,7 +1,6 @@
 //! What keeps a relay blind: queries sealed to their share (HPKE, RFC 9180), and answers masked for the reader.
 
 use std::fmt;
-use std::sync::Arc;
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::cipher::{AES_128, EncryptingKey, EncryptionContext, UnboundCipherKey};
@@ -9,13 +8,15 @@ use aws_lc_rs::hmac;
 use bytes::Bytes;
 use curve25519_dalek::MontgomeryPoint;
 use lanternfold_scheme::Query;
+use rustls::crypto::aws_lc_rs::hpke::DH_KEM_X25519_HKDF_SHA256_AES_128 as HPKE;
+use rustls::crypto::hpke::{EncapsulatedSecret, Hpke, HpkePublicKey};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use zeroize::Zeroizing;
 
+use crate::trust::Digest;
 use crate::trust::encoding::{Malformed, hexadecimal, shown_as_hexadecimal};
-use crate::trust::hpke::KeyPair;
 
-const PURPOSE: &[u8] = b"lanternfold query 2";
+const PURPOSE: &[u8] = b"lanternfold query 3";
 
 /// A share's public X25519 key.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -25,53 +26,16 @@ shown_as_hexadecimal!(SealingKey);
 
 /// A share's secret X25519 key.
 #[derive(Clone)]
-pub struct OpeningKey {
-    seed: Zeroizing<[u8; 32]>,
-    pair: Arc<KeyPair>,
-}
+pub struct OpeningKey(Zeroizing<[u8; 32]>);
 
-/// Seals the queries of one attempt at a retrieval, under one ephemeral key.
-///
-/// Servers see that key, so a sealer must never serve a second attempt: they could tell that both had one reader.
-pub struct Sealer {
-    ephemeral: KeyPair,
-    contexts: Vec<Vec<u8>>,
-}
+/// A secret that travels inside one sealed query. With the query's aim, it gives the [`Mask`].
+pub struct MaskSeed(Zeroizing<[u8; 16]>);
 
-/// A secret that travels inside one sealed query, and yields the keystream that hides its answers.
-pub struct Mask(Zeroizing<[u8; 16]>);
+/// Yields the keystream that hides the answers to one query.
+pub struct Mask(hmac::Key);
 
 /// Drawn by the server for each answer, so that a query sent twice never meets the same keystream.
 pub type MaskNonce = [u8; 12];
-
-impl Sealer {
-    /// A sealer with a fresh key, for the queries of one slot.
-    pub fn generate() -> Self {
-        Self { ephemeral: KeyPair::from_seed(&Zeroizing::new(rand::random())), contexts: Vec::new() }
-    }
-
-    /// Seals `query` so that it opens only with the same `context`. For a key of low order the result is empty: that
-    /// share cannot answer, and so counts as silent without stopping the queries to the others.
-    ///
-    /// # Panics
-    /// If it has been given this context before. The context goes into the cipher's key, and is all that keeps two
-    /// queries from one keystream if an operator has copied another's sealing key.
-    pub fn seal(&mut self, to: &SealingKey, context: &[u8], query: Query) -> (Bytes, Mask) {
-        assert!(self.contexts.iter().all(|used| used != context), "each query has a context of its own");
-        self.contexts.push(context.to_vec());
-        let mask = Mask(Zeroizing::new(rand::random()));
-        let Ok((key, nonce)) = self.ephemeral.sealing(&to.0, &[PURPOSE, context].concat()) else {
-            return (Bytes::new(), mask);
-        };
-        let sender = &self.ephemeral.public[..];
-        let mut sealed =
-            Vec::with_capacity(sender.len() + mask.0.len() + query.as_bytes().len() + AES_128_GCM.tag_len());
-        [sender, &mask.0[..], query.as_bytes()].iter().for_each(|part| sealed.extend_from_slice(part));
-        let tag = key.seal_in_place_separate_tag(nonce, Aad::empty(), &mut sealed[sender.len()..]);
-        sealed.extend_from_slice(tag.expect("AES-GCM takes 64 GiB").as_ref());
-        (sealed.into(), mask)
-    }
-}
 
 impl SealingKey {
     /// Whether some secret key has this public half. Nothing can be sealed to a point of low order, and any other that
@@ -81,9 +45,13 @@ impl SealingKey {
         point.is_some_and(|point| point.to_montgomery().0 == self.0 && point.is_torsion_free())
     }
 
-    /// As [`Sealer::seal`], for one query alone.
-    pub fn seal(&self, context: &[u8], query: Query) -> (Bytes, Mask) {
-        Sealer::generate().seal(self, context, query)
+    /// Seals `query` so that it opens only with the same `context`. For a key of low order the result is empty: that
+    /// share cannot answer, and so counts as silent without stopping the queries to the others.
+    pub fn seal(&self, context: &[u8], query: &Query) -> (Bytes, MaskSeed) {
+        let seed = MaskSeed(Zeroizing::new(rand::random()));
+        let plain = Zeroizing::new([&seed.0[..], query.as_bytes()].concat());
+        let sealed = HPKE.seal(&[PURPOSE, context].concat(), b"", &plain, &HpkePublicKey(self.0.into()));
+        (sealed.map_or(Bytes::new(), |(sender, sealed)| [sender.0, sealed].concat().into()), seed)
     }
 }
 
@@ -95,22 +63,31 @@ impl OpeningKey {
 
     /// The key that follows from these secret bytes.
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self { pair: Arc::new(KeyPair::from_seed(&seed)), seed: Zeroizing::new(seed) }
+        Self(Zeroizing::new(seed))
     }
 
     /// The key that queries are sealed to.
     pub fn public(&self) -> SealingKey {
-        SealingKey(self.pair.public)
+        SealingKey(MontgomeryPoint::mul_base_clamped(*self.0).0)
     }
 
-    /// Opens a query that was sealed for this `context`, and returns it with the mask for its answer.
-    pub fn open(&self, context: &[u8], sealed: &[u8]) -> Result<(Query, Mask), Malformed> {
-        let (sender, sealed) = sealed.split_first_chunk().ok_or(Malformed)?;
-        let (key, nonce) = self.pair.opening(sender, &[PURPOSE, context].concat())?;
-        let mut buffer = Zeroizing::new(sealed.to_vec());
-        let plain = key.open_in_place(nonce, Aad::empty(), &mut buffer).map_err(|_| Malformed)?;
-        let (mask, query) = plain.split_first_chunk().ok_or(Malformed)?;
-        Ok((query.to_vec().into(), Mask(Zeroizing::new(*mask))))
+    /// Opens a query that was sealed for this `context`.
+    pub fn open(&self, context: &[u8], sealed: &[u8]) -> Result<(Query, MaskSeed), Malformed> {
+        let (sender, sealed) = sealed.split_at_checked(32).ok_or(Malformed)?;
+        let (sender, info) = (EncapsulatedSecret(sender.into()), [PURPOSE, context].concat());
+        let plain = HPKE.open(&sender, &info, b"", sealed, &self.0.to_vec().into());
+        let plain = Zeroizing::new(plain.map_err(|_| Malformed)?);
+        let (seed, query) = plain.split_first_chunk().ok_or(Malformed)?;
+        Ok((query.to_vec().into(), MaskSeed(Zeroizing::new(*seed))))
+    }
+}
+
+impl MaskSeed {
+    /// The mask for the query once it is aimed. `aimed` is the hash of the snapshot and the aim, which a relay sees in the
+    /// clear. If it alters either, the masks differ and every retrieval fails. Otherwise only some targets would.
+    pub fn mask(&self, aimed: &Digest) -> Mask {
+        let key = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0[..]), &aimed.0);
+        Mask(hmac::Key::new(hmac::HMAC_SHA256, key.as_ref()))
     }
 }
 
@@ -121,7 +98,7 @@ impl Mask {
     /// a wide one would verify for just those documents whose last lanes are zeros.
     pub fn apply(&self, slice: usize, width: usize, nonce: &MaskNonce, answer: &mut [u8]) {
         let label = [&(slice as u32).to_le_bytes()[..], &(width as u32).to_le_bytes(), nonce].concat();
-        let derived = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0[..]), &label);
+        let derived = hmac::sign(&self.0, &label);
         let add_keystream = if has_wide_aes() { add_keystream_of_gcm } else { add_keystream };
         add_keystream(&derived.as_ref()[..16], answer);
     }
@@ -150,7 +127,7 @@ fn add_keystream_of_gcm(key: &[u8], bytes: &mut [u8]) {
 
 impl Serialize for OpeningKey {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        hexadecimal::serialize(&self.seed, serializer)
+        hexadecimal::serialize(&self.0, serializer)
     }
 }
 
@@ -168,46 +145,19 @@ impl fmt::Debug for OpeningKey {
 
 #[cfg(test)]
 mod tests {
-    use rustls::crypto::aws_lc_rs::hpke::DH_KEM_X25519_HKDF_SHA256_AES_128 as HPKE;
-    use rustls::crypto::hpke::{EncapsulatedSecret, Hpke, HpkePublicKey};
-
     use super::*;
 
     #[test]
-    fn another_implementation_of_hpke_opens_our_queries_and_we_open_its() {
-        let mut sealer = Sealer::generate();
-        for share in 0..4 {
-            let (key, info) = (OpeningKey::generate(), [PURPOSE, &[share]].concat());
-            let (sealed, mask) = sealer.seal(&key.public(), &[share], vec![7; 50].into());
-            let plain = [&mask.0[..], &[7; 50]].concat();
-            let (sender, secret) = (EncapsulatedSecret(sealed[..32].into()), key.seed.to_vec().into());
-            assert_eq!(HPKE.open(&sender, &info, b"", &sealed[32..], &secret).unwrap(), plain);
-
-            let (sender, sealed) = HPKE.seal(&info, b"", &plain, &HpkePublicKey(key.public().0.into())).unwrap();
-            let (query, same_mask) = key.open(&[share], &[sender.0, sealed].concat()).unwrap();
-            assert_eq!((query.as_bytes(), same_mask.0), (&[7; 50][..], mask.0));
-        }
-    }
-
-    #[test]
-    fn two_shares_with_one_sealing_key_get_different_keystreams() {
-        let (mut sealer, key) = (Sealer::generate(), OpeningKey::generate().public());
-        let [one, other] = [b"0", b"1"].map(|share| sealer.seal(&key, share, vec![0; 16].into()).0);
-        assert_eq!(one[..32], other[..32]);
-        assert_ne!(one[48..64], other[48..64]);
-    }
-
-    #[test]
-    #[should_panic = "a context of its own"]
-    fn a_sealer_takes_no_context_twice() {
-        let (mut sealer, key) = (Sealer::generate(), OpeningKey::generate().public());
-        _ = [b"0", b"0"].map(|share| sealer.seal(&key, share, vec![0; 16].into()));
+    fn no_two_queries_have_one_ephemeral_key() {
+        let key = OpeningKey::generate().public();
+        let [one, other] = [b"0", b"0"].map(|share| key.seal(share, &vec![0; 16].into()).0);
+        assert!(one[..32] != other[..32] && one[48..64] != other[48..64]);
     }
 
     #[test]
     fn a_key_of_low_order_agrees_on_nothing() {
         let low: SealingKey = "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800".parse().unwrap();
-        assert!([low, SealingKey([0; 32])].iter().all(|key| key.seal(b"", vec![0].into()).0.is_empty()));
+        assert!([low, SealingKey([0; 32])].iter().all(|key| key.seal(b"", &vec![0].into()).0.is_empty()));
     }
 
     #[test]

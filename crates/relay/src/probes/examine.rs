@@ -1,5 +1,6 @@
 //! From a probe's answers to the servers that lied. The scheme's `probe` module explains why a verdict is certain.
 
+use std::iter::repeat_n;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,12 +9,13 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use lanternfold_net::gather::Gathered;
 use lanternfold_protocol::messages::{Ask, Sum};
+use lanternfold_protocol::queries::Aimed;
 use lanternfold_protocol::trust::{Mask, PublicKey};
 use lanternfold_protocol::{Members, Peer, offload};
 use lanternfold_scheme::{Fingerprint, Fingerprinter, Fingerprints};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Probe, copy};
+use super::{Probe, seal_all};
 use crate::Relay;
 
 /// An examination does without the servers that take longer than this. It is the wait of a full queue, and a little.
@@ -114,12 +116,16 @@ impl Case {
 
     /// Sends each of these shares' servers the query that share number `round` had in the probe.
     async fn ask(&self, servers: Vec<(usize, &Arc<Peer>)>, round: usize) -> Fingerprints {
-        let (scheme, head, probe) = (self.probe.members.roster.scheme, self.probe.head, self.probe.clone());
-        let queries = (0..scheme.servers).map(|_| copy(&probe.first_queries[round])).collect();
-        let (sealed, masks) = offload(move || Ask::seal(&probe.members, head.id, queries)).await;
+        let (scheme, probe) = (self.probe.members.roster.scheme, self.probe.clone());
+        let seal = move || {
+            // The query is finished already, and an aim of zeros leaves it as it is.
+            let (same, aim) = (repeat_n(&probe.first_queries[round], scheme.servers), vec![0; probe.queries.aim.len()]);
+            seal_all(&probe.members, probe.queries.head, same, aim.into())
+        };
+        let (Aimed { head, sealed, aim }, masks) = offload(seal).await;
         let call = async |(share, server): (usize, &Arc<Peer>)| {
             // The lowest ticket is the last that a full server turns away.
-            let ask = Ask::new(head, sealed[share].clone(), 0, [self.width].into_iter().collect());
+            let ask = Ask::new(head, sealed[share].clone(), aim.clone(), 0, [self.width].into_iter().collect());
             let sums = server.call(ask).await.ok()?.sums.0;
             let sum = sums.into_iter().find(|sum| sum.masked.len() == scheme.answer_bytes())?;
             Some((share, self.fingerprint(&masks[share], sum)))

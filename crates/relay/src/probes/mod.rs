@@ -23,6 +23,7 @@ use futures::{FutureExt, StreamExt};
 use lanternfold_net::gather::Gathered;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Ask, GetManifests, GetStatus, PinRound};
+use lanternfold_protocol::queries::{Aimed, digest_of_aim, seal};
 use lanternfold_protocol::timing::RELAY_QUEUE_WAIT;
 use lanternfold_protocol::trust::{Mask, PublicKey};
 use lanternfold_protocol::{Members, Peer, Refusal, offload};
@@ -49,10 +50,9 @@ pub(crate) struct Probes {
 /// One probe's queries, ready to send.
 struct Probe {
     members: Arc<Members>,
-    head: Head,
-    /// Those of the first shares, which an examination sends to everyone.
+    queries: Aimed,
+    /// Those of the first shares, finished. An examination sends them to everyone.
     first_queries: Vec<Query>,
-    sealed: Vec<Bytes>,
     masks: Vec<Mask>,
 }
 
@@ -81,17 +81,17 @@ impl Relay {
     pub(crate) async fn gather_for_reader(
         self: &Arc<Self>,
         members: Arc<Members>,
-        head: Head,
-        sealed: Vec<Bytes>,
+        queries: Aimed,
         patience: Duration,
     ) -> Result<Vec<Gathered>, Refusal> {
+        let head = queries.head;
         let (timing, twin_goes_first) = self.probes.pace.lock().note_reader(&head);
         let twin = match twin_goes_first.filter(|_| !self.is_personal) {
             Some(_) => timeout(TWIN_LIMIT, self.prepare_probe(head)).await.ok().and_then(Result::ok),
             None => None,
         };
         let relay = self.clone();
-        let real = async move { relay.gather(&members, head, &sealed, patience).await };
+        let real = async move { relay.gather(&members, &queries, patience).await };
         let gathered = match twin {
             None => real.await,
             Some(twin) => {
@@ -135,19 +135,12 @@ impl Relay {
         let members = self.membership.members();
         members.verify(&head)?;
         let manifests = self.manifests(GetManifests { newest: head.id, above: head.number() - 1 }).await?;
-        let (scheme, stripes) =
-            (members.roster.scheme, manifests.first().ok_or(Refusal::Missing)?.stripe_count as usize);
-        offload(move || {
-            let queries = scheme.query(scheme.slot(stripes, 0), Ask::stripes(stripes), &mut rand::rng());
-            let first_queries = queries[..scheme.examination_rounds()].iter().map(copy).collect();
-            let (sealed, masks) = Ask::seal(&members, head.id, queries);
-            Ok(Probe { members, head, first_queries, sealed, masks })
-        })
-        .await
+        let stripes = manifests.first().ok_or(Refusal::Missing)?.stripe_count as usize;
+        Ok(offload(move || Probe::new(members, head, stripes)).await)
     }
 
     async fn send_probe(&self, probe: Probe) -> Result<(), Refusal> {
-        let gathered = self.gather(&probe.members, probe.head, &probe.sealed, RELAY_QUEUE_WAIT).await?;
+        let gathered = self.gather(&probe.members, &probe.queries, RELAY_QUEUE_WAIT).await?;
         self.check_probe(probe, gathered).await;
         Ok(())
     }
@@ -172,7 +165,30 @@ impl Relay {
     }
 }
 
-/// A reader's query cannot be cloned, so that it is never sent twice. A probe's hides nothing.
-fn copy(query: &Query) -> Query {
-    query.as_bytes().to_vec().into()
+impl Probe {
+    /// Aimed at the empty stripe after the last.
+    fn new(members: Arc<Members>, head: Head, stripes: usize) -> Self {
+        let scheme = members.roster.scheme;
+        let (prepared, pads) = scheme.prepare(Ask::stripes(stripes), &mut rand::rng());
+        let aim = Bytes::from(scheme.aim(pads, scheme.slot(stripes, 0)));
+        let finish = |share| {
+            scheme.finish(share, &prepared[share], &aim, Ask::stripes(stripes)).expect("the aim fits its queries")
+        };
+        let first_queries = (0..scheme.examination_rounds()).map(finish).collect();
+        let (queries, masks) = seal_all(&members, head, &prepared, aim);
+        Self { members, queries, first_queries, masks }
+    }
+}
+
+/// Seals one prepared query to each share, and returns the masks that the answers will wear.
+fn seal_all<'a>(
+    members: &Members,
+    head: Head,
+    prepared: impl IntoIterator<Item = &'a Query>,
+    aim: Bytes,
+) -> (Aimed, Vec<Mask>) {
+    let aimed = digest_of_aim(head.id, &aim);
+    let sealed = prepared.into_iter().enumerate().map(|(share, query)| seal(members, share, query));
+    let (sealed, masks) = sealed.map(|(sealed, seed)| (sealed, seed.mask(&aimed))).unzip();
+    (Aimed { head, sealed, aim }, masks)
 }

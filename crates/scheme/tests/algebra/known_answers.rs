@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
-use lanternfold_scheme::{Scheme, Slot};
+use lanternfold_scheme::{Query, Scheme, Slot};
 use serde::Deserialize;
 
 use crate::{borrowed, sums};
@@ -33,6 +33,8 @@ struct Fetch {
     stripes: usize,
     steps: Vec<Vec<usize>>,
     noise: String,
+    prepared: Vec<String>,
+    aim: String,
     queries: Vec<String>,
     unmasked: Vec<String>,
     lanes: Vec<String>,
@@ -55,9 +57,15 @@ fn check(json: &str) {
         coded.push(vec![vec![0; scheme.lanes]; scheme.servers]);
         for known in retrievals.iter().flat_map(|retrieval| &retrieval.slots) {
             let mut noise = Replay(hex::decode(&known.noise).unwrap());
-            let queries = scheme.query(Slot(known.slot), known.stripes, &mut noise);
+            let (prepared, pads) = scheme.prepare(known.stripes, &mut noise);
             assert!(noise.0.is_empty(), "every byte of noise is used");
-            assert_eq!(queries.iter().map(|query| hex::encode(query.as_bytes())).collect::<Vec<_>>(), known.queries);
+            let aim = scheme.aim(pads, Slot(known.slot));
+            let finish = |(share, prepared)| scheme.finish(share, prepared, &aim, known.stripes).unwrap();
+            let queries: Vec<_> = prepared.iter().enumerate().map(finish).collect();
+            let in_hex = |all: &[Query]| all.iter().map(|query| hex::encode(query.as_bytes())).collect::<Vec<_>>();
+            assert_eq!(in_hex(&prepared), known.prepared);
+            assert_eq!(hex::encode(&aim), known.aim);
+            assert_eq!(in_hex(&queries), known.queries);
 
             let answer = |share: usize| sums(&scheme, &queries[share], coded.iter().map(|pieces| &pieces[share]));
             let answers: Vec<_> = (0..scheme.servers).map(answer).collect();

@@ -1,5 +1,7 @@
 //! The scheme against known answers, and against what it promises for any library, target and set of servers.
 
+#[path = "../common/mod.rs"]
+mod common;
 mod known_answers;
 mod probes;
 mod properties;

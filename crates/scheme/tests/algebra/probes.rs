@@ -35,7 +35,7 @@ impl Cell {
             scheme.encode(&borrowed(&documents), 0, scheme.answer_bytes())
         };
         let pieces = (0..STRIPES).map(stripe).collect();
-        let probe = scheme.query(scheme.slot(STRIPES - 1, 0), STRIPES, &mut rng);
+        let probe = crate::common::queries(&scheme, scheme.slot(STRIPES - 1, 0), STRIPES, &mut rng);
         let mut honest: Vec<usize> = (0..scheme.servers).collect();
         honest.shuffle(&mut rng);
         honest.truncate(scheme.servers - down);

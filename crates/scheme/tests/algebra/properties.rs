@@ -69,7 +69,7 @@ impl Library {
 
     /// For each slice.
     fn answers(&mut self, slot: Slot) -> Vec<Answers> {
-        let queries = self.scheme.query(slot, self.documents.len(), &mut self.rng);
+        let queries = crate::common::queries(&self.scheme, slot, self.documents.len(), &mut self.rng);
         let of_slice = |stripes: &Vec<Vec<Vec<u8>>>| {
             let of_share = |(share, query)| sums(&self.scheme, query, stripes.iter().map(|pieces| &pieces[share]));
             let shares: Vec<_> = queries.iter().enumerate().map(of_share).collect();

@@ -1,6 +1,8 @@
 //! Promise 1 in the algebra, against the production code: what a coalition receives, and what it can provoke.
 
 mod coalitions;
+#[path = "../common/mod.rs"]
+mod common;
 mod liars;
 mod retrieval;
 mod work;

@@ -62,7 +62,8 @@ impl Retrieval {
                 }
                 scheme.sums(&lanes, (1..=scheme.lanes).collect())
             };
-            let sums = scheme.query(slot, STRIPES, &mut rng).into_iter().enumerate().map(answer).collect();
+            let sums =
+                crate::common::queries(scheme, slot, STRIPES, &mut rng).into_iter().enumerate().map(answer).collect();
             Self { scheme: *scheme, slot, document: documents[slot.0 as usize].clone(), sums }
         };
         (0..scheme.seats).map(retrieval).collect()

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use lanternfold_history::Micros;
 use lanternfold_protocol::messages::{Ask, Retrieve};
 use lanternfold_protocol::trust::{Digest, PublicKey};
@@ -20,7 +19,7 @@ struct Record {
     wrong_answers: Vec<(Micros, PublicKey, Question)>,
     /// Each with the reader who was given it.
     wrong_folds: Vec<(Micros, PublicKey)>,
-    /// The reader who sealed each query.
+    /// The reader who made each aim.
     readers: BTreeMap<Digest, PublicKey>,
     /// The servers whose answers reached a reader without a relay, by the retrieval's ticket.
     heard: BTreeMap<u32, BTreeSet<PublicKey>>,
@@ -42,13 +41,13 @@ pub struct Question {
 }
 
 impl Lies {
-    pub fn note_queries(&self, reader: &Machine, sealed: &[Bytes]) {
-        self.0.lock().readers.extend(sealed.iter().map(|query| (Digest::of(query), reader.key.public())));
+    pub fn note_aim(&self, reader: &Machine, aim: &[u8]) {
+        self.0.lock().readers.insert(Digest::of(aim), reader.key.public());
     }
 
     pub(super) fn question(&self, ask: &Ask) -> Question {
         let asker = ask.relay.map_or(Asker::Reader(ask.ticket), Asker::Relay);
-        Question { asker, reader: self.0.lock().readers.get(&Digest::of(&ask.sealed)).copied() }
+        Question { asker, reader: self.0.lock().readers.get(&Digest::of(&ask.aim)).copied() }
     }
 
     pub fn note_answer_heard(&self, ticket: u32, from: &Machine) {
@@ -63,7 +62,7 @@ impl Lies {
     pub(super) fn note_wrong_fold(&self, retrieve: &Retrieve) {
         report::count("wrong folds");
         let record = &mut *self.0.lock();
-        record.wrong_folds.push((report::now(), record.readers[&Digest::of(&retrieve.sealed[0])]));
+        record.wrong_folds.push((report::now(), record.readers[&Digest::of(&retrieve.aim)]));
     }
 
     pub fn has_lied(&self, server: &PublicKey) -> bool {

@@ -15,6 +15,7 @@ fn every_planted_leak_is_caught() {
         for route in [Direct, Relayed] {
             let caught = |bug, pair, condition, feature| assert_caught(stage, bug, route, pair, condition, feature);
             caught(REUSED_RANDOMNESS, FirstAndLastSlot, Refusals, "reused randomness");
+            caught(REUSED_PADS, FirstAndLastSlot, Refusals, "reused randomness");
             caught(LOW_DEGREE, FirstAndLastSlot, Healthy, "target by interpolation");
             caught(NO_QUERY_IF_MISSING, PresentAndMissing, Healthy, "queries");
             caught(DELAY_BY_NAME, PresentAndMissing, Healthy, "time from connecting to the query");

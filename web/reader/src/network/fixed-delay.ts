@@ -23,12 +23,12 @@ export class FixedDelay {
   }
 
   /** One set of queries. The order is made when its turn has come, and may throw if it is no longer wanted. */
-  seal(makeOrder: () => Order): Promise<{ set: number; sealed: Bytes[] }> {
+  seal(makeOrder: () => Order): Promise<{ set: number; sealed: Bytes[]; aim: Bytes }> {
     return this.#steps.run(async () => {
       const [order, began] = [makeOrder(), now()];
-      const set = await this.#secret.prepare(order);
+      const { set, sealed } = await this.#secret.prepare(order);
       const allowance = allow(SEALING_MS, now() - began);
-      return { set, sealed: await atFixedMoment(allowance, () => this.#secret.seal(order.retrieval, set)) };
+      return { set, sealed, aim: await atFixedMoment(allowance, () => this.#secret.aim(order.retrieval, set)) };
     });
   }
 

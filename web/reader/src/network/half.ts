@@ -215,14 +215,18 @@ export class NetworkHalf {
     const { library, scheme, shares } = this.#membership.roster;
     const order = { retrieval, snapshot: head.id, library, scheme, sealingKeys: shares.map((it) => it.sealingKey) };
     const fetch = async (part: number, signal: AbortSignal): Promise<Answered> => {
-      const { set, sealed } = await this.#delay.seal((): Order => {
+      const { set, sealed, aim } = await this.#delay.seal((): Order => {
         if (signal.aborted) throw refused("unreachable");
         const isKnown = this.#handedOver === index;
         this.#handedOver = index;
         return { ...order, part, index: isKnown ? undefined : index };
       });
-      const timeLeftMs = attempt.isASecondTry ? 2900 : 4400;
-      const folds = await attempt.relay.call(Retrieve, { head, sealed, timeLeftMs }, signal);
+      const queries = { kind: "enclosed" as const, sealed };
+      const folds = await attempt.relay.call(
+        Retrieve,
+        { head, queries, aim, timeLeftMs: attempt.isASecondTry ? 2900 : 4400 },
+        signal,
+      );
       check(folds.length === scheme.slices && folds.every((fold) => isWellFormed(scheme, fold)));
       return { set, folds };
     };

@@ -133,6 +133,11 @@ export const Write = call(
   struct({ snapshot: uint, existed: bool }),
 );
 export const Pin = call(12, fixed(16), PinRound);
-export const Retrieve = call(13, struct({ head: Head, sealed: list(bytes), timeLeftMs: uint }), list(Fold, 64));
+const Queries = variants({ enclosed: struct({ sealed: list(bytes) }) });
+export const Retrieve = call(
+  13,
+  struct({ head: Head, queries: Queries, aim: bytes, timeLeftMs: uint }),
+  list(Fold, 64),
+);
 export const GetSurvey = call(17, nothing, list(struct({ key, status: Status }), 16384));
 export const GetOutline = call(18, SnapshotId, struct({ manifest: bytes, contents: option(bytes) }));

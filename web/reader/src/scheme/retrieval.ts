@@ -1,37 +1,54 @@
 /** The algebra of a retrieval through a relay: queries, folding and unfolding. It has no I/O and draws nothing. */
 
-import type { Bytes } from "../protocol/bytes.ts";
+import { type Bytes, concat } from "../protocol/bytes.ts";
 import { inv, invert, maskIfEqual, mul, product } from "./field.ts";
 import { alpha, answerBytes, beta, interference, type Scheme } from "./settings.ts";
 
-/** The length of each factor of a query: the base in which a stripe's number has `axes` digits. */
-const sideOf = (scheme: Scheme, stripes: number) => (scheme.axes === 1 ? stripes : Math.ceil(Math.sqrt(stripes)));
+/** The randomness that hides the target in an aim. Two aims under the same pads would show both targets. */
+export interface Pads {
+  /** For the first axis, one row for each seat. */
+  rows: Bytes[];
+  /** For the second axis, each lane's polynomial. */
+  polynomials: Bytes[][];
+}
 
 /** How many uniform random bytes a set of queries consumes. */
-export const noiseBytes = (s: Scheme, stripes: number) => s.lanes * s.axes * s.colluders * sideOf(s, stripes);
+export const noiseBytes = (s: Scheme, side: number) => (s.seats + s.lanes * (s.axes * s.colluders + s.axes - 1)) * side;
 
-/** One query for each share. Those of any `colluders` shares are uniform and independent of `slot`. */
-export function makeQueries(scheme: Scheme, slot: number, stripes: number, noise: Bytes): Bytes[] {
+/** One query for each share, which depends on no document. Any `colluders` of them and the aim are together uniform. */
+export function prepare(scheme: Scheme, side: number, noise: Bytes): { queries: Bytes[]; pads: Pads } {
   const { lanes, axes, colluders, seats } = scheme;
-  const [stripe, seat, side] = [Math.floor(slot / seats), slot % seats, sideOf(scheme, stripes)];
-  const queries = Array.from({ length: scheme.servers }, () => new Uint8Array(lanes * axes * side));
-  for (let factor = 0; factor < lanes * axes; factor++) {
-    const [lane, axis] = [Math.floor(factor / axes), factor % axes];
-    const digit = Math.floor(stripe / side ** (axes - 1 - axis)) % side;
-    const unit = new Uint8Array(side).map((_, at) => maskIfEqual(at, digit) & 1);
+  const drawn = cut(noise, side);
+  const rows = drawn.splice(0, seats);
+  const [first, polynomials = []] = count(axes).map((axis) =>
+    count(lanes).map(() => drawn.splice(0, colluders + axis)),
+  );
 
-    // q(x) = e + (x − β)·r(x). The first axis is divided by (x − β) here, not while decoding: there, liars could craft
-    // errors that cancel for one seat and watch who fails.
-    const matrix = queries.map((_, share) => {
-      const gap = alpha(scheme, share) ^ beta(scheme, seat, lane);
-      const row = [axis === 0 ? inv(gap) : 1];
-      for (let degree = 0; degree < colluders; degree++) row.push(mul(row[degree], gap));
-      return row;
-    });
-    const shares = product(matrix, [unit, ...cut(noise, side).slice(factor * colluders, (factor + 1) * colluders)]);
-    cut(shares, side).forEach((share, at) => queries[at].set(share, factor * side));
+  const points = count(scheme.servers).map((share) => alpha(scheme, share));
+  const queries = points.map(() => new Uint8Array(lanes * axes * side));
+  const setFactors = (lane: number, axis: number, factors: Bytes) =>
+    cut(factors, side).forEach((factor, share) => queries[share].set(factor, (lane * axes + axis) * side));
+  const inverses = count(256).map(inv);
+  for (const lane of count(lanes)) {
+    const poles = (x: number) => count(seats).map((seat) => inverses[x ^ beta(scheme, seat, lane)]);
+    const weights = points.map((x) => [...poles(x), ...powers(x, colluders)]);
+    setFactors(lane, 0, product(weights, [...rows, ...first[lane]]));
+    if (axes === 2) setFactors(lane, 1, evaluate(polynomials[lane], points));
   }
-  return queries;
+  return { queries, pads: { rows, polynomials } };
+}
+
+/** The target under the pads, which this empties so that they cannot serve again. Each server adds it to its query. */
+export function aimAt(scheme: Scheme, pads: Pads, slot: number): Bytes {
+  const [rows, polynomials] = [pads.rows.splice(0), pads.polynomials.splice(0)];
+  const [stripe, seat, side] = [Math.floor(slot / scheme.seats), slot % scheme.seats, rows[0].length];
+  const columns = side ** (scheme.axes - 1);
+  const withOneAdded = (pad: Bytes, where: number) => pad.map((byte, at) => byte ^ (maskIfEqual(at, where) & 1));
+  const lanes = polynomials.map((polynomial, lane) => evaluate(polynomial, [beta(scheme, seat, lane)]));
+  return concat([
+    withOneAdded(concat(rows), seat * side + Math.floor(stripe / columns)),
+    ...lanes.map((pad) => withOneAdded(pad, stripe % columns)),
+  ]);
 }
 
 /** The rows that one step adds to a fold, given the sums of its shares. */
@@ -78,4 +95,20 @@ function parityChecks(scheme: Scheme, shares: number[]): number[][] {
 
 function cut(bytes: Bytes, length: number): Bytes[] {
   return Array.from({ length: bytes.length / length }, (_, at) => bytes.subarray(at * length, (at + 1) * length));
+}
+
+function count(length: number): number[] {
+  return Array.from({ length }, (_, at) => at);
+}
+
+function powers(x: number, terms: number): number[] {
+  const powers = [1];
+  while (powers.length < terms) powers.push(mul(powers.at(-1)!, x));
+  return powers;
+}
+
+/** A polynomial's values at these points, end to end. */
+function evaluate(coefficients: Bytes[], points: number[]): Bytes {
+  const matrix = points.map((x) => powers(x, coefficients.length));
+  return product(matrix, coefficients);
 }

@@ -41,6 +41,12 @@ export function answerBytes(s: Scheme): number {
 /** What a retrieval decodes and verifies: a seat, and the filler that rounds its parts up. */
 export const paddedBytes = (s: Scheme) => answerBytes(s) * s.lanes * s.slices;
 
+/**
+ * The length of each factor of a query over a snapshot with so many stripes. It spans one more, which is empty, so that
+ * a name that does not exist still has a slot to fetch and verify.
+ */
+export const sideOf = (s: Scheme, stripes: number) => (s.axes === 1 ? stripes + 1 : Math.ceil(Math.sqrt(stripes + 1)));
+
 /** The point at which a share evaluates every polynomial. */
 export const alpha = (s: Scheme, share: number) => s.seats + share;
 

@@ -6,9 +6,10 @@ import { unpack } from "../catalog/packing.ts";
 import type { Answered, Handover, Order } from "../handover.ts";
 import { type Bytes, randomBytes } from "../protocol/bytes.ts";
 import { compress, decompress } from "../protocol/zstd.ts";
-import { makeQueries, noiseBytes, unfold } from "../scheme/retrieval.ts";
+import { aimAt, noiseBytes, type Pads, prepare, unfold } from "../scheme/retrieval.ts";
+import { sideOf } from "../scheme/settings.ts";
 import type { Retrieved } from "../types.ts";
-import { type Envelope, makeEnvelopes, MASK_BYTES, newEphemeralKey, unmask } from "./sealing.ts";
+import { masksOf, seal, SEED_BYTES, unmask } from "./sealing.ts";
 import { emptyDigest, find, openSeat, type Location } from "./seat.ts";
 
 /** A failure is a value here, so that nothing but the caller can learn of it. */
@@ -17,9 +18,9 @@ export type Opened = Retrieved | { outcome: "failed"; why: string };
 /** One set of queries, for one slot. */
 interface QuerySet {
   order: Order & { index: Index };
-  /** Sealing takes them, so a set cannot be sealed twice. */
-  envelopes: Envelope[];
-  masks: Bytes[];
+  pads: Pads;
+  seeds: Bytes[];
+  aim?: Bytes;
   location?: Location;
 }
 
@@ -61,32 +62,34 @@ export class SecretHalf implements Handover {
     return { opened, transfer: [opened?.outcome === "found" ? opened.bytes.buffer : new ArrayBuffer(0)] };
   }
 
-  async prepare(order: Order): Promise<number> {
+  async prepare(order: Order): Promise<{ set: number; sealed: Bytes[] }> {
+    const { scheme, library, sealingKeys } = order;
     const index = (this.#index = order.index ?? this.#index!);
-    this.#empty ??= await emptyDigest(order.scheme);
-    const envelopes = await makeEnvelopes(order.library, order.sealingKeys, order.snapshot, await newEphemeralKey());
-    const masks = envelopes.map(() => randomBytes(MASK_BYTES));
-    return this.#retrieval(order.retrieval).sets.push({ order: { ...order, index }, envelopes, masks }) - 1;
+    this.#empty ??= await emptyDigest(scheme);
+    const side = sideOf(scheme, index.stripes);
+    const { queries, pads } = prepare(scheme, side, randomBytes(noiseBytes(scheme, side)));
+    const seeds = queries.map(() => randomBytes(SEED_BYTES));
+    const sealed = queries.map((query, share) => seal(library, share, sealingKeys[share], seeds[share], query));
+    const set = this.#retrieval(order.retrieval).sets.push({ order: { ...order, index }, pads, seeds }) - 1;
+    return { set, sealed: await Promise.all(sealed) };
   }
 
-  async seal(number: number, at: number): Promise<Bytes[]> {
+  async aim(number: number, at: number): Promise<Bytes> {
     const retrieval = this.#retrieval(number);
     const set = retrieval.sets[at];
     const { scheme, index, part } = set.order;
     set.location = find(scheme, index, nameKey(await retrieval.name, part), this.#empty!);
-    // The stripe after the last is empty, so a name that does not exist still has a slot to fetch and verify.
-    const stripes = index.stripes + 1;
-    const queries = makeQueries(scheme, set.location.slot, stripes, randomBytes(noiseBytes(scheme, stripes)));
-    return Promise.all(set.envelopes.splice(0).map((envelope, share) => envelope(set.masks[share], queries[share])));
+    return (set.aim = aimAt(scheme, set.pads, set.location.slot));
   }
 
   async unmask(number: number, replies: Answered[]): Promise<void> {
     const retrieval = this.#retrieval(number);
     for (const { set: at, folds } of replies) {
       const set = retrieval.sets[at];
+      const masks = masksOf(set.seeds, set.order.snapshot, set.aim!);
       const slices = folds.map(async (fold, slice) => ({
         steps: fold.steps.map((step) => step.map(({ share }) => share)),
-        fold: await unmask(set.order.scheme, set.masks, slice, fold),
+        fold: await unmask(set.order.scheme, masks, slice, fold),
       }));
       retrieval.replies.push({ set, slices: await Promise.all(slices) });
     }

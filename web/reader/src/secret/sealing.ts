@@ -9,33 +9,26 @@ import { encode, uint } from "../protocol/postcard.ts";
 import { foldStep } from "../scheme/retrieval.ts";
 import { answerBytes, interference, type Scheme } from "../scheme/settings.ts";
 
-/** Seals one query to one share, with the secret from which its answers' masks are made. */
-export type Envelope = (mask: Bytes, query: Bytes) => Promise<Bytes>;
+export const SEED_BYTES = 16;
 
-export const MASK_BYTES = 16;
+const SUITE = new CipherSuite<CryptoKey>(KEM_DHKEM_X25519_HKDF_SHA256, KDF_HKDF_SHA256, AEAD_AES_128_GCM);
 
-export const newEphemeralKey = () => KEM_DHKEM_X25519_HKDF_SHA256().GenerateKeyPair(false);
+/** Seals one share's prepared query, with the seed of its answers' masks. None of the work involves the name. */
+export async function seal(library: Bytes, share: number, key: Bytes, seed: Bytes, query: Bytes, suite = SUITE) {
+  const info = concat([utf8("lanternfold query 3"), library, encode(uint, share)]);
+  try {
+    const sealed = await suite.Seal(await suite.DeserializePublicKey(key), concat([seed, query]), { info });
+    return concat([sealed.encapsulatedSecret, sealed.ciphertext]);
+  } catch {
+    // Nothing can be sealed to a key of low order. That share counts as silent, and the others are still asked.
+    return new Uint8Array();
+  }
+}
 
-/**
- * An envelope for each share. This is most of the work of sealing, and none of it involves the name.
- *
- * All have one ephemeral key, as a relay's probes do: otherwise two servers could tell a page from a probe, and lie to
- * pages alone. Servers see that key, so it must never serve a second set of queries.
- */
-export function makeEnvelopes(library: Bytes, keys: Bytes[], snapshot: SnapshotId, ephemeral: CryptoKeyPair) {
-  const kem = () => ({ ...KEM_DHKEM_X25519_HKDF_SHA256(), GenerateKeyPair: async () => ephemeral });
-  const suite = new CipherSuite<CryptoKey>(kem, KDF_HKDF_SHA256, AEAD_AES_128_GCM);
-  const make = async (key: Bytes, share: number): Promise<Envelope> => {
-    const info = concat([utf8("lanternfold query 2"), library, encode(uint, share), encode(SnapshotId, snapshot)]);
-    try {
-      const { encapsulatedSecret, ctx } = await suite.SetupSender(await suite.DeserializePublicKey(key), { info });
-      return async (mask, query) => concat([encapsulatedSecret, await ctx.Seal(concat([mask, query]))]);
-    } catch {
-      // Nothing can be sealed to a key of low order. That share counts as silent, and the others are still asked.
-      return async () => new Uint8Array();
-    }
-  };
-  return Promise.all(keys.map(make));
+/** Each share's mask. A relay that alters the snapshot or the aim spoils them all, and so fails every target alike. */
+export function masksOf(seeds: Bytes[], snapshot: SnapshotId, aim: Bytes): Bytes[] {
+  const aimed = sha256(concat([encode(SnapshotId, snapshot), aim]));
+  return seeds.map((seed) => hmac(sha256, seed, aimed));
 }
 
 /** Folds the masks as the relay folded the masked sums, and takes them off. None of the work involves the name. */

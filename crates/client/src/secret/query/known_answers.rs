@@ -5,9 +5,11 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use lanternfold_net::gather::verify_pin;
 use lanternfold_protocol::catalog::*;
 use lanternfold_protocol::messages::*;
+use lanternfold_protocol::queries::Prepared;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::*;
 use lanternfold_protocol::{Link, Members, Membership, Network};
@@ -16,7 +18,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use super::{Opener, Wanted};
-use crate::handover::{Class, Order, Received, Replies, SealingKeys};
+use crate::handover::{Class, Order, Received, Replies};
 use crate::secret::Delivery;
 use crate::{Error, Retrieved};
 
@@ -150,33 +152,33 @@ impl Known {
         let name = Name::new(retrieval["name"].as_str().unwrap()).unwrap();
         let wanted = Wanted::new(&name, Class::long(slots.len()).unwrap_or_default());
         let fetch = |(part, known): (usize, &Value)| {
-            let order =
-                Order { part, head: self.head, index: index.clone(), keys: SealingKeys::of(self.members.clone()) };
-            let target = wanted.target(&order);
-            assert!(known["slot"] == target.location.slot.0 && known["stripes"] == target.stripes);
+            let (head, scheme, limits) = (self.head, self.members.roster.scheme, Limits::of(&self.members.roster));
+            let secrets = Prepared::new(&self.members, 1).secrets;
+            let Found { location, stripes } =
+                wanted.find(&Order { part, head, index: index.clone(), scheme, limits, secrets });
+            assert!(known["slot"] == location.slot.0 && known["stripes"] == Ask::stripes(stripes));
 
-            let sealed: Vec<_> = list(&known["sealed"]).iter().map(|one| bytes(one).into()).collect();
-            let share = known["ask"]["share"].as_u64().unwrap() as usize;
+            let sealed: Vec<Bytes> = list(&known["sealed"]).iter().map(|one| bytes(one).into()).collect();
+            let (share, aim) = (known["ask"]["share"].as_u64().unwrap() as usize, Bytes::from(bytes(&known["aim"])));
             let Request::Ask(Ask { widths, .. }) = exactly(&known["ask"]["request"]) else { panic!("not an Ask") };
-            let answer = reply_to(Ask::new(self.head, Clone::clone(&sealed[share]), 77, widths), &known["ask"]);
-            assert_eq!(answer.sums.0.len(), widths.len());
+            let ask = |share: usize| Ask::new(head, sealed[share].clone(), aim.clone(), 77, widths);
+            assert_eq!(reply_to(ask(share), &known["ask"]).sums.0.len(), widths.len());
 
-            let masks =
-                sealed.iter().enumerate().map(|(share, sealed)| self.open_query(known, share, sealed)).collect();
-            let sound = reply_to(Retrieve { head: self.head, sealed, time_left_ms: 4400 }, known);
+            let masks = (0..scheme.servers).map(|share| self.open_query(known, share, &ask(share))).collect();
+            let sound = reply_to(Retrieve { head, queries: Queries::Enclosed(sealed), aim, time_left_ms: 4400 }, known);
             let Folds(folds) = if damaged == Some(part) { exactly(&known["damaged_reply"]) } else { sound };
-            let opener = Opener { scheme: order.keys.scheme(), limits: order.keys.limits(), target, masks };
+            let opener = Opener { scheme, limits, head, location, masks };
             (opener, (part, Replies::Folds(folds)))
         };
         let (openers, replies) = slots.iter().enumerate().map(fetch).unzip();
         Delivery::new(openers, Received { replies, at: tokio::time::Instant::now() }).open()
     }
 
-    fn open_query(&self, known: &Value, share: usize, sealed: &[u8]) -> Mask {
+    fn open_query(&self, known: &Value, share: usize, ask: &Ask) -> Mask {
         let key = OpeningKey::from_seed(array(&self.json["secrets"]["opening_keys"][share]));
         assert_eq!(key.public(), self.members.roster.shares[share].sealing_key);
-        let (query, mask) = key.open(&Ask::context(&self.members.library, share, self.head.id), sealed).unwrap();
-        assert_eq!(query.as_bytes(), bytes(&known["queries"][share]));
+        let (query, mask) = ask.open(&self.members.library, share, &key).unwrap();
+        assert_eq!(query.as_bytes(), bytes(&known["prepared"][share]));
         mask
     }
 }
