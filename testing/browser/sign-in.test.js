@@ -105,7 +105,6 @@ test("a front says which wire versions it speaks to a page that uses another", a
   const call = (version) => fetch(`${relay.address}/v1/call?wire=${version}`, { method: "POST", body: sized("") });
   const refused = await call(9);
   assert.equal(refused.status, 426);
-  assert.equal(refused.headers.get("access-control-allow-origin"), "*");
   assert.deepEqual(Buffer.from(await refused.arrayBuffer()), bytes([2], sized([15, 2, 2, 9, 9])));
   assert.notEqual((await call(2)).status, 426);
 });

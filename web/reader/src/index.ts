@@ -19,13 +19,14 @@ export { beginSignIn, finishSignIn, type PendingSignIn, type SignedIn } from "./
 export { type RenewalOptions, Session } from "./session/session.ts";
 export type * from "./types.ts";
 
-/** Reads `config.json`, and makes its `via` absolute. */
+/** Reads `config.json`, from a host that passes calls on at `nodes/` beside it. */
 export async function loadConfig(url: string | URL): Promise<Config> {
   try {
     const response = await fetch(url, { cache: "no-cache" });
     const config: Config = await response.json();
     if (!response.ok || !config.library || !config.roster) throw new Error();
-    return { ...config, via: config.via ? new URL(config.via, response.url).href : undefined };
+    const beside = (path: string) => new URL(path, response.url).href;
+    return { ...config, host: beside("nodes/"), via: config.via ? beside(config.via) : undefined };
   } catch {
     throw new ReaderError("unavailable", "the library's config.json cannot be read");
   }

@@ -7,6 +7,11 @@ export interface Config {
   /** A signed roster, in base64. */
   roster: string;
   signIn?: SignInSettings | null;
+  /**
+   * An absolute address that leads to each node's front when the node's key is added. A page must have one: a relay
+   * that holds a connection to a browser can time what it draws. Without it, the fronts are called directly.
+   */
+  host?: string;
   /** An absolute address that forwards calls to the nodes, as `lanternfold open` does. */
   via?: string;
   /** The role of whoever is behind `via`. */

@@ -25,9 +25,7 @@ use lanternfold_relay::Relay;
 use crate::front::respond::{self, Rejection};
 use crate::front::{Upload, check_version};
 use crate::site::Site;
-
-/// More than any node takes from a person.
-const REQUEST_BYTES: usize = 64 << 20;
+use crate::site::host::REQUEST_BYTES;
 
 struct Forwarder {
     client: Arc<Client>,

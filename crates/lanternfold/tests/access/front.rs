@@ -141,7 +141,6 @@ async fn a_busy_relay_shows_signs_of_life_before_its_outcome() {
     let call = plain().post(format!("http://{}/v1/call", tenancy.front(relay)));
     let mut response =
         call.body(tenancy.body(&tenancy.caller(Role::Reader), relay, Pin([0; 16]))).send().await.unwrap();
-    assert_eq!(response.headers()["access-control-allow-origin"], "*");
     assert_eq!(response.chunk().await.unwrap().unwrap()[0], 0);
     assert_eq!(response.bytes().await.unwrap().iter().find(|&&byte| byte != 0), Some(&2));
 }

@@ -136,15 +136,14 @@ fn the_guide_to_reading_in_a_browser_works() {
         "+ front at https://localhost:",
         "The front answers 204.",
         "Roster 3 is in force on 43 of 43 nodes.",
-        "content-security-policy: connect-src https://localhost:",
-        " https://login.quillmarsh.example\n",
+        "content-security-policy \"connect-src https://login.quillmarsh.example\" always;",
     ] {
         assert!(printed.contains(words), "nothing said {words:?} in\n{printed}");
     }
     shell.prints("cat site/config.json", r#""clientId": "lanternfold""#);
     shell.run("rm built/index.html");
     shell.refuses("tenant page other", 2, "the page is not built");
-    // It would go into the page's content security policy.
+    // It would go into nginx's settings.
     shell.run(r#"sed -i 's|^web = .*|web = "https://relay; script-src *"|' tenant/cards/relays/b.toml"#);
     shell.refuses("tenant sign", 2, "is not a web address");
     assert_eq!(shell.run("jobs -r"), "");

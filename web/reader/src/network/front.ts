@@ -73,7 +73,7 @@ export class Front {
     return bytes;
   }
 
-  /** Asks for a sign of life, which opens the connection too. It gets through a proxy that holds responses back. */
+  /** Asks for a sign of life, which opens the connection too. A page's host passes no beats on, so a page must ask. */
   async probe() {
     if (this.#isProbing) return;
     this.#isProbing = true;

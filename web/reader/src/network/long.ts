@@ -7,8 +7,8 @@ import { Refused } from "../protocol/refusal.ts";
 import type { Attempt } from "./failover.ts";
 import { now, scoped, sleep } from "./waiting.ts";
 
-/** Slots asked for at a time. A browser opens no more connections than this to a front that speaks HTTP/1.1. */
-const AT_ONCE = 6;
+/** Slots asked for at a time. Over HTTP/1.1 a browser has six connections, and asking for signs of life needs some. */
+const AT_ONCE = 4;
 /**
  * A slot that is turned away is asked for again with fresh queries, so that the others' scans are not wasted. From then
  * on slots are asked for at the person's rate, and no closer together than this.

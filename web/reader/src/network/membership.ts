@@ -91,13 +91,19 @@ export class Membership {
   }
 
   #fronts(nodes: Node[]): Front[] {
-    const { via } = this.#config;
     return nodes.flatMap(({ key }) => {
-      const url = via ? via + hex(key) : this.roster.fronts.find((front) => equal(front.key, key))?.origin;
+      const url = this.#addressOf(key);
       if (url === undefined) return [];
       const known = [...this.relays, ...this.librarians].find((front) => front.url === url && equal(front.key, key));
       return [known ?? new Front(key, url, () => this.#passFor(key), this.traffic)];
     });
+  }
+
+  #addressOf(node: Bytes): string | undefined {
+    const { via, host } = this.#config;
+    if (via) return via + hex(node);
+    const front = this.roster.fronts.find(({ key }) => equal(key, node));
+    return front && host ? host + hex(node) : front?.origin;
   }
 
   /** A node remembers a pass that it has checked, so the same one is shown for as long as it can be. */

@@ -49,7 +49,7 @@ enum Action {
         #[arg(long)]
         subject: bool,
     },
-    /// Write the reader's page for this library, as files for any web server
+    /// Write the reader's page for this library, with the settings for nginx to host it
     Page {
         /// A new folder
         #[arg(value_name = "DIR")]
@@ -116,7 +116,10 @@ impl TenantArgs {
                 let mut site = tenant()?.site()?;
                 site.connect.extend(connect);
                 site.write(&output)?;
-                println!("Serve {} over HTTPS, with the headers in its file _headers.", output.display());
+                println!(
+                    "Serve {} with nginx, and the settings in its folder _nginx. docs/web.md says how.",
+                    output.display()
+                );
                 Ok(())
             }
         }

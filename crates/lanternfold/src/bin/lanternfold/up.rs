@@ -2,12 +2,13 @@ use std::io::Write;
 use std::path::{PathBuf, absolute};
 
 use anyhow::{Context, Result};
+use axum::serve::ListenerExt;
 use indicatif::ProgressBar;
 use lanternfold::deploy::generated::{Generated, Sizes};
 use lanternfold::deploy::local::{EtcdSettings, Library, Plan, WebPlan, supervise};
 use lanternfold::deploy::node::stop_signal;
 use lanternfold::deploy::settings::{read_toml, write};
-use lanternfold::site::{Site, sign_in_fragment};
+use lanternfold::site::{Site, host, sign_in_fragment};
 use lanternfold_scheme::{Scheme, Settings};
 
 use crate::session::{default_library, online};
@@ -28,7 +29,7 @@ pub struct Up {
     /// Also let pages sign in through an OpenID Connect provider: a file like sign-in.toml in docs/web.md
     #[arg(long, value_name = "FILE", help_heading = "For tests")]
     sign_in: Option<PathBuf>,
-    /// Have the fronts speak HTTPS, with this certificate for 127.0.0.1 in PEM
+    /// Have the fronts speak HTTPS, with this self-signed certificate for 127.0.0.1 in PEM
     #[arg(long, requires = "certificate_key", value_name = "FILE", help_heading = "For tests")]
     certificate: Option<PathBuf>,
     /// The certificate's private key, in PEM
@@ -150,6 +151,12 @@ fn serve_page(library: &Library) -> Result<String> {
         Ok(()) => format!("The page, signed in as a test reader: {}", url(&reader)?.trim_end()),
         Err(why) => format!("The commands work, but {why}. Then open the address in page.url."),
     };
-    tokio::spawn(axum::serve(listener, site.router()).into_future());
+    let authorities = match &library.plan.web.certificate {
+        Some((chain, _)) => reqwest::Certificate::from_pem_bundle(&std::fs::read(chain)?)?,
+        None => Vec::new(),
+    };
+    let routes = host::router(site.fronts.clone(), authorities)?.merge(site.router());
+    let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));
+    tokio::spawn(axum::serve(listener, routes).into_future());
     Ok(news)
 }

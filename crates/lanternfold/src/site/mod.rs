@@ -1,8 +1,12 @@
 //! The reader's page as a web site: the built files, a `config.json` for one library, and the headers to send.
 //!
-//! The files are found when the program runs, not compiled in, so that building it needs no Node.
+//! The files are found when the program runs, not compiled in, so that building it needs no Node. The page talks to no
+//! node: whoever serves it passes its calls on. `host` does that for `up`, and `nginx` has the settings for a tenant.
 
-use std::collections::BTreeSet;
+pub mod host;
+mod nginx;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -40,8 +44,10 @@ pub struct Site {
     folder: PathBuf,
     /// The page's `config.json`.
     pub config: Value,
-    /// The origins that the page may connect to, besides its own.
+    /// The origins that the page may connect to, besides its own. They are the sign-in provider's.
     pub connect: BTreeSet<String>,
+    /// The address of each node's front.
+    pub fronts: BTreeMap<PublicKey, String>,
 }
 
 impl Site {
@@ -58,7 +64,8 @@ impl Site {
         Ok(Self {
             folder: std::env::var_os(VARIABLE).map_or_else(default_folder, PathBuf::from),
             config: json!({ "library": library, "roster": STANDARD.encode(encode(signed)), "signIn": sign_in }),
-            connect: web.fronts.into_values().chain(provider).collect(),
+            connect: provider.into_iter().collect(),
+            fronts: web.fronts,
         })
     }
 
@@ -82,7 +89,7 @@ impl Site {
         [policy].into_iter().chain(OTHER_HEADERS.map(|(name, value)| (name, value.into()))).collect()
     }
 
-    /// Serves the site. The files are read at each request, so the page can be built or rebuilt meanwhile.
+    /// Serves the files. They are read at each request, so the page can be built or rebuilt meanwhile.
     pub fn router(self) -> Router {
         let files = ServeDir::new(&self.folder).precompressed_br().precompressed_gzip();
         let config = get(Json(self.config.clone()));
@@ -92,7 +99,7 @@ impl Site {
             .layer(from_fn_with_state(self.into(), dress))
     }
 
-    /// Copies the site into a new folder, for any web server to serve.
+    /// Copies the site into a new folder, with the settings for nginx in its folder `_nginx`.
     pub fn write(&self, to: &Path) -> Result<()> {
         self.check_built()?;
         ensure!(!to.exists(), BadInput(format!("{} exists; name a new folder", to.display())));
@@ -105,8 +112,11 @@ impl Site {
             made.with_context(|| format!("cannot write {}", copy.display()))?;
         }
         std::fs::write(to.join("config.json"), format!("{:#}\n", self.config))?;
-        let headers: String = self.headers().iter().map(|(name, value)| format!("  {name}: {value}\n")).collect();
-        Ok(std::fs::write(to.join("_headers"), format!("/*\n{headers}"))?)
+        std::fs::create_dir(to.join("_nginx"))?;
+        for (name, text) in nginx::files(&self.fronts, &self.headers())? {
+            std::fs::write(to.join("_nginx").join(name), text)?;
+        }
+        Ok(())
     }
 }
 

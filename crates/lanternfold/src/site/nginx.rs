@@ -1,0 +1,88 @@
+//! The settings with which nginx hosts the page, and does for its calls what `host` does. docs/web.md includes them.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use lanternfold_protocol::trust::PublicKey;
+use reqwest::Url;
+
+use super::host::{REPLY_BYTES, REQUEST_BYTES};
+
+/// Each file's name and text.
+pub fn files(fronts: &BTreeMap<PublicKey, String>, headers: &[(&str, String)]) -> Result<[(&'static str, String); 3]> {
+    let mut upstreams = String::from("# For nginx's `http` block. `lanternfold tenant page` wrote this.\n");
+    let mut server = String::from("# For the page's `server` block. `lanternfold tenant page` wrote this.\n\n");
+    for (name, value) in headers {
+        server += &format!("add_header {name} \"{value}\" always;\n");
+    }
+    server += &calls();
+    for (key, front) in fronts {
+        let front = Url::parse(front)?;
+        let host = front.host_str().context("a front's address names no host")?;
+        let port = front.port_or_known_default().context("a front's address names no port")?;
+        upstreams += &upstream(key, host, port);
+        server += &location(key, front.scheme(), host, front.authority());
+    }
+    Ok([("upstreams.conf", upstreams), ("server.conf", server), ("nodes.js", include_str!("nodes.js").into())])
+}
+
+fn calls() -> String {
+    format!(
+        r#"gzip_static on;
+
+js_import nodes from nodes.js;
+location ~ "^/nodes/[0-9a-f]{{64}}/v1/(call|alive|blob/[0-9a-f]{{64}})$" {{
+    js_content nodes.passOn;
+    client_max_body_size {REQUEST_BYTES};
+    client_body_buffer_size 256k;
+    add_header content-security-policy sandbox always;
+    add_header x-content-type-options nosniff always;
+    # Nobody needs a record of who read when.
+    access_log off;
+}}
+
+# A reply is read whole and to its end, whatever becomes of the page, and no header passes either way.
+subrequest_output_buffer_size {REPLY_BYTES};
+proxy_ignore_client_abort on;
+proxy_pass_request_headers off;
+proxy_ignore_headers X-Accel-Redirect X-Accel-Buffering X-Accel-Limit-Rate X-Accel-Expires X-Accel-Charset;
+proxy_max_temp_file_size 0;
+proxy_http_version 1.1;
+proxy_connect_timeout 5s;
+proxy_read_timeout 10s;
+proxy_ssl_protocols TLSv1.2 TLSv1.3;
+proxy_ssl_server_name on;
+proxy_ssl_verify on;
+proxy_ssl_verify_depth 4;
+"#
+    )
+}
+
+fn upstream(key: &PublicKey, host: &str, port: u16) -> String {
+    format!(
+        "
+upstream front-{key} {{
+    zone lanternfold 1m;
+    # A node that never finishes its replies holds no more connections than this.
+    server {host}:{port} max_conns=1024 max_fails=0;
+    keepalive 64;
+    keepalive_requests 1000000;
+    keepalive_timeout 300s;
+}}
+"
+    )
+}
+
+fn location(key: &PublicKey, scheme: &str, host: &str, authority: &str) -> String {
+    format!(
+        r#"
+location /_fronts/{key}/ {{
+    internal;
+    proxy_pass {scheme}://front-{key}/;
+    proxy_ssl_name {host};
+    proxy_set_header Host {authority};
+    proxy_set_header Connection "";
+}}
+"#
+    )
+}
