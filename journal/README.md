@@ -68,6 +68,7 @@ If you read only five, read [scheme-and-layout](scheme-and-layout.md), [query-sh
 
 | Entry | What was run |
 | --- | --- |
+| [caseworkers-line](caseworkers-line.md) | The peak as a caseworker feels it, on a line of their own and reading once in 100 s; what each change to the path gained; 60,000 following devices |
 | [peak-on-forty-servers](peak-on-forty-servers.md) | 400,000 documents at 600 retrievals a second on 320 and 480 cores, with 6 down, slow servers, bursts and overload |
 | [baseline](baseline.md) † | The first version against later ones, on one machine |
 | [one-cell-run](one-cell-run.md) † | 20,000 documents at 600 retrievals a second on 40 machines, with faults and power loss |
