@@ -65,6 +65,7 @@ class World:
             + listed([string("relay.example.org:7100") + self.relay.public])
             + listed([string("librarian.example.org:7200") + self.librarian.public])
             + listed([Identity("revoked").public])
+            + option(None)
             + listed([self.relay.public + string("https://relay.example.org")])
             + option(None)
         )

@@ -10,10 +10,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternfold_disk::{create_private_folder, replace, replace_with, take_turn};
-use lanternfold_protocol::catalog::{Fork, Head, Manifest, ReadersPart, SnapshotId};
+use lanternfold_protocol::catalog::{Fork, Head, Index, Listing, Manifest, ReadersPart, SnapshotId};
 use lanternfold_protocol::messages::GetBlob;
 use lanternfold_protocol::trust::encoding::{FORMAT, OtherFormat, decode, encode};
-use lanternfold_protocol::trust::{Digest, PublicKey, Roster, Signed};
+use lanternfold_protocol::trust::{Digest, Endorsement, PublicKey, Roster, Signed};
 use parking_lot::Mutex;
 
 use crate::Error;
@@ -28,6 +28,7 @@ const SET_ASIDE: &str = ".changes.damaged";
 const CONTRADICTED: &str = "contradicted";
 /// A head that a later one has replaced, until the manifests between them have been checked.
 const REPLACED: &str = "replaced";
+const CATALOG_SINCE: &str = "catalog-since";
 const HEADS_REMEMBERED: usize = 256;
 
 pub(crate) struct State {
@@ -90,6 +91,39 @@ impl State {
             replace(&path, &record(&encode(&head))).map(|()| head)
         };
         raise().map_err(|error| self.error(error))
+    }
+
+    /// Puts the tenant's head in the place of a stored one that is void.
+    pub fn drop_void_head(&self, roster: &Roster) -> Result<(), Error> {
+        let Some(Endorsement { head, .. }) = roster.endorsement else { return Ok(()) };
+        let path = self.folder.join("head");
+        let _turn = take_turn(&self.folder).map_err(|error| self.error(error))?;
+        let stored = fs::read(&path).ok().and_then(|file| decode::<Head>(split_record(&file)?.0).ok());
+        if stored.is_some_and(|stored| stored.is_void(roster)) {
+            replace(&path, &record(&encode(&head))).map_err(|error| self.error(error))?;
+        }
+        Ok(())
+    }
+
+    /// The version of the roster whose endorsement the stored catalog is later than, or 0.
+    pub fn catalog_since(&self) -> u64 {
+        fs::read(self.folder.join(CATALOG_SINCE)).ok().and_then(|file| decode(split_record(&file)?.0).ok()).unwrap_or(0)
+    }
+
+    /// Forgets the catalog and every snapshot that was seen, for the endorsement of this version of the roster.
+    pub fn forget_catalog(&self, since: u64) -> Result<(), Error> {
+        let forget = || {
+            let _turn = take_turn(&self.folder)?;
+            self.heads_found.lock().clear();
+            for name in [CONTRADICTED, Index::NAME, Listing::NAME] {
+                match fs::remove_file(self.folder.join(name)) {
+                    Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+                    _ => {}
+                }
+            }
+            replace(&self.folder.join(CATALOG_SINCE), &record(&encode(&since)))
+        };
+        forget().map_err(|error| self.error(error))
     }
 
     fn remember(&self, head: SnapshotId) {

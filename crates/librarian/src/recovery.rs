@@ -3,9 +3,11 @@
 //! An acknowledged head is on a write quorum of every cell, and any two such quorums share most of their servers. So
 //! the newest head that a write quorum reports is never older than an acknowledged write.
 
+use std::sync::Arc;
+
 use futures::future::join_all;
 use lanternfold_protocol::catalog::{Fork, SnapshotId};
-use lanternfold_protocol::messages::{GetStatus, State, Status};
+use lanternfold_protocol::messages::{GetHeld, GetManifests, GetStatus, State, Status};
 use lanternfold_protocol::timing::LINK_PATIENCE;
 use lanternfold_protocol::trust::Role;
 use lanternfold_protocol::{Members, Membership, Peer};
@@ -42,6 +44,12 @@ pub enum RecoveryError {
         /// Those that did not.
         unheard: Vec<String>,
     },
+    /// Some node has a validly signed head, but the servers do not have what a commit leaves with them.
+    #[error(
+        "nothing was changed: there is a head for snapshot {0}, but the servers do not hold that snapshot; if disks \
+         were restored, bring back newer ones, and if a librarian's key was stolen, first `lanternfold tenant revoke` it"
+    )]
+    NotHeld(u64),
     /// The nodes hold two snapshots with one number.
     #[error("nothing was changed: {0}")]
     Fork(#[from] Fork),
@@ -63,6 +71,9 @@ pub async fn recover_register(membership: &Membership, register: &dyn Register) 
     // The servers first: whatever head they have was in a sound register before they had it.
     let was = register.read().await?;
     let is = was.filter(|was| was.number > newest.number).unwrap_or(newest);
+    if was != Some(is) && !is_held(&membership.members(), is).await {
+        return Err(RecoveryError::NotHeld(is.number));
+    }
     if was != Some(is) && !register.swap(was, is).await? {
         return Err(RecoveryError::Contended);
     }
@@ -94,6 +105,20 @@ async fn survey(members: &Members) -> Result<(SnapshotId, Vec<String>), Recovery
     let signed = of_librarians.iter().flatten().copied().filter(|id| id.number > on_servers.number).max();
     unheard.extend(silent(Role::Librarian, members.librarians.iter().map(AsRef::as_ref).collect(), of_librarians));
     Ok((signed.unwrap_or(on_servers), unheard))
+}
+
+/// Whether honest servers have this snapshot's manifest, and have applied the one before, as after every commit.
+async fn is_held(members: &Members, snapshot: SnapshotId) -> bool {
+    let above = snapshot.number.saturating_sub(1);
+    let holds = async |server: &Peer| {
+        let has_parent = server.call(GetHeld).await.is_ok_and(|held| held.id.number >= above);
+        has_parent && server.call(GetManifests { newest: snapshot, above }).await.is_ok()
+    };
+    let of_cell = async |cell: &Vec<Arc<Peer>>| {
+        let replies = join_all(cell.iter().map(|server| timeout(2 * LINK_PATIENCE, holds(server)))).await;
+        replies.into_iter().filter(|reply| *reply == Ok(true)).count() > members.roster.scheme.colluders
+    };
+    join_all(members.cells.iter().map(of_cell)).await.contains(&true)
 }
 
 async fn head_of(members: &Members, peer: &Peer) -> Option<SnapshotId> {

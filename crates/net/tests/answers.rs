@@ -122,6 +122,7 @@ async fn last_of(retrievals: usize, script: Script) -> Result<Cost, Refusal> {
         relays: Vec::new(),
         librarians: vec![node(40)],
         revoked: Default::default(),
+        endorsement: None,
         web: Default::default(),
     };
     let scripted = |share| Arc::new(Scripted { script, share, scans: 0.into(), sums: 0.into() });

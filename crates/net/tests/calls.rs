@@ -88,6 +88,7 @@ impl Running {
             relays: Vec::new(),
             librarians: vec![node(CALLER)],
             revoked: Default::default(),
+            endorsement: None,
             web: Default::default(),
         };
         let (tenant, network) = (key(200), Arc::new(Dialer::new(key(NODE), None)));

@@ -83,6 +83,7 @@ requests! {
     GetSums -> Sums, from Reader | Writer | Admin | Relay,
     GetSurvey -> Survey, from Reader | Writer | Admin,
     GetOutline -> Outline, from _,
+    GetHeld -> Held, from _,
 }
 
 /// To any node.
@@ -122,6 +123,21 @@ pub struct Status {
 impl Status {
     /// A status is bounded because relays pass every node's on, and a reader hangs up on a reply that is too long.
     pub const MOST_LIARS: usize = 256;
+}
+
+/// To a server, from whoever cannot go by heads because a librarian's key may be in other hands.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetHeld;
+
+/// The newest snapshot that a server has applied, before a restart or since. Its head may claim more.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Held {
+    /// The snapshot.
+    pub id: SnapshotId,
+    /// The version of the roster that it was committed under.
+    pub committed_under: u64,
+    /// The version of the server's own roster.
+    pub roster: u64,
 }
 
 /// Whether a node can do its work.

@@ -26,6 +26,7 @@ fn roster() -> Roster {
         relays: vec![node(40)],
         librarians: vec![node(41)],
         revoked: Default::default(),
+        endorsement: None,
         web: Default::default(),
     }
 }

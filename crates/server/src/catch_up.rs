@@ -10,12 +10,13 @@ use lanternfold_net::gather::newest_head;
 use lanternfold_protocol::catalog::{Blob, Head, Manifest};
 use lanternfold_protocol::messages::{GetBlob, GetManifests, GetStatus};
 use lanternfold_protocol::timing::LINK_PATIENCE;
+use lanternfold_protocol::trust::Endorsement;
 use lanternfold_protocol::{Refusal, offload};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Server;
 use crate::scan::Resident;
-use crate::store::File;
+use crate::store::{File, StoredHead};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const GOSSIP_PAUSE: Duration = Duration::from_millis(250);
@@ -30,6 +31,7 @@ impl Server {
         }
         let mut dissenters = 0;
         for turn in self.share + 1.. {
+            _ = self.heed_endorsement().await;
             let members = self.members();
             let own = members.roster.cells.iter().position(|cell| cell.servers[self.share].key == self.key.public());
             // Now and then this share's server in another cell, in case the head reached only that one.
@@ -56,7 +58,38 @@ impl Server {
         }
     }
 
+    /// Takes the head that the tenant endorses, if ours is older or void. Peers may have it only under a revoked key.
+    async fn heed_endorsement(self: &Arc<Self>) -> Result<(), Refusal> {
+        self.drop_void_head().await?;
+        let Some(endorsement) = self.members().roster.endorsement else { return Ok(()) };
+        self.learn(endorsement.head).await
+    }
+
+    /// This is the one way in which a server's head goes down.
+    async fn drop_void_head(&self) -> Result<(), Refusal> {
+        let members = self.members();
+        let Some(Endorsement { head, .. }) = members.roster.endorsement else { return Ok(()) };
+        let mut which = self.store.next_head.lock().await;
+        let Some(void) = self.inventory.lock().head.filter(|own| own.is_void(&members.roster)) else { return Ok(()) };
+        // Both files, since a start takes the higher.
+        for _ in 0..2 {
+            self.store.write_head(&mut which, StoredHead { head, last_applied: head.id }).await?;
+        }
+        self.change(|inventory| inventory.fall_back_to(head));
+        tracing::warn!(was = void.number(), is = head.number(), "dropped the head of a revoked librarian");
+        Ok(())
+    }
+
+    pub(crate) async fn write_head(&self, which: &mut bool, head: Head) -> Result<(), Refusal> {
+        let last_applied = {
+            let inventory = self.inventory.lock();
+            inventory.held().map_or(inventory.last_applied, |held| held.id())
+        };
+        self.store.write_head(which, StoredHead { head, last_applied }).await
+    }
+
     async fn become_informed(&self) -> Result<(), Refusal> {
+        self.drop_void_head().await?;
         if self.inventory.lock().head.is_none() {
             self.until_admitted().await;
         }
@@ -67,7 +100,7 @@ impl Server {
         let own = self.inventory.lock().head;
         let head = own.filter(|own| own.number() > newest.number()).unwrap_or(newest);
         // Even our own is written again: the process that wrote it may have died before its sync.
-        self.store.write_head(&mut *self.store.next_head.lock().await, &head).await?;
+        self.write_head(&mut *self.store.next_head.lock().await, head).await?;
         self.change(|inventory| (inventory.head, inventory.informed) = (Some(head), true));
         tracing::info!(snapshot = head.number(), "learned the newest head");
         Ok(())
@@ -92,16 +125,18 @@ impl Server {
     /// Returns once `head` or a later one is on disk.
     pub(crate) async fn learn(self: &Arc<Self>, head: Head) -> Result<(), Refusal> {
         let own = self.soon(|inventory| inventory.head.filter(|_| inventory.informed)).await?;
-        if head.number() < own.number() || head.id == own.id {
+        let members = self.members();
+        // What we acknowledge must not rest on a signature that is about to be void.
+        let is_signed_anew = own.signer_is_revoked(&members.roster) && !head.signer_is_revoked(&members.roster);
+        if head.number() < own.number() || (head.id == own.id && !is_signed_anew) {
             return Ok(());
         }
-        let members = self.members();
         members.verify(&head)?;
         if head.signer_is_revoked(&members.roster) {
             // If it is genuine, the register holds it and another librarian is about to publish it.
             return Err(Refusal::Behind);
         }
-        if head.number() == own.number() {
+        if head.number() == own.number() && head.id != own.id {
             tracing::error!(snapshot = head.number(), "two different heads have one number");
             return Err(Refusal::Fork(head.number()));
         }
@@ -109,8 +144,8 @@ impl Server {
         let server = self.clone();
         let storing = tokio::spawn(async move {
             let mut which = server.store.next_head.lock().await;
-            if server.inventory.lock().head.is_none_or(|own| own.number() < head.number()) {
-                server.store.write_head(&mut which, &head).await?;
+            if server.inventory.lock().head.is_none_or(|now| now.number() < head.number() || now == own) {
+                server.write_head(&mut which, head).await?;
                 server.change(|inventory| inventory.head = Some(head));
             }
             Ok(())
@@ -143,7 +178,13 @@ impl Server {
             // A query can bring a head a moment before the librarian's manifest arrives.
             _ = timeout(Duration::from_millis(10), self.until(|inventory| inventory.manifest(head.id))).await;
             match history::fetch(&self.history(), have, head.id, &Progress::default()).await {
-                Ok(update) => self.change(|inventory| inventory.apply(&update)),
+                // A revocation came between.
+                Ok(_) if head.is_void(&self.members().roster) => sleep(RETRY_PAUSE).await,
+                Ok(update) => self.change(|inventory| {
+                    if inventory.applied() == have {
+                        inventory.apply(&update);
+                    }
+                }),
                 Err(refusal) => {
                     tracing::debug!(%refusal, snapshot = head.number(), "cannot fetch manifests yet");
                     self.inventory.lock().stuck_since.get_or_insert_with(Instant::now);

@@ -12,7 +12,7 @@ use lanternfold_protocol::trust::Digest;
 use tokio::time::Instant;
 
 use crate::scan::{Resident, Scannable, View};
-use crate::store::File;
+use crate::store::{File, StoredHead};
 
 /// Of many commits applied at once, only the last few can have been pinned by anyone.
 const RETAINED_OF_A_BACKLOG: usize = 64;
@@ -26,6 +26,8 @@ pub struct Inventory {
     slice: usize,
     /// The newest head on disk.
     pub head: Option<Head>,
+    /// The newest snapshot applied, before the start or since. It is stored with each head, in case that is forged.
+    pub last_applied: SnapshotId,
     /// Whether peers have confirmed, since the start, that `head` is not from an old disk.
     pub informed: bool,
     /// Committed and staged alike.
@@ -71,10 +73,11 @@ pub struct Gap {
 }
 
 impl Inventory {
-    pub fn new(slice: usize, head: Option<Head>, manifests: Vec<Manifest>) -> Self {
+    pub fn new(slice: usize, stored: Option<StoredHead>, manifests: Vec<Manifest>) -> Self {
         Self {
             slice,
-            head,
+            head: stored.map(|stored| stored.head),
+            last_applied: stored.map(|stored| stored.last_applied).unwrap_or_default(),
             informed: false,
             manifests: manifests.into_iter().map(|manifest| (manifest.id(), Arc::new(manifest))).collect(),
             snapshots: VecDeque::new(),
@@ -92,6 +95,26 @@ impl Inventory {
     /// The newest snapshot that has been applied since the start.
     pub fn applied(&self) -> Option<SnapshotId> {
         self.snapshots.back().map(|snapshot| snapshot.id)
+    }
+
+    /// The manifest of the newest snapshot that may have been applied, and so acknowledged, before the start or since.
+    pub fn held(&self) -> Option<Arc<Manifest>> {
+        let at_head = self.head.filter(|_| self.applied().is_none()).and_then(|head| self.manifest(head.id));
+        let mut ancestors = std::iter::successors(at_head.clone(), |one| self.manifest(one.parent_id()));
+        match ancestors.any(|one| one.parent_id() == self.last_applied) {
+            true => at_head,
+            false => self.manifest(self.last_applied),
+        }
+    }
+
+    /// Puts the tenant's head in the place of a void one. What was applied may be a thief's, so unless it is that very
+    /// snapshot it is applied again from a checkpoint, as after a restart. No piece goes meanwhile.
+    pub fn fall_back_to(&mut self, endorsed: Head) {
+        if self.applied() != Some(endorsed.id) {
+            self.snapshots.clear();
+        }
+        (self.head, self.last_applied) = (Some(endorsed), endorsed.id);
+        (self.stuck_since, self.forked) = (None, false);
     }
 
     pub fn manifest(&self, id: SnapshotId) -> Option<Arc<Manifest>> {
@@ -159,6 +182,7 @@ impl Inventory {
                 self.seat(&mut view, *number as usize, stripe);
             }
             self.forget_manifests(manifest.number..manifest.number + 1, |rival| rival.id() != manifest.id());
+            self.last_applied = manifest.id();
             if update.manifests.len() - done <= RETAINED_OF_A_BACKLOG {
                 let view = Arc::new(view.clone());
                 self.snapshots.push_back(Snapshot { id: manifest.id(), view, applied_at: Instant::now() });

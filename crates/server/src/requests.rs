@@ -45,6 +45,7 @@ impl Service for Server {
             }
             Request::Publish(Publish(head)) => Publish::reply(self.publish(head).await),
             Request::Compact(compact) => Compact::reply(self.compact(compact).await),
+            Request::GetHeld(_) => GetHeld::reply(self.held()),
             other => Err(Refusal::Invalid(format!("a server does not take {}", other.name()))),
         }
     }
@@ -84,6 +85,13 @@ impl Server {
         };
         let (roster, retrievals) = (self.members().roster.version, self.queries.load(Relaxed));
         Status { state, roster, head, applied, missing_pieces, retrievals, trouble, ..Status::default() }
+    }
+
+    fn held(&self) -> Result<Held, Refusal> {
+        // The roster first: whatever was acknowledged before it came is then among what is held.
+        let roster = self.members().roster.version;
+        let manifest = self.inventory.lock().held().ok_or(Refusal::Behind)?;
+        Ok(Held { id: manifest.id(), committed_under: manifest.roster, roster })
     }
 
     /// Signs our newest head with the caller's challenge, as one voice in a pin.
@@ -158,6 +166,10 @@ impl Server {
     async fn publish(self: &Arc<Self>, head: Head) -> Result<(), Refusal> {
         self.learn(head).await?;
         self.soon(|inventory| inventory.applied().filter(|applied| applied.number >= head.number())).await?;
+        // The tenant may have asked what we hold while this call waited, and will endorse no more than that.
+        if head.signer_is_revoked(&self.members().roster) {
+            return Err(Refusal::Denied("this librarian was revoked".into()));
+        }
         // Being further on is not enough: a register restored from a copy lets a librarian win a number that is taken.
         let stray = || Refusal::Unavailable(format!("this snapshot {} is not in the servers' history", head.number()));
         self.inventory.lock().manifest(head.id).map(drop).ok_or_else(stray)

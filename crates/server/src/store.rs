@@ -18,7 +18,7 @@ use futures::StreamExt;
 use lanternfold_disk::{DRAFT_PREFIX, Disk};
 use lanternfold_protocol::catalog::{Head, Manifest, Piece, SnapshotId};
 use lanternfold_protocol::trust::Digest;
-use lanternfold_protocol::trust::encoding::{decode, encode, encode_after};
+use lanternfold_protocol::trust::encoding::{decode, decode_start, encode, encode_after};
 use lanternfold_protocol::{Refusal, Versions, offload};
 use parking_lot::Mutex;
 
@@ -39,6 +39,14 @@ pub enum File {
     Piece(Digest),
 }
 
+/// What a head's file holds.
+#[derive(Clone, Copy)]
+pub(crate) struct StoredHead {
+    pub head: Head,
+    /// The newest snapshot that had been applied when it was written.
+    pub last_applied: SnapshotId,
+}
+
 pub(crate) struct Store {
     disk: Arc<dyn Disk>,
     /// The head file to write next. Held while it is written.
@@ -55,7 +63,7 @@ pub(crate) struct Store {
 impl Store {
     /// Returns the store, and the head and the manifests that are intact in it. A folder in another format is
     /// refused untouched.
-    pub async fn open(disk: Arc<dyn Disk>) -> io::Result<(Self, Option<Head>, Vec<Manifest>)> {
+    pub async fn open(disk: Arc<dyn Disk>) -> io::Result<(Self, Option<StoredHead>, Vec<Manifest>)> {
         let mut store = Self {
             disk,
             next_head: false.into(),
@@ -73,9 +81,10 @@ impl Store {
         }
         let mut newest = None;
         for which in [false, true] {
-            let head = store.read(File::Head(which)).await.and_then(|bytes| parse_head(&bytes));
-            if head.map(|head| head.number()) > newest.map(|head: Head| head.number()) {
-                (newest, store.next_head) = (head, (!which).into());
+            let stored = store.read(File::Head(which)).await.and_then(|bytes| StoredHead::parse(&bytes));
+            let number = |stored: StoredHead| stored.head.number();
+            if stored.map(number) > newest.map(number) {
+                (newest, store.next_head) = (stored, (!which).into());
             }
         }
         let ids: Vec<_> =
@@ -164,8 +173,8 @@ impl Store {
         outcome.map_err(|error| self.note(error))
     }
 
-    pub async fn write_head(&self, which: &mut bool, head: &Head) -> Result<(), Refusal> {
-        let (name, bytes) = (File::Head(*which).to_string(), head_file(head));
+    pub async fn write_head(&self, which: &mut bool, head: StoredHead) -> Result<(), Refusal> {
+        let (name, bytes) = (File::Head(*which).to_string(), head.to_file());
         let in_doubt = self.head_in_doubt.swap(true, Relaxed);
         if in_doubt || self.disk.overwrite(&name, bytes.clone()).await.is_err() {
             self.disk.write(vec![(name, bytes)]).await.map_err(|error| self.note(error))?;
@@ -210,20 +219,32 @@ pub fn parse_piece(file: &[u8], root: &Digest, share: usize) -> Option<Piece> {
     decode::<Piece>(body).ok().filter(|piece| piece.is(root, share))
 }
 
-/// The format, a checksum and the head, padded so that writing over the last never changes the file's size.
+impl StoredHead {
+    /// The format, a checksum and the fields, padded so that writing over the last never changes the file's size.
+    fn to_file(self) -> Bytes {
+        let head = encode(&self.head);
+        let mut body = [&[head.len() as u8][..], &head, &encode(&self.last_applied)].concat();
+        body.resize(HEAD_FILE_BYTES - 1 - size_of::<Digest>(), 0);
+        let format = [Versions::folder().newest];
+        [&format[..], &Digest::of_parts([&format[..], &body]).0, &body].concat().into()
+    }
+
+    fn parse(file: &[u8]) -> Option<Self> {
+        Versions::folder().contains(format_of_head(file)?).then_some(())?;
+        let body = &file[1 + size_of::<Digest>()..];
+        let head = unpadded(body)?;
+        Some(Self { head: decode(head).ok()?, last_applied: decode_start(&body[1 + head.len()..]).ok()? })
+    }
+}
+
+/// The contents of a head's file, for a server that has applied nothing yet.
 pub fn head_file(head: &Head) -> Bytes {
-    let head = encode(head);
-    let mut body = [&[head.len() as u8][..], &head].concat();
-    body.resize(HEAD_FILE_BYTES - 1 - size_of::<Digest>(), 0);
-    let format = [Versions::folder().newest];
-    [&format[..], &Digest::of_parts([&format[..], &body]).0, &body].concat().into()
+    StoredHead { head: *head, last_applied: SnapshotId::default() }.to_file()
 }
 
 /// The head in a head's file, unless that is damaged or of another format.
 pub fn parse_head(file: &[u8]) -> Option<Head> {
-    Versions::folder()
-        .contains(format_of_head(file)?)
-        .then(|| decode(unpadded(&file[1 + size_of::<Digest>()..])?).ok())?
+    StoredHead::parse(file).map(|stored| stored.head)
 }
 
 /// The format of a head's file, unless that is damaged. The checksum tells a flipped bit from another format.

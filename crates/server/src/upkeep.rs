@@ -138,7 +138,7 @@ impl Server {
         };
         let stored = self.store.read_uncached(File::Head(!*which)).await;
         if stored.and_then(|file| parse_head(&file)) != Some(head) || self.store.trouble().is_some() {
-            _ = self.store.write_head(&mut which, &head).await;
+            _ = self.write_head(&mut which, head).await;
             // A whole new file shows whether a disk that was in trouble has recovered. Not a head's: were its rename
             // left unsynced, writing over it later would seem durable and not be.
             let inventory = &mut *self.inventory.lock();

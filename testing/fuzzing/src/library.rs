@@ -59,6 +59,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         relays: vec![node(RELAY)],
         librarians: vec![node(LIBRARIAN)],
         revoked: Default::default(),
+        endorsement: None,
         web: Default::default(),
     };
     let credential = Credential {

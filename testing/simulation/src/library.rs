@@ -74,6 +74,7 @@ impl Library {
             relays: nodes(Role::Relay, shape.relays),
             librarians: nodes(Role::Librarian, shape.librarians),
             revoked: Default::default(),
+            endorsement: None,
             web: Default::default(),
         };
         library.install_genesis(&roster);

@@ -93,6 +93,13 @@ impl<P: ReadersPart> Mirror<P> {
         self.apply(update?).await
     }
 
+    /// Drops the copy, so that the next advance begins from a checkpoint.
+    pub async fn forget(&self) {
+        let _updating = self.updating.lock().await;
+        *self.awaited.lock() = SnapshotId::default();
+        *self.current.lock() = None;
+    }
+
     /// Applies as much of `update` as is still new.
     async fn apply(&self, mut update: Update<P>) -> Result<(), Refusal> {
         let mut changes = self.updating.clone().lock_owned().await;
@@ -105,8 +112,10 @@ impl<P: ReadersPart> Mirror<P> {
             state.as_ref().map_or(Ok(()), |state| state.check_history(&update.manifests))?;
             let (is_anew, old) = (update.checkpoint.is_some(), current.lock().clone());
             // A copy, since the secret half may be reading the old one.
-            let mut part =
-                update.checkpoint.or_else(|| old.as_deref().cloned()).expect("who has nothing gets a checkpoint");
+            let Some(mut part) = update.checkpoint.or_else(|| old.as_deref().cloned()) else {
+                // It was forgotten meanwhile.
+                return Ok(());
+            };
             update.manifests.iter().try_for_each(|manifest| part.apply(manifest))?;
             let _old = current.lock().replace(Arc::new(part));
             let new: usize = update.manifests.iter().map(|manifest| manifest.names.len().max(1)).sum();

@@ -5,6 +5,7 @@
 //! the servers. A [`failover`] tries them by one route after another as its [`plan`] says, and [`relays`] remembers how
 //! each relay did.
 
+mod endorsement;
 mod failover;
 #[cfg(test)]
 mod fork_cases;
@@ -45,6 +46,8 @@ pub struct NetworkHalf {
     pub index: Mirror<Index>,
     /// Read from the device at first use, which a retrieval never makes.
     listing: OnceLock<Mirror<Listing>>,
+    /// The version of the roster whose endorsement those two are later than, or 0.
+    catalog_since: tokio::sync::Mutex<u64>,
     state: Option<Arc<State>>,
     membership: Arc<Membership>,
     network: Arc<dyn Network>,
@@ -82,6 +85,7 @@ impl NetworkHalf {
         Ok(Self {
             index: Mirror::new(state.clone()),
             listing: OnceLock::new(),
+            catalog_since: state.as_ref().map_or(0, |state| state.catalog_since()).into(),
             state,
             records: ServerRecords::default(),
             relays: Relays::new(options.home),

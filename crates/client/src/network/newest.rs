@@ -1,9 +1,9 @@
-//! The newest head that one reader has seen, which never goes down.
+//! The newest head that one reader has seen, which never goes down unless the tenant revokes its signer.
 
 use std::sync::Arc;
 
 use lanternfold_protocol::catalog::{Fork, Head};
-use lanternfold_protocol::offload;
+use lanternfold_protocol::{Members, offload};
 use parking_lot::Mutex;
 
 use crate::Error;
@@ -20,9 +20,12 @@ impl NewestHead {
     }
 
     /// The later of `pinned` and the newest head seen before, which it stores before anything is done with it.
-    pub async fn raise(&self, pinned: Head) -> Result<Head, Error> {
+    pub async fn raise(&self, pinned: Head, members: Arc<Members>) -> Result<Head, Error> {
+        self.in_memory.lock().take_if(|newest| newest.is_void(&members.roster));
         let stored = match self.state.clone() {
-            Some(state) => offload(move || state.raise_head(pinned)).await?,
+            Some(state) => {
+                offload(move || state.drop_void_head(&members.roster).and_then(|()| state.raise_head(pinned))).await?
+            }
             None => pinned,
         };
         let mut newest = self.in_memory.lock();

@@ -87,7 +87,7 @@ impl NetworkHalf {
         attempt: &Attempt<'_>,
         mirror: &Mirror<P>,
         head: Head,
-    ) -> Result<Arc<P>, Refusal> {
+    ) -> Result<Arc<P>, AttemptError> {
         if mirror.id().is_some_and(|have| head.number() <= have.number + SHORT_CATCH_UP) {
             mirror.advance(&self.history(&attempt.route, false), head.id, self.relays.patience()).await?;
         } else {
@@ -95,6 +95,11 @@ impl NetworkHalf {
             mirror.advance(&self.history(&attempt.route, true), head.id, LONGEST_DOWNLOAD).await?;
             attempt.reach(Stage::Working);
         }
-        Ok(mirror.view().expect("catching up leaves a catalog"))
+        let roster = &self.members().roster;
+        if let Some(endorsement) = roster.endorsement.filter(|_| head.is_void(roster)) {
+            // Its signer was revoked while we followed it.
+            self.forget_catalog(endorsement.since).await.map_err(AttemptError::Final)?;
+        }
+        mirror.view().ok_or(AttemptError::Afresh)
     }
 }

@@ -56,6 +56,7 @@ pub fn enlist(name: &str, scheme: Scheme, nodes: &[(Role, String)]) -> (Roster, 
         relays: listed(Role::Relay),
         librarians: listed(Role::Librarian),
         revoked: Default::default(),
+        endorsement: None,
         web: Default::default(),
     };
     (roster, keys)

@@ -22,6 +22,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (GetManifests { newest: head.id, above: 0 }.into(), EVERYONE),
         (GetBlob { checkpoint: 0, digest }.into(), EVERYONE),
         (GetOutline(head.id).into(), EVERYONE),
+        (GetHeld.into(), EVERYONE),
         (Attest(digest).into(), &[Reader, Writer, Admin, Relay]),
         (Ask::new(head, "".into(), "".into(), 0, [1].into_iter().collect()).into(), &[Reader, Writer, Admin, Relay]),
         (Pin([0; 16]).into(), &[Reader, Writer, Admin]),

@@ -6,6 +6,7 @@ mod export;
 mod guide;
 mod setting_up;
 mod stopping;
+mod theft;
 mod upgrade;
 
 use std::path::Path;

@@ -1,7 +1,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Manifest;
-use crate::trust::{Digest, Forged, PublicKey, Roster, Signature, SigningKey, Statement};
+use crate::trust::{Digest, Endorsement, Forged, PublicKey, Roster, Signature, SigningKey, Statement};
 
 /// A snapshot's number and the hash of its manifest. The default is snapshot 0, which has no manifest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -33,25 +33,42 @@ impl Statement for Committed<'_> {
 impl Head {
     /// Attests that `manifest` was committed.
     pub fn sign(library: &PublicKey, manifest: &Manifest, key: &SigningKey) -> Self {
-        let (id, roster) = (manifest.id(), manifest.roster);
+        Self::sign_for(library, manifest.id(), manifest.roster, key)
+    }
+
+    /// As [`Self::sign`], for a snapshot that was committed under this version of the roster.
+    pub fn sign_for(library: &PublicKey, id: SnapshotId, roster: u64, key: &SigningKey) -> Self {
         Self { id, roster, signer: key.public(), signature: key.sign(&Committed(library, id, roster)) }
     }
 
-    /// Checks that the tenant or one of the roster's librarians signed it.
+    /// Checks that the tenant or one of the roster's librarians signed it, or that the tenant endorses what it says.
     pub fn verify(&self, library: &PublicKey, roster: &Roster) -> Result<(), Forged> {
-        if self.signer != *library && roster.librarians.iter().all(|librarian| librarian.key != self.signer) {
+        if self.signer != *library && !self.signer_is_listed(roster) && !self.is_endorsed(roster) {
             return Err(Forged);
         }
         self.signer.verify(&Committed(library, self.id, self.roster), &self.signature)
     }
 
-    /// Such a head still verifies, as it may be the newest there is. But its signer's word no longer moves anyone on.
+    /// A server takes no such head, even while its signer is still listed.
     pub fn signer_is_revoked(&self, roster: &Roster) -> bool {
         roster.revoked.contains(&self.signer)
+    }
+
+    /// Whether it once verified and never will again. It may be forged, so whoever stored it must let it go.
+    pub fn is_void(&self, roster: &Roster) -> bool {
+        self.signer_is_revoked(roster) && !self.signer_is_listed(roster) && !self.is_endorsed(roster)
     }
 
     /// The snapshot's number.
     pub fn number(&self) -> u64 {
         self.id.number
+    }
+
+    fn signer_is_listed(&self, roster: &Roster) -> bool {
+        roster.librarians.iter().any(|librarian| librarian.key == self.signer)
+    }
+
+    fn is_endorsed(&self, roster: &Roster) -> bool {
+        roster.endorsement.is_some_and(|Endorsement { head, .. }| (head.id, head.roster) == (self.id, self.roster))
     }
 }

@@ -12,6 +12,6 @@ mod web;
 pub use credential::{Credential, Profile, ProfileError, Role, unix_seconds};
 pub use digest::Digest;
 pub use keys::{Forged, PublicKey, Signature, Signed, SigningKey, Statement};
-pub use roster::{Cell, Node, Roster, RosterError, Share};
+pub use roster::{Cell, Endorsement, Node, Roster, RosterError, Share};
 pub use sealing::{Mask, MaskNonce, MaskSeed, OpeningKey, SealingKey};
 pub use web::{Pass, SignIn, Voucher, Web};

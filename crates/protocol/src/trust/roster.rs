@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternfold_scheme::Scheme;
 use serde::{Deserialize, Serialize};
 
+use crate::catalog::Head;
 use crate::trust::encoding::{FORMAT, OtherFormat};
 use crate::trust::{PublicKey, Role, SealingKey, Signed, Statement, Web};
 
@@ -31,8 +32,20 @@ pub struct Roster {
     pub librarians: Vec<Node>,
     /// The keys of credentials that no longer count.
     pub revoked: BTreeSet<PublicKey>,
+    /// Where the library stood when a librarian was last revoked.
+    pub endorsement: Option<Endorsement>,
     /// How pages get in.
     pub web: Web,
+}
+
+/// The tenant's word for the snapshot that the servers held once they had shut a revoked librarian out. The newest head
+/// may bear that librarian's signature, so without this the librarian could not leave the roster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Endorsement {
+    /// The version of the roster that made it.
+    pub since: u64,
+    /// Signed by the tenant.
+    pub head: Head,
 }
 
 /// One position of the code. All of its servers, in every cell, belong to one operator and open the same queries.
@@ -117,7 +130,7 @@ impl Roster {
         require(cells.iter().all(|cell| cell.slice < scheme.slices), "a cell holds a slice that the library lacks")?;
         require((0..scheme.slices).all(|slice| cells.iter().any(|cell| cell.slice == slice)), "a slice has no cell")?;
         require(distinct(cells.iter().map(|cell| cell.id)), "two cells have one id")?;
-        require(!self.librarians.is_empty(), "it names no librarian")?;
+        require(!self.librarians.is_empty() || self.endorsement.is_some(), "it names no librarian")?;
         self.web.check(self.test).map_err(RosterError::Web)?;
         if !distinct(self.nodes().map(|(_, node)| node.key)) || !distinct(self.shares.iter().map(|s| s.sealing_key)) {
             return Err(RosterError::SharedKey);
@@ -128,6 +141,18 @@ impl Roster {
             }
             None => Ok(()),
         }
+    }
+
+    /// Whether it lists a librarian that it has revoked. That is the first of a revocation's two rosters.
+    pub fn awaits_endorsement(&self) -> bool {
+        self.librarians.iter().any(|librarian| self.revoked.contains(&librarian.key))
+    }
+
+    /// The second of those rosters, in which the tenant's `head` stands in for all that the revoked librarians signed.
+    pub fn endorsing(mut self, head: Head, version: u64) -> Self {
+        self.librarians.retain(|librarian| !self.revoked.contains(&librarian.key));
+        self.web.fronts.retain(|key, _| !self.revoked.contains(key));
+        Self { version, endorsement: Some(Endorsement { since: version, head }), ..self }
     }
 
     /// Each of these counts as that many colluders by itself.

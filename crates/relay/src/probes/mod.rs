@@ -121,6 +121,7 @@ impl Relay {
 
     async fn imitate_a_visit(&self) -> Result<(), Refusal> {
         let pinned = self.pins.join(rand::random()).await?.pinned.newest().ok_or(Refusal::Behind)?;
+        self.probes.pace.lock().forget_void_heads(&self.membership.members().roster);
         let (pinned_at, visit) = (Instant::now(), self.probes.pace.lock().imitate_a_visit(pinned));
         let probe = async |(head, delay)| {
             let probe = self.prepare_probe(head).await?;

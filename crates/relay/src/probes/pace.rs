@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use lanternfold_protocol::catalog::Head;
-use lanternfold_protocol::trust::PublicKey;
+use lanternfold_protocol::trust::{PublicKey, Roster};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::Instant;
@@ -121,6 +121,11 @@ impl Pace {
             Some(visit) if visit.len() < LONGEST_VISIT => visit.push(timing),
             _ => remember(&mut self.visits, vec![timing]),
         }
+    }
+
+    /// A forged head would otherwise be the newest for ever.
+    pub fn forget_void_heads(&mut self, roster: &Roster) {
+        self.heads.retain(|head| !head.is_void(roster));
     }
 
     /// Replays some reader's visit after a pin of our own: each lone probe's head, and how long after the pin it leaves.

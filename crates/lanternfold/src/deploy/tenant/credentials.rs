@@ -83,6 +83,15 @@ impl Tenant {
 
     fn shut_out(&self, keys: Vec<PublicKey>) -> Result<()> {
         let mut roster = Roster { version: self.next_version()?, ..self.in_force()?.1 };
+        // A revocation cannot be undone, and either of these would cut the library off from its own documents.
+        ensure!(
+            !keys.contains(&self.library()),
+            BadInput("this is the library's own key; it cannot be revoked".into())
+        );
+        ensure!(
+            keys.iter().all(|key| roster.cell_and_share(key).is_none()),
+            BadInput("this is a server's key; see \"Replace a machine\" in the operators' guide".into())
+        );
         roster.revoked.extend(keys);
         self.seal(&roster).map(drop)
     }

@@ -105,9 +105,21 @@ impl Description {
         let web = Web { fronts, sign_in };
         let (relays, librarians) = (relays.iter().map(node).collect(), librarians.iter().map(node).collect());
         let Self { name, test, scheme, long_documents, .. } = self;
-        let revoked = Default::default();
-        let roster =
-            Roster { name, version: 1, test, scheme, long_documents, shares, cells, relays, librarians, revoked, web };
+        let (revoked, endorsement) = Default::default();
+        let roster = Roster {
+            name,
+            version: 1,
+            test,
+            scheme,
+            long_documents,
+            shares,
+            cells,
+            relays,
+            librarians,
+            revoked,
+            endorsement,
+            web,
+        };
         roster.validate()?;
         Ok(roster)
     }

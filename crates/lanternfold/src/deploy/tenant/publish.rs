@@ -11,11 +11,13 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::StreamExt;
 use lanternfold_client::Error;
+use lanternfold_net::gather::newest_held;
 use lanternfold_net::transport::Dialer;
+use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{GetRoster, GetStatus, OfferRoster, State, Status};
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Cell, Credential, Node, PublicKey, Role, Roster, Signed, SigningKey, unix_seconds};
-use lanternfold_protocol::{Network, Peer, Refusal};
+use lanternfold_protocol::{Membership, Network, Peer, Refusal};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::succession::{cell_of, departed};
@@ -41,7 +43,28 @@ impl Tenant {
     /// Offers the newest signed roster to its nodes, and to those that it retires. It can be repeated.
     /// `gone` is the tenant's word that the servers which leave and cannot be reached will never run again.
     pub async fn publish(&self, gone: bool) -> Result<Published> {
-        self.publish_over(self.dialer(), gone).await
+        let network = self.dialer();
+        let published = self.publish_over(network.clone(), gone).await?;
+        if !self.in_force()?.1.awaits_endorsement() {
+            return Ok(published);
+        }
+        self.endorse(network.clone()).await?;
+        self.publish_over(network, gone).await
+    }
+
+    /// Signs the roster that takes revoked librarians off the list. The servers have shut those out by now, so no write
+    /// of theirs can be acknowledged beyond the snapshot that it endorses.
+    async fn endorse(&self, network: Arc<dyn Network>) -> Result<()> {
+        let (signed, roster) = self.in_force()?;
+        let members = Membership::new(self.library(), signed, network, |_| Ok(()))?.members();
+        let held = newest_held(&members).await.ok_or_else(|| {
+            Error::unavailable(
+                "the librarian is shut out, but readers still accept what it signed, because too few servers say \
+                 which snapshot they hold; run `lanternfold tenant publish` when more are up",
+            )
+        })?;
+        let head = Head::sign_for(&self.library(), held.id, held.committed_under, &self.key);
+        self.seal(&roster.endorsing(head, self.next_version()?)).map(drop)
     }
 
     async fn publish_over(&self, network: Arc<dyn Network>, gone: bool) -> Result<Published> {

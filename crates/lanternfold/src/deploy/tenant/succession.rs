@@ -49,10 +49,17 @@ pub fn follow(published: &[&Roster], mut described: Roster, version: u64) -> Res
     for Node { key, address } in &old.librarians {
         require(
             described.librarians.iter().any(|librarian| librarian.key == *key),
-            format!("the librarian at {address} must stay listed, since the newest head may bear its signature"),
+            format!(
+                "the librarian at {address} must stay listed, since the newest head may bear its signature; \
+                 to remove it, run `lanternfold tenant revoke {key}`"
+            ),
         )?;
     }
-    Ok(Roster { version, revoked: old.revoked.clone(), ..described })
+    // The card of a librarian that has left may still be in its folder.
+    let has_left = |key: &_| old.revoked.contains(key) && old.nodes().all(|(_, node)| node.key != *key);
+    described.librarians.retain(|librarian| !has_left(&librarian.key));
+    described.web.fronts.retain(|key, _| !has_left(key));
+    Ok(Roster { version, revoked: old.revoked.clone(), endorsement: old.endorsement, ..described })
 }
 
 pub fn cell_of(roster: &Roster, id: u32) -> Option<&Cell> {

@@ -1,5 +1,5 @@
 use bytes::Bytes;
-use lanternfold_protocol::catalog::{Commit, Head, Manifest};
+use lanternfold_protocol::catalog::{Commit, Manifest};
 use lanternfold_protocol::messages::{Call, Request};
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::{Health, Link};

@@ -1,0 +1,57 @@
+//! Learning where the library stands from the servers' own word, when a librarian's signature proves nothing.
+
+use futures::future::join_all;
+use lanternfold_protocol::Members;
+use lanternfold_protocol::messages::{GetHeld, Held};
+use lanternfold_protocol::timing::LINK_PATIENCE;
+use lanternfold_scheme::Scheme;
+use tokio::time::timeout;
+
+/// A snapshot that honest servers have applied, and that is no older than any write acknowledged before they took
+/// `members`' roster. It takes a write quorum of some cell that has that roster.
+pub async fn newest_held(members: &Members) -> Option<Held> {
+    let of_cell = async |at: usize| {
+        let calls = members.cells[at].iter().map(|server| timeout(2 * LINK_PATIENCE, server.call(GetHeld)));
+        let replies = join_all(calls).await.into_iter().flatten().flatten();
+        let replies: Vec<_> = replies.filter(|held| held.roster >= members.roster.version).collect();
+        // A cell that was added later may not have been waited for.
+        vouched(&members.roster.scheme, &replies).filter(|held| held.committed_under >= members.roster.cells[at].since)
+    };
+    let cells = join_all((0..members.cells.len()).map(of_cell)).await;
+    cells.into_iter().flatten().max_by_key(|held| held.id.number)
+}
+
+/// The newest snapshot that more servers name than can lie, unless a later one may have been acknowledged.
+fn vouched(scheme: &Scheme, replies: &[Held]) -> Option<Held> {
+    let is_same = |one: &Held, other: &Held| (one.id, one.committed_under) == (other.id, other.committed_under);
+    let is_vouched = |one: &&Held| replies.iter().filter(|other| is_same(one, other)).count() > scheme.colluders;
+    let newest = *replies.iter().filter(is_vouched).max_by_key(|held| held.id.number)?;
+    let ahead = replies.iter().filter(|held| held.id.number > newest.id.number).count();
+    let unheard = scheme.servers - replies.len();
+    let may_hold_more = ahead + unheard + scheme.colluders;
+    (replies.len() >= scheme.write_quorum() && may_hold_more < scheme.write_quorum()).then_some(newest)
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternfold_protocol::catalog::SnapshotId;
+
+    use super::*;
+
+    /// From so many servers at each snapshot.
+    fn verdict(groups: &[(usize, u64)]) -> Option<u64> {
+        let held = |number| Held { id: SnapshotId { number, ..Default::default() }, committed_under: 1, roster: 2 };
+        let replies: Vec<_> = groups.iter().flat_map(|&(servers, number)| vec![held(number); servers]).collect();
+        vouched(&Scheme::default(), &replies).map(|held| held.id.number)
+    }
+
+    #[test]
+    fn liars_move_the_verdict_neither_up_nor_below_an_acknowledged_write() {
+        assert_eq!(verdict(&[(36, 7), (4, 1 << 60)]), Some(7));
+        assert_eq!(verdict(&[(24, 7), (10, 6)]), Some(7));
+        assert_eq!(verdict(&[(29, 7), (5, 8)]), Some(8));
+        assert_eq!(verdict(&[(33, 7)]), None);
+        // Snapshot 7 may be acknowledged, although no five servers stand at the same one after it.
+        assert_eq!(verdict(&[(10, 6), (4, 7), (4, 8), (4, 9), (4, 10), (4, 11), (4, 12)]), None);
+    }
+}
