@@ -28,6 +28,7 @@ const SET_ASIDE: &str = ".changes.damaged";
 const CONTRADICTED: &str = "contradicted";
 /// A head that a later one has replaced, until the manifests between them have been checked.
 const REPLACED: &str = "replaced";
+/// The version of the roster whose endorsement the catalog is later than.
 const CATALOG_SINCE: &str = "catalog-since";
 const HEADS_REMEMBERED: usize = 256;
 
@@ -115,7 +116,7 @@ impl State {
         let forget = || {
             let _turn = take_turn(&self.folder)?;
             self.heads_found.lock().clear();
-            for name in [CONTRADICTED, Index::NAME, Listing::NAME] {
+            for name in [CONTRADICTED, REPLACED, Index::NAME, Listing::NAME] {
                 match fs::remove_file(self.folder.join(name)) {
                     Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
                     _ => {}

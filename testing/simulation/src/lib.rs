@@ -44,6 +44,7 @@ mod regressions;
 mod relays;
 mod replicas;
 mod report;
+mod revocation;
 mod run;
 mod seeds;
 mod shape;

@@ -9,8 +9,8 @@ use lanternfold::deploy::generated::{Generated, Sizes};
 use lanternfold::deploy::genesis::Genesis;
 use lanternfold_client::{Client, Options, Profile};
 use lanternfold_librarian::Librarian;
-use lanternfold_protocol::catalog::{Manifest, Piece};
-use lanternfold_protocol::messages::Request;
+use lanternfold_protocol::catalog::{Head, Manifest, Piece};
+use lanternfold_protocol::messages::{Held, Request};
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{
     Cell, Credential, Node, OpeningKey, PublicKey, Role, Roster, Share, Signed, SigningKey,
@@ -122,6 +122,11 @@ impl Library {
             self.start(machine);
         }
         signed
+    }
+
+    /// Signs a head as the tenant does when it revokes a librarian.
+    pub fn endorse(&self, held: Held) -> Head {
+        Head::sign_for(&self.tenant.public(), held.id, held.committed_under, &self.tenant)
     }
 
     pub fn roster(&self) -> Arc<Roster> {

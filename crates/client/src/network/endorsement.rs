@@ -1,15 +1,17 @@
 //! Starting afresh when the tenant has revoked a librarian, since the catalog that we have may be a thief's.
 
-use lanternfold_protocol::offload;
-use lanternfold_protocol::trust::Roster;
+use std::sync::Arc;
 
-use super::NetworkHalf;
+use lanternfold_protocol::{Members, offload};
+
+use super::{NetworkHalf, NewestHead};
 use crate::Error;
 
 impl NetworkHalf {
-    /// Forgets the catalog once for each endorsement. Call it after a pin, and before catching up.
-    pub(super) async fn heed_endorsement(&self, roster: &Roster) -> Result<(), Error> {
-        let Some(endorsement) = roster.endorsement else { return Ok(()) };
+    /// Drops a void head, and forgets the catalog once for each endorsement. Call it before a pinned head is stored.
+    pub(super) async fn heed_endorsement(&self, members: Arc<Members>, newest: &NewestHead) -> Result<(), Error> {
+        let Some(endorsement) = members.roster.endorsement else { return Ok(()) };
+        newest.drop_if_void(members).await?;
         let mut since = self.catalog_since.lock().await;
         if *since < endorsement.since {
             self.forget_catalog(endorsement.since).await?;

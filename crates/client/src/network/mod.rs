@@ -62,6 +62,8 @@ pub struct NetworkHalf {
     roster_checked: Mutex<Option<Instant>>,
     /// The librarian to try first.
     librarian: AtomicUsize,
+    /// When a writer last asked for the roster. Held while it asks.
+    librarians_checked: tokio::sync::Mutex<Option<Instant>>,
     /// A snapshot that a librarian told us of, and when.
     write_base: Mutex<Option<(u64, Instant)>>,
 }
@@ -92,6 +94,7 @@ impl NetworkHalf {
             informant: AtomicUsize::new(options.home),
             roster_checked: Mutex::default(),
             librarian: AtomicUsize::new(0),
+            librarians_checked: Default::default(),
             write_base: Mutex::default(),
             membership,
             network,

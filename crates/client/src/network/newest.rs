@@ -19,13 +19,17 @@ impl NewestHead {
         Self { in_memory: Mutex::default(), state }
     }
 
-    /// The later of `pinned` and the newest head seen before, which it stores before anything is done with it.
-    pub async fn raise(&self, pinned: Head, members: Arc<Members>) -> Result<Head, Error> {
+    /// Lets go of a head that a revoked librarian signed.
+    pub async fn drop_if_void(&self, members: Arc<Members>) -> Result<(), Error> {
         self.in_memory.lock().take_if(|newest| newest.is_void(&members.roster));
+        let Some(state) = self.state.clone() else { return Ok(()) };
+        offload(move || state.drop_void_head(&members.roster)).await
+    }
+
+    /// The later of `pinned` and the newest head seen before, which it stores before anything is done with it.
+    pub async fn raise(&self, pinned: Head) -> Result<Head, Error> {
         let stored = match self.state.clone() {
-            Some(state) => {
-                offload(move || state.drop_void_head(&members.roster).and_then(|()| state.raise_head(pinned))).await?
-            }
+            Some(state) => offload(move || state.raise_head(pinned)).await?,
             None => pinned,
         };
         let mut newest = self.in_memory.lock();

@@ -34,8 +34,8 @@ impl NetworkHalf {
         };
         self.relays.note_pin(started.elapsed());
         attempt.note_pinned(servers_are_busy)?;
-        self.heed_endorsement(&members.roster).await.map_err(AttemptError::Final)?;
-        newest.raise(head, members).await.map_err(AttemptError::Final)
+        self.heed_endorsement(members, newest).await.map_err(AttemptError::Final)?;
+        newest.raise(head).await.map_err(AttemptError::Final)
     }
 
     /// Attestations, unchecked, and a challenge that cannot have been known before now.

@@ -3,8 +3,8 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::select_ok;
-use lanternfold_net::gather::quorum::any_of;
+use futures::future::{join_all, select_ok};
+use lanternfold_net::gather::quorum::{NO_LIMIT, any_of, first_of};
 use lanternfold_protocol::catalog::{Name, Receipt, Upload, WriteId};
 use lanternfold_protocol::messages::{GetStatus, State, Write};
 use lanternfold_protocol::timing::{
@@ -20,6 +20,8 @@ use crate::Error;
 const SEARCH_LIMIT: Duration = Duration::from_secs(1);
 /// A snapshot that was learned within this time is recent enough for the next write.
 const BASE_LIFETIME: Duration = Duration::from_secs(1);
+/// For so long after a revocation a writer may still believe the librarian.
+const ROSTER_LIFETIME: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(100);
 
 impl NetworkHalf {
@@ -35,7 +37,16 @@ impl NetworkHalf {
         let (mut write, mut tries) = (Write { id, after: 0, name, document }, Tries::new());
         loop {
             let (members, turn) = (self.members(), self.librarian.load(Relaxed));
-            let at = turn % members.librarians.len();
+            let in_office: Vec<_> = in_office(&members).collect();
+            if in_office.is_empty() {
+                // The tenant may have added one since.
+                self.check_librarians(true).await;
+                if self.members().roster.version > members.roster.version {
+                    continue;
+                }
+                return Err(tries.into_error(Refusal::Unreachable));
+            }
+            let at = in_office[turn % in_office.len()];
             let librarian = &members.librarians[at];
 
             // 1. Learn a recent snapshot, the write's base: librarians look for its id in the commits after that one.
@@ -49,9 +60,17 @@ impl NetworkHalf {
                 },
             };
 
-            // 2. Send the write.
-            let outcome = async { self.send(librarian, &mut write, base?, &mut tries).await };
-            let refusal = match outcome.await {
+            // 2. Send the write, and meanwhile find out from others whether that librarian has been replaced.
+            let check = self.check_librarians(tries.count > 0 || base.is_err());
+            let sending = async { self.send(librarian, &mut write, base?, &mut tries).await };
+            let (outcome, ()) = tokio::join!(biased; sending, check);
+            if self.members().roster.revoked.contains(&librarian.node.key) {
+                // Whatever it says may be a thief's word.
+                tries.maybe_applied |= outcome.is_ok();
+                *self.write_base.lock() = None;
+                continue;
+            }
+            let refusal = match outcome {
                 Ok(receipt) => return Ok(receipt),
                 Err(refusal) => refusal,
             };
@@ -68,7 +87,8 @@ impl NetworkHalf {
             }
 
             // 4. Try again while there is time.
-            if tries.may_go_on_after(&refusal, members.librarians.len()) {
+            let have_changed = self.members().roster.librarians != members.roster.librarians;
+            if have_changed || tries.may_go_on_after(&refusal, in_office.len()) {
                 sleep(PAUSE).await;
                 continue;
             }
@@ -82,6 +102,26 @@ impl NetworkHalf {
             }
             return Err(tries.into_error(refusal));
         }
+    }
+
+    /// Takes a newer roster from the servers, or from a relay if they are out of reach, unless that was done lately. A
+    /// librarian that is dead cannot name its successor, and one that was stolen would not.
+    async fn check_librarians(&self, after_a_failure: bool) {
+        let mut checked = self.librarians_checked.lock().await;
+        let spacing = if after_a_failure { BASE_LIFETIME } else { ROSTER_LIFETIME };
+        if checked.is_some_and(|at| at.elapsed() < spacing) {
+            return;
+        }
+        let members = self.members();
+        let servers: Vec<_> = members.servers().collect();
+        let learn = |at: usize| self.membership.learn_from(servers[(self.options.home + at) % servers.len()]);
+        let needed = members.roster.scheme.colluders + 1;
+        let from_servers = first_of(servers.len(), needed, NO_LIMIT, |_, waited| waited > BEAT, learn);
+        if !timeout(SEARCH_LIMIT / 2, from_servers).await.is_ok_and(|replies| replies.is_ok()) {
+            let from_relays = join_all(members.relays.iter().map(|relay| self.membership.learn_from(relay)));
+            _ = timeout(SEARCH_LIMIT / 2, from_relays).await;
+        }
+        *checked = Some(Instant::now());
     }
 
     async fn send(
@@ -107,7 +147,7 @@ impl NetworkHalf {
             Ok(status) if status.reaches_servers && status.state == State::Ready => Ok((at, status.applied)),
             _ => Err(()),
         };
-        let others = (0..members.librarians.len()).filter(|at| !tries.in_vain.contains(at));
+        let others = in_office(members).filter(|at| !tries.in_vain.contains(at));
         let calls: Vec<_> = others.map(|at| Box::pin(ask(at))).collect();
         if calls.is_empty() {
             return false;
@@ -191,6 +231,11 @@ impl Tries {
             _ => last.into(),
         }
     }
+}
+
+/// The positions of the librarians that have not been revoked.
+fn in_office(members: &Members) -> impl Iterator<Item = usize> {
+    (0..members.librarians.len()).filter(|&at| !members.roster.revoked.contains(&members.librarians[at].node.key))
 }
 
 fn is_silence(refusal: &Refusal) -> bool {

@@ -114,7 +114,7 @@ fn the_guide_works_from_an_empty_folder() {
         "refused, with exit code 6",
         "It can take 6 more server failures.",
         "+ cell 1, holding slice 0",
-        "Roster 5 is in force on 42 of 42 nodes.",
+        "Roster 8 is in force on 42 of 42 nodes.",
         "The register was empty or damaged",
         "2 documents, in backup",
     ] {

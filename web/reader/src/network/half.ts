@@ -15,7 +15,7 @@ import { type Bytes, check, Malformed, randomBytes } from "../protocol/bytes.ts"
 import { GetSurvey, type Head, isSame, Pin, Retrieve } from "../protocol/messages.ts";
 import type { Fold, Packed, Upload } from "../protocol/messages.ts";
 import { refused } from "../protocol/refusal.ts";
-import { verifyPin } from "../protocol/roster.ts";
+import { isVoid, verifyPin } from "../protocol/roster.ts";
 import { answerBytes, areSteps, type Scheme } from "../scheme/settings.ts";
 import type { Identity } from "../session/identity.ts";
 import type { About, Config, LibraryStatus, Progress, Receipt } from "../types.ts";
@@ -28,7 +28,7 @@ import { NewestHead } from "./newest.ts";
 import { Afresh, type Attempt, type Context, LONGEST_DOWNLOAD_MS, withFailover } from "./failover.ts";
 import { IN_TURN, Relays, SILENCE_MS } from "./relays.ts";
 import { describe } from "./status.ts";
-import type { Store } from "./store.ts";
+import { type Store, storeSince } from "./store.ts";
 import { now, scoped } from "./waiting.ts";
 import { Writer } from "./writer.ts";
 
@@ -58,13 +58,17 @@ export type News = { about: About } | { progress: Progress };
 
 export class NetworkHalf {
   readonly #setup: Setup;
-  readonly #newest: NewestHead;
+  readonly #store: Store;
+  readonly #tell: (news: News) => void;
   readonly #delay: FixedDelay;
   readonly #membership: Membership;
   readonly #relays: Relays;
   readonly #context: Context;
   readonly #writer: Writer;
-  readonly #mirrors: { index: Mirror; listing: Mirror };
+  /** The version of the roster whose endorsement the head and the mirrors are later than, or 0. */
+  #since?: number;
+  #newest!: NewestHead;
+  #mirrors!: { index: Mirror; listing: Mirror };
   #index?: Index;
   /** A copy of the index as it is now, if one has been made, and the copy that the secret half has. */
   #frozen?: Index;
@@ -83,13 +87,23 @@ export class NetworkHalf {
     tell: (news: News) => void,
   ) {
     this.#setup = setup;
-    this.#newest = new NewestHead(store);
+    this.#store = store;
+    this.#tell = tell;
     this.#membership = membership;
     this.#delay = new FixedDelay(secret);
     this.#writer = new Writer(membership);
     this.#relays = new Relays(setup.home, () => membership.relays);
     const checkRoster = () => this.#checkRoster();
     this.#context = { membership, relays: this.#relays, deadlineMs: setup.deadlineMs, checkRoster };
+    this.#heedEndorsement();
+  }
+
+  /** Begins as a new device would whenever the tenant has revoked a librarian. */
+  #heedEndorsement() {
+    const since = this.#membership.roster.endorsement?.since ?? 0;
+    if (since === this.#since) return;
+    const store = storeSince(this.#store, since);
+    [this.#since, this.#newest, this.#indexed] = [since, new NewestHead(store), undefined];
 
     const index = {
       name: "index" as const,
@@ -104,13 +118,24 @@ export class NetworkHalf {
       begin: (section: Bytes) => void (this.#unlisted = { section, changes: [] }),
       apply: (manifest: Manifest) => changesOf(manifest).forEach((change) => this.#unlisted.changes.push(change)),
     };
-    const onProgress = (progress: Progress) => tell({ progress });
-    const mirrorOf = (part: Part) => new Mirror(part, store, this.#newest, onProgress);
+    const onProgress = (progress: Progress) => this.#tell({ progress });
+    const mirrorOf = ({ name, begin, apply }: Part) => {
+      // A download that was under way must not reach what has replaced it.
+      const part: Part = {
+        name,
+        begin: (section) => since === this.#since && begin(section),
+        apply: (manifest) => since === this.#since && apply(manifest),
+      };
+      return new Mirror(part, store, this.#newest, onProgress);
+    };
     this.#mirrors = { index: mirrorOf(index), listing: mirrorOf(listing) };
   }
 
   static async open(setup: Setup, store: Store, secret: Handover, tell: (news: News) => void): Promise<NetworkHalf> {
-    const membership = await Membership.open(setup.config, store, () => tell({ about: half.about() }));
+    const membership = await Membership.open(setup.config, store, () => {
+      half.#heedEndorsement();
+      tell({ about: half.about() });
+    });
     membership.identity = setup.identity;
     const half: NetworkHalf = new NetworkHalf(setup, store, membership, secret, tell);
     return half;
@@ -146,12 +171,12 @@ export class NetworkHalf {
     if (!this.#indexed && !this.#setup.config.via) {
       for (const relay of this.#relays.inOrder(0).slice(0, IN_TURN)) void relay.probe();
     }
-    return this.#refresh(this.#mirrors.index);
+    return this.#refresh("index");
   }
 
   async updateListing(stored: boolean): Promise<ListingUpdate | undefined> {
+    await (stored ? this.#mirrors.listing.load() : this.#refresh("listing"));
     const mirror = this.#mirrors.listing;
-    await (stored ? mirror.load() : this.#refresh(mirror));
     if (!mirror.id) return undefined;
     const { section, changes } = this.#unlisted;
     this.#unlisted = { changes: [] };
@@ -193,11 +218,11 @@ export class NetworkHalf {
     await Promise.all(Object.values(this.#mirrors).map(({ copy }) => copy.flush()));
   }
 
-  async #refresh(mirror: Mirror): Promise<number> {
-    await mirror.load();
+  async #refresh(part: Part["name"]): Promise<number> {
+    await this.#mirrors[part].load();
     return withFailover(this.#context, async (attempt) => {
       const head = await this.#pin(attempt);
-      await this.#catchUp(attempt, mirror, head);
+      await this.#catchUp(attempt, part, head);
       return head.id.number;
     });
   }
@@ -205,7 +230,7 @@ export class NetworkHalf {
   async #retrieveBy(attempt: Attempt, retrieval: number, slots: number): Promise<Answered[]> {
     const pinned = await this.#pin(attempt);
     const pinnedAt = now();
-    await this.#catchUp(attempt, this.#mirrors.index, pinned);
+    await this.#catchUp(attempt, "index", pinned);
     // Another operation may have moved the index on, and then its head serves as well as ours.
     const head = this.#indexed;
     if (now() - pinnedAt > LONG_CATCH_UP_MS || !head || !isSame(head.id, this.#mirrors.index.id!)) throw new Afresh();
@@ -259,11 +284,15 @@ export class NetworkHalf {
     });
     this.#relays.notePin(now() - began);
     attempt.notePinned();
+    if (isVoid(this.#membership.roster, head)) throw new Afresh();
     return this.#newest.raise(head);
   }
 
   /** Brings a part of the catalog up to `head`, or finds it there or beyond. */
-  async #catchUp(attempt: Attempt, mirror: Mirror, head: Head) {
+  async #catchUp(attempt: Attempt, part: Part["name"], head: Head) {
+    const mirror = this.#mirrors[part];
+    if (isVoid(this.#membership.roster, head)) throw new Afresh();
+    await mirror.load();
     const isDownload = mirror.isFarFrom(head.id, SHORT_CATCH_UP);
     // A download is never hedged as a whole, so each call of it may turn to other relays.
     const relays = [attempt.relay, ...(isDownload ? this.#relays.others(attempt.relay) : [])];
@@ -273,7 +302,8 @@ export class NetworkHalf {
       return mirror.advance(source, head.id, isDownload ? LONGEST_DOWNLOAD_MS : this.#relays.patience);
     });
     attempt.reach("working");
-    if (mirror === this.#mirrors.index && isSame(mirror.id!, head.id)) this.#indexed = head;
+    if (mirror !== this.#mirrors[part]) throw new Afresh();
+    if (part === "index" && isSame(mirror.id!, head.id)) this.#indexed = head;
   }
 
   /** A relay that has been removed cannot pin, but it can stall or say that it is full, and we may know no other. */

@@ -81,7 +81,8 @@ export class Membership {
       const held = await raise(this.#store, "roster", { version: roster.version, bytes: encode(Signed, signed) });
       if (held.version > roster.version) roster = await openRoster(library, decode(Signed, held.bytes));
       this.roster = roster;
-      [this.relays, this.librarians] = [this.#fronts(roster.relays), this.#fronts(roster.librarians)];
+      const inOffice = roster.librarians.filter(({ key }) => !roster.revoked.some((revoked) => equal(revoked, key)));
+      [this.relays, this.librarians] = [this.#fronts(roster.relays), this.#fronts(inOffice)];
       // A forwarder does a relay's work itself if the library has none.
       if (this.#config.via && this.relays.length === 0) {
         this.relays = [new Front(library, `${this.#config.via}direct`, () => this.#passFor(library), this.traffic)];

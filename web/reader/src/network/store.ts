@@ -17,7 +17,7 @@ export interface Store {
    * Keeps `offered` if its version is higher than the one held, and returns the one held afterwards. This is atomic
    * among all who share the store, and durable before it returns.
    */
-  raise(name: "head" | "roster", offered: Versioned): Promise<Held>;
+  raise(name: string, offered: Versioned): Promise<Held>;
   get(key: string): Promise<Bytes | undefined>;
   /** It need not be durable, since all that is read back is checked against a hash. */
   put(key: string, bytes: Bytes): Promise<void>;
@@ -41,4 +41,20 @@ export class MemoryStore implements Store {
   put = async () => {};
   delete = async () => {};
   keys = async () => [];
+}
+
+/**
+ * The part of a store for the time since the tenant last endorsed a snapshot, in the roster of this version. It does so
+ * on revoking a librarian, and the head and the catalog from before may be a thief's.
+ */
+export function storeSince(store: Store, version: number): Store {
+  if (version === 0) return store;
+  const prefix = `since-${version}-`;
+  return {
+    raise: (name, offered) => store.raise(prefix + name, offered),
+    get: (key) => store.get(prefix + key),
+    put: (key, bytes) => store.put(prefix + key, bytes),
+    delete: (key) => store.delete(prefix + key),
+    keys: async (start) => (await store.keys(prefix + start)).map((key) => key.slice(prefix.length)),
+  };
 }

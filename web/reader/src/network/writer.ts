@@ -1,7 +1,7 @@
 /** Putting and deleting. Each write carries an id, so it can be retried with any librarian and applies at most once. */
 
 import { ReaderError } from "../error.ts";
-import { randomBytes } from "../protocol/bytes.ts";
+import { equal, randomBytes } from "../protocol/bytes.ts";
 import { GetStatus, type Upload, Write } from "../protocol/messages.ts";
 import { errorOf, type Reason, reasonOf, refused } from "../protocol/refusal.ts";
 import type { Receipt } from "../types.ts";
@@ -18,12 +18,15 @@ const STATUS_LIMIT_MS = 1500;
 const CALL_LIMIT_MS = 120_000;
 /** For asking the other librarians whether they could do better. */
 const SEARCH_LIMIT_MS = 1000;
+/** For so long after a revocation a writer may still believe the librarian. */
+const ROSTER_LIFETIME_MS = 10_000;
 const PAUSE_MS = 100;
 
 export class Writer {
   readonly #membership: Membership;
   /** The librarian to try first. */
   #turn = 0;
+  #check?: { at: number; done: Promise<unknown> };
 
   constructor(membership: Membership) {
     this.#membership = membership;
@@ -36,18 +39,30 @@ export class Writer {
     for (let tries = 1; ; tries++) {
       const [{ librarians }, turn] = [this.#membership, this.#turn];
       const librarian = librarians[turn % librarians.length];
-      if (!librarian) throw new ReaderError("unavailable", "the library has no librarian that a page can reach");
+      if (!librarian) {
+        // The tenant may have added one since.
+        await this.#checkLibrarians(true);
+        if (this.#membership.librarians.length > 0) continue;
+        const kind = maybeApplied ? "unknown-outcome" : "unavailable";
+        throw new ReaderError(kind, "the library has no librarian that a page can reach");
+      }
 
       let [reason, wasSent] = [undefined as Reason | undefined, false];
+      const checking = this.#checkLibrarians(tries > 1);
       try {
         // Asking for a recent snapshot also finds out that a librarian is gone before a write is put in doubt by that.
         const { applied } = await scoped(undefined, STATUS_LIMIT_MS, (signal) => librarian.call(GetStatus, {}, signal));
         if (!maybeApplied) write.after = Math.max(write.after, applied);
         wasSent = true;
-        return await scoped(undefined, CALL_LIMIT_MS, (signal) => librarian.call(Write, write, signal));
+        const receipt = await scoped(undefined, CALL_LIMIT_MS, (signal) => librarian.call(Write, write, signal));
+        await checking;
+        if (!this.#isRevoked(librarian)) return receipt;
+        // That may be a thief's word.
+        reason = { kind: "broken" };
       } catch (error) {
         reason = reasonOf(error);
       }
+      await checking;
 
       const { kind } = reason;
       const isSilent = kind === "broken" || kind === "unreachable";
@@ -56,6 +71,7 @@ export class Writer {
       if (kind === "unavailable") turnedDown = reason;
       if (!["expired", "busy", "throttled", "denied", "signed-out", "invalid"].includes(kind)) this.#turn = turn + 1;
 
+      if (this.#membership.librarians !== librarians) continue;
       if (now() - began < patienceAfter(kind, maybeApplied) || (isSilent && tries < librarians.length)) {
         await sleep(PAUSE_MS);
         continue;
@@ -71,6 +87,22 @@ export class Writer {
       }
       throw errorOf(isSilent ? (turnedDown ?? { kind: "unavailable", why: "no librarian can be reached" }) : reason);
     }
+  }
+
+  /**
+   * Takes a newer roster from the relays, unless that was done lately. A librarian that is dead cannot name its
+   * successor, and one that was stolen would not.
+   */
+  #checkLibrarians(afterAFailure: boolean): Promise<unknown> {
+    if (!this.#check || now() - this.#check.at >= (afterAFailure ? SEARCH_LIMIT_MS : ROSTER_LIFETIME_MS)) {
+      const calls = this.#membership.relays.map((relay) => this.#membership.learnFrom(relay, SEARCH_LIMIT_MS));
+      this.#check = { at: now(), done: Promise.allSettled(calls) };
+    }
+    return this.#check.done;
+  }
+
+  #isRevoked(librarian: Front): boolean {
+    return this.#membership.roster.revoked.some((key) => equal(key, librarian.key));
   }
 
   /**

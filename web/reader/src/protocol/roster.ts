@@ -41,6 +41,7 @@ const Roster = struct({
   relays: list(Node),
   librarians: list(Node),
   revoked: list(key),
+  endorsement: option(struct({ since: uint, head: Head })),
   fronts: list(struct({ key, origin: string })),
   signIn: option(SignIn),
 });
@@ -62,12 +63,23 @@ export async function openRoster(library: Bytes, signed: Signed): Promise<Roster
   return { ...roster, library };
 }
 
-export async function isValidHead(roster: Roster, head: Head): Promise<boolean> {
+/** Whether the tenant or a listed librarian is its signer, or the tenant endorses what it says. */
+function hasStanding(roster: Roster, head: Head): boolean {
   const signers = [roster.library, ...roster.librarians.map(({ key }) => key)];
+  const endorsed = roster.endorsement?.head;
+  const isEndorsed = endorsed !== undefined && isSame(endorsed.id, head.id) && endorsed.roster === head.roster;
+  return isEndorsed || signers.some((signer) => equal(signer, head.signer));
+}
+
+/** Whether it once verified and never will again. */
+export function isVoid(roster: Roster, head: Head): boolean {
+  return roster.revoked.some((key) => equal(key, head.signer)) && !hasStanding(roster, head);
+}
+
+export async function isValidHead(roster: Roster, head: Head): Promise<boolean> {
   const committed = [roster.library, encode(SnapshotId, head.id), encode(uint, head.roster)];
   return (
-    signers.some((signer) => equal(signer, head.signer)) &&
-    isSigned(head.signer, statement("lanternfold head 1", ...committed), head.signature)
+    hasStanding(roster, head) && isSigned(head.signer, statement("lanternfold head 1", ...committed), head.signature)
   );
 }
 

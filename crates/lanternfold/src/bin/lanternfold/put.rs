@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use lanternfold::details::{self, List};
 use lanternfold::room::pdf::Sandbox;
-use lanternfold_client::{Client, Error, Fields, MAX_PARTS, Name, Options};
+use lanternfold_client::{Client, Error, Fields, MAX_PARTS, Name};
 use tokio::sync::Semaphore;
 use walkdir::WalkDir;
 
@@ -51,7 +51,7 @@ impl Put {
             return Err(Failure::bad_input("--name takes a single file"));
         }
         let profile = session.profile()?;
-        let client = Client::open(&profile, Options::default())?;
+        let client = session.writer()?;
         let read =
             |path: &Path| List::read(path).map_err(|why| Failure::bad_input(format!("{}: {why}", path.display())));
         let details = self.details.as_deref().map(read).transpose()?;
@@ -151,7 +151,7 @@ fn complain(path: &Path, error: &anyhow::Error) -> Code {
 
 impl Rm {
     pub fn run(self, session: &Session) -> Result<()> {
-        let (name, client) = (Name::new(&self.name)?, Client::open(&session.profile()?, Options::default())?);
+        let (name, client) = (Name::new(&self.name)?, session.writer()?);
         if online(client.delete(name))??.existed { Ok(()) } else { Err(Failure::not_found()) }
     }
 }

@@ -1,0 +1,91 @@
+//! The tenant revokes a librarian, whose key a thief may be using.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use lanternfold_client::Options;
+use lanternfold_history::Outcome;
+use lanternfold_net::gather::newest_held;
+use lanternfold_protocol::catalog::{Head, SnapshotId};
+use lanternfold_protocol::messages::{Attest, Attestation, Attested, Call, Request};
+use lanternfold_protocol::trust::encoding::decode;
+use lanternfold_protocol::trust::{Digest, Role, Roster};
+use tokio::time::{Instant, sleep};
+
+use crate::dice;
+use crate::faults::publish;
+use crate::load::Load;
+use crate::regressions::holds;
+use crate::shape::Shape;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// As `tenant revoke` does it, but with a pause between its steps.
+async fn revoke_the_first_librarian(load: &Load) {
+    let library = &load.library;
+    let mut roster = Roster::clone(&library.roster());
+    roster.version += 1;
+    roster.revoked.insert(roster.librarians[0].key);
+    publish(library, roster.clone()).await;
+
+    let tenant = library.client(Role::Admin, Options { direct: true, ..Options::default() });
+    tenant.status().await.unwrap();
+    assert_eq!(tenant.members().roster.version, roster.version);
+    let held = newest_held(&tenant.members()).await.expect("all servers are up");
+    sleep(dice::millis(0..=300)).await;
+    let version = roster.version + 1;
+    publish(library, roster.endorsing(library.endorse(held), version)).await;
+}
+
+#[test]
+fn a_revocation_that_races_with_commits_loses_no_write_and_fails_no_retrieval() {
+    holds(Shape { librarians: 2, ..Shape::small() }, async |load| {
+        let end = Instant::now() + 4 * SECOND;
+        let keep_writing = async |index| {
+            let writer = load.person(Role::Writer);
+            while Instant::now() < end {
+                load.write(&writer, load.name(index), true).await;
+                load.get(&writer, load.name(index)).await;
+            }
+        };
+        let revoke = async {
+            sleep(dice::millis(500..=1500)).await;
+            revoke_the_first_librarian(load).await;
+        };
+        tokio::join!(biased; join_all((0..4).map(keep_writing)), revoke);
+    });
+}
+
+#[test]
+fn a_server_that_attests_to_a_revoked_keys_head_holds_up_no_reader() {
+    holds(Shape { librarians: 2, ..Shape::small() }, async |load| {
+        let (library, liar) = (&load.library, load.library.machine("server-0.0"));
+        let readers: Vec<_> = (0..8).map(|_| load.person(Role::Reader)).collect();
+        let tenant = readers[0].client.members().library;
+        let id = SnapshotId { number: 1 << 60, manifest: Digest::default() };
+        let (head, key) = (Head::sign_for(&tenant, id, 1, &library.machine("librarian-0").key), liar.key.clone());
+        liar.misbehave(move |honest, request| {
+            let key = key.clone();
+            async move {
+                let Request::Attest(Attest(challenge)) = request else { return honest.handle(request).await };
+                let Attestation { roster, load, .. } = decode(&honest.handle(request).await?)?;
+                let signature = key.sign(&Attested { library: tenant, challenge, head: head.id, roster, load });
+                Attest::reply(Ok(Attestation { head, roster, load, signature }))
+            }
+        });
+        // Until the revocation nothing is promised, so these are not recorded.
+        let name = load.name(0);
+        let mut stuck = 0;
+        for _ in 0..3 {
+            let outcomes = join_all(readers.iter().map(|reader| reader.client.get(&name))).await;
+            stuck = outcomes.iter().filter(|outcome| outcome.is_err()).count();
+        }
+        assert!(stuck > 0, "the forged head reached no reader");
+
+        revoke_the_first_librarian(load).await;
+        load.write(&load.person(Role::Writer), name.clone(), true).await;
+        for reader in readers.iter().chain([&load.person(Role::Reader)]) {
+            assert!(matches!(load.get(reader, name.clone()).await, Outcome::Read { .. }));
+        }
+    });
+}

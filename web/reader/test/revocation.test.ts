@@ -1,0 +1,72 @@
+// The tenant revokes a librarian, whose key a thief has used.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { createPrivateKey, sign } from "node:crypto";
+import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { loadProfile } from "../src/node/index.ts";
+import { type Bytes, concat, fromBase64, fromHex, hex, sha256 } from "../src/protocol/bytes.ts";
+import { Load, Pin, Signed, SnapshotId, statement, Write } from "../src/protocol/messages.ts";
+import { decode, encode, uint } from "../src/protocol/postcard.ts";
+import { openRoster } from "../src/protocol/roster.ts";
+import { assertFound, noise } from "./support/documents.ts";
+import { Library } from "./support/library.ts";
+import type { Exchange } from "./support/tap.ts";
+
+const library = await Library.start(["--documents", "10", "--relays", "1", "--librarians", "1"]);
+after(() => library.stop());
+const { config } = await loadProfile(join(library.home, "reader.toml"));
+const roster = await openRoster(fromHex(config.library), decode(Signed, fromBase64(config.roster)));
+
+function signAs(node: string, message: Bytes): Bytes {
+  const [, seed] = /signing = "(\w+)"/.exec(readFileSync(join(library.home, "nodes", node, "keys.toml"), "utf8"))!;
+  const key = createPrivateKey({
+    key: Buffer.from(`302e020100300506032b657004220420${seed}`, "hex"),
+    format: "der",
+    type: "pkcs8",
+  });
+  return new Uint8Array(sign(null, message, key));
+}
+
+/** Has the first server of a pin attest to a head that the librarian's key has forged. */
+async function pinAForgedHead(exchange: Exchange) {
+  const round = await exchange.honest(Pin);
+  const [id, liar] = [{ number: 2 ** 50, manifest: new Uint8Array(32) }, round.attestations[0]];
+  const committed = statement("lanternfold head 1", roster.library, encode(SnapshotId, id), encode(uint, 1));
+  liar.head = { id, roster: 1, signer: roster.librarians[0].key, signature: signAs("librarian-0", committed) };
+  const challenge = await sha256(concat(round.nonces));
+  const attested = [challenge, encode(SnapshotId, id), encode(uint, liar.roster), encode(Load, liar.load)];
+  const message = statement("lanternfold attestation 1", roster.library, ...attested);
+  liar.signature = signAs(`server-${liar.share}`, message);
+  exchange.reply(Pin, round);
+}
+
+/** The folder of `up` has the tenant's key, and lacks only the record of its rosters. */
+function revokeTheLibrarian() {
+  mkdirSync(join(library.home, "published"));
+  for (const file of ["roster", "published/roster-1"]) {
+    writeFileSync(join(library.home, file), readFileSync(join(library.home, "nodes/relay-0/roster")));
+  }
+  execFileSync(process.env.LANTERNFOLD!, ["tenant", "--dir", library.home, "revoke", hex(roster.librarians[0].key)]);
+}
+
+test("after a revocation, devices that stored a forged head read again, and a writer believes no receipt", async () => {
+  const [bytes, state] = [noise(10), join(library.dir, "state")];
+  await library.put("ruling", bytes);
+  const { reader: writer, librarians } = await library.reader("writer");
+  const { reader, relays } = await library.reader("reader", { state });
+  assertFound(await reader.get("ruling"), bytes);
+  relays[0].conduct = { Pin: pinAForgedHead };
+  await assert.rejects(reader.get("ruling"));
+  relays[0].conduct = {};
+  await assert.rejects(reader.get("ruling"));
+
+  revokeTheLibrarian();
+  assertFound(await reader.get("ruling"), bytes);
+  assertFound(await (await library.reader("reader", { state })).reader.get("ruling"), bytes);
+
+  librarians[0].conduct = { Write: (it) => it.reply(Write, { snapshot: 9, existed: false }) };
+  await assert.rejects(writer.put("new", bytes), /no librarian/);
+});
