@@ -29,6 +29,7 @@ If you read only five, read [scheme-and-layout](scheme-and-layout.md), [query-sh
 | [shard-format](shard-format.md) | Why does a server keep a file for each piece, and copy them all into huge pages? |
 | [healing](healing.md) † | How does a server that is late, empty or damaged catch up, and why does its disk not fill? |
 | [roster-and-credentials](roster-and-credentials.md) † | How do 40 operators set up a library, and change it while it runs, without sharing keys? |
+| [revoking-a-librarian](revoking-a-librarian.md) | How can a stolen key lose its force, when the newest head bears its signature? |
 | [versions](versions.md) | How do they upgrade one at a time, and go back? |
 
 ## Parties that lie

@@ -35,11 +35,11 @@ async function pinAForgedHead(exchange: Exchange) {
   const round = await exchange.honest(Pin);
   const [id, liar] = [{ number: 2 ** 50, manifest: new Uint8Array(32) }, round.attestations[0]];
   const committed = statement("lanternfold head 1", roster.library, encode(SnapshotId, id), encode(uint, 1));
-  liar.head = { id, roster: 1, signer: roster.librarians[0].key, signature: signAs("librarian-0", committed) };
+  liar.head = { id, roster: 1, signer: roster.librarians[0].key, signature: signAs("librarian-00", committed) };
   const challenge = await sha256(concat(round.nonces));
   const attested = [challenge, encode(SnapshotId, id), encode(uint, liar.roster), encode(Load, liar.load)];
   const message = statement("lanternfold attestation 1", roster.library, ...attested);
-  liar.signature = signAs(`server-${liar.share}`, message);
+  liar.signature = signAs(`server-${String(liar.share).padStart(2, "0")}`, message);
   exchange.reply(Pin, round);
 }
 
@@ -47,7 +47,7 @@ async function pinAForgedHead(exchange: Exchange) {
 function revokeTheLibrarian() {
   mkdirSync(join(library.home, "published"));
   for (const file of ["roster", "published/roster-1"]) {
-    writeFileSync(join(library.home, file), readFileSync(join(library.home, "nodes/relay-0/roster")));
+    writeFileSync(join(library.home, file), readFileSync(join(library.home, "nodes/relay-00/roster")));
   }
   execFileSync(process.env.LANTERNFOLD!, ["tenant", "--dir", library.home, "revoke", hex(roster.librarians[0].key)]);
 }
