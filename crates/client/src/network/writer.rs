@@ -34,13 +34,29 @@ impl NetworkHalf {
 
     /// Tries one librarian after another until the write is acknowledged, or trying again is of no use.
     pub async fn write(&self, id: WriteId, name: Name, document: Option<Upload>) -> Result<Receipt, Error> {
-        let (mut write, mut tries) = (Write { id, after: 0, name, document }, Tries::new());
+        // Beside the tries, so that it never makes a refusal later.
+        let watch_the_roster = async {
+            self.check_librarians(ROSTER_LIFETIME).await;
+            loop {
+                sleep(BASE_LIFETIME).await;
+                self.check_librarians(BASE_LIFETIME).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = self.keep_trying(Write { id, after: 0, name, document }) => outcome,
+            never = watch_the_roster => never,
+        }
+    }
+
+    async fn keep_trying(&self, mut write: Write) -> Result<Receipt, Error> {
+        let mut tries = Tries::new();
         loop {
             let (members, turn) = (self.members(), self.librarian.load(Relaxed));
             let in_office: Vec<_> = in_office(&members).collect();
             if in_office.is_empty() {
                 // The tenant may have added one since.
-                self.check_librarians(true).await;
+                self.check_librarians(Duration::ZERO).await;
                 if self.members().roster.version > members.roster.version {
                     continue;
                 }
@@ -60,10 +76,11 @@ impl NetworkHalf {
                 },
             };
 
-            // 2. Send the write, and meanwhile find out from others whether that librarian has been replaced.
-            let check = self.check_librarians(tries.count > 0 || base.is_err());
-            let sending = async { self.send(librarian, &mut write, base?, &mut tries).await };
-            let (outcome, ()) = tokio::join!(biased; sending, check);
+            // 2. Send the write, and believe a receipt only under a recent roster.
+            let outcome = async { self.send(librarian, &mut write, base?, &mut tries).await }.await;
+            if outcome.is_ok() {
+                self.check_librarians(ROSTER_LIFETIME).await;
+            }
             if self.members().roster.revoked.contains(&librarian.node.key) {
                 // Whatever it says may be a thief's word.
                 tries.maybe_applied |= outcome.is_ok();
@@ -104,11 +121,10 @@ impl NetworkHalf {
         }
     }
 
-    /// Takes a newer roster from the servers, or from a relay if they are out of reach, unless that was done lately. A
-    /// librarian that is dead cannot name its successor, and one that was stolen would not.
-    async fn check_librarians(&self, after_a_failure: bool) {
+    /// Takes a newer roster from the servers, or from a relay if they are out of reach, unless that was done within
+    /// `spacing`. A librarian that is dead cannot name its successor, and one that was stolen would not.
+    async fn check_librarians(&self, spacing: Duration) {
         let mut checked = self.librarians_checked.lock().await;
-        let spacing = if after_a_failure { BASE_LIFETIME } else { ROSTER_LIFETIME };
         if checked.is_some_and(|at| at.elapsed() < spacing) {
             return;
         }

@@ -62,7 +62,6 @@ export class Writer {
       } catch (error) {
         reason = reasonOf(error);
       }
-      await checking;
 
       const { kind } = reason;
       const isSilent = kind === "broken" || kind === "unreachable";
