@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { createPrivateKey, sign } from "node:crypto";
-import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
+import { copyFileSync, mkdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { loadProfile } from "../src/node/index.ts";
@@ -43,13 +43,15 @@ async function pinAForgedHead(exchange: Exchange) {
   exchange.reply(Pin, round);
 }
 
-/** The folder of `up` has the tenant's key, and lacks only the record of its rosters. */
+/** With a tenant's folder that is put together from the files of `up`. */
 function revokeTheLibrarian() {
-  mkdirSync(join(library.home, "published"));
+  const tenant = join(library.dir, "tenant");
+  mkdirSync(join(tenant, "published"), { recursive: true });
+  copyFileSync(join(library.home, "tenant.toml"), join(tenant, "tenant.toml"));
   for (const file of ["roster", "published/roster-1"]) {
-    writeFileSync(join(library.home, file), readFileSync(join(library.home, "nodes/relay-00/roster")));
+    copyFileSync(join(library.home, "nodes/relay-00/roster"), join(tenant, file));
   }
-  execFileSync(process.env.LANTERNFOLD!, ["tenant", "--dir", library.home, "revoke", hex(roster.librarians[0].key)]);
+  execFileSync(process.env.LANTERNFOLD!, ["tenant", "--dir", tenant, "revoke", hex(roster.librarians[0].key)]);
 }
 
 test("after a revocation, devices that stored a forged head read again, and a writer believes no receipt", async () => {
