@@ -26,6 +26,10 @@ groups:
         expr: lanternfold_lying_servers > 0
         labels: { severity: page }
         annotations: { summary: "A relay has left out a server that answers wrongly. `lanternfold status` names it." }
+      - alert: CardFailing
+        expr: increase(lanternfold_scan_card_faults_total[30m]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "The processor of {{ $labels.instance }} had to scan for its graphics card. Its log says why." }
       - alert: HistoryForked
         expr: lanternfold_refusals_total{reason="fork"} > 0
         labels: { severity: page }

@@ -9,6 +9,7 @@ use anyhow::{Context, ensure};
 use clap::{ArgGroup, Args, Parser};
 use lanternfold::deploy::generated::Sizes;
 use lanternfold::deploy::local::{EtcdSettings, Plan};
+use lanternfold::deploy::scan::ScanWith;
 use lanternfold_scheme::Settings;
 
 use crate::lines::Lines;
@@ -130,6 +131,9 @@ pub struct Setup {
     /// Keeps the register in etcd, at these members' client URLs [default: in a file]
     #[arg(long, value_delimiter = ',', value_name = "URL,...")]
     etcd: Option<Vec<String>>,
+    /// What the servers scan with. A graphics card takes a `--program` that was built with `--features gpu`
+    #[arg(long, value_name = "WITH")]
+    scan: Option<ScanWith>,
     /// What runs the nodes [default: the `lanternfold` beside this program]
     #[arg(long, value_name = "FILE")]
     pub program: Option<PathBuf>,
@@ -186,6 +190,7 @@ impl Setup {
             relays: self.relays.unwrap_or(plan.relays),
             librarians: self.librarians.unwrap_or(plan.librarians),
             etcd: self.etcd.clone().map(|endpoints| EtcdSettings { endpoints, ..EtcdSettings::default() }),
+            scan: self.scan,
             ..plan
         })
     }

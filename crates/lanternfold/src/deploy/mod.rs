@@ -8,9 +8,10 @@ pub mod genesis;
 pub mod local;
 pub mod node;
 pub mod operator;
+pub mod scan;
 pub mod settings;
 pub mod tenant;
-mod test_library;
+pub mod test_library;
 
 /// What was asked for cannot be done as given. The message says what to do instead.
 #[derive(Debug, thiserror::Error)]

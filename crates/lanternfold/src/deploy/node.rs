@@ -114,15 +114,10 @@ async fn start(
             let opening = keys.opening.clone().context("a server's keys must include its share's opening key")?;
             let disk =
                 Folder::open(&settings.data).with_context(|| format!("cannot use {}", settings.data.display()))?;
-            let server = Server::open(
-                key,
-                opening,
-                membership,
-                Arc::new(disk),
-                settings.scan_threads.unwrap_or_else(cores).max(1),
-            )
-            .await
-            .with_context(|| format!("cannot use {}", settings.data.display()))?;
+            let scan = super::scan::open(settings, &membership.members().roster.scheme)?;
+            let server = Server::open_with(key, opening, membership, Arc::new(disk), scan)
+                .await
+                .with_context(|| format!("cannot use {}", settings.data.display()))?;
             (server.clone(), tokio::spawn(server.clone().run()), Some(Box::new(move || server.scan_totals())))
         }
         Role::Librarian => {

@@ -12,6 +12,7 @@ use lanternfold_protocol::trust::{OpeningKey, PublicKey, Roster, Signed, Signing
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::deploy::scan::ScanWith;
 use crate::front::FrontSettings;
 
 /// A node's settings. Its role and share follow from where the roster lists its key.
@@ -31,6 +32,8 @@ pub struct NodeSettings {
     pub roster: PathBuf,
     /// A server's shard, or a librarian's register if it has no other.
     pub data: PathBuf,
+    /// What a server scans with. By default the processor.
+    pub scan: Option<ScanWith>,
     /// By default one for each core.
     pub scan_threads: Option<usize>,
     /// Threads that carry messages. By default one for each core, and on a server one for every four.
@@ -66,6 +69,7 @@ impl NodeSettings {
             keys: "keys.toml".into(),
             roster: "roster".into(),
             data: "data".into(),
+            scan: None,
             scan_threads: None,
             message_threads: None,
             congestion_control: None,

@@ -109,11 +109,15 @@ impl Monitor {
             gauge("spare_failures", "Further servers that the worst cell watched from here can lose", spare_failures);
             gauge("lag_snapshots", "Snapshots behind the newest seen", newest.saturating_sub(status.applied) as i64);
         }
-        if let Some(Totals { bytes_read, multiply_adds, busy, .. }) = self.scan.as_ref().map(|scan| scan()) {
+        if let Some(Totals { bytes_read, multiply_adds, busy, card_faults, card_bytes }) =
+            self.scan.as_ref().map(|scan| scan())
+        {
+            gauge("scan_card_bytes", "Memory taken on a graphics card", card_bytes as i64);
             let mut counter = |name, help, value: f64| registry.register(name, help, ConstCounter::new(value));
             counter("scan_read_bytes", "Bytes of the shard scanned", bytes_read as f64);
             counter("scan_query_bytes", "Bytes scanned, times the queries in their batch", multiply_adds as f64);
             counter("scan_busy_seconds", "Time spent scanning, over all threads", busy.as_secs_f64());
+            counter("scan_card_faults", "Times that a graphics card was wrong, lost or full", card_faults as f64);
         }
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");

@@ -32,6 +32,10 @@ pub struct Totals {
     pub multiply_adds: u64,
     /// Time spent in units, summed over the threads.
     pub busy: Duration,
+    /// How often a graphics card was wrong, lost or full, or could not be opened again.
+    pub card_faults: u64,
+    /// The memory that is taken on a graphics card now.
+    pub card_bytes: u64,
 }
 
 struct Shared<P> {

@@ -7,6 +7,7 @@ use indicatif::ProgressBar;
 use lanternfold::deploy::generated::{Generated, Sizes};
 use lanternfold::deploy::local::{EtcdSettings, Library, Plan, WebPlan, supervise};
 use lanternfold::deploy::node::stop_signal;
+use lanternfold::deploy::scan::ScanWith;
 use lanternfold::deploy::settings::{read_toml, write};
 use lanternfold::site::{Site, host, sign_in_fragment};
 use lanternfold_scheme::{Scheme, Settings};
@@ -22,6 +23,9 @@ pub struct Up {
     /// The first of the nodes' ports [default: as last time, or 7400]
     #[arg(long)]
     port: Option<u16>,
+    /// What the servers scan with [default: as last time, or the processor]
+    #[arg(long, value_name = "WITH")]
+    scan: Option<ScanWith>,
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=16), help_heading = "For tests")]
     librarians: u16,
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(0..=256), help_heading = "For tests")]
@@ -93,6 +97,7 @@ pub fn generating() -> ProgressBar {
 
 impl Up {
     pub fn run(self) -> Result<()> {
+        self.scan.unwrap_or_default().check_built()?;
         let web = WebPlan {
             sign_in: self.sign_in.as_deref().map(read_toml).transpose()?,
             certificate: self
@@ -113,6 +118,7 @@ impl Up {
             etcd: self.shape.etcd(),
             distinct_addresses: false,
             web,
+            scan: self.scan,
         };
         online(run(plan))?
     }

@@ -40,7 +40,14 @@ pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> 
     let old: Option<Plan> = dir.join(PLAN).exists().then(|| read_toml(&dir.join(PLAN))).transpose()?;
     let port = plan.port.or(old.as_ref().and_then(|old| old.port)).or(Some(DEFAULT_PORT));
     let long_documents = plan.long_documents || old.as_ref().is_some_and(|old| old.long_documents);
-    plan = Plan { dir: dir.clone(), port, long_documents, web: plan.web.clone(), ..old.clone().unwrap_or(plan) };
+    plan = Plan {
+        dir: dir.clone(),
+        port,
+        long_documents,
+        web: plan.web.clone(),
+        scan: plan.scan,
+        ..old.clone().unwrap_or(plan)
+    };
     check_ports(&plan)?;
 
     create_private_folder(&dir)
@@ -53,6 +60,9 @@ pub async fn lay_out(mut plan: Plan, program: &Path, progress: &ProgressBar) -> 
             amend_roster(&plan, &nodes)?
         }
         Some(_) => {}
+    }
+    for server in nodes.iter().filter(|node| node.role == Role::Server && plan.scan.is_some()) {
+        write_toml(&server.settings, &NodeSettings { scan: plan.scan, ..read_toml(&server.settings)? })?;
     }
     create_private_folder(&dir.join("logs"))?;
     write_toml(&dir.join(PLAN), &plan)?;

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::deploy::generated::{Generated, Sizes};
+use crate::deploy::scan::ScanWith;
 
 /// The first port of a library whose plan names none.
 pub const DEFAULT_PORT: u16 = 7400;
@@ -29,7 +30,7 @@ pub const DEFAULT_PORT: u16 = 7400;
 /// With enough servers ready, how long the others are waited for.
 const STRAGGLER_PATIENCE: Duration = Duration::from_secs(20);
 
-/// What to start. For a folder that already holds a library, only `dir`, `port`, `web` and turning on `long_documents` count.
+/// What to start. For a folder that already holds a library, only `dir`, `port`, `web`, `scan` and turning on `long_documents` count.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Plan {
     /// The folder for every node's keys, data and log, and for the profiles.
@@ -55,6 +56,9 @@ pub struct Plan {
     pub etcd: Option<EtcdSettings>,
     /// How pages get in.
     pub web: WebPlan,
+    /// What every server scans with from now on. By default each keeps its setting.
+    #[serde(skip)]
+    pub scan: Option<ScanWith>,
 }
 
 /// How pages get in. By default over plain HTTP, and only with a credential.
@@ -95,6 +99,7 @@ impl Plan {
             distinct_addresses: false,
             etcd: None,
             web: WebPlan::default(),
+            scan: None,
         }
     }
 
