@@ -56,6 +56,7 @@ If you read only five, read [scheme-and-layout](scheme-and-layout.md), [query-sh
 | Entry | The question that it answers |
 | --- | --- |
 | [sums](sums.md) | How does one scan decode from 32 servers, or from 37 in half the bytes, and who waits in an overload? |
+| [scan-on-a-card](scan-on-a-card.md) | How does a graphics card scan a changing shard in Rust, and how are its sums checked? |
 | [scan-planes](scan-planes.md) | How was the scan made about twice as fast, by multiplying in 24 bit planes? |
 | [scan-kernel](scan-kernel.md) † | What did the kernel before it gain from Strassen's and Winograd's methods? |
 | [scan-schedule](scan-schedule.md) † | Why does a query join a scan that goes round and round, and not wait for the next pass? |
