@@ -9,8 +9,9 @@ info:
     Servers see that a retrieval happened and when, never what for. So do not let what a document says, or whether it
     was found or verified, decide whether or when you ask for another, and keep no cache that spares a retrieval.
 servers:
-  - url: http://127.0.0.1:{port}/{token}
+  - url: http://{host}:{port}/{token}
     variables:
+      host: { default: 127.0.0.1, description: "As printed: any loopback address, unless LANTERNFOLD_ROOM_TOKEN is set" }
       port: { default: "0", description: "As printed, or as given with --port" }
       token: { default: TOKEN, description: "As printed, or as given in LANTERNFOLD_ROOM_TOKEN" }
 security: []

@@ -5,7 +5,7 @@ import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
-import { assertAccessible, click, open, sees, texts } from "./support/browser.js";
+import { assertAccessible, click, open, sees, signInAs, texts, until } from "./support/browser.js";
 import { RULINGS, TEXT } from "./support/documents.js";
 import { TestProvider } from "./support/provider.js";
 import { suite } from "./support/suite.js";
@@ -16,10 +16,8 @@ after(() => (rmSync(dir, { recursive: true }), provider.stop()));
 
 async function signIn(login, address = library.page(), isNew = true) {
   const page = await enter(address, { isNew });
-  await click(page, "Sign in");
-  await sees(page, "form", "Name");
-  await page.type("input[name=login]", login);
-  await page.keyboard.press("Enter");
+  const opened = await signInAs(page, login);
+  await until(() => opened.isClosed());
   return page;
 }
 
@@ -32,14 +30,11 @@ test("before signing in the page sends nothing to the library", async () => {
   assert.deepEqual(sent.filter(({ url }) => !url.startsWith(library.page())), []);
 });
 
-test("a caseworker signs in, reads, stays in across a reload, and is offered no writing", async () => {
+test("a caseworker signs in, reads, and is offered no writing", async () => {
   const page = await signIn("ada");
   await open(page, "reyes");
   await sees(page, ".textLayer", "We reverse");
   assert.equal(await page.evaluate(() => location.href), library.page());
-  await page.reload();
-  await open(page, "lindqvist");
-  await sees(page, ".sheet", "So ordered");
   assert.deepEqual(await texts(page, "#person, #write-tab"), ["ada"]);
 });
 
@@ -80,6 +75,7 @@ test("a sign-in that has run out says so, and signing in again mends it", async 
   await sees(page, ".notice", "Your sign-in has ended").finally(() => provider.resume());
   await assertAccessible(page);
   await Promise.all([page.waitForNavigation(), click(page, "Sign in again")]);
+  await signInAs(page, "ada");
   await open(page, "lindqvist");
   await sees(page, ".sheet", "So ordered");
 });
@@ -87,9 +83,7 @@ test("a sign-in that has run out says so, and signing in again mends it", async 
 test("signing out closes the document in every tab, and leaves no token", async () => {
   const first = await signIn("ben", library.page(), false);
   await sees(first, "#count", "in the library");
-  const second = await enter(library.page());
-  // The provider still knows who this is.
-  await click(second, "Sign in");
+  const second = await signIn("ben", library.page(), false);
   await open(second, "lindqvist");
   await sees(second, ".sheet", "So ordered");
   await first.bringToFront();

@@ -23,6 +23,19 @@ test("the address is on loopback and holds the token given", () => {
   assert.match(room.address, new RegExp(`^http://127\\.0\\.0\\.1:\\d+/${TOKEN}/$`));
 });
 
+test("no page is served at an address that never changes", async () => {
+  assert.equal((await fetch(room.address)).status, 404);
+});
+
+test("the guide's curl and Python reach an address that is new at each start, too", async () => {
+  const { address, stop } = await library.room("writer");
+  await until(async () => (await fetch(`${address}v1/search`)).ok);
+  const options = { ...asUser, env: { ...asUser.env, ROOM: address } };
+  await run("sh", ["-ec", example("sh")], options);
+  await run("python3", ["-c", example("python")], options);
+  await stop();
+});
+
 test("the guide's curl commands put, find, get and delete a document", async () => {
   const { stdout } = await run("sh", ["-ec", example("sh")], asUser);
   assert.match(stdout, /"existed":false.*"name":"Moreau v\. Tilden, No\. 24-117\.txt".*"existed":true/s);

@@ -116,7 +116,7 @@ test("another web page gets nothing and causes nothing, with the port alone or e
   assert.equal(await retrievalsDuring(attacking), 0);
 
   // Browsers resolve every *.localhost to loopback, as a rebound name would be.
-  for (const address of [room.address.replace("127.0.0.1", "evil.localhost"), `${new URL(room.address).origin}/`]) {
+  for (const address of [room.address.replace(new URL(room.address).hostname, "evil.localhost"), `${new URL(room.address).origin}/`]) {
     const sent = await proxy.during(() => page.goto(address));
     assert.equal(sent.find(({ url }) => url === address).status, 403);
   }

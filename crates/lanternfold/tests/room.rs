@@ -116,7 +116,13 @@ impl Visit {
         let library = Arc::new(Recorder { has_catalog, calls: sender, answers: Semaphore::new(answers) });
         let (token, refresh_period) = (TOKEN.parse().unwrap(), Duration::from_secs(3600));
         let page = axum::Router::new().route("/", axum::routing::get(async || "the page"));
-        let settings = Settings { port: 0, token, refresh_period, pdf_command: vec!["false".into()], page };
+        let settings = Settings {
+            listen: "127.0.0.1:0".parse().unwrap(),
+            token,
+            refresh_period,
+            pdf_command: vec!["false".into()],
+            page,
+        };
         let room = Room::bind(library.clone(), settings).await.unwrap();
         let mut visit = Self { host: room.address().split('/').nth(2).unwrap().to_owned(), library, calls };
         tokio::spawn(room.serve());

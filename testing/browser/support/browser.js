@@ -78,6 +78,19 @@ export async function click(page, label, selector = "button", options) {
   await found.click(options);
 }
 
+/** Clicks "Sign in", and gives this name in the provider's window. */
+export async function signInAs(page, login) {
+  page.removeAllListeners("popup");
+  await click(page, "Sign in");
+  let form;
+  await until(async () => {
+    for (const other of await page.browserContext().pages()) if (await other.$("input[name=login]").catch(() => null)) form = other;
+    return form;
+  });
+  await form.$eval("input[name=login]", (field, login) => ((field.value = login), void setTimeout(() => field.form.submit())), login);
+  return form;
+}
+
 export async function fill(page, selector, text) {
   await page.$eval(selector, (field) => (field.focus(), field.select()));
   await (text ? page.keyboard.type(text) : page.keyboard.press("Backspace"));

@@ -33,6 +33,8 @@ export class TestProvider {
   tokenSeconds = 600;
   /** The path of every request so far. */
   requests = [];
+  /** The token endpoint's every response so far. */
+  issued = [];
   #keys = [];
   #cookieKey = secret();
   #server = createServer((request, response) => this.#answer(request, response).catch(() => response.destroy()));
@@ -122,6 +124,7 @@ retrievals_per_second = ${rate}
       token_endpoint_auth_method: "none",
       grant_types: ["authorization_code", "refresh_token"],
       redirect_uris: [CALLBACK],
+      require_auth_time: true,
     });
     const day = 24 * 3600;
     const ttl = { AccessToken: 600, Grant: day, Interaction: 600, RefreshToken: day, Session: day };
@@ -132,13 +135,15 @@ retrievals_per_second = ${rate}
       cookies: { keys: [this.#cookieKey] },
       claims: { openid: ["sub", "roles"] },
       conformIdTokenClaims: false,
-      features: { devInteractions: { enabled: false } },
+      features: { devInteractions: { enabled: false }, revocation: { enabled: true, allowedPolicy: () => true } },
       ttl: { ...ttl, IdToken: () => this.tokenSeconds },
+      renderError: (context, problem) => void console.error((context.body = problem)),
       issueRefreshToken: () => true,
       clientBasedCORS: (_, origin) => isLoopback(origin),
       findAccount: (_, sub) =>
         this.people.has(sub) ? { accountId: sub, claims: () => ({ sub, roles: this.people.get(sub) }) } : undefined,
     });
+    this.#provider.on("grant.success", ({ body }) => this.issued.push(body));
     // A test's page is on whichever port was free.
     this.#provider.Client.prototype.redirectUriAllowed = isLoopback;
   }

@@ -5,7 +5,7 @@ import { once } from "node:events";
 import { createServer, request as forward } from "node:http";
 import { buffer } from "node:stream/consumers";
 
-const isLoopback = ({ hostname }) => hostname === "127.0.0.1" || hostname.endsWith("localhost");
+const isLoopback = ({ hostname }) => hostname.startsWith("127.") || hostname.endsWith("localhost");
 /** Only sealed queries make a reader's request this long. */
 const SHORTEST_QUERY_BYTES = 3000;
 

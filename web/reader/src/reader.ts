@@ -54,18 +54,22 @@ export class Reader {
       signal.addEventListener("abort", () => thread.terminate());
     };
     const { home = Math.floor(Math.random() * 2 ** 16), deadlineMs = 4400 } = options;
-    const setup = { config, identity: session.identity, state: state ?? undefined, home, deadlineMs };
+    const { identity, renewable } = session;
+    const setup = { config, identity, renewable, state: state ?? undefined, home, deadlineMs };
     start({ half: "network", caller: toNetwork.port2, other: between.port1, news: news.port2, setup }, news.port2);
     start({ half: "secret", caller: toSecret.port2, other: between.port2 });
 
     this.#session = session;
     this.#network = connect(toNetwork.port1, signal);
     this.#secret = connect(toSecret.port1, signal);
-    news.port1.onmessage = ({ data }: MessageEvent<News>) =>
-      "about" in data ? (this.#about = data.about) : onProgress?.(data.progress);
+    news.port1.onmessage = ({ data }: MessageEvent<News>) => {
+      if ("about" in data) this.#about = data.about;
+      if ("progress" in data) onProgress?.(data.progress);
+      if ("renewed" in data) session.note(config, data.renewed);
+    };
     signal.addEventListener("abort", () => news.port1.close());
-    const renew = () => this.#network.setIdentity(session.identity).catch(() => {});
-    session.addEventListener("change", renew, { signal });
+    const signOutIfDue = () => session.identity || this.#network.signOut().catch(() => {});
+    session.addEventListener("change", signOutIfDue, { signal });
   }
 
   /** Starts a worker for each half. Sends nothing to the library yet. */

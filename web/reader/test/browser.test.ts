@@ -1,4 +1,4 @@
-// What only a browser has: the redirects of signing in, the tab's session, and a store that tabs share.
+// What only a browser has: the window for signing in, and a store that tabs share.
 
 import assert from "node:assert/strict";
 import { copyFileSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
@@ -16,9 +16,10 @@ const PAGE = `<!doctype html><title>Test</title><link rel="icon" href="data:,"><
 const SCRIPT = `
   import { loadConfig, Reader, Session } from "./index.js";
   const config = await loadConfig("config.json");
-  const session = await Session.resume(config);
-  if (session) Object.assign(window, { config, session, reader: await Reader.open({ config, session }) });
-  else await Session.signIn(config);`;
+  const enter = async (session) => Object.assign(window, { config, session, reader: await Reader.open({ config, session }) });
+  const session = !Session.handBack() && (await Session.resume(config));
+  if (session) enter(session);
+  else window.signIn = () => void Session.signIn(config).then(enter);`;
 const site = (process.env.LANTERNFOLD_PAGE = mkdtempSync(join(tmpdir(), "lanternfold-page-")));
 for (const file of ["index.js", "worker.js", "zstd.wasm"])
   copyFileSync(new URL(file, import.meta.url), join(site, file));
@@ -41,13 +42,15 @@ async function open(context: any, url: string) {
   return page;
 }
 
-test("signing in keeps the fragment from the provider, and lasts until the person signs out", async () => {
+test("signing in keeps the fragment from the provider, and stores nothing", async () => {
   const page = await (await browser.newContext()).newPage();
   const requested: string[] = [];
-  page.on("request", (request: any) => requested.push(request.url()));
+  page.context().on("request", (request: any) => requested.push(request.url()));
   await page.goto(`${address}#name=Iqbal`);
-  await page.fill("input[name=login]", "clara");
-  await page.click("button");
+  await page.waitForFunction(() => "signIn" in window);
+  const [opened] = await Promise.all([page.context().waitForEvent("page"), page.evaluate("signIn()")]);
+  await opened.fill("input[name=login]", "clara");
+  await opened.click("button", { noWaitAfter: true });
   await ready(page);
   assert.equal(page.url(), `${address}#name=Iqbal`);
   assert.deepEqual(
@@ -56,16 +59,10 @@ test("signing in keeps the fragment from the provider, and lasts until the perso
   );
   await page.evaluate(`reader.put("ruling", Uint8Array.of(7))`);
 
-  const asked = provider.requests.length;
-  await page.reload();
-  await ready(page);
   assert.deepEqual(await page.evaluate(`reader.get("ruling").then(({ bytes }) => [session.person, ...bytes])`), [
     "clara",
     7,
   ]);
-  assert.equal(provider.requests.length, asked);
-
-  await page.evaluate("session.signOut()");
   assert.equal(await page.evaluate("sessionStorage.length"), 0);
 });
 

@@ -87,10 +87,22 @@ test("a session outlives its first token and an outage of the provider, but not 
   assert.equal(await refusal(ben.reader), "sign-in-expired");
 });
 
-test("after signing out, a reader shows no pass", async () => {
+test("a librarian is not shown a mere reader's token, even when no relay will pin", async () => {
   provider.tokenSeconds = 600;
-  const { reader, session } = await signIn("ada");
+  const { reader, relays, librarians } = await signIn("ada");
+  for (const relay of relays) relay.conduct = { Pin: (it) => it.refuse({ kind: "busy" }) };
+  await assert.rejects(reader.get("x"), { name: "ReaderError" });
+  assert.deepEqual(
+    librarians.flatMap(({ seen }) => seen.map(({ kind }) => kind)),
+    [],
+  );
+});
+
+test("after signing out, a reader shows no pass, and the provider renews no more", async () => {
+  provider.tokenSeconds = 600;
+  const { reader, session, signedIn } = await signIn("ada");
   await reader.get("x");
   await session.signOut();
+  await assert.rejects(provider.renew(signedIn.refreshToken), /invalid_grant/);
   await assert.rejects(reader.get("x"), { name: "ReaderError" });
 });

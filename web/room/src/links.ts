@@ -5,7 +5,6 @@ export interface Link {
   page: number;
 }
 
-const KEPT = "lanternfold link";
 const here = () => location.origin + location.pathname;
 
 export function linkTo({ name, page }: Link): string {
@@ -24,12 +23,5 @@ export function parseLink(address: string): Link | undefined {
 export function takeLink(): Link | undefined {
   const link = parseLink(here() + location.hash);
   if (link) history.replaceState(null, "", location.pathname + location.search);
-  const kept = sessionStorage.getItem(KEPT);
-  sessionStorage.removeItem(KEPT);
-  return link ?? parseLink(kept ?? "");
-}
-
-/** Keeps a link for the tab's return from the sign-in provider, who must not see it. */
-export function keepLink(link: Link) {
-  sessionStorage.setItem(KEPT, linkTo(link));
+  return link;
 }

@@ -4,22 +4,28 @@ import { type Config, Session, loadConfig } from "@lanternfold/reader";
 import { byId, input, onClick, setText, showView } from "./dom.ts";
 import { startFinder } from "./finder.ts";
 import { Library } from "./library.ts";
-import { keepLink, takeLink } from "./links.ts";
+import { takeLink } from "./links.ts";
 import { Openings } from "./opening.ts";
 import { startStatus } from "./status.ts";
 import { loadViewer } from "./viewer/index.ts";
 import { startWriter } from "./writer.ts";
 
 const arrivedBy = takeLink();
+const reload = () => location.reload();
 
 try {
   if (!isSecureContext) throw new Error("The page must be served over HTTPS.");
-  const config = await loadConfig("config.json");
-  const session = await Session.resume(config).catch((refusal: Error) => refusal);
-  if (session instanceof Session) await enter(config, session);
-  else askToSignIn(config, session);
+  if (Session.handBack())
+    showGate("You can close this window", "The reading room is in the window that you came from.");
+  else await start();
 } catch (problem) {
   showGate("The reading room cannot start", "Tell whoever runs your library.", problem as Error);
+}
+
+async function start() {
+  const config = await loadConfig("config.json");
+  const session = await Session.resume(config).catch((refusal: Error) => refusal);
+  await enter(config, session instanceof Session ? session : await askToSignIn(config, session));
 }
 
 async function enter(config: Config, session: Session) {
@@ -52,10 +58,10 @@ async function enter(config: Config, session: Session) {
 function startAccount(config: Config, session: Session, library: Library) {
   const otherTabs = new BroadcastChannel(`lanternfold sign-out ${config.library}`);
   // Reloading ends the workers, and with them every copy of the key and of what was open.
-  const signOut = () => session.signOut().finally(() => location.reload());
+  const signOut = () => session.signOut().finally(reload);
   otherTabs.onmessage = signOut;
   onClick("sign-out", () => (otherTabs.postMessage(null), signOut()));
-  onClick("sign-in-again", () => (config.signIn ? signIn(config) : signOut()));
+  onClick("sign-in-again", signOut);
   setText("person", session.person ?? "");
   byId("account").hidden = false;
   const showExpiry = () => (byId("expired").hidden = !library.overview.hasExpired && !session.ended);
@@ -63,27 +69,32 @@ function startAccount(config: Config, session: Session, library: Library) {
   library.watch(showExpiry);
 }
 
-function askToSignIn(config: Config, refusal?: Error) {
-  if (!config.signIn) {
-    const detail = "This library has no sign-in provider. Use the whole address that you were given.";
-    return showGate("You are not signed in", detail, refusal);
-  }
-  const purpose = arrivedBy ? "open the document that your link leads to" : "search and read";
-  showGate("No server learns what you read.", `Sign in with your work account to ${purpose}.`, refusal);
-  offerSignIn(config);
-}
-
-function offerSignIn(config: Config) {
-  byId("sign-in").hidden = false;
-  byId("sign-in").focus();
-  byId("sign-in").onclick = () => (arrivedBy && keepLink(arrivedBy), signIn(config));
-}
-
-function signIn(config: Config) {
-  Session.signIn(config).catch((problem: Error) => {
-    showGate("Signing in did not work", "Try again in a moment.", problem);
-    offerSignIn(config);
+/** Resolves once the person has signed in, after however many tries. */
+function askToSignIn(config: Config, refusal?: Error): Promise<Session> {
+  return new Promise((resolve) => {
+    if (!config.signIn) {
+      const detail = "This library has no sign-in provider. Use the whole address that you were given.";
+      return showGate("You are not signed in", detail, refusal);
+    }
+    const purpose = arrivedBy ? "open the document that your link leads to" : "search and read";
+    showGate("No server learns what you read.", `Sign in with your work account to ${purpose}.`, refusal);
+    const letIn = (session: Session) => {
+      hideGate();
+      resolve(session);
+    };
+    const showProblem = (problem: Error) => setText("gate-problem", problem.message);
+    byId("sign-in").onclick = () => Session.signIn(config).then(letIn, showProblem);
+    byId("sign-in").hidden = false;
+    byId("sign-in").focus();
   });
+}
+
+function hideGate() {
+  removeEventListener("hashchange", reload);
+  byId("gate").hidden = true;
+  for (const id of ["views", "health"]) byId(id).hidden = false;
+  showView("read");
+  input("query").focus();
 }
 
 function showGate(title: string, detail: string, problem?: Error) {
@@ -93,5 +104,5 @@ function showGate(title: string, detail: string, problem?: Error) {
   setText("gate-detail", detail);
   setText("gate-problem", problem?.message ?? "");
   // An address that differs only in its fragment does not load the page again.
-  addEventListener("hashchange", () => location.reload());
+  addEventListener("hashchange", reload);
 }

@@ -13,6 +13,8 @@ const SKEW_SECONDS: u64 = 60;
 const LONGEST_SECONDS: u64 = 14 * 60;
 /// How long renewals can keep one of a page's keys in use.
 const LONGEST_RENEWED_SECONDS: u64 = 12 * 3600;
+/// How long before its first token a person may have proved who they are. An older proof is a cookie in a browser.
+const OLDEST_PROOF_SECONDS: u64 = 120;
 
 /// The keys that a provider has published.
 #[derive(Default)]
@@ -43,6 +45,8 @@ pub enum Fault {
     Early,
     #[error("you signed in too long ago; sign in again")]
     TooOld,
+    #[error("the provider did not ask who you are just now; sign in again, and tell the tenant if this goes on")]
+    Remembered,
     #[error("your account has no role in this library; ask whoever manages your sign-in")]
     NoRole,
 }
@@ -62,6 +66,7 @@ struct Claims {
     iat: u64,
     exp: u64,
     nbf: Option<u64>,
+    auth_time: Option<u64>,
     azp: Option<String>,
     nonce: Option<String>,
     #[serde(flatten)]
@@ -95,6 +100,8 @@ impl Expected<'_> {
         }?;
         let (newest, last_moment) = (renewal.as_ref().unwrap_or(&first), first.iat + LONGEST_RENEWED_SECONDS);
         require(first.nonce == Some(SignIn::nonce(self.library, self.key)), Fault::Unbound)?;
+        let proof_age = first.auth_time.map_or(0, |proved| first.iat.saturating_sub(proved));
+        require(proof_age <= OLDEST_PROOF_SECONDS, Fault::Remembered)?;
         require(newest.sub == first.sub, Fault::Mismatched)?;
         require(self.now < last_moment, Fault::TooOld)?;
         Ok(Credential {
@@ -125,7 +132,7 @@ impl Expected<'_> {
         for (_, key) in named {
             match decode::<Claims>(token, key, &rules).map(|token| token.claims) {
                 Ok(claims) => {
-                    require(claims.azp.as_ref().is_none_or(|party| party == client_id), Fault::Foreign)?;
+                    require(claims.is_issued_to(client_id), Fault::Foreign)?;
                     require(claims.iat.max(claims.nbf.unwrap_or(0)) <= self.now + SKEW_SECONDS, Fault::Early)?;
                     return Ok(claims);
                 }
@@ -139,6 +146,14 @@ impl Expected<'_> {
 }
 
 impl Claims {
+    /// A token for several audiences may have been issued to any of them, unless it says to which.
+    fn is_issued_to(&self, client_id: &str) -> bool {
+        match &self.azp {
+            Some(party) => party == client_id,
+            None => self.values_of("aud").iter().all(|audience| *audience == client_id),
+        }
+    }
+
     /// The claim's one string, or its list of them.
     fn values_of(&self, claim: &str) -> Vec<&str> {
         let mut path = claim.split('.');

@@ -1,5 +1,6 @@
 //! Keeps other web pages and other users of the machine out, and tells the browser to trust and keep nothing.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::extract::{Request, State};
@@ -57,15 +58,15 @@ impl std::str::FromStr for Token {
 }
 
 pub(crate) struct Guard {
-    pub port: u16,
+    pub local: SocketAddr,
     pub token: Token,
 }
 
 impl Guard {
     fn admits(&self, request: &Request) -> bool {
         let header = |name| request.headers().get(name).map(HeaderValue::as_bytes);
-        // Another site can point its own name at 127.0.0.1, but cannot make the browser send ours as the host.
-        let hosts = ["127.0.0.1", "localhost"].map(|name| format!("{name}:{}", self.port));
+        // Another site can point its own name at our address, but cannot make the browser send ours as the host.
+        let hosts = [self.local.to_string(), format!("localhost:{}", self.local.port())];
         let Some(host) = hosts.iter().find(|host| header(header::HOST) == Some(host.as_bytes())) else { return false };
         let own_origin = header(header::ORIGIN).is_none_or(|origin| origin == format!("http://{host}").as_bytes());
         let offered = request.uri().path().split('/').nth(1).unwrap_or_default();

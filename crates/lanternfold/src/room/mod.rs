@@ -16,7 +16,7 @@ mod search_index;
 use std::convert::Infallible;
 use std::ffi::OsString;
 use std::io;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,8 +35,8 @@ const PDFS_AT_ONCE: usize = 2;
 
 /// How a [`Room`] is served.
 pub struct Settings {
-    /// 0 takes any free one.
-    pub port: u16,
+    /// Where to listen: [`unforeseeable_host`] if a browser is to come. Port 0 takes any free one.
+    pub listen: SocketAddrV4,
     /// The secret that every request's address must hold.
     pub token: Token,
     /// The wait between refreshes of the catalog and the status.
@@ -45,6 +45,15 @@ pub struct Settings {
     pub pdf_command: Vec<OsString>,
     /// The page and the routes that it calls.
     pub page: Router,
+}
+
+/// One of the 16 million loopback addresses, at random.
+///
+/// While no room runs, another user of the machine can listen where one will, and leave a service worker in this user's
+/// browser, which would then stand in for the page. It takes knowing the origin beforehand. A random name under
+/// `localhost` would be harder still to guess, but Python and many other programs cannot resolve one.
+pub fn unforeseeable_host() -> Ipv4Addr {
+    Ipv4Addr::new(127, rand::random_range(1..=254), rand::random(), rand::random_range(1..=254))
 }
 
 /// A reading room that is bound to its port, and has yet to serve.
@@ -59,8 +68,8 @@ pub struct Room {
 impl Room {
     /// Takes the port on loopback.
     pub async fn bind(library: Arc<dyn Library>, settings: Settings) -> io::Result<Self> {
-        let Settings { port, token, refresh_period, pdf_command, page } = settings;
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await?;
+        let Settings { listen, token, refresh_period, pdf_command, page } = settings;
+        let listener = TcpListener::bind(listen).await?;
         let local = listener.local_addr()?;
         let root = format!("/{}", token.as_str());
         // With long documents or without, since the tenant may allow them while the room is open.
@@ -68,7 +77,7 @@ impl Room {
             (lanternfold_client::MAX_PARTS * library.limits().slot_bytes, backend::Backend::new(library));
         let services =
             api::Services { backend: backend.clone(), pdfs: Arc::new(pdf::Sandbox::new(pdf_command, PDFS_AT_ONCE)) };
-        let guard = Arc::new(guard::Guard { port: local.port(), token });
+        let guard = Arc::new(guard::Guard { local, token });
         let routes = api::router(&root, services, body_bytes)
             .nest_service(&format!("{root}/"), page)
             .route(&root, get(Redirect::temporary(&format!("{root}/"))));

@@ -18,6 +18,8 @@ import { refused } from "../protocol/refusal.ts";
 import { isVoid, verifyPin } from "../protocol/roster.ts";
 import { answerBytes, areSteps, type Scheme } from "../scheme/settings.ts";
 import type { Identity } from "../session/identity.ts";
+import { identityOf } from "../session/provider.ts";
+import { keepRenewed, type Renewable, type Renewed } from "../session/renewal.ts";
 import type { About, Config, LibraryStatus, Progress, Receipt } from "../types.ts";
 import { FixedDelay } from "./fixed-delay.ts";
 import { Source } from "./history.ts";
@@ -46,6 +48,7 @@ const USUAL_RATE = 10;
 export interface Setup {
   config: Config;
   identity?: Identity;
+  renewable?: Renewable;
   /** Where the device's store is. Without it, all is kept in memory. */
   state?: string;
   /** Decides which relay comes first. */
@@ -54,7 +57,7 @@ export interface Setup {
 }
 
 /** What the reader's own thread is told without having asked. */
-export type News = { about: About } | { progress: Progress };
+export type News = { about: About } | { progress: Progress } | { renewed: Renewed };
 
 export class NetworkHalf {
   readonly #setup: Setup;
@@ -77,6 +80,7 @@ export class NetworkHalf {
   #unlisted: { section?: Bytes; changes: Change[] } = { changes: [] };
   /** The newest head that the index has been brought to. */
   #indexed?: Head;
+  #stopRenewing?: () => void;
   #rosterCheck?: { at: number; done: Promise<unknown> };
 
   private constructor(
@@ -138,6 +142,12 @@ export class NetworkHalf {
     });
     membership.identity = setup.identity;
     const half: NetworkHalf = new NetworkHalf(setup, store, membership, secret, tell);
+    if (setup.renewable) {
+      half.#stopRenewing = keepRenewed(setup.config, setup.renewable, (renewed) => {
+        if ("signedIn" in renewed) membership.identity = identityOf(setup.config, renewed.signedIn);
+        tell({ renewed });
+      });
+    }
     return half;
   }
 
@@ -151,8 +161,9 @@ export class NetworkHalf {
     };
   }
 
-  setIdentity(identity: Identity | undefined) {
-    this.#membership.identity = identity;
+  signOut() {
+    this.#stopRenewing?.();
+    this.#membership.identity = undefined;
   }
 
   /** Fetches the replies to whatever queries the secret half supplies, a set for each slot, and has them opened. */
@@ -314,7 +325,9 @@ export class NetworkHalf {
     await this.#rosterCheck.done;
   }
 
+  /** A librarian has no business knowing who reads, so only a writer shows it a pass. */
   async #askLibrarians(patience: number) {
+    if ((this.#membership.identity?.role ?? this.#setup.config.role) !== "writer") return;
     await Promise.all(this.#membership.librarians.map((librarian) => this.#membership.learnFrom(librarian, patience)));
   }
 }

@@ -6,7 +6,7 @@ import { Credential, Voucher } from "../protocol/messages.ts";
 import { decode } from "../protocol/postcard.ts";
 import type { Role } from "../types.ts";
 
-/** It can be posted to a worker and kept in IndexedDB, without the secret key ever being readable. */
+/** It can be posted to a worker, without the secret key ever being readable. */
 export interface Identity {
   secretKey: CryptoKey;
   publicKey: Bytes;

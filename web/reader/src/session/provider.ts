@@ -10,10 +10,10 @@ import type { Config, SignInSettings } from "../types.ts";
 import type { Identity } from "./identity.ts";
 
 const REQUEST_LIMIT_MS = 10_000;
-/** Kept so that a renewal is one request. The gap between two would show how busy the page is with a document. */
+/** Kept so that a renewal is one request. */
 const discovered = new WeakMap<SignInSettings, oauth.AuthorizationServer>();
 
-/** A sign-in that waits for the provider's redirect. It can be kept in IndexedDB. */
+/** A sign-in that waits for the provider's redirect. */
 export interface PendingSignIn {
   secretKey: CryptoKey;
   publicKey: Bytes;
@@ -23,7 +23,7 @@ export interface PendingSignIn {
   verifier: string;
 }
 
-/** A sign-in that is complete. It can be kept in IndexedDB. */
+/** A sign-in that is complete. */
 export interface SignedIn {
   secretKey: CryptoKey;
   publicKey: Bytes;
@@ -56,6 +56,8 @@ export async function beginSignIn(config: Config, redirectUri: string): Promise<
     redirect_uri: redirectUri,
     code_challenge: await oauth.calculatePKCECodeChallenge(verifier),
     code_challenge_method: "S256",
+    // The provider's cookie outlasts the page, and must not sign in whoever sits down at this computer next.
+    prompt: "login",
     state,
     nonce,
   };
@@ -104,6 +106,16 @@ export async function renew(config: Config, signedIn: SignedIn): Promise<SignedI
   } catch (error) {
     throw errorOfProvider(error, "sign-in-expired");
   }
+}
+
+/** Does nothing if the provider cannot revoke, or is away: nobody else has the token. */
+export async function revoke(config: Config, { refreshToken }: SignedIn): Promise<void> {
+  if (!refreshToken) return;
+  try {
+    const { server, client, options } = await discover(config);
+    const additionalParameters = { token_type_hint: "refresh_token" };
+    await oauth.revocationRequest(server, client, oauth.None(), refreshToken, { ...options, additionalParameters });
+  } catch {}
 }
 
 /** Throws if the provider gives the person no role. The claims are read only for the page's own use. */

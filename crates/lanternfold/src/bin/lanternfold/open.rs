@@ -1,12 +1,13 @@
 //! The reading room's command.
 
 use std::io::Write;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lanternfold::deploy::node::stop_signal;
-use lanternfold::room::{Room, Settings, Token, forward};
+use lanternfold::room::{Room, Settings, Token, forward, unforeseeable_host};
 use tempfile::NamedTempFile;
 
 use crate::exit::Failure;
@@ -16,7 +17,10 @@ use crate::session::{Session, online};
 const TOKEN_VARIABLE: &str = "LANTERNFOLD_ROOM_TOKEN";
 
 #[derive(clap::Args)]
-#[command(after_help = format!("The address holds a secret token: a new one each time, or that in {TOKEN_VARIABLE}."))]
+#[command(after_help = format!(
+    "The address is new each time, and holds a secret token. For programs that need a fixed one, put a token in \
+    {TOKEN_VARIABLE}. Only the HTTP API is then served, at 127.0.0.1."
+))]
 pub struct Open {
     /// The port on loopback [default: any free one]
     #[arg(long)]
@@ -34,8 +38,9 @@ pub struct Open {
 
 impl Open {
     pub fn run(self, session: &Session) -> Result<()> {
-        let token = std::env::var(TOKEN_VARIABLE).map_or_else(|_| Ok(Token::random()), |token| token.parse());
-        let token = token.map_err(Failure::bad_input)?;
+        let fixed_token = std::env::var(TOKEN_VARIABLE).ok().map(|token| token.parse::<Token>());
+        let fixed_token = fixed_token.transpose().map_err(Failure::bad_input)?;
+        let is_for_browsers = fixed_token.is_none();
         let client = Arc::new(session.reader(self.direct)?);
         let (mut site, calls) =
             (forward::site(&client)?, forward::router(client.clone(), session.profile()?, self.direct));
@@ -43,10 +48,15 @@ impl Open {
         if let Err(why) = site.check_built() {
             eprintln!("Only the HTTP API is served, since {why}.");
         }
+        // Another user can have prepared the browser for an address that is known beforehand, so no page is served there.
+        let (host, page) = match is_for_browsers {
+            true => (unforeseeable_host(), site.router().merge(calls)),
+            false => (Ipv4Addr::LOCALHOST, axum::Router::new()),
+        };
         let settings = Settings {
-            page: site.router().merge(calls),
-            port: self.port.unwrap_or(0),
-            token,
+            page,
+            listen: SocketAddrV4::new(host, self.port.unwrap_or(0)),
+            token: fixed_token.unwrap_or_else(Token::random),
             refresh_period: Duration::from_secs(self.refresh_seconds.into()),
             pdf_command: pdf_command()?,
         };
@@ -55,7 +65,8 @@ impl Open {
             let room = Room::bind(client, settings).await.context("cannot listen there; try another --port")?;
             println!("{}", room.address());
             eprintln!("The reading room is open at that address. Keep it to yourself. Ctrl-C closes it.");
-            let _signpost = (!self.no_browser).then(|| show_in_browser(room.address())).transpose()?;
+            let _signpost =
+                (is_for_browsers && !self.no_browser).then(|| show_in_browser(room.address())).transpose()?;
             tokio::select! {
                 ended = room.serve() => Ok(ended?),
                 () = stop => Ok(()),

@@ -97,6 +97,7 @@ fn a_token_must_be_for_this_provider_application_library_and_key() {
         (json!({"aud": "other"}), Fault::Foreign),
         (json!({"aud": []}), Fault::Foreign),
         (json!({"aud": ["lanternfold", "other"], "azp": "other"}), Fault::Foreign),
+        (json!({"aud": ["lanternfold", "other"]}), Fault::Foreign),
         (json!({"aud": null}), Fault::Forged),
         (json!({"nonce": SignIn::nonce(PAGE, PAGE)}), Fault::Unbound),
         (json!({"nonce": SignIn::nonce(LIBRARY, LIBRARY)}), Fault::Unbound),
@@ -110,6 +111,21 @@ fn a_token_must_be_for_this_provider_application_library_and_key() {
     // After the roster has named another provider, and before that one's keys have come.
     let expected = Expected { sign_in: &sign_in("roles"), library: LIBRARY, key: PAGE, now: NOW };
     assert!(expected.verify(&keys("https://former.example.org"), &token(json!({})), None).is_err());
+}
+
+#[test]
+fn a_token_for_several_audiences_counts_if_it_was_issued_to_this_application() {
+    assert!(verify(&token(json!({"aud": ["lanternfold"]}))).is_ok());
+    assert!(verify(&token(json!({"aud": ["lanternfold", "other"], "azp": "lanternfold"}))).is_ok());
+}
+
+#[test]
+fn a_cookie_that_the_provider_left_in_a_browser_signs_nobody_in() {
+    assert!(verify(&token(json!({"auth_time": NOW - 120}))).is_ok());
+    assert_eq!(verify(&token(json!({"auth_time": NOW - 121}))).unwrap_err(), Fault::Remembered);
+    // A renewal repeats the time of the sign-in.
+    let first = token(json!({"auth_time": NOW - 3600, "iat": NOW - 3600}));
+    assert!(verify_with("roles", &first, Some(&token(json!({"auth_time": NOW - 3600})))).is_ok());
 }
 
 #[test]
