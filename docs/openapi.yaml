@@ -50,7 +50,7 @@ paths:
                     type: array
                     items:
                       type: object
-                      required: [name, near, bytes, slots, text]
+                      required: [name, near, unconfirmed, bytes, slots, text]
                       properties:
                         name: { type: string }
                         near:
@@ -58,6 +58,9 @@ paths:
                           description: |
                             Why it is only a near miss: a typed word only begins one of its words, or is spelled differently;
                             it does not bear out the typed citation, docket number or year; or it lacks some typed words.
+                        unconfirmed:
+                          type: boolean
+                          description: It is not known by the typed citation, docket number or year, so it may be another case of that name.
                         title: { type: string }
                         citations: { type: array, items: { type: string } }
                         docket: { type: string }
@@ -103,6 +106,10 @@ paths:
         - { name: docket, in: query, schema: { type: string, maxLength: 64 } }
         - { name: court, in: query, schema: { type: string, maxLength: 128 } }
         - { name: date, in: query, schema: { type: string }, description: "`2012-03-21`, or a year alone" }
+        - name: clear_details
+          in: query
+          schema: { type: boolean, default: false }
+          description: Drop the details that the name had. Otherwise those that a writer gave stay, unless they are given anew.
         - name: replace
           in: query
           schema: { type: boolean, default: true }

@@ -46,3 +46,13 @@ test("a long PDF that is uploaded in the page is stored with its text", async ()
   await sees(page, "#writes li", "Added");
   assert.match((await library.command("get", "ibarra.pdf.txt")).toString(), /Ibarra v\. Holt[^]*We reverse[^]*\f[^]*Page 3/);
 });
+
+test("a long PDF that a short one has replaced since the list was made opens as that, with one retrieval", async () => {
+  await library.put("quill.pdf", lengthened(rulingPdf("Quill v. First", "22-10")));
+  const page = await enter();
+  await open(page, "quill");
+  await sees(page, ".sheet", "Quill v. First");
+  await library.put("quill.pdf", rulingPdf("Quill v. Second", "22-10"));
+  assert.equal(await retrievalsDuring(async () => (await open(page, "quill"), sees(page, ".textLayer", "Quill v. Second"))), 1);
+  assert.deepEqual(await texts(page, "#as-text"), []);
+});

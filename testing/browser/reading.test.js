@@ -3,7 +3,7 @@ import { existsSync, readFileSync, readdirSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { assertAccessible, click, fill, open, sees, texts, until } from "./support/browser.js";
-import { PDF, RULINGS, TEXT, demandingPdf } from "./support/documents.js";
+import { PDF, RULINGS, TEXT, demandingPdf, hyphenatedPdf } from "./support/documents.js";
 import { run } from "./support/library.js";
 import { suite } from "./support/suite.js";
 
@@ -232,4 +232,36 @@ test("`open` serves the same page, which reads through it and says when it has s
   assert.deepEqual(await texts(page, "#account"), []);
   await room.stop();
   await sees(page, "#banner", "The reading room has stopped");
+});
+
+test("finding and copying join a word that a soft hyphen breaks, in a PDF and in a text", async () => {
+  await library.put("hyphenated.pdf", hyphenatedPdf());
+  await library.put("wrapped.txt", "to pre\xadserve the conviction ob\xad\n  tained by the State, in Mc\xad\n  Donald's court-\nappointed hands");
+  const page = await enter();
+  await page.evaluate(() => addEventListener("paste", (event) => ((window.pasted = event.clipboardData.getData("text")), event.preventDefault())));
+  for (const [name, selector] of [["hyphenated", ".textLayer"], ["wrapped", ".sheet pre"]]) {
+    await until(async () => (await fill(page, "#query", name), (await texts(page, "#result-0")).join().includes(name)));
+    await page.keyboard.press("Enter");
+    await sees(page, selector, "appointed hands");
+    await page.$eval(selector, (text) => (document.getElementById("sheets").focus(), getSelection().selectAllChildren(text)));
+    await shortcut(page, "c");
+    await page.focus("#court");
+    await shortcut(page, "v");
+    assert.match(await page.evaluate(() => window.pasted), /preserve the conviction obtained by the State, in McDonald.s court-\s+appointed/);
+    await shortcut(page, "f");
+    await fill(page, "#find-query", "preserve the conviction obtained by the State, in McDonald");
+    await sees(page, "#find-count", "1 of 1");
+  }
+});
+
+test("a case that the library does not know by the typed citation says so, in the list and above the document", async () => {
+  const page = await enter();
+  await open(page, "Reyes v. Alder, 508 U.S. 223");
+  await sees(page, "#count", "No document is known by that citation");
+  await sees(page, "#result-0 .near", "Citation not confirmed");
+  await sees(page, ".textLayer", "We reverse");
+  await sees(page, "#unconfirmed", "It may be another case");
+  await assertAccessible(page);
+  await open(page, "Reyes v. Alder, No. 20-418");
+  await until(async () => (await texts(page, "#unconfirmed, #result-0 .near")).length === 0);
 });

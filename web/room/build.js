@@ -15,24 +15,35 @@ const sha256 = (bytes) => createHash("sha256").update(bytes).digest("hex");
 const WORKER_PATCHES = [
   // A small stream can unpack to gigabytes and end the tab, which a relay would see as its connection closing.
   ["  ensureBuffer(requested) {\n", "  ensureBuffer(requested) {\n    globalThis.limitUnpacking(requested);\n"],
-  // Many opinions end a line with a soft hyphen. PDF.js drops it, and a search then misses the word that it broke.
+  // Many opinions end a line with a soft hyphen, often one of no width. PDF.js drops them, and the word stays broken.
+  // Here one that ends a line is kept. One within a line becomes a hyphen if it takes up room, and otherwise goes.
   [
     "    this.unicode = unicode;\n    this.accent",
-    '    this.unicode = unicode === "\\xad" && width > 0 ? "-" : unicode;\n    this.accent',
+    '    this.unicode = unicode === "\\xad" && width > 0 ? "\\xad-" : unicode;\n    this.accent',
   ],
+  ["if (category.isInvisibleFormatMark) {", 'if (category.isInvisibleFormatMark && glyph.unicode !== "\\xad") {'],
+  ['textChunk.str.join("");', 'textChunk.str.join("").replace(/\\xad-$/, "\\xad").replace(/\\xad(?=.)/g, "");'],
+];
+
+/** Changes to its viewer: finding, copying a selection and copying all each join the word that a soft hyphen broke. */
+const VIEWER_PATCHES = [
+  ["const BrokenWord = `", "const BrokenWord = `\\\\S\\\\xad\\\\n|"],
+  ["normalizeUnicode(selection.toString())", 'normalizeUnicode(selection.toString().replace(/\\xad\\s*/g, ""))'],
+  ['removeNullCharacters(buffer.join(""))', 'removeNullCharacters(buffer.join("").replace(/\\xad\\s*/g, ""))'],
 ];
 
 const adaptPdfjs = {
   name: "adapt PDF.js",
   setup({ onLoad }) {
-    onLoad({ filter: /pdf\.worker\.mjs$/ }, ({ path }) => {
-      const patch = (source, [from, to]) => {
-        if (source.split(from).length !== 2)
-          throw new Error(`PDF.js no longer has exactly one ${JSON.stringify(from)}`);
-        return source.replace(from, to);
-      };
-      return { contents: WORKER_PATCHES.reduce(patch, readFileSync(path, "utf8")) };
-    });
+    const patch = (source, [from, to]) => {
+      if (source.split(from).length !== 2) throw new Error(`PDF.js no longer has exactly one ${JSON.stringify(from)}`);
+      return source.replace(from, () => to);
+    };
+    const patched =
+      (patches) =>
+      ({ path }) => ({ contents: patches.reduce(patch, readFileSync(path, "utf8")) });
+    onLoad({ filter: /pdf\.worker\.mjs$/ }, patched(WORKER_PATCHES));
+    onLoad({ filter: /pdf_viewer\.mjs$/ }, patched(VIEWER_PATCHES));
     // An icon that is fetched when it is first shown would tell the host that a PDF is open.
     onLoad({ filter: /pdf_viewer\.css$/ }, ({ path }) => ({
       contents: readFileSync(path, "utf8").replace(/url\("?images\/[^)]*\)/g, "none"),

@@ -53,6 +53,7 @@ use lanternfold_protocol::{Members, Network};
 use lanternfold_scheme::Scheme;
 pub use network::{LibraryStatus, NodeStatus};
 pub use secret::{Delivery, FixedDelay, Retrieved, Wanted};
+pub use writes::EarlierDetails;
 
 use crate::network::{NetworkHalf, NewestHead};
 use crate::state::State;

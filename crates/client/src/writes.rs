@@ -6,8 +6,17 @@ use lanternfold_protocol::offload;
 
 use crate::{Client, Error};
 
+/// What a put does with the details that the name had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EarlierDetails {
+    /// The new ones are laid [over](Details::over) them.
+    Keep,
+    /// They are dropped.
+    Clear,
+}
+
 impl Client {
-    /// Stores or replaces a document, with no details. Every retrieval that starts after this returns sees it.
+    /// Stores or replaces a document, which keeps its details. Every retrieval that starts after this returns sees it.
     pub async fn put(&self, name: Name, document: impl Into<Bytes>) -> Result<Receipt, Error> {
         self.write(WriteId(rand::random()), name, Some(document.into())).await
     }
@@ -20,9 +29,11 @@ impl Client {
         name: Name,
         document: Bytes,
         details: Details,
+        earlier: EarlierDetails,
         text: impl Future<Output = Option<String>>,
     ) -> Result<Receipt, Error> {
-        let (mut upload, limits) = (Upload { details, ..self.pack(document).await? }, self.limits());
+        let clears_details = earlier == EarlierDetails::Clear;
+        let (mut upload, limits) = (Upload { details, clears_details, ..self.pack(document).await? }, self.limits());
         if upload.document.is_long()
             && let Some(text) = text.await
         {

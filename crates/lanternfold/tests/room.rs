@@ -82,7 +82,14 @@ impl Library for Recorder {
         };
         names.iter().map(get).collect()
     }
-    async fn put(&self, _: Name, _: Bytes, _: lanternfold_client::Details, _: &Sandbox) -> Result<Receipt, Error> {
+    async fn put(
+        &self,
+        _: Name,
+        _: Bytes,
+        _: Details,
+        _: lanternfold_client::EarlierDetails,
+        _: &Sandbox,
+    ) -> Result<Receipt, Error> {
         self.record("put");
         Ok(Receipt { snapshot: 8, existed: true })
     }

@@ -37,6 +37,7 @@ pub struct Put {
     parts: Vec<Occupant>,
     text: Option<Occupant>,
     details: Details,
+    clears_details: bool,
 }
 
 /// A stripe as it will be after the commit.
@@ -67,7 +68,8 @@ impl Put {
             packed.slots().enumerate().map(occupant).collect()
         };
         let text = name.of_text().zip(upload.text.as_ref()).and_then(|(name, text)| occupants(&name, text, true).pop());
-        Self { parts: occupants(name, &upload.document, false), text, details: upload.details.clone() }
+        let parts = occupants(name, &upload.document, false);
+        Self { parts, text, details: upload.details.clone(), clears_details: upload.clears_details }
     }
 }
 
@@ -136,12 +138,13 @@ struct Occupancy {
 impl Plan<'_> {
     /// Puts a document, or with `None` deletes one. All of the old one goes, with its text. Returns whether it existed.
     pub fn write(&mut self, name: &Name, new: Option<Put>) -> bool {
+        let earlier = self.details_of(name);
         let old_parts = (0..MAX_PARTS).take_while(|&number| self.remove(&name.part(number))).count();
         if let Some(text) = name.of_text().filter(|text| self.entry(text).is_some_and(|entry| entry.is_text)) {
             self.remove(&text);
         }
-        if let Some(Put { parts, text, details }) = new {
-            self.described.insert(name.clone(), details);
+        if let Some(Put { parts, text, details, clears_details }) = new {
+            self.described.insert(name.clone(), if clears_details { details } else { details.over(&earlier) });
             // A text never takes the place of a document that somebody uploaded under its name.
             let text = text.filter(|text| self.entry(&text.name).is_none());
             for occupant in parts.into_iter().chain(text) {
@@ -181,12 +184,14 @@ impl Plan<'_> {
 
     /// The details of each name that the plan changes. A document that only moves keeps its own.
     pub fn details(&self) -> Vec<Details> {
-        let of = |(name, entry): (&Name, &Option<Entry>)| {
-            let has_moved = entry.is_some() && !self.keys.contains_key(&name.key().short());
-            let old = self.seating.catalog.listing().get(name.as_str()).filter(|_| has_moved);
-            self.described.get(name).cloned().or(old.map(|listed| listed.details.owned())).unwrap_or_default()
-        };
-        self.names.iter().map(of).collect()
+        self.names.keys().map(|name| self.details_of(name)).collect()
+    }
+
+    /// As the plan so far leaves them.
+    fn details_of(&self, name: &Name) -> Details {
+        let is_as_it_was = self.entry(name).is_some() && !self.keys.contains_key(&name.key().short());
+        let old = self.seating.catalog.listing().get(name.as_str()).filter(|_| is_as_it_was);
+        self.described.get(name).cloned().or(old.map(|listed| listed.details.owned())).unwrap_or_default()
     }
 
     /// Where the names that the plan changes lay before it.

@@ -24,7 +24,7 @@ const line = (x, y, text, style = "/R 12") => `BT ${style} Tf ${x} ${y} Td (${te
 function pages(streams, { root = "", page = "", resources = "", more = [], title } = {}) {
   const first = 3 + more.length;
   const kids = streams.map((_, index) => `${first + 2 * index} 0 R`).join(" ");
-  const common = `/Type /Page /Parent 2 0 R /MediaBox [0 0 612 792] /Resources << ${FONTS} ${resources} >> ${page}`;
+  const common = `/Type /Page /Parent 2 0 R /MediaBox [0 0 612 792] /Resources << ${resources.startsWith("/Font") ? "" : FONTS} ${resources} >> ${page}`;
   return pdf([
     `<< /Type /Catalog /Pages 2 0 R ${root} >>`,
     `<< /Type /Pages /Count ${streams.length} /Kids [${kids}] >>`,
@@ -58,6 +58,14 @@ export function rulingPdf(parties, docket, pageCount = 3, title) {
   const body = (top) => [...OPINION, ...OPINION].map((text, index) => line(90, top - 19 * index, text)).join("");
   const content = (_, index) => (index ? body(700) : caption + body(570)) + line(290, 60, `Page ${index + 1}`);
   return pages(Array.from({ length: pageCount }, content).map((text) => stream(text)), { title });
+}
+
+/** As the Supreme Court's opinions: the font gives the soft hyphen, its 173rd character, no width. */
+export function hyphenatedPdf() {
+  const widths = Array.from({ length: 142 }, (_, at) => (at + 32 === 173 ? 0 : 600));
+  const resources = `/Font << /H ${font("Courier").replace(">>", `/FirstChar 32 /LastChar 173 /Widths [${widths.join(" ")}] >>`)} >>`;
+  const lines = ["to pre\xadserve the conviction ob\xad", "tained by the State, in Mc\xad", "Donald's court-", "appointed hands"];
+  return pages([stream(lines.map((text, index) => line(90, 700 - 19 * index, text, "/H 12")).join(""))], { resources });
 }
 
 export const rulingText = (parties, docket) =>

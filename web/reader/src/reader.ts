@@ -9,7 +9,7 @@ import { type Bytes, utf8 } from "./protocol/bytes.ts";
 import type { SecretHalf } from "./secret/half.ts";
 import type { Session } from "./session/session.ts";
 import { connect, type Remote } from "./threads.ts";
-import type { About, Config, LibraryStatus, Progress, PutOptions, Receipt, Retrieved, Slots } from "./types.ts";
+import type { About, Config, GetOptions, LibraryStatus, Progress, PutOptions, Receipt, Retrieved } from "./types.ts";
 
 /** What a reader needs of a worker. */
 export interface Thread {
@@ -101,11 +101,14 @@ export class Reader {
    * settles at a moment that was set before decoding began. Peers see every call and its `slots`, so never retry,
    * prefetch, skip or lengthen one because of what an earlier one brought.
    */
-  async get(name: string, { slots = 1 }: { slots?: Slots } = {}): Promise<Retrieved> {
+  async get(name: string, { slots = 1, orText = false }: GetOptions = {}): Promise<Retrieved> {
     checkName(name);
     if (![1, 4, 16].includes(slots)) throw new ReaderError("input", "a retrieval fetches 1, 4 or 16 slots");
     const number = this.#retrievals++;
-    const [, { opened }] = await Promise.all([this.#network.retrieve(number, slots), this.#secret.want(number, name)]);
+    const [, { opened }] = await Promise.all([
+      this.#network.retrieve(number, slots),
+      this.#secret.want(number, { name, orText }),
+    ]);
     if (opened!.outcome === "failed") throw new ReaderError("verification", opened!.why);
     return opened!;
   }
@@ -132,9 +135,13 @@ export class Reader {
   }
 
   /** Stores or replaces a document. Every retrieval that starts after this returns sees it. Uploads are not private. */
-  async put(name: string, bytes: Uint8Array, { details = {}, text }: PutOptions = {}): Promise<Receipt> {
+  async put(
+    name: string,
+    bytes: Uint8Array,
+    { details = {}, guessed = {}, clearDetails = false, text }: PutOptions = {},
+  ): Promise<Receipt> {
     this.#checkWrite(name);
-    const line = lineOf(details);
+    const line = lineOf(details, guessed);
     const document = await this.#network.pack(bytes as Bytes);
     const words = document.parts.length > 1 ? await text?.() : undefined;
     const encoded = words === undefined ? undefined : utf8(words);
@@ -144,6 +151,7 @@ export class Reader {
       document,
       text: packed?.parts.length === 1 ? packed : undefined,
       details: line,
+      clearsDetails: clearDetails,
     });
   }
 

@@ -34,7 +34,7 @@ export type Slots = 1 | 4 | 16;
 
 /** A retrieval that was verified. */
 export type Retrieved = { snapshot: number } & (
-  | { outcome: "found"; bytes: Uint8Array<ArrayBuffer> }
+  | { outcome: "found"; bytes: Uint8Array<ArrayBuffer>; isText: boolean }
   | { outcome: "missing" }
   /** The document lies in more slots than were fetched. Only a person may decide to ask again with more. */
   | { outcome: "long"; parts: number }
@@ -62,8 +62,22 @@ export interface Listed {
   details: Details;
 }
 
+export interface GetOptions {
+  slots?: Slots;
+  /**
+   * Brings `NAME.txt` instead if the document is long at the pinned snapshot and there is such a name. Set it if the
+   * listing says that this is the document's text. Peers cannot tell.
+   */
+  orText?: boolean;
+}
+
 export interface PutOptions {
+  /** Each stays with the name until it is given anew, or cleared. */
   details?: Details;
+  /** What the document says of itself. It counts only where no writer has given a detail. */
+  guessed?: Details;
+  /** Drops the details that the name had. */
+  clearDetails?: boolean;
   /** Called only if the document turns out to be long. Its text is stored in the same commit, as `NAME.txt`. */
   text?: () => Promise<string | undefined>;
 }

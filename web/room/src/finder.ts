@@ -15,11 +15,14 @@ const NEAR_MISSES = {
   details: "Near miss: the citation, number or year is not borne out",
   words: "Near miss: lacks some of your words",
 };
+const UNCONFIRMED = "Citation not confirmed: this may be another case of that name";
 
 export function summary(isSearch: boolean, { total, found, documents }: Page): string {
   if (!isSearch) return total === 0 ? "The library is empty." : `${counted(total, "document")} in the library`;
   if (total === 0) return "Nothing matches. Try fewer words, or the docket number.";
   const near = `${number(total - found)} near ${total - found === 1 ? "miss" : "misses"}`;
+  if (found > 0 && documents[0].unconfirmed)
+    return `No document is known by that citation. ${counted(total, "document")} may match`;
   if (found > 0) return `${counted(found, "document")} found${total > found ? `, and ${near}` : ""}`;
   // While a word is half typed, nothing can match it yet.
   return documents[0].near === "beginning" ? `${counted(total, "document")} may match` : `No exact match. ${near}`;
@@ -90,6 +93,7 @@ export function startFinder(library: Library, openings: Openings) {
   function row(hit: Hit, position: number) {
     const { title, facts, kind } = describe(hit.name, hit.details);
     const near = hit.near && NEAR_MISSES[hit.near];
+    const isUnconfirmed = hit.unconfirmed && hit.near !== "details";
     const element = make(
       "li",
       { id: `result-${position}`, role: "option", title: hit.name },
@@ -97,6 +101,7 @@ export function startFinder(library: Library, openings: Openings) {
       kind && make("span", { class: "kind" }, kind),
       make("span", { class: "details" }, [...facts, size(hit.bytes), ...(hit.parts > 1 ? ["long"] : [])].join(" · ")),
       near && make("span", { class: "near" }, near),
+      isUnconfirmed && make("span", { class: "near" }, UNCONFIRMED),
     );
     // A double click is one opening.
     element.addEventListener("click", (event) => event.detail <= 1 && open(position));

@@ -83,10 +83,10 @@ export class Library {
     watcher();
   }
 
-  async retrieve(name: string, slots: Slots): Promise<Retrieved | ReaderError> {
+  async retrieve(name: string, slots: Slots, orText: boolean): Promise<Retrieved | ReaderError> {
     const { objection, snapshot = 0 } = this.overview.command ?? {};
     if (objection) return new ReaderError("verification", objection);
-    const outcome = await this.#attempt(this.#reader.get(name, { slots }));
+    const outcome = await this.#attempt(this.#reader.get(name, { slots, orText }));
     this.#note({ wasRefused: outcome instanceof ReaderError && isRefusal(outcome) });
     if (outcome instanceof ReaderError || outcome.snapshot >= snapshot) return outcome;
     return new ReaderError("verification", "the library shows an older snapshot than this computer has seen");

@@ -85,12 +85,11 @@ export class Openings {
   async open(choice: Choice, slots: Slots = 1, page = 1) {
     const opening = this.#begin({ choice, slots, page, ended: new AbortController() })!;
     const { signal } = opening.ended;
-    const name = (slots === 1 && choice.text) || choice.name;
     this.#showWaiting();
     // Whatever the document is, so that nothing has to be loaded because of what it turns out to be.
     const viewer = await this.#viewer;
     if (signal.aborted) return;
-    const retrieved = await this.#library.retrieve(name, slots);
+    const retrieved = await this.#library.retrieve(choice.name, slots, slots === 1 && Boolean(choice.text));
     if (signal.aborted) return;
     if (retrieved instanceof ReaderError) return notify(this.#failure(retrieved, opening));
     if (retrieved.outcome === "missing") {
@@ -103,7 +102,8 @@ export class Openings {
       return notify({ symbol: "split", title: "This is a long document", detail, actions: [whole] });
     }
 
-    const { bytes, snapshot } = retrieved;
+    const { bytes, snapshot, isText } = retrieved;
+    const name = isText ? choice.text! : choice.name;
     performance.mark("verified");
     const { title, facts } = describe(choice.name, choice.details);
     showFacts([...facts, name, size(bytes.length)]);
@@ -121,7 +121,8 @@ export class Openings {
     if (signal.aborted) return;
     if (!shown) return onTrouble();
     this.#toolbar.attach(shown, page);
-    announce(`${title} is open, verified at snapshot ${snapshot}.`);
+    const doubt = choice.unconfirmed ? " The citation that you typed is not confirmed." : "";
+    announce(`${title} is open, verified at snapshot ${snapshot}.${doubt}`);
   }
 
   /** Waits for the catalog, which knows the title and whether the document is long. */
@@ -145,6 +146,7 @@ export class Openings {
     byId("welcome").hidden = Boolean(opening);
     byId("heading").hidden = byId("desk").hidden = !opening;
     byId("seal").hidden = byId("as-text").hidden = true;
+    byId("unconfirmed").hidden = !opening?.choice.unconfirmed;
     this.#toolbar.hold(undefined);
     this.onChange();
     return opening;

@@ -173,9 +173,7 @@ class Batch {
       const whole = (await viewer.inspect(bytes, Infinity))?.pages.join("\f");
       return whole && /[\p{L}\p{N}]/u.test(whole) ? whole : undefined;
     };
-    // The page has no form for details, so a replacement keeps those that someone gave with the command.
-    const details = { ...detailsOf(await viewer.inspect(bytes, 1)), ...definedIn(earlier?.details ?? {}) };
-    return library.put(name, bytes, { details, text });
+    return library.put(name, bytes, { guessed: detailsOf(await viewer.inspect(bytes, 1)), text });
   }
 
   #report({ name, row }: Entry, tone: Tone | undefined, outcome: string, action?: Child) {
@@ -191,5 +189,3 @@ class Batch {
     Object.assign(byId("batch-progress"), { max: changes, value: acknowledged + failed });
   }
 }
-
-const definedIn = (record: object) => Object.fromEntries(Object.entries(record).filter(([, value]) => value?.length));

@@ -12,7 +12,15 @@ function index(documents: Listed[], changes = new Map<string, Listed | undefined
   return new Index({ table: rowsOf(documents), changes, get });
 }
 
-type Case = { q: string; court?: string; year?: string; offset?: number; limit?: number; results: unknown };
+type Case = {
+  q: string;
+  court?: string;
+  year?: string;
+  offset?: number;
+  limit?: number;
+  results: unknown;
+  unconfirmed?: string[];
+};
 const documents = cases.documents.map(({ name, ...details }) => listed(name, details));
 
 for (const [behaviour, searches] of Object.entries<Case[]>(cases.searches)) {
@@ -26,11 +34,17 @@ for (const [behaviour, searches] of Object.entries<Case[]>(cases.searches)) {
         later,
       ),
     ]) {
-      for (const { q, court, year = "", offset = 0, limit = 50, results } of searches) {
+      for (const { q, court, year = "", offset = 0, limit = 50, results, unconfirmed = [] } of searches) {
         const page = one.search({ text: q, court, years: parseYears(year)!, limit: offset + limit });
         assert.deepEqual(
           page.documents.slice(offset).map(({ name, near }) => [name, near]),
           results,
+          q,
+        );
+        const doubted = page.documents.slice(offset).filter((hit) => hit.unconfirmed);
+        assert.deepEqual(
+          doubted.map(({ name }) => name),
+          unconfirmed,
           q,
         );
       }

@@ -37,6 +37,8 @@ pub struct Matcher {
 /// How a document compares with what was typed.
 pub struct Verdict {
     pub near: Option<Near>,
+    /// See [`super::Hit::unconfirmed`].
+    pub is_unconfirmed: bool,
     /// Lower is better.
     pub cost: u32,
 }
@@ -69,7 +71,7 @@ impl Matcher {
     /// `None` if the document is not to be listed. With `is_lenient` it may lack some terms.
     pub fn judge(&self, words: &[WordId], title_words: u32, is_lenient: bool) -> Option<Verdict> {
         if self.required | self.numbers == 0 {
-            return Some(Verdict { near: None, cost: 0 });
+            return Some(Verdict { near: None, is_unconfirmed: false, cost: 0 });
         }
         let touched = words.iter().fold(0, |parts, &word| parts | self.touches[word as usize]);
         self.is_enough(touched, is_lenient).then(|| self.look_closely(words, title_words, is_lenient))?
@@ -122,7 +124,8 @@ impl Matcher {
             worst if worst >= Grade::OneSlip as usize => Some(Near::Spelling),
             worst => (worst == Grade::Beginning as usize).then_some(Near::Beginning),
         };
-        Some(Verdict { near, cost })
+        let is_unconfirmed = had & self.identifying == 0 && (self.numbers | self.year) & !had != 0;
+        Some(Verdict { near, is_unconfirmed, cost })
     }
 
     /// The parts that the words satisfy at each grade, and the terms that somewhere follow the term typed before them.

@@ -94,7 +94,9 @@ impl Index {
             }
             left += matches.len();
             keep_least(&mut matches, end);
-            best.extend(matches.iter().map(|one| (one.rank, segment.name(one.position), one.near)));
+            best.extend(
+                matches.iter().map(|one| (one.rank, segment.name(one.position), (one.near, one.is_unconfirmed))),
+            );
         }
         keep_least(&mut best, end);
         let skipped = query.offset.min(best.len());
@@ -104,7 +106,8 @@ impl Index {
         let shown = &mut best[skipped..];
         shown.sort();
         let next = shown.last().filter(|_| end < left).map(|&(rank, name, _)| Cursor { rank, name: name.into() });
-        let documents = shown.iter().map(|&(_, name, near)| Hit::new(&self.listing, name, near)).collect();
+        let hit = |&(_, name, (near, unconfirmed)): &_| Hit::new(&self.listing, name, near, unconfirmed);
+        let documents = shown.iter().map(hit).collect();
         Page { snapshot: self.snapshot(), total, found, next, documents }
     }
 

@@ -55,6 +55,9 @@ pub struct Hit {
     pub name: String,
     /// Why it is only a near miss. `None` if it matches.
     pub near: Option<Near>,
+    /// Whether a typed citation, docket number or year is not among its details, and no other typed number singles it
+    /// out. It may then be another case of the same name.
+    pub unconfirmed: bool,
     /// Those of its details that are known.
     #[serde(flatten)]
     pub details: Fields,
@@ -67,12 +70,12 @@ pub struct Hit {
 }
 
 impl Hit {
-    pub(super) fn new(listing: &Listing, name: &str, near: Option<Near>) -> Self {
+    pub(super) fn new(listing: &Listing, name: &str, near: Option<Near>, unconfirmed: bool) -> Self {
         let listed = listing.get(name).expect("an index holds only what its listing does");
         let is_text = |text: &Name| listed.parts > 1 && listing.get(text.as_str()).is_some_and(|it| it.is_text);
         let text = Name::new(name).ok().and_then(|name| name.of_text()).filter(is_text);
         let (details, bytes, slots) = (listed.details.fields(), listed.bytes, listed.parts);
-        Self { name: name.into(), near, details, bytes, slots, text }
+        Self { name: name.into(), near, unconfirmed, details, bytes, slots, text }
     }
 }
 

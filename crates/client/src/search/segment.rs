@@ -44,6 +44,7 @@ pub struct Match {
     pub rank: u32,
     pub position: u32,
     pub near: Option<Near>,
+    pub is_unconfirmed: bool,
 }
 
 /// A search, made ready for one segment.
@@ -118,7 +119,7 @@ impl Scan<'_> {
                 && let Some(verdict) = self.matcher.judge(words, facts.title_words.into(), is_lenient)
             {
                 let rank = verdict.cost + verdict.near.map_or(0, |_| NEAR_RANK);
-                matches.push(Match { rank, position, near: verdict.near });
+                matches.push(Match { rank, position, near: verdict.near, is_unconfirmed: verdict.is_unconfirmed });
             }
         }
         matches

@@ -39,13 +39,18 @@ fn each_recorded_search_gives_its_results_in_order_and_with_their_marks() {
         #[serde(flatten)]
         query: Query,
         results: Vec<(String, Option<Near>)>,
+        #[serde(default)]
+        unconfirmed: Vec<String>,
     }
     let Cases { documents, searches } = serde_json::from_str(include_str!("cases.json")).unwrap();
     let index = Index::new(listing(documents.into_iter().map(|Document { name, fields }| (name, fields))));
     let mut wrong = Vec::new();
     for (behaviour, searches) in searches {
-        for Search { query, results } in searches {
-            let got: Vec<_> = index.search(&query).documents.into_iter().map(|hit| (hit.name, hit.near)).collect();
+        for Search { query, results, unconfirmed } in searches {
+            let hits = index.search(&query).documents;
+            let marked: Vec<_> = hits.iter().filter(|hit| hit.unconfirmed).map(|hit| hit.name.clone()).collect();
+            wrong.extend((marked != unconfirmed).then(|| format!("{behaviour}: {:?} doubts {marked:?}", query.text)));
+            let got: Vec<_> = hits.into_iter().map(|hit| (hit.name, hit.near)).collect();
             wrong.extend((got != results).then(|| format!("{behaviour}: {:?} gave {got:?}", query.text)));
         }
     }

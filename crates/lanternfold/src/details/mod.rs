@@ -23,13 +23,13 @@ const TEXT_BYTES_READ: usize = 16 << 10;
 /// The details that were `given`, and for the rest whatever the document says of itself. Only given details can be in
 /// error: a document that cannot be read merely adds nothing.
 pub async fn complete(given: Fields, document: &Bytes, pdfs: &Sandbox) -> Result<Details, DetailsError> {
-    let given = Details::new(&given)?.view().fields();
+    let given = Details::new(&given)?;
     let own = match pdfs.inspect(document.clone(), PAGES_READ).await {
         Some(pdf) => of_pdf(pdf.title.as_deref().unwrap_or_default(), &pdf.pages.concat()),
         None if document.starts_with(b"%PDF-") => Fields::default(),
         None => of_text(document),
     };
-    Details::new(&either(given, own))
+    Ok(given.or_guessed(&Details::new(&own)?))
 }
 
 fn of_pdf(title: &str, text: &str) -> Fields {

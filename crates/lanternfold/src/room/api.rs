@@ -12,7 +12,7 @@ use axum::routing::{MethodRouter, on};
 use axum::{Json, Router};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
-use lanternfold_client::{Class, Date, Error, Fields, Name, Retrieved};
+use lanternfold_client::{Class, Date, EarlierDetails, Error, Fields, Name, Retrieved};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -139,6 +139,8 @@ async fn get_several(State(backend): State<Arc<Backend>>, names: Result<Json<Nam
 struct Upload {
     name: Name,
     replace: Option<bool>,
+    #[serde(default)]
+    clear_details: bool,
     title: Option<String>,
     #[serde(default)]
     citations: String,
@@ -148,9 +150,10 @@ struct Upload {
 }
 
 async fn put(State(Services { backend, pdfs }): State<Services>, upload: Parameters<Upload>, body: Body) -> Reply {
-    let Upload { name, replace, title, citations, docket, court, date } = upload?.0;
+    let Upload { name, replace, clear_details, title, citations, docket, court, date } = upload?.0;
     let given = Fields { title, citations: split_citations(&citations), docket, court, date };
-    Ok(Json(backend.put(name, body?, given, replace.unwrap_or(true), &pdfs).await?).into_response())
+    let earlier = if clear_details { EarlierDetails::Clear } else { EarlierDetails::Keep };
+    Ok(Json(backend.put(name, body?, given, earlier, replace.unwrap_or(true), &pdfs).await?).into_response())
 }
 
 async fn delete(State(backend): State<Arc<Backend>>, document: Parameters<Document>) -> Reply {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lanternfold_client::search::{Page, Query};
-use lanternfold_client::{Class, Error, Fields, Name, Receipt, Retrieved};
+use lanternfold_client::{Class, EarlierDetails, Error, Fields, Name, Receipt, Retrieved};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -119,6 +119,7 @@ impl Backend {
         name: Name,
         bytes: Bytes,
         given: Fields,
+        earlier: EarlierDetails,
         may_replace: bool,
         pdfs: &Sandbox,
     ) -> Result<Receipt, Problem> {
@@ -130,7 +131,7 @@ impl Backend {
                 return Err(Problem::new(Kind::Exists, "The library already holds a document of this name."));
             }
         }
-        Ok(self.show(self.library.put(name, bytes, details, pdfs).await?).await)
+        Ok(self.show(self.library.put(name, bytes, details, earlier, pdfs).await?).await)
     }
 
     pub async fn delete(self: &Arc<Self>, name: Name) -> Result<Receipt, Problem> {

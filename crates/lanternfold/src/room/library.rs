@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use lanternfold_client::{Class, Client, Details, Error, LibraryStatus, Limits, Listing, Name, Receipt, Retrieved};
+use lanternfold_client::{
+    Class, Client, Details, EarlierDetails, Error, LibraryStatus, Limits, Listing, Name, Receipt, Retrieved,
+};
 use serde::Serialize;
 
 use crate::room::pdf::Sandbox;
@@ -33,7 +35,14 @@ pub trait Library: Send + Sync + 'static {
     /// See [`Client::get_all_as`].
     async fn get_all(&self, names: &[Name], class: Class) -> Vec<Result<Retrieved, Error>>;
     /// Stores a document. The text of a PDF is extracted in `pdfs`.
-    async fn put(&self, name: Name, bytes: Bytes, details: Details, pdfs: &Sandbox) -> Result<Receipt, Error>;
+    async fn put(
+        &self,
+        name: Name,
+        bytes: Bytes,
+        details: Details,
+        earlier: EarlierDetails,
+        pdfs: &Sandbox,
+    ) -> Result<Receipt, Error>;
     /// Removes a document.
     async fn delete(&self, name: Name) -> Result<Receipt, Error>;
 }
@@ -101,8 +110,15 @@ impl Library for Client {
         self.get_all_as(names, class).await
     }
 
-    async fn put(&self, name: Name, bytes: Bytes, details: Details, pdfs: &Sandbox) -> Result<Receipt, Error> {
-        self.put_with(name, bytes.clone(), details, pdfs.text(bytes)).await
+    async fn put(
+        &self,
+        name: Name,
+        bytes: Bytes,
+        details: Details,
+        earlier: EarlierDetails,
+        pdfs: &Sandbox,
+    ) -> Result<Receipt, Error> {
+        self.put_with(name, bytes.clone(), details, earlier, pdfs.text(bytes)).await
     }
 
     async fn delete(&self, name: Name) -> Result<Receipt, Error> {

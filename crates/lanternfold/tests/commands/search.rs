@@ -44,6 +44,9 @@ fn cases_are_found_by_details_from_a_list_or_from_their_pdfs_and_an_export_keeps
 
     let search = |arguments: &[&str]| user.run(&[&["search"], arguments].concat());
     assert_eq!(search(&["Lafler v. Cooper, 566 U.S. 156 (2012)"]).lines(), ["../no path", "1.pdf"]);
+    let warns = |typed| String::from_utf8_lossy(&search(&[typed]).0.stderr).contains("Not confirmed: 1.pdf (2012)");
+    assert!(warns("Lafler v. Cooper, 566 U.S. 156") && !warns("Lafler v. Cooper, No. 10-209"));
+    assert_eq!(search(&["Lafler v. Cooper, 566 U.S. 156", "--json"]).json()["documents"][0]["unconfirmed"], true);
     assert_eq!(search(&["1 Ohio St.3d 2"]).lines(), ["2.pdf"]);
     assert_eq!(search(&["--court", "Ohio"]).lines(), ["2.pdf"]);
     assert_eq!(search(&["cooper", "--year", "-1999"]).lines(), ["4.txt"]);
@@ -66,6 +69,27 @@ fn cases_are_found_by_details_from_a_list_or_from_their_pdfs_and_an_export_keeps
 }
 
 #[test]
+fn details_that_were_given_outlast_a_plain_put_until_they_are_cleared() {
+    let user = User::with_library(0);
+    let details = || {
+        let hit = &user.run(&["search", "", "--json"]).json()["documents"][0];
+        json!([hit["title"], hit["docket"], hit["citations"]])
+    };
+    user.write("1.pdf", pdf("10-209 Lafler v. Cooper (03/21/2012)", &[]));
+    user.write("list.csv", "name,title,citations\n1.pdf,Lafler,566 U.S. 156\n");
+    user.run(&["put", "1.pdf", "--details", "list.csv"]).succeeds();
+    user.run(&["put", "1.pdf"]).succeeds();
+    assert_eq!(details(), json!(["Lafler", "10-209", ["566 U.S. 156"]]));
+
+    // What was only read from the old document follows the new one.
+    user.write("1.pdf", pdf("10-444 Missouri v. Frye (03/21/2012)", &[]));
+    user.run(&["put", "1.pdf"]).succeeds();
+    assert_eq!(details(), json!(["Lafler", "10-444", ["566 U.S. 156"]]));
+    user.run(&["put", "1.pdf", "--clear-details"]).succeeds();
+    assert_eq!(details(), json!(["Missouri v. Frye", "10-444", null]));
+}
+
+#[test]
 fn an_upload_through_the_api_gets_the_details_given_and_the_rest_from_its_pdf() {
     let user = User::with_library(0);
     let mut room = Running(user.command(&["open", "--no-browser"]).stdout(Stdio::piped()).spawn().unwrap());
@@ -81,9 +105,12 @@ fn an_upload_through_the_api_gets_the_details_given_and_the_rest_from_its_pdf() 
     let document = pdf("10-209 Lafler v. Cooper (03/21/2012)", &[]);
     assert_eq!(ask("PUT", &format!("document?name=a&docket={}", "1".repeat(65)), &document)["error"], "bad_input");
     assert_eq!(ask("PUT", "document?name=a&citations=566+U.S.+156%3B132+S.+Ct.+1376", &document)["existed"], false);
+    assert_eq!(ask("PUT", "document?name=a", &document)["existed"], true);
     let hit = &ask("GET", "search?q=132+S.Ct.+1376&year=2012", "")["documents"][0];
     assert_eq!(
         (&hit["title"], &hit["citations"]),
         (&json!("Lafler v. Cooper"), &json!(["566 U.S. 156", "132 S. Ct. 1376"]))
     );
+    ask("PUT", "document?name=a&clear_details=true", &document);
+    assert_eq!(ask("GET", "search?q=132+S.Ct.+1376", "")["total"], 0);
 }

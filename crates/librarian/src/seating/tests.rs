@@ -38,8 +38,10 @@ impl Model {
             let new = upload.as_ref().map(|upload| Put::new(&scheme, &name, upload));
             assert_eq!(plan.write(&name, new), self.documents.remove(&name).is_some());
             self.documents.remove(&name.of_text().unwrap());
-            if let Some(Upload { document, text, details }) = upload {
-                self.details.insert(name.clone(), details);
+            let earlier = self.details.remove(&name).unwrap_or_default();
+            if let Some(Upload { document, text, details, clears_details }) = upload {
+                let keeps = details == Details::default() && !clears_details;
+                self.details.insert(name.clone(), if keeps { earlier } else { details });
                 self.documents.extend(text.map(|text| (name.of_text().unwrap(), text.slots().collect())));
                 self.documents.insert(name, document.slots().collect());
             }
@@ -111,7 +113,9 @@ fn upload(version: u32, length: usize) -> Upload {
     let noise = (0u32..).flat_map(|block| Digest::of([version, block].map(u32::to_le_bytes).as_flattened()).0);
     let title = (!version.is_multiple_of(3)).then(|| version.to_string());
     let details = Details::new(&Fields { title, ..Fields::default() }).unwrap();
-    let upload = Upload { details, ..Packed::new(LIMITS, noise.take(length).collect()).unwrap().into() };
+    let clears_details = version.is_multiple_of(5);
+    let upload =
+        Upload { details, clears_details, ..Packed::new(LIMITS, noise.take(length).collect()).unwrap().into() };
     if version.is_multiple_of(2) { upload.with_text(LIMITS, version.to_string().into()) } else { upload }
 }
 

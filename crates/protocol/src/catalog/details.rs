@@ -6,10 +6,15 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+/// A letter for each field, in the order of the line.
+const GUESS_MARKS: [char; 5] = ['T', 'D', 'N', 'C', 'R'];
+
 /// A document's details, checked and bounded. Each may be absent, and by default all are.
 ///
 /// They are kept as one line, `title ⇥ date ⇥ docket ⇥ court ⇥ citation ⇥ citation…` without the tabs at its end. A
 /// [`Listing`](crate::catalog::Listing) lends them as `Details<&str>`. They tell the document, so `Debug` leaves them out.
+///
+/// If some were only guessed from the document, the date is followed by a question mark and a letter for each of those.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Details<Line = Arc<str>>(pub(crate) Line);
 
@@ -40,6 +45,19 @@ pub struct Fields {
 pub struct Date {
     year: u16,
     month_and_day: Option<(u8, u8)>,
+}
+
+/// One field of a line, with all the citations as one.
+#[derive(Clone, Copy, Default)]
+struct Cell<'a> {
+    text: &'a str,
+    is_guess: bool,
+}
+
+impl Cell<'_> {
+    fn if_given(self) -> Self {
+        if self.is_guess { Self::default() } else { self }
+    }
 }
 
 /// Why some [`Fields`] cannot be a document's details.
@@ -105,6 +123,42 @@ impl Details {
         Ok(Self(fields.join("\t").trim_end_matches('\t').into()))
     }
 
+    /// These details, and where one is absent the guess at it, marked as a guess.
+    pub fn or_guessed(&self, guesses: &Self) -> Self {
+        let guesses = guesses.cells().map(|cell| Cell { is_guess: true, ..cell });
+        Self::first_of([self.cells(), guesses])
+    }
+
+    /// What a name is known by once a document with these details replaces one with the `earlier` ones. What a writer
+    /// gave stays until it is given anew. Earlier guesses stay only if nothing could be guessed from the new document.
+    pub fn over(&self, earlier: &Self) -> Self {
+        let (new, earlier) = (self.cells(), earlier.cells());
+        let guesses = if new.iter().any(|cell| cell.is_guess) { new } else { earlier };
+        Self::first_of([new.map(Cell::if_given), earlier.map(Cell::if_given), guesses])
+    }
+
+    fn cells(&self) -> [Cell<'_>; 5] {
+        let mut texts = self.0.splitn(GUESS_MARKS.len(), '\t');
+        let mut texts = GUESS_MARKS.map(|_| texts.next().unwrap_or_default());
+        let (date, marks) = texts[1].split_once('?').unwrap_or((texts[1], ""));
+        texts[1] = date;
+        std::array::from_fn(|at| Cell { text: texts[at], is_guess: marks.contains(GUESS_MARKS[at]) })
+    }
+
+    /// Each field from the first of `choices` that has it.
+    fn first_of<const N: usize>(choices: [[Cell; 5]; N]) -> Self {
+        let (mut texts, mut marks) = (Vec::new(), String::new());
+        for (at, mark) in GUESS_MARKS.into_iter().enumerate() {
+            let cell = choices.iter().map(|cells| cells[at]).find(|cell| !cell.text.is_empty()).unwrap_or_default();
+            texts.push(cell.text.to_owned());
+            marks.extend(cell.is_guess.then_some(mark));
+        }
+        if !marks.is_empty() {
+            texts[1] += &format!("?{marks}");
+        }
+        Self(texts.join("\t").trim_end_matches('\t').into())
+    }
+
     /// The form that has the getters.
     pub fn view(&self) -> Details<&str> {
         Details(&self.0)
@@ -119,7 +173,7 @@ impl<'a> Details<&'a str> {
 
     /// The date, if there is one.
     pub fn date(self) -> Option<Date> {
-        self.field(1)?.parse().ok()
+        self.field(1)?.split('?').next()?.parse().ok()
     }
 
     /// The docket number, if there is one.
@@ -159,11 +213,15 @@ impl Serialize for Details {
     }
 }
 
-/// Only a line that [`Details::new`] could have made is accepted.
+/// Only a line that the methods above could have made is accepted.
 impl<'de> Deserialize<'de> for Details {
     fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let line = Some(String::deserialize(from)?).filter(|line| line.len() <= Self::MAX_BYTES);
-        let checked = line.and_then(|line| Self::new(&Details(&*line).fields()).ok().filter(|made| *made.0 == line));
+        let checked = line.map(|line| Self(line.into())).filter(|line| {
+            let Ok(unmarked) = Self::new(&line.view().fields()) else { return false };
+            let is_tidy = unmarked.cells().map(|cell| cell.text) == line.cells().map(|cell| cell.text);
+            is_tidy && Self::first_of([line.cells()]) == *line
+        });
         checked.ok_or_else(|| serde::de::Error::custom("these are not a document's details"))
     }
 }

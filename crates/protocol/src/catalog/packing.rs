@@ -40,8 +40,10 @@ pub struct Upload {
     pub document: Packed,
     /// The text of a long PDF. It lies in one slot, so a plain retrieval brings it.
     pub text: Option<Packed>,
-    /// They take the place of any that the name had.
+    /// The librarian lays them [over](Details::over) those that the name had.
     pub details: Details,
+    /// Whether those are dropped first.
+    pub clears_details: bool,
 }
 
 /// Why a library does not take a document.
@@ -167,7 +169,7 @@ impl Upload {
 
 impl From<Packed> for Upload {
     fn from(document: Packed) -> Self {
-        Self { document, text: None, details: Details::default() }
+        Self { document, text: None, details: Details::default(), clears_details: false }
     }
 }
 

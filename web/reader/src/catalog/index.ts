@@ -16,7 +16,7 @@ export interface Index {
 }
 
 /** The two words that the index holds of a name's hash. The lowest bit is set so that they are never both 0. */
-export const shortKey = (key: Bytes) => [readU32(key, 0) | 1, readU32(key, 4) | 0];
+export const shortKey = (key: Bytes): [number, number] => [readU32(key, 0) | 1, readU32(key, 4) | 0];
 
 /** Every platform that runs JavaScript today is little-endian, as the format is. */
 const wordsOf = (bytes: Bytes) => new Int32Array(bytes.slice().buffer);

@@ -10,6 +10,8 @@ export const PART_MARK = "\x01";
 
 const CONTROL = /\p{Cc}/u;
 const MOST_CITATIONS = 6;
+/** A letter for each field. Those of the fields that were only guessed follow the date, after a question mark. */
+const GUESS_MARKS = "TDNCR";
 
 function demand(holds: boolean, rule: string) {
   if (!holds) throw new ReaderError("input", rule);
@@ -29,7 +31,15 @@ export function nameKey(name: string, part = 0): Bytes {
 }
 
 /** Checks details, and makes the line `title ⇥ date ⇥ docket ⇥ court ⇥ citation…` that they are stored as. */
-export function lineOf({ title, date, docket, court, citations = [] }: Details): string {
+export function lineOf(given: Details, guessed: Details = {}): string {
+  const [first, second] = [fieldsOf(given), fieldsOf(guessed)];
+  const fields = first.map((field, at) => field || second[at]);
+  const marks = [...GUESS_MARKS].filter((_, at) => !first[at] && second[at]).join("");
+  if (marks) fields[1] += `?${marks}`;
+  return fields.join("\t").replace(/\t+$/, "");
+}
+
+function fieldsOf({ title, date = "", docket, court, citations = [] }: Details): string[] {
   const tidy = (field: string, text = "", limit: number) => {
     const tidied = text
       .split(/\p{White_Space}+/u)
@@ -44,12 +54,18 @@ export function lineOf({ title, date, docket, court, citations = [] }: Details):
   const cited = citations.map((citation) => tidy("citation", citation, 64)).filter(Boolean);
   demand(cited.length <= MOST_CITATIONS, `there are ${cited.length} citations, and the limit is ${MOST_CITATIONS}`);
   demand(!date || isDate(date), "a date is written as 2012-03-21, or as 2012");
-  const fields = [tidy("title", title, 400), date, tidy("docket number", docket, 64), tidy("court", court, 128)];
-  return [...fields, ...cited].join("\t").replace(/\t+$/, "");
+  return [
+    tidy("title", title, 400),
+    date,
+    tidy("docket number", docket, 64),
+    tidy("court", court, 128),
+    cited.join("\t"),
+  ];
 }
 
 export function detailsOf(line: string): Details {
-  const [title, date, docket, court, ...citations] = line.split("\t");
+  const [title, marked = "", docket, court, ...citations] = line.split("\t");
+  const [date] = marked.split("?");
   const details: Details = {};
   if (title) details.title = title;
   if (date) details.date = date;

@@ -67,7 +67,7 @@ export type Status = Of<typeof Status>;
 export const Packed = struct({ length: uint, compressed: bool, parts: list(bytes) });
 export type Packed = Of<typeof Packed>;
 
-export const Upload = struct({ document: Packed, text: option(Packed), details: string });
+export const Upload = struct({ document: Packed, text: option(Packed), details: string, clearsDetails: bool });
 export type Upload = Of<typeof Upload>;
 
 const why = struct({ why: string });

@@ -4,13 +4,13 @@ import type { Index } from "../catalog/index.ts";
 import { nameKey } from "../catalog/names.ts";
 import { unpack } from "../catalog/packing.ts";
 import type { Answered, Handover, Order } from "../handover.ts";
-import { type Bytes, randomBytes } from "../protocol/bytes.ts";
+import { type Bytes, equal, randomBytes } from "../protocol/bytes.ts";
 import { compress, decompress } from "../protocol/zstd.ts";
 import { aimAt, noiseBytes, type Pads, prepare, unfold } from "../scheme/retrieval.ts";
 import { sideOf } from "../scheme/settings.ts";
 import type { Retrieved } from "../types.ts";
 import { masksOf, seal, SEED_BYTES, unmask } from "./sealing.ts";
-import { emptyDigest, find, openSeat, type Location } from "./seat.ts";
+import { choose, emptyDigest, find, openSeat, type Location } from "./seat.ts";
 
 /** A failure is a value here, so that nothing but the caller can learn of it. */
 export type Opened = Retrieved | { outcome: "failed"; why: string };
@@ -24,14 +24,20 @@ interface QuerySet {
   location?: Location;
 }
 
+/** With `orText`, a name that is a long document at the pinned snapshot stands for its text, if it has one. */
+interface Wanted {
+  name: string;
+  orText: boolean;
+}
+
 class Retrieval {
   sets: QuerySet[] = [];
   /** For each slot, the set that was answered, and each slice's shares and fold. */
   replies: { set: QuerySet; slices: { steps: number[][]; fold: Bytes }[] }[] = [];
   opened?: Opened;
   /** The caller and the network half have a channel each, so either may speak of a retrieval first. */
-  setName!: (name: string) => void;
-  readonly name = new Promise<string>((resolve) => (this.setName = resolve));
+  setWanted!: (wanted: Wanted) => void;
+  readonly wanted = new Promise<Wanted>((resolve) => (this.setWanted = resolve));
   release!: () => void;
   readonly released = new Promise<void>((resolve) => (this.release = resolve));
 }
@@ -52,9 +58,9 @@ export class SecretHalf implements Handover {
   ready() {}
 
   /** For the caller. It brings nothing if the network half gave up. */
-  async want(number: number, name: string): Promise<{ opened?: Opened; transfer: ArrayBuffer[] }> {
+  async want(number: number, wanted: Wanted): Promise<{ opened?: Opened; transfer: ArrayBuffer[] }> {
     const retrieval = this.#retrieval(number);
-    retrieval.setName(name);
+    retrieval.setWanted(wanted);
     await retrieval.released;
     this.#retrievals.delete(number);
     // The bytes are moved, since copying them would take longer for a longer document, and after the fixed moment.
@@ -78,7 +84,7 @@ export class SecretHalf implements Handover {
     const retrieval = this.#retrieval(number);
     const set = retrieval.sets[at];
     const { scheme, index, part } = set.order;
-    set.location = find(scheme, index, nameKey(await retrieval.name, part), this.#empty!);
+    set.location = find(scheme, index, keyOf(await retrieval.wanted, part, index), this.#empty!);
     return (set.aim = aimAt(scheme, set.pads, set.location.slot));
   }
 
@@ -97,7 +103,7 @@ export class SecretHalf implements Handover {
 
   async open(number: number): Promise<void> {
     const retrieval = this.#retrieval(number);
-    retrieval.opened = await open(retrieval.replies);
+    retrieval.opened = await open(retrieval.replies, (await retrieval.wanted).name);
   }
 
   async release(number: number): Promise<void> {
@@ -110,7 +116,13 @@ export class SecretHalf implements Handover {
   }
 }
 
-async function open(replies: Retrieval["replies"]): Promise<Opened> {
+/** The same work whether or not the text is wanted. */
+function keyOf({ name, orText }: Wanted, part: number, index: Index): Bytes {
+  const text = nameKey(orText ? `${name}.txt` : name, part);
+  return choose(index, text, nameKey(name, 1), nameKey(name, part));
+}
+
+async function open(replies: Retrieval["replies"], name: string): Promise<Opened> {
   const { scheme, snapshot } = replies[0].set.order;
   // The empty slots past the document's end count too, or damage aimed at one would find out where that is.
   const seats = await Promise.allSettled(
@@ -124,6 +136,7 @@ async function open(replies: Retrieval["replies"]): Promise<Opened> {
     return { outcome: "failed", why: "the answers do not add up to the document; a server or relay is at fault" };
   }
   if (!slots[0]) return { outcome: "missing", snapshot: snapshot.number };
+  const isText = !equal(replies[0].set.location!.name, nameKey(name));
   try {
     const unpacked = unpack(
       scheme.slotBytes,
@@ -131,7 +144,7 @@ async function open(replies: Retrieval["replies"]): Promise<Opened> {
     );
     return "parts" in unpacked
       ? { outcome: "long", snapshot: snapshot.number, parts: unpacked.parts }
-      : { outcome: "found", snapshot: snapshot.number, bytes: unpacked };
+      : { outcome: "found", snapshot: snapshot.number, bytes: unpacked, isText };
   } catch {
     return { outcome: "failed", why: "the document does not expand to its declared length; its uploader is at fault" };
   }

@@ -39,6 +39,13 @@ export function find(scheme: Scheme, index: Index, name: Bytes, empty: Bytes): L
   return { slot, name, width, digest: new Uint8Array(digest.buffer) };
 }
 
+/** `preferred` if the index has it and `provided`, and otherwise `fallback`. It branches on nothing. */
+export function choose(index: Index, preferred: Bytes, provided: Bytes, fallback: Bytes): Bytes {
+  const lacks = (name: Bytes) => maskIfEqual(search(index.keys, ...shortKey(name)), 0);
+  const mask = lacks(preferred) | lacks(provided);
+  return preferred.map((byte, at) => (byte & ~mask) | (fallback[at] & mask));
+}
+
 /** One more than the slot that has this key, or 0. */
 function search(keys: Int32Array, low: number, high: number): number {
   let found = 0;

@@ -83,7 +83,8 @@ class Cutter {
       texts.push(END);
     }
     for (let at = citations, to; at < end; at = to + 1) texts.pushCitation(text, at, (to = fieldEnd(text, at, end)));
-    if (docket > date + 1) {
+    // Without a date, its field may still say which details were guessed.
+    if (docket > date + 1 && text[date] !== QUESTION_MARK) {
       texts.push(YEAR);
       texts.push(texts.vocabulary.next(text, date, date + 4));
       for (let at = date; at < date + 4; at++) this.#year[row] = 10 * this.#year[row] + text[at] - 48;
@@ -114,6 +115,7 @@ function fieldEnd(text: Uint8Array, at: number, end: number): number {
 }
 
 /** The markers are the first words of every vocabulary. */
+const QUESTION_MARK = 0x3f;
 const [END, DOCKET, YEAR] = [0, 1, 2];
 
 class Texts {

@@ -35,6 +35,8 @@ export interface Page {
 
 export interface Hit extends Listed {
   near: Near;
+  /** Whether a typed citation, docket number or year is not among its details, and no other typed number singles it out. */
+  unconfirmed: boolean;
   /** For a long PDF, the name of the document that holds its text. */
   text?: string;
 }
@@ -77,7 +79,7 @@ export class Index {
 
   get(name: string): Hit | undefined {
     const listed = this.#listing.get(name);
-    return listed && this.#hit(listed, null);
+    return listed && this.#hit(listed, null, false);
   }
 
   search({ text, court, years, after, limit }: Query): Page {
@@ -94,7 +96,7 @@ export class Index {
     if (typed.terms.length >= 3 && matches.every(({ total }) => total === 0)) matches = pass(true);
 
     const shown = matches
-      .flatMap(({ rows, best }) => best.map(({ rank, row, near }) => ({ rank, near, listed: rows.at(row) })))
+      .flatMap(({ rows, best }) => best.map(({ row, ...verdict }) => ({ ...verdict, listed: rows.at(row) })))
       .sort((one, other) => one.rank - other.rank || compareNames(one.listed.name, other.listed.name))
       .slice(0, limit);
     const sum = (what: "total" | "found" | "left") => matches[0][what] + matches[1][what];
@@ -103,13 +105,18 @@ export class Index {
       total: sum("total"),
       found: sum("found"),
       next: last && limit < sum("left") ? { rank: last.rank, name: last.listed.name } : undefined,
-      documents: shown.map(({ listed, near }) => this.#hit(listed, NEAR[near])),
+      documents: shown.map(({ listed, near, unconfirmed }) => this.#hit(listed, NEAR[near], unconfirmed)),
     };
   }
 
-  #hit(listed: Listed, near: Near): Hit {
+  #hit(listed: Listed, near: Near, unconfirmed: boolean): Hit {
     const text = `${listed.name}.txt`;
-    return { ...listed, near, text: this.#listing.get(text)?.isText && listed.parts > 1 ? text : undefined };
+    return {
+      ...listed,
+      near,
+      unconfirmed,
+      text: this.#listing.get(text)?.isText && listed.parts > 1 ? text : undefined,
+    };
   }
 }
 

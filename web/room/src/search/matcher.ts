@@ -24,6 +24,8 @@ const set = <T>(all: T[], isIn: (one: T) => boolean) => all.reduce((bits, one, a
 export class Matcher {
   /** Of the document that was last judged, as a place in `NEAR`. */
   near = 0;
+  /** Of that document too. See `Hit.unconfirmed`. */
+  unconfirmed = false;
   /** In the order of their first words. */
   #phrases: Phrase[];
   /** For each word, the parts of all phrases that start with it. It is all that most documents need. */
@@ -85,6 +87,7 @@ export class Matcher {
     titleWords: number,
     isLenient: boolean,
   ): number {
+    this.unconfirmed = false;
     if ((this.#required | this.#numbers) === 0) return (this.near = 0);
     return this.#isEnough(touched, isLenient) ? this.#lookClosely(words, start, end, titleWords, isLenient) : -1;
   }
@@ -120,6 +123,7 @@ export class Matcher {
     const terms = had & (this.#required | this.#optional);
     const isUnsupported = (this.#numbers & ~had) !== 0 && countBits(terms) === 1;
     const conflicts = (had & this.#identifying) === 0 && (isContradicted || isUnsupported);
+    this.unconfirmed = (had & this.#identifying) === 0 && ((this.#numbers | this.#year) & ~had) !== 0;
     if (this.#required & ~had) this.near = 4;
     else this.near = conflicts ? 3 : worst >= Grade.oneSlip ? 2 : worst === Grade.beginning ? 1 : 0;
     return (

@@ -26,7 +26,7 @@ export interface Matches {
   found: number;
   /** Those from the wanted place on. */
   left: number;
-  best: { rank: number; row: number; near: number }[];
+  best: { rank: number; row: number; near: number; unconfirmed: boolean }[];
 }
 
 export class Segment {
@@ -75,7 +75,8 @@ export class Segment {
       if (matcher.near === 0) matches.found++;
       if (rank < wanted.rank || (rank === wanted.rank && row < wanted.row)) continue;
       matches.left++;
-      if (rank < worstKept && matches.best.push({ rank, row, near: matcher.near }) > 2 * wanted.most) {
+      const { near, unconfirmed } = matcher;
+      if (rank < worstKept && matches.best.push({ rank, row, near, unconfirmed }) > 2 * wanted.most) {
         worstKept = keepBest(matches, wanted.most).best[wanted.most - 1].rank;
       }
     }

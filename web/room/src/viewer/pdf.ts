@@ -63,7 +63,8 @@ export class Pdfs {
       const pages = [];
       for (let page = 1; page <= Math.min(pdf.numPages, mostPages); page++) {
         const { items } = await (await pdf.getPage(page)).getTextContent();
-        pages.push(items.map((item) => ("str" in item ? item.str + (item.hasEOL ? "\n" : "") : "")).join("") + "\n");
+        const text = items.map((item) => ("str" in item ? item.str + (item.hasEOL ? "\n" : "") : "")).join("");
+        pages.push(`${text.replaceAll("\u00ad", "-")}\n`);
       }
       return { title: info.Title, pages };
     };

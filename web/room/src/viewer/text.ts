@@ -40,6 +40,7 @@ export function showText(bytes: Uint8Array, { desk, signal, onPage, onMatches }:
     );
   };
   desk.addEventListener("scroll", notePage, { signal });
+  desk.addEventListener("copy", copyWholeWords, { signal });
   signal.addEventListener("abort", () => CSS.highlights?.clear());
 
   let matches: Range[] = [];
@@ -72,6 +73,11 @@ export function showText(bytes: Uint8Array, { desk, signal, onPage, onMatches }:
     },
     paperNow: () => pages.map(pre),
   };
+}
+
+function copyWholeWords(event: ClipboardEvent) {
+  event.clipboardData!.setData("text/plain", `${getSelection()}`.replace(/\u00ad(?:[ \r]*\n\s*)?/g, ""));
+  event.preventDefault();
 }
 
 function decode(bytes: Uint8Array): string {

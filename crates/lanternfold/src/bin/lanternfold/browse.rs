@@ -10,6 +10,8 @@ use lanternfold_client::{Error, Listed, Listing};
 use crate::session::{Session, online};
 use crate::terminal::with_catalog_bar;
 
+const MOST_WARNINGS: usize = 5;
+
 #[derive(clap::Args)]
 pub struct Ls {
     /// Only names that start with this
@@ -78,6 +80,16 @@ impl Search {
 fn print_names(page: &Page, offset: usize, with_near_misses: bool) -> Result<()> {
     let (found, near) = page.documents.split_at(page.documents.partition_point(|hit| hit.near.is_none()));
     print(found.iter().map(|hit| &*hit.name))?;
+    for hit in found.iter().filter(|hit| hit.unconfirmed).take(MOST_WARNINGS) {
+        let year = hit.details.date.map_or(String::new(), |date| format!(" ({})", date.year()));
+        eprintln!(
+            "Not confirmed: {}{year} may be another case. The library does not know it by what you cited.",
+            hit.name
+        );
+    }
+    if let Some(more @ 1..) = found.iter().filter(|hit| hit.unconfirmed).count().checked_sub(MOST_WARNINGS) {
+        eprintln!("Nor are {more} more confirmed. --json marks each.");
+    }
     if page.total == 0 {
         eprintln!("Nothing matches.");
     } else if with_near_misses && !near.is_empty() {

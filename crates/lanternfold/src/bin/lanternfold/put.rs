@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use lanternfold::details::{self, List};
 use lanternfold::room::pdf::Sandbox;
-use lanternfold_client::{Client, Error, Fields, MAX_PARTS, Name};
+use lanternfold_client::{Client, EarlierDetails, Error, Fields, MAX_PARTS, Name};
 use tokio::sync::Semaphore;
 use walkdir::WalkDir;
 
@@ -30,6 +30,9 @@ pub struct Put {
     /// index.jsonl. What it leaves out is read from the document itself
     #[arg(long, value_name = "LIST")]
     details: Option<PathBuf>,
+    /// Drop the details that these names had [default: those that a writer gave stay, unless the list gives others]
+    #[arg(long)]
+    clear_details: bool,
 }
 
 #[derive(clap::Args)]
@@ -43,6 +46,7 @@ struct Upload {
     bytes: u64,
     /// What the list says of it, if it is in the list.
     given: Option<Fields>,
+    earlier: EarlierDetails,
 }
 
 impl Put {
@@ -122,7 +126,8 @@ impl Put {
         let name = self.name.as_deref().or(row.and_then(|row| row.name.as_deref())).or(own.to_str());
         let name = name.ok_or_else(|| Failure::bad_input("its name is not Unicode; give it one with --name"))?;
         let given = row.map(|row| row.fields.clone());
-        Ok(Upload { path: path.into(), name: Name::new(name)?, bytes: path.metadata()?.len(), given })
+        let earlier = if self.clear_details { EarlierDetails::Clear } else { EarlierDetails::Keep };
+        Ok(Upload { path: path.into(), name: Name::new(name)?, bytes: path.metadata()?.len(), given, earlier })
     }
 }
 
@@ -139,7 +144,7 @@ impl Upload {
         read.map_err(Failure::bad_input).context("cannot read it")?;
         let document = Bytes::from(document);
         let details = details::complete(self.given.clone().unwrap_or_default(), &document, pdfs).await?;
-        client.put_with(self.name.clone(), document.clone(), details, pdfs.text(document)).await?;
+        client.put_with(self.name.clone(), document.clone(), details, self.earlier, pdfs.text(document)).await?;
         Ok(())
     }
 }
