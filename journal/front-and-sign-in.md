@@ -1,5 +1,7 @@
 # A front for pages, and signing in
 
+*Since changed: the page no longer stores its key or tokens. See [forks-sign-ins-and-citations](forks-sign-ins-and-citations.md).*
+
 **The problem.** A page cannot open a mutual TLS connection, and a tenant cannot sign 60,000 credentials with a key that it keeps offline.
 Whatever replaces the two must not let a relay, which is trusted with nothing, act as the people whom it serves.
 [The web API](../docs/web-api.md) is what we built. The alternatives below were rejected by argument, and none was built.

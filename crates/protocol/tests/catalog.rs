@@ -212,6 +212,8 @@ fn details_are_tidied_bounded_and_checked_again_when_they_arrive() {
     assert_eq!(decode::<Details>(&encode(&Details::new(&longest).unwrap())).unwrap().view().fields(), longest);
     assert!(["", "a", "\t2012\t\t\tb"].into_iter().all(arrives));
     assert!(!["a\t", "a\n", "a\u{10}", "\t2013-02-29", "\t2012-2-9", &"x".repeat(401)].into_iter().any(arrives));
+    assert!(["a\t?T", "a\t2012?TDR\t\t\tb\tc"].into_iter().all(arrives));
+    assert!(!["a\t?", "\t?T", "a\t?x", "a\t2012?DT", "a\t?TT", "a\t?T?T"].into_iter().any(arrives));
 }
 
 #[test]
