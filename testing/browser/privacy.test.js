@@ -115,7 +115,8 @@ test("another web page gets nothing and causes nothing, with the port alone or e
   const attacking = async () => assert.deepEqual(await page.evaluate(attack, room.address), Array(5).fill("rejected"));
   assert.equal(await retrievalsDuring(attacking), 0);
 
-  // Browsers resolve every *.localhost to loopback, as a rebound name would be.
+  // As a rebound name would.
+  proxy.namesLeadTo = new URL(room.address).hostname;
   for (const address of [room.address.replace(new URL(room.address).hostname, "evil.localhost"), `${new URL(room.address).origin}/`]) {
     const sent = await proxy.during(() => page.goto(address));
     assert.equal(sent.find(({ url }) => url === address).status, 403);

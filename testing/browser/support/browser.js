@@ -81,11 +81,10 @@ export async function click(page, label, selector = "button", options) {
 /** Clicks "Sign in", and gives this name in the provider's window. */
 export async function signInAs(page, login) {
   page.removeAllListeners("popup");
-  const earlier = await page.browserContext().pages();
   await click(page, "Sign in");
   let form;
   await until(async () => {
-    for (const other of await page.browserContext().pages()) if (!earlier.includes(other) && (await other.$("input[name=login]").catch(() => null))) form = other;
+    for (const other of await page.browserContext().pages()) if (await other.$("input[name=login]").catch(() => null)) form = other;
     return form;
   });
   await form.$eval("input[name=login]", (field, login) => ((field.value = login), void setTimeout(() => field.form.submit())), login);

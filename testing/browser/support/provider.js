@@ -155,7 +155,7 @@ retrievals_per_second = ${rate}
     findByUid: async (uid) => [...stored.values()].find((value) => value.kind === kind && value.uid === uid),
     consume: async (id) => void (stored.get(`${kind} ${id}`).consumed = Date.now() / 1000),
     destroy: async (id) => void stored.delete(`${kind} ${id}`),
-    revokeByGrantId: async (grant) => stored.forEach((value, id) => value.grantId === grant && stored.delete(id)),
+    revokeByGrantId: async (grant) => stored.forEach((value, id) => value.kind === kind && value.grantId === grant && stored.delete(id)),
   }))(new Map());
 
   async #answer(request, response) {

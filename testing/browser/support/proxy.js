@@ -21,6 +21,8 @@ export class Proxy {
   closings = [];
   /** If set, is given each exchange and its whole reply, and resolves to the bytes to send instead. */
   meddle;
+  /** The address that every name under `localhost` stands for. */
+  namesLeadTo = "127.0.0.1";
   #server = createServer((request, response) => this.#pass(request, response).catch(() => response.destroy()));
 
   static async start() {
@@ -60,7 +62,7 @@ export class Proxy {
       exchange.request = requestIn(body);
       exchange.isRetrieval = exchange.request.length > SHORTEST_QUERY_BYTES;
     }
-    const onward = forward(url, { method, headers, lookup: (_, __, found) => found(null, [{ address: "127.0.0.1", family: 4 }]) });
+    const onward = forward(url, { method, headers, lookup: (_, __, found) => found(null, [{ address: this.namesLeadTo, family: 4 }]) });
     response.on("close", () => ((exchange.isCut = !response.writableFinished) && onward.destroy()));
     const [reply] = await once(onward.on("error", () => response.destroy()).end(body), "response");
     const { meddle } = this;

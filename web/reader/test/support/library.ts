@@ -96,7 +96,8 @@ function detouredWorker(detours: string[][]): Thread {
   const code = `
     const { workerData: { detours, worker } } = require("node:worker_threads");
     const direct = fetch;
-    globalThis.fetch = (url, init) => direct(new Map(detours).get(new URL(url).origin) + new URL(url).pathname, init);
+    const detour = ({ origin, pathname }) => (new Map(detours).get(origin) ?? origin) + pathname;
+    globalThis.fetch = (url, init) => direct(detour(new URL(url)), init);
     import(worker);`;
   const worker = new URL("./node-worker.js", import.meta.url).href;
   return new Worker(code, { eval: true, workerData: { detours, worker } }) as unknown as Thread;
