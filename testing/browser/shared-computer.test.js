@@ -60,7 +60,6 @@ for (const [what, lastly] of [["signing out", signOut], ["only closing the brows
     try {
       const page = await visit(browser, library.page());
       await linger();
-      console.log("DEBUG", (await browser.pages()).map((tab) => tab.url()));
       for (const tab of await browser.pages()) if (tab.url() === library.page()) await sees(tab, "#gate", "Sign in with your work account");
       await signInAs(page, "ben");
       await sees(page, "#person", "ben");

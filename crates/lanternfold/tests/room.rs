@@ -251,7 +251,7 @@ async fn several_names_go_to_the_library_together() {
 async fn searching_and_the_overview_ask_the_library_nothing() {
     let mut visit = Visit::start(true, 0).await;
     let found = visit.ask("GET", "search?q=adler+reyes", "").await.json();
-    let hit = json!({ "name": "Reyes-v-Alder.txt", "near": "spelling", "bytes": 8, "slots": 1, "text": null });
+    let hit = json!({ "name": "Reyes-v-Alder.txt", "near": "spelling", "unconfirmed": false, "bytes": 8, "slots": 1, "text": null });
     assert_eq!(found["documents"], json!([hit]));
     let first = visit.ask("GET", "search?limit=1&court=&year=", "").await.json();
     let second = visit.ask("GET", &format!("search?after={}", first["next"].as_str().unwrap()), "").await.json();

@@ -38,7 +38,10 @@ fn requests_keep_their_bytes() {
         (GetPiece { root: digest, share: 39 }.into(), "07 aa*32 27"),
         (Stage { manifest: "m".into(), pieces: Vec::new() }.into(), "08 01 6d 00"),
         (Publish(head).into(), &format!("09 {HEAD}")),
-        (write(Some(Packed::verbatim("abc".into()).into())).into(), "0b dd*16 09 02 c3a9 01 03 00 01 03 616263 00 00 00"),
+        (
+            write(Some(Packed::verbatim("abc".into()).into())).into(),
+            "0b dd*16 09 02 c3a9 01 03 00 01 03 616263 00 00 00",
+        ),
         (write(None).into(), "0b dd*16 09 02 c3a9 00"),
         (StageCopy { manifest: "m".into(), sibling: PublicKey([0xbb; 32]) }.into(), "0e 01 6d bb*32"),
         (AwaitPiece(digest).into(), "0f aa*32"),

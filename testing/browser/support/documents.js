@@ -63,9 +63,10 @@ export function rulingPdf(parties, docket, pageCount = 3, title) {
 /** As the Supreme Court's opinions: the font gives the soft hyphen, its 173rd character, no width. */
 export function hyphenatedPdf() {
   const widths = Array.from({ length: 142 }, (_, at) => (at + 32 === 173 ? 0 : 600));
-  const resources = `/Font << /H ${font("Courier").replace(">>", `/FirstChar 32 /LastChar 173 /Widths [${widths.join(" ")}] >>`)} >>`;
+  const resources = `/Font << /H ${font("Courier").replace(">>", `/ToUnicode 3 0 R /FirstChar 32 /LastChar 173 /Widths [${widths.join(" ")}] >>`)} >>`;
+  const toUnicode = stream("begincmap 1 begincodespacerange <00> <FF> endcodespacerange 1 beginbfrange <20> <AD> <0020> endbfrange endcmap");
   const lines = ["to pre\xadserve the conviction ob\xad", "tained by the State, in Mc\xad", "Donald's court-", "appointed hands"];
-  return pages([stream(lines.map((text, index) => line(90, 700 - 19 * index, text, "/H 12")).join(""))], { resources });
+  return pages([stream(lines.map((text, index) => line(90, 700 - 19 * index, text, "/H 12")).join(""))], { resources, more: [toUnicode] });
 }
 
 export const rulingText = (parties, docket) =>
