@@ -109,6 +109,23 @@ fn a_long_retrieval_over_a_slow_link_may_pass_the_deadline_while_its_slots_keep_
     });
 }
 
+/// Found by a seed in which one outage ended just before the deadline, and the next began just after it.
+#[test]
+fn slots_that_come_quickly_after_a_late_pin_do_not_put_off_the_deadline() {
+    holds(shape(1), async |load| {
+        put_longest(load).await;
+        let (started, slots) = (Instant::now(), std::sync::atomic::AtomicUsize::new(0));
+        let client = tapped(load, false, move |_, request, reply| match request {
+            Request::Pin(_) => tokio::time::sleep_until(started + Duration::from_millis(4200)).then(|()| reply).boxed(),
+            Request::Retrieve(_) if slots.fetch_add(1, std::sync::atomic::Ordering::Relaxed) < 15 => reply,
+            Request::Retrieve(_) | Request::Attest(_) => std::future::pending().boxed(),
+            _ => reply,
+        });
+        assert!(client.get_as(&load.name(0), Class::Sixteen).await.is_err());
+        assert!(started.elapsed() < Duration::from_secs(5), "{:?}", started.elapsed());
+    });
+}
+
 #[test]
 fn a_relay_that_dawdles_over_each_slot_is_overtaken() {
     holds(shape(2), async |load| {

@@ -154,9 +154,13 @@ impl Attempt<'_> {
         self.failover.plan.lock().attempts[..self.number].iter().any(Progress::is_at_work)
     }
 
-    /// One slot of a long retrieval has come. If `is_timely`, the time until the attempt is late starts anew.
-    pub fn note_progress(&self, is_timely: bool) {
-        *self.failover.progressed.lock() = Some(Instant::now());
+    /// One slot of a long retrieval has come, so long after the first was asked for. If `is_timely`, the time until the
+    /// attempt is late starts anew.
+    pub fn note_progress(&self, after: Duration, is_timely: bool) {
+        // Slots that come quickly need no more time. If the deadline is near, something else has used it up.
+        if after > BETWEEN_SLOTS {
+            *self.failover.progressed.lock() = Some(Instant::now());
+        }
         if is_timely {
             self.failover.plan.lock().attempts[self.number].since = Instant::now();
         }

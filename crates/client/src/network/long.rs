@@ -49,7 +49,7 @@ where
                 Err(refusal) => return Err(refusal),
                 Ok(slot) => {
                     *last_came.lock() = Instant::now();
-                    attempt.note_progress(started.elapsed() < BENEFIT_OF_THE_DOUBT);
+                    attempt.note_progress(started.elapsed(), started.elapsed() < BENEFIT_OF_THE_DOUBT);
                     return Ok((part, slot));
                 }
             }

@@ -14,7 +14,7 @@ const SLOWEST_BYTES_PER_MS = 8;
 /** How long a relay may go on sending an attempt back to its start. */
 const AFRESH_LIMIT_MS = 1000;
 /** A long retrieval may pass the deadline while its slots keep coming at most this far apart, but not the second limit. */
-const BETWEEN_SLOTS_MS = 1500;
+export const BETWEEN_SLOTS_MS = 1500;
 const LONGEST_OVERRUN_MS = 15_000;
 /** How often the plan is consulted while a pin is out, and otherwise. */
 const [PIN_TICK_MS, TICK_MS] = [10, 50];

@@ -4,7 +4,7 @@
  */
 
 import { Refused } from "../protocol/refusal.ts";
-import type { Attempt } from "./failover.ts";
+import { type Attempt, BETWEEN_SLOTS_MS } from "./failover.ts";
 import { now, scoped, sleep } from "./waiting.ts";
 
 /** Slots asked for at a time. Over HTTP/1.1 a browser has six connections, and asking for signs of life needs some. */
@@ -50,7 +50,9 @@ export function fetchAll<T>(
   const work = async (signal: AbortSignal) => {
     for (const part of parts) {
       fetched[part] = await persist(part, signal);
-      attempt.progressedAt = lastCame = now();
+      lastCame = now();
+      // Slots that come quickly need no more time. If the deadline is near, something else has used it up.
+      if (lastCame - began > BETWEEN_SLOTS_MS) attempt.progressedAt = lastCame;
       if (lastCame - began < BENEFIT_OF_THE_DOUBT_MS) attempt.since = lastCame;
     }
   };
