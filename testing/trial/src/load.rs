@@ -13,6 +13,7 @@ use rand::Rng;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
+use crate::arguments::Part;
 use crate::clock::Clock;
 use crate::devices::Devices;
 use crate::trace::{Request, Verb};
@@ -34,6 +35,19 @@ impl Clients {
     /// Connects, and fetches every catalog. Returns the library's snapshot too.
     pub async fn open(profile: &Profile, direct: bool, readers: Option<u16>) -> anyhow::Result<(Self, u64)> {
         Self::open_with(|options| Ok(Client::open(profile, options)?), direct, readers).await
+    }
+
+    /// As [`Self::open`], for one part of a load. The parts deal the relays out between them, because a few busy readers
+    /// that chose at random would load them far less evenly than the many devices that they stand for.
+    pub async fn open_part(profile: &Profile, direct: bool, count: u16, part: Part) -> anyhow::Result<(Self, u64)> {
+        let relays = profile.roster.open(&profile.library)?.relays.len().max(1);
+        let open = |options: Options| {
+            let number = part.index as usize * usize::from(count) + options.home % usize::from(count);
+            // Each round of dealing has its readers' other relays at another distance from their first.
+            let distance = (number / relays + 1) * relays * 5 / 13;
+            Ok(Client::open(profile, Options { home: number % relays + relays * distance, ..options })?)
+        };
+        Self::open_with(open, direct, Some(count)).await
     }
 
     /// As [`Self::open`], through the nodes' fronts.

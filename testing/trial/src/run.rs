@@ -146,6 +146,7 @@ async fn open_clients(run: &Run, profile: &Profile, library: &Path, scratch: &Pa
             };
             Clients::open_devices(&devices, run.direct, count).await
         }
+        Some(count) if let Some(part) = run.part => Clients::open_part(profile, run.direct, count, part).await,
         readers => Clients::open(profile, run.direct, readers).await,
     }
 }
