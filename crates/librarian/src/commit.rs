@@ -19,7 +19,7 @@ use crate::checkpoints::Checkpoints;
 use crate::register::{Register, RegisterError};
 use crate::seating::Seating;
 use crate::stripes::{STRIPE_CACHE_BYTES, StripeCache};
-use crate::{Librarian, Pending, QUEUE, delivery};
+use crate::{Librarian, Pending, QUEUE, delivery, watch};
 
 /// How often an idle librarian looks at the register and sees to housekeeping.
 const TICK: Duration = Duration::from_secs(1);
@@ -114,12 +114,11 @@ impl Committer {
     /// Each step of a turn would find an outage by itself, but only after the steps before it had waited for the register.
     /// A turn may be dropped at any wait: a swap that is under way stays undecided, and the next turn settles it.
     async fn turn_unless_servers_are_lost(&mut self, housekeeping: bool) -> Result<bool, TurnError> {
-        let librarian = self.librarian.clone();
-        let members = librarian.membership.members();
+        let members = self.librarian.membership.members();
         tokio::select! {
             biased;
             outcome = self.turn(&members, housekeeping) => outcome,
-            refusal = librarian.until_servers_are_lost(&members) => Err(refusal.into()),
+            refusal = watch::until_servers_are_lost(&members) => Err(refusal.into()),
         }
     }
 

@@ -12,21 +12,20 @@ mod recovery;
 pub mod register;
 mod seating;
 mod stripes;
+mod watch;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
-use lanternfold_net::gather::lost;
 use lanternfold_protocol::catalog::{Limits, Piece, Receipt};
 use lanternfold_protocol::messages::{Call, GetPiece, GetStatus, Request, State, Status, Write};
-use lanternfold_protocol::timing::{BEAT, LIBRARIAN_WATCH_PAUSE, REGISTER_LATE};
+use lanternfold_protocol::timing::REGISTER_LATE;
 use lanternfold_protocol::trust::{Digest, SigningKey};
-use lanternfold_protocol::{Account, Members, Membership, Peer, Recent, Refusal, Service, offload};
+use lanternfold_protocol::{Account, Membership, Recent, Refusal, Service, offload};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::{Instant, timeout};
 
 use crate::commit::Committer;
 pub use crate::recovery::{Recovered, RecoveryError, recover_register};
@@ -44,6 +43,8 @@ pub struct Librarian {
     membership: Arc<Membership>,
     queue: mpsc::Sender<Pending>,
     status: Mutex<Status>,
+    /// Signals that somebody has asked for the status, and so may be about to write.
+    status_asked: Notify,
     /// When the call that the register has yet to answer was made.
     register_asked: Mutex<Option<Instant>>,
     /// Pieces that did not reach their servers, by root and share. A server that returns can fetch one of these
@@ -77,6 +78,7 @@ impl Librarian {
             membership,
             queue,
             status: Mutex::default(),
+            status_asked: Notify::new(),
             register_asked: Mutex::default(),
             undelivered,
         });
@@ -89,35 +91,13 @@ impl Librarian {
     /// What it replies to `GetStatus`.
     pub fn status(&self) -> Status {
         let members = self.membership.members();
-        let heard = |cell: &[Arc<Peer>]| cell.iter().filter(|peer| !peer.health().is_doubtful()).count();
-        let reaches_servers = members.cells.iter().all(|cell| heard(cell) >= members.roster.scheme.write_quorum());
+        let reaches_servers = !(0..members.cells.len()).any(|cell| watch::is_short(&members, cell));
         let mut status = Status { roster: members.roster.version, reaches_servers, ..self.status.lock().clone() };
         // Or a writer whom another librarian has refused would come here, and wait for the same register again.
         if status.state == State::Ready && self.register_asked.lock().is_some_and(|at| at.elapsed() > REGISTER_LATE) {
             (status.state, status.trouble) = (State::Blocked, Some("the register is slow to respond".into()));
         }
         status
-    }
-
-    /// Returns once some cell has lost too many servers to take a commit.
-    async fn until_servers_are_lost(&self, members: &Members) -> Refusal {
-        let started = Instant::now();
-        loop {
-            sleep(BEAT / 2).await;
-            if let Some(refusal) = (0..members.cells.len()).find_map(|cell| lost(members, &[cell], started)) {
-                return refusal;
-            }
-        }
-    }
-
-    /// An idle link says nothing of its server, and a standby must be able to tell writers whether it could take over.
-    async fn watch_servers(&self) {
-        loop {
-            let members = self.membership.members();
-            let calls: Vec<_> =
-                members.servers().map(|peer| timeout(LIBRARIAN_WATCH_PAUSE, peer.call(GetStatus))).collect();
-            tokio::join!(biased; join_all(calls), sleep(LIBRARIAN_WATCH_PAUSE));
-        }
     }
 
     /// Queues a write for the task that commits, and waits for its receipt.
@@ -142,7 +122,10 @@ impl Librarian {
 impl Service for Librarian {
     async fn handle_for(self: Arc<Self>, _: &Arc<Account>, request: Request) -> Result<Bytes, Refusal> {
         match request {
-            Request::GetStatus(_) => GetStatus::reply(Ok(self.status())),
+            Request::GetStatus(_) => {
+                self.status_asked.notify_one();
+                GetStatus::reply(Ok(self.status()))
+            }
             Request::Write(write) => Write::reply(self.write(write).await),
             Request::GetPiece(GetPiece { root, share }) => {
                 let piece = self.undelivered.lock().get(&(root, share));

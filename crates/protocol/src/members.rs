@@ -13,6 +13,9 @@ use crate::timing::LINK_PATIENCE;
 use crate::trust::{Forged, PublicKey, Role, Roster, Signed};
 use crate::{Network, Peer, Refusal};
 
+/// A node looks for news outside its home cell at one turn in so many.
+const TURNS_TO_AN_OUTING: usize = 7;
+
 /// One version of the roster, with a peer for each node. The lists run parallel to the roster's.
 pub struct Members {
     /// The tenant's key, which names the library.
@@ -81,6 +84,28 @@ impl Members {
         self.servers().chain(&self.relays).chain(&self.librarians)
     }
 
+    /// The server that the node `me` asks for news at this turn. It is mostly one of the node's home cell, so that its
+    /// connections do not grow with the library, and now and then one elsewhere, in case that whole cell has missed it.
+    pub fn contact(&self, me: &PublicKey, turn: usize) -> &Arc<Peer> {
+        let (cells, shares) = (self.cells.len(), self.roster.scheme.servers);
+        let seat_in = |(cell, servers): (usize, &Vec<Arc<Peer>>)| {
+            Some((cell, servers.iter().position(|server| server.node.key == *me)?))
+        };
+        let goes_out = cells > 1 && turn.is_multiple_of(TURNS_TO_AN_OUTING);
+        let (cell, share) = match self.cells.iter().enumerate().find_map(seat_in) {
+            // Always the same sibling. Each share has it in another cell, so a cell hears from as many as it has shares.
+            Some((home, share)) if goes_out => ((home + 1 + share % (cells - 1)) % cells, share),
+            Some((home, _)) => (home, turn % shares),
+            // A relay's home cell may have been retired, so it tries all the others in time.
+            None if goes_out => (turn / TURNS_TO_AN_OUTING % cells, turn % shares),
+            None => {
+                let position = self.relays.iter().position(|relay| relay.node.key == *me).unwrap_or(0);
+                (position * cells / self.relays.len().max(1), turn % shares)
+            }
+        };
+        &self.cells[cell][share]
+    }
+
     /// Checks that `head` is signed by someone who may commit to this library.
     pub fn verify(&self, head: &Head) -> Result<(), Forged> {
         head.verify(&self.library, &self.roster)
@@ -132,11 +157,7 @@ impl Membership {
     /// Asks one server after another for a newer roster, for ever, so that a node that missed one soon has it.
     pub async fn keep_current(&self, me: PublicKey) {
         for turn in usize::from(u16::from_le_bytes([me.0[0], me.0[1]])).. {
-            let members = self.members();
-            // Mostly within one cell, which spares a large library a connection between every two nodes.
-            let own = members.cells.iter().position(|cell| cell.iter().any(|peer| peer.node.key == me));
-            let cell = &members.cells[own.filter(|_| turn % 8 != 0).unwrap_or(turn / 8 % members.cells.len())];
-            _ = self.learn_from(&cell[turn % cell.len()]).await;
+            _ = self.learn_from(self.members().contact(&me, turn)).await;
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
     }

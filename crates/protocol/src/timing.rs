@@ -165,7 +165,7 @@ pub const STAGING_CALL_LIMIT: Duration = ms(20_000);
 pub const STAGING_COPY_LIMIT: Duration = ms(6000);
 /// How long a librarian waits for a server to store and apply a head.
 pub const PUBLISH_LIMIT: Duration = ms(3500);
-/// A librarian asks the servers for their status this often.
+/// A librarian asks one cell's servers for their status this often, and when writers are about, all of them.
 pub const LIBRARIAN_WATCH_PAUSE: Duration = ms(1000);
 
 // Staging fails, for servers that are gone or that stall, and the writers are still refused in time.

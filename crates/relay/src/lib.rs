@@ -24,7 +24,7 @@ use lanternfold_protocol::messages::*;
 use lanternfold_protocol::queries::Aimed;
 use lanternfold_protocol::timing::{BEAT, RELAY_QUEUE_WAIT, RELAY_RETRIEVAL_LIMIT, RELAY_SECOND_QUEUE_WAIT};
 use lanternfold_protocol::trust::{Digest, PublicKey};
-use lanternfold_protocol::{Account, Members, Membership, Refusal, Service};
+use lanternfold_protocol::{Account, Members, Membership, Peer, Refusal, Service};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -157,7 +157,7 @@ impl Relay {
     /// The replicas of a slice that this relay uses: its own few, and others only in place of those that are out.
     /// So neither its connections nor a server's grow with the size of the library.
     fn cells(&self, members: &Members, slice: usize) -> Vec<usize> {
-        let (mut cells, own) = self.replicas(members, slice);
+        let (mut cells, own) = replicas(members, slice, self.position(members));
         if cells.len() > own {
             let is_out = |cell: usize| {
                 let sound = members.cells[cell].iter().filter(|peer| !peer.health().is_doubtful());
@@ -171,13 +171,18 @@ impl Relay {
         cells
     }
 
-    /// Every replica of a slice, this relay's own first, and how many those are. Between them the relays cover each
-    /// replica about twice.
-    fn replicas(&self, members: &Members, slice: usize) -> (Vec<usize>, usize) {
-        let (mut cells, relays) = (members.replicas(slice), members.relays.len().max(1));
-        let count = cells.len();
-        cells.rotate_left(self.position(members) * count / relays);
-        (cells, (2 * count).div_ceil(relays).max(2).min(count))
+    /// The other relays that have a replica of their own in common with this one.
+    fn neighbours<'a>(&self, members: &'a Members) -> Vec<&'a Arc<Peer>> {
+        let own_of = |position: usize| -> Vec<usize> {
+            let of_slice = |slice| {
+                let (cells, own) = replicas(members, slice, position);
+                cells.into_iter().take(own)
+            };
+            (0..members.roster.scheme.slices).flat_map(of_slice).collect()
+        };
+        let ours = own_of(self.position(members));
+        let others = members.relays.iter().enumerate().filter(|(_, relay)| relay.node.key != self.key);
+        others.filter(|&(at, _)| own_of(at).iter().any(|cell| ours.contains(cell))).map(|(_, relay)| relay).collect()
     }
 
     /// Whether most servers are silent, which is likelier to be this relay's trouble than theirs.
@@ -196,6 +201,15 @@ impl Relay {
     fn all_cells(&self, members: &Members) -> Vec<usize> {
         (0..members.roster.scheme.slices).flat_map(|slice| self.cells(members, slice)).collect()
     }
+}
+
+/// Every replica of a slice, with those of the relay at `position` first, and how many those are. Between them the relays
+/// cover each replica about twice.
+fn replicas(members: &Members, slice: usize, position: usize) -> (Vec<usize>, usize) {
+    let (mut cells, relays) = (members.replicas(slice), members.relays.len().max(1));
+    let count = cells.len();
+    cells.rotate_left(position * count / relays);
+    (cells, (2 * count).div_ceil(relays).max(2).min(count))
 }
 
 #[async_trait::async_trait]

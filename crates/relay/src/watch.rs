@@ -1,21 +1,33 @@
 //! Keeping an eye on the servers: which are ready, and how many queries they get.
+//!
+//! A relay needs only one ready replica of each share. So it looks at one of a slice's cells at a time, and its work is
+//! the same however many it uses.
 
+use std::collections::BTreeSet;
+
+use futures::FutureExt;
 use futures::future::join_all;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{GetStatus, State, Status};
-use lanternfold_protocol::timing::RELAY_WATCH_PAUSE;
+use lanternfold_protocol::timing::{BEAT, RELAY_WATCH_PAUSE};
+use lanternfold_protocol::trust::PublicKey;
 use lanternfold_protocol::{Members, Peer};
-use tokio::time::{sleep, timeout};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Relay;
+
+/// The servers that were ready when they were last asked.
+type Ready = Mutex<BTreeSet<PublicKey>>;
 
 impl Relay {
     /// Also keeps the connections open, so that no retrieval waits for one.
     pub(crate) async fn watch_servers(&self) {
-        loop {
+        let known_ready = Ready::default();
+        for turn in 0.. {
             let members = self.membership.members();
             let scheme = members.roster.scheme;
-            let look_at_slice = |slice| self.look_at_slice(&members, slice);
+            let look_at_slice = |slice| self.look_at_slice(&members, slice, turn, &known_ready);
             let (slices, ()) =
                 tokio::join!(biased; join_all((0..scheme.slices).map(look_at_slice)), sleep(RELAY_WATCH_PAUSE));
 
@@ -35,29 +47,52 @@ impl Relay {
     }
 
     /// The head of one ready server for each share that has one.
-    async fn look_at_slice(&self, members: &Members, slice: usize) -> Vec<Head> {
+    async fn look_at_slice(&self, members: &Members, slice: usize, turn: usize, known_ready: &Ready) -> Vec<Head> {
         let cells = self.cells(members, slice);
-        let look_at_cell = |&cell: &usize| join_all(members.cells[cell].iter().map(|peer| self.look_at(peer)));
-        let statuses = join_all(cells.iter().map(look_at_cell)).await;
+        let due = turn % cells.len();
+        let look_at_share = |share: usize| {
+            let replicas = cells.iter().map(|&cell| &*members.cells[cell][share]).collect();
+            self.look_at_share(replicas, due, known_ready)
+        };
+        let shares = join_all((0..members.roster.scheme.servers).map(look_at_share)).await;
         // Every retrieval goes to every slice, so one of them tells how many there are.
         if slice == 0 {
-            let counters = |(&cell, statuses): (&usize, &Vec<Option<Status>>)| {
-                let servers = members.cells[cell].iter().zip(statuses);
-                servers.filter_map(|(peer, status)| Some((peer.node.key, status.as_ref()?.retrievals))).collect()
-            };
-            let counters: Vec<_> = cells.iter().zip(&statuses).map(counters).collect();
+            let servers = members.cells[cells[due]].iter().zip(&shares);
+            let counters: Vec<_> =
+                servers.filter_map(|(peer, share)| Some((peer.node.key, share[due].as_ref()?.retrievals))).collect();
             let relays = (members.relays.len() * cells.len()) as f64 / members.replicas(slice).len() as f64;
-            self.probes.pace.lock().note_counters(&counters, relays);
+            self.probes.pace.lock().note_counters(&counters, cells.len(), relays);
         }
-        let head_of = |share: usize| statuses.iter().find_map(|cell| cell[share].as_ref()?.head);
-        (0..members.roster.scheme.servers).filter_map(head_of).collect()
+        shares.iter().filter_map(|statuses| statuses.iter().find_map(|status| status.as_ref()?.head)).collect()
+    }
+
+    /// The status of each replica that was asked and is ready. It asks the one that is `due`, and those not known to be
+    /// ready. The others are asked too unless the first soon says that it is ready.
+    async fn look_at_share(&self, replicas: Vec<&Peer>, due: usize, known_ready: &Ready) -> Vec<Option<Status>> {
+        let deadline = Instant::now() + RELAY_WATCH_PAUSE;
+        let first = self.look_at(replicas[due], deadline, known_ready).shared();
+        let look = async |(at, peer): (usize, &Peer)| {
+            if at == due {
+                return first.clone().await;
+            }
+            let was_ready = known_ready.lock().contains(&peer.node.key);
+            if was_ready && matches!(timeout(BEAT, first.clone()).await, Ok(Some(_))) {
+                return None;
+            }
+            self.look_at(peer, deadline, known_ready).await
+        };
+        join_all(replicas.iter().copied().enumerate().map(look).collect::<Vec<_>>()).await
     }
 
     /// A server's status, if it is ready.
-    async fn look_at(&self, peer: &Peer) -> Option<Status> {
-        let status = timeout(RELAY_WATCH_PAUSE, peer.call(GetStatus)).await.ok().and_then(Result::ok);
+    async fn look_at(&self, peer: &Peer, deadline: Instant, known_ready: &Ready) -> Option<Status> {
+        let status = timeout_at(deadline, peer.call(GetStatus)).await.ok().and_then(Result::ok);
         let status = status.filter(|status| status.state == State::Ready);
         self.records.set_ready(peer, status.is_some());
+        match status {
+            Some(_) => known_ready.lock().insert(peer.node.key),
+            None => known_ready.lock().remove(&peer.node.key),
+        };
         status
     }
 }

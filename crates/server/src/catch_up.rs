@@ -1,6 +1,7 @@
 //! Learning the newest head, and applying the manifests that lead to it.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -20,6 +21,8 @@ use crate::store::{File, StoredHead};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const GOSSIP_PAUSE: Duration = Duration::from_millis(250);
+/// Doubtful links that are tried in each pause.
+const RECHECKED_AT_ONCE: usize = 4;
 
 impl Server {
     /// First has peers confirm the head, since this disk may be old or empty. Then keeps asking one peer after another,
@@ -33,12 +36,7 @@ impl Server {
         for turn in self.share + 1.. {
             _ = self.heed_endorsement().await;
             let members = self.members();
-            let own = members.roster.cells.iter().position(|cell| cell.servers[self.share].key == self.key.public());
-            // Now and then this share's server in another cell, in case the head reached only that one.
-            let peer = match own.filter(|_| turn % 7 != 0 || members.cells.len() == 1) {
-                Some(cell) => &members.cells[cell][turn % self.scheme.servers],
-                None => &members.cells[turn / 7 % members.cells.len()][self.share],
-            };
+            let peer = members.contact(&self.key.public(), turn);
             if let Ok(Ok(status)) = timeout(GOSSIP_PAUSE, peer.call(GetStatus)).await
                 && let Some(head) = status.head
             {
@@ -52,8 +50,12 @@ impl Server {
             }
             // Repair passes over copies behind doubtful links, so something else must find out that they are back.
             let siblings = members.cells.iter().map(|cell| &cell[self.share]);
-            let doubtful = siblings.chain(&members.librarians).filter(|peer| peer.health().is_doubtful());
-            let calls = join_all(doubtful.map(|peer| timeout(GOSSIP_PAUSE, peer.call(GetStatus))).collect::<Vec<_>>());
+            let mut doubtful: Vec<_> =
+                siblings.chain(&members.librarians).filter(|peer| peer.health().is_doubtful()).collect();
+            let first = turn * RECHECKED_AT_ONCE % doubtful.len().max(1);
+            doubtful.rotate_left(first);
+            doubtful.truncate(RECHECKED_AT_ONCE);
+            let calls = join_all(doubtful.into_iter().map(|peer| timeout(GOSSIP_PAUSE, peer.call(GetStatus))));
             tokio::join!(biased; sleep(GOSSIP_PAUSE), calls);
         }
     }
@@ -195,11 +197,16 @@ impl Server {
         }
     }
 
-    /// The source for one download.
+    /// The source for one download: our own cell, and then one other, which is the next one each time. A server that is
+    /// cut off would otherwise call every server of the library, over and over.
     pub(crate) fn history(&self) -> OwnFirst<'_> {
         let members = self.members();
-        let me = members.servers().position(|peer| peer.node.key == self.key.public());
-        OwnFirst { server: self, peers: Peers::new(members.servers(), me.unwrap_or(0) + 1) }
+        let cells = &members.cells;
+        let own = cells.iter().position(|cell| cell[self.share].node.key == self.key.public()).unwrap_or(0);
+        let turn = self.share + self.downloads.fetch_add(1, Relaxed);
+        let other = (cells.len() > 1).then(|| &cells[(own + 1 + turn % (cells.len() - 1)) % cells.len()]);
+        let (before, after) = cells[own].split_at(self.share + 1);
+        OwnFirst { server: self, peers: Peers::new(after.iter().chain(before).chain(other.into_iter().flatten()), 0) }
     }
 }
 

@@ -18,7 +18,7 @@ mod upkeep;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use lanternfold_disk::Disk;
 use lanternfold_protocol::timing::SERVER_CATCH_UP_WAIT;
@@ -51,6 +51,8 @@ pub struct Server {
     queue: Queue,
     kept: Mutex<Kept>,
     queries: AtomicU64,
+    /// Of history, begun since the start.
+    downloads: AtomicUsize,
 }
 
 impl Server {
@@ -97,6 +99,7 @@ impl Server {
             queue: Queue::new(scanner.largest_batch(), move || scanner.expected_turn()),
             kept: Mutex::default(),
             queries: AtomicU64::new(0),
+            downloads: AtomicUsize::new(0),
         }))
     }
 

@@ -26,6 +26,7 @@ mod ending;
 mod excuses;
 mod faults;
 mod formats;
+mod growth;
 mod hostile;
 mod liars;
 mod librarians;

@@ -3,12 +3,13 @@
 //! Production code spawns some tasks of its own, out of our reach. They touch the world only through the network, the
 //! disk and the register, and those wait for [`Process::awake`], which for a dead process is never.
 
+use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
-use lanternfold_protocol::trust::{Node, Role, Roster, Signed, SigningKey};
+use lanternfold_protocol::trust::{Node, PublicKey, Role, Roster, Signed, SigningKey};
 use lanternfold_protocol::{AccessControl, Service};
 use lanternfold_server::Server;
 use parking_lot::Mutex;
@@ -50,12 +51,20 @@ pub struct State {
     pub pretends: bool,
     /// Why a server would not start.
     pub last_words: Option<String>,
+    pub calls: CallCount,
     pub bytes_sent: usize,
     pub reply_bytes_received: u64,
     /// Started, and not yet seen serving.
     pub recovering: bool,
     /// Pauses the process when it has passed this step so many more times.
     pub trap: Option<(Step, usize)>,
+}
+
+/// The calls that a machine has made or received, and the machines that it has called.
+#[derive(Default)]
+pub struct CallCount {
+    pub count: usize,
+    pub peers: BTreeSet<PublicKey>,
 }
 
 /// What is wrong with a machine's network.

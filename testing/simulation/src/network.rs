@@ -67,6 +67,8 @@ impl Link for Connection {
     async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
         let (line, process) = (&*self.line, &self.line.dialer.process);
         process.awake().await;
+        process.machine.state.lock().calls.peers.insert(line.to.key.public());
+        process.machine.state.lock().calls.count += 1;
         if process.machine.role == Role::Librarian {
             match decode(&request) {
                 Ok(Request::Stage(Stage { manifest, .. }) | Request::StageCopy(StageCopy { manifest, .. })) => {
@@ -259,6 +261,7 @@ impl End {
         let (from, to) = (&there.name, &here.name);
         match &frame {
             Frame::Caller(Outgoing::Call(call, request)) => {
+                here.state.lock().calls.count += 1;
                 report::trace((from, to, call, request[0]));
                 tracing::trace!(%from, call, "{}", decode::<Request>(request).map_or("?", |request| request.name()));
             }

@@ -1,6 +1,8 @@
 //! How the servers around a node are doing. An operator sees only its own machines, yet must know whether the library
 //! can spare one before restarting it.
 
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -20,14 +22,20 @@ pub struct CellHealth {
     pub newest: u64,
 }
 
-/// A server watches its own cell and a librarian all of them, since they have those connections anyway.
+/// A server watches its own cell. A librarian watches all of them, one at a time, so that its work does not grow with
+/// the library. They have those connections anyway.
 pub async fn watch(membership: &Membership, me: &PublicKey, cell_health: &Mutex<Option<CellHealth>>) {
-    loop {
+    let mut looks = VecDeque::new();
+    for turn in 0.. {
         let members = membership.members();
         let is_librarian = members.role_of(me) == Some(Role::Librarian);
-        let cells = members.cells.iter().filter(|cell| is_librarian || cell.iter().any(|peer| peer.node.key == *me));
-        let looks = join_all(cells.map(|cell| look(&members, cell)).collect::<Vec<_>>()).await;
-        *cell_health.lock() = looks.into_iter().reduce(|one, other| CellHealth {
+        let is_watched = |cell: &&Vec<Arc<Peer>>| is_librarian || cell.iter().any(|peer| peer.node.key == *me);
+        let cells: Vec<_> = members.cells.iter().filter(is_watched).collect();
+        if !cells.is_empty() {
+            looks.push_front(look(&members, cells[turn % cells.len()]).await);
+        }
+        looks.truncate(cells.len());
+        *cell_health.lock() = looks.iter().copied().reduce(|one, other| CellHealth {
             spare_failures: one.spare_failures.min(other.spare_failures),
             newest: one.newest.max(other.newest),
         });
@@ -35,7 +43,7 @@ pub async fn watch(membership: &Membership, me: &PublicKey, cell_health: &Mutex<
     }
 }
 
-async fn look(members: &Members, cell: &[std::sync::Arc<Peer>]) -> CellHealth {
+async fn look(members: &Members, cell: &[Arc<Peer>]) -> CellHealth {
     let calls: Vec<_> = cell.iter().map(|peer| timeout(LINK_PATIENCE, peer.call(GetStatus))).collect();
     let statuses: Vec<_> = join_all(calls).await.into_iter().flatten().flatten().collect();
     let ready = statuses.iter().filter(|status| status.state == State::Ready).count();

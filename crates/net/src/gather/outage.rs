@@ -52,7 +52,7 @@ pub fn lost(members: &Members, cells: &[usize], started: Instant) -> Option<Refu
 }
 
 /// The refusal to give if too few shares have a server whose health `counts`.
-pub(crate) fn shortfall(members: &Members, cells: &[usize], counts: impl Fn(Health) -> bool) -> Option<Refusal> {
+pub fn shortfall(members: &Members, cells: &[usize], counts: impl Fn(Health) -> bool) -> Option<Refusal> {
     let scheme = members.roster.scheme;
     let is_there = |share: &usize| cells.iter().any(|&cell| counts(members.cells[cell][*share].health()));
     let shares = (0..scheme.servers).filter(is_there).count();

@@ -37,7 +37,7 @@ use crate::Relay;
 
 /// The longest that a reader is held up for the making of a twin, which may have to fetch a manifest.
 const TWIN_LIMIT: Duration = Duration::from_millis(25);
-/// How often the other relays are asked whom they have caught.
+/// How often the other relays that use our cells are asked whom they have caught.
 const HINT_PAUSE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Probes {
@@ -160,8 +160,8 @@ impl Relay {
                     self.probes.pace.lock().hint(relay.node.key);
                 }
             };
-            let others = members.relays.iter().filter(|relay| relay.node.key != self.key);
-            tokio::join!(biased; join_all(others.map(listen).collect::<Vec<_>>()), sleep(HINT_PAUSE));
+            let calls: Vec<_> = self.neighbours(&members).into_iter().map(listen).collect();
+            tokio::join!(biased; join_all(calls), sleep(HINT_PAUSE));
         }
     }
 }

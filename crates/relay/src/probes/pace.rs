@@ -154,19 +154,16 @@ impl Pace {
         self.sent += 1.0;
     }
 
-    /// Works out this relay's share from the servers' counts of queries, for each replica of a slice that it uses.
-    /// If the load were even, its share would be one in `relays`. Liars cannot move a median.
-    pub fn note_counters(&mut self, cells: &[Vec<(PublicKey, u64)>], relays: f64) {
-        let before = std::mem::replace(&mut self.counters, cells.iter().flatten().copied().collect());
-        let median_rise = |cell: &Vec<(PublicKey, u64)>| {
-            let mut rises: Vec<u64> = cell.iter().filter_map(|(key, now)| now.checked_sub(*before.get(key)?)).collect();
-            rises.sort_unstable();
-            rises.get(rises.len() / 2).map_or(0.0, |&rise| rise as f64)
-        };
-        let everyones = self.everyones.add(cells.iter().map(median_rise).sum());
+    /// Works out this relay's share from the servers' counts of queries in one of the `cells` of a slice that it uses,
+    /// which take turns. If the load were even, its share would be one in `relays`. Liars cannot move a median.
+    pub fn note_counters(&mut self, counters: &[(PublicKey, u64)], cells: usize, relays: f64) {
+        let rise = |&(key, now): &(PublicKey, u64)| now.checked_sub(self.counters.insert(key, now)?);
+        let mut rises: Vec<u64> = counters.iter().filter_map(rise).collect();
+        rises.sort_unstable();
+        let everyones = self.everyones.add(rises.get(rises.len() / 2).map_or(0.0, |&rise| rise as f64));
         let (ours, equal) = (self.ours.add(std::mem::take(&mut self.sent)), 1.0 / relays.max(1.0));
         self.share = ((ours + equal) / (everyones + 1.0)).clamp(LEAST_SHARE * equal, 1.0);
-        self.cells = cells.len() as f64;
+        self.cells = cells as f64;
     }
 
     /// Another relay says that it has caught a server that this one still uses.
