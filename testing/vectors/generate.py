@@ -59,7 +59,7 @@ class World:
 
         roster = (
             string("Known answers")
-            + uint(ROSTER_VERSION, False, *asdict(self.scheme).values(), True)
+            + uint(ROSTER_VERSION, False, *asdict(self.scheme).values(), True, 1000)
             + listed(string(f"operator {share}") + sealing_key(key) for share, key in enumerate(self.opening_keys))
             + listed(cell(*pair) for pair in enumerate(self.cells))
             + listed([string("relay.example.org:7100") + self.relay.public])
@@ -80,15 +80,15 @@ class World:
         return voucher + self.reader.public + uint(UNTIL) + signature
 
     def pin(self):
-        """Exactly a quorum, of which the first two lag by one commit."""
+        """Exactly a quorum, of which the first two lag by one commit. Snapshot 2 is the newest that is settled."""
         nonces = [chosen(f"nonce {at}", 16) for at in range(3)]
         challenge = sha256(b"".join(nonces))
 
         def attest(at, share):
             head = self.head_of(2, 2) if at < 2 else self.head
-            rest = uint(ROSTER_VERSION) + uint(10 * share, share == 2)
+            rest = uint(2 if at < self.scheme.colluders + 2 else 1, ROSTER_VERSION) + uint(10 * share, share == 2)
             attested = self.tenant.public + challenge + head[:33] + rest
-            return uint(share) + head + rest + self.cells[0][share].sign("lanternfold attestation 1", attested)
+            return uint(share) + head + rest + self.cells[0][share].sign("lanternfold attestation 2", attested)
 
         attestations = listed(attest(*pair) for pair in enumerate(self.shares[1 : 1 + self.scheme.pin_quorum]))
         reply = listed(nonces) + uint(0) + attestations

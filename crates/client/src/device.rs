@@ -8,7 +8,7 @@ use lanternfold_protocol::offload;
 
 use crate::network::{NetworkHalf, NewestHead};
 use crate::secret::{Delivery, FixedDelay, Retrieved, Wanted};
-use crate::threads::Threads;
+use crate::threads::{Cancel, Threads};
 use crate::{Class, Error, handover};
 
 /// One reader: it never accepts an older snapshot than one it has seen.
@@ -17,6 +17,8 @@ pub struct Device {
     pub(crate) network: Arc<NetworkHalf>,
     pub(crate) threads: Arc<Threads>,
     pub(crate) newest: Arc<NewestHead>,
+    /// The task that follows the library ends with the last device.
+    pub(crate) _upkeep: Option<Arc<Cancel>>,
 }
 
 impl Device {

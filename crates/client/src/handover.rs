@@ -7,6 +7,7 @@
 //! ```
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use lanternfold_net::gather::Gathered;
@@ -55,6 +56,20 @@ pub struct Received {
     pub replies: Vec<(usize, Replies)>,
     /// When the network half was done with the retrieval.
     pub at: Instant,
+    pub course: Course,
+}
+
+/// How the attempt that succeeded went. It is all as the relay saw it, so it tells nothing of the document.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Course {
+    /// Whether the queries had to wait for the pin, because the reader was not following or had fallen behind.
+    pub pinned_first: bool,
+    /// Whether the relay had the queries already, so that only their aim was sent.
+    pub sent_ahead: bool,
+    /// When the aim left, counted from the start of the retrieval.
+    pub sent: Duration,
+    /// When the reply and the pin were both in.
+    pub replied: Duration,
 }
 
 /// The replies to one set of queries, by slice. Their shape has been checked, and nothing else.

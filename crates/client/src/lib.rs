@@ -38,7 +38,7 @@ use std::time::Duration;
 
 pub use device::Device;
 pub use error::{Cause, Error};
-pub use handover::Class;
+pub use handover::{Class, Course};
 use lanternfold_net::gather::history::{self, Peers};
 use lanternfold_net::transport::Dialer;
 pub use lanternfold_net::transport::Traffic;
@@ -66,6 +66,11 @@ pub struct Options {
     pub state: Option<PathBuf>,
     /// Ask the servers themselves, even if the library has relays.
     pub direct: bool,
+    /// From its first retrieval or refresh on, keep the catalog current, with two small calls a second to a relay. Retrievals
+    /// then take one round trip. A program that makes one retrieval and ends has no use for it.
+    pub follow: bool,
+    /// While following, also leave a set of queries with that relay, so that a retrieval sends 4 KB and not 69.
+    pub prepare: bool,
     /// Which relay and replica to try first. Random, so that readers spread over them.
     pub home: usize,
     /// When to refuse a retrieval, not counting the time that it spends downloading the catalog.
@@ -77,7 +82,7 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         let (home, deadline) = (rand::random::<u16>().into(), READER_DEADLINE);
-        Self { state: None, direct: false, home, deadline, threads: 2 }
+        Self { state: None, direct: false, follow: true, prepare: true, home, deadline, threads: 2 }
     }
 }
 
@@ -86,6 +91,7 @@ impl Default for Options {
 pub struct Client {
     device: Device,
     role: Role,
+    is_provisional: bool,
 }
 
 impl Client {
@@ -115,9 +121,14 @@ impl Client {
         let role = profile.credential.open(&profile.library).map_err(|_| damaged())?.role;
         let state =
             options.state.as_deref().map(|folder| State::open(folder, &profile.library)).transpose()?.map(Arc::new);
+        let follows = options.follow && !options.direct;
         let network = NetworkHalf::new(profile, options, state.clone(), network, traffic).map_err(|_| damaged())?;
-        let device = Device { network: network.into(), threads: threads.into(), newest: NewestHead::new(state).into() };
-        Ok(Self { device, role })
+        let network = Arc::new(network);
+        let follower = network.clone();
+        let _upkeep =
+            follows.then(|| Arc::new(threads.on_network(async move { follower.keep_up().await }).until_dropped()));
+        let device = Device { network, threads: threads.into(), newest: NewestHead::new(state).into(), _upkeep };
+        Ok(Self { device, role, is_provisional: false })
     }
 
     /// See [`Device::get`].

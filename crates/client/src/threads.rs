@@ -40,6 +40,15 @@ pub struct Pool {
 /// Work that is under way, and goes on if this is dropped.
 pub struct Task<T>(JoinHandle<T>);
 
+/// Ends some work when it is dropped.
+pub struct Cancel(tokio::task::AbortHandle);
+
+impl Drop for Cancel {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
 impl Threads {
     /// Also returns `dialer` as a network whose connections live on the network half's threads, whoever uses it first.
     pub fn start(each: usize, dialer: Dialer) -> io::Result<(Self, Arc<dyn Network>)> {
@@ -113,15 +122,14 @@ impl<T> Task<T> {
         })
     }
 
+    /// The work goes on only for as long as the result is kept.
+    pub fn until_dropped(&self) -> Cancel {
+        Cancel(self.0.abort_handle())
+    }
+
     /// As [`Self::outcome`], but dropping the future ends the work.
     pub async fn outcome_or_cancel(self) -> Result<T, Error> {
-        struct Cancel(tokio::task::AbortHandle);
-        impl Drop for Cancel {
-            fn drop(&mut self) {
-                self.0.abort();
-            }
-        }
-        let _cancel = Cancel(self.0.abort_handle());
+        let _cancel = self.until_dropped();
         self.outcome().await
     }
 }

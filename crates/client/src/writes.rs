@@ -61,8 +61,21 @@ impl Client {
         if !self.can_write() {
             return Err(Error::NotAuthorised(format!("this is a {}'s profile; writing takes a writer's", self.role)));
         }
-        let written = self.device.ask(|network| async move { network.write(id, name, upload).await }).await;
+        let is_provisional = self.is_provisional;
+        let written =
+            self.device.ask(|network| async move { network.write(id, name, upload, is_provisional).await }).await;
         written.map_err(|disconnected| Error::UnknownOutcome(disconnected.to_string()))?
+    }
+
+    /// For many writes in a row: a client whose writes return once they are safely stored, without waiting a second each
+    /// to settle. Until [`Self::settle`] has returned, a retrieval may not see them.
+    pub fn provisional(&self) -> Self {
+        Self { is_provisional: true, ..self.clone() }
+    }
+
+    /// Returns once every retrieval that starts later sees the writes up to the snapshot that a receipt names.
+    pub async fn settle(&self, snapshot: u64) -> Result<(), Error> {
+        self.device.ask(|network| async move { network.settle(snapshot).await }).await?
     }
 
     /// The sizes that the library takes, by the newest roster that we know.

@@ -78,7 +78,7 @@ impl Library for Recorder {
                 return Err(Error::Long { snapshot: 7 });
             }
             let bytes = CATALOG.iter().find(|(held, _)| *held == name.as_str()).map(|(_, bytes)| bytes.to_vec());
-            Ok(Retrieved { snapshot: 7, bytes, liars: Vec::new() })
+            Ok(Retrieved { snapshot: 7, bytes, liars: Vec::new(), course: Default::default() })
         };
         names.iter().map(get).collect()
     }

@@ -142,7 +142,7 @@ impl Committer {
         self.fruitless_turns = 0;
         self.apply(Arc::new(manifest))?;
 
-        // 3. Publish the head to a write quorum of every cell, and acknowledge.
+        // 3. Publish the head to a write quorum of every cell, and hand out the receipts.
         self.publish(members).await?;
 
         let current = self.current.as_ref().expect("a commit was just applied");
@@ -175,7 +175,9 @@ impl Committer {
         if self.published.is_none() {
             // From here on the head may be anywhere, which whoever recovers a register must be able to find out.
             self.librarian.status.lock().head = Some(head);
-            delivery::publish(members, head).await?;
+            let is_settled = members.roster.settling_ms == 0;
+            delivery::publish(members, head, is_settled).await?;
+            self.librarian.settling.note_published(head, is_settled);
             self.published = Some(head);
         }
         acknowledge(&mut self.pending, &seating.catalog, head);

@@ -87,8 +87,8 @@ async fn stage_one(peer: Arc<Peer>, stage: Stage, sibling: Option<PublicKey>) ->
 }
 
 /// Returns once a write quorum of every cell has `head` on disk and applied.
-pub async fn publish(members: &Members, head: Head) -> Result<(), Refusal> {
-    let send = |peer, _, _| call(peer, Publish(head), PUBLISH_LIMIT);
+pub async fn publish(members: &Members, head: Head, is_settled: bool) -> Result<(), Refusal> {
+    let send = |peer, _, _| call(peer, Publish { head, is_settled }, PUBLISH_LIMIT);
     to_every_cell(members, PUBLISH_LIMIT, COMMIT_STRAGGLER_LIMIT, send).await
 }
 

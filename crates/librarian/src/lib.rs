@@ -1,4 +1,5 @@
-//! The librarian turns writes into commits: stage on the servers, swap the register, publish the head, acknowledge.
+//! The librarian turns writes into commits: stage on the servers, swap the register, publish the head, settle it,
+//! acknowledge.
 //!
 //! It keeps nothing on disk, and needs no election: any number may run, and the register decides between them.
 //! Writers try them in the roster's order, so that one does the work while the others follow along.
@@ -11,6 +12,7 @@ mod delivery;
 mod recovery;
 pub mod register;
 mod seating;
+mod settling;
 mod stripes;
 mod watch;
 
@@ -19,7 +21,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{Limits, Piece, Receipt};
-use lanternfold_protocol::messages::{Call, GetPiece, GetStatus, Request, State, Status, Write};
+use lanternfold_protocol::messages::{Call, GetPiece, GetStatus, Request, Settle, State, Status, Write};
 use lanternfold_protocol::timing::REGISTER_LATE;
 use lanternfold_protocol::trust::{Digest, SigningKey};
 use lanternfold_protocol::{Account, Membership, Recent, Refusal, Service, offload};
@@ -31,6 +33,7 @@ use crate::commit::Committer;
 pub use crate::recovery::{Recovered, RecoveryError, recover_register};
 use crate::register::Register;
 use crate::seating::Put;
+use crate::settling::Settling;
 
 /// Writes that may wait for a commit, which is also the most in one.
 const QUEUE: usize = 512;
@@ -45,6 +48,7 @@ pub struct Librarian {
     status: Mutex<Status>,
     /// Signals that somebody has asked for the status, and so may be about to write.
     status_asked: Notify,
+    settling: Settling,
     /// When the call that the register has yet to answer was made.
     register_asked: Mutex<Option<Instant>>,
     /// Pieces that did not reach their servers, by root and share. A server that returns can fetch one of these
@@ -79,6 +83,7 @@ impl Librarian {
             queue,
             status: Mutex::default(),
             status_asked: Notify::new(),
+            settling: Settling::default(),
             register_asked: Mutex::default(),
             undelivered,
         });
@@ -126,7 +131,15 @@ impl Service for Librarian {
                 self.status_asked.notify_one();
                 GetStatus::reply(Ok(self.status()))
             }
-            Request::Write(write) => Write::reply(self.write(write).await),
+            Request::Write(write) => {
+                let is_provisional = write.is_provisional;
+                let receipt = self.write(write).await?;
+                if !is_provisional {
+                    self.settle(receipt.snapshot).await?;
+                }
+                Write::reply(Ok(receipt))
+            }
+            Request::Settle(Settle(snapshot)) => Settle::reply(self.settle(snapshot).await),
             Request::GetPiece(GetPiece { root, share }) => {
                 let piece = self.undelivered.lock().get(&(root, share));
                 GetPiece::reply(piece.ok_or(Refusal::Missing))

@@ -114,6 +114,7 @@ async fn last_of(retrievals: usize, script: Script) -> Result<Cost, Refusal> {
         version: 1,
         test: true,
         long_documents: false,
+        settling_ms: 0,
         scheme: scheme(),
         shares: (0..40)
             .map(|_| Share { operator: "one".into(), sealing_key: OpeningKey::generate().public() })

@@ -82,6 +82,7 @@ impl Running {
             version: 1,
             test: true,
             long_documents: false,
+            settling_ms: 0,
             scheme: Scheme::default(),
             shares: (0..40).map(share).collect(),
             cells: vec![Cell { id: 0, slice: 0, since: 1, servers: (0..40).map(node).collect() }],

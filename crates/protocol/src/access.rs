@@ -204,7 +204,10 @@ impl Caller {
             }
             Request::OfferRoster(OfferRoster(roster)) => OfferRoster::reply(membership.offer(roster)),
             // These few bytes bring up to a megabyte, which stays here for as long as the caller does not read it.
-            request @ (Request::GetBlob(_) | Request::GetManifests(_) | Request::GetOutline(_)) => {
+            request @ (Request::GetBlob(_)
+            | Request::GetManifests(_)
+            | Request::GetOutline(_)
+            | Request::GetNews(_)) => {
                 // A relay would ask every server for what it lacks, under its own name and so at no rate.
                 if !self.role.is_person() && self.access.service.is_relay() {
                     return Err(Refusal::Invalid("nodes get history from servers alone".into()));
@@ -255,7 +258,12 @@ fn as_our_own(refusal: Refusal) -> Refusal {
 fn cost(request: &Request) -> f64 {
     match request {
         Request::Ask(_) | Request::Retrieve(_) | Request::OfferRoster(_) => 1.0,
-        Request::GetBlob(_) | Request::GetManifests(_) | Request::GetOutline(_) | Request::GetRoster(_) => 0.05,
+        Request::GetBlob(_)
+        | Request::GetManifests(_)
+        | Request::GetOutline(_)
+        | Request::GetRoster(_)
+        | Request::GetNews(_)
+        | Request::Prepare(_) => 0.05,
         _ => 0.01,
     }
 }

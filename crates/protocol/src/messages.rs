@@ -84,6 +84,9 @@ requests! {
     GetSurvey -> Survey, from Reader | Writer | Admin,
     GetOutline -> Outline, from _,
     GetHeld -> Held, from _,
+    GetNews -> News, from Reader | Writer | Admin,
+    Prepare -> Bytes, from Reader | Writer | Admin,
+    Settle -> (), from Writer,
 }
 
 /// To any node.
@@ -221,6 +224,43 @@ pub struct Outline {
     pub contents: Option<Bytes>,
 }
 
+/// To a relay: the newest head that it knows of. An open reader sends this on a fixed clock, whatever the person does.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetNews {
+    /// The snapshot that the reader has.
+    pub after: u64,
+    /// Queries that the reader has left with this relay, and still wants kept.
+    pub parked: Option<ParkingId>,
+}
+
+/// The reply to [`GetNews`]. Nothing in it is trusted: a relay that lies or withholds only makes its reader pin first.
+#[derive(Serialize, Deserialize)]
+pub struct News {
+    /// It may be older than what the reader has.
+    pub head: Head,
+    /// That head's manifest and its ancestors, as [`GetManifests`] gives them. None if the reader needs a checkpoint.
+    pub manifests: Page,
+    /// The version of the relay's roster.
+    pub roster: u64,
+    /// Whether the relay has the queries that were named.
+    pub is_parked: bool,
+}
+
+/// To a relay: keep these prepared queries until a [`Retrieve`] names them. The reply is padding.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Prepare {
+    /// What the reader will call them.
+    pub id: ParkingId,
+    /// One sealed query for each share, in order.
+    #[serde(deserialize_with = "shared_list::<256, _>")]
+    pub sealed: Vec<Bytes>,
+    /// Asks for as many bytes as a fold has. On a new connection they take TCP through its slow start ahead of time.
+    pub warm_up: bool,
+}
+
+/// Drawn at random by the reader.
+pub type ParkingId = [u8; 16];
+
 /// To a server: its head, signed together with a challenge so that the reply cannot be replayed.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Attest(pub Digest);
@@ -230,6 +270,8 @@ pub struct Attest(pub Digest);
 pub struct Attestation {
     /// The newest head on its disk.
     pub head: Head,
+    /// The newest snapshot that is settled there. No write in a later one has been acknowledged on this server's word.
+    pub settled: u64,
     /// The version of the server's roster.
     pub roster: u64,
     /// Lets a reader check a relay that says that the library is overloaded.
@@ -247,6 +289,8 @@ pub struct Attested {
     pub challenge: Digest,
     /// The snapshot of the server's head.
     pub head: SnapshotId,
+    /// The newest snapshot that is settled there.
+    pub settled: u64,
     /// The version of the server's roster.
     pub roster: u64,
     /// How busy the server is.
@@ -254,7 +298,7 @@ pub struct Attested {
 }
 
 impl Statement for Attested {
-    const PURPOSE: &'static str = "lanternfold attestation 1";
+    const PURPOSE: &'static str = "lanternfold attestation 2";
 }
 
 /// To a server: one sealed query, to be answered from exactly this snapshot.
@@ -407,7 +451,13 @@ pub struct AwaitPiece(pub Digest);
 
 /// To a server, which replies once this head or a later one is on its disk and applied.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Publish(pub Head);
+pub struct Publish {
+    /// The head of a commit.
+    pub head: Head,
+    /// Whether the writes up to it are about to be acknowledged. From then on the server tells readers not to read an
+    /// earlier snapshot.
+    pub is_settled: bool,
+}
 
 /// To a server, which builds the checkpoint from its own manifests and replies once it is on its disk.
 #[derive(Clone, Serialize, Deserialize)]
@@ -430,7 +480,14 @@ pub struct Write {
     pub name: Name,
     /// What to put, or `None` to delete.
     pub document: Option<Upload>,
+    /// Asks for the receipt before the commit has settled. Such a write is safely stored, but is not acknowledged until
+    /// a [`Settle`] has been answered.
+    pub is_provisional: bool,
 }
+
+/// To a librarian, which replies once every retrieval that starts later sees this snapshot.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Settle(pub u64);
 
 /// To a relay: have servers attest to a challenge that depends on this nonce.
 #[derive(Clone, Serialize, Deserialize)]
@@ -496,6 +553,8 @@ pub struct Retrieve {
 pub enum Queries {
     /// One sealed query for each share, in order.
     Enclosed(#[serde(deserialize_with = "shared_list::<256, _>")] Vec<Bytes>),
+    /// They were sent in a [`Prepare`]. A relay that no longer has them refuses with `Missing`.
+    Parked(ParkingId),
 }
 
 /// A relay's reply to [`Retrieve`]: one fold for each slice.

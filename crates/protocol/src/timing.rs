@@ -74,6 +74,28 @@ fit!(SECOND_CHANCE + OUTAGE_CHECK_LIMIT, within OUTAGE_REFUSAL_DUE);
 // By then the other relays' statuses are newer than the retrieval, so they can confirm it.
 fit!(AGE_OF_A_STATUS, within SECOND_CHANCE);
 
+// Following. Only speed rests on these, except for the lifetime of a pin.
+
+/// An open reader asks its relay for news this often.
+pub const NEWS_PAUSE: Duration = ms(500);
+/// A relay that has such readers asks a server for its head this often.
+pub const RELAY_NEWS_PAUSE: Duration = ms(100);
+/// What the messages of a piece of news and of a pin are expected to take, on their way between servers and a reader.
+const NEWS_IN_TRANSIT: Duration = ms(400);
+/// How long a write waits before it is acknowledged, unless the tenant chooses otherwise.
+pub const USUAL_SETTLING: Duration = ms(1000);
+/// The most that a tenant may choose.
+pub const LONGEST_SETTLING: Duration = ms(5000);
+/// A reader sends a query beside its pin only this long after an earlier pin. So this is how long a relay can keep it
+/// from hearing of a roster that replaces stolen keys.
+pub const PIN_LIFETIME: Duration = ms(300_000);
+/// A relay drops prepared queries that their reader has not asked after for this long.
+pub const PARKING_LIFETIME: Duration = ms(20_000);
+
+// A reader that follows has heard of a write by the time it is settled.
+fit!(RELAY_NEWS_PAUSE + NEWS_PAUSE + NEWS_IN_TRANSIT, within USUAL_SETTLING);
+fit!(LONGEST_SETTLING + PUBLISH_LIMIT, within WRITER_PATIENCE_IN_DOUBT);
+
 // A retrieval, at a relay.
 
 /// A relay refuses a retrieval that is likely to wait longer in its queue. A burst of twice the capacity for 2 s waits

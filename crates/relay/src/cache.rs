@@ -65,8 +65,12 @@ impl Relay {
         }
     }
 
+    pub(crate) async fn manifest(&self, id: SnapshotId) -> Result<Arc<Manifest>, Refusal> {
+        Ok(self.manifests(GetManifests { newest: id, above: id.number.saturating_sub(1) }).await?.remove(0))
+    }
+
     pub(crate) async fn outline(&self, newest: SnapshotId) -> Result<Outline, Refusal> {
-        let manifest = self.manifests(GetManifests { newest, above: newest.number.saturating_sub(1) }).await?.remove(0);
+        let manifest = self.manifest(newest).await?;
         let contents =
             self.blob(GetBlob { checkpoint: manifest.checkpoint.number, digest: manifest.checkpoint.contents });
         let contents = timeout(CONTENTS_LIMIT, contents).await.ok().and_then(Result::ok);

@@ -7,6 +7,8 @@
 
 mod admission;
 mod cache;
+mod news;
+mod parked;
 mod pins;
 mod probes;
 mod surveys;
@@ -25,11 +27,14 @@ use lanternfold_protocol::queries::Aimed;
 use lanternfold_protocol::timing::{BEAT, RELAY_QUEUE_WAIT, RELAY_RETRIEVAL_LIMIT, RELAY_SECOND_QUEUE_WAIT};
 use lanternfold_protocol::trust::{Digest, PublicKey};
 use lanternfold_protocol::{Account, Members, Membership, Peer, Refusal, Service};
+use lanternfold_scheme::Scheme;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::admission::Admission;
 use crate::cache::Cache;
+use crate::news::Newest;
+use crate::parked::Parked;
 use crate::pins::Pins;
 use crate::probes::Probes;
 use crate::surveys::Surveys;
@@ -41,6 +46,8 @@ pub struct Relay {
     admission: Admission,
     pins: Pins,
     cache: Cache,
+    newest: Newest,
+    parked: Parked,
     surveys: Surveys,
     probes: Probes,
     /// Whether it serves only the person who runs it, and so sends no probes: they would use up that person's rate.
@@ -72,6 +79,8 @@ impl Relay {
             admission,
             pins,
             cache,
+            newest: Newest::default(),
+            parked: Parked::default(),
             probes,
             is_personal,
             surveys,
@@ -83,7 +92,7 @@ impl Relay {
 
     /// Serves pins and keeps an eye on the servers, for ever.
     pub async fn run(self: Arc<Self>) {
-        tokio::join!(biased; self.serve_pins(), self.watch_servers(), self.probe_servers(), self.membership.keep_current(self.key));
+        tokio::join!(biased; self.serve_pins(), self.gather_news(), self.parked.expire(), self.watch_servers(), self.probe_servers(), self.membership.keep_current(self.key));
     }
 
     /// What it replies to `GetStatus`.
@@ -93,12 +102,14 @@ impl Relay {
         Status { roster, retrievals, liars, ..self.status.lock().clone() }
     }
 
-    async fn reply(self: &Arc<Self>, request: Request) -> Result<Bytes, Refusal> {
+    async fn reply(self: &Arc<Self>, account: &Arc<Account>, request: Request) -> Result<Bytes, Refusal> {
         match request {
             Request::GetStatus(_) => GetStatus::reply(Ok(self.status())),
             Request::GetSurvey(_) => GetSurvey::reply(self.survey().await),
             Request::Pin(Pin(nonce)) => Pin::reply(self.pin_for_reader(nonce).await),
-            Request::Retrieve(retrieve) => Retrieve::reply(self.retrieve(retrieve).await.map(Folds)),
+            Request::Retrieve(retrieve) => Retrieve::reply(self.retrieve(account, retrieve).await.map(Folds)),
+            Request::GetNews(wanted) => GetNews::reply(self.news(account, wanted).await),
+            Request::Prepare(prepare) => Prepare::reply(self.prepare(account, prepare)),
             Request::GetManifests(wanted) => GetManifests::reply(
                 self.manifests(wanted).await.map(|page| page.iter().map(|m| m.bytes().clone()).collect()),
             ),
@@ -108,21 +119,24 @@ impl Relay {
         }
     }
 
+    fn prepare(&self, account: &Arc<Account>, Prepare { id, sealed, warm_up }: Prepare) -> Result<Bytes, Refusal> {
+        let scheme = self.membership.members().roster.scheme;
+        check_shape(&scheme, &sealed, &[])?;
+        self.parked.keep(account, id, &sealed)?;
+        Ok(vec![0; if warm_up { scheme.padded_bytes() } else { 0 }].into())
+    }
+
     /// A reader's retrieval: checks its shape, gathers the servers' sums, and folds them. It reaches [`Self::gather`]
     /// by way of the `probes` module, which now and then sends a probe beside it.
-    async fn retrieve(self: &Arc<Self>, retrieve: Retrieve) -> Result<Vec<Fold>, Refusal> {
-        let Retrieve { head, queries: Queries::Enclosed(sealed), aim, time_left_ms } = retrieve;
+    async fn retrieve(self: &Arc<Self>, account: &Account, retrieve: Retrieve) -> Result<Vec<Fold>, Refusal> {
+        let Retrieve { head, queries, aim, time_left_ms } = retrieve;
         let members = self.membership.members();
         let scheme = members.roster.scheme;
-        if sealed.len() != scheme.servers {
-            return Err(Refusal::Invalid(format!("a retrieval has {} queries, one for each share", scheme.servers)));
-        }
-        // A server would hang up on us, and so on all our readers.
-        if sealed.iter().any(|query| query.len() > Ask::most_sealed_bytes(&scheme))
-            || aim.len() > Ask::most_aim_bytes(&scheme)
-        {
-            return Err(Refusal::Invalid("a query is longer than any library needs".into()));
-        }
+        let sealed = match queries {
+            Queries::Enclosed(sealed) => sealed,
+            Queries::Parked(id) => self.parked.take(account, id)?,
+        };
+        check_shape(&scheme, &sealed, &aim)?;
         let patience = if time_left_ms < 3000 { RELAY_SECOND_QUEUE_WAIT } else { RELAY_QUEUE_WAIT };
         let slices = self.gather_for_reader(members, Aimed { head, sealed, aim }, patience).await;
         // Only now. Servers can read this count, and would otherwise know a probe by its not rising.
@@ -212,6 +226,19 @@ fn replicas(members: &Members, slice: usize, position: usize) -> (Vec<usize>, us
     (cells, (2 * count).div_ceil(relays).max(2).min(count))
 }
 
+fn check_shape(scheme: &Scheme, sealed: &[Bytes], aim: &[u8]) -> Result<(), Refusal> {
+    if sealed.len() != scheme.servers {
+        return Err(Refusal::Invalid(format!("a retrieval has {} queries, one for each share", scheme.servers)));
+    }
+    // A server would hang up on us, and so on all our readers.
+    if sealed.iter().any(|query| query.len() > Ask::most_sealed_bytes(scheme))
+        || aim.len() > Ask::most_aim_bytes(scheme)
+    {
+        return Err(Refusal::Invalid("a query is longer than any library needs".into()));
+    }
+    Ok(())
+}
+
 #[async_trait::async_trait]
 impl Service for Relay {
     fn is_relay(&self) -> bool {
@@ -222,9 +249,9 @@ impl Service for Relay {
         self.cache.blob(digest)
     }
 
-    async fn handle_for(self: Arc<Self>, _: &Arc<Account>, request: Request) -> Result<Bytes, Refusal> {
+    async fn handle_for(self: Arc<Self>, account: &Arc<Account>, request: Request) -> Result<Bytes, Refusal> {
         // Asked all along: a partition can begin just before this request, and heal just too late for it.
-        let (mut reply, mut was_cut_off) = (pin!(self.reply(request)), false);
+        let (mut reply, mut was_cut_off) = (pin!(self.reply(account, request)), false);
         let reply = loop {
             was_cut_off = was_cut_off || self.is_cut_off();
             if let Ok(reply) = timeout(BEAT, &mut reply).await {

@@ -108,6 +108,12 @@ impl Scheme {
         (lagging + self.colluders + 1).max(self.servers / 2 + 1)
     }
 
+    /// Whether more honest servers than can lie are sure to be in both a pin and a write's quorum. A reader that takes a
+    /// snapshot other than the pin's newest relies on that.
+    pub fn can_settle(&self) -> bool {
+        self.pin_quorum() > self.silent + 2 * self.colluders
+    }
+
     /// The length of every sum that a server answers with, and the width of the widest stripe.
     pub fn answer_bytes(&self) -> usize {
         self.part_bytes(self.seat_bytes())

@@ -103,7 +103,9 @@ impl Server {
         let head = own.filter(|own| own.number() > newest.number()).unwrap_or(newest);
         // Even our own is written again: the process that wrote it may have died before its sync.
         self.write_head(&mut *self.store.next_head.lock().await, head).await?;
-        self.change(|inventory| (inventory.head, inventory.informed) = (Some(head), true));
+        self.change(|inventory| {
+            (inventory.head, inventory.settled, inventory.informed) = (Some(head), head.number(), true)
+        });
         tracing::info!(snapshot = head.number(), "learned the newest head");
         Ok(())
     }

@@ -30,6 +30,8 @@ pub struct Inventory {
     pub last_applied: SnapshotId,
     /// Whether peers have confirmed, since the start, that `head` is not from an old disk.
     pub informed: bool,
+    /// The newest snapshot whose writes a librarian may have acknowledged. It is not stored: after a start, it is the head.
+    pub settled: u64,
     /// Committed and staged alike.
     manifests: BTreeMap<SnapshotId, Arc<Manifest>>,
     /// Oldest first.
@@ -79,6 +81,7 @@ impl Inventory {
             head: stored.map(|stored| stored.head),
             last_applied: stored.map(|stored| stored.last_applied).unwrap_or_default(),
             informed: false,
+            settled: 0,
             manifests: manifests.into_iter().map(|manifest| (manifest.id(), Arc::new(manifest))).collect(),
             snapshots: VecDeque::new(),
             local_pieces: BTreeMap::new(),
@@ -113,7 +116,7 @@ impl Inventory {
         if self.applied() != Some(endorsed.id) {
             self.snapshots.clear();
         }
-        (self.head, self.last_applied) = (Some(endorsed), endorsed.id);
+        (self.head, self.last_applied, self.settled) = (Some(endorsed), endorsed.id, endorsed.number());
         (self.stuck_since, self.forked) = (None, false);
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanternfold_net::gather::history;
-use lanternfold_protocol::catalog::{Head, Manifest, Piece, SnapshotId};
+use lanternfold_protocol::catalog::{Manifest, Piece, SnapshotId};
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Account, Refusal, Service, offload};
@@ -43,7 +43,7 @@ impl Service for Server {
             Request::StageCopy(StageCopy { manifest, sibling }) => {
                 StageCopy::reply(self.stage(manifest, Supply::Sibling(sibling)).await)
             }
-            Request::Publish(Publish(head)) => Publish::reply(self.publish(head).await),
+            Request::Publish(publish) => Publish::reply(self.publish(publish).await),
             Request::Compact(compact) => Compact::reply(self.compact(compact).await),
             Request::GetHeld(_) => GetHeld::reply(self.held()),
             other => Err(Refusal::Invalid(format!("a server does not take {}", other.name()))),
@@ -101,12 +101,13 @@ impl Server {
             // Commits no longer wait for this server, so its head proves nothing.
             return Err(Refusal::Retired);
         }
-        let head =
-            Some(self.inventory.lock()).filter(|inventory| inventory.informed).and_then(|inventory| inventory.head);
-        let (head, roster) = (head.ok_or(Refusal::Behind)?, members.roster.version);
-        let load = self.queue.load();
-        let signature = self.key.sign(&Attested { library: members.library, challenge, head: head.id, roster, load });
-        Ok(Attestation { head, roster, load, signature })
+        let (head, settled) = {
+            let inventory = self.inventory.lock();
+            (inventory.head.filter(|_| inventory.informed).ok_or(Refusal::Behind)?, inventory.settled)
+        };
+        let (library, roster, load) = (members.library, members.roster.version, self.queue.load());
+        let signature = self.key.sign(&Attested { library, challenge, head: head.id, settled, roster, load });
+        Ok(Attestation { head, settled, roster, load, signature })
     }
 
     /// Opens a sealed query, waits for its snapshot and for room on the scan, and replies with the masked sums that
@@ -163,7 +164,7 @@ impl Server {
     }
 
     /// The last step of a commit. Returns once `head` is on disk and its manifest is applied.
-    async fn publish(self: &Arc<Self>, head: Head) -> Result<(), Refusal> {
+    async fn publish(self: &Arc<Self>, Publish { head, is_settled }: Publish) -> Result<(), Refusal> {
         self.learn(head).await?;
         self.soon(|inventory| inventory.applied().filter(|applied| applied.number >= head.number())).await?;
         // The tenant may have asked what we hold while this call waited, and will endorse no more than that.
@@ -172,7 +173,12 @@ impl Server {
         }
         // Being further on is not enough: a register restored from a copy lets a librarian win a number that is taken.
         let stray = || Refusal::Unavailable(format!("this snapshot {} is not in the servers' history", head.number()));
-        self.inventory.lock().manifest(head.id).map(drop).ok_or_else(stray)
+        let mut inventory = self.inventory.lock();
+        inventory.manifest(head.id).ok_or_else(stray)?;
+        if is_settled {
+            inventory.settled = inventory.settled.max(head.number());
+        }
+        Ok(())
     }
 
     /// Builds and stores a snapshot's checkpoint, which must come out as the librarian's did.

@@ -98,7 +98,7 @@ pub fn rogue(input: &[u8]) {
         for server in 0..SERVERS {
             send(library, LIBRARIAN, server, stage.clone()).await;
         }
-        send(library, LIBRARIAN, 0, Publish(head)).await;
+        send(library, LIBRARIAN, 0, Publish { head, is_settled: true }).await;
         send(library, LIBRARIAN, 0, Compact { snapshot: head.id, checkpoint: manifest.checkpoint }).await;
         sleep(Duration::from_secs(1)).await;
         _ = library.client(true).get(&"new".parse().unwrap()).await;

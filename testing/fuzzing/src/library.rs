@@ -53,6 +53,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         version: 1,
         test: true,
         long_documents: false,
+        settling_ms: 0,
         scheme,
         shares: (0..SERVERS).map(share).collect(),
         cells: vec![Cell { id: 0, slice: 0, since: 1, servers: (0..SERVERS).map(node).collect() }],

@@ -53,6 +53,9 @@ pub struct Layout {
     pub cell_slices: Vec<usize>,
     /// Any one of them is enough for writes.
     pub librarians: usize,
+    /// Whether writes wait to settle. Two readers may then differ over a write that is not yet acknowledged.
+    #[serde(default)]
+    pub settles: bool,
 }
 
 impl Layout {

@@ -50,6 +50,10 @@ pub fn fill_the_same_each_time(bytes: &mut [u8], seed: usize) {
 
 /// The librarian acknowledges a write well before its head is published.
 pub const EARLY_ACKNOWLEDGMENT: &str = "early-acknowledgment";
+/// The librarian acknowledges a write once it is published, without settling it.
+pub const UNSETTLED_ACKNOWLEDGMENT: &str = "unsettled-acknowledgment";
+/// A reader that follows takes its relay's news for the newest, whatever the pin says.
+pub const UNCHECKED_NEWS: &str = "unchecked-news";
 /// The reader keeps the first head it pinned.
 pub const STALE_PIN: &str = "stale-pin";
 /// Servers answer from their oldest snapshot, and the reader does not verify.

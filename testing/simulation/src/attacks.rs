@@ -43,7 +43,9 @@ fn holds_once(shape: Shape, story: impl AsyncFn(&Load)) {
 /// Has the only relay fold the most sums that it can, one step for each lane, with none wider than `widest` among them.
 fn fold_narrowly(load: &Load, widest: usize) {
     async fn fold(scheme: Scheme, servers: Arc<[Peer]>, retrieve: Retrieve, widest: usize) -> Reply {
-        let Retrieve { head, queries: Queries::Enclosed(sealed), aim, .. } = retrieve;
+        let Retrieve { head, queries: Queries::Enclosed(sealed), aim, .. } = retrieve else {
+            panic!("these readers send nothing ahead")
+        };
         let ask = |share: usize| {
             servers[share].call(Ask::new(head, sealed[share].clone(), aim.clone(), 0, (1..=widest).collect()))
         };
@@ -227,7 +229,7 @@ fn a_reader_whose_retrievals_cannot_finish_does_not_keep_others_from_the_relay()
             });
             reader.get(&load.name(0)).await.unwrap();
             let mut stuck = sent.lock().take().unwrap();
-            let Queries::Enclosed(sealed) = &mut stuck.queries;
+            let Queries::Enclosed(sealed) = &mut stuck.queries else { panic!("these readers send nothing ahead") };
             sealed[..8].fill(vec![1; 100].into());
 
             let network = library.network_at_rate(Role::Reader, 10).1;

@@ -281,7 +281,7 @@ async fn keep_reading(load: &Load, traffic: Traffic) {
         let (profile, network) = load.library.network_of(Role::Reader);
         let holder = profile.credential.open(&profile.library).unwrap().holder;
         load.library.machine(&holder).replug(|cable| cable.delay = traffic.delay);
-        Client::open_over(&profile, Options { home, ..Options::default() }, network).unwrap()
+        load.library.open(&profile, Options { home, ..Options::default() }, network)
     };
     let readers: Vec<Client> = (0..traffic.relays.max(1)).map(reader).collect();
     let (name, mut reads) = (load.name(0), FuturesUnordered::new());

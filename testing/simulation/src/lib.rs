@@ -25,6 +25,7 @@ mod disk;
 mod ending;
 mod excuses;
 mod faults;
+mod following;
 mod formats;
 mod growth;
 mod hostile;

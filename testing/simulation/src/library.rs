@@ -68,6 +68,7 @@ impl Library {
             version: 1,
             test: true,
             long_documents: shape.long_documents,
+            settling_ms: shape.settling_ms,
             scheme,
             shares: library.opening_keys.iter().map(share).collect(),
             cells: (0..scheme.slices * shape.replicas).map(|id| library.new_cell(id, id % scheme.slices, 1)).collect(),
@@ -235,8 +236,12 @@ impl Library {
 
     pub fn client_and_key(self: &Arc<Self>, role: Role, options: Options) -> (Client, PublicKey) {
         let (profile, network) = self.network_of(role);
-        let client = Client::open_over(&profile, Options { home: dice::below(1000), ..options }, network);
-        (client.expect("a valid profile"), profile.secret_key.public())
+        (self.open(&profile, Options { home: dice::below(1000), ..options }, network), profile.secret_key.public())
+    }
+
+    pub fn open(&self, profile: &Profile, options: Options, network: Arc<dyn Network>) -> Client {
+        let options = Options { follow: options.follow && self.shape.open_readers, ..options };
+        Client::open_over(profile, options, network).expect("a valid profile")
     }
 
     /// Kills everything, which also lets go of what the machines and the library hold of each other.

@@ -118,6 +118,12 @@ impl Load {
                     report::count("long documents retrieved");
                 }
                 report::count("retrievals");
+                if !retrieved.course.pinned_first {
+                    report::count("retrievals beside their pin");
+                }
+                if retrieved.course.sent_ahead {
+                    report::count("retrievals sent ahead");
+                }
                 for liar in retrieved.liars.iter().map(|liar| self.library.machine(liar)) {
                     match self.library.lies.has_lied(&liar.key.public()) {
                         true => report::count("wrong answers corrected"),

@@ -94,7 +94,7 @@ fn a_credential_whose_burst_is_less_than_16_slots_gets_them_at_its_rate() {
         holds(shape(1), async |load| {
             let (document, started) = (put_longest(load).await, Instant::now());
             let (profile, network) = load.library.network_at_rate(Role::Reader, rate);
-            let client = Client::open_over(&profile, Options { direct, ..Options::default() }, network).unwrap();
+            let client = load.library.open(&profile, Options { direct, ..Options::default() }, network);
             assert_eq!(client.get_as(&load.name(0), Class::Sixteen).await.unwrap().bytes, Some(document));
             assert!(started.elapsed().as_secs_f64() >= 16.0 / f64::from(rate) - 5.0);
         });

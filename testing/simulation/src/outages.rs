@@ -208,5 +208,6 @@ pub fn layout(roster: &Roster) -> Layout {
         tolerated: roster.scheme.silent,
         cell_slices: roster.cells.iter().map(|cell| cell.slice).collect(),
         librarians: roster.librarians.len(),
+        settles: roster.settling_ms > 0,
     }
 }

@@ -140,7 +140,7 @@ pub fn tapped_with(
     hook: impl Fn(&Node, Request, Reply) -> Reply + Send + Sync + 'static,
 ) -> Client {
     let (profile, network) = load.library.network_of(Role::Reader);
-    Client::open_over(&profile, options, Arc::new(Taps(network, Arc::new(hook)))).unwrap()
+    load.library.open(&profile, options, Arc::new(Taps(network, Arc::new(hook))))
 }
 
 struct Taps(Arc<dyn Network>, Hook);

@@ -17,7 +17,7 @@ use lanternfold_protocol::messages::{
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Role, Roster};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::faults::{MachineFault, inject, publish};
 use crate::load::Load;
@@ -56,12 +56,13 @@ impl Reader {
             let pin = async move {
                 let mut round: PinRound = decode(&reply.await?)?;
                 let challenge = PinRound::challenge(&round.nonces);
-                for (share, Attestation { head, roster, load, signature }) in &mut round.pinned.attestations {
+                for (share, Attestation { head, settled, roster, load, signature }) in &mut round.pinned.attestations {
                     load.crowded = true;
                     *signature = keys[*share].sign(&Attested {
                         library,
                         challenge,
                         head: head.id,
+                        settled: *settled,
                         roster: *roster,
                         load: *load,
                     });
@@ -105,9 +106,29 @@ fn is_gone_around(conduct: Conduct) {
     }
 }
 
+/// The same for a reader who follows the library, and whose queries leave beside their pins. Its first retrieval is
+/// made before the relay turns, so that it has news and a set of queries there.
+fn is_gone_around_by_an_open_reader(conduct: Conduct) {
+    for relays in [1, 2, 3] {
+        holds(with_relays(relays).followed(), async |load| {
+            let turns = Instant::now() + 3 * SECOND;
+            let later = move |request, reply| if Instant::now() < turns { reply } else { conduct(request, reply) };
+            let reader = Reader::new(load, "relay-0", later);
+            reader.client.refresh().await.unwrap();
+            sleep_until(turns).await;
+            for _ in 0..6 {
+                reader.gets_within(load, 2 * SECOND).await;
+                sleep(2 * SECOND).await;
+            }
+            assert!(relays == 1 || reader.count("server", "") == 0);
+        });
+    }
+}
+
 /// A library's only relay is gone around too, by asking the servers.
 fn is_gone_around_even_alone(conduct: Conduct) {
     is_gone_around(conduct);
+    is_gone_around_by_an_open_reader(conduct);
     holds(with_relays(1), async |load| Reader::new(load, "relay-0", conduct).gets_within(load, 2 * SECOND).await);
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lanternfold_client::{Client, Options};
+use lanternfold_client::Options;
 use lanternfold_history::Outcome;
 use lanternfold_protocol::Service;
 use lanternfold_protocol::catalog::{Head, Manifest};
@@ -306,7 +306,7 @@ fn a_server_that_took_a_head_which_lost_says_so_and_is_healed_by_a_restart() {
             let lost = manifests.map(|(_, file)| Manifest::parse(file).unwrap()).max_by_key(|one| one.number).unwrap();
             let head = Head::sign(&load.person(Role::Reader).client.members().library, &lost, &librarian.key);
             let server = machine.state.lock().server.clone().unwrap();
-            server.clone().handle(Request::Publish(Publish(head))).await.unwrap();
+            server.clone().handle(Request::Publish(Publish { head, is_settled: true })).await.unwrap();
             if library_moves_on {
                 load.write(&load.person(Role::Writer), load.name(1), true).await;
             }
@@ -375,7 +375,7 @@ fn a_relay_that_pins_under_an_older_roster_than_its_readers_raises_no_alarm() {
         sleep(3 * SECOND).await;
         let (mut profile, network) = library.network_of(Role::Reader);
         profile.roster = library.machine("successor").state.lock().roster.clone().unwrap();
-        let reader = Person { number: 100, client: Client::open_over(&profile, Options::default(), network).unwrap() };
+        let reader = Person { number: 100, client: load.library.open(&profile, Options::default(), network) };
         let reconnect = async {
             sleep(SECOND / 20).await;
             restore(library, &relay);

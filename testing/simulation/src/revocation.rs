@@ -69,8 +69,15 @@ fn a_server_that_attests_to_a_revoked_keys_head_holds_up_no_reader() {
             async move {
                 let Request::Attest(Attest(challenge)) = request else { return honest.handle(request).await };
                 let Attestation { roster, load, .. } = decode(&honest.handle(request).await?)?;
-                let signature = key.sign(&Attested { library: tenant, challenge, head: head.id, roster, load });
-                Attest::reply(Ok(Attestation { head, roster, load, signature }))
+                let signature = key.sign(&Attested {
+                    library: tenant,
+                    challenge,
+                    head: head.id,
+                    settled: head.number(),
+                    roster,
+                    load,
+                });
+                Attest::reply(Ok(Attestation { head, settled: head.number(), roster, load, signature }))
             }
         });
         // Until the revocation nothing is promised, so these are not recorded.

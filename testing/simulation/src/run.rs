@@ -28,6 +28,13 @@ pub fn with_long_documents(seed: u64) -> Report {
     shaped_at_random(seed, || Shape { long_documents: true, ..Shape::draw() })
 }
 
+/// As [`at_random`], with readers who follow the library, and writes that settle.
+pub fn with_open_readers(seed: u64) -> Report {
+    shaped_at_random(seed, || {
+        Shape { relays: dice::within(1..=3), long_documents: dice::one_in(4), ..Shape::draw() }.followed_at_random()
+    })
+}
+
 fn shaped_at_random(seed: u64, shape: fn() -> Shape) -> Report {
     run(seed, shape, async |load| {
         let end = Instant::now() + dice::millis(12_000..=30_000);

@@ -11,11 +11,13 @@ use tracing_subscriber::fmt::format::Writer;
 
 use crate::hostile;
 use crate::report::{self, Report};
-use crate::run::{at_random, with_long_documents, with_many_relays};
+use crate::run::{at_random, with_long_documents, with_many_relays, with_open_readers};
 
 const USUAL_SEEDS: Range<u64> = 0..1000;
 const SEEDS_WITH_LONG_DOCUMENTS: Range<u64> = 0..150;
 const SEEDS_WITH_MANY_RELAYS: Range<u64> = 0..100;
+const SEEDS_WITH_OPEN_READERS: Range<u64> = 0..200;
+const HOSTILE_SEEDS_WITH_OPEN_READERS: Range<u64> = 0..100;
 const HOSTILE_SEEDS: Range<u64> = 0..300;
 
 type Run = fn(u64) -> Report;
@@ -92,6 +94,28 @@ fn seeds_with_long_documents_keep_the_promises() {
 }
 
 #[test]
+fn seeds_with_open_readers_keep_the_promises() {
+    let seeds = chosen_or(SEEDS_WITH_OPEN_READERS);
+    let counts = search(seeds.clone(), with_open_readers, "seeds_with_open_readers");
+    if seeds == SEEDS_WITH_OPEN_READERS {
+        for what in ["retrievals beside their pin", "retrievals sent ahead", "writes of unknown outcome"] {
+            assert!(counts.get(what) >= Some(&10), "the runs hardly reach {what:?} any more");
+        }
+    }
+}
+
+#[test]
+fn seeds_with_hostile_nodes_and_open_readers_keep_the_promises() {
+    let seeds = chosen_or(HOSTILE_SEEDS_WITH_OPEN_READERS);
+    let counts = search(seeds.clone(), hostile::run::with_open_readers, "hostile_nodes_and_open_readers");
+    if seeds == HOSTILE_SEEDS_WITH_OPEN_READERS {
+        for what in ["false attestations", "liars left out", "retrievals beside their pin", "stale news"] {
+            assert!(counts.get(what) >= Some(&10), "the runs hardly reach {what:?} any more");
+        }
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let fingerprints = || on_all_cores(0..24, at_random).values().map(Report::fingerprint).collect::<Vec<_>>();
     let first = fingerprints();
@@ -100,6 +124,9 @@ fn a_seed_replays_exactly() {
 
     let hostile = || on_all_cores(0..12, hostile::run::at_random).values().map(Report::fingerprint).collect::<Vec<_>>();
     assert_eq!(hostile(), hostile());
+
+    let open = || on_all_cores(0..8, with_open_readers).values().map(Report::fingerprint).collect::<Vec<_>>();
+    assert_eq!(open(), open());
 }
 
 #[test]
@@ -119,6 +146,16 @@ fn planted_bugs_are_caught() {
             silent.is_empty()
         });
         assert!(caught, "{bug} went unnoticed by {silent:?}");
+    }
+}
+
+#[test]
+#[ignore = "needs the planted build"]
+fn planted_bugs_in_settling_are_caught() {
+    for bug in [planted::UNSETTLED_ACKNOWLEDGMENT, planted::UNCHECKED_NEWS] {
+        let _bug = planted::plant(bug);
+        let is_stale = |violation: &String| violation.starts_with("Visibility");
+        assert!((0..40).any(|seed| with_open_readers(seed).violations.iter().any(is_stale)), "{bug} went unnoticed");
     }
 }
 

@@ -1,5 +1,6 @@
 //! The kind of library that a seed gets.
 
+use lanternfold_protocol::trust::Roster;
 use lanternfold_scheme::{Scheme, Settings};
 
 use crate::dice;
@@ -13,6 +14,9 @@ pub struct Shape {
     /// How many documents it begins with.
     pub documents: usize,
     pub long_documents: bool,
+    pub settling_ms: u16,
+    /// Whether its readers follow the library and send queries ahead, or pin each time as a command does.
+    pub open_readers: bool,
 }
 
 impl Shape {
@@ -38,6 +42,8 @@ impl Shape {
             relays: dice::within(0..=2),
             documents: dice::pick(&[0, seats, 5 * seats]),
             long_documents: false,
+            settling_ms: 0,
+            open_readers: false,
         }
     }
 
@@ -46,6 +52,26 @@ impl Shape {
         let (lanes, axes, slices, slot_bytes) = (3, 2, 1, 100);
         let settings = Settings { servers: 10, seats: 4, colluders: 1, silent: 2, lanes, axes, slices, slot_bytes };
         let scheme = settings.try_into().expect("the settings are valid");
-        Self { scheme, replicas: 1, librarians: 2, relays: 0, documents: 8, long_documents: false }
+        Self {
+            scheme,
+            replicas: 1,
+            librarians: 2,
+            relays: 0,
+            documents: 8,
+            long_documents: false,
+            settling_ms: 0,
+            open_readers: false,
+        }
+    }
+
+    /// With open readers, and writes that settle for the usual time.
+    pub fn followed(self) -> Self {
+        Self { settling_ms: Roster::USUAL_SETTLING_MS, open_readers: true, ..self }
+    }
+
+    /// With open readers. The librarian's pause is the only clock that settling has, so a short one stands for a clock
+    /// that runs fast or jumps ahead, and leaves the readers' news too late.
+    pub fn followed_at_random(self) -> Self {
+        Self { settling_ms: dice::pick(&[0, 1, 300, 1000, 1000, 1000]), ..self.followed() }
     }
 }

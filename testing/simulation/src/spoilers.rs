@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
-use lanternfold_client::{Client, Name, Options};
+use lanternfold_client::{Name, Options};
 use lanternfold_history::Outcome;
 use lanternfold_net::gather::history::{Peers, Source};
 use lanternfold_protocol::catalog::{SnapshotId, WriteId};
@@ -55,7 +55,7 @@ async fn commit_one_by_one(load: &Load, commits: usize) {
 fn direct_reader(load: &Load, home: usize) -> Person {
     let (profile, network) = load.library.network_of(Role::Reader);
     let options = Options { direct: true, home, ..Options::default() };
-    Person { number: 100 + home as u32, client: Client::open_over(&profile, options, network).unwrap() }
+    Person { number: 100 + home as u32, client: load.library.open(&profile, options, network) }
 }
 
 /// The network as a node has it, for messages that its own code would not send.
@@ -277,7 +277,11 @@ fn a_writer_that_floods_the_librarian_does_not_keep_the_others_out() {
             let librarian = Peer::new(library.machine("librarian-0").node(), library.network_of(Role::Writer).1);
             let flood = async |_| loop {
                 let (id, name) = (WriteId(dice::array()), Name::new("absent").unwrap());
-                _ = timeout(patience, librarian.call(Write { id, after: u64::MAX, name, document: None })).await;
+                _ = timeout(
+                    patience,
+                    librarian.call(Write { is_provisional: false, id, after: u64::MAX, name, document: None }),
+                )
+                .await;
             };
             let write = async {
                 sleep(SECOND).await;

@@ -128,6 +128,9 @@ pub struct Setup {
     relays: Option<usize>,
     #[arg(long, value_name = "N")]
     librarians: Option<usize>,
+    /// How long writes wait before they are acknowledged. At 0, every read pins first [default: 1000]
+    #[arg(long, value_name = "MS")]
+    settling_ms: Option<u16>,
     /// Keeps the register in etcd, at these members' client URLs [default: in a file]
     #[arg(long, value_delimiter = ',', value_name = "URL,...")]
     etcd: Option<Vec<String>>,
@@ -186,6 +189,7 @@ impl Setup {
         Ok(Plan {
             generated,
             scheme: settings.try_into()?,
+            settling_ms: self.settling_ms.unwrap_or(lanternfold_protocol::trust::Roster::USUAL_SETTLING_MS),
             replicas: self.replicas.unwrap_or(plan.replicas),
             relays: self.relays.unwrap_or(plan.relays),
             librarians: self.librarians.unwrap_or(plan.librarians),

@@ -182,6 +182,7 @@ fn workload(run: &Run, client: &Client, generated: Option<Generated>, seed: u64)
 pub fn describe(client: &Client, generated: Option<Generated>, direct: bool) -> (Layout, String) {
     let (roster, scheme) = (&client.members().roster, client.scheme());
     let layout = Layout {
+        settles: roster.settling_ms > 0,
         shares: scheme.servers,
         tolerated: scheme.silent,
         cell_slices: roster.cells.iter().map(|cell| cell.slice).collect(),

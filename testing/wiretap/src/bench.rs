@@ -98,6 +98,7 @@ impl<'a> Bench<'a> {
         let options = Options {
             state: Some(self.state.path().into()),
             direct: self.route == Route::Direct,
+            follow: false,
             ..Options::default()
         };
         let client = Client::open(&self.profile, options)?;
@@ -118,7 +119,8 @@ impl<'a> Bench<'a> {
     pub fn stay(&self, names: &[Name], class: Class, script: Script) -> Result<(Vec<Event>, usize)> {
         *self.pool.notes.lock() = Notes::starting_with(script);
         let (state, direct) = (Some(self.state.path().into()), self.route == Route::Direct);
-        let client = Client::open(&self.profile, Options { state, direct, threads: 1, ..Options::default() })?;
+        let client =
+            Client::open(&self.profile, Options { state, direct, follow: false, threads: 1, ..Options::default() })?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let outcomes: Vec<_> = names.iter().map(|name| runtime.block_on(client.get_as(name, class))).collect();
         client.disconnect();

@@ -1,16 +1,19 @@
-//! Runs the attempts that a [`Plan`] calls for, side by side, until one succeeds or the deadline passes.
+//! Runs the attempts that the [`plan`] calls for, side by side, until one succeeds or the deadline passes.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lanternfold_protocol::Refusal;
+use lanternfold_protocol::timing::{ATTEMPT_LATE, RELAY_SILENCE};
 use lanternfold_protocol::trust::Role;
+use lanternfold_protocol::{Members, Peer, Refusal};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::NetworkHalf;
-use super::plan::{Next, Plan, Progress, Stage};
+use super::plan::{self, Facts, Next, Situation, Stage};
 use super::route::Route;
 use crate::Error;
 
@@ -19,24 +22,42 @@ pub const LONGEST_DOWNLOAD: Duration = Duration::from_secs(600);
 const SLOWEST_BYTES_PER_SECOND: f64 = 8e3;
 /// How long a relay may go on sending an attempt back to its start.
 const AFRESH_LIMIT: Duration = Duration::from_secs(1);
-/// A long retrieval may pass the deadline while its slots keep coming at most this far apart, but not the second limit.
-const BETWEEN_SLOTS: Duration = Duration::from_millis(1500);
+/// A long retrieval may pass the deadline while its slots keep coming, by up to this long.
 const LONGEST_OVERRUN: Duration = Duration::from_secs(15);
-/// How often the plan is consulted while a pin is out, and otherwise.
-const PIN_TICK: Duration = Duration::from_millis(10);
-const TICK: Duration = Duration::from_millis(50);
+/// A pin is cheap, so a second relay is asked early. A third is not asked before this.
+const SECOND_PIN_LATE: Duration = Duration::from_millis(400);
 
 pub struct Failover<'a> {
     half: &'a NetworkHalf,
-    plan: Mutex<Plan>,
-    /// When a slot of a long retrieval last came.
-    progressed: Mutex<Option<Instant>>,
+    /// Decides which relay comes first.
+    turn: usize,
+    state: Mutex<State>,
+    /// Signals that an attempt has reached another stage.
+    changed: Notify,
 }
 
-/// One route's try at the operation, and its way to tell the plan how far it has come.
+struct State {
+    /// An attempt that stood back for another leaves a gap, and its route may be tried again.
+    attempts: Vec<Option<Progress>>,
+    knows_roster: bool,
+    deadline: Instant,
+    /// When a slot of a long retrieval last came.
+    progressed: Option<Instant>,
+}
+
+struct Progress {
+    route: Route,
+    stage: Stage,
+    /// When it reached that stage.
+    since: Instant,
+}
+
+/// One route's try at the operation, and its way to say how far it has come.
 #[derive(Clone)]
 pub struct Attempt<'a> {
     pub route: Route,
+    /// Whether nothing at all has been tried before.
+    pub is_first: bool,
     failover: &'a Failover<'a>,
     number: usize,
 }
@@ -45,6 +66,7 @@ pub struct Attempt<'a> {
 pub enum AttemptError {
     /// Start again by the same route, with a new pin and new randomness.
     Afresh,
+    /// Another attempt pinned first, and carries on.
     Overtaken,
     Refused(Refusal),
     /// No other route would do better.
@@ -52,12 +74,11 @@ pub enum AttemptError {
 }
 
 impl<'a> Failover<'a> {
-    pub fn new(half: &'a NetworkHalf) -> Self {
-        Self {
-            half,
-            progressed: Mutex::default(),
-            plan: Mutex::new(Plan::new(half.relays.next_turn(), half.options.direct)),
-        }
+    /// Starts with the relay whose `turn` it is.
+    pub fn new(half: &'a NetworkHalf, turn: usize) -> Self {
+        let deadline = Instant::now() + half.options.deadline;
+        let state = State { attempts: Vec::new(), knows_roster: false, deadline, progressed: None };
+        Self { half, turn, state: Mutex::new(state), changed: Notify::new() }
     }
 
     pub async fn run<T, F>(&'a self, steps: impl Fn(Attempt<'a>) -> F) -> Result<T, Error>
@@ -65,50 +86,98 @@ impl<'a> Failover<'a> {
         F: Future<Output = Result<T, AttemptError>>,
     {
         let outcome = self.until_one_succeeds(&steps).await;
-        let (plan, relays) = (self.plan.lock(), &self.half.relays);
-        let winner = outcome.as_ref().ok().map(|&(winner, _)| winner);
-        let losers = plan.attempts.iter().enumerate().filter(|&(number, _)| Some(number) != winner);
-        for (loser, relay) in losers.filter_map(|(_, loser)| Some((loser, loser.route.relay()?))) {
-            if loser.is_running() && !loser.is_heard() {
+        let (state, relays) = (self.state.lock(), &self.half.relays);
+        let losers = state.attempts().filter(|loser| loser.is_running());
+        for (loser, relay) in losers.filter_map(|loser| Some((loser, loser.route.relay()?))) {
+            if !loser.is_heard() {
                 relays.note_fault(relay);
-            } else if loser.is_running() && loser.is_overdue() {
+            } else if loser.stage != Stage::Downloading && loser.since.elapsed() >= ATTEMPT_LATE {
                 relays.note_wait(relay, loser.since.elapsed());
                 relays.note_unserved(relay);
             }
         }
-        outcome.map(|(_, value)| value)
+        outcome
     }
 
-    async fn until_one_succeeds<T, F>(&'a self, steps: &impl Fn(Attempt<'a>) -> F) -> Result<(usize, T), Error>
+    async fn until_one_succeeds<T, F>(&'a self, steps: &impl Fn(Attempt<'a>) -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, AttemptError>>,
     {
-        let (due, received) = (Instant::now() + self.half.options.deadline, self.half.network.received_bytes());
-        let (mut deadline, mut downloading, mut running) = (due, Duration::ZERO, FuturesUnordered::new());
-        while Instant::now() < self.with_overrun(deadline) {
-            let next = self.plan.lock().next(&self.half.members(), &self.half.relays);
-            match next {
-                Next::Try(route) => running.push(self.begin(route).persist(steps)),
-                Next::GiveUp(refusal) => return Err(refusal.into()),
+        let (due, received) = (self.deadline(), self.half.network.received_bytes());
+        let (mut downloading, mut running) = (Duration::ZERO, FuturesUnordered::new());
+        while Instant::now() < self.deadline() {
+            let members = self.half.members();
+            let untried = self.untried_relay(&members);
+            match self.next(&members, untried.is_some()) {
+                Next::TryRelay => running.extend(untried.map(|relay| self.begin(Route::Relay(relay)).persist(steps))),
+                Next::TryServers => running.push(self.begin(Route::Direct).persist(steps)),
+                Next::GiveUp => break,
                 Next::CheckRoster => {
-                    _ = timeout_at(deadline, self.half.check_roster()).await;
-                    self.plan.lock().knows_roster = true;
+                    _ = timeout_at(self.deadline(), self.half.check_roster()).await;
+                    self.state.lock().knows_roster = true;
                 }
-                Next::Wait => {
-                    let (from, tick) = (Instant::now(), if self.is_any(Stage::Pinning) { PIN_TICK } else { TICK });
-                    if let Ok(Some(Some(outcome))) =
-                        timeout_at(self.with_overrun(deadline).min(from + tick), running.next()).await
-                    {
-                        return outcome;
+                Next::Wait(longest) => {
+                    let (from, was_downloading) = (Instant::now(), self.state.lock().count(&Stage::Downloading) > 0);
+                    tokio::select! {
+                        biased;
+                        Some(outcome) = running.next() => if let Some(outcome) = outcome { return outcome },
+                        () = self.changed.notified() => {}
+                        () = sleep(longest.min(self.deadline() - from)) => {}
                     }
-                    if self.is_any(Stage::Downloading) {
+                    if was_downloading {
                         downloading += from.elapsed();
-                        deadline = due + downloading.min(self.earned_since(received));
+                        self.state.lock().deadline = due + downloading.min(self.earned_since(received));
                     }
                 }
             }
         }
-        Err(self.plan.lock().reason_at_the_deadline().into())
+        Err(self.state.lock().reason().into())
+    }
+
+    fn next(&self, members: &Members, has_untried_relay: bool) -> Next {
+        let (state, relays) = (self.state.lock(), &self.half.relays);
+        let listed = || state.attempts().filter(|attempt| is_listed(members, &attempt.route));
+        if let Some(direct) = listed().find(|attempt| attempt.route.relay().is_none()) {
+            let is_at_work = |attempt: &Progress| attempt.stage == Stage::Working && attempt.is_heard();
+            return if direct.is_running() || listed().any(is_at_work) {
+                Next::Wait(RELAY_SILENCE)
+            } else {
+                Next::GiveUp
+            };
+        }
+        let pin_patience = if state.count(&Stage::Pinning) > 1 { SECOND_PIN_LATE } else { Duration::ZERO };
+        let standing = |attempt: &Progress| {
+            let (relay, stage, age) = (attempt.route.relay()?, &attempt.stage, attempt.since.elapsed());
+            let (health, is_believed) = (relay.health(), !relays.is_stonewalling(relay));
+            let (pin_patience, silence, is_down) = (pin_patience.max(relays.patience()), health.silence, health.down);
+            Some(plan::standing(&Facts { stage, age, pin_patience, silence, is_down, is_believed }))
+        };
+        let situation = Situation {
+            has_untried_relay,
+            knows_roster: state.knows_roster,
+            servers_are_busy: relays.are_servers_busy(),
+            is_any_running: listed().any(Progress::is_running),
+        };
+        plan::next(&listed().filter_map(standing).collect::<Vec<_>>(), situation)
+    }
+
+    fn untried_relay(&self, members: &Members) -> Option<Arc<Peer>> {
+        let state = self.state.lock();
+        let tried = || state.attempts().filter_map(|attempt| attempt.route.relay());
+        let is_untried = |relay: &Arc<Peer>| tried().all(|tried| tried.node.key != relay.node.key);
+        self.half.relays.in_order(members, self.turn).into_iter().find(is_untried).filter(|_| !self.half.options.direct)
+    }
+
+    fn begin(&'a self, route: Route) -> Attempt<'a> {
+        let attempts = &mut self.state.lock().attempts;
+        let number = attempts.len();
+        attempts.push(Some(Progress { route: route.clone(), stage: Stage::Pinning, since: Instant::now() }));
+        Attempt { route, is_first: number == 0, failover: self, number }
+    }
+
+    fn deadline(&self) -> Instant {
+        let State { deadline, progressed, .. } = *self.state.lock();
+        progressed.map_or(deadline, |at| (at + ATTEMPT_LATE).clamp(deadline, deadline + LONGEST_OVERRUN))
     }
 
     /// How far the bytes that have come may put off the deadline: by what the slowest link would have needed beyond it.
@@ -118,29 +187,59 @@ impl<'a> Failover<'a> {
         let needed = Duration::from_secs_f64((now - then) as f64 / SLOWEST_BYTES_PER_SECOND);
         needed.saturating_sub(self.half.options.deadline).min(LONGEST_DOWNLOAD)
     }
+}
 
-    fn with_overrun(&self, deadline: Instant) -> Instant {
-        self.progressed.lock().map_or(deadline, |at| (at + BETWEEN_SLOTS).clamp(deadline, deadline + LONGEST_OVERRUN))
+impl State {
+    fn attempts(&self) -> impl Iterator<Item = &Progress> {
+        self.attempts.iter().flatten()
     }
 
-    fn begin(&'a self, route: Route) -> Attempt<'a> {
-        let attempts = &mut self.plan.lock().attempts;
-        attempts.push(Progress { route: route.clone(), stage: Stage::Pinning, since: Instant::now() });
-        Attempt { route, failover: self, number: attempts.len() - 1 }
+    fn count(&self, stage: &Stage) -> usize {
+        self.attempts().filter(|attempt| attempt.stage == *stage).count()
     }
 
-    fn is_any(&self, stage: Stage) -> bool {
-        self.plan.lock().attempts.iter().any(|attempt| attempt.stage == stage)
+    /// What the caller is told when no attempt has succeeded. One relay's word counts only if it is that it was full.
+    fn reason(&self) -> Refusal {
+        let refusals = || self.attempts().filter_map(Progress::refusal);
+        let agreed = |is_of_the_kind: fn(&&Refusal) -> bool| refusals().filter(is_of_the_kind).nth(1);
+        let of_the_servers =
+            self.attempts().find(|attempt| attempt.route.relay().is_none()).and_then(Progress::refusal);
+        let reason = agreed(|refusal| matches!(refusal, Refusal::Denied(_)))
+            .or(of_the_servers)
+            .or(agreed(|refusal| matches!(refusal, Refusal::Unavailable(_))))
+            .or(refusals().find(|refusal| matches!(refusal, Refusal::Busy | Refusal::Throttled)));
+        reason.cloned().unwrap_or(Refusal::TimedOut)
+    }
+}
+
+impl Progress {
+    fn refusal(&self) -> Option<&Refusal> {
+        if let Stage::Refused(refusal) = &self.stage { Some(refusal) } else { None }
+    }
+
+    fn is_running(&self) -> bool {
+        self.refusal().is_none()
+    }
+
+    fn is_heard(&self) -> bool {
+        self.route.relay().is_none_or(|relay| relay.health().silence < RELAY_SILENCE)
+    }
+
+    /// Whether it has pinned, and is not late with the rest.
+    fn is_leading(&self) -> bool {
+        let is_timely = self.stage == Stage::Working && self.since.elapsed() < ATTEMPT_LATE;
+        (is_timely || self.stage == Stage::Downloading) && self.is_heard()
     }
 }
 
 impl Attempt<'_> {
     /// The first attempt to pin carries the operation, and the others stand back unless it is late.
-    pub fn note_pinned(&self, servers_are_busy: bool) -> Result<(), AttemptError> {
+    pub fn note_pinned(&self) -> Result<(), AttemptError> {
         {
-            let mut plan = self.failover.plan.lock();
-            (plan.knows_roster, plan.servers_are_busy) = (true, servers_are_busy);
-            if plan.attempts[self.number].stage == Stage::Pinning && plan.has_a_leader() {
+            let mut state = self.failover.state.lock();
+            state.knows_roster = true;
+            let is_pinning = state.attempts[self.number].as_ref().is_some_and(|own| own.stage == Stage::Pinning);
+            if is_pinning && state.attempts().any(Progress::is_leading) {
                 return Err(AttemptError::Overtaken);
             }
         }
@@ -148,21 +247,15 @@ impl Attempt<'_> {
         Ok(())
     }
 
-    /// Whether another relay is still at work on the operation. One that refused it does not count, or its word would
-    /// be final whenever the next has a queue.
-    pub fn is_a_second_try(&self) -> bool {
-        self.failover.plan.lock().attempts[..self.number].iter().any(Progress::is_at_work)
-    }
-
     /// One slot of a long retrieval has come, so long after the first was asked for. If `is_timely`, the time until the
     /// attempt is late starts anew.
     pub fn note_progress(&self, after: Duration, is_timely: bool) {
         // Slots that come quickly need no more time. If the deadline is near, something else has used it up.
-        if after > BETWEEN_SLOTS {
-            *self.failover.progressed.lock() = Some(Instant::now());
+        if after > ATTEMPT_LATE {
+            self.failover.state.lock().progressed = Some(Instant::now());
         }
         if is_timely {
-            self.failover.plan.lock().attempts[self.number].since = Instant::now();
+            self.change(|progress| progress.since = Instant::now());
         }
     }
 
@@ -172,32 +265,46 @@ impl Attempt<'_> {
 
     /// Starting afresh within a stage does not restart its clock, or a relay could keep an attempt from being late.
     pub fn reach(&self, stage: Stage) {
-        let progress = &mut self.failover.plan.lock().attempts[self.number];
-        if progress.stage != stage {
-            (progress.stage, progress.since) = (stage, Instant::now());
-        }
+        self.change(|progress| {
+            if progress.stage != stage {
+                (progress.stage, progress.since) = (stage, Instant::now());
+            }
+        });
+        self.failover.changed.notify_one();
+    }
+
+    /// How much longer the reader will wait.
+    pub fn time_left(&self) -> Duration {
+        self.failover.deadline() - Instant::now()
     }
 
     fn elapsed(&self) -> Duration {
-        self.failover.plan.lock().attempts[self.number].since.elapsed()
+        self.change(|progress| progress.since.elapsed())
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut Progress) -> T) -> T {
+        change(self.failover.state.lock().attempts[self.number].as_mut().expect("an attempt is listed until it ends"))
     }
 
     /// Takes the steps, and again while that is worth it. Returns the operation's outcome if this route settles it.
-    async fn persist<T, F>(self, steps: &impl Fn(Self) -> F) -> Option<Result<(usize, T), Error>>
+    async fn persist<T, F>(self, steps: &impl Fn(Self) -> F) -> Option<Result<T, Error>>
     where
         F: Future<Output = Result<T, AttemptError>>,
     {
         let (half, relay) = (self.failover.half, self.route.relay());
-        let is_listed = || relay.is_none_or(|relay| half.members().role_of(&relay.node.key) == Some(Role::Relay));
+        let withdraw = || self.failover.state.lock().attempts[self.number] = None;
         let (began, mut tries) = (Instant::now(), 0);
         let refusal = loop {
-            let pause = match steps(self.clone()).await {
-                Ok(value) => return Some(Ok((self.number, value))),
-                Err(AttemptError::Final(error)) => return Some(Err(error)),
+            let pause = match steps(Self { is_first: self.is_first && tries == 0, ..self.clone() }).await {
+                Ok(value) => {
+                    withdraw();
+                    return Some(Ok(value));
+                }
                 Err(AttemptError::Overtaken) => {
-                    self.reach(Stage::Overtaken);
+                    withdraw();
                     return None;
                 }
+                Err(AttemptError::Final(error)) => return Some(Err(error)),
                 Err(AttemptError::Afresh | AttemptError::Refused(Refusal::Expired(_))) => {
                     if relay.is_some() && tries > 0 && self.elapsed() > AFRESH_LIMIT {
                         break Refusal::Broken;
@@ -212,7 +319,7 @@ impl Attempt<'_> {
             };
             sleep(pause).await;
             tries += 1;
-            if !is_listed() {
+            if !is_listed(&half.members(), &self.route) {
                 break Refusal::Retired;
             }
         };
@@ -221,11 +328,19 @@ impl Attempt<'_> {
         {
             return Some(Err(refusal.into()));
         }
+        match relay {
+            Some(relay) if plan::is_overload(&refusal) => half.relays.note_unserved(relay),
+            Some(relay) => half.relays.note_fault(relay),
+            None => {}
+        }
         self.reach(Stage::Refused(refusal));
-        let is_full = self.failover.plan.lock().attempts[self.number].is_full();
-        relay.inspect(|relay| if is_full { half.relays.note_unserved(relay) } else { half.relays.note_fault(relay) });
         None
     }
+}
+
+/// Attempts through a relay that has since left the roster no longer count.
+fn is_listed(members: &Members, route: &Route) -> bool {
+    route.relay().is_none_or(|relay| members.role_of(&relay.node.key) == Some(Role::Relay))
 }
 
 impl From<Refusal> for AttemptError {

@@ -4,10 +4,10 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternfold_net::gather::history::{Peers, Source};
-use lanternfold_protocol::catalog::{Contents, Manifest, SnapshotId};
-use lanternfold_protocol::messages::{GetBlob, GetManifests};
-use lanternfold_protocol::{Network, Refusal};
+use lanternfold_net::gather::history::{Peers, Source, check_page, page};
+use lanternfold_protocol::catalog::{Contents, Head, Manifest, SnapshotId};
+use lanternfold_protocol::messages::{GetBlob, GetManifests, GetNews, News, ParkingId};
+use lanternfold_protocol::{Network, Peer, Refusal};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
@@ -26,8 +26,16 @@ const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 /// A source of history that gives up on relays which stall or drip.
 pub struct History<'a> {
     peers: Peers,
+    /// The manifests that came with the news, newest first.
+    news: Vec<Arc<Manifest>>,
     /// `None` for the servers, of which another is asked when one is slow.
     pace: Option<Pace<'a>>,
+}
+
+/// A relay's news, once it has been checked.
+pub struct Heard {
+    pub head: Head,
+    pub is_parked: bool,
 }
 
 struct Pace<'a> {
@@ -42,18 +50,40 @@ impl NetworkHalf {
     pub(super) fn history(&self, route: &Route, is_download: bool) -> History<'_> {
         let members = self.members();
         let Route::Relay(relay) = route else {
-            return History { peers: Peers::new(members.servers(), self.options.home), pace: None };
+            return History { peers: Peers::new(members.servers(), self.options.home), news: Vec::new(), pace: None };
         };
         let others = if is_download { self.relays.others(&members, relay) } else { Vec::new() };
         let (counted_from, on_short_pages) = Default::default();
         let pace = Pace { network: &*self.network, counted_from, on_short_pages };
-        History { peers: Peers::new([relay].into_iter().chain(&others), 0), pace: Some(pace) }
+        History { peers: Peers::new([relay].into_iter().chain(&others), 0), news: Vec::new(), pace: Some(pace) }
+    }
+
+    /// The relay's newest head. The manifests that come with it are left in `history`, and a newer roster is taken up.
+    pub(super) async fn news(
+        &self,
+        relay: &Peer,
+        history: &mut History<'_>,
+        parked: Option<ParkingId>,
+    ) -> Result<Heard, Refusal> {
+        let after = self.index.id().map_or(0, |id| id.number);
+        let pace = history.pace.as_ref().expect("news comes from a relay");
+        let News { head, manifests, roster, is_parked } =
+            pace.unless_stalled(relay.call(GetNews { after, parked })).await?;
+        if roster > self.members().roster.version {
+            self.membership.learn_from(relay).await?;
+        }
+        self.members().verify(&head)?;
+        history.news = check_page(&GetManifests { newest: head.id, above: after }, manifests)?;
+        Ok(Heard { head, is_parked })
     }
 }
 
 #[async_trait::async_trait]
 impl Source for History<'_> {
     async fn manifests(&self, wanted: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
+        if let Ok(page) = page(&wanted, |id| self.in_the_news(id)) {
+            return Ok(page);
+        }
         let Some(pace) = &self.pace else { return self.peers.manifests(wanted).await };
         let (above, started) = (wanted.above, Instant::now());
         let page = pace.unless_stalled(self.peers.manifests(wanted)).await?;
@@ -70,8 +100,22 @@ impl Source for History<'_> {
     }
 
     async fn outline(&self, newest: SnapshotId) -> Result<(Arc<Manifest>, Option<Contents>), Refusal> {
+        if let Some(manifest) = self.in_the_news(newest) {
+            return Ok((manifest, None));
+        }
         let Some(pace) = &self.pace else { return self.peers.outline(newest).await };
         pace.unless_stalled(self.peers.outline(newest)).await
+    }
+}
+
+impl History<'_> {
+    pub fn with_news_of(self, other: Option<Self>) -> Self {
+        Self { news: other.map(|other| other.news).unwrap_or_default(), ..self }
+    }
+
+    fn in_the_news(&self, id: SnapshotId) -> Option<Arc<Manifest>> {
+        let behind = self.news.first()?.number.checked_sub(id.number)?;
+        self.news.get(behind as usize).filter(|manifest| manifest.id() == id).cloned()
     }
 }
 

@@ -15,9 +15,11 @@ use crate::state::State;
 
 /// Changes in the stored log, which each start of a process must read, before they are merged into the stored catalog.
 const LONGEST_LOG: usize = 4096;
+/// More manifests than this are applied to a copy, so that nobody waits for the lock meanwhile.
+const MOST_APPLIED_IN_PLACE: usize = 32;
 
 pub struct Mirror<P> {
-    /// Replaced whole, and locked only to copy or swap the pointer. Nobody searches under this lock.
+    /// Never changed while anyone else has the pointer. Nobody searches under this lock.
     current: Arc<Mutex<Option<Arc<P>>>>,
     state: Option<Arc<State>>,
     /// Held by whoever fetches for all.
@@ -110,14 +112,20 @@ impl<P: ReadersPart> Mirror<P> {
         let (current, state) = (self.current.clone(), self.state.clone());
         offload(move || {
             state.as_ref().map_or(Ok(()), |state| state.check_history(&update.manifests))?;
-            let (is_anew, old) = (update.checkpoint.is_some(), current.lock().clone());
-            // A copy, since the secret half may be reading the old one.
-            let Some(mut part) = update.checkpoint.or_else(|| old.as_deref().cloned()) else {
-                // It was forgotten meanwhile.
-                return Ok(());
-            };
-            update.manifests.iter().try_for_each(|manifest| part.apply(manifest))?;
-            let _old = current.lock().replace(Arc::new(part));
+            let is_anew = update.checkpoint.is_some();
+            let apply = |part: &mut P| update.manifests.iter().try_for_each(|manifest| part.apply(manifest));
+            // A reader that follows does this twice a second, so a few changes are made in place if nobody is reading.
+            let is_small = !is_anew && update.manifests.len() <= MOST_APPLIED_IN_PLACE;
+            let in_place = current.lock().as_mut().filter(|_| is_small).and_then(Arc::get_mut).map(apply);
+            if in_place.transpose()?.is_none() {
+                let old = current.lock().clone();
+                let Some(mut part) = update.checkpoint.or_else(|| old.as_deref().cloned()) else {
+                    // It was forgotten meanwhile.
+                    return Ok(());
+                };
+                apply(&mut part)?;
+                *current.lock() = Some(Arc::new(part));
+            }
             let new: usize = update.manifests.iter().map(|manifest| manifest.names.len().max(1)).sum();
             *changes = if is_anew { new } else { *changes + new };
             // A catalog that cannot be stored costs the next start a download, and this retrieval nothing.

@@ -3,10 +3,11 @@
 //!
 //! [`retrieval`] has the steps of the protocol. A [`route`] is the way that they take, through a relay or straight to
 //! the servers. A [`failover`] tries them by one route after another as its [`plan`] says, and [`relays`] remembers how
-//! each relay did.
+//! each relay did. Between retrievals, [`upkeep`] keeps the reader ready for the next.
 
 mod endorsement;
 mod failover;
+mod following;
 #[cfg(test)]
 mod fork_cases;
 mod history;
@@ -20,6 +21,7 @@ mod retrieval;
 mod route;
 mod second_opinion;
 mod status;
+mod upkeep;
 mod writer;
 
 use std::sync::atomic::AtomicUsize;
@@ -35,6 +37,7 @@ use parking_lot::Mutex;
 pub use status::{LibraryStatus, NodeStatus};
 use tokio::time::Instant;
 
+use self::following::Following;
 use self::mirror::Mirror;
 use self::relays::Relays;
 use crate::Options;
@@ -56,6 +59,7 @@ pub struct NetworkHalf {
     rate: u32,
     records: ServerRecords,
     relays: Relays,
+    following: Following,
     /// Servers that claim a newer roster are asked for it in turn, so that a liar among them is not always the one.
     informant: AtomicUsize,
     /// When the servers were last asked for the roster because no relay would pin.
@@ -91,6 +95,7 @@ impl NetworkHalf {
             state,
             records: ServerRecords::default(),
             relays: Relays::new(options.home),
+            following: Following::default(),
             informant: AtomicUsize::new(options.home),
             roster_checked: Mutex::default(),
             librarian: AtomicUsize::new(0),

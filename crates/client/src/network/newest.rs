@@ -26,6 +26,11 @@ impl NewestHead {
         offload(move || state.drop_void_head(&members.roster)).await
     }
 
+    /// The newest that this process has seen. Another may have stored a later one.
+    pub fn seen(&self) -> Option<Head> {
+        *self.in_memory.lock()
+    }
+
     /// The later of `pinned` and the newest head seen before, which it stores before anything is done with it.
     pub async fn raise(&self, pinned: Head) -> Result<Head, Error> {
         let stored = match self.state.clone() {

@@ -4,38 +4,41 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use lanternfold_net::gather::{VerifiedPin, attestations, verify_pin};
-use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Pin, PinRound, Pinned};
 use lanternfold_protocol::timing::RELAY_SILENCE;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Members, Refusal};
 use tokio::time::{Instant, timeout};
 
-use super::failover::{Attempt, AttemptError};
+use super::NetworkHalf;
+use super::failover::AttemptError;
+use super::following::RosterCheck;
 use super::route::Route;
-use super::{NetworkHalf, NewestHead};
 
 /// The wait for a newer roster that only so few servers speak of that they may all be lying.
 const UNCONFIRMED_ROSTER_PATIENCE: Duration = Duration::from_millis(100);
 
 impl NetworkHalf {
-    /// The newest head that a quorum of servers attest to now, or the reader's own if that is newer.
-    pub(super) async fn pin(&self, attempt: &Attempt<'_>, newest: &NewestHead) -> Result<Head, AttemptError> {
-        let (route, members, started) = (&attempt.route, self.members(), Instant::now());
+    /// What a quorum of servers attest to now, under the roster that we hold.
+    pub(super) async fn pin(&self, route: &Route) -> Result<VerifiedPin, AttemptError> {
+        let (members, started) = (self.members(), Instant::now());
+        let check = RosterCheck::now(&members);
         let (pinned, challenge) = self.attestations(route, &members).await?;
         if self.is_overtaken_by_a_roster(route, &members, &pinned).await {
             return Err(AttemptError::Afresh);
         }
         // A relay that is itself about to learn of our roster may have asked servers that it has replaced.
         let is_dated = pinned.attestations.iter().any(|(_, attestation)| attestation.roster < members.roster.version);
-        let VerifiedPin { head, servers_are_busy } = match verify_pin(&members, &pinned, challenge) {
+        let pin = match verify_pin(&members, &pinned, challenge) {
             Err(Refusal::Malformed) if is_dated => return Err(AttemptError::Afresh),
             verified => verified?,
         };
         self.relays.note_pin(started.elapsed());
-        attempt.note_pinned(servers_are_busy)?;
-        self.heed_endorsement(members, newest).await.map_err(AttemptError::Final)?;
-        newest.raise(head).await.map_err(AttemptError::Final)
+        if pin.servers_are_busy {
+            self.relays.note_servers_are_busy();
+        }
+        self.following.note_roster_checked(check);
+        Ok(pin)
     }
 
     /// Attestations, unchecked, and a challenge that cannot have been known before now.

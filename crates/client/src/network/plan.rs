@@ -1,204 +1,197 @@
-//! Which route to try next, and when. No I/O happens here.
+//! When to try another route. It is a hedged request, as two pure functions: [`standing`] says what one attempt has shown,
+//! and [`next`] what to do about all of them.
 //!
-//! - No one relay's word is final. When an attempt is refused or late, another begins by another relay.
-//! - A late attempt keeps running. An honest relay may hold a retrieval for seconds in a burst.
-//! - The servers are asked directly only when no relay may be merely overloaded. Otherwise the readers that relays turn
-//!   away would all fall on the servers, past the admission that protects them. But overload too needs a second
-//!   witness: another relay, or the loads that the servers signed in a pin.
+//! - When every attempt is late or over, another begins by another relay. The late ones keep running, since an honest
+//!   relay may hold a retrieval for seconds in a burst.
+//! - No one party's word is final. It takes two witnesses to show that the trouble is the library's, which another
+//!   attempt would only add to. A witness is a relay, or for overload also the loads that the servers sign in a pin.
+//! - The servers themselves are the last route. Readers whom an overloaded relay turns away must not fall on them.
 
-use std::sync::Arc;
 use std::time::Duration;
 
+use lanternfold_protocol::Refusal;
 use lanternfold_protocol::timing::{ATTEMPT_LATE, RELAY_SILENCE};
-use lanternfold_protocol::trust::Role;
-use lanternfold_protocol::{Members, Peer, Refusal};
-use tokio::time::Instant;
 
-use super::relays::Relays;
-use super::route::Route;
-
-/// A pin is cheap, so a second relay is asked early. A third is not asked before this.
-const SECOND_PIN_LATE: Duration = Duration::from_millis(400);
-/// Once so many relays are full or working on it, the trouble is the library's, and another would only add to it.
-const MOST_BUSY_RELAYS: usize = 2;
+const WITNESSES: usize = 2;
 const MOST_RELAYS: usize = 5;
 
-/// The attempts of one operation so far.
-pub struct Plan {
-    /// Decides which relay comes first.
-    turn: usize,
-    direct_only: bool,
-    pub attempts: Vec<Progress>,
-    /// A valid pin shows that our roster is current. So does asking the servers.
-    pub knows_roster: bool,
-    /// What the servers said in the latest valid pin.
-    pub servers_are_busy: bool,
-}
-
-pub struct Progress {
-    pub route: Route,
-    pub stage: Stage,
-    /// When it reached that stage.
-    pub since: Instant,
-}
-
-#[derive(Clone, PartialEq)]
+/// How far an attempt has come.
+#[derive(Clone, Debug, PartialEq)]
 pub enum Stage {
+    /// Waiting for its pin, before it sends anything that costs a scan.
     Pinning,
     /// Fetching the whole catalog, which takes as long as the reader's link makes it.
     Downloading,
     Working,
-    /// Another attempt pinned first and carries on. This one's route may be tried again.
-    Overtaken,
     Refused(Refusal),
 }
 
+/// What is known of one attempt through a relay.
+pub struct Facts<'a> {
+    pub stage: &'a Stage,
+    /// How long it has been at that stage.
+    pub age: Duration,
+    /// How long a pin may take. Pins are cheap, so they are hedged early.
+    pub pin_patience: Duration,
+    /// How long the relay has owed a sign of life.
+    pub silence: Duration,
+    /// Whether its connection has failed.
+    pub is_down: bool,
+    /// False once it has served nothing for so long that overload is no explanation.
+    pub is_believed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Standing {
+    /// Nothing is wrong, and nothing will be for this much longer.
+    Timely(Duration),
+    /// Late, but for this much longer that says nothing of the library's load.
+    Late(Duration),
+    /// The relay says that it is full, or is as slow as if it were.
+    Overloaded,
+    /// The relay says that too few servers are up.
+    Outage,
+    Failed,
+}
+
+/// What is known of the operation as a whole.
+#[derive(Clone, Copy, Default)]
+pub struct Situation {
+    pub has_untried_relay: bool,
+    /// A valid pin shows that our roster is current. So does asking the servers.
+    pub knows_roster: bool,
+    pub servers_are_busy: bool,
+    /// Whether any attempt may yet succeed.
+    pub is_any_running: bool,
+}
+
+#[derive(Debug, PartialEq)]
 pub enum Next {
-    Try(Route),
-    Wait,
+    TryRelay,
+    TryServers,
     /// No relay will pin, and they may no longer be on the roster.
     CheckRoster,
-    GiveUp(Refusal),
+    /// Until an attempt reports something, but no longer than this.
+    Wait(Duration),
+    GiveUp,
 }
 
-impl Plan {
-    pub fn new(turn: usize, direct_only: bool) -> Self {
-        Self { turn, direct_only, attempts: Vec::new(), knows_roster: false, servers_are_busy: false }
-    }
-
-    pub fn next(&self, members: &Members, relays: &Relays) -> Next {
-        if let Some(direct) = self.current(members).find(|attempt| attempt.route.relay().is_none()) {
-            let is_last = !self.current(members).any(Progress::is_at_work);
-            return direct
-                .refusal()
-                .filter(|_| is_last)
-                .map_or(Next::Wait, |refusal| Next::GiveUp(self.reason(refusal)));
-        }
-        if self.direct_only {
-            return Next::Try(Route::Direct);
-        }
-        let attempts = || self.current(members);
-        let pinning = attempts().filter(|attempt| attempt.stage == Stage::Pinning).count();
-        let patience = if pinning > 1 { relays.patience().max(SECOND_PIN_LATE) } else { relays.patience() };
-        if attempts().any(|attempt| attempt.is_running() && !attempt.is_late(patience)) {
-            return Next::Wait;
-        }
-        if let Some(outage) = self.agreed(|refusal| matches!(refusal, Refusal::Unavailable(_))) {
-            return Next::GiveUp(outage);
-        }
-
-        let is_tried = |relay: &Arc<Peer>| attempts().any(|attempt| attempt.is_through(relay));
-        let untried = relays.in_order(members, self.turn).into_iter().find(|relay| !is_tried(relay));
-        let may_be_overloaded = |attempt: &&Progress| {
-            let is_stonewalling = attempt.route.relay().is_some_and(|relay| relays.is_stonewalling(relay));
-            (attempt.is_full() || (attempt.is_running() && !attempt.is_lost())) && !is_stonewalling
-        };
-        let overloaded = || attempts().filter(may_be_overloaded);
-        match untried.filter(|_| attempts().count() < MOST_RELAYS) {
-            Some(relay)
-                if overloaded().filter(|attempt| attempt.is_full() || attempt.is_at_work()).count()
-                    < MOST_BUSY_RELAYS =>
-            {
-                Next::Try(Route::Relay(relay))
-            }
-            _ if overloaded().next().is_none() => Next::Try(Route::Direct),
-            _ if !self.knows_roster
-                && overloaded().all(|attempt| attempt.is_full() || attempt.is_late(ATTEMPT_LATE)) =>
-            {
-                Next::CheckRoster
-            }
-            _ if overloaded().count() == 1
-                && !self.servers_are_busy
-                && overloaded().all(Progress::has_had_its_time) =>
-            {
-                Next::Try(Route::Direct)
-            }
-            _ if overloaded().any(Progress::is_running) => Next::Wait,
-            _ => Next::GiveUp(self.reason_at_the_deadline()),
-        }
-    }
-
-    /// Whether an attempt that has just pinned should leave the rest to another.
-    pub fn has_a_leader(&self) -> bool {
-        self.attempts.iter().any(|attempt| attempt.has_pinned() && !attempt.is_late(ATTEMPT_LATE))
-    }
-
-    pub fn reason_at_the_deadline(&self) -> Refusal {
-        let full = self.refusals().find(|refusal| matches!(refusal, Refusal::Busy | Refusal::Throttled));
-        full.cloned().unwrap_or(Refusal::TimedOut)
-    }
-
-    /// The servers' word counts, unless they could not be asked and two relays agree that we may not read.
-    fn reason(&self, of_the_servers: &Refusal) -> Refusal {
-        let denial = self.agreed(|refusal| matches!(refusal, Refusal::Denied(_)));
-        denial.unwrap_or_else(|| of_the_servers.clone())
-    }
-
-    /// A refusal of this kind, if two routes ended in one.
-    fn agreed(&self, is_of_the_kind: fn(&Refusal) -> bool) -> Option<Refusal> {
-        self.refusals().filter(|refusal| is_of_the_kind(refusal)).nth(1).cloned()
-    }
-
-    fn refusals(&self) -> impl Iterator<Item = &Refusal> {
-        self.attempts.iter().filter_map(Progress::refusal)
-    }
-
-    /// The attempts that still count. Those by a relay that has since left the roster do not.
-    fn current(&self, members: &Members) -> impl Iterator<Item = &Progress> {
-        let is_listed = |relay: &Arc<Peer>| members.role_of(&relay.node.key) == Some(Role::Relay);
-        let attempts = self.attempts.iter().filter(|attempt| attempt.stage != Stage::Overtaken);
-        attempts.filter(move |attempt| attempt.route.relay().is_none_or(is_listed))
+pub fn standing(facts: &Facts) -> Standing {
+    let until_silent = RELAY_SILENCE.saturating_sub(facts.silence);
+    let until_overdue = ATTEMPT_LATE.saturating_sub(facts.age);
+    let until_late = match facts.stage {
+        Stage::Pinning => facts.pin_patience.saturating_sub(facts.age),
+        Stage::Downloading => until_silent,
+        Stage::Working => until_silent.min(until_overdue),
+        Stage::Refused(Refusal::Unavailable(_)) => return Standing::Outage,
+        Stage::Refused(refusal) if is_overload(refusal) && facts.is_believed => return Standing::Overloaded,
+        Stage::Refused(_) => return Standing::Failed,
+    };
+    // A relay that is only silent may be overloaded. One whose connection has failed as well is not.
+    let is_lost = until_silent.is_zero() && facts.is_down;
+    if !until_late.is_zero() {
+        Standing::Timely(until_late)
+    } else if is_lost || !facts.is_believed {
+        Standing::Failed
+    } else if !until_overdue.is_zero() {
+        Standing::Late(until_overdue)
+    } else {
+        Standing::Overloaded
     }
 }
 
-impl Progress {
-    pub fn is_running(&self) -> bool {
-        self.stage == Stage::Pinning || self.has_pinned()
+/// `attempts` are those through relays. It is not consulted once the servers themselves have been asked.
+pub fn next(attempts: &[Standing], situation: Situation) -> Next {
+    let count = |wanted| attempts.iter().filter(|&&standing| standing == wanted).count();
+    let timely = attempts.iter().filter_map(|one| if let Standing::Timely(left) = one { Some(*left) } else { None });
+    let late = attempts.iter().filter_map(|one| if let Standing::Late(left) = one { Some(*left) } else { None });
+    let overloaded = count(Standing::Overloaded);
+
+    if let Some(left) = timely.min() {
+        Next::Wait(left)
+    } else if count(Standing::Outage) >= WITNESSES {
+        Next::GiveUp
+    } else if situation.has_untried_relay && attempts.len() < MOST_RELAYS && overloaded < WITNESSES {
+        Next::TryRelay
+    } else if let Some(left) = late.min() {
+        Next::Wait(left)
+    } else if overloaded > 0 && !situation.knows_roster {
+        Next::CheckRoster
+    } else if overloaded == 0 || overloaded + usize::from(situation.servers_are_busy) < WITNESSES {
+        Next::TryServers
+    } else if situation.is_any_running {
+        Next::Wait(Duration::MAX)
+    } else {
+        Next::GiveUp
+    }
+}
+
+/// Whether an overloaded relay would refuse in this way.
+pub fn is_overload(refusal: &Refusal) -> bool {
+    matches!(refusal, Refusal::Busy | Refusal::Throttled | Refusal::Behind | Refusal::TimedOut)
+}
+
+#[cfg(test)]
+mod tests {
+    use Standing::*;
+
+    use super::*;
+
+    const fn ms(milliseconds: u64) -> Duration {
+        Duration::from_millis(milliseconds)
     }
 
-    /// Its relay turned it away as an overloaded one would.
-    pub fn is_full(&self) -> bool {
-        matches!(self.refusal(), Some(Refusal::Busy | Refusal::Throttled | Refusal::Behind | Refusal::TimedOut))
-    }
-
-    pub fn is_at_work(&self) -> bool {
-        self.stage == Stage::Working && self.is_heard()
-    }
-
-    pub fn is_heard(&self) -> bool {
-        self.route.relay().is_none_or(|relay| relay.health().silence < RELAY_SILENCE)
-    }
-
-    /// Whether it has gone on for as long as any stage may.
-    pub fn is_overdue(&self) -> bool {
-        self.stage != Stage::Downloading && self.since.elapsed() >= ATTEMPT_LATE
-    }
-
-    fn has_had_its_time(&self) -> bool {
-        self.is_full() || self.is_overdue()
-    }
-
-    fn is_late(&self, for_a_pin: Duration) -> bool {
-        match self.stage {
-            Stage::Pinning => self.since.elapsed() >= for_a_pin,
-            _ => self.is_overdue() || !self.is_heard(),
+    #[test]
+    fn an_attempt_stands_as_its_stage_its_age_and_its_link_say() {
+        let (busy, outage) = (Stage::Refused(Refusal::Busy), Stage::Refused(Refusal::Unavailable(String::new())));
+        // The stage, its age, the silence, whether the link is down, whether the relay is believed.
+        let cases = [
+            (&Stage::Pinning, 10, 10, false, true, Timely(ms(40))),
+            (&Stage::Pinning, 50, 50, false, true, Late(ms(1450))),
+            (&Stage::Pinning, 1500, 0, false, true, Overloaded),
+            (&Stage::Working, 100, 100, false, true, Timely(ms(700))),
+            (&Stage::Working, 1400, 0, false, true, Timely(ms(100))),
+            (&Stage::Working, 900, 800, false, true, Late(ms(600))),
+            (&Stage::Working, 900, 800, true, true, Failed),
+            (&Stage::Working, 1500, 0, false, true, Overloaded),
+            (&Stage::Working, 100, 0, false, false, Timely(ms(800))),
+            (&Stage::Working, 1500, 0, false, false, Failed),
+            (&Stage::Downloading, 60_000, 0, false, true, Timely(ms(800))),
+            (&busy, 0, 0, false, true, Overloaded),
+            (&busy, 0, 0, false, false, Failed),
+            (&outage, 0, 0, false, true, Outage),
+            (&Stage::Refused(Refusal::Malformed), 0, 0, false, true, Failed),
+        ];
+        for (stage, age, silence, is_down, is_believed, expected) in cases {
+            let facts = Facts { stage, age: ms(age), pin_patience: ms(50), silence: ms(silence), is_down, is_believed };
+            assert_eq!(standing(&facts), expected, "{stage:?} for {age} ms");
         }
     }
 
-    /// A relay that is only silent may be overloaded. One whose connection has failed as well is not.
-    fn is_lost(&self) -> bool {
-        !self.is_heard() && self.route.relay().is_some_and(|relay| relay.health().down)
-    }
-
-    fn has_pinned(&self) -> bool {
-        matches!(self.stage, Stage::Downloading | Stage::Working)
-    }
-
-    fn is_through(&self, relay: &Peer) -> bool {
-        self.route.relay().is_some_and(|own| own.node.key == relay.node.key)
-    }
-
-    fn refusal(&self) -> Option<&Refusal> {
-        if let Stage::Refused(refusal) = &self.stage { Some(refusal) } else { None }
+    #[test]
+    fn the_next_step_follows_from_the_standings() {
+        let last = Situation { knows_roster: true, ..Situation::default() };
+        let more = Situation { has_untried_relay: true, ..last };
+        let busy = Situation { servers_are_busy: true, ..last };
+        let cases: [(&[Standing], Situation, Next); 15] = [
+            (&[], more, Next::TryRelay),
+            (&[], last, Next::TryServers),
+            (&[Failed, Timely(ms(7))], more, Next::Wait(ms(7))),
+            (&[Late(ms(9))], more, Next::TryRelay),
+            (&[Late(ms(9))], last, Next::Wait(ms(9))),
+            (&[Failed; 5], more, Next::TryServers),
+            (&[Outage], more, Next::TryRelay),
+            (&[Outage, Outage], more, Next::GiveUp),
+            (&[Overloaded], Situation { has_untried_relay: true, ..busy }, Next::TryRelay),
+            (&[Overloaded], last, Next::TryServers),
+            (&[Overloaded], busy, Next::GiveUp),
+            (&[Failed], busy, Next::TryServers),
+            (&[Overloaded, Overloaded], more, Next::GiveUp),
+            (&[Overloaded, Overloaded], Situation { is_any_running: true, ..more }, Next::Wait(Duration::MAX)),
+            (&[Overloaded, Overloaded], Situation::default(), Next::CheckRoster),
+        ];
+        for (attempts, situation, expected) in cases {
+            assert_eq!(next(attempts, situation), expected, "{attempts:?}");
+        }
     }
 }

@@ -28,11 +28,14 @@ const SLOW: Duration = Duration::from_secs(1);
 /// An overloaded relay still serves some. One that has served none of so many, for so long, is not taken for overloaded.
 const STONEWALLING: (u32, Duration) = (5, Duration::from_secs(10));
 
+#[derive(Default)]
 pub struct Relays {
     home: usize,
     turns: AtomicUsize,
     /// Falls to a quicker pin at once and rises slowly, so it follows the reader's link rather than a relay's queue.
     quick_pin: Mutex<Option<Duration>>,
+    /// When the servers last signed in a pin that they were busy.
+    servers_busy_at: Mutex<Option<Instant>>,
     records: Mutex<BTreeMap<PublicKey, Record>>,
 }
 
@@ -48,10 +51,16 @@ struct Record {
 
 impl Relays {
     pub fn new(home: usize) -> Self {
-        Self { home, turns: AtomicUsize::new(0), quick_pin: Mutex::default(), records: Mutex::default() }
+        Self { home, ..Self::default() }
     }
 
-    pub fn next_turn(&self) -> usize {
+    /// Whose turn the next retrieval will be. Everything else goes to that relay too.
+    pub fn turn(&self) -> usize {
+        self.turns.load(Relaxed)
+    }
+
+    /// For a retrieval.
+    pub fn take_turn(&self) -> usize {
         self.turns.fetch_add(1, Relaxed)
     }
 
@@ -90,6 +99,16 @@ impl Relays {
     pub fn note_pin(&self, took: Duration) {
         let mut quick = self.quick_pin.lock();
         *quick = Some(quick.map_or(took, |quick| took.min((quick * 15 + took) / 16)));
+    }
+
+    pub fn note_servers_are_busy(&self) {
+        *self.servers_busy_at.lock() = Some(Instant::now());
+    }
+
+    /// Under overload many pins are late, and servers that a relay protects are not busy at every moment. So their word
+    /// lasts for as long as a relay's does.
+    pub fn are_servers_busy(&self) -> bool {
+        self.servers_busy_at.lock().is_some_and(|at| at.elapsed() < STONEWALLING.1)
     }
 
     /// The relay returned something of the right shape.

@@ -1,73 +1,70 @@
-//! The steps of a retrieval: pin, catch up, have the queries made, and send them.
+//! The steps of a retrieval: choose a snapshot that a pin admits, have queries aimed, and send them.
+//!
+//! A reader that [follows](super::upkeep) the library has such a snapshot already, so it sends its pin and its queries
+//! together. Any other pins first, and catches up.
 
 use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use lanternfold_protocol::catalog::{Head, Limits, ReadersPart};
+use lanternfold_net::gather::VerifiedPin;
+use lanternfold_protocol::Refusal;
+use lanternfold_protocol::catalog::{Head, Index, Limits, ReadersPart};
 use lanternfold_protocol::queries::{Aimed, Prepared};
 use lanternfold_protocol::timing::LONG_CATCH_UP;
-use lanternfold_protocol::{Refusal, offload};
 use tokio::time::Instant;
 
 use super::failover::{Attempt, AttemptError, Failover, LONGEST_DOWNLOAD};
+use super::following::Ready;
+use super::history::History;
 use super::mirror::Mirror;
 use super::plan::Stage;
 use super::route::Answered;
 use super::{NetworkHalf, NewestHead, long};
 use crate::Error;
-use crate::handover::{Aim, Aimer, Class, Order, Received};
+use crate::handover::{Aim, Aimer, Class, Course, Order, Received};
 
 /// Fetching up to this many commits is part of any retrieval. More is a download, which the deadline waits for.
 const SHORT_CATCH_UP: u64 = 32;
 
+/// What all the attempts at one retrieval have in common.
+struct Retrieval<'a> {
+    half: &'a NetworkHalf,
+    newest: &'a NewestHead,
+    class: Class,
+    aimer: Aimer,
+    began: Instant,
+}
+
+/// A snapshot that queries can be made for.
+struct Snapshot {
+    head: Head,
+    index: Arc<Index>,
+    stripes: usize,
+}
+
+/// The replies for one slot.
+struct Fetched {
+    /// The number of their set of queries.
+    set: usize,
+    answered: Answered,
+    course: Course,
+}
+
 impl NetworkHalf {
-    /// Fetches the replies to whatever queries `aimer` supplies, a set for each slot of the class.
+    /// Fetches the replies to queries that `aimer` aims, a set for each slot of the class.
     pub async fn retrieve(&self, newest: &NewestHead, class: Class, aimer: Aimer) -> Result<Received, Error> {
-        let answered = Failover::new(self).run(|attempt| self.attempt(attempt, newest, class, &aimer)).await?;
-        let replies = answered.into_iter().map(|(set, answered)| answered.with_spares().map(move |all| (set, all)));
-        Ok(Received { replies: join_all(replies).await, at: Instant::now() })
+        let _under_way = self.following.begin_retrieval();
+        let retrieval = Retrieval { half: self, newest, class, aimer, began: Instant::now() };
+        let fetched = Failover::new(self, self.relays.take_turn()).run(|attempt| retrieval.attempt(attempt)).await?;
+        let course = Course { replied: retrieval.began.elapsed(), ..fetched[0].course };
+        let replies = fetched.into_iter().map(|one| one.answered.with_spares().map(move |all| (one.set, all)));
+        Ok(Received { replies: join_all(replies).await, at: Instant::now(), course })
     }
 
     /// Only pins and catches up, for the index or the listing. Returns the newest snapshot's number.
     pub async fn refresh(&self, mirror: &Mirror<impl ReadersPart>, newest: &NewestHead) -> Result<u64, Error> {
-        Failover::new(self).run(|attempt| self.refresh_by(attempt, mirror, newest)).await
-    }
-
-    /// One try at a retrieval, by one route. Returns the replies for each slot, with the number of their set of queries.
-    async fn attempt(
-        &self,
-        attempt: Attempt<'_>,
-        newest: &NewestHead,
-        class: Class,
-        aimer: &Aimer,
-    ) -> Result<Vec<(usize, Answered)>, AttemptError> {
-        // 1. Learn the newest head.
-        let head = self.pin(&attempt, newest).await?;
-
-        // 2. Bring the index up to it. If that took so long that servers may have dropped the snapshot, pin again.
-        let pinned_at = Instant::now();
-        let index = self.catch_up(&attempt, &self.index, head).await?;
-        let stripes = index.stripes_at(head.id).map_err(Refusal::from)?;
-        let stripes = stripes.filter(|_| pinned_at.elapsed() <= LONG_CATCH_UP).ok_or(AttemptError::Afresh)?;
-
-        // 3. For each slot, prepare queries, have the secret half aim them, and send them.
-        let members = self.members();
-        let fetch = |part| {
-            let (attempt, members, index) = (&attempt, &members, index.clone());
-            async move {
-                let (scheme, limits, keys) = (members.roster.scheme, Limits::of(&members.roster), members.clone());
-                let Prepared { sealed, secrets } = offload(move || Prepared::new(&keys, stripes)).await;
-                let Aim { number, bytes } = aimer.aim(Order { part, head, index, scheme, limits, secrets }).await?;
-                Ok((number, self.query(attempt, members, Aimed { head, sealed, aim: bytes }).await?))
-            }
-        };
-        if class != Class::Plain {
-            return Ok(long::fetch_all(&attempt, class, self.rate, fetch).await?);
-        }
-        let answered = fetch(0).await?;
-        attempt.note_served();
-        Ok(vec![answered])
+        Failover::new(self, self.relays.turn()).run(|attempt| self.refresh_by(attempt, mirror, newest)).await
     }
 
     async fn refresh_by(
@@ -76,30 +73,140 @@ impl NetworkHalf {
         mirror: &Mirror<impl ReadersPart>,
         newest: &NewestHead,
     ) -> Result<u64, AttemptError> {
-        let head = self.pin(&attempt, newest).await?;
-        self.catch_up(&attempt, mirror, head).await?;
+        let pin = self.pin_for(&attempt).await?;
+        let head = self.raise(newest, pin.head).await?;
+        self.catch_up(&attempt, mirror, head, None).await?;
         Ok(head.number())
     }
 
-    /// Brings a part of the catalog up to `head`, or finds it there or beyond.
+    async fn pin_for(&self, attempt: &Attempt<'_>) -> Result<VerifiedPin, AttemptError> {
+        let pin = self.pin(&attempt.route).await?;
+        attempt.note_pinned()?;
+        Ok(pin)
+    }
+
+    /// The later of `head` and the newest that the reader has seen, unless that one's signer was revoked.
+    async fn raise(&self, newest: &NewestHead, head: Head) -> Result<Head, AttemptError> {
+        self.heed_endorsement().await.map_err(AttemptError::Final)?;
+        if self.members().roster.endorsement.is_some() {
+            newest.drop_if_void(self.members()).await.map_err(AttemptError::Final)?;
+        }
+        newest.raise(head).await.map_err(AttemptError::Final)
+    }
+
+    /// Brings a part of the catalog up to `head`, or finds it there or beyond. `news` may have what that takes.
     async fn catch_up<P: ReadersPart>(
         &self,
         attempt: &Attempt<'_>,
         mirror: &Mirror<P>,
         head: Head,
+        news: Option<History<'_>>,
     ) -> Result<Arc<P>, AttemptError> {
-        if mirror.id().is_some_and(|have| head.number() <= have.number + SHORT_CATCH_UP) {
-            mirror.advance(&self.history(&attempt.route, false), head.id, self.relays.patience()).await?;
-        } else {
+        let is_download = is_far_behind(mirror, &head);
+        let history = self.history(&attempt.route, is_download).with_news_of(news);
+        if is_download {
             attempt.reach(Stage::Downloading);
-            mirror.advance(&self.history(&attempt.route, true), head.id, LONGEST_DOWNLOAD).await?;
-            attempt.reach(Stage::Working);
         }
-        let roster = &self.members().roster;
-        if let Some(endorsement) = roster.endorsement.filter(|_| head.is_void(roster)) {
-            // Its signer was revoked while we followed it.
-            self.forget_catalog(endorsement.since).await.map_err(AttemptError::Final)?;
-        }
+        mirror.advance(&history, head.id, if is_download { LONGEST_DOWNLOAD } else { self.relays.patience() }).await?;
+        attempt.reach(Stage::Working);
+        self.forget_catalog_if_void(&head).await.map_err(AttemptError::Final)?;
         mirror.view().ok_or(AttemptError::Afresh)
     }
+}
+
+impl Retrieval<'_> {
+    /// One try, by one route.
+    async fn attempt(&self, attempt: Attempt<'_>) -> Result<Vec<Fetched>, AttemptError> {
+        match self.followed().filter(|_| attempt.is_first && attempt.route.relay().is_some()) {
+            Some(snapshot) => self.query_beside_pin(&attempt, &snapshot).await,
+            None => self.query(&attempt, &self.pin_first(&attempt).await?, true).await,
+        }
+    }
+
+    /// The newest snapshot that this reader knows of, if it is following the library.
+    fn followed(&self) -> Option<Snapshot> {
+        let members = self.half.members();
+        let head = self.half.following.current_head(&members)?;
+        let head = self.newest.seen().filter(|seen| seen.number() > head.number()).unwrap_or(head);
+        if head.is_void(&members.roster) {
+            return None;
+        }
+        let index = self.half.index.view()?;
+        Some(Snapshot { head, stripes: index.stripes_at(head.id).ok()??, index })
+    }
+
+    /// The replies are used only if the pin admits their snapshot. Whether it does depends on no name.
+    async fn query_beside_pin(&self, attempt: &Attempt<'_>, snapshot: &Snapshot) -> Result<Vec<Fetched>, AttemptError> {
+        // Another attempt would cost a second scan, so a late pin is no reason for one.
+        attempt.reach(Stage::Working);
+        let admitted = async {
+            let (pin, head) = (self.half.pin_for(attempt).await?, snapshot.head);
+            let is_admitted = pin.admits(&head)? && self.half.raise(self.newest, head).await?.id == head.id;
+            if is_admitted { Ok(()) } else { Err(AttemptError::Afresh) }
+        };
+        Ok(tokio::try_join!(biased; admitted, self.query(attempt, snapshot, false))?.1)
+    }
+
+    /// Learns a head that holds every acknowledged write, and brings the index up to it.
+    async fn pin_first(&self, attempt: &Attempt<'_>) -> Result<Snapshot, AttemptError> {
+        let half = self.half;
+        // Where writes settle, the relay's news is most often new enough. Its manifests then save a round trip.
+        let is_worth_asking = half.members().roster.settling_ms > 0 && half.index.id().is_some();
+        let news = async {
+            let relay = attempt.route.relay().filter(|_| is_worth_asking)?;
+            let mut history = half.history(&attempt.route, false);
+            Some((half.news(relay, &mut history, None).await.ok()?.head, history))
+        };
+        let pin = async {
+            let pin = half.pin_for(attempt).await?;
+            if is_far_behind(&half.index, &pin.head) {
+                attempt.reach(Stage::Downloading);
+            }
+            Ok::<_, AttemptError>((pin, Instant::now()))
+        };
+        let ((pin, pinned_at), news) = tokio::try_join!(biased; pin, async { Ok(news.await) })?;
+        let (heard, history) = news.unzip();
+        let head =
+            half.raise(self.newest, heard.filter(|heard| pin.admits(heard) == Ok(true)).unwrap_or(pin.head)).await?;
+        let index = half.catch_up(attempt, &half.index, head, history).await?;
+
+        // If that took so long that servers may have dropped the snapshot, pin again.
+        let stripes = index.stripes_at(head.id).map_err(Refusal::from)?;
+        let stripes = stripes.filter(|_| pinned_at.elapsed() <= LONG_CATCH_UP).ok_or(AttemptError::Afresh)?;
+        Ok(Snapshot { head, index, stripes })
+    }
+
+    /// For each slot, has the secret half aim a set of queries, and sends it.
+    async fn query(
+        &self,
+        attempt: &Attempt<'_>,
+        snapshot: &Snapshot,
+        pinned_first: bool,
+    ) -> Result<Vec<Fetched>, AttemptError> {
+        let (half, members, head) = (self.half, &self.half.members(), snapshot.head);
+        let (scheme, limits) = (members.roster.scheme, Limits::of(&members.roster));
+        let fetch = |part| async move {
+            let Ready { prepared, parking, .. } = half.following.take_ready(members, snapshot.stripes).await;
+            let Prepared { sealed, secrets } = prepared;
+            let order = Order { part, head, index: snapshot.index.clone(), scheme, limits, secrets };
+            let Aim { number, bytes } = self.aimer.aim(order).await?;
+
+            let is_there = |relay| attempt.route.relay().is_some_and(|own| own.node.key == relay);
+            let parked = parking.filter(|parking| parking.is_kept && is_there(parking.relay)).map(|parking| parking.id);
+            let (queries, sent) = (Aimed { head, sealed, aim: bytes }, self.began.elapsed());
+            let answered = half.send(&attempt.route, members, queries, parked, attempt.time_left()).await?;
+            let course = Course { pinned_first, sent_ahead: parked.is_some(), sent, replied: self.began.elapsed() };
+            Ok(Fetched { set: number, answered, course })
+        };
+        if self.class != Class::Plain {
+            return Ok(long::fetch_all(attempt, self.class, half.rate, fetch).await?);
+        }
+        let fetched = fetch(0).await?;
+        attempt.note_served();
+        Ok(vec![fetched])
+    }
+}
+
+fn is_far_behind(mirror: &Mirror<impl ReadersPart>, head: &Head) -> bool {
+    mirror.id().is_none_or(|have| head.number() > have.number + SHORT_CATCH_UP)
 }

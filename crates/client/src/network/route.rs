@@ -1,17 +1,17 @@
 //! The way from a reader to the servers: through a relay, or without one by running the relay's code itself.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::{OptionFuture, join_all, try_join_all};
 use lanternfold_net::gather::{Breadth, Gathering};
-use lanternfold_protocol::messages::{Fold, Folds, Queries, Retrieve};
+use lanternfold_protocol::messages::{Fold, Folds, ParkingId, Queries, Retrieve};
 use lanternfold_protocol::queries::Aimed;
-use lanternfold_protocol::timing::{ATTEMPT_LATE, READER_DEADLINE, SPARES_LIMIT};
+use lanternfold_protocol::timing::SPARES_LIMIT;
 use lanternfold_protocol::{Members, Peer, Refusal};
 use lanternfold_scheme::Scheme;
 
 use super::NetworkHalf;
-use super::failover::Attempt;
 use crate::handover::Replies;
 
 #[derive(Clone)]
@@ -34,25 +34,25 @@ impl Route {
 }
 
 impl NetworkHalf {
-    /// Sends one sealed query for each share.
-    pub(super) async fn query(
+    /// Sends a set of queries. If the relay has them under the id `parked`, their aim is enough.
+    pub(super) async fn send(
         &self,
-        attempt: &Attempt<'_>,
+        route: &Route,
         members: &Arc<Members>,
         queries: Aimed,
+        parked: Option<ParkingId>,
+        time_left: Duration,
     ) -> Result<Answered, Refusal> {
         let scheme = members.roster.scheme;
-        if let Route::Relay(relay) = &attempt.route {
-            let time_left = if attempt.is_a_second_try() { READER_DEADLINE - ATTEMPT_LATE } else { READER_DEADLINE };
+        if let Route::Relay(relay) = route {
             let Aimed { head, sealed, aim } = queries;
-            let Folds(folds) = relay
-                .call(Retrieve {
-                    head,
-                    queries: Queries::Enclosed(sealed),
-                    aim,
-                    time_left_ms: time_left.as_millis() as u16,
-                })
-                .await?;
+            let time_left_ms = time_left.as_millis().try_into().unwrap_or(u16::MAX);
+            let retrieve = |queries| relay.call(Retrieve { head, queries, aim: aim.clone(), time_left_ms });
+            let Folds(folds) = match OptionFuture::from(parked.map(|id| retrieve(Queries::Parked(id)))).await {
+                // The same queries with the same aim show the relay nothing new.
+                None | Some(Err(Refusal::Missing)) => retrieve(Queries::Enclosed(sealed)).await?,
+                Some(outcome) => outcome?,
+            };
             let is_sound = folds.len() == scheme.slices && folds.iter().all(|fold| is_well_formed(&scheme, fold));
             return if is_sound { Ok(Answered::ByRelay(folds)) } else { Err(Refusal::Malformed) };
         }

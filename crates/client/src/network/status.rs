@@ -67,7 +67,8 @@ pub struct NodeStatus {
 impl NetworkHalf {
     /// Asks a relay, which asks the nodes. So the servers see no more of a reader than when it retrieves.
     pub async fn status(&self) -> Result<LibraryStatus, Error> {
-        let (members, Survey(statuses)) = Failover::new(self).run(|attempt| self.survey(attempt)).await?;
+        let (members, Survey(statuses)) =
+            Failover::new(self, self.relays.turn()).run(|attempt| self.survey(attempt)).await?;
         Ok(LibraryStatus::new(&members, &statuses.into_iter().collect()))
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::{join_all, select_ok};
 use lanternfold_net::gather::quorum::{NO_LIMIT, any_of, first_of};
 use lanternfold_protocol::catalog::{Name, Receipt, Upload, WriteId};
-use lanternfold_protocol::messages::{GetStatus, State, Write};
+use lanternfold_protocol::messages::{GetStatus, Settle, State, Write};
 use lanternfold_protocol::timing::{
     BEAT, WRITER_CALL_LIMIT, WRITER_PATIENCE, WRITER_PATIENCE_IN_DOUBT, WRITER_SEARCH_DEADLINE, WRITER_SHORT_PATIENCE,
 };
@@ -33,7 +33,13 @@ impl NetworkHalf {
     }
 
     /// Tries one librarian after another until the write is acknowledged, or trying again is of no use.
-    pub async fn write(&self, id: WriteId, name: Name, document: Option<Upload>) -> Result<Receipt, Error> {
+    pub async fn write(
+        &self,
+        id: WriteId,
+        name: Name,
+        document: Option<Upload>,
+        is_provisional: bool,
+    ) -> Result<Receipt, Error> {
         // Beside the tries, so that it never makes a refusal later.
         let watch_the_roster = async {
             self.check_librarians(ROSTER_LIFETIME).await;
@@ -44,7 +50,7 @@ impl NetworkHalf {
         };
         tokio::select! {
             biased;
-            outcome = self.keep_trying(Write { id, after: 0, name, document }) => outcome,
+            outcome = self.keep_trying(Write { id, after: 0, name, document, is_provisional }) => outcome,
             never = watch_the_roster => never,
         }
     }
@@ -77,7 +83,7 @@ impl NetworkHalf {
             };
 
             // 2. Send the write, and believe a receipt only under a recent roster.
-            let outcome = async { self.send(librarian, &mut write, base?, &mut tries).await }.await;
+            let outcome = async { self.send_write(librarian, &mut write, base?, &mut tries).await }.await;
             if outcome.is_ok() {
                 self.check_librarians(ROSTER_LIFETIME).await;
             }
@@ -140,7 +146,22 @@ impl NetworkHalf {
         *checked = Some(Instant::now());
     }
 
-    async fn send(
+    /// Has some librarian settle the provisional writes up to `snapshot`.
+    pub async fn settle(&self, snapshot: u64) -> Result<(), Error> {
+        let members = self.members();
+        let mut librarians: Vec<_> = in_office(&members).map(|at| &members.librarians[at]).collect();
+        let first = self.librarian.load(Relaxed) % librarians.len().max(1);
+        librarians.rotate_left(first);
+        let patience = members.roster.settling() + WRITER_SHORT_PATIENCE;
+        let settled = any_of(librarians, patience, |librarian| librarian.call(Settle(snapshot)));
+        match timeout(WRITER_PATIENCE_IN_DOUBT, settled).await.unwrap_or(Err(Refusal::TimedOut)) {
+            Ok(()) => Ok(()),
+            Err(Refusal::Undecided(why)) => Err(Error::UnknownOutcome(why)),
+            Err(refusal) => Err(Error::UnknownOutcome(format!("it is stored, but may not be visible yet: {refusal}"))),
+        }
+    }
+
+    async fn send_write(
         &self,
         librarian: &Peer,
         write: &mut Write,

@@ -10,13 +10,14 @@ use tokio::time::Instant;
 
 use super::query::Opener;
 use crate::Error;
-use crate::handover::{Received, Replies};
+use crate::handover::{Course, Received, Replies};
 
 /// The replies to one retrieval, yet to be decoded and verified.
 pub struct Delivery {
     /// One for each slot that was fetched, so at least one.
     parts: Vec<(Opener, Replies)>,
     arrived: Instant,
+    course: Course,
 }
 
 /// The verified outcome of a retrieval.
@@ -27,14 +28,16 @@ pub struct Retrieved {
     pub bytes: Option<Vec<u8>>,
     /// The addresses of servers whose wrong answers were corrected.
     pub liars: Vec<String>,
+    /// Where the time went.
+    pub course: Course,
 }
 
 impl Delivery {
     /// Pairs the replies with the openers of the sets that they answer.
-    pub(crate) fn new(openers: Vec<Opener>, Received { replies, at }: Received) -> Self {
+    pub(crate) fn new(openers: Vec<Opener>, Received { replies, at, course }: Received) -> Self {
         let mut openers: Vec<_> = openers.into_iter().map(Some).collect();
         let pair = |(set, replies): (usize, _)| (openers[set].take().expect("a set is answered once"), replies);
-        Self { parts: replies.into_iter().map(pair).collect(), arrived: at }
+        Self { parts: replies.into_iter().map(pair).collect(), arrived: at, course }
     }
 
     /// Decodes, verifies and expands on this thread, correcting wrong answers if there are spares. Nothing hides how
@@ -52,7 +55,7 @@ impl Delivery {
         let slots: Vec<_> = opened.iter().map(|part| part.bytes.as_deref().unwrap_or_default()).collect();
         let bytes = opened[0].bytes.is_some().then(|| unpack(slot_bytes, &slots)).transpose();
         let bytes = bytes.map_err(|error| Error::of_unpacking(error, snapshot))?;
-        Ok(Retrieved { snapshot, bytes, liars: liars.into_iter().collect() })
+        Ok(Retrieved { snapshot, bytes, liars: liars.into_iter().collect(), course: self.course })
     }
 
     /// The most by which a document can be longer than the slots that were fetched. It follows from roster and class.

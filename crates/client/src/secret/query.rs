@@ -100,7 +100,7 @@ impl Opener {
         let bytes = self.location.open(&self.scheme, slices).map_err(|_| {
             Error::Verification("the answers do not add up to the document; a server or relay is at fault".into())
         })?;
-        Ok(Retrieved { snapshot: self.head.number(), bytes, liars: Vec::new() })
+        Ok(Retrieved { snapshot: self.head.number(), bytes, liars: Vec::new(), course: Default::default() })
     }
 }
 

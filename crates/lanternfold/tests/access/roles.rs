@@ -34,9 +34,12 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (Stage { manifest: "".into(), pieces: Vec::new() }.into(), &[Librarian]),
         (StageCopy { manifest: "".into(), sibling: SigningKey::generate().public() }.into(), &[Librarian]),
         (AwaitPiece(digest).into(), &[Server]),
-        (Publish(head).into(), &[Librarian]),
+        (Publish { head, is_settled: true }.into(), &[Librarian]),
         (Compact { snapshot: head.id, checkpoint: Default::default() }.into(), &[Librarian]),
-        (Write { id: WriteId([0; 16]), after: 0, name, document: None }.into(), &[Writer]),
+        (Write { id: WriteId([0; 16]), after: 0, name, document: None, is_provisional: false }.into(), &[Writer]),
+        (Settle(1).into(), &[Writer]),
+        (GetNews { after: 0, parked: None }.into(), &[Reader, Writer, Admin]),
+        (Prepare { id: [0; 16], sealed: Vec::new(), warm_up: false }.into(), &[Reader, Writer, Admin]),
     ]
 }
 
@@ -99,7 +102,10 @@ async fn no_server_relay_or_person_can_forge_a_snapshot_or_a_roster() {
         let sealed = tenancy.roster.shares[0].sealing_key.seal(&context, &vec![0; 8].into()).0;
         let asked = reader.peer(target).call(Ask::new(forged, sealed, "".into(), 0, [1].into_iter().collect())).await;
         assert_eq!(asked.err(), Some(Refusal::Malformed));
-        assert_eq!(tenancy.caller(Librarian).peer(target).call(Publish(forged)).await, Err(Refusal::Malformed));
+        assert_eq!(
+            tenancy.caller(Librarian).peer(target).call(Publish { head: forged, is_settled: true }).await,
+            Err(Refusal::Malformed)
+        );
 
         let mut roster = Roster { version: 2, ..tenancy.roster.clone() };
         roster.librarians[0].key = SigningKey::generate().public();

@@ -21,7 +21,7 @@ fn forge_a_head(shell: &Shell) {
         let manifest = Manifest::new(Commit { number: 1 << 60, roster: 1, ..Commit::default() });
         let (head, dialer) = (Head::sign(&members.library, &manifest, &key), Arc::new(Dialer::new(key, None)));
         let publish = async |server: &Arc<Peer>| {
-            _ = Peer::new(server.node.clone(), dialer.clone()).call(Publish(head)).await;
+            _ = Peer::new(server.node.clone(), dialer.clone()).call(Publish { head, is_settled: true }).await;
         };
         join_all(members.servers().map(publish)).await;
     });

@@ -3,6 +3,7 @@
 //! The replies must all come from one cell: an acknowledged head is on 34 servers of each, but replicas may lag on
 //! different shares, and mixed replies could be all laggards.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use lanternfold_protocol::catalog::Head;
@@ -53,27 +54,50 @@ pub struct VerifiedPin {
     pub head: Head,
     /// Whether most of them are heavily loaded.
     pub servers_are_busy: bool,
+    /// The newest snapshot that is settled on more of them than can lie, if the library has servers enough for that to
+    /// cover every acknowledged write.
+    settled: Option<u64>,
+    /// The version of the roster that added their cell.
+    since: u64,
+}
+
+impl VerifiedPin {
+    /// Whether `head` holds every write that was acknowledged before the pin began.
+    ///
+    /// Such a write is settled on 34 servers of the cell. At least 15 of them are among these 21, and 11 of those are
+    /// honest. So if no more than 4 name a later settled snapshot, there is no such write. Nor can 4 liars invent one.
+    pub fn admits(&self, head: &Head) -> Result<bool, Refusal> {
+        if head.number() == self.head.number() && head.id != self.head.id {
+            return Err(Refusal::Fork(head.number()));
+        }
+        // A cell knows nothing of what settled before it was added.
+        let is_late_enough = |settled| head.number() >= settled && head.roster >= self.since;
+        Ok(head.number() >= self.head.number() || self.settled.is_some_and(is_late_enough))
+    }
 }
 
 /// Checks that a quorum of the cell's servers validly attested to a valid head after `challenge` was drawn.
 pub fn verify_pin(members: &Members, pinned: &Pinned, challenge: Digest) -> Result<VerifiedPin, Refusal> {
     let cell = members.roster.cells.iter().find(|cell| cell.id == pinned.cell).ok_or(Refusal::Malformed)?;
     let mut unheard: Vec<_> = cell.servers.iter().map(Some).collect();
-    let (checker, mut heads, mut busy) = (Checker::new(members, challenge), Vec::new(), 0);
+    let (scheme, checker) = (members.roster.scheme, Checker::new(members, challenge));
+    let mut valid = Vec::new();
     for (share, attestation) in &pinned.attestations {
         let server = unheard.get_mut(*share).and_then(Option::take).ok_or(Refusal::Malformed)?;
-        if checker.accepts(server, attestation) {
-            heads.push(attestation.head);
-            busy += usize::from(attestation.load.is_heavy());
-        }
-        if heads.len() == members.roster.scheme.pin_quorum() {
-            return Ok(VerifiedPin {
-                head: newest_without_fork(cell, &heads)?,
-                servers_are_busy: 2 * busy > heads.len(),
-            });
+        if valid.len() < scheme.pin_quorum() && checker.accepts(server, attestation) {
+            valid.push(attestation);
         }
     }
-    Err(Refusal::Malformed)
+    if valid.len() < scheme.pin_quorum() {
+        return Err(Refusal::Malformed);
+    }
+    valid.sort_by_key(|attestation| Reverse(attestation.settled));
+    Ok(VerifiedPin {
+        head: newest_without_fork(cell, &valid.iter().map(|attestation| attestation.head).collect::<Vec<_>>())?,
+        servers_are_busy: 2 * valid.iter().filter(|attestation| attestation.load.is_heavy()).count() > valid.len(),
+        settled: scheme.can_settle().then(|| valid[scheme.colluders].settled),
+        since: cell.since,
+    })
 }
 
 /// The newest head among a quorum of one cell's servers whose disks are not empty, `me` apart. For nodes: it works
@@ -114,13 +138,13 @@ impl<'a> Checker<'a> {
         Self { members, challenge, valid_heads: Mutex::default() }
     }
 
-    fn accepts(&self, server: &Node, &Attestation { head, roster, load, signature }: &Attestation) -> bool {
+    fn accepts(&self, server: &Node, &Attestation { head, settled, roster, load, signature }: &Attestation) -> bool {
         let mut valid_heads = self.valid_heads.lock();
         if !valid_heads.contains(&head) && self.members.verify(&head).is_ok() {
             valid_heads.push(head);
         }
         let attested =
-            Attested { library: self.members.library, challenge: self.challenge, head: head.id, roster, load };
+            Attested { library: self.members.library, challenge: self.challenge, head: head.id, settled, roster, load };
         valid_heads.contains(&head) && server.key.verify(&attested, &signature).is_ok()
     }
 }

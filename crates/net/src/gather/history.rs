@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use futures::StreamExt;
 use lanternfold_protocol::catalog::{Blob, Catalog, CheckpointId, Contents, Fork, Manifest, Part, Section, SnapshotId};
-use lanternfold_protocol::messages::{GetBlob, GetManifests};
+use lanternfold_protocol::messages::{GetBlob, GetManifests, Page};
 use lanternfold_protocol::{Refusal, offload};
 
 pub use crate::gather::peers::Peers;
@@ -143,6 +143,18 @@ pub fn page(
         page.push(manifest);
     }
     if page.is_empty() { Err(Refusal::Missing) } else { Ok(page) }
+}
+
+/// The manifests of a page that a stranger sent, if it answers `wanted`.
+pub fn check_page(wanted: &GetManifests, Page(page): Page) -> Result<Vec<Arc<Manifest>>, Refusal> {
+    let mut next = wanted.newest;
+    let link = |bytes| {
+        let manifest = Manifest::parse_as(next, bytes).ok().filter(|manifest| manifest.number > wanted.above);
+        let manifest = manifest.ok_or(Refusal::Malformed)?;
+        next = manifest.parent_id();
+        Ok(Arc::new(manifest))
+    };
+    page.into_iter().map(link).collect()
 }
 
 /// A download, which is over when this is dropped, however it ends.

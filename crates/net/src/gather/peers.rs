@@ -14,7 +14,7 @@ use lanternfold_protocol::messages::{Call, GetBlob, GetManifests, GetOutline, Ou
 use lanternfold_protocol::{Peer, Refusal, offload};
 use parking_lot::Mutex;
 
-use crate::gather::history::Source;
+use crate::gather::history::{Source, check_page};
 use crate::gather::quorum::first_of;
 
 /// A megabyte's worth, on the slowest link that we expect.
@@ -91,14 +91,8 @@ impl Drop for Turn<'_> {
 impl Source for Peers {
     async fn manifests(&self, wanted: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
         self.any(wanted.newest.number.saturating_sub(wanted.above) < FEW_MANIFESTS, async |peer: Arc<Peer>| {
-            let mut next = wanted.newest;
-            let link = |bytes| {
-                let manifest = Manifest::parse_as(next, bytes).ok().filter(|m| m.number > wanted.above)?;
-                next = manifest.parent_id();
-                Some(Arc::new(manifest))
-            };
-            let chain: Option<Vec<_>> = call_in_time(&peer, wanted.clone()).await?.0.into_iter().map(link).collect();
-            chain.filter(|chain| !chain.is_empty()).ok_or(Refusal::Malformed)
+            let chain = check_page(&wanted, call_in_time(&peer, wanted.clone()).await?)?;
+            if chain.is_empty() { Err(Refusal::Malformed) } else { Ok(chain) }
         })
         .await
     }

@@ -1,11 +1,13 @@
 //! The tenant's signed list of the library's nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use lanternfold_scheme::Scheme;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Head;
+use crate::timing::{LONGEST_SETTLING, USUAL_SETTLING};
 use crate::trust::encoding::{FORMAT, OtherFormat};
 use crate::trust::{PublicKey, Role, SealingKey, Signed, Statement, Web};
 
@@ -22,6 +24,9 @@ pub struct Roster {
     pub scheme: Scheme,
     /// Whether writers may store documents that are longer than a slot. Once it is on, it stays on.
     pub long_documents: bool,
+    /// How long a write waits after its commit before it is acknowledged. In that time open readers hear of it, so that
+    /// they need not pin before they query. It affects only waits: the promises hold at any value.
+    pub settling_ms: u16,
     /// Who runs each share, in the order of the shares.
     pub shares: Vec<Share>,
     /// The servers.
@@ -121,6 +126,9 @@ impl Signed<Roster> {
 }
 
 impl Roster {
+    /// For a new library.
+    pub const USUAL_SETTLING_MS: u16 = USUAL_SETTLING.as_millis() as u16;
+
     /// Checks the rules that every roster must meet, whoever signed it.
     pub fn validate(&self) -> Result<(), RosterError> {
         let require = |holds: bool, rule| if holds { Ok(()) } else { Err(RosterError::Incomplete(rule)) };
@@ -131,6 +139,8 @@ impl Roster {
         require((0..scheme.slices).all(|slice| cells.iter().any(|cell| cell.slice == slice)), "a slice has no cell")?;
         require(distinct(cells.iter().map(|cell| cell.id)), "two cells have one id")?;
         require(!self.librarians.is_empty() || self.endorsement.is_some(), "it names no librarian")?;
+        require(self.settling() <= LONGEST_SETTLING, "settling_ms is at most 5000")?;
+        require(self.settling_ms == 0 || scheme.can_settle(), "settling_ms must be 0 with so few servers")?;
         self.web.check(self.test).map_err(RosterError::Web)?;
         if !distinct(self.nodes().map(|(_, node)| node.key)) || !distinct(self.shares.iter().map(|s| s.sealing_key)) {
             return Err(RosterError::SharedKey);
@@ -153,6 +163,11 @@ impl Roster {
         self.librarians.retain(|librarian| !self.revoked.contains(&librarian.key));
         self.web.fronts.retain(|key, _| !self.revoked.contains(key));
         Self { version, endorsement: Some(Endorsement { since: version, head }), ..self }
+    }
+
+    /// See [`Self::settling_ms`].
+    pub fn settling(&self) -> Duration {
+        Duration::from_millis(self.settling_ms.into())
     }
 
     /// Each of these counts as that many colluders by itself.

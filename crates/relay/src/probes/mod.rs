@@ -5,8 +5,8 @@
 //! takes the very path of a reader's retrieval, and comes in two kinds that between them look like any:
 //!
 //! - A *twin* leaves together with a reader's retrieval, with the same head, and a coin says which goes first.
-//! - *Lone* probes come at random times. After a pin of their own they replay what followed some reader's pin: as many
-//!   queries, as late, and as many snapshots behind.
+//! - *Lone* probes come at random times. With a pin of their own they replay what went with some reader's pin: as many
+//!   queries, as long after its start or its end, and as many snapshots behind.
 //!
 //! [`pace`] says when to probe, [`examine`] finds out who lied, and [`exclusions`] says for how long they are left out.
 
@@ -18,11 +18,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{FutureExt, StreamExt};
 use lanternfold_net::gather::Gathered;
 use lanternfold_protocol::catalog::Head;
-use lanternfold_protocol::messages::{Ask, GetManifests, GetStatus, PinRound};
+use lanternfold_protocol::messages::{Ask, GetStatus, PinRound};
 use lanternfold_protocol::queries::{Aimed, digest_of_aim, seal};
 use lanternfold_protocol::timing::RELAY_QUEUE_WAIT;
 use lanternfold_protocol::trust::{Mask, PublicKey};
@@ -32,7 +32,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::exclusions::Exclusions;
-use self::pace::Pace;
+use self::pace::{Pace, Timing};
 use crate::Relay;
 
 /// The longest that a reader is held up for the making of a twin, which may have to fetch a manifest.
@@ -72,6 +72,7 @@ impl Relay {
 
     /// Pins for a reader, and notes when, to see how long readers take to come back with their queries.
     pub(crate) async fn pin_for_reader(&self, nonce: [u8; 16]) -> Result<PinRound, Refusal> {
+        self.probes.pace.lock().note_pin_begun();
         let round = self.pins.join(nonce).await?;
         round.pinned.newest().inspect(|&head| self.probes.pace.lock().note_pin(head));
         Ok(round)
@@ -120,23 +121,38 @@ impl Relay {
     }
 
     async fn imitate_a_visit(&self) -> Result<(), Refusal> {
-        let pinned = self.pins.join(rand::random()).await?.pinned.newest().ok_or(Refusal::Behind)?;
+        let (visit, pin) = (self.probes.pace.lock().draw_visit(), self.pins.join(rand::random()));
+        if visit[0].is_beside_pin {
+            let probes = self.prepare_visit(&visit, None).await?;
+            let (round, ()) = tokio::join!(biased; pin, self.send_visit(&visit, probes, Instant::now()));
+            round?.pinned.newest().inspect(|&head| self.probes.pace.lock().note_head(head));
+        } else {
+            let (pinned, pinned_at) = (pin.await?.pinned.newest(), Instant::now());
+            let probes = self.prepare_visit(&visit, pinned).await?;
+            self.send_visit(&visit, probes, pinned_at).await;
+        }
+        Ok(())
+    }
+
+    async fn prepare_visit(&self, visit: &[Timing], pinned: Option<Head>) -> Result<Vec<Probe>, Refusal> {
         self.probes.pace.lock().forget_void_heads(&self.membership.members().roster);
-        let (pinned_at, visit) = (Instant::now(), self.probes.pace.lock().imitate_a_visit(pinned));
-        let probe = async |(head, delay)| {
-            let probe = self.prepare_probe(head).await?;
-            sleep_until(pinned_at + delay).await;
+        let heads = self.probes.pace.lock().heads_for(visit, pinned).ok_or(Refusal::Behind)?;
+        try_join_all(heads.into_iter().map(|head| self.prepare_probe(head))).await
+    }
+
+    async fn send_visit(&self, visit: &[Timing], probes: Vec<Probe>, from: Instant) {
+        let send = async |(probe, timing): (Probe, &Timing)| {
+            sleep_until(from + timing.delay).await;
             self.send_probe(probe).await
         };
-        join_all(visit.into_iter().map(probe)).await.into_iter().collect()
+        join_all(probes.into_iter().zip(visit).map(send).collect::<Vec<_>>()).await;
     }
 
     /// To as few servers as can lie, these queries are like any others, and they touch every byte of a shard.
     async fn prepare_probe(&self, head: Head) -> Result<Probe, Refusal> {
         let members = self.membership.members();
         members.verify(&head)?;
-        let manifests = self.manifests(GetManifests { newest: head.id, above: head.number() - 1 }).await?;
-        let stripes = manifests.first().ok_or(Refusal::Missing)?.stripe_count as usize;
+        let stripes = self.manifest(head.id).await?.stripe_count as usize;
         Ok(offload(move || Probe::new(members, head, stripes)).await)
     }
 

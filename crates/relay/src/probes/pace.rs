@@ -54,9 +54,10 @@ pub struct Pace {
     hinted_until: Option<Instant>,
     /// For each relay that has given hints, when its allowance will be whole again.
     hinters: BTreeMap<PublicKey, Instant>,
-    /// The latest heads that were pinned, the oldest first, and when a reader's pin last ended.
+    /// The latest heads, the oldest first.
     heads: VecDeque<Head>,
-    last_pin: Option<Instant>,
+    /// When a reader's pin last began or ended, and whether it began.
+    last_pin: Option<(Instant, bool)>,
     /// For each of the latest pins, the retrievals that followed it.
     visits: VecDeque<Vec<Timing>>,
 }
@@ -65,7 +66,9 @@ pub struct Pace {
 #[derive(Clone, Copy, Default)]
 pub struct Timing {
     pin: Option<Instant>,
-    delay: Duration,
+    /// Whether it came while that pin was under way. The delay then counts from its start, and otherwise from its end.
+    pub is_beside_pin: bool,
+    pub delay: Duration,
     snapshots_behind: u64,
 }
 
@@ -96,9 +99,13 @@ impl Pace {
         }
     }
 
+    pub fn note_pin_begun(&mut self) {
+        self.last_pin = Some((Instant::now(), true));
+    }
+
     /// A reader's pin has ended with this head.
     pub fn note_pin(&mut self, head: Head) {
-        self.last_pin = Some(Instant::now());
+        self.last_pin = Some((Instant::now(), false));
         self.note_head(head);
     }
 
@@ -108,8 +115,9 @@ impl Pace {
         let readers = self.readers.add(1.0) / MEMORY.as_secs_f64();
         let chance = self.twins_per_second(readers) / readers;
         let timing = Timing {
-            pin: self.last_pin,
-            delay: self.last_pin.map_or(Duration::ZERO, |at| at.elapsed().min(LONGEST_DELAY)),
+            pin: self.last_pin.map(|(at, _)| at),
+            is_beside_pin: self.last_pin.is_some_and(|(_, began)| began),
+            delay: self.last_pin.map_or(Duration::ZERO, |(at, _)| at.elapsed().min(LONGEST_DELAY)),
             snapshots_behind: self.heads.back().map_or(0, |newest| newest.number().saturating_sub(head.number())),
         };
         (timing, self.rng.random_bool(chance).then(|| self.rng.random()))
@@ -128,15 +136,21 @@ impl Pace {
         self.heads.retain(|head| !head.is_void(roster));
     }
 
-    /// Replays some reader's visit after a pin of our own: each lone probe's head, and how long after the pin it leaves.
-    pub fn imitate_a_visit(&mut self, pinned: Head) -> Vec<(Head, Duration)> {
-        self.note_head(pinned);
+    /// Some reader's visit, for lone probes to replay.
+    pub fn draw_visit(&mut self) -> Vec<Timing> {
         let drawn = self.rng.random_range(0..self.visits.len().max(1));
-        let imitate = |Timing { delay, snapshots_behind, .. }| {
-            let wanted = pinned.number().saturating_sub(snapshots_behind);
-            (self.heads.iter().copied().find(|head| head.number() >= wanted).unwrap_or(pinned), delay)
+        self.visits.get(drawn).cloned().unwrap_or(vec![Timing::default()])
+    }
+
+    /// The head for each of those probes, given the outcome of their own pin if they wait for it.
+    pub fn heads_for(&mut self, visit: &[Timing], pinned: Option<Head>) -> Option<Vec<Head>> {
+        pinned.inspect(|&pinned| self.note_head(pinned));
+        let newest = pinned.or(self.heads.back().copied())?;
+        let imitate = |timing: &Timing| {
+            let wanted = newest.number().saturating_sub(timing.snapshots_behind);
+            self.heads.iter().copied().find(|head| head.number() >= wanted).unwrap_or(newest)
         };
-        self.visits.get(drawn).cloned().unwrap_or(vec![Timing::default()]).into_iter().map(imitate).collect()
+        Some(visit.iter().map(imitate).collect())
     }
 
     /// How long to pause, and whether a visit of lone probes is due then. The past says nothing of when the next will be.
@@ -190,7 +204,7 @@ impl Pace {
         budget * self.cells * if is_hinted { 1.0 } else { self.share }
     }
 
-    fn note_head(&mut self, head: Head) {
+    pub fn note_head(&mut self, head: Head) {
         if self.heads.back().is_none_or(|newest| newest.number() < head.number()) {
             remember(&mut self.heads, head);
         }
@@ -230,7 +244,13 @@ mod tests {
             let (timing, _) = pace.note_reader(&head(number));
             pace.learn(timing);
         }
-        let probes = pace.imitate_a_visit(head(9)).into_iter().map(|(head, delay)| (head.number(), delay.as_millis()));
+        let visit = pace.draw_visit();
+        let heads = pace.heads_for(&visit, Some(head(9))).unwrap();
+        let probes = heads.iter().zip(&visit).map(|(head, timing)| (head.number(), timing.delay.as_millis()));
         assert_eq!(probes.collect::<Vec<_>>(), [(9, 90), (9, 90), (8, 95)]);
+        assert!(!visit[0].is_beside_pin);
+
+        pace.note_pin_begun();
+        assert!(pace.note_reader(&head(9)).0.is_beside_pin);
     }
 }

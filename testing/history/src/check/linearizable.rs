@@ -85,7 +85,7 @@ fn steps(case: &Case, name: &str, operations: &[&Operation]) -> Vec<porcupine_rs
     for alike in reads.values() {
         let ends = [alike.iter().min_by_key(|read| read.returned), alike.iter().max_by_key(|read| read.called)];
         for read in ends.into_iter().flatten() {
-            add(read.called, read.returned + case.clock_error, Step::Read(read.value()));
+            add(earliest_effect(case, read, operations), read.returned + case.clock_error, Step::Read(read.value()));
         }
     }
 
@@ -105,4 +105,16 @@ fn steps(case: &Case, name: &str, operations: &[&Operation]) -> Vec<porcupine_rs
         }
     }
     steps
+}
+
+/// Where writes settle, a read may miss one that another reader has seen, for as long as it is not acknowledged. It then
+/// counts as made just before that write.
+fn earliest_effect(case: &Case, read: &Operation, operations: &[&Operation]) -> Micros {
+    if !case.histories[0].header.layout.settles {
+        return read.called;
+    }
+    let is_pending = |write: &&&Operation| {
+        write.is_in_doubt() || write.is_acknowledged() && write.returned + case.clock_error >= read.called
+    };
+    operations.iter().filter(is_pending).map(|write| write.called).fold(read.called, Micros::min)
 }

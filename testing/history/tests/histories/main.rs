@@ -16,7 +16,7 @@ fn history(operations: impl IntoIterator<Item = Operation>) -> History {
     History {
         header: Header {
             library: "test".into(),
-            layout: Layout { shares: 40, tolerated: 6, cell_slices: vec![0], librarians: 2 },
+            layout: Layout { shares: 40, tolerated: 6, cell_slices: vec![0], librarians: 2, settles: false },
             start: 0,
             seed: 0,
             generated_snapshot: 1,

@@ -4,6 +4,7 @@ use std::future::pending;
 use std::sync::Arc;
 
 use lanternfold_protocol::Service;
+use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::trust::PublicKey;
 use lanternfold_protocol::trust::encoding::decode;
@@ -44,6 +45,8 @@ pub struct HostileRelay {
     pub lies: Arc<Lies>,
     /// Every round of attestations that it has collected.
     pub rounds: Mutex<Vec<PinRound>>,
+    /// The head that it goes on calling the newest.
+    pub first_news: Mutex<Option<Head>>,
 }
 
 impl HostileRelay {
@@ -63,12 +66,20 @@ impl HostileRelay {
         }
         let truth = honest.handle(request.clone()).await?;
         match request {
-            Request::GetOutline(_) | Request::GetManifests(_) | Request::GetBlob(_) if has(Trick::Garble) => {
+            Request::GetOutline(_) | Request::GetManifests(_) | Request::GetBlob(_) | Request::GetNews(_)
+                if has(Trick::Garble) =>
+            {
                 Ok(garble(&truth))
             }
             Request::GetStatus(_) if has(Trick::Accuse) => {
                 report::count("false accusations");
                 GetStatus::reply(Ok(Status { liars: self.victims.clone(), ..decode(&truth)? }))
+            }
+            Request::GetNews(_) if has(Trick::Equivocate) || has(Trick::Lie) => {
+                report::count("stale news");
+                let news: News = decode(&truth)?;
+                let head = *self.first_news.lock().get_or_insert(news.head);
+                GetNews::reply(Ok(News { head, manifests: Page(Vec::new()), is_parked: dice::one_in(2), ..news }))
             }
             Request::Pin(Pin(nonce)) => {
                 let mut rounds = self.rounds.lock();

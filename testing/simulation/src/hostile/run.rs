@@ -33,6 +33,15 @@ const GLANCE: Duration = Duration::from_millis(250);
 
 /// A library, its load, its faults and its hostile nodes, all drawn from `seed`.
 pub fn at_random(seed: u64) -> Report {
+    shaped_at_random(seed, shape)
+}
+
+/// As [`at_random`], with readers who follow the library.
+pub fn with_open_readers(seed: u64) -> Report {
+    shaped_at_random(seed, || Shape { relays: dice::within(1..=3), ..shape() }.followed_at_random())
+}
+
+fn shaped_at_random(seed: u64, shape: fn() -> Shape) -> Report {
     run(seed, shape, async |load| {
         let story = async {
             let end = Instant::now() + dice::millis(8000..=20_000);
@@ -107,7 +116,8 @@ fn turn_hostile(load: &Load) -> Vec<Arc<Machine>> {
         tracing::info!("Hostile {} {tricks:?}", machine.name);
         machine.state.lock().is_hostile = true;
         let victims = cells.iter().flat_map(|cell| victims.iter().map(|&share| cell[share].key.public())).collect();
-        let conduct = Arc::new(HostileRelay { tricks, victims, lies, rounds: Mutex::default() });
+        let conduct =
+            Arc::new(HostileRelay { tricks, victims, lies, rounds: Mutex::default(), first_news: Mutex::default() });
         machine.misbehave(move |honest, request| conduct.clone().handle(honest, request));
     }
     observe(library);

@@ -100,9 +100,11 @@ impl HostileServer {
                 let (head, roster) =
                     (self.other_head(attestation.head), dice::pick(&[0, attestation.roster, u64::MAX]));
                 let load = Load { wait_ms: dice::pick(&[0, u16::MAX]), crowded: dice::one_in(2) };
+                // It hides the writes that are acknowledged, or tries to make every open reader start afresh.
+                let settled = if load.crowded { 0 } else { u64::MAX };
                 let signature =
-                    self.key.sign(&Attested { library: self.library, challenge, head: head.id, roster, load });
-                Attest::reply(Ok(Attestation { head, roster, load, signature }))
+                    self.key.sign(&Attested { library: self.library, challenge, head: head.id, settled, roster, load });
+                Attest::reply(Ok(Attestation { head, settled, roster, load, signature }))
             }
             Request::GetStatus(_) if has(Trick::Equivocate) => {
                 let (status, number): (Status, _) = (decode(&truth.await?)?, || dice::pick(&[0, 1, u64::MAX]));

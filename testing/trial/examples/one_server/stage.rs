@@ -136,7 +136,7 @@ impl Stage {
         });
         let head = Head::sign(&self.librarian.library, &manifest, &self.librarian_key);
         server.call(StageCommit { manifest: manifest.bytes().clone(), pieces: vec![piece] }).await?;
-        server.call(Publish(head)).await?;
+        server.call(Publish { head, is_settled: true }).await?;
 
         let mut summaries = parent.summaries.clone();
         summaries.set(number, &lanes);

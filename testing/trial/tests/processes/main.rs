@@ -50,7 +50,8 @@ struct Trial {
 }
 
 impl Trial {
-    /// Runs a small library under these faults, and requires that no promise is broken.
+    /// Runs a small library under these faults, and requires that no promise is broken. Unless the arguments say
+    /// otherwise its writes do not wait to settle, so each name must be linearizable.
     fn run(arguments: &str, faults: &str) -> Self {
         let trial = Self::with_bug("", arguments, faults);
         assert_eq!(trial.summary["violations"], 0);
@@ -61,6 +62,7 @@ impl Trial {
         let _turn = turn();
         let history = tempfile::NamedTempFile::new().unwrap();
         let mut run = command(&format!("run {SMALL} --within-capacity --timeline {arguments}"));
+        run.args((!arguments.contains("--settling-ms")).then_some("--settling-ms=0"));
         run.args(faults.split_whitespace().flat_map(|fault| ["--fault", fault])).args(["--program", TRIAL]);
         let output = run.arg("--history").arg(history.path()).env("LANTERNFOLD_PLANT", bug).output().unwrap();
         Self { summary: summary(&output), history: read_history(history.path()) }

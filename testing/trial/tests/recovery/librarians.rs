@@ -115,7 +115,7 @@ async fn a_librarian_that_wakes_to_a_restored_register_acknowledges_nothing_that
     let members = membership(&settings, &settings.load_keys().unwrap()).unwrap().members();
     let stray = members.librarians[0].call(GetStatus).await.unwrap().head.unwrap();
     for server in members.servers() {
-        assert!(matches!(server.call(Publish(stray)).await, Err(Refusal::Unavailable(_))));
+        assert!(matches!(server.call(Publish { head: stray, is_settled: true }).await, Err(Refusal::Unavailable(_))));
     }
 
     register::see_writes_stop_and_recover(&mut scene).await;

@@ -34,7 +34,11 @@ export class Writer {
 
   /** A put, or without a document a delete. */
   async write(name: string, document?: Upload): Promise<Receipt> {
-    const [write, began, inVain] = [{ id: randomBytes(16), after: 0, name, document }, now(), new Set<Front>()];
+    const [write, began, inVain] = [
+      { id: randomBytes(16), after: 0, name, document, isProvisional: false },
+      now(),
+      new Set<Front>(),
+    ];
     let [maybeApplied, turnedDown] = [false, undefined as Reason | undefined];
     for (let tries = 1; ; tries++) {
       const [{ librarians }, turn] = [this.#membership, this.#turn];

@@ -39,7 +39,7 @@ export const Head = struct({ id: SnapshotId, roster: uint, signer: key, signatur
 export type Head = Of<typeof Head>;
 
 export const Load = struct({ waitMs: uint, crowded: bool });
-const Attestation = struct({ share: uint, head: Head, roster: uint, load: Load, signature });
+const Attestation = struct({ share: uint, head: Head, settled: uint, roster: uint, load: Load, signature });
 export const PinRound = struct({ nonces: list(fixed(16)), cell: uint, attestations: list(Attestation, 256) });
 export type PinRound = Of<typeof PinRound>;
 
@@ -129,7 +129,7 @@ export const GetManifests = call(3, struct({ newest: SnapshotId, above: uint }),
 export const GetBlob = call(4, struct({ checkpoint: uint, digest }), bytes);
 export const Write = call(
   11,
-  struct({ id: fixed(16), after: uint, name: string, document: option(Upload) }),
+  struct({ id: fixed(16), after: uint, name: string, document: option(Upload), isProvisional: bool }),
   struct({ snapshot: uint, existed: bool }),
 );
 export const Pin = call(12, fixed(16), PinRound);

@@ -36,6 +36,7 @@ const Roster = struct({
   test: bool,
   scheme: Scheme,
   longDocuments: bool,
+  settlingMs: uint,
   shares: list(struct({ operator: string, sealingKey: key })),
   cells: list(struct({ id: uint, slice: uint, since: uint, servers: list(Node) })),
   relays: list(Node),
@@ -92,17 +93,18 @@ export async function verifyPin(roster: Roster, round: PinRound, nonce: Bytes): 
 
   const challenge = await sha256(concat(round.nonces));
   const headChecks = new Map<string, Promise<boolean>>();
-  const checks = round.attestations.map(async ({ share, head, roster: version, load, signature }) => {
+  const checks = round.attestations.map(async ({ share, head, settled, roster: version, load, signature }) => {
     const name = hex(encode(Head, head));
     if (!headChecks.has(name)) headChecks.set(name, isValidHead(roster, head));
     const attested = [
       roster.library,
       challenge,
       encode(SnapshotId, head.id),
+      encode(uint, settled),
       encode(uint, version),
       encode(Load, load),
     ];
-    const message = statement("lanternfold attestation 1", ...attested);
+    const message = statement("lanternfold attestation 2", ...attested);
     return (await isSigned(cell.servers[share].key, message, signature)) && (await headChecks.get(name)) ? [head] : [];
   });
   const heads = (await Promise.all(checks)).flat();

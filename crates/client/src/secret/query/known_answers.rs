@@ -171,7 +171,7 @@ impl Known {
             (opener, (part, Replies::Folds(folds)))
         };
         let (openers, replies) = slots.iter().enumerate().map(fetch).unzip();
-        Delivery::new(openers, Received { replies, at: tokio::time::Instant::now() }).open()
+        Delivery::new(openers, Received { replies, at: tokio::time::Instant::now(), course: Default::default() }).open()
     }
 
     fn open_query(&self, known: &Value, share: usize, ask: &Ask) -> Mask {

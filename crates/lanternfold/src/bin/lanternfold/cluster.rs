@@ -67,8 +67,8 @@ impl Planning {
         let Self { plan, servers, relays, librarians, port, seed, shape } = self;
         let generated = shape.generated(seed);
         let (scheme, replicas, etcd) = (shape.scheme()?, shape.replicas.into(), shape.etcd());
-        let long_documents = shape.long_documents;
-        Plan { scheme, long_documents, replicas, generated, port, servers, relays, librarians, etcd }
+        let Shape { long_documents, settling_ms, .. } = shape;
+        Plan { scheme, long_documents, settling_ms, replicas, generated, port, servers, relays, librarians, etcd }
             .write(&plan, &generating())?;
         println!("Copy {0} to every host, and there: lanternfold cluster run {0} HOST --data DIR", plan.display());
         Ok(())

@@ -107,7 +107,7 @@ impl Get {
         path: Option<PathBuf>,
         Fetched { outcome, sent_bytes, received_bytes }: Fetched,
     ) -> Result<()> {
-        let Retrieved { snapshot, bytes, liars } = outcome?.open()?;
+        let Retrieved { snapshot, bytes, liars, .. } = outcome?.open()?;
         if !liars.is_empty() {
             eprintln!(
                 "lanternfold: corrected wrong answers from the servers at {}; tell the library's tenant",

@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use lanternfold::details::{self, List};
 use lanternfold::room::pdf::Sandbox;
-use lanternfold_client::{Client, EarlierDetails, Error, Fields, MAX_PARTS, Name};
+use lanternfold_client::{Client, EarlierDetails, Error, Fields, MAX_PARTS, Name, Receipt};
 use tokio::sync::Semaphore;
 use walkdir::WalkDir;
 
@@ -55,7 +56,8 @@ impl Put {
             return Err(Failure::bad_input("--name takes a single file"));
         }
         let profile = session.profile()?;
-        let client = session.writer()?;
+        // One wait for all to settle, in place of one for each.
+        let client = session.writer()?.provisional();
         let read =
             |path: &Path| List::read(path).map_err(|why| Failure::bad_input(format!("{}: {why}", path.display())));
         let details = self.details.as_deref().map(read).transpose()?;
@@ -76,15 +78,16 @@ impl Put {
             let mut outcomes = futures::stream::iter(&uploads)
                 .map(async |upload| (upload, upload.send(&client, &pdfs, &free_slots).await))
                 .buffer_unordered(at_once);
+            let mut last = None;
             while let Some((upload, outcome)) = outcomes.next().await {
                 progress.inc(upload.bytes);
                 match outcome {
-                    Ok(()) => stored += 1,
+                    Ok(receipt) => (stored, last) = (stored + 1, last.max(Some(receipt.snapshot))),
                     Err(error) if matches!(error.downcast_ref(), Some(Error::NotAuthorised(_))) => return Err(error),
                     Err(error) => codes.push(progress.suspend(|| complain(&upload.path, &error))),
                 }
             }
-            Ok(())
+            Ok(OptionFuture::from(last.map(|snapshot| client.settle(snapshot))).await.unwrap_or(Ok(()))?)
         })??;
         drop(progress);
         if stored > 0 || total == 0 {
@@ -132,7 +135,7 @@ impl Put {
 }
 
 impl Upload {
-    async fn send(&self, client: &Client, pdfs: &Sandbox, free_slots: &Semaphore) -> Result<()> {
+    async fn send(&self, client: &Client, pdfs: &Sandbox, free_slots: &Semaphore) -> Result<Receipt> {
         let slot_bytes = client.scheme().slot_bytes;
         client.admit(self.bytes).await?;
         // A librarian sets aside memory for a writer by the byte.
@@ -144,8 +147,7 @@ impl Upload {
         read.map_err(Failure::bad_input).context("cannot read it")?;
         let document = Bytes::from(document);
         let details = details::complete(self.given.clone().unwrap_or_default(), &document, pdfs).await?;
-        client.put_with(self.name.clone(), document.clone(), details, self.earlier, pdfs.text(document)).await?;
-        Ok(())
+        Ok(client.put_with(self.name.clone(), document.clone(), details, self.earlier, pdfs.text(document)).await?)
     }
 }
 

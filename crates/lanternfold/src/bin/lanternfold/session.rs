@@ -35,11 +35,11 @@ impl Session {
         Ok(Profile::load(path)?)
     }
 
-    /// A reader, with its state on disk.
+    /// A reader, with its state on disk. It does not follow the library: commands end soon, and a page follows by itself.
     pub fn reader(&self, direct: bool) -> Result<Client> {
         let profile = self.profile()?;
         let state = self.state.clone().map_or_else(|| data_folder().map(|folder| folder.join("state")), Ok)?;
-        Ok(Client::open(&profile, Options { state: Some(state), direct, ..Options::default() })?)
+        Ok(Client::open(&profile, Options { state: Some(state), direct, follow: false, ..Options::default() })?)
     }
 
     /// A writer needs only the newest roster of that state, so it can do without a folder that it may write to.

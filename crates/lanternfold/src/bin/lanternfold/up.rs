@@ -10,6 +10,7 @@ use lanternfold::deploy::node::stop_signal;
 use lanternfold::deploy::scan::ScanWith;
 use lanternfold::deploy::settings::{read_toml, write};
 use lanternfold::site::{Site, host, sign_in_fragment};
+use lanternfold_protocol::trust::Roster;
 use lanternfold_scheme::{Scheme, Settings};
 
 use crate::session::{default_library, online};
@@ -52,6 +53,9 @@ pub struct Shape {
     /// Take documents of up to 16 slots, which `get --long` retrieves
     #[arg(long)]
     pub long_documents: bool,
+    /// How long a new library's writes wait before they are acknowledged, so that open readers need not pin first
+    #[arg(long, default_value_t = Roster::USUAL_SETTLING_MS, value_name = "MS", value_parser = clap::value_parser!(u16).range(..=5000))]
+    pub settling_ms: u16,
     /// Split every piece over this many cells of 40 servers
     #[arg(long, default_value_t = 1, value_name = "S")]
     slices: usize,
@@ -112,6 +116,7 @@ impl Up {
             generated: self.shape.generated(rand::random()),
             scheme: self.shape.scheme()?,
             long_documents: self.shape.long_documents,
+            settling_ms: self.shape.settling_ms,
             replicas: self.shape.replicas.into(),
             relays: self.relays.into(),
             librarians: self.librarians.into(),

@@ -29,6 +29,8 @@ pub struct Plan {
     pub scheme: Scheme,
     /// Whether a document may take several slots.
     pub long_documents: bool,
+    /// How long a write waits before it is acknowledged.
+    pub settling_ms: u16,
     /// The number of cells that hold each slice.
     pub replicas: usize,
     /// The documents that it starts with.
@@ -69,7 +71,7 @@ impl Plan {
         let addresses: Vec<_> =
             assignments.iter().map(|(role, _, host, port)| (*role, format!("{host}:{port}"))).collect();
         let (tenant, (mut roster, keys)) = (SigningKey::generate(), enlist("Test cluster", self.scheme, &addresses));
-        roster.long_documents = self.long_documents;
+        (roster.long_documents, roster.settling_ms) = (self.long_documents, self.settling_ms);
         create_private_folder(dir)?;
         write_toml(&dir.join("tenant.toml"), &NodeKeys { signing: tenant.clone(), opening: None })?;
         write_binary(&dir.join("roster"), &hand_out(dir, &tenant, &roster, self.generated)?)?;
@@ -136,6 +138,7 @@ mod tests {
         for (replicas, hosts) in [(1, 40), (1, 7), (4, 40), (6, 100), (25, 1000), (25, 333), (3, 8)] {
             let plan = Plan {
                 long_documents: false,
+                settling_ms: 0,
                 scheme: Scheme::default(),
                 replicas,
                 generated: "0:full:0".parse().unwrap(),

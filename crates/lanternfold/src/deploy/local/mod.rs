@@ -44,6 +44,8 @@ pub struct Plan {
     pub scheme: Scheme,
     /// Whether a document may take several slots.
     pub long_documents: bool,
+    /// How long a write waits before it is acknowledged.
+    pub settling_ms: u16,
     /// The number of cells that hold each slice.
     pub replicas: usize,
     /// The number of relays.
@@ -80,7 +82,7 @@ pub struct Library {
 }
 
 impl Plan {
-    /// The usual library, in `dir`, with so many generated documents.
+    /// A library in `dir` with so many generated documents, whose writes do not wait to settle.
     pub fn new(dir: impl Into<PathBuf>, documents: usize) -> Self {
         Self {
             dir: dir.into(),
@@ -93,6 +95,7 @@ impl Plan {
             },
             scheme: Scheme::default(),
             long_documents: false,
+            settling_ms: 0,
             replicas: 1,
             relays: 1,
             librarians: 1,

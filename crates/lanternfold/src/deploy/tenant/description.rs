@@ -25,6 +25,8 @@ pub struct Description {
     test: bool,
     #[serde(default)]
     long_documents: bool,
+    #[serde(default)]
+    settling_ms: u16,
     relays: PathBuf,
     librarians: PathBuf,
     scheme: Scheme,
@@ -44,12 +46,15 @@ impl Description {
         let scheme = toml::to_string(&Scheme::try_from(Settings { slices, ..Settings::default() })?)?;
         let cell = |id| format!("{id} = {{ slice = {id}, servers = \"cards/cell-{id}\" }}\n");
         let (name, cells) = (toml::Value::from(name), (0..slices).map(cell).collect::<String>());
+        let settling_ms = Roster::USUAL_SETTLING_MS;
         let text = format!(
             "name = {name}\n\
              # A test library lets one operator run enough shares to tell what is read.\n\
              test = false\n\
              # Take documents of up to 16 slots. Servers can tell that a reader fetches one. It cannot be turned off again.\n\
-             long_documents = false\n\n\
+             long_documents = false\n\
+             # Uploads wait this long to be acknowledged, so that reads take one round trip. At 0, reads take two or three.\n\
+             settling_ms = {settling_ms}\n\n\
              # Folders of the operators' cards. Writers try the librarians in the order of the cards' names.\n\
              relays = \"cards/relays\"\n\
              librarians = \"cards/librarians\"\n\n\
@@ -104,7 +109,7 @@ impl Description {
         let sign_in: Option<SignIn> = dir.join(SIGN_IN).exists().then(|| read_toml(&dir.join(SIGN_IN))).transpose()?;
         let web = Web { fronts, sign_in };
         let (relays, librarians) = (relays.iter().map(node).collect(), librarians.iter().map(node).collect());
-        let Self { name, test, scheme, long_documents, .. } = self;
+        let Self { name, test, scheme, long_documents, settling_ms, .. } = self;
         let (revoked, endorsement) = Default::default();
         let roster = Roster {
             name,
@@ -112,6 +117,7 @@ impl Description {
             test,
             scheme,
             long_documents,
+            settling_ms,
             shares,
             cells,
             relays,

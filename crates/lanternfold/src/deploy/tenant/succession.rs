@@ -83,6 +83,7 @@ fn lines(roster: &Roster, other: &Roster) -> BTreeSet<String> {
     let node = |what: &str, Node { address, key }: &Node| format!("{what} at {address}, key {key:.12}");
     let mut lines = BTreeSet::from([format!("name {:?}", roster.name), format!("test = {}", roster.test)]);
     lines.insert(format!("long_documents = {}", roster.long_documents));
+    lines.insert(format!("settling_ms = {}", roster.settling_ms));
     for (index, share) in roster.shares.iter().enumerate() {
         lines.insert(format!("share {index} run by {}, sealing key {:.12}", share.operator, share.sealing_key));
     }

@@ -1,0 +1,146 @@
+//! What an open reader has at hand when the person chooses a document. [`upkeep`](super::upkeep) keeps it there.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use lanternfold_protocol::catalog::Head;
+use lanternfold_protocol::messages::ParkingId;
+use lanternfold_protocol::queries::Prepared;
+use lanternfold_protocol::timing::PIN_LIFETIME;
+use lanternfold_protocol::trust::PublicKey;
+use lanternfold_protocol::{Members, Peer, offload};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+#[derive(Default)]
+pub struct Following {
+    /// A head that the index has reached, and when the relay was asked that called it the newest.
+    news: Mutex<Option<(Head, Instant)>>,
+    roster_checked: Mutex<Option<RosterCheck>>,
+    /// Whoever takes it out may aim it, so it is aimed once.
+    ready: Mutex<Option<Ready>>,
+    /// Each retrieval that is under way holds a clone.
+    retrieving: Arc<()>,
+}
+
+/// When a pin began that showed a roster to be the newest.
+#[derive(Clone, Copy)]
+pub struct RosterCheck {
+    roster: u64,
+    /// By both clocks. One stands still while a laptop sleeps, and the other can be set back.
+    at: (Instant, SystemTime),
+}
+
+/// A set of queries that has yet to be aimed.
+pub struct Ready {
+    pub prepared: Prepared,
+    /// The version of the roster whose keys it is sealed to, and the side that it was made for.
+    made_for: (u64, usize),
+    pub parking: Option<Parking>,
+}
+
+/// A try at leaving a set of queries with a relay.
+#[derive(Clone, Copy)]
+pub struct Parking {
+    pub relay: PublicKey,
+    pub id: ParkingId,
+    pub tried: Instant,
+    /// What the relay said last.
+    pub is_kept: bool,
+}
+
+impl Following {
+    pub fn note_news(&self, head: Head, asked: Instant) {
+        *self.news.lock() = Some((head, asked));
+    }
+
+    pub fn note_roster_checked(&self, check: RosterCheck) {
+        *self.roster_checked.lock() = Some(check);
+    }
+
+    pub fn has_pinned(&self) -> bool {
+        self.roster_checked.lock().is_some()
+    }
+
+    /// A retrieval is under way until the result is dropped.
+    pub fn begin_retrieval(&self) -> impl Sized + use<> {
+        self.retrieving.clone()
+    }
+
+    pub fn is_retrieving(&self) -> bool {
+        Arc::strong_count(&self.retrieving) > 1
+    }
+
+    /// How long ago our roster was last known to be the newest.
+    pub fn roster_age(&self, members: &Members) -> Duration {
+        let check = self.roster_checked.lock().filter(|check| check.roster == members.roster.version);
+        let age = |RosterCheck { at, .. }| at.0.elapsed().max(at.1.elapsed().unwrap_or(Duration::MAX));
+        check.map_or(Duration::MAX, age)
+    }
+
+    /// The head to query at without waiting for a pin, if the pin is likely to admit it and the keys are not in doubt.
+    pub fn current_head(&self, members: &Members) -> Option<Head> {
+        let (head, asked) = (*self.news.lock())?;
+        (asked.elapsed() < members.roster.settling() && self.roster_age(members) < PIN_LIFETIME).then_some(head)
+    }
+
+    pub fn is_ready_for(&self, members: &Members, stripes: usize) -> bool {
+        self.ready.lock().as_ref().is_some_and(|ready| ready.fits(members, stripes))
+    }
+
+    pub fn keep_ready(&self, ready: Ready) {
+        *self.ready.lock() = Some(ready);
+    }
+
+    /// The last try at parking the set that is at hand, if it was with this relay.
+    pub fn parking_at(&self, relay: &Peer) -> Option<Parking> {
+        self.ready.lock().as_ref()?.parking.filter(|parking| parking.relay == relay.node.key)
+    }
+
+    /// Returns the queries to send, if a set is at hand.
+    pub fn begin_parking(&self, parking: Parking) -> Option<Vec<Bytes>> {
+        let mut ready = self.ready.lock();
+        ready.as_mut()?.parking = Some(parking);
+        Some(ready.as_ref()?.prepared.sealed.clone())
+    }
+
+    pub fn note_parked(&self, id: ParkingId, is_kept: bool) {
+        let mut ready = self.ready.lock();
+        if let Some(parking) =
+            ready.as_mut().and_then(|ready| ready.parking.as_mut()).filter(|parking| parking.id == id)
+        {
+            parking.is_kept = is_kept;
+        }
+    }
+
+    /// The set that is at hand if it fits, and otherwise a new one.
+    pub async fn take_ready(&self, members: &Arc<Members>, stripes: usize) -> Ready {
+        let ready = self.ready.lock().take_if(|ready| ready.fits(members, stripes));
+        match ready {
+            Some(ready) => ready,
+            None => Ready::new(members.clone(), stripes).await,
+        }
+    }
+}
+
+impl RosterCheck {
+    pub fn now(members: &Members) -> Self {
+        Self { roster: members.roster.version, at: (Instant::now(), SystemTime::now()) }
+    }
+}
+
+impl Ready {
+    pub async fn new(members: Arc<Members>, stripes: usize) -> Self {
+        let made_for = Self::need(&members, stripes);
+        Self { prepared: offload(move || Prepared::new(&members, stripes)).await, made_for, parking: None }
+    }
+
+    fn fits(&self, members: &Members, stripes: usize) -> bool {
+        self.made_for == Self::need(members, stripes)
+    }
+
+    fn need(members: &Members, stripes: usize) -> (u64, usize) {
+        (members.roster.version, Prepared::side(&members.roster.scheme, stripes))
+    }
+}

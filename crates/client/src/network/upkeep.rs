@@ -1,0 +1,100 @@
+//! What an open reader does between retrievals, so that the next one takes a single round trip: it follows the library,
+//! and leaves a set of prepared queries with the relay whose turn is next.
+//!
+//! All of it starts at the ticks of one clock. Neither a relay nor the end of any work on a document can bring a tick on.
+//! If any of it fails, the next retrieval takes longer and is otherwise the same.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use lanternfold_protocol::catalog::Head;
+use lanternfold_protocol::messages::Prepare;
+use lanternfold_protocol::timing::{NEWS_PAUSE, PARKING_LIFETIME, PIN_LIFETIME, READER_DEADLINE};
+use lanternfold_protocol::trust::PublicKey;
+use lanternfold_protocol::{Peer, Refusal};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::NetworkHalf;
+use super::failover::LONGEST_DOWNLOAD;
+use super::following::{Parking, Ready};
+use super::plan::is_overload;
+use super::route::Route;
+
+/// After each failure in a row twice as many ticks go by, up to this many. A library that is down is not hammered.
+const LONGEST_BACK_OFF: u32 = 16;
+
+impl NetworkHalf {
+    /// Runs for as long as the client is open. It sends nothing until the client has pinned once.
+    pub async fn keep_up(&self) {
+        let opened = Instant::now();
+        // The relays whose connections have carried a fold's worth of bytes.
+        let (mut warm, mut back_off) = (BTreeSet::new(), 1);
+        loop {
+            let ticks = opened.elapsed().as_millis() / NEWS_PAUSE.as_millis();
+            sleep_until(opened + NEWS_PAUSE * (ticks as u32 + back_off)).await;
+            let next = self.relays.in_order(&self.members(), self.relays.turn()).into_iter().next();
+            let Some(relay) = next.filter(|_| self.following.has_pinned()) else { continue };
+            if relay.health().down {
+                warm.remove(&relay.node.key);
+            }
+            back_off = match self.keep_up_with(&relay, &mut warm).await {
+                Ok(()) => 1,
+                Err(refusal) => {
+                    if !is_overload(&refusal) {
+                        self.relays.note_fault(&relay);
+                    }
+                    (2 * back_off).min(LONGEST_BACK_OFF)
+                }
+            };
+        }
+    }
+
+    async fn keep_up_with(&self, relay: &Arc<Peer>, warm: &mut BTreeSet<PublicKey>) -> Result<(), Refusal> {
+        let head = tokio::join!(biased; self.follow(relay), self.park(relay, warm)).0?;
+
+        let members = self.members();
+        if self.following.roster_age(&members) > PIN_LIFETIME * 4 / 5 {
+            let pin = timeout(READER_DEADLINE, self.pin(&Route::Relay(relay.clone()))).await;
+            pin.ok().and_then(Result::ok).ok_or(Refusal::TimedOut)?;
+        }
+        let stripes = self.index.view().and_then(|index| index.stripes_at(head.id).ok()?);
+        if let Some(stripes) = stripes.filter(|_| self.options.prepare)
+            && !self.following.is_ready_for(&members, stripes)
+        {
+            self.following.keep_ready(Ready::new(members, stripes).await);
+        }
+        self.index.tidy().await;
+        Ok(())
+    }
+
+    /// Brings the index and the roster up to the relay's, and returns its head.
+    async fn follow(&self, relay: &Arc<Peer>) -> Result<Head, Refusal> {
+        let (parking, asked) = (self.following.parking_at(relay).filter(|parking| parking.is_kept), Instant::now());
+        let mut history = self.history(&Route::Relay(relay.clone()), false);
+        let news = self.news(relay, &mut history, parking.map(|parking| parking.id)).await?;
+        if let Some(parking) = parking {
+            self.following.note_parked(parking.id, news.is_parked);
+        }
+        // A folder that cannot be written is no fault of the relay's. The next retrieval reports it.
+        self.heed_endorsement().await.map_err(|_| Refusal::Behind)?;
+        let advance = self.index.advance(&history, news.head.id, self.relays.patience());
+        timeout(LONGEST_DOWNLOAD, advance).await.map_err(|_| Refusal::Broken)??;
+        self.forget_catalog_if_void(&news.head).await.map_err(|_| Refusal::Behind)?;
+        self.following.note_news(news.head, asked);
+        Ok(news.head)
+    }
+
+    /// Sends the set that is at hand to `relay`, if it is not there. That waits while a retrieval needs the line.
+    async fn park(&self, relay: &Peer, warm: &mut BTreeSet<PublicKey>) {
+        // A relay that refuses or loses every set must not be able to keep us uploading.
+        let is_done = |parking: Parking| parking.is_kept || parking.tried.elapsed() < PARKING_LIFETIME / 4;
+        if self.following.is_retrieving() || self.following.parking_at(relay).is_some_and(is_done) {
+            return;
+        }
+        let parking = Parking { relay: relay.node.key, id: rand::random(), tried: Instant::now(), is_kept: false };
+        let Some(sealed) = self.following.begin_parking(parking) else { return };
+        let prepare = Prepare { id: parking.id, sealed, warm_up: warm.insert(relay.node.key) };
+        let reply = timeout(READER_DEADLINE, relay.call(prepare)).await;
+        self.following.note_parked(parking.id, matches!(reply, Ok(Ok(_))));
+    }
+}

@@ -1,0 +1,92 @@
+//! Holding back the acknowledgment of a commit until open readers have had time to hear of it.
+//!
+//! A reader that follows the library sends its query without waiting for its pin, at the newest snapshot that it knows.
+//! That is allowed unless the pin shows a later snapshot to be *settled*. So a commit is published at once, settled a
+//! little later, and only then acknowledged. The pause is for speed alone. Whatever any clock does, no write is
+//! acknowledged before a write quorum of every cell has said that it is settled.
+
+use std::collections::VecDeque;
+
+use lanternfold_protocol::Refusal;
+use lanternfold_protocol::catalog::Head;
+use lanternfold_protocol::timing::{LONGEST_SETTLING, PUBLISH_LIMIT};
+use tokio::sync::{Mutex, watch};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::{Librarian, delivery};
+
+#[derive(Default)]
+pub struct Settling {
+    /// The heads that this librarian has lately published, oldest first.
+    published: watch::Sender<VecDeque<Published>>,
+    /// Held while the servers are told, so that the writes which fall due meanwhile share the next round.
+    telling: Mutex<()>,
+}
+
+#[derive(Clone, Copy)]
+struct Published {
+    head: Head,
+    at: Instant,
+    is_settled: bool,
+}
+
+impl Settling {
+    /// A write quorum of every cell has this head. In a library that does not wait, that has settled it too.
+    pub fn note_published(&self, head: Head, is_settled: bool) {
+        self.published.send_modify(|published| {
+            while published.get(1).is_some_and(|next| next.at.elapsed() > LONGEST_SETTLING) {
+                published.pop_front();
+            }
+            // Numbers come again after a register has been recovered.
+            published.retain(|earlier| earlier.head.number() < head.number() || earlier.head.id == head.id);
+            published.push_back(Published { head, at: Instant::now(), is_settled });
+        });
+    }
+
+    /// Waits until a head has been published that holds `snapshot`, and returns the first.
+    async fn first_holding(&self, snapshot: u64) -> Published {
+        let mut published = self.published.subscribe();
+        loop {
+            if let Some(&first) = published.borrow_and_update().iter().find(|one| one.head.number() >= snapshot) {
+                return first;
+            }
+            _ = published.changed().await;
+        }
+    }
+
+    fn is_settled(&self, snapshot: u64) -> bool {
+        self.published.borrow().iter().any(|one| one.is_settled && one.head.number() >= snapshot)
+    }
+
+    fn note_settled(&self, head: Head) {
+        let settle = |one: &mut Published| one.is_settled |= one.head.id == head.id;
+        self.published.send_modify(|published| published.iter_mut().for_each(settle));
+    }
+}
+
+impl Librarian {
+    /// Returns once every retrieval that starts later will see `snapshot`.
+    pub(crate) async fn settle(&self, snapshot: u64) -> Result<(), Refusal> {
+        let limit = self.membership.members().roster.settling() + PUBLISH_LIMIT;
+        let outcome = timeout(limit, self.settle_when_due(snapshot)).await.unwrap_or(Err(Refusal::TimedOut));
+        outcome.map_err(|refusal| Refusal::Undecided(format!("it is stored, but may not be visible yet: {refusal}")))
+    }
+
+    async fn settle_when_due(&self, snapshot: u64) -> Result<(), Refusal> {
+        let (settling, pause) = (&self.settling, self.membership.members().roster.settling());
+        let first = settling.first_holding(snapshot).await;
+        if settling.is_settled(snapshot) {
+            return Ok(());
+        }
+        sleep_until(first.at + pause).await;
+
+        let _telling = settling.telling.lock().await;
+        if !settling.is_settled(snapshot) {
+            let due = settling.published.borrow().iter().rfind(|one| one.at.elapsed() >= pause).map(|one| one.head);
+            let head = due.filter(|due| due.number() >= snapshot).unwrap_or(first.head);
+            delivery::publish(&self.membership.members(), head, true).await?;
+            settling.note_settled(head);
+        }
+        Ok(())
+    }
+}

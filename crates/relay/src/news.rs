@@ -1,0 +1,97 @@
+//! The newest head, for readers who follow the library. However many they are, the servers are asked at one rate.
+
+use futures::{FutureExt, StreamExt};
+use lanternfold_protocol::catalog::Head;
+use lanternfold_protocol::messages::{GetManifests, GetNews, GetStatus, News, Page};
+use lanternfold_protocol::timing::{LINK_PATIENCE, NEWS_PAUSE, RELAY_NEWS_PAUSE};
+use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::trust::encoding::encode;
+use lanternfold_protocol::{Account, Members, Refusal};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Relay;
+
+/// A reader's call for news pays for so many looks at a server, which last until well after its next is due.
+const LOOKS_FOR_A_CALL: u128 = 2 * NEWS_PAUSE.as_millis() / RELAY_NEWS_PAUSE.as_millis();
+/// After a lull, older manifests are fetched only if a reader needs them.
+const MOST_FETCHED_AHEAD: u64 = 64;
+
+#[derive(Default)]
+pub struct Newest {
+    /// A head whose manifest is in the cache, and when a server was last seen to have no later one.
+    head: watch::Sender<Option<(Head, Instant)>>,
+    wanted: Notify,
+}
+
+impl Relay {
+    pub(crate) async fn news(&self, account: &Account, GetNews { after, parked }: GetNews) -> Result<News, Refusal> {
+        let is_parked = parked.is_some_and(|id| self.parked.renew(account, id));
+        let head = self.newest_head().await?;
+        let manifests = if head.number() > after { self.manifests_since(after, head).await? } else { Page(Vec::new()) };
+        Ok(News { head, manifests, roster: self.membership.members().roster.version, is_parked })
+    }
+
+    /// Waits only if nobody has asked for a while.
+    async fn newest_head(&self) -> Result<Head, Refusal> {
+        self.newest.wanted.notify_one();
+        let mut newest = self.newest.head.subscribe();
+        let is_fresh = |newest: &Option<(Head, Instant)>| newest.is_some_and(|(_, at)| at.elapsed() < NEWS_PAUSE);
+        let fresh = timeout(NEWS_PAUSE, newest.wait_for(is_fresh)).await.ok().and_then(|fresh| *fresh.ok()?);
+        fresh.map(|(head, _)| head).ok_or(Refusal::Behind)
+    }
+
+    async fn manifests_since(&self, after: u64, head: Head) -> Result<Page, Refusal> {
+        if after < self.manifest(head.id).await?.log_start() {
+            return Ok(Page(Vec::new()));
+        }
+        let manifests = self.manifests(GetManifests { newest: head.id, above: after }).await?;
+        Ok(manifests.iter().map(|manifest| manifest.bytes().clone()).collect())
+    }
+
+    /// Asks one server after another for its head while any reader follows, for ever. None waits for the one before.
+    pub(crate) async fn gather_news(&self) {
+        let wanted = &self.newest.wanted;
+        let turns = futures::stream::iter(0..).then(|turn| async move {
+            if turn > 0 {
+                sleep(RELAY_NEWS_PAUSE).await;
+            }
+            if turn % LOOKS_FOR_A_CALL == 0 {
+                wanted.notified().await;
+            }
+            turn
+        });
+        turns
+            .for_each_concurrent(None, |turn| timeout(LINK_PATIENCE, self.look_for_news(turn).boxed()).map(drop))
+            .await;
+    }
+
+    async fn look_for_news(&self, turn: u128) -> Result<(), Refusal> {
+        let members = self.membership.members();
+        let servers = self.all_cells(&members).into_iter().flat_map(|cell| &members.cells[cell]);
+        let servers: Vec<_> = servers.filter(|server| !server.health().is_doubtful()).collect();
+        // In no fixed order, so that servers which withhold their heads cannot count on being asked in a row.
+        let [low, high, ..] = Digest::of(&encode(&(self.key, turn))).0;
+        let server = usize::from(u16::from_le_bytes([low, high])).checked_rem(servers.len()).ok_or(Refusal::Behind)?;
+        let head = servers[server].call(GetStatus).await?.head.ok_or(Refusal::Behind)?;
+
+        members.verify(&head)?;
+
+        let known = self.newest_valid(&members).map_or(0, |known| known.number());
+        if head.number() > known {
+            // Fetched before the head is given out, or every reader's call would fetch them.
+            let above = known.max(head.number().saturating_sub(MOST_FETCHED_AHEAD));
+            self.manifests(GetManifests { newest: head.id, above }).await?;
+            self.probes.pace.lock().note_head(head);
+        }
+        let later = self.newest_valid(&members).filter(|known| known.number() > head.number());
+        self.newest.head.send_replace(Some((later.unwrap_or(head), Instant::now())));
+        Ok(())
+    }
+
+    /// A head stops counting if its signer is revoked.
+    fn newest_valid(&self, members: &Members) -> Option<Head> {
+        let newest = *self.newest.head.borrow();
+        newest.map(|(head, _)| head).filter(|head| members.verify(head).is_ok())
+    }
+}

@@ -1,0 +1,52 @@
+//! Prepared queries that readers have sent ahead. Losing one costs its reader a round trip and an upload.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lanternfold_protocol::messages::ParkingId;
+use lanternfold_protocol::timing::PARKING_LIFETIME;
+use lanternfold_protocol::{Account, AccountId, Refusal, Reservation};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// What a set costs beyond its queries' bytes.
+const OVERHEAD_BYTES: usize = 2048;
+
+/// Each set is filed under its reader's account, so nobody else can use it up or ask after it. The account's memory
+/// bounds what is kept, for each reader and for all.
+#[derive(Default)]
+pub struct Parked(Mutex<BTreeMap<(AccountId, ParkingId), Set>>);
+
+struct Set {
+    sealed: Vec<Bytes>,
+    wanted_at: Instant,
+    _memory: Reservation,
+}
+
+impl Parked {
+    pub fn keep(&self, account: &Arc<Account>, id: ParkingId, sealed: &[Bytes]) -> Result<(), Refusal> {
+        let memory = account.keep(sealed.iter().map(Bytes::len).sum::<usize>() + OVERHEAD_BYTES)?;
+        // Copies, since a part of a request keeps the whole of its buffer alive.
+        let sealed = sealed.iter().map(|query| Bytes::copy_from_slice(query)).collect();
+        self.0.lock().insert((account.id(), id), Set { sealed, wanted_at: Instant::now(), _memory: memory });
+        Ok(())
+    }
+
+    /// Keeps a set for longer. Returns whether it is here.
+    pub fn renew(&self, account: &Account, id: ParkingId) -> bool {
+        self.0.lock().get_mut(&(account.id(), id)).map(|set| set.wanted_at = Instant::now()).is_some()
+    }
+
+    pub fn take(&self, account: &Account, id: ParkingId) -> Result<Vec<Bytes>, Refusal> {
+        Ok(self.0.lock().remove(&(account.id(), id)).ok_or(Refusal::Missing)?.sealed)
+    }
+
+    /// Drops the sets of readers who have left, for ever.
+    pub async fn expire(&self) {
+        loop {
+            tokio::time::sleep(PARKING_LIFETIME / 4).await;
+            self.0.lock().retain(|_, set| set.wanted_at.elapsed() < PARKING_LIFETIME);
+        }
+    }
+}

@@ -1,0 +1,332 @@
+//! A reader who follows the library needs one round trip, and whatever goes wrong with that costs it only time.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::future::{pending, ready};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::join_all;
+use lanternfold_client::{Course, Options};
+use lanternfold_protocol::messages::*;
+use lanternfold_protocol::timing::{PARKING_LIFETIME, PIN_LIFETIME};
+use lanternfold_protocol::trust::encoding::{decode, encode};
+use lanternfold_protocol::trust::{Role, Roster};
+use lanternfold_protocol::{Peer, Refusal};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::faults::{MachineFault, inject, publish, restore};
+use crate::load::{Load, Person};
+use crate::readers::{Reply, tapped_with};
+use crate::regressions::holds;
+use crate::shape::Shape;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+struct Reader {
+    person: Person,
+    calls: Arc<Mutex<Vec<Request>>>,
+}
+
+impl Reader {
+    /// Open for long enough to have sent its queries ahead. Its calls go through `conduct`.
+    async fn open(load: &Load, conduct: impl Fn(Request, Reply) -> Reply + Send + Sync + 'static) -> Self {
+        let calls = Arc::new(Mutex::new(Vec::new()));
+        let notes = calls.clone();
+        let client = tapped_with(load, Options { home: 0, ..Options::default() }, move |_, request, reply| {
+            notes.lock().push(request.clone());
+            conduct(request, reply)
+        });
+        client.refresh().await.unwrap();
+        sleep(2 * SECOND).await;
+        Self { person: Person { number: 100, client }, calls }
+    }
+
+    async fn honest(load: &Load) -> Self {
+        Self::open(load, |_, reply| reply).await
+    }
+
+    /// Returns how the retrieval went, and the kinds of its calls.
+    async fn get(&self, load: &Load) -> (Course, Vec<&'static str>) {
+        let before = self.calls.lock().len();
+        let course = self.person.client.get(&load.name(0)).await.unwrap().course;
+        let kinds = self.calls.lock()[before..].iter().map(Request::name).collect::<Vec<_>>();
+        (course, kinds.into_iter().filter(|&kind| kind != "GetNews").collect())
+    }
+
+    async fn assert_one_round_trip(&self, load: &Load) {
+        let (course, kinds) = self.get(load).await;
+        assert!(!course.pinned_first && course.sent_ahead && course.sent.is_zero(), "{course:?}");
+        assert_eq!(kinds, ["Pin", "Retrieve"]);
+    }
+
+    fn count(&self, kind: &str) -> usize {
+        self.calls.lock().iter().filter(|request| request.name() == kind).count()
+    }
+}
+
+fn shape(relays: usize) -> Shape {
+    Shape { relays, ..Shape::small() }.followed()
+}
+
+/// Has about ten commits a second land for as long as the story lasts.
+async fn while_writing(load: &Load, story: impl Future<Output = ()>) {
+    let (writer, is_over) = (load.person(Role::Writer), Cell::new(false));
+    let write = async |number| {
+        sleep(SECOND / 10 * number).await;
+        while !is_over.get() {
+            load.write(&writer, load.name(1), true).await;
+        }
+    };
+    tokio::join!(biased; story.map(|()| is_over.set(true)), join_all((0..10).map(write)));
+}
+
+#[test]
+fn an_open_reader_sends_only_a_pin_and_an_aim_and_sends_them_together() {
+    holds(shape(3), async |load| {
+        let reader = Reader::honest(load).await;
+        for _ in 0..5 {
+            load.write(&load.person(Role::Writer), load.name(0), true).await;
+            reader.assert_one_round_trip(load).await;
+            load.get(&reader.person, load.name(0)).await;
+            sleep(2 * SECOND).await;
+        }
+        let is_warm_up = |request: &&Request| matches!(request, Request::Prepare(it) if it.warm_up);
+        assert_eq!(reader.calls.lock().iter().filter(is_warm_up).count(), 3, "once for each relay");
+    });
+}
+
+#[test]
+fn a_relay_that_withholds_the_news_cannot_hide_an_acknowledged_write() {
+    holds(shape(1), async |load| {
+        let first = Arc::new(Mutex::new(None));
+        let reader = Reader::open(load, move |request, reply| {
+            let (Request::GetNews(_), first) = (request, first.clone()) else { return reply };
+            let stale = async move {
+                let news: News = decode(&reply.await?)?;
+                let head = *first.lock().get_or_insert(news.head);
+                GetNews::reply(Ok(News { head, manifests: Page(Vec::new()), ..news }))
+            };
+            stale.boxed()
+        })
+        .await;
+        for _ in 0..3 {
+            load.write(&load.person(Role::Writer), load.name(0), true).await;
+            load.get(&reader.person, load.name(0)).await;
+        }
+        assert_eq!(reader.count("Retrieve"), 6, "each is sent beside its pin, and then again");
+    });
+}
+
+#[test]
+fn servers_that_lie_about_what_is_settled_neither_hide_a_write_nor_force_a_second_try() {
+    for claim in [0, u64::MAX] {
+        holds(shape(1), async |load| {
+            let library = &load.library;
+            let tenant = load.person(Role::Reader).client.members().library;
+            for server in &library.cells()[0][..library.shape.scheme.colluders] {
+                let key = server.key.clone();
+                server.misbehave(move |honest, request| {
+                    let (Request::Attest(Attest(challenge)), key) = (&request, key.clone()) else {
+                        return honest.handle(request);
+                    };
+                    let challenge = *challenge;
+                    let lie = async move {
+                        let Attestation { head, roster, load, .. } = decode(&honest.handle(request).await?)?;
+                        let attested =
+                            Attested { library: tenant, challenge, head: head.id, settled: claim, roster, load };
+                        Attest::reply(Ok(Attestation {
+                            head,
+                            settled: claim,
+                            roster,
+                            load,
+                            signature: key.sign(&attested),
+                        }))
+                    };
+                    lie.boxed()
+                });
+            }
+            let reader = Reader::honest(load).await;
+            let read = async {
+                for _ in 0..10 {
+                    reader.assert_one_round_trip(load).await;
+                    load.get(&reader.person, load.name(1)).await;
+                    sleep(2 * SECOND).await;
+                }
+            };
+            while_writing(load, read).await;
+        });
+    }
+}
+
+#[test]
+fn a_write_is_not_acknowledged_while_too_few_servers_will_settle_it() {
+    holds(Shape { librarians: 1, ..shape(1) }, async |load| {
+        let library = &load.library;
+        for server in &library.cells()[0][..=library.shape.scheme.silent] {
+            server.misbehave(|honest, request| match request {
+                Request::Publish(Publish { is_settled: true, .. }) => pending().boxed(),
+                request => honest.handle(request),
+            });
+        }
+        let writer = load.person(Role::Writer).client;
+        let outcome = writer.delete(load.name(7)).await;
+        assert!(matches!(outcome, Err(lanternfold_client::Error::UnknownOutcome(_))), "{outcome:?}");
+    });
+}
+
+#[test]
+fn provisional_writes_wait_once_for_all() {
+    holds(shape(1), async |load| {
+        let reader = Reader::open(load, |request, reply| match request {
+            Request::GetNews(GetNews { after: 2.., .. }) => pending().boxed(),
+            _ => reply,
+        })
+        .await;
+        let (writer, began, mut last) = (load.person(Role::Writer).client.provisional(), Instant::now(), 0);
+        for index in (0..3).rev() {
+            last = writer.delete(load.name(index)).await.unwrap().snapshot;
+        }
+        writer.settle(last).await.unwrap();
+        assert!((SECOND..2 * SECOND).contains(&began.elapsed()));
+        assert_eq!(reader.person.client.get(&load.name(0)).await.unwrap().bytes, None);
+    });
+}
+
+#[test]
+fn queries_that_a_relay_has_lost_are_sent_again_with_the_same_aim() {
+    holds(shape(1), async |load| {
+        let reader = Reader::open(load, |request, reply| match request {
+            Request::Retrieve(Retrieve { queries: Queries::Parked(_), .. }) => ready(Err(Refusal::Missing)).boxed(),
+            _ => reply,
+        })
+        .await;
+        assert_eq!(reader.get(load).await.1, ["Pin", "Retrieve", "Retrieve"]);
+        let calls = reader.calls.lock();
+        let aims = calls.iter().filter_map(|call| if let Request::Retrieve(it) = call { Some(&it.aim) } else { None });
+        assert_eq!(aims.collect::<BTreeSet<_>>().len(), 1);
+    });
+}
+
+#[test]
+fn a_relay_that_restarts_or_a_line_that_drops_is_made_good_before_the_next_retrieval() {
+    for fault in [MachineFault::Kill, MachineFault::Cut] {
+        holds(shape(1), async |load| {
+            let (library, reader) = (&load.library, Reader::honest(load).await);
+            let story = async {
+                inject(library, &library.machine("relay-0"), fault);
+                sleep(2 * PARKING_LIFETIME).await;
+                restore(library, &library.machine("relay-0"));
+                sleep(15 * SECOND).await;
+                reader.assert_one_round_trip(load).await;
+            };
+            while_writing(load, story).await;
+        });
+    }
+}
+
+#[test]
+fn a_relay_that_keeps_no_queries_is_not_sent_them_again_and_again() {
+    holds(shape(1), async |load| {
+        let refuse =
+            |request, reply| if let Request::Prepare(_) = request { ready(Err(Refusal::Busy)).boxed() } else { reply };
+        let reader = Reader::open(load, refuse).await;
+        sleep(20 * SECOND).await;
+        assert!(reader.count("Prepare") <= 5);
+        assert_eq!(reader.get(load).await.1, ["Pin", "Retrieve"]);
+    });
+}
+
+#[test]
+fn queries_are_prepared_anew_when_the_library_outgrows_them_or_its_roster_changes() {
+    holds(shape(1), async |load| {
+        let (library, reader, writer) = (&load.library, Reader::honest(load).await, load.person(Role::Writer));
+        join_all((8..100).map(|index| load.write(&writer, load.name(index), true))).await;
+        sleep(2 * SECOND).await;
+        let after_growing = reader.count("Prepare");
+        publish(library, Roster { version: 2, ..Roster::clone(&library.roster()) }).await;
+        sleep(5 * SECOND).await;
+        assert!(after_growing > 1 && reader.count("Prepare") == after_growing + 1);
+        reader.assert_one_round_trip(load).await;
+    });
+}
+
+/// The new roster may replace stolen keys, and whoever has five of those can read an aimed query.
+#[test]
+fn a_relay_that_hides_a_new_roster_gets_no_aim_once_the_last_pin_is_old() {
+    let shape = shape(1);
+    let report = crate::run::run(
+        0,
+        || shape,
+        async |load| {
+            sleep(SECOND).await;
+            let reader = Reader::open(load, |request, reply| match request {
+                Request::GetRoster(_) => ready(GetRoster::reply(Ok(None))).boxed(),
+                Request::GetNews(_) => {
+                    async { GetNews::reply(Ok(News { roster: 1, ..decode(&reply.await?)? })) }.boxed()
+                }
+                _ => reply,
+            })
+            .await;
+            publish(&load.library, Roster { version: 2, ..Roster::clone(&load.library.roster()) }).await;
+            sleep(PIN_LIFETIME).await;
+            _ = reader.person.client.get(&load.name(0)).await;
+            assert_eq!(reader.count("Retrieve") + reader.count("Ask"), 0);
+        },
+    );
+    assert!(report.violations.is_empty(), "{:#?}", report.violations);
+}
+
+#[test]
+fn a_relay_keeps_a_bounded_number_of_sets_for_a_reader_and_for_nobody_else_and_not_for_ever() {
+    holds(shape(1), async |load| {
+        let library = &load.library;
+        let relay = || Peer::new(library.machine("relay-0").node(), library.network_at_rate(Role::Reader, 8).1);
+        let (greedy, other) = (relay(), relay());
+        let sealed = vec![Bytes::from(vec![1; 5000]); library.shape.scheme.servers];
+        let park =
+            async |relay: &Peer, id| relay.call(Prepare { id: [id; 16], sealed: sealed.clone(), warm_up: false }).await;
+        let has =
+            async |relay: &Peer, id| relay.call(GetNews { after: 1, parked: Some([id; 16]) }).await.unwrap().is_parked;
+        let mut kept = 0;
+        while park(&greedy, kept).await.is_ok() {
+            kept += 1;
+        }
+        assert!((1..=(1 << 20) / encode(&sealed).len()).contains(&kept.into()), "{kept}");
+        assert!(has(&greedy, 0).await && !has(&other, 0).await && park(&other, 0).await.is_ok());
+        sleep(2 * PARKING_LIFETIME).await;
+        assert!(!has(&greedy, 0).await && park(&greedy, kept).await.is_ok());
+    });
+}
+
+#[test]
+fn a_reader_that_has_been_away_gets_its_manifests_beside_its_pin() {
+    holds(Shape { open_readers: false, ..shape(1) }, async |load| {
+        let (reader, writer) = (Reader::honest(load).await, load.person(Role::Writer));
+        for _ in 0..40 {
+            load.write(&writer, load.name(0), true).await;
+        }
+        assert_eq!(reader.get(load).await.1, ["Pin", "Retrieve"]);
+    });
+}
+
+#[test]
+fn a_relay_that_never_finishes_its_news_holds_up_no_retrieval_for_long() {
+    for (relays, open_readers) in [(1, true), (2, true), (1, false), (2, false)] {
+        holds(Shape { open_readers, ..shape(relays) }, async |load| {
+            let hang = |request, reply| if let Request::GetNews(_) = request { pending().boxed() } else { reply };
+            let (reader, writer) = (Reader::open(load, hang).await, load.person(Role::Writer));
+            for commits in [1, 40] {
+                for _ in 0..commits {
+                    load.write(&writer, load.name(0), true).await;
+                }
+                let began = Instant::now();
+                load.get(&reader.person, load.name(0)).await;
+                assert!(began.elapsed() < 3 * SECOND, "{:?}", began.elapsed());
+            }
+        });
+    }
+}
