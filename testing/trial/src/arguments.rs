@@ -12,6 +12,7 @@ use lanternfold::deploy::local::{EtcdSettings, Plan};
 use lanternfold::deploy::scan::ScanWith;
 use lanternfold_scheme::Settings;
 
+use crate::followers::Follow;
 use crate::lines::Lines;
 use crate::privacy::Privacy;
 use crate::trace::PlannedFault;
@@ -28,6 +29,8 @@ pub enum Command {
     Check(Check),
     /// Plays 4 colluding servers and the relay, and tries to tell what real readers fetch
     Privacy(Privacy),
+    /// Keeps many idle devices connected to the relays of a running library
+    Follow(Follow),
     /// Carries packets over slow lines, for `bench/lines`
     #[command(hide = true)]
     Lines(Lines),
@@ -82,6 +85,15 @@ pub struct Run {
     /// The devices dial from this address and those that follow, so that `bench/lines` gives each a line of its own
     #[arg(long, value_name = "ADDRESS", requires = "readers", conflicts_with = "web")]
     pub first_address: Option<Ipv4Addr>,
+    /// The devices do not follow the library, so each retrieval pins and catches up first
+    #[arg(long, requires = "readers", conflicts_with = "web")]
+    pub no_following: bool,
+    /// The devices do not send their queries ahead
+    #[arg(long, requires = "readers", conflicts_with = "web")]
+    pub no_preparing: bool,
+    /// Records where each retrieval's milliseconds went, as JSON lines
+    #[arg(long, value_name = "FILE")]
+    pub times: Option<PathBuf>,
     /// Loads a library that is already running
     #[arg(long, value_name = "FILE", conflicts_with = "Setup")]
     pub profile: Option<PathBuf>,

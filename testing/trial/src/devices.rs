@@ -49,8 +49,12 @@ impl Devices {
     async fn open_one(&self, index: usize, options: Options, original: &Path) -> Result<(Client, Arc<Traffic>)> {
         let state = self.folder.join(index.to_string());
         copy_folder(original, &state).context("cannot copy the catalog")?;
-        let profile = self.profile_of(index)?;
-        let dialer = self.dialer(index, &profile);
+        let profile = match &self.tenant {
+            Some(tenant) => own_profile(&self.profile, tenant, index)?,
+            None => self.profile.clone(),
+        };
+        let address = self.first_address.map(|first| Ipv4Addr::from_bits(first.to_bits() + index as u32).into());
+        let dialer = Dialer::new(profile.secret_key.clone(), Some(profile.credential.clone())).with_source(address);
         let traffic = dialer.traffic();
         let client = Client::open_over(&profile, Options { state: Some(state), ..options }, Arc::new(dialer))?;
         persist(async || client.refresh().await).await.context("a device cannot catch up")?;
@@ -60,18 +64,13 @@ impl Devices {
         }
         Ok((client, traffic))
     }
+}
 
-    pub fn profile_of(&self, index: usize) -> Result<Profile> {
-        let Some(tenant) = &self.tenant else { return Ok(self.profile.clone()) };
-        let (secret_key, usual) = (SigningKey::generate(), self.profile.credential.open(&self.profile.library)?);
-        let credential = Credential { holder: format!("device {index}"), key: secret_key.public(), ..usual };
-        Ok(Profile { secret_key, credential: Signed::new(&credential, tenant), ..self.profile.clone() })
-    }
-
-    pub fn dialer(&self, index: usize, profile: &Profile) -> Dialer {
-        let address = self.first_address.map(|first| Ipv4Addr::from_bits(first.to_bits() + index as u32).into());
-        Dialer::new(profile.secret_key.clone(), Some(profile.credential.clone())).with_source(address)
-    }
+/// As `profile`, with a new key and a credential for it.
+pub fn own_profile(profile: &Profile, tenant: &SigningKey, index: usize) -> Result<Profile> {
+    let (secret_key, usual) = (SigningKey::generate(), profile.credential.open(&profile.library)?);
+    let credential = Credential { holder: format!("device {index}"), key: secret_key.public(), ..usual };
+    Ok(Profile { secret_key, credential: Signed::new(&credential, tenant), ..profile.clone() })
 }
 
 async fn persist<T>(work: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {

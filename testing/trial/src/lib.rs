@@ -5,6 +5,7 @@ pub mod clock;
 pub mod cpu;
 pub mod devices;
 pub mod faults;
+pub mod followers;
 pub mod lines;
 pub mod load;
 pub mod network;

@@ -7,14 +7,15 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use futures::future::try_join_all;
 use lanternfold::deploy::node::cores;
-use lanternfold_client::{Cause, Class, Client, Device, Error, MAX_PARTS, Options, Profile, Traffic};
-use lanternfold_history::{Action, Digest, Operation, Outcome, Refusal};
+use lanternfold_client::{Cause, Class, Client, Course, Device, Error, MAX_PARTS, Options, Profile, Traffic};
+use lanternfold_history::{Action, Digest, Micros, Operation, Outcome, Refusal};
 use rand::Rng;
+use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::arguments::Part;
-use crate::clock::Clock;
+use crate::clock::{Clock, micros};
 use crate::devices::Devices;
 use crate::trace::{Request, Verb};
 use crate::web::Fronts;
@@ -29,6 +30,41 @@ pub struct Clients {
     traffic: Vec<Arc<Traffic>>,
     /// Apart, so that uploads are not counted as the readers' traffic and do not queue before their queries.
     pub writer: Client,
+}
+
+/// Where one retrieval's milliseconds went. The four steps add up to the wait.
+#[derive(Serialize)]
+pub struct Times {
+    /// When it was due.
+    second: f64,
+    wait_ms: f64,
+    /// The generator was late by so much.
+    lag_ms: f64,
+    /// Until the query left: making it, and any pin, catching up or failed attempt before.
+    before_query_ms: f64,
+    /// Until the reply and the pin were both in.
+    query_ms: f64,
+    /// Decoding and verifying, and the pause that hides how long those took.
+    opening_ms: f64,
+    pinned_first: u8,
+    sent_ahead: u8,
+}
+
+impl Times {
+    fn of(operation: &Operation, course: Course, clock: Clock) -> Self {
+        let ms = |span: Micros| (span / 100) as f64 / 10.0;
+        let (sent, replied) = (micros(course.sent), micros(course.replied));
+        Self {
+            second: ((operation.at - clock.unix_zero) / 10_000) as f64 / 100.0,
+            wait_ms: ms(operation.returned - operation.at),
+            lag_ms: ms(operation.called - operation.at),
+            before_query_ms: ms(sent),
+            query_ms: ms(replied - sent),
+            opening_ms: ms(operation.returned - operation.called - replied),
+            pinned_first: course.pinned_first.into(),
+            sent_ahead: course.sent_ahead.into(),
+        }
+    }
 }
 
 impl Clients {
@@ -61,10 +97,9 @@ impl Clients {
     }
 
     /// As [`Self::open`], with readers that share the caller's threads.
-    pub async fn open_devices(devices: &Devices, direct: bool, count: u16) -> anyhow::Result<(Self, u64)> {
+    pub async fn open_devices(devices: &Devices, usual: Options, count: u16) -> anyhow::Result<(Self, u64)> {
         let writer = Client::open(&devices.profile, Options::default())?;
-        let first_home = Options::default().home;
-        let options = |index| Options { direct, home: first_home + index, ..Options::default() };
+        let options = |index| Options { home: usual.home + index, ..usual.clone() };
         let opened = devices.open((0..count.into()).map(options).collect()).await?;
         let (readers, traffic): (Vec<Client>, _) = opened.into_iter().unzip();
         let snapshot = readers.iter().filter_map(Client::snapshot).max().unwrap_or_default();
@@ -105,6 +140,15 @@ impl Clients {
         requests: impl IntoIterator<Item = Request> + Send + 'static,
         clock: Clock,
     ) -> Vec<Operation> {
+        self.offer_timed(requests, clock).await.0
+    }
+
+    /// As [`Self::offer`], and also the times of the retrievals that succeeded.
+    pub async fn offer_timed(
+        &self,
+        requests: impl IntoIterator<Item = Request> + Send + 'static,
+        clock: Clock,
+    ) -> (Vec<Operation>, Vec<Times>) {
         let (readers, writer, runtime) = (self.readers.clone(), self.writer.clone(), Handle::current());
         // Never holds more than the trace does.
         let (record, mut recorded) = mpsc::unbounded_channel();
@@ -123,11 +167,12 @@ impl Clients {
         });
         // Waiting here first spares this thread a wake-up for every operation.
         _ = all_dispatched.await;
-        let mut operations = Vec::new();
-        while let Some(operation) = recorded.recv().await {
+        let (mut operations, mut times) = (Vec::new(), Vec::new());
+        while let Some((operation, course)) = recorded.recv().await {
+            times.extend(course.map(|course| Times::of(&operation, course, clock)));
             operations.push(operation);
         }
-        operations
+        (operations, times)
     }
 }
 
@@ -136,8 +181,8 @@ async fn perform(
     device: &Device,
     writer: &Client,
     clock: Clock,
-) -> Operation {
-    let mut document = Vec::new();
+) -> (Operation, Option<Course>) {
+    let (mut document, mut course) = (Vec::new(), None);
     let action = match verb {
         Verb::Get => Action::Get,
         Verb::GetLong => Action::GetLong,
@@ -157,6 +202,7 @@ async fn perform(
             Verb::Get | Verb::GetLong => {
                 let retrieved =
                     device.get_as(&name, if verb == Verb::Get { Class::Plain } else { Class::Sixteen }).await?;
+                course = Some(retrieved.course);
                 return Ok(Outcome::Read {
                     snapshot: retrieved.snapshot,
                     value: retrieved.bytes.as_deref().map(Digest::of),
@@ -169,7 +215,8 @@ async fn perform(
     };
     let outcome =
         tokio::time::timeout(GIVE_UP, attempt).await.map_or(Outcome::Stalled, |ended| ended.unwrap_or_else(failure));
-    Operation { client, name: name.as_str().into(), action, at: clock.unix(at), called, returned: clock.now(), outcome }
+    let (name, returned) = (name.as_str().into(), clock.now());
+    (Operation { client, name, action, at: clock.unix(at), called, returned, outcome }, course)
 }
 
 fn failure(error: Error) -> Outcome {

@@ -13,6 +13,7 @@ fn main() -> ExitCode {
         Command::Run(run) => run::run(*run),
         Command::Check(check) => report::check_files(check),
         Command::Privacy(privacy) => privacy.run(),
+        Command::Follow(follow) => follow.run().map(|()| true),
         Command::Lines(lines) => lines.run().map(|()| true).map_err(Into::into),
         Command::Serve { settings } => NodeSettings::load(&settings).and_then(|node| node::run(&node)).map(|()| true),
     };

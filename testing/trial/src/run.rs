@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io::{BufReader, BufWriter};
+use std::io::{BufReader, BufWriter, Write};
 use std::path::Path;
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use lanternfold::deploy::generated::{Generated, Sizes};
 use lanternfold::deploy::local::{Library, Plan};
 use lanternfold::deploy::node::{allow_many_connections, cores, stop_signal};
-use lanternfold_client::{Client, Profile};
+use lanternfold_client::{Client, Options, Profile};
 use lanternfold_history::{Costs, Digest, FaultKind, Given, Header, History, Layout, Operation};
 use lanternfold_scheme::Scheme;
 use rayon::prelude::*;
@@ -20,7 +20,7 @@ use crate::clock::Clock;
 use crate::cpu::Meter;
 use crate::devices::{Devices, tenant_in};
 use crate::faults::{Saboteur, declared};
-use crate::load::Clients;
+use crate::load::{Clients, Times};
 use crate::network::Network;
 use crate::report::judge;
 use crate::trace::{Trace, Verb};
@@ -100,12 +100,12 @@ async fn record(run: &Run, mut trace: Trace, network: Option<&Network>, scratch:
     // Parts that share a machine with the nodes would otherwise each count them.
     let mut meter = Meter::start((part.index == 0).then_some(node_list));
     let (sent_before, received_before) = clients.reader_traffic();
-    let load = async { Ok(clients.offer(trace.requests, clock).await) };
+    let load = async { Ok(clients.offer_timed(trace.requests, clock).await) };
     let sabotage = async {
         let Some(saboteur) = &mut saboteur else { return Ok(()) };
         saboteur.carry_out(&trace.faults, clock, &mut meter).await
     };
-    let (operations, ()) = tokio::try_join!(load, sabotage)?;
+    let ((operations, times), ()) = tokio::try_join!(load, sabotage)?;
     let (sent, received) = clients.reader_traffic();
     let costs = Costs {
         cpu_ms: meter.finish(),
@@ -114,6 +114,9 @@ async fn record(run: &Run, mut trace: Trace, network: Option<&Network>, scratch:
     };
     let faults = saboteur.map_or_else(|| declared(&trace.faults, clock.unix_zero, run.faults.slack), Saboteur::finish);
     drop(library);
+    if let Some(path) = &run.times {
+        write_times(path, &times).with_context(|| format!("cannot write {}", path.display()))?;
+    }
 
     let (layout, setup) = describe(&clients.writer, generated, run.direct);
     let header = Header {
@@ -132,8 +135,16 @@ async fn record(run: &Run, mut trace: Trace, network: Option<&Network>, scratch:
     Ok(History { header, generated: generated.unwrap_or_default(), operations, faults, costs })
 }
 
+fn write_times(path: &Path, times: &[Times]) -> Result<()> {
+    let mut out = BufWriter::new(File::create(path)?);
+    for line in times {
+        writeln!(out, "{}", serde_json::to_string(line)?)?;
+    }
+    Ok(out.flush()?)
+}
+
 async fn open_clients(run: &Run, profile: &Profile, library: &Path, scratch: &Path) -> Result<(Clients, u64)> {
-    let is_for_devices = run.first_address.is_some() || run.warm_reads > 0;
+    let is_for_devices = run.first_address.is_some() || run.warm_reads > 0 || run.no_following || run.no_preparing;
     match run.readers {
         readers if run.web => Clients::open_as_pages(profile, readers).await,
         Some(count) if is_for_devices || count > READERS_WITH_THREADS => {
@@ -144,7 +155,13 @@ async fn open_clients(run: &Run, profile: &Profile, library: &Path, scratch: &Pa
                 warm_reads: run.warm_reads,
                 folder: scratch.join("devices"),
             };
-            Clients::open_devices(&devices, run.direct, count).await
+            let (follow, prepare) = (!run.no_following, !run.no_preparing);
+            Clients::open_devices(
+                &devices,
+                Options { direct: run.direct, follow, prepare, ..Options::default() },
+                count,
+            )
+            .await
         }
         Some(count) if let Some(part) = run.part => Clients::open_part(profile, run.direct, count, part).await,
         readers => Clients::open(profile, run.direct, readers).await,
