@@ -4,6 +4,7 @@ use std::fs;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -16,6 +17,8 @@ use lanternfold_protocol::trust::{Credential, Signed, SigningKey};
 const AT_ONCE: usize = 48;
 /// All generators open their devices together, which may be more than the library can take.
 const TRIES: usize = 5;
+/// Time for a reader to get ready for its next retrieval, as it has between a person's.
+const BETWEEN_WARM_READS: Duration = Duration::from_secs(2);
 
 /// Where the devices come from.
 pub struct Devices {
@@ -43,7 +46,16 @@ impl Devices {
         persist(async || first.refresh().await).await.context("cannot fetch the catalog")?;
         first.disconnect();
         let opening = options.into_iter().enumerate().map(|(index, options)| self.open_one(index, options, &original));
-        stream::iter(opening).buffer_unordered(AT_ONCE).try_collect().await
+        let opened: Vec<_> = stream::iter(opening).buffer_unordered(AT_ONCE).try_collect().await?;
+
+        let name = &Name::new("warm-up")?;
+        for _ in 0..self.warm_reads {
+            tokio::time::sleep(BETWEEN_WARM_READS).await;
+            let reads = opened.iter().map(|(client, _)| persist(async || client.get(name).await.map(drop)));
+            let reads = stream::iter(reads).buffer_unordered(AT_ONCE);
+            reads.try_collect::<()>().await.context("a device cannot make its first retrievals")?;
+        }
+        Ok(opened)
     }
 
     async fn open_one(&self, index: usize, options: Options, original: &Path) -> Result<(Client, Arc<Traffic>)> {
@@ -58,10 +70,6 @@ impl Devices {
         let traffic = dialer.traffic();
         let client = Client::open_over(&profile, Options { state: Some(state), ..options }, Arc::new(dialer))?;
         persist(async || client.refresh().await).await.context("a device cannot catch up")?;
-        let name = Name::new("warm-up")?;
-        for _ in 0..self.warm_reads {
-            persist(async || client.get(&name).await).await.context("a device cannot make its first retrievals")?;
-        }
         Ok((client, traffic))
     }
 }

@@ -4,6 +4,7 @@
 //! prepared query to keep. It has its own credential and one connection. It keeps no catalog, checks nothing, and parks
 //! the same queries as all the others.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -62,7 +63,7 @@ struct Stay {
     /// Until it had pinned, heard the news and parked its queries.
     ready_after: Option<Duration>,
     ticks: usize,
-    failures: usize,
+    failures: Vec<Refusal>,
 }
 
 impl Follow {
@@ -117,12 +118,15 @@ impl Follower {
             sleep_until(first_tick).await;
             loop {
                 stay.ticks += 1;
-                if self.tick(&relay, stay.ready_after.is_none()).await.is_ok() {
-                    stay.ready_after.get_or_insert(began.elapsed());
-                    back_off = 1;
-                } else {
-                    stay.failures += 1;
-                    back_off = LONGEST_BACK_OFF.min(2 * back_off);
+                match self.tick(&relay, stay.ready_after.is_none()).await {
+                    Ok(()) => {
+                        stay.ready_after.get_or_insert(began.elapsed());
+                        back_off = 1;
+                    }
+                    Err(refusal) => {
+                        stay.failures.push(refusal);
+                        back_off = LONGEST_BACK_OFF.min(2 * back_off);
+                    }
                 }
                 let past_tick = first_tick.elapsed().as_nanos() % NEWS_PAUSE.as_nanos();
                 sleep(NEWS_PAUSE * back_off - Duration::from_nanos(past_tick as u64)).await;
@@ -157,6 +161,10 @@ impl Follower {
 fn report(stay: &str, stays: &[Stay]) {
     let mut waits: Vec<_> = stays.iter().filter_map(|stay| stay.ready_after).collect();
     waits.sort();
+    let mut failures = BTreeMap::<String, usize>::new();
+    for refusal in stays.iter().flat_map(|stay| &stay.failures) {
+        *failures.entry(refusal.to_string()).or_default() += 1;
+    }
     let line = json!({
         "stay": stay,
         "devices": stays.len(),
@@ -164,7 +172,7 @@ fn report(stay: &str, stays: &[Stay]) {
         "median_ready_ms": waits.get(waits.len() / 2).map(Duration::as_millis),
         "last_ready_ms": waits.last().map(Duration::as_millis),
         "ticks": stays.iter().map(|stay| stay.ticks).sum::<usize>(),
-        "failures": stays.iter().map(|stay| stay.failures).sum::<usize>(),
+        "failures": failures,
     });
     println!("{line}");
 }
