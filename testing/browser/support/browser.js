@@ -12,7 +12,7 @@ const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 120_000);
 export const isFirefox = process.env.BROWSER_NAME === "firefox";
 
 /** The browser keeps its profile in `folder`, and saves into `browser.downloads`. */
-export async function launch(folder, { proxy, args = [], preferences } = {}) {
+export async function launch(folder, { proxy, args = [], preferences, acceptInsecureCerts } = {}) {
   const downloads = `${folder}-downloads`;
   for (const path of [folder, downloads]) mkdirSync(path, { recursive: true });
   const chromium = {
@@ -31,7 +31,7 @@ export async function launch(folder, { proxy, args = [], preferences } = {}) {
     executablePath: process.env.FIREFOX,
     extraPrefsFirefox: { "browser.download.folderList": 2, "browser.download.dir": downloads, "browser.download.alwaysOpenPanel": false, "pdfjs.disabled": true, ...throughProxy, ...preferences },
   };
-  const settings = { userDataDir: join(folder), defaultViewport: { width: 1280, height: 800 }, timeout: PATIENCE_MS };
+  const settings = { userDataDir: join(folder), defaultViewport: { width: 1280, height: 800 }, timeout: PATIENCE_MS, acceptInsecureCerts };
   return Object.assign(await puppeteer.launch({ ...settings, ...(isFirefox ? firefox : chromium) }), { downloads });
 }
 

@@ -11,6 +11,7 @@ const SHORTEST_QUERY_BYTES = 3000;
 
 /** A call's body is a pass and a request, each after its length. */
 const requestIn = (body) => body.subarray(8 + body.readUInt32LE(0));
+export const isRetrieval = (body) => requestIn(body).length > SHORTEST_QUERY_BYTES;
 /** A reply without the zeros that a front sends while it waits, which tell only how long the servers took. */
 const outcomeIn = (body) => body.subarray(Math.max(0, body.findIndex(Boolean)));
 
@@ -60,7 +61,7 @@ export class Proxy {
     const body = (exchange.body = await buffer(request));
     if (url.endsWith("/v1/call")) {
       exchange.request = requestIn(body);
-      exchange.isRetrieval = exchange.request.length > SHORTEST_QUERY_BYTES;
+      exchange.isRetrieval = isRetrieval(body);
     }
     const onward = forward(url, { method, headers, lookup: (_, __, found) => found(null, [{ address: this.namesLeadTo, family: 4 }]) });
     response.on("close", () => ((exchange.isCut = !response.writableFinished) && onward.destroy()));

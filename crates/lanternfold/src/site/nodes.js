@@ -10,16 +10,11 @@ const STATUSES = [200, 204, 400, 401, 403, 404, 408, 413, 426, 503];
 function passOn(request) {
   const options = { method: request.method, args: request.variables.args || "" };
   request.subrequest(request.uri.replace("/nodes/", "/_fronts/"), options, (reply) => {
-    const isKnown = STATUSES.includes(reply.status);
-    const body = (isKnown && reply.responseBuffer) || Buffer.alloc(0);
+    if (!STATUSES.includes(reply.status)) return request.return(502);
     const isBlob = reply.status === 200 && request.uri.includes("/blob/");
-    request.status = isKnown ? reply.status : 502;
     request.headersOut["Cache-Control"] = isBlob ? "public, max-age=86400, immutable" : "no-store";
-    request.headersOut["Content-Length"] = body.length;
     request.headersOut["Content-Type"] = "application/octet-stream";
-    request.sendHeader();
-    request.send(body);
-    request.finish();
+    request.return(reply.status, reply.responseBuffer);
   });
 }
 
