@@ -6,7 +6,7 @@ import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import * as http from "node:http";
 import * as https from "node:https";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { basename, join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { after, afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -26,7 +26,7 @@ const browser = await launch(join(dir, "browser"), { acceptInsecureCerts: true }
 let nginx;
 afterEach(() => (relay.meddle = undefined));
 after(async () => {
-  await Promise.all([browser.close(), provider.stop(), relay.stop(), nginx?.then(({ stop }) => stop())]);
+  await Promise.all([browser.close(), provider.stop(), relay.stop(), nginx?.then(({ stop }) => stop(), () => {})]);
   await library.stop();
   rmSync(dir, { recursive: true });
 });
@@ -56,7 +56,7 @@ for (const [program, host] of Object.entries(HOSTS)) {
       await open(page, typed);
       await sees(page, where);
       assert.equal((await pings).length, 0, "pings were answered");
-      assert.deepEqual((await relay.peers()).filter((name) => !["nginx", "lanternfold", "tokio-rt-worker"].includes(name)), []);
+      assert.deepEqual((await relay.peers()).filter((name) => !["nginx", basename(process.env.LANTERNFOLD).slice(0, 15)].includes(name)), []);
     }
     assert.deepEqual(page.surprises, []);
     const protocol = await page.evaluate(() => performance.getEntriesByType("navigation")[0].nextHopProtocol);

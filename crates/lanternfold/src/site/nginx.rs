@@ -46,7 +46,10 @@ subrequest_output_buffer_size {REPLY_BYTES};
 proxy_ignore_client_abort on;
 proxy_pass_request_headers off;
 proxy_ignore_headers X-Accel-Redirect X-Accel-Buffering X-Accel-Limit-Rate X-Accel-Expires X-Accel-Charset;
-proxy_max_temp_file_size 0;
+# The subrequest's buffer holds the reply, so none is needed before it.
+proxy_buffering off;
+proxy_buffer_size 64k;
+proxy_buffers 4 64k;
 proxy_http_version 1.1;
 proxy_connect_timeout 5s;
 proxy_read_timeout 10s;
