@@ -32,6 +32,15 @@ const VIEWER_PATCHES = [
   ['removeNullCharacters(buffer.join(""))', 'removeNullCharacters(buffer.join("").replace(/\\xad\\s*/g, ""))'],
 ];
 
+/** Changes to the part of PDF.js that draws, on the page's own thread. */
+const DRAWING_PATCHES = [
+  // Patterns that are drawn with patterns can hold that thread for good, until the person closes the tab.
+  [
+    "continueCallback, errorCallback, stepper, operationsFilter) {\n",
+    "continueCallback, errorCallback, stepper, operationsFilter) {\n    globalThis.limitDrawing();\n",
+  ],
+];
+
 const adaptPdfjs = {
   name: "adapt PDF.js",
   setup({ onLoad }) {
@@ -44,6 +53,7 @@ const adaptPdfjs = {
       ({ path }) => ({ contents: patches.reduce(patch, readFileSync(path, "utf8")) });
     onLoad({ filter: /pdf\.worker\.mjs$/ }, patched(WORKER_PATCHES));
     onLoad({ filter: /pdf_viewer\.mjs$/ }, patched(VIEWER_PATCHES));
+    onLoad({ filter: /pdf\.mjs$/ }, patched(DRAWING_PATCHES));
     // An icon that is fetched when it is first shown would tell the host that a PDF is open.
     onLoad({ filter: /pdf_viewer\.css$/ }, ({ path }) => ({
       contents: readFileSync(path, "utf8").replace(/url\("?images\/[^)]*\)/g, "none"),

@@ -142,3 +142,13 @@ export function bombPdf() {
   const runs = deflateSync(Buffer.alloc(64 << 20, Buffer.from([129, 32])));
   return pages([stream(runs.toString("latin1"), "/Filter [/FlateDecode /RunLengthDecode]")]);
 }
+
+/** A few kilobytes of patterns, each painted with the next, that would take years to draw. */
+export function nestedPatternsPdf(depth = 12) {
+  const painted = "/Pattern cs /P scn 0 0 600 600 re f\n".repeat(10);
+  const uses = (number) => `/Pattern << /P ${number} 0 R >>`;
+  const tile = (content, resources) =>
+    stream(content, `/PatternType 1 /PaintType 1 /TilingType 1 /BBox [0 0 50 50] /XStep 50 /YStep 50 /Resources << ${resources} >>`);
+  const tiles = Array.from({ length: depth }, (_, level) => tile(painted, uses(level + 4)));
+  return pages([stream(painted)], { resources: uses(3), more: [...tiles, tile("0 0 9 9 re f", "")] });
+}

@@ -68,6 +68,7 @@ export class Proxy {
     const [reply] = await once(onward.on("error", () => response.destroy()).end(body), "response");
     const { meddle } = this;
     const chunks = [];
+    if (meddle) delete reply.headers["content-length"];
     response.writeHead((exchange.status = reply.statusCode), reply.headers).flushHeaders();
     for await (const chunk of reply) {
       chunks.push(chunk);

@@ -14,6 +14,7 @@ import type { Config } from "./types.ts";
 export { Listing, type ListingUpdate } from "./catalog/listing.ts";
 export { Table } from "./catalog/table.ts";
 export * from "./error.ts";
+export type { Check } from "./network/upkeep.ts";
 export { type Options, Reader, type Thread } from "./reader.ts";
 export { beginSignIn, finishSignIn, type PendingSignIn, type SignedIn } from "./session/provider.ts";
 export { type RenewalOptions, Session } from "./session/session.ts";

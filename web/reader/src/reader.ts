@@ -5,6 +5,7 @@ import { checkName, lineOf } from "./catalog/names.ts";
 import { ReaderError } from "./error.ts";
 import type { Start } from "./halves.ts";
 import type { NetworkHalf, News } from "./network/half.ts";
+import type { Check } from "./network/upkeep.ts";
 import { type Bytes, utf8 } from "./protocol/bytes.ts";
 import type { SecretHalf } from "./secret/half.ts";
 import type { Session } from "./session/session.ts";
@@ -31,6 +32,11 @@ export interface Options {
   onProgress?: (progress: Progress) => void;
   /** When to refuse a retrieval, not counting the time that it spends downloading the catalog. */
   deadlineMs?: number;
+  /**
+   * For a page that draws what it gets. Once the answers to its latest `get` have come, no tab of this origin sends
+   * anything to the library for about this long, so that no relay can time the drawing. Only the next `get` ends it early.
+   */
+  quietMs?: number;
   /** Decides which relay comes first. It is random, so that readers spread over them. */
   home?: number;
 }
@@ -39,6 +45,7 @@ export interface Options {
 export class Reader {
   #about!: About;
   #retrievals = 0;
+  #onCheck?: (check: Check) => void;
   readonly #session: Session;
   readonly #network: Remote<NetworkHalf>;
   readonly #secret: Remote<SecretHalf>;
@@ -53,9 +60,9 @@ export class Reader {
       thread.postMessage(message, [message.caller, message.other, ...ports]);
       signal.addEventListener("abort", () => thread.terminate());
     };
-    const { home = Math.floor(Math.random() * 2 ** 16), deadlineMs = 4400 } = options;
+    const { home = Math.floor(Math.random() * 2 ** 16), deadlineMs = 4400, quietMs = 0 } = options;
     const { identity, renewable } = session;
-    const setup = { config, identity, renewable, state: state ?? undefined, home, deadlineMs };
+    const setup = { config, identity, renewable, state: state ?? undefined, home, deadlineMs, quietMs };
     start({ half: "network", caller: toNetwork.port2, other: between.port1, news: news.port2, setup }, news.port2);
     start({ half: "secret", caller: toSecret.port2, other: between.port2 });
 
@@ -64,6 +71,7 @@ export class Reader {
     this.#secret = connect(toSecret.port1, signal);
     news.port1.onmessage = ({ data }: MessageEvent<News>) => {
       if ("about" in data) this.#about = data.about;
+      if ("check" in data) this.#onCheck?.(data.check);
       if ("progress" in data) onProgress?.(data.progress);
       if ("renewed" in data) session.note(config, data.renewed);
     };
@@ -116,6 +124,15 @@ export class Reader {
   /** Brings the index, which is all that `get` needs, up to the newest snapshot. Call it early to speed the first `get`. */
   refresh(): Promise<number> {
     return this.#network.refresh();
+  }
+
+  /**
+   * Refreshes the index, the listing and the status now and about every `everyMs`, and the listing after each write. Call
+   * it once. Unlike a timer of the caller's, it goes on while the caller's thread is busy with a document.
+   */
+  keepCurrent(everyMs: number, onCheck: (check: Check) => void): Promise<void> {
+    this.#onCheck = onCheck;
+    return this.#network.keepCurrent(everyMs);
   }
 
   /**

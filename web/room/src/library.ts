@@ -2,10 +2,12 @@
  * Everything that the page sends to the library starts here.
  *
  * There are three causes: the clock, a person's request for a status or a write, and an opening, which is one
- * retrieval and nothing else. None looks at a name that is read, or at how a retrieval ended.
+ * retrieval and nothing else. None looks at a name that is read, or at how a retrieval ended. This thread also draws,
+ * so the clock's work is done in the reader's worker, and only its results come here.
  */
 
 import {
+  type Check,
   type Config,
   type LibraryStatus,
   type ListingUpdate,
@@ -18,15 +20,12 @@ import {
   ReaderError,
 } from "@lanternfold/reader";
 import { transfer, wrap } from "comlink";
-import { sleep } from "./dom.ts";
 import type { Catalog } from "./search/worker.ts";
 import { startWorker } from "./workers.ts";
 
 const REFRESH_SECONDS = 300;
-/** Until there is a catalog nothing can be searched, so the first one is tried for more often. */
-const FIRST_CATALOG_RETRY_SECONDS = 5;
-/** So that the page does not go on reporting an outage long after its end. */
-const OUTAGE_RETRY_SECONDS = 30;
+/** The first pages of an ordinary document are drawn well within this time, in which nothing is sent. */
+const QUIET_MS = 1000;
 const COMMAND_POLL_MS = 1000;
 
 /** Started at once, so that it is ready when the listing is. */
@@ -60,8 +59,12 @@ export class Library {
     const library = new Library();
     library.#key = config.library;
     const onProgress = (download: Progress) => download.of === "listing" && library.#note({ download });
-    library.#reader = await Reader.open({ config, session, onProgress, worker: () => startWorker("network.js") });
-    library.#keepCurrent(config.refreshSeconds ?? REFRESH_SECONDS);
+    const worker = () => startWorker("network.js");
+    library.#reader = await Reader.open({ config, session, onProgress, worker, quietMs: QUIET_MS });
+    // A catalog kept from last time can be searched while the library is out of reach.
+    library.#inTurn(() => library.#indexKept());
+    const everyMs = 1000 * (config.refreshSeconds ?? REFRESH_SECONDS);
+    await library.#reader.keepCurrent(everyMs, (check) => library.#noteCheck(check));
     if (config.via) {
       await library.#askCommand();
       setInterval(() => library.#askCommand(), COMMAND_POLL_MS);
@@ -93,19 +96,18 @@ export class Library {
   }
 
   put(name: string, bytes: Uint8Array, options: PutOptions) {
-    return this.#write(this.#reader.put(name, bytes, options));
+    return this.#attempt(this.#reader.put(name, bytes, options));
   }
 
   delete(name: string) {
-    return this.#write(this.#reader.delete(name));
+    return this.#attempt(this.#reader.delete(name));
   }
 
   /** Asks for the status and the newest catalog. */
   async check() {
     const askStatus = async () => {
       const status = await this.#attempt(this.#reader.status());
-      if (status instanceof ReaderError) this.#note({ status: undefined, statusProblem: status });
-      else this.#note({ status: { ...status, asked: Date.now() }, statusProblem: undefined, wasRefused: false });
+      this.#noteStatus(status);
     };
     await Promise.all([this.refresh(), askStatus()]);
   }
@@ -122,22 +124,24 @@ export class Library {
     }));
   }
 
-  async #keepCurrent(periodSeconds: number) {
-    // A catalog kept from last time can be searched while the library is out of reach.
-    const kept = this.#reader.updateListing({ stored: true }).catch(() => undefined);
-    this.#inTurn(async () => this.#index(await kept));
-    // On a first visit the index, which only openings need, leaves the line to the listing. Later, a document may be
-    // open, and drawing it would show in the gap between two requests that this thread made one after the other.
-    for (let isFirstVisit = !(await kept); ; isFirstVisit = !this.overview.catalog) {
-      const refreshIndex = () => this.#attempt(this.#reader.refresh());
-      await Promise.all([this.check(), isFirstVisit ? this.refresh().then(refreshIndex) : refreshIndex()]);
-      const { catalog, status, refreshProblem } = this.overview;
-      const isAnswering = !refreshProblem && status && status.sharesUp >= status.sharesNeeded;
-      const seconds = !catalog ? FIRST_CATALOG_RETRY_SECONDS : isAnswering ? periodSeconds : OUTAGE_RETRY_SECONDS;
-      // Drawing a PDF can make this thread's timers late. A wait of random length hides by how much.
-      const [random] = crypto.getRandomValues(new Uint32Array(1));
-      await sleep(1000 * Math.min(seconds, periodSeconds) * (0.75 + random / 2 ** 33));
-    }
+  #noteCheck(check: Check) {
+    const problem = check.problem && new ReaderError(check.problem.kind, check.problem.message);
+    this.#noteExpiry(problem);
+    if (check.of === "status") return this.#noteStatus(problem ?? check.status!);
+    this.#inTurn(async () => {
+      if (!problem) await this.#indexKept();
+      this.#note({ refreshProblem: problem, download: undefined });
+    });
+  }
+
+  #noteStatus(status: LibraryStatus | ReaderError) {
+    if (status instanceof ReaderError) this.#note({ status: undefined, statusProblem: status });
+    else this.#note({ status: { ...status, asked: Date.now() }, statusProblem: undefined, wasRefused: false });
+  }
+
+  #noteExpiry(problem: ReaderError | undefined) {
+    if (problem?.kind === "sign-in-expired") this.#note({ hasExpired: true });
+    else if (!problem && this.overview.hasExpired) this.#note({ hasExpired: false });
   }
 
   /** The command remembers heads across its starts, which a page at a new port cannot. Asking it sends nothing further. */
@@ -151,10 +155,9 @@ export class Library {
     if (JSON.stringify(command) !== JSON.stringify(this.overview.command)) this.#note({ command });
   }
 
-  async #write<Receipt>(sent: Promise<Receipt>): Promise<Receipt | ReaderError> {
-    const outcome = await this.#attempt(sent);
-    if (!(outcome instanceof ReaderError)) this.refresh();
-    return outcome;
+  /** Sends nothing. */
+  async #indexKept() {
+    await this.#index(await this.#reader.updateListing({ stored: true }).catch(() => undefined));
   }
 
   async #index(update: ListingUpdate | undefined) {
@@ -169,11 +172,11 @@ export class Library {
   async #attempt<T>(call: Promise<T>): Promise<T | ReaderError> {
     try {
       const value = await call;
-      if (this.overview.hasExpired) this.#note({ hasExpired: false });
+      this.#noteExpiry(undefined);
       return value;
     } catch (error) {
       if (!(error instanceof ReaderError)) throw error;
-      if (error.kind === "sign-in-expired") this.#note({ hasExpired: true });
+      this.#noteExpiry(error);
       return error;
     }
   }

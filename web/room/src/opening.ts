@@ -91,6 +91,8 @@ export class Openings {
     if (signal.aborted) return;
     const retrieved = await this.#library.retrieve(choice.name, slots, slots === 1 && Boolean(choice.text));
     if (signal.aborted) return;
+    // Only now. Some titles take 20 ms longer than others to lay out, which would show in when the retrieval left.
+    showCaption(choice);
     if (retrieved instanceof ReaderError) return notify(this.#failure(retrieved, opening));
     if (retrieved.outcome === "missing") {
       const detail = "It has been deleted, or never was there. To the servers this looked like any other retrieval.";
@@ -138,9 +140,8 @@ export class Openings {
   #begin(opening: Opening | undefined) {
     this.#current?.ended.abort();
     this.#current = opening;
-    const caption = opening && describe(opening.choice.name, opening.choice.details);
-    setText("title", caption?.title ?? "");
-    showFacts(opening ? [...caption!.facts, opening.choice.name] : []);
+    setText("title", opening ? "Opening…" : "");
+    showFacts([]);
     byId("sheets").replaceChildren();
     byId("read").classList.toggle("reading", Boolean(opening));
     byId("welcome").hidden = Boolean(opening);
@@ -207,6 +208,12 @@ export class Openings {
     }
     return { tone: "bad", title: "This document could not be opened", detail: cause, actions };
   }
+}
+
+function showCaption({ name, details }: Choice) {
+  const { title, facts } = describe(name, details);
+  setText("title", title);
+  showFacts([...facts, name]);
 }
 
 function showFacts(facts: string[]) {

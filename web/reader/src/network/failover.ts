@@ -70,7 +70,8 @@ type Steps<T> = (attempt: Attempt) => Promise<T>;
 /** Throws a `ReaderError` if no relay brings the operation to an end. */
 export function withFailover<T>(context: Context, steps: Steps<T>): Promise<T> {
   const { relays, membership, deadlineMs } = context;
-  const [plan, began, receivedBefore] = [new Plan(relays), now(), membership.traffic.received];
+  const [plan, receivedBefore] = [new Plan(relays), membership.traffic.received];
+  let began = now();
   const attempts = plan.attempts as Attempt[];
   const running = new Map<Attempt, Promise<{ value: T } | undefined>>();
   const isAny = (stage: string) => attempts.some((attempt) => attempt.stage === stage);
@@ -88,6 +89,11 @@ export function withFailover<T>(context: Context, steps: Steps<T>): Promise<T> {
     let checking: Promise<undefined> | undefined;
     try {
       while (now() < deadline()) {
+        // Nothing can be sent during a quiet, so it counts against neither the deadline nor a relay.
+        const held = await membership.quiet.pass();
+        began += held;
+        for (const attempt of attempts) attempt.since = Math.min(attempt.since + held, now());
+
         const next = plan.next();
         if (typeof next === "object" && "giveUp" in next) throw errorOf(next.giveUp);
         if (typeof next === "object") {

@@ -4,6 +4,7 @@ import { type Bytes, check, concat, hex, Malformed, readU32, u32 } from "../prot
 import { type Call, encodeRequest, Refusal } from "../protocol/messages.ts";
 import { decode } from "../protocol/postcard.ts";
 import { Refused, refused } from "../protocol/refusal.ts";
+import type { Quiet } from "./quiet.ts";
 import { now, scoped } from "./waiting.ts";
 
 /** A front that owes a reply shows a sign of life this often. */
@@ -30,22 +31,25 @@ export class Front {
   isDown = false;
   readonly #pass: () => Promise<Bytes>;
   readonly #traffic: Traffic;
+  readonly #quiet: Quiet;
   #heardAt = -Infinity;
   /** When the oldest request was made that nothing at all has been heard since. */
   #unansweredSince?: number;
   #underWay = 0;
   #isProbing = false;
 
-  constructor(key: Bytes, url: string, pass: () => Promise<Bytes>, traffic: Traffic) {
+  constructor(key: Bytes, url: string, pass: () => Promise<Bytes>, traffic: Traffic, quiet: Quiet) {
     this.key = key;
     this.url = url;
     this.#pass = pass;
     this.#traffic = traffic;
+    this.#quiet = quiet;
   }
 
-  /** For how long it has owed a reply and sent nothing. */
+  /** For how long it has owed a reply and sent nothing. During a quiet we cannot ask, so that does not count. */
   get silence(): number {
-    return this.#underWay > 0 ? now() - (this.#unansweredSince ?? this.#heardAt) : 0;
+    const since = Math.max(this.#unansweredSince ?? this.#heardAt, this.#quiet.until);
+    return this.#underWay > 0 ? Math.max(0, now() - since) : 0;
   }
 
   /** Whether it is time to ask someone else as well. */
@@ -77,6 +81,7 @@ export class Front {
   async probe() {
     if (this.#isProbing) return;
     this.#isProbing = true;
+    await this.#quiet.pass();
     const alive = (signal: AbortSignal) => fetch(`${this.url}/v1/alive`, { ...PLAIN, cache: "no-store", signal });
     const response = await scoped(undefined, PATIENCE_MS, alive).catch(() => undefined);
     if (response?.status === 204) this.#hear();
@@ -85,6 +90,7 @@ export class Front {
 
   /** The whole response, without the beats before it. */
   async #fetch(path: string, body: Bytes | undefined, most: number, outer: AbortSignal) {
+    await this.#quiet.pass();
     if (outer.aborted) throw refused("unreachable");
     const [began, patience] = [now(), PATIENCE_MS + (body?.length ?? 0) / SLOWEST_BYTES_PER_MS];
     const request = new AbortController();

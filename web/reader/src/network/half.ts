@@ -28,9 +28,11 @@ import { Membership } from "./membership.ts";
 import { Mirror, type Part } from "./mirror.ts";
 import { NewestHead } from "./newest.ts";
 import { Afresh, type Attempt, type Context, LONGEST_DOWNLOAD_MS, withFailover } from "./failover.ts";
+import { Quiet } from "./quiet.ts";
 import { IN_TURN, Relays, SILENCE_MS } from "./relays.ts";
 import { describe } from "./status.ts";
 import { type Store, storeSince } from "./store.ts";
+import { type Check, Upkeep } from "./upkeep.ts";
 import { now, scoped } from "./waiting.ts";
 import { Writer } from "./writer.ts";
 
@@ -54,10 +56,11 @@ export interface Setup {
   /** Decides which relay comes first. */
   home: number;
   deadlineMs: number;
+  quietMs: number;
 }
 
 /** What the reader's own thread is told without having asked. */
-export type News = { about: About } | { progress: Progress } | { renewed: Renewed };
+export type News = { about: About } | { progress: Progress } | { renewed: Renewed } | { check: Check };
 
 export class NetworkHalf {
   readonly #setup: Setup;
@@ -81,6 +84,9 @@ export class NetworkHalf {
   /** The newest head that the index has been brought to. */
   #indexed?: Head;
   #stopRenewing?: () => void;
+  #upkeep?: Upkeep;
+  /** The last retrieval that was asked for. No earlier one will be drawn. */
+  #latest?: number;
   #rosterCheck?: { at: number; done: Promise<unknown> };
 
   private constructor(
@@ -136,7 +142,7 @@ export class NetworkHalf {
   }
 
   static async open(setup: Setup, store: Store, secret: Handover, tell: (news: News) => void): Promise<NetworkHalf> {
-    const membership = await Membership.open(setup.config, store, () => {
+    const membership = await Membership.open(setup.config, store, new Quiet(setup.quietMs), () => {
       half.#heedEndorsement();
       tell({ about: half.about() });
     });
@@ -168,10 +174,14 @@ export class NetworkHalf {
 
   /** Fetches the replies to whatever queries the secret half supplies, a set for each slot, and has them opened. */
   async retrieve(retrieval: number, slots: number): Promise<void> {
+    const { quiet } = this.#membership;
+    this.#latest = retrieval;
+    quiet.end();
     let replies;
     try {
       await this.#mirrors.index.load();
       replies = await withFailover(this.#context, (attempt) => this.#retrieveBy(attempt, retrieval, slots));
+      if (retrieval === this.#latest) quiet.begin();
     } finally {
       await this.#delay.finish(retrieval, replies);
     }
@@ -183,6 +193,20 @@ export class NetworkHalf {
       for (const relay of this.#relays.inOrder(0).slice(0, IN_TURN)) void relay.probe();
     }
     return this.#refresh("index");
+  }
+
+  keepCurrent(everyMs: number) {
+    const chores = {
+      hasListing: async () => {
+        await this.#mirrors.listing.load().catch(() => {});
+        return this.#mirrors.listing.id !== undefined;
+      },
+      refreshListing: () => this.#refresh("listing"),
+      refreshIndex: () => this.refresh(),
+      status: () => this.status(),
+    };
+    this.#upkeep = new Upkeep(chores, (check) => this.#tell({ check }));
+    void this.#upkeep.run(everyMs);
   }
 
   async updateListing(stored: boolean): Promise<ListingUpdate | undefined> {
@@ -220,8 +244,10 @@ export class NetworkHalf {
     );
   }
 
-  write(name: string, document?: Upload): Promise<Receipt> {
-    return this.#writer.write(name, document);
+  async write(name: string, document?: Upload): Promise<Receipt> {
+    const receipt = await this.#writer.write(name, document);
+    void this.#upkeep?.checkListing();
+    return receipt;
   }
 
   /** Waits until the device's copies are written. */

@@ -8,6 +8,7 @@ import { type Node, openRoster, type Roster } from "../protocol/roster.ts";
 import type { Identity } from "../session/identity.ts";
 import type { Config } from "../types.ts";
 import { Front, type Traffic } from "./front.ts";
+import type { Quiet } from "./quiet.ts";
 import type { Held, Store, Versioned } from "./store.ts";
 import { Queue, scoped, unlessRefused } from "./waiting.ts";
 
@@ -28,6 +29,7 @@ export class Membership {
   relays: Front[] = [];
   librarians: Front[] = [];
   readonly traffic: Traffic = { received: 0 };
+  readonly quiet: Quiet;
   readonly #config: Config;
   readonly #store: Store;
   readonly #onChange: () => void;
@@ -35,15 +37,16 @@ export class Membership {
   #identity?: Identity;
   #passes = new Map<string, { madeAt: number; pass: Promise<Bytes> }>();
 
-  private constructor(config: Config, store: Store, onChange: () => void) {
+  private constructor(config: Config, store: Store, quiet: Quiet, onChange: () => void) {
+    this.quiet = quiet;
     this.#config = config;
     this.#store = store;
     this.#onChange = onChange;
   }
 
   /** Begins with the configuration's roster or the stored one, whichever is newer. */
-  static async open(config: Config, store: Store, onChange: () => void): Promise<Membership> {
-    const membership = new Membership(config, store, onChange);
+  static async open(config: Config, store: Store, quiet: Quiet, onChange: () => void): Promise<Membership> {
+    const membership = new Membership(config, store, quiet, onChange);
     try {
       await membership.#offer(decode(Signed, fromBase64(config.roster)));
     } catch (error) {
@@ -85,7 +88,7 @@ export class Membership {
       [this.relays, this.librarians] = [this.#fronts(roster.relays), this.#fronts(inOffice)];
       // A forwarder does a relay's work itself if the library has none.
       if (this.#config.via && this.relays.length === 0) {
-        this.relays = [new Front(library, `${this.#config.via}direct`, () => this.#passFor(library), this.traffic)];
+        this.relays = [this.#newFront(library, `${this.#config.via}direct`)];
       }
       if (old) this.#onChange();
     });
@@ -96,8 +99,12 @@ export class Membership {
       const url = this.#addressOf(key);
       if (url === undefined) return [];
       const known = [...this.relays, ...this.librarians].find((front) => front.url === url && equal(front.key, key));
-      return [known ?? new Front(key, url, () => this.#passFor(key), this.traffic)];
+      return [known ?? this.#newFront(key, url)];
     });
+  }
+
+  #newFront(node: Bytes, url: string): Front {
+    return new Front(node, url, () => this.#passFor(node), this.traffic, this.quiet);
   }
 
   #addressOf(node: Bytes): string | undefined {

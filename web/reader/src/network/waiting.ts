@@ -6,6 +6,12 @@ export const now = () => performance.now();
 
 export const sleep = (ms: number) => new Promise<void>((resolve) => setTimeout(resolve, ms));
 
+/** Between three and five quarters of `ms`, by lot. A busy processor makes timers late, and this hides by how much. */
+export function roughly(ms: number): number {
+  const [random] = crypto.getRandomValues(new Uint32Array(1));
+  return ms * (0.75 + random / 2 ** 33);
+}
+
 /** What `work` brings within `ms`, or else `undefined`. The work goes on. */
 export async function within<T>(ms: number, work: Promise<T>): Promise<T | undefined> {
   let timer;

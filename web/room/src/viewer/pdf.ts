@@ -12,6 +12,7 @@ import {
 import { EventBus, PDFFindController, PDFLinkService, PDFViewer } from "pdfjs-dist/legacy/web/pdf_viewer.mjs";
 import { make } from "../dom.ts";
 import { startWorker } from "../workers.ts";
+import { drawingLimit } from "./drawing-limit.ts";
 import type { Place, Shown } from "./index.ts";
 
 const MAX_PAGES = 10_000;
@@ -46,6 +47,7 @@ export class Pdfs {
     const trouble = new AbortController();
     const signal = AbortSignal.any([place.signal, trouble.signal]);
     const patience = setTimeout(() => trouble.abort(), PATIENCE_MS);
+    drawingLimit.addEventListener("exceeded", () => trouble.abort(), { signal });
     const onDrawn = () => (clearTimeout(patience), performance.mark("drawn"));
     const showing = this.#load(bytes, signal, trouble).then((pdf) => present(pdf, { ...place, signal }, onDrawn));
     const shown = await unlessAborted(showing, signal);

@@ -1,0 +1,49 @@
+/**
+ * Keeps sending and drawing apart. They share no thread, but they share the processors. A relay that holds a reply
+ * back until a document is being drawn, and times the request that follows, can tell a PDF from a text.
+ *
+ * So once a document's answers have come, no tab of this origin sends anything for a while. The length of that while
+ * is chosen beforehand. Waiting for the drawing to end would tell the relay exactly how long it took.
+ */
+
+import { now, roughly, sleep } from "./waiting.ts";
+
+export class Quiet {
+  readonly #ms: number;
+  readonly #otherTabs?: BroadcastChannel;
+  /** Until when this tab may be drawing, and until when another may. */
+  #own = -Infinity;
+  #others = -Infinity;
+
+  /** `ms` is how long a document is given to be drawn. With 0, nothing is ever held back. */
+  constructor(ms: number) {
+    this.#ms = ms;
+    if (ms === 0) return;
+    this.#otherTabs = new BroadcastChannel("lanternfold drawing");
+    this.#otherTabs.onmessage = () => (this.#others = Math.max(this.#others, now() + roughly(ms)));
+  }
+
+  /** When the latest quiet ends, or ended. */
+  get until(): number {
+    return Math.max(this.#own, this.#others);
+  }
+
+  /** A document is about to be opened and drawn in this tab. */
+  begin() {
+    this.#otherTabs?.postMessage(null);
+    if (this.#ms > 0) this.#own = now() + roughly(this.#ms);
+  }
+
+  /** The person has asked for another document in this tab, which ends the drawing of the last. */
+  end() {
+    this.#own = Math.min(this.#own, now());
+  }
+
+  /** Waits until sending is allowed, and returns for how long it did. */
+  async pass(): Promise<number> {
+    const began = now();
+    if (this.until <= began) return 0;
+    while (this.until > now()) await sleep(this.until - now());
+    return now() - began;
+  }
+}

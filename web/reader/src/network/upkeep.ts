@@ -1,0 +1,74 @@
+/**
+ * Keeps the catalog and the status current, by the clock. It runs in the network half's worker and never waits for the
+ * caller, so nothing that the caller's thread does with a document can delay or stop it.
+ */
+
+import { type ErrorKind, ReaderError } from "../error.ts";
+import type { LibraryStatus } from "../types.ts";
+import { roughly, sleep } from "./waiting.ts";
+
+/** Until there is a listing nothing can be searched, so the first one is tried for more often. */
+const FIRST_LISTING_RETRY_MS = 5000;
+/** So that a page does not go on reporting an outage long after its end. */
+const OUTAGE_RETRY_MS = 30_000;
+
+/** A `ReaderError`, as it can be posted to another thread. */
+export type Problem = { kind: ErrorKind; message: string };
+
+/** What was found. After a listing with no problem, `updateListing({ stored: true })` has the changes. */
+export type Check = { of: "listing"; problem?: Problem } | { of: "status"; status?: LibraryStatus; problem?: Problem };
+
+export interface Chores {
+  hasListing(): Promise<boolean>;
+  refreshListing(): Promise<unknown>;
+  refreshIndex(): Promise<unknown>;
+  status(): Promise<LibraryStatus>;
+}
+
+export class Upkeep {
+  readonly #chores: Chores;
+  readonly #tell: (check: Check) => void;
+
+  constructor(chores: Chores, tell: (check: Check) => void) {
+    this.#chores = chores;
+    this.#tell = tell;
+  }
+
+  async run(everyMs: number): Promise<never> {
+    for (;;) {
+      const isFirstVisit = !(await this.#chores.hasListing());
+      const listing = this.checkListing();
+      // On a first visit the index, which only retrievals need, leaves the line to the listing.
+      const index = (isFirstVisit ? listing : Promise.resolve()).then(() => this.#chores.refreshIndex());
+      const [isCurrent, isAnswering] = await Promise.all([listing, this.#checkStatus(), index.catch(() => {})]);
+
+      let wait = isCurrent && isAnswering ? everyMs : OUTAGE_RETRY_MS;
+      if (!(await this.#chores.hasListing())) wait = FIRST_LISTING_RETRY_MS;
+      await sleep(roughly(Math.min(wait, everyMs)));
+    }
+  }
+
+  /** Returns whether the listing is now current. */
+  async checkListing(): Promise<boolean> {
+    const problem = await this.#chores.refreshListing().then(() => undefined, problemOf);
+    this.#tell({ of: "listing", problem });
+    return !problem;
+  }
+
+  /** Returns whether the library can answer. */
+  async #checkStatus(): Promise<boolean> {
+    try {
+      const status = await this.#chores.status();
+      this.#tell({ of: "status", status });
+      return status.sharesUp >= status.sharesNeeded;
+    } catch (error) {
+      this.#tell({ of: "status", problem: problemOf(error) });
+      return false;
+    }
+  }
+}
+
+function problemOf(error: unknown): Problem {
+  const { kind, message } = error instanceof ReaderError ? error : new ReaderError("unavailable", String(error));
+  return { kind, message };
+}
