@@ -106,13 +106,14 @@ for (const [program, host] of Object.entries(HOSTS)) {
 
   test(`${program}: nothing of a request or of a reply is passed on until it is whole`, async () => {
     const request = begin(await host(), "call?wire=2", { method: "POST", headers: { "content-length": 600_000 } });
-    const seen = relay.exchanges.length;
+    const [seen, responded] = [relay.exchanges.length, once(request, "response")];
     request.write(Buffer.alloc(599_999));
     await linger();
     assert.equal(relay.exchanges.length, seen);
 
     relay.meddle = (_, response) => drip(response);
-    await once(request.end(Buffer.alloc(1)), "response");
+    request.end(Buffer.alloc(1));
+    await responded;
     assert.equal(relay.exchanges[seen].url, "/v1/call?wire=2");
     assert.ok(relay.exchanges[seen].ended);
     request.destroy();

@@ -1,4 +1,4 @@
-// When the page sends, while it works on a document. A busy machine can make these tests wait, but cannot fail them.
+// When the page sends, while it works on a document. host.test.js has what a relay can time without being sent anything.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -13,6 +13,9 @@ const { library, enter, proxy } = await suite({ ...RULINGS, "patterns.pdf": nest
 
 const isCall = ({ url }) => url.includes("/v1/") && !url.endsWith("/overview");
 const retrievals = () => proxy.exchanges.filter(({ isRetrieval }) => isRetrieval);
+
+/** Clicks a result, in a tab that need not be in front. */
+const choose = (page, name) => page.evaluate((name) => document.querySelector(`[role=option][title^=${name}]`).click(), name);
 
 /** A hosted page that refreshes every second. */
 async function enterRestless() {
@@ -38,12 +41,9 @@ async function holdNextReply(cause) {
 /** Opens a PDF, lets `release` go while that is drawn, and returns what was sent in the quiet after its answers. */
 async function sentWhileDrawing(page, release) {
   let answeredAt;
-  proxy.meddle = ({ isRetrieval }) => {
-    if (!isRetrieval || answeredAt) return;
-    answeredAt = performance.now();
-  };
+  proxy.meddle = ({ isRetrieval }) => void (isRetrieval && (answeredAt ??= performance.now()));
   await page.evaluate(() => performance.clearMarks("verified"));
-  await page.evaluate(() => [...document.querySelectorAll("[role=option]")].find((one) => one.title.startsWith("Okafor")).click());
+  await choose(page, "Okafor");
   await until(() => page.evaluate(() => performance.getEntriesByName("verified").length > 0));
   const releasedAt = performance.now();
   release();
@@ -54,8 +54,9 @@ async function sentWhileDrawing(page, release) {
 test("a relay cannot have another tab send while this one draws, and that tab's document still comes", async () => {
   const [other, page] = [await enter(), await enter()];
   for (const tab of [other, page]) await settled(tab);
-  const choose = () => other.evaluate(() => [...document.querySelectorAll("[role=option]")].find((one) => one.title.startsWith("Lindqvist")).click());
-  const release = await holdNextReply(choose);
+  // So that its opening has more to ask after the first reply.
+  await library.put(TEXT, RULINGS[TEXT]);
+  const release = await holdNextReply(() => choose(other, "Lindqvist"));
   assert.deepEqual((await sentWhileDrawing(page, release)).map(({ url }) => url), []);
   await other.bringToFront();
   await sees(other, ".sheet", "So ordered");
@@ -90,14 +91,6 @@ test("refreshes go on while the page's thread is held up", async () => {
   assert.ok(calls.length > 0, "nothing was sent in the last 8 s of 12");
 });
 
-test("a PDF of nested patterns is given up, and the next document opens", async () => {
-  const page = await enter();
-  await open(page, "patterns");
-  await sees(page, ".notice", "too complex to draw");
-  await open(page, "reyes");
-  await sees(page, ".textLayer", "We reverse");
-});
-
 test("nothing of a link's document is laid out until its retrieval has been answered", async () => {
   const page = await enter();
   await settled(page);
@@ -109,4 +102,12 @@ test("nothing of a link's document is laid out until its retrieval has been answ
   await sees(page, ".sheet", "So ordered");
   assert.ok(shown.length > 0 && retrievals().length > before);
   assert.doesNotMatch(shown.join(), /Lindqvist/);
+});
+
+test("a PDF of nested patterns is given up, and the next document opens", async () => {
+  const page = await enter();
+  await open(page, "patterns");
+  await sees(page, ".notice", "too complex to draw");
+  await open(page, "reyes");
+  await sees(page, ".textLayer", "We reverse");
 });
