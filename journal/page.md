@@ -1,5 +1,7 @@
 # The page
 
+*The leak between tabs, which this entry leaves open, was real. [timing-a-page](timing-a-page.md) has what was done about it.*
+
 ## The problem
 
 The [first reading room](reading-room.md) needed Linux and a terminal, and drew PDF pages as pictures in the local program. A review with

@@ -10,8 +10,8 @@ import { slowDown, slowLine } from "./support/line.js";
 import { Proxy, spoilAnswers } from "./support/proxy.js";
 
 const { NAMES = "400000", RUNS = "3", ROUNDS = "30", PDFS, PARTS = "visits drawing reactions" } = process.env;
-/** Long enough for the first tab to have its document and to have begun drawing it. */
-const HELD_MS = 100;
+/** By default, long enough for the first tab to have its document and to have begun drawing it. */
+const HELD_MS = Number(process.env.HELD_MS ?? 100);
 const TYPED = ["smith v. united states", "565 U.S. 400", "No. 10-209", "hosuing authorty of chicago", "state"];
 
 const quantile = (values, part) => values.toSorted((a, b) => a - b)[Math.floor(part * (values.length - 1))];
@@ -151,7 +151,8 @@ async function provoke([page, other], name) {
   await until(() => retrievals()[before + 1]?.ended);
   const [own, others] = retrievals().slice(before);
   const pin = proxy.exchanges[proxy.exchanges.indexOf(own) - 1];
-  await sleep(400);
+  // Until the quiet after the second tab's document has ended.
+  await sleep(1300);
   return { "pin to queries": own.began - pin.ended, "the same in another tab": others.began - held.ended };
 }
 

@@ -29,10 +29,10 @@ async function enterRestless() {
   return page;
 }
 
-/** Holds back the reply to the next call. Resolves, once it has, to the means of letting it go. */
-async function holdNextReply(cause) {
+/** Holds back the reply to the next call that is `wanted`. Resolves, once it has, to the means of letting it go. */
+async function holdNextReply(cause, wanted = ({ request }) => request) {
   let release;
-  proxy.meddle = (exchange) => exchange.request && !release ? new Promise((go) => (release = go)) : undefined;
+  proxy.meddle = (exchange) => (wanted(exchange) && !release ? new Promise((go) => (release = go)) : undefined);
   await cause();
   await until(() => release);
   return () => release();
@@ -69,6 +69,15 @@ test("nor can it have this tab go on with a refresh", async () => {
   const release = await holdNextReply(() => page.evaluate(() => document.getElementById("check").click()));
   assert.deepEqual((await sentWhileDrawing(page, release)).map(({ url }) => url), []);
   await sees(page, "#count", "14 documents");
+});
+
+test("a document whose answers come during another tab's quiet is shown", async () => {
+  const [other, page] = [await enter(), await enter()];
+  for (const tab of [other, page]) await settled(tab);
+  const release = await holdNextReply(() => choose(other, "Lindqvist"), ({ isRetrieval }) => isRetrieval);
+  await sentWhileDrawing(page, () => setTimeout(release, 200));
+  await other.bringToFront();
+  await sees(other, ".sheet", "So ordered");
 });
 
 test("six links that are opened in six tabs at once all arrive, although each has the others wait", async () => {

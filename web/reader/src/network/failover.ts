@@ -89,11 +89,16 @@ export function withFailover<T>(context: Context, steps: Steps<T>): Promise<T> {
     let checking: Promise<undefined> | undefined;
     try {
       while (now() < deadline()) {
-        // Nothing can be sent during a quiet, so it counts against neither the deadline nor a relay.
-        const held = await membership.quiet.pass();
-        began += held;
-        for (const attempt of attempts) attempt.since = Math.min(attempt.since + held, now());
-
+        if (membership.quiet.until > now()) {
+          // Nothing can be sent meanwhile, so the time counts against neither the deadline nor a relay.
+          const from = now();
+          const outcome = await within(membership.quiet.until - from, Promise.race(running.values()));
+          if (outcome) return outcome.value;
+          const held = now() - from;
+          began += held;
+          for (const attempt of attempts) attempt.since = Math.min(attempt.since + held, now());
+          continue;
+        }
         const next = plan.next();
         if (typeof next === "object" && "giveUp" in next) throw errorOf(next.giveUp);
         if (typeof next === "object") {

@@ -39,11 +39,8 @@ export class Quiet {
     this.#own = Math.min(this.#own, now());
   }
 
-  /** Waits until sending is allowed, and returns for how long it did. */
-  async pass(): Promise<number> {
-    const began = now();
-    if (this.until <= began) return 0;
+  /** Waits until sending is allowed. */
+  async pass() {
     while (this.until > now()) await sleep(this.until - now());
-    return now() - began;
   }
 }
