@@ -64,7 +64,8 @@ for 2 s without a pause, since a person closes a tab that hangs, and a relay see
 ## What is shown, and what is not
 
 The tests check the rules and not the statistics, so that a busy machine cannot hide a failure in noise: that no ping is answered, that no browser holds a connection to
-the relay, that nothing is sent in the quiet. OLD_RESULTS
+the relay, that nothing is sent in the quiet. Against `8ac5056`, in Chromium, the relay had 817 pings answered and saw the tab close. Another tab and a refresh both sent while the page
+drew, no refresh left while its thread was held, a link's title was laid out first, and the nested patterns hung the page until the test was stopped.
 
 We did not measure what remains: drawing that outlasts the quiet, a provider that pings, and `lanternfold open`, whose process holds the connections on the reader's own device.
 [The threat model](../docs/threat-model.md#who-can-time-a-page) lists them.

@@ -29,13 +29,13 @@ async function enterRestless() {
   return page;
 }
 
-/** Holds back the reply to the next call that is `wanted`. Resolves, once it has, to the means of letting it go. */
-async function holdNextReply(cause, wanted = ({ request }) => request) {
-  let release;
-  proxy.meddle = (exchange) => (wanted(exchange) && !release ? new Promise((go) => (release = go)) : undefined);
+/** Holds back the replies to the next `count` calls that are `wanted`. Resolves to the means of letting them go. */
+async function holdReplies(cause, { count = 1, wanted = ({ request }) => request } = {}) {
+  const held = [];
+  proxy.meddle = (exchange) => (wanted(exchange) ? new Promise((go) => held.push(go)) : undefined);
   await cause();
-  await until(() => release);
-  return () => release();
+  await until(() => held.length >= count);
+  return () => held.forEach((go) => go());
 }
 
 /** Opens a PDF, lets `release` go while that is drawn, and returns what was sent in the quiet after its answers. */
@@ -56,7 +56,7 @@ test("a relay cannot have another tab send while this one draws, and that tab's 
   for (const tab of [other, page]) await settled(tab);
   // So that its opening has more to ask after the first reply.
   await library.put(TEXT, RULINGS[TEXT]);
-  const release = await holdNextReply(() => choose(other, "Lindqvist"));
+  const release = await holdReplies(() => choose(other, "Lindqvist"));
   assert.deepEqual((await sentWhileDrawing(page, release)).map(({ url }) => url), []);
   await other.bringToFront();
   await sees(other, ".sheet", "So ordered");
@@ -66,7 +66,8 @@ test("nor can it have this tab go on with a refresh", async () => {
   const page = await enter();
   await settled(page);
   await library.put("news.txt", "So that the refresh has a commit to fetch after its pin.");
-  const release = await holdNextReply(() => page.evaluate(() => document.getElementById("check").click()));
+  // One for the status, and one for the catalog.
+  const release = await holdReplies(() => page.evaluate(() => document.getElementById("check").click()), { count: 2 });
   assert.deepEqual((await sentWhileDrawing(page, release)).map(({ url }) => url), []);
   await sees(page, "#count", "14 documents");
 });
@@ -74,7 +75,7 @@ test("nor can it have this tab go on with a refresh", async () => {
 test("a document whose answers come during another tab's quiet is shown", async () => {
   const [other, page] = [await enter(), await enter()];
   for (const tab of [other, page]) await settled(tab);
-  const release = await holdNextReply(() => choose(other, "Lindqvist"), ({ isRetrieval }) => isRetrieval);
+  const release = await holdReplies(() => choose(other, "Lindqvist"), { wanted: ({ isRetrieval }) => isRetrieval });
   await sentWhileDrawing(page, () => setTimeout(release, 200));
   await other.bringToFront();
   await sees(other, ".sheet", "So ordered");
