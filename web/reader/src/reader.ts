@@ -33,7 +33,7 @@ export interface Options {
   /** When to refuse a retrieval, not counting the time that it spends downloading the catalog. */
   deadlineMs?: number;
   /**
-   * For a page that draws what it gets. Once the answers to its latest `get` have come, no tab of this origin sends
+   * For a page that draws what it gets. Once its latest `get` has been answered or refused, no tab of this origin sends
    * anything to the library for about this long, so that no relay can time the drawing. Only the next `get` ends it early.
    */
   quietMs?: number;

@@ -181,8 +181,9 @@ export class NetworkHalf {
     try {
       await this.#mirrors.index.load();
       replies = await withFailover(this.#context, (attempt) => this.#retrieveBy(attempt, retrieval, slots));
-      if (retrieval === this.#latest) quiet.begin();
     } finally {
+      // After a refusal too, since the page then lays out the title.
+      if (retrieval === this.#latest) quiet.begin();
       await this.#delay.finish(retrieval, replies);
     }
   }
