@@ -113,3 +113,11 @@ fn a_folder_that_another_up_holds_is_refused_and_that_one_goes_on() {
     assert_eq!(user.read(&user.library("nodes.json")), listed);
     user.run(&["get", "doc-000000"]).succeeds();
 }
+
+#[test]
+#[cfg(not(feature = "gpu"))]
+fn a_program_without_the_scan_for_a_card_says_where_to_get_it() {
+    let user = User::new();
+    user.run(&["up", "--dir", "library", "--scan", "gpu"]).fails(2, &["lanternfold-gpu", "--features gpu"]);
+    assert!(!user.path("library").exists());
+}
