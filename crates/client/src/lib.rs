@@ -77,12 +77,24 @@ pub struct Options {
     pub deadline: Duration,
     /// How many threads carry messages, and how many others make queries. One of each is enough for a person.
     pub threads: usize,
+    /// For load generators alone. A retrieval ends with a pause that hides its decoding, and that keeps a core busy.
+    /// Sleeping through it takes as long and spares the core, but lets a peer time the decoding.
+    pub sleep_through_pauses: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
         let (home, deadline) = (rand::random::<u16>().into(), READER_DEADLINE);
-        Self { state: None, direct: false, follow: true, prepare: true, home, deadline, threads: 2 }
+        Self {
+            state: None,
+            direct: false,
+            follow: true,
+            prepare: true,
+            home,
+            deadline,
+            threads: 2,
+            sleep_through_pauses: false,
+        }
     }
 }
 
@@ -99,7 +111,7 @@ impl Client {
     pub fn open(profile: &Profile, options: Options) -> Result<Self, Error> {
         let dialer = Dialer::new(profile.secret_key.clone(), Some(profile.credential.clone()));
         let traffic = dialer.traffic();
-        let (threads, network) = Threads::start(options.threads, dialer)
+        let (threads, network) = Threads::start(&options, dialer)
             .map_err(|error| Error::unavailable(format!("cannot start a thread: {error}")))?;
         Self::build(profile, options, threads, network, traffic)
     }

@@ -4,6 +4,9 @@
 //! - the network half, whose every reaction a peer can time;
 //! - aiming queries, which the network half waits for, and which is the same work for any name;
 //! - opening replies, which takes as long as the document and the liars make it, and which only the caller waits for.
+//!
+//! Threads still share cores. The system may wake the network half on the core that is opening a reply, and let it wait
+//! until that core is free. So the thread that opens a reply stays busy until the end of its pause.
 
 use std::io;
 use std::sync::Arc;
@@ -17,7 +20,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until};
 
-use crate::Error;
+use crate::{Error, Options};
 
 /// Closing takes a moment, but an address lookup that hangs is not worth waiting out.
 const CLOSING_LIMIT: Duration = Duration::from_millis(500);
@@ -27,6 +30,8 @@ pub enum Threads {
         network: Pool,
         /// Its workers aim queries, and its threads for blocking work open replies.
         secret: Pool,
+        /// As [`Options::sleep_through_pauses`](crate::Options::sleep_through_pauses).
+        sleeps: bool,
     },
     /// Everything runs on the caller's runtime, whose clock no peer can read.
     Simulated,
@@ -51,10 +56,11 @@ impl Drop for Cancel {
 
 impl Threads {
     /// Also returns `dialer` as a network whose connections live on the network half's threads, whoever uses it first.
-    pub fn start(each: usize, dialer: Dialer) -> io::Result<(Self, Arc<dyn Network>)> {
+    pub fn start(options: &Options, dialer: Dialer) -> io::Result<(Self, Arc<dyn Network>)> {
+        let (each, sleeps) = (options.threads, options.sleep_through_pauses);
         let (network, secret) = (Pool::start("reader-network", each)?, Pool::start("reader-secret", each)?);
         let dialer = Arc::new(Confined { dialer, handle: network.handle.clone() });
-        Ok((Self::Own { network, secret }, dialer))
+        Ok((Self::Own { network, secret, sleeps }, dialer))
     }
 
     pub fn on_network<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Task<T> {
@@ -78,9 +84,14 @@ impl Threads {
         release: impl FnOnce() -> Instant + Send + 'static,
     ) -> Task<T> {
         match self {
-            Self::Own { secret, .. } => Task(secret.handle.spawn_blocking(|| {
+            &Self::Own { ref secret, sleeps, .. } => Task(secret.handle.spawn_blocking(move || {
                 let opened = work();
-                std::thread::sleep(release().saturating_duration_since(Instant::now()));
+                let end = release();
+                if sleeps {
+                    std::thread::sleep(end.saturating_duration_since(Instant::now()));
+                }
+                // With no hint that this is a wait, at which a hypervisor could give the core away.
+                while Instant::now() < end {}
                 opened
             })),
             Self::Simulated => Task(tokio::spawn(async {

@@ -88,6 +88,8 @@ pub const UNEVEN_DECODING: &str = "uneven-decoding";
 pub const DECODING_ON_THE_NETWORK_THREAD: &str = "decoding-on-the-network-thread";
 /// As [`UNEVEN_DECODING`], and `get` returns as soon as it has decoded.
 pub const RETURN_WHEN_DECODED: &str = "return-when-decoded";
+/// The thread that decodes sleeps for the rest of the pause, and so frees its core when it is done.
+pub const SLEEP_IN_THE_PAUSE: &str = "sleep-in-the-pause";
 
 /// No bug: the program acts as a later release might. It adds wire version 3 and folder format 3, which differ from 2.
 pub const NEXT_RELEASE: &str = "next-release";

@@ -115,7 +115,8 @@ impl Clients {
         let count = readers.map_or(4usize.next_multiple_of(writer.members().relays.len().max(1)), usize::from);
         // From a multiple of their number, so that their second and third relays are spread as evenly as their first.
         let (first_home, threads) = (Options::default().home * count, cores().div_ceil(count).clamp(2, 8));
-        let open = |index| open(Options { direct, home: first_home + index, threads, ..Options::default() });
+        let shared = Options { direct, threads, sleep_through_pauses: true, ..Options::default() };
+        let open = |index| open(Options { home: first_home + index, ..shared.clone() });
         let readers: Vec<_> = (0..count).map(open).collect::<Result<_, _>>()?;
         let snapshots = try_join_all(readers.iter().map(Client::refresh)).await.context("cannot fetch the catalog")?;
         Ok((Self { readers, traffic: Vec::new(), writer }, snapshots.into_iter().max().unwrap_or_default()))

@@ -50,6 +50,9 @@ pub enum Condition {
     RelaySpoilsOneSlot,
     /// The reader disconnects as soon as `get` returns, so the time that it took to expand the document could show.
     HastyReader,
+    /// The relay, or without one a server, hangs up just after the last byte of its reply, and times the reader's
+    /// reaction. The reader has one core, so its network half wakes where it is decoding.
+    HangUpAfterLastByte,
 }
 
 impl Condition {
@@ -67,6 +70,7 @@ impl Condition {
         match self {
             Self::RelaySpoilsOneSlot => pair.class() != Class::Plain,
             Self::HastyReader => pair.needs_long_documents(),
+            Self::HangUpAfterLastByte => pair == Pair::CompressedAndMissing,
             // The answer that is held back and the cue are for one query a visit.
             Self::ServersTimeAHangUp => pair.class() == Class::Plain,
             _ => true,
@@ -79,6 +83,7 @@ impl Condition {
             Self::SixDown | Self::Refusals | Self::ServersAimAtPadding | Self::ServersAimAtFiller => 6,
             Self::ServersAimAtSeat | Self::ServersTimeAHangUp => 3,
             Self::FewerAtHand => 4,
+            Self::HangUpAfterLastByte => 6,
             _ => 0,
         }
     }
@@ -104,13 +109,15 @@ impl Condition {
                 let spoil = u8::from(spoil & (earlier < SPOILED_QUERIES) | is_aimed_at);
                 let widths = if let Request::Ask(ask) = &request { ask.widths.iter().collect() } else { Vec::new() };
                 let tamper = move |reply: Bytes| self.tamper(&scheme, post, spoil, &widths, &reply);
-                Move::Forward(Box::new(request), Box::new(tamper), self.timing(post))
+                Move::Forward(Box::new(request), Box::new(tamper), self.timing(route, post))
             }
         })
     }
 
-    fn timing(self, post: Post) -> Timing {
+    fn timing(self, route: Route, post: Post) -> Timing {
+        let nearest = if route == Route::Relayed { Post::Relay } else { Post::Server(COALITION[0]) };
         match self {
+            Self::HangUpAfterLastByte if post == nearest => Timing::HangUpAfterLastByte,
             Self::ServersTimeAHangUp if post == Post::Server(COALITION[0]) => Timing::HangUpOnCue,
             Self::ServersTimeAHangUp if post == Post::Server(COALITION[1]) => Timing::LastThenCue,
             _ => Timing::Prompt,

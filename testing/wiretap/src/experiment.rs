@@ -11,6 +11,7 @@ use clap::ValueEnum;
 use itertools::Itertools;
 use lanternfold::deploy::node::cores;
 use lanternfold_client::{Class, Name};
+use rustix::thread::{CpuSet, gettid, sched_getcpu, sched_setaffinity};
 
 use crate::bench::{Bench, Route, Visit};
 use crate::conditions::Condition;
@@ -139,6 +140,10 @@ impl Experiment {
                 in_random_order(|at| bench.run_get_as(Command::new(program), &targets[at], class, script(at)))?;
             return Ok(visits.map(|(events, failed)| View::new(stage, events, failed.into())));
         }
+        if condition == Condition::HangUpAfterLastByte {
+            let visits = on_one_core(|| in_random_order(|at| bench.stay(&targets[at], class, script(at))))?;
+            return Ok(visits.map(|(events, failures)| View::new(stage, events, failures)));
+        }
         if matches!(condition, Condition::ServersTimeAHangUp | Condition::HastyReader) {
             let visits = in_random_order(|at| bench.stay(&targets[at], class, script(at)))?;
             return Ok(visits.map(|(events, failures)| View::new(stage, events, failures)));
@@ -154,6 +159,25 @@ fn in_random_order<T>(visit: impl Fn(usize) -> Result<T>) -> Result<[T; 2]> {
     let mut visits = [visit(leader)?, visit(1 - leader)?];
     visits.rotate_left(leader);
     Ok(visits)
+}
+
+/// Runs `work`, and the threads that it starts, under the scheduler that shows the most: they have one core, and one
+/// that wakes never interrupts another. On an ordinary machine that befalls about half of all wake-ups.
+fn on_one_core<T: Send>(work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+    let confined = || {
+        let mut core = CpuSet::new();
+        core.set(sched_getcpu());
+        sched_setaffinity(None, &core)?;
+        let thread = gettid().as_raw_nonzero().to_string();
+        let adopt = |policy, priority| {
+            let output = Command::new("chrt").args([policy, "--pid", priority, &thread]).output();
+            output.is_ok_and(|output| output.status.success())
+        };
+        // The first takes privilege, and keeps other programs off the core. With the second a busy machine blurs the leak.
+        ensure!(adopt("--fifo", "1") || adopt("--batch", "0"), "cannot run chrt");
+        work()
+    };
+    thread::scope(|scope| scope.spawn(confined).join()).expect("a reader does not panic")
 }
 
 fn open(stage: &Stage, Visit { events, deliveries }: Visit, names: &[Name], class: Class) -> Result<View> {

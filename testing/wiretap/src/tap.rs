@@ -29,6 +29,8 @@ const FRAME_LIMIT: usize = 16 << 20;
 /// How long the last answer is held back, and how soon after it the cue comes: while a reader would be decoding.
 const HELD_BACK: Duration = Duration::from_millis(120);
 const CUE_AFTER: Duration = Duration::from_micros(1500);
+/// How soon after a reply's last byte a tap hangs up: once the reader has begun to decode.
+const HANG_UP_AFTER: Duration = Duration::from_micros(400);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Post {
@@ -81,11 +83,14 @@ pub enum Timing {
     LastThenCue,
     /// Replies at once, and hangs up on the cue.
     HangUpOnCue,
+    /// Holds back the reply's last byte, so that it knows when decoding begins, and hangs up just after sending that.
+    HangUpAfterLastByte,
 }
 
 enum Outgoing {
     Frame(Frame),
     HangUp,
+    LastByteThenHangUp(Frame),
 }
 
 /// Decides about a call on the reader's behalf, given how many of the reader's queries the tap has had before it.
@@ -173,7 +178,8 @@ impl Tap {
 
         let ((reader, writer), (replies, outgoing)) = (tokio::io::split(stream), mpsc::channel(64));
         let silent = AtomicBool::new(false);
-        _ = tokio::try_join!(self.receive(reader, caller, replies, &silent), send(writer, outgoing, &silent));
+        let note = |what| self.note(caller, is_reader, what);
+        _ = tokio::try_join!(self.receive(reader, caller, replies, &silent), send(writer, outgoing, &silent, note));
         self.note(caller, is_reader, What::Closed);
         self.pool.open.send_modify(|open| *open -= usize::from(is_reader));
         Ok(())
@@ -211,6 +217,10 @@ impl Tap {
                         calls.spawn(async move {
                             let cue = tap.pool.cue.notified();
                             let outcome = tap.node.call(*request).await.map(edit);
+                            if timing == Timing::HangUpAfterLastByte {
+                                _ = replies.send(Outgoing::LastByteThenHangUp(Frame::reply(call, outcome))).await;
+                                return;
+                            }
                             if timing == Timing::LastThenCue {
                                 tokio::time::sleep(HELD_BACK).await;
                             }
@@ -284,6 +294,7 @@ async fn send(
     mut writer: impl AsyncWrite + Unpin,
     mut outgoing: mpsc::Receiver<Outgoing>,
     silent: &AtomicBool,
+    note: impl Fn(What),
 ) -> io::Result<()> {
     loop {
         let next = tokio::time::timeout(BEAT, outgoing.recv()).await;
@@ -291,6 +302,7 @@ async fn send(
             Err(_) => Frame::new(Kind::Beat, 0, Bytes::new()),
             Ok(Some(Outgoing::Frame(frame))) => frame,
             Ok(Some(Outgoing::HangUp)) => return writer.shutdown().await,
+            Ok(Some(Outgoing::LastByteThenHangUp(frame))) => return finish_and_hang_up(writer, frame, note).await,
             Ok(None) => return Ok(()),
         };
         if !silent.load(Relaxed) {
@@ -300,4 +312,21 @@ async fn send(
             writer.flush().await?;
         }
     }
+}
+
+async fn finish_and_hang_up(mut writer: impl AsyncWrite + Unpin, frame: Frame, note: impl Fn(What)) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    frame.write(&mut bytes).await?;
+    let (most, last) = bytes.split_at(bytes.len() - 1);
+    writer.write_all(most).await?;
+    writer.flush().await?;
+    tokio::time::sleep(HELD_BACK).await;
+
+    note(What::Replied);
+    writer.write_all(last).await?;
+    writer.flush().await?;
+    // The runtime's timers count whole milliseconds.
+    std::thread::sleep(HANG_UP_AFTER);
+    note(What::HungUp);
+    writer.shutdown().await
 }

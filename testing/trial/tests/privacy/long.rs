@@ -35,3 +35,25 @@ fn a_reader_that_acts_as_soon_as_get_returns_does_not_show_the_time_that_expandi
     let experiment = Experiment { rounds: 200, pairs, conditions, routes, readers: Some(2), get_with: None };
     assert!(run(Scheme::default().slot_bytes, experiment).comparisons[0].failures < 200);
 }
+
+/// A thread that wakes on a busy core waits for it, and so shows when the work there ends.
+#[test]
+fn a_relay_or_server_that_hangs_up_after_its_last_byte_cannot_time_the_decoding() {
+    let report = run(Scheme::default().slot_bytes, hang_ups());
+    assert!(report.comparisons.iter().all(|comparison| comparison.failures < 300));
+}
+
+#[test]
+#[ignore = "needs the planted build"]
+fn a_hang_up_after_the_last_byte_catches_a_decoder_that_sleeps_through_its_pause() {
+    let _turn = turn();
+    let stage = Stage::start_with(Path::new(TRIAL), Scheme::default().slot_bytes, true).unwrap();
+    let _bug = lanternfold_planted::plant(lanternfold_planted::SLEEP_IN_THE_PAUSE);
+    let report = hang_ups().run(&stage, |_| {}).unwrap();
+    assert!(report.alarms().iter().any(|alarm| alarm.feature == "time from hanging up to closing"), "{report}");
+}
+
+fn hang_ups() -> Experiment {
+    let (pairs, conditions) = (vec![Pair::CompressedAndMissing], vec![Condition::HangUpAfterLastByte]);
+    Experiment { rounds: 300, pairs, conditions, readers: Some(4), ..Experiment::default() }
+}
