@@ -19,7 +19,7 @@ use crate::checkpoints::Checkpoints;
 use crate::register::{Register, RegisterError};
 use crate::seating::Seating;
 use crate::stripes::{STRIPE_CACHE_BYTES, StripeCache};
-use crate::{Librarian, Pending, QUEUE, delivery, watch};
+use crate::{Librarian, Pending, delivery, watch};
 
 /// How often an idle librarian looks at the register and sees to housekeeping.
 const TICK: Duration = Duration::from_secs(1);
@@ -83,11 +83,11 @@ impl Committer {
         }
     }
 
-    pub async fn run(mut self, mut writes: mpsc::Receiver<Pending>) {
+    pub async fn run(mut self, mut writes: mpsc::UnboundedReceiver<Pending>) {
         let mut next_tick = Instant::now();
         loop {
             if self.pending.is_empty() {
-                _ = timeout_at(next_tick, writes.recv_many(&mut self.pending, QUEUE)).await;
+                _ = timeout_at(next_tick, writes.recv_many(&mut self.pending, 1)).await;
             }
             self.take_waiting(&mut writes);
             let housekeeping = Instant::now() >= next_tick;
@@ -105,9 +105,8 @@ impl Committer {
         }
     }
 
-    fn take_waiting(&mut self, writes: &mut mpsc::Receiver<Pending>) {
-        let room = QUEUE - self.pending.len();
-        self.pending.extend(std::iter::from_fn(|| writes.try_recv().ok()).take(room));
+    fn take_waiting(&mut self, writes: &mut mpsc::UnboundedReceiver<Pending>) {
+        self.pending.extend(std::iter::from_fn(|| writes.try_recv().ok()));
         self.pending.retain(|pending| !pending.reply.is_closed());
     }
 

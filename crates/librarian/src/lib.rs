@@ -17,17 +17,16 @@ mod stripes;
 mod watch;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{Limits, Piece, Receipt};
 use lanternfold_protocol::messages::{Call, GetPiece, GetStatus, Request, Settle, State, Status, Write};
 use lanternfold_protocol::timing::REGISTER_LATE;
 use lanternfold_protocol::trust::{Digest, SigningKey};
-use lanternfold_protocol::{Account, Membership, Recent, Refusal, Service, offload};
+use lanternfold_protocol::{Account, Membership, Recent, Refusal, Reservation, Service};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::commit::Committer;
 pub use crate::recovery::{Recovered, RecoveryError, recover_register};
@@ -35,16 +34,14 @@ use crate::register::Register;
 use crate::seating::Put;
 use crate::settling::Settling;
 
-/// Writes that may wait for a commit, which is also the most in one.
-const QUEUE: usize = 512;
-const QUEUE_PATIENCE: Duration = Duration::from_secs(1);
 const UNDELIVERED_BYTES: usize = 1 << 30;
 
 /// One librarian. It keeps nothing on disk, and any number may run.
 pub struct Librarian {
     key: SigningKey,
     membership: Arc<Membership>,
-    queue: mpsc::Sender<Pending>,
+    /// Bounded by the places that each writer has, and by the memory that all people together may reserve.
+    queue: mpsc::UnboundedSender<Pending>,
     status: Mutex<Status>,
     /// Signals that somebody has asked for the status, and so may be about to write.
     status_asked: Notify,
@@ -64,6 +61,8 @@ struct Pending {
     document: Option<Put>,
     /// Whether it was in a manifest that we tried to put in the register.
     in_doubt: bool,
+    /// Held until the write has left the queue, even if its writer takes it back.
+    place: Reservation,
     reply: oneshot::Sender<Result<Receipt, Refusal>>,
 }
 
@@ -75,7 +74,7 @@ impl Librarian {
         register: Arc<dyn Register>,
         author: u64,
     ) -> (Arc<Self>, impl Future<Output = ()>) {
-        let (queue, writes) = mpsc::channel(QUEUE);
+        let (queue, writes) = mpsc::unbounded_channel();
         let undelivered = Mutex::new(Recent::new(UNDELIVERED_BYTES));
         let librarian = Arc::new(Self {
             key,
@@ -106,26 +105,27 @@ impl Librarian {
     }
 
     /// Queues a write for the task that commits, and waits for its receipt.
-    async fn write(&self, mut write: Write) -> Result<Receipt, Refusal> {
+    async fn write(&self, account: &Arc<Account>, mut write: Write) -> Result<Receipt, Refusal> {
         let members = self.membership.members();
         let (scheme, limits) = (members.roster.scheme, Limits::of(&members.roster));
-        if let Some(upload) = &write.document {
-            upload.check(limits).map_err(|unfit| Refusal::Invalid(unfit.to_string()))?;
-        }
-        // Waiting in line, or a writer that sends writes and takes them back at once could seize each place as it frees.
-        let permit =
-            timeout(QUEUE_PATIENCE, self.queue.reserve()).await.ok().and_then(Result::ok).ok_or(Refusal::Busy)?;
-        let (name, upload) = (write.name.clone(), write.document.take());
-        let document = offload(move || upload.map(|upload| Put::new(&scheme, &name, &upload))).await;
+        let (place, name) = (account.take_write()?, write.name.clone());
+        let document = match write.document.take() {
+            Some(upload) => {
+                let put =
+                    account.offload(move || upload.afresh(limits).map(|upload| Put::new(&scheme, &name, &upload)));
+                Some(put.await.map_err(|unfit| Refusal::Invalid(unfit.to_string()))?)
+            }
+            None => None,
+        };
         let (reply, outcome) = oneshot::channel();
-        permit.send(Pending { write, document, in_doubt: false, reply });
+        _ = self.queue.send(Pending { write, document, in_doubt: false, place, reply });
         outcome.await.unwrap_or(Err(Refusal::Broken))
     }
 }
 
 #[async_trait::async_trait]
 impl Service for Librarian {
-    async fn handle_for(self: Arc<Self>, _: &Arc<Account>, request: Request) -> Result<Bytes, Refusal> {
+    async fn handle_for(self: Arc<Self>, account: &Arc<Account>, request: Request) -> Result<Bytes, Refusal> {
         match request {
             Request::GetStatus(_) => {
                 self.status_asked.notify_one();
@@ -133,7 +133,7 @@ impl Service for Librarian {
             }
             Request::Write(write) => {
                 let is_provisional = write.is_provisional;
-                let receipt = self.write(write).await?;
+                let receipt = self.write(account, write).await?;
                 if !is_provisional {
                     self.settle(receipt.snapshot).await?;
                 }

@@ -1,16 +1,15 @@
 //! The called end: who gets in, what they may ask, and how much.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
-use crate::account::{Account, AccountId, Common, Reservation};
-use crate::messages::{Ask, Call, GetManifests, GetRoster, GetStatus, OfferRoster, Request, Status};
+use crate::account::{Account, Accounts, Holder, Reservation};
+use crate::costs;
+use crate::messages::{Ask, Call, GetRoster, GetStatus, OfferRoster, Request, Status};
 use crate::trust::encoding::decode;
 use crate::trust::{Credential, Digest, PublicKey, Role, Signed, unix_seconds};
 use crate::{Membership, Refusal, Versions};
@@ -57,9 +56,7 @@ pub struct AccessControl {
     build: OnceLock<&'static str>,
     membership: Arc<Membership>,
     service: Arc<dyn Service>,
-    /// One for each key that the tenant has vouched for and that has come, so strangers cannot grow it.
-    accounts: Mutex<BTreeMap<PublicKey, Arc<Account>>>,
-    common: Common,
+    accounts: Mutex<Accounts>,
 }
 
 /// One admitted connection, or one call from a page.
@@ -69,13 +66,16 @@ pub struct Caller {
     role: Role,
     credential: Option<Credential>,
     account: Arc<Account>,
-    _connection: Option<OwnedSemaphorePermit>,
+    _connection: Option<Reservation>,
 }
 
 struct Reserved {
     reply: Bytes,
-    _reservation: Reservation,
+    _reservation: Option<Reservation>,
 }
+
+/// Every call has this much set aside for its reply: about a fold.
+const USUAL_REPLY_BYTES: usize = 256 << 10;
 
 /// Stands for the kind of a request that is refused before that is known.
 const UNREAD: &str = "Unread";
@@ -89,7 +89,6 @@ impl AccessControl {
             membership,
             service,
             accounts: Mutex::default(),
-            common: Common::default(),
         })
     }
 
@@ -138,13 +137,16 @@ impl AccessControl {
 
     fn caller(self: &Arc<Self>, key: PublicKey, role: Role, credential: Option<Credential>) -> Result<Caller, Refusal> {
         let members = self.membership.members();
-        let is_sibling =
-            || members.roster.cell_and_share(&key).is_some_and(|(_, share)| Some(share) == self.service.share());
-        let mut accounts = self.accounts.lock();
-        let id = AccountId(accounts.len() as u64 + 1);
-        let open = || Arc::new(Account::new(id, role, credential.as_ref(), is_sibling(), self.common.clone()));
-        let account = accounts.entry(key).or_insert_with(open).clone();
-        drop(accounts);
+        let holder = match (&credential, role) {
+            (Some(credential), _) => Holder::Person { retrievals_per_second: credential.retrievals_per_second },
+            (None, Role::Librarian) => Holder::Trusted,
+            (None, Role::Relay) => Holder::Relay,
+            (None, _) => {
+                let share = members.roster.cell_and_share(&key).map(|(_, share)| share);
+                Holder::Server { is_sibling: share.is_some() && share == self.service.share() }
+            }
+        };
+        let account = self.accounts.lock().of(key, holder);
         let caller = Caller { access: self.clone(), key, role, credential, account, _connection: None };
         caller.check_still_allowed().map(|()| caller)
     }
@@ -152,8 +154,8 @@ impl AccessControl {
 
 impl Caller {
     /// One of the connections that this caller's account allows, until it is dropped.
-    pub fn take_connection(&self) -> Result<OwnedSemaphorePermit, Refusal> {
-        self.account.connections.clone().try_acquire_owned().map_err(|_| Refusal::Throttled)
+    pub fn take_connection(&self) -> Result<Reservation, Refusal> {
+        self.account.take_connection()
     }
 
     /// The longest request that this caller's role has a use for.
@@ -170,9 +172,15 @@ impl Caller {
         }
     }
 
+    /// Charges for a message with a body of this length, and waits if the caller is over its rate. Whoever reads from
+    /// a connection calls this before reading on, so that a flood is held back at its sender.
+    pub async fn pay_for_message(&self, length: usize) {
+        self.account.messages.wait_and_charge(costs::of_message(length)).await;
+    }
+
     /// Sets memory aside for a request of this length and its reply, to be held until the reply has been sent.
     pub fn reserve(&self, request_bytes: usize) -> Result<Reservation, Refusal> {
-        self.account.reserve(request_bytes + (256 << 10)).inspect_err(|refusal| self.access.note(UNREAD, refusal))
+        self.account.reserve(request_bytes + USUAL_REPLY_BYTES).inspect_err(|refusal| self.access.note(UNREAD, refusal))
     }
 
     /// Checks one encoded request against the caller's role and rate, and hands it to the service.
@@ -180,18 +188,36 @@ impl Caller {
         let read = self.check_still_allowed().and_then(|()| Request::decode_from(self.role, &{ request }));
         let request = read.inspect_err(|refusal| self.access.note(UNREAD, refusal))?;
         let (name, started) = (request.name(), Instant::now());
-        self.account.pace(effort(&request)).await;
-        let reply =
-            self.serve(request).await.map_err(as_our_own).inspect_err(|refusal| self.access.note(name, refusal))?;
-        self.account.pace(reply.len()).await;
+        let reply = self.charge_and_serve(request).await;
+        let reply = reply.map_err(as_our_own).inspect_err(|refusal| self.access.note(name, refusal))?;
         self.access.observer.get().inspect(|observer| observer.served(name, started.elapsed()));
         Ok(reply)
     }
 
+    /// The one place where requests are paid for.
+    async fn charge_and_serve(&self, request: Request) -> Result<Bytes, Refusal> {
+        let cost = costs::of_request(&request, &self.access.membership.members().roster.scheme);
+        self.account.retrievals.charge(cost.retrievals)?;
+        let most = match cost.bytes {
+            costs::Bytes::None => return self.serve(request).await,
+            costs::Bytes::Like(bytes) => {
+                self.account.bytes.wait_and_charge(bytes as f64).await;
+                return self.serve(request).await;
+            }
+            costs::Bytes::UpTo(most) => most,
+        };
+        // A long reply stays here for as long as the caller does not read it.
+        let reserve = |bytes| (bytes > USUAL_REPLY_BYTES).then(|| self.reserve(bytes)).transpose();
+        let reservation = reserve(most)?;
+        self.account.bytes.wait_and_charge((costs::LOOK_UP_BYTES + most) as f64).await;
+        let reply = self.serve(request).await;
+        let length = reply.as_ref().map_or(0, Bytes::len);
+        self.account.bytes.adjust(length as f64 - most as f64);
+        let reservation = if reservation.is_some() { reservation } else { reserve(length)? };
+        reply.map(|reply| Bytes::from_owner(Reserved { reply, _reservation: reservation }))
+    }
+
     async fn serve(&self, request: Request) -> Result<Bytes, Refusal> {
-        if let Some(credential) = &self.credential {
-            self.account.allowance.charge(cost(&request), credential.retrievals_per_second.into())?;
-        }
         let membership = &self.access.membership;
         match request {
             Request::GetRoster(GetRoster { newer_than }) => {
@@ -203,25 +229,14 @@ impl Caller {
                 GetStatus::reply(Ok(Status { build: build.into(), wire: Versions::wire(), ..status }))
             }
             Request::OfferRoster(OfferRoster(roster)) => OfferRoster::reply(membership.offer(roster)),
-            // These few bytes bring up to a megabyte, which stays here for as long as the caller does not read it.
-            request @ (Request::GetBlob(_)
-            | Request::GetManifests(_)
-            | Request::GetOutline(_)
-            | Request::GetNews(_)) => {
-                // A relay would ask every server for what it lacks, under its own name and so at no rate.
-                if !self.role.is_person() && self.access.service.is_relay() {
-                    return Err(Refusal::Invalid("nodes get history from servers alone".into()));
-                }
-                let reservation = self.reserve(GetManifests::PAGE_BYTES)?;
-                let reply = self.handle(request).await?;
-                Ok(Bytes::from_owner(Reserved { reply, _reservation: reservation }))
+            // A relay would ask every server for what it lacks, at its own cost.
+            Request::GetBlob(_) | Request::GetManifests(_) | Request::GetOutline(_)
+                if !self.role.is_person() && self.access.service.is_relay() =>
+            {
+                Err(Refusal::Invalid("nodes get history from servers alone".into()))
             }
             Request::Ask(ask) if self.role == Role::Relay => {
                 self.handle(Ask { relay: Some(self.key), ..ask }.into()).await
-            }
-            request @ Request::Write(_) => {
-                let _under_way = self.account.writes.try_acquire().map_err(|_| Refusal::Throttled)?;
-                self.handle(request).await
             }
             request => self.handle(request).await,
         }
@@ -252,25 +267,6 @@ fn as_our_own(refusal: Refusal) -> Refusal {
         }
         other => other,
     }
-}
-
-/// In retrievals. The rest is cheap, but not free.
-fn cost(request: &Request) -> f64 {
-    match request {
-        Request::Ask(_) | Request::Retrieve(_) | Request::OfferRoster(_) => 1.0,
-        Request::GetBlob(_)
-        | Request::GetManifests(_)
-        | Request::GetOutline(_)
-        | Request::GetRoster(_)
-        | Request::GetNews(_)
-        | Request::Prepare(_) => 0.05,
-        _ => 0.01,
-    }
-}
-
-/// What a server's request costs before its reply is sent, in bytes that could have been sent instead.
-fn effort(request: &Request) -> usize {
-    if matches!(request, Request::OfferRoster(_)) { 1 << 20 } else { 4 << 10 }
 }
 
 impl AsRef<[u8]> for Reserved {

@@ -1,104 +1,122 @@
-//! What one key may take from a node, over all of its connections.
+//! What one key may take from a node, over all of its connections. The `costs` module says what counts against it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, sleep};
 
-use crate::Refusal;
-use crate::trust::{Credential, Role};
+use crate::trust::PublicKey;
+use crate::{Allowance, Refusal};
 
-/// Seconds of its rate that a key may use in one burst.
-const BURST_SECONDS: f64 = 5.0;
-/// The most that one key may have set aside. All people together, of whom there are thousands, may have twice that.
+/// The most that one key may have set aside for calls. All people together may have twice that.
 const LARGEST_ACCOUNT_MIB: usize = 2048;
-/// Half of a librarian's queue, so that one writer cannot fill it.
-const WRITES_UNDER_WAY: usize = 256;
-/// A server that repairs its shard reads 120 MB a second, which is 5 MB from each of 24 peers.
-const SERVER_BYTES_PER_SECOND: f64 = 16e6;
-/// From a sibling, which belongs to the same operator, it reads all of that, and every commit besides.
-const SIBLING_BYTES_PER_SECOND: f64 = 512e6;
-
 /// What all callers together may have a node keep for them between calls: the prepared queries of 16,000 devices.
 const ALL_KEPT_MIB: usize = 1024;
+/// Enough for one writer to keep the commits full.
+const WRITES_UNDER_WAY: usize = 256;
+/// Enough for one writer to upload faster than a librarian commits.
+const COMPUTATIONS_AT_ONCE: usize = 4;
+/// A library's only relay sends each server about 1,500 at 600 retrievals a second.
+const NODE_MESSAGES_PER_SECOND: f64 = 5000.0;
+/// A server that repairs its shard reads 120 MB a second, which is 5 MB from each of 24 peers.
+const BYTES_PER_SECOND: f64 = 16e6;
+/// From a sibling, which belongs to the same operator, it reads all of that, and every commit besides.
+const SIBLING_BYTES_PER_SECOND: f64 = 512e6;
+/// Stands for no limit.
+const PLENTY: f64 = 1e15;
 
 /// One caller's share of a node. A service is told whose account a request is on, and never who holds it.
 pub struct Account {
     id: AccountId,
-    rate: Option<u32>,
-    pub(crate) connections: Arc<Semaphore>,
-    pub(crate) kibibytes: Arc<Semaphore>,
-    pub(crate) writes: Semaphore,
-    kept_kibibytes: Arc<Semaphore>,
+    holder: Holder,
     common: Common,
-    /// For a server.
-    bytes_per_second: Option<f64>,
-    /// A person's retrievals or a server's bytes.
-    pub(crate) allowance: Allowance,
+    pub(crate) messages: Allowance,
+    pub(crate) bytes: Allowance,
+    pub(crate) retrievals: Allowance,
+    connections: Arc<Semaphore>,
+    call_kibibytes: Arc<Semaphore>,
+    kept_kibibytes: Arc<Semaphore>,
+    writes: Arc<Semaphore>,
+    computations: Arc<Semaphore>,
 }
 
 /// Tells one node's accounts apart. A caller has the same one for as long as the node holds anything of theirs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct AccountId(pub u64);
 
-/// Memory that is set aside until this is dropped.
+/// Part of an account's memory or places, which is set aside until this is dropped.
 pub struct Reservation {
     _own: OwnedSemaphorePermit,
     _common: Option<OwnedSemaphorePermit>,
-    _account: Arc<Account>,
+    account: Arc<Account>,
+}
+
+/// All that an account's limits follow from.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Holder {
+    Person {
+        retrievals_per_second: u32,
+    },
+    Server {
+        is_sibling: bool,
+    },
+    Relay,
+    /// A librarian, or the node itself.
+    Trusted,
+}
+
+/// A node's accounts. Only keys that the tenant has vouched for get one, and it lasts only while it is in use.
+#[derive(Default)]
+pub(crate) struct Accounts {
+    /// A person whose rate the tenant changes gets a new one.
+    open: BTreeMap<(PublicKey, Holder), Arc<Account>>,
+    last_id: u64,
+    /// How many were left when the idle ones were last closed.
+    in_use: usize,
+    common: Common,
 }
 
 /// The memory that a node's accounts draw on together.
 #[derive(Clone)]
-pub(crate) struct Common {
+struct Common {
     people_kibibytes: Arc<Semaphore>,
     kept_kibibytes: Arc<Semaphore>,
 }
 
-impl Default for Common {
-    fn default() -> Self {
-        Self {
-            people_kibibytes: Arc::new(Semaphore::new(2 * LARGEST_ACCOUNT_MIB * 1024)),
-            kept_kibibytes: Arc::new(Semaphore::new(ALL_KEPT_MIB * 1024)),
-        }
-    }
-}
-
 impl Account {
-    pub(crate) fn new(
-        id: AccountId,
-        role: Role,
-        credential: Option<&Credential>,
-        is_sibling: bool,
-        common: Common,
-    ) -> Self {
-        let rate = credential.map(|credential| credential.retrievals_per_second);
-        let (connections, mebibytes) = match rate.map(|rate| rate as usize) {
-            Some(rate) => (rate.saturating_mul(4).clamp(32, 1 << 16), rate.clamp(32, LARGEST_ACCOUNT_MIB)),
+    fn new(id: AccountId, holder: Holder, common: Common) -> Arc<Self> {
+        let rate = if let Holder::Person { retrievals_per_second: rate } = holder { rate as usize } else { 0 };
+        let (connections, call_mebibytes) = match holder {
+            Holder::Person { .. } => (rate.saturating_mul(4).clamp(32, 1 << 16), rate.clamp(32, LARGEST_ACCOUNT_MIB)),
             // Some servers may be hostile, and an honest one asks its peers for little at a time.
-            None if role == Role::Server => (64, 64),
-            None => (256, LARGEST_ACCOUNT_MIB),
+            Holder::Server { .. } => (64, 64),
+            Holder::Relay | Holder::Trusted => (256, LARGEST_ACCOUNT_MIB),
         };
-        let bytes_per_second = if is_sibling { SIBLING_BYTES_PER_SECOND } else { SERVER_BYTES_PER_SECOND };
-        let kept_kibibytes = (rate.unwrap_or(0) as usize).saturating_mul(128).clamp(1024, ALL_KEPT_MIB * 1024 / 2);
-        Self {
+        let (messages, bytes) = match holder {
+            // Twice as many messages as the cheapest requests that the rate allows, so that a person is told of the rate.
+            Holder::Person { .. } => (200.0 * rate.max(5) as f64, BYTES_PER_SECOND * rate.max(10) as f64 / 10.0),
+            Holder::Server { is_sibling: true } => (NODE_MESSAGES_PER_SECOND, SIBLING_BYTES_PER_SECOND),
+            Holder::Server { is_sibling: false } | Holder::Relay => (NODE_MESSAGES_PER_SECOND, BYTES_PER_SECOND),
+            Holder::Trusted => (PLENTY, PLENTY),
+        };
+        Arc::new(Self {
             id,
-            rate,
-            kept_kibibytes: Arc::new(Semaphore::new(kept_kibibytes)),
+            holder,
             common,
-            connections: Arc::new(Semaphore::new(connections)),
-            kibibytes: Arc::new(Semaphore::new(mebibytes * 1024)),
-            writes: Semaphore::new(WRITES_UNDER_WAY),
-            bytes_per_second: (role == Role::Server).then_some(bytes_per_second),
-            allowance: Allowance::default(),
-        }
+            messages: Allowance::new(messages),
+            bytes: Allowance::new(bytes),
+            retrievals: Allowance::new(if holder.is_person() { rate as f64 } else { PLENTY }),
+            connections: semaphore(connections),
+            call_kibibytes: semaphore(call_mebibytes * 1024),
+            kept_kibibytes: semaphore(rate.saturating_mul(128).clamp(1024, ALL_KEPT_MIB * 1024 / 2)),
+            writes: semaphore(WRITES_UNDER_WAY),
+            computations: semaphore(COMPUTATIONS_AT_ONCE),
+        })
     }
 
     /// For what a node asks of itself.
     pub fn own() -> Arc<Self> {
-        Arc::new(Self::new(AccountId::default(), Role::Admin, None, false, Common::default()))
+        Self::new(AccountId::default(), Holder::Trusted, Common::default())
     }
 
     /// What to file this caller's things under.
@@ -108,73 +126,148 @@ impl Account {
 
     /// For a person, the rate that the tenant allows them. It is the measure of their share of anything else.
     pub fn retrievals_per_second(&self) -> Option<u32> {
-        self.rate
+        if let Holder::Person { retrievals_per_second } = self.holder { Some(retrievals_per_second) } else { None }
     }
 
     /// Sets memory aside for something that a service keeps for this caller after the call. Refuses with `Throttled`
     /// if the caller has its share already, and with `Busy` if the node has no more for anyone.
     pub fn keep(self: &Arc<Self>, bytes: usize) -> Result<Reservation, Refusal> {
-        Ok(Reservation {
-            _own: take(&self.kept_kibibytes, bytes).ok_or(Refusal::Throttled)?,
-            _common: Some(take(&self.common.kept_kibibytes, bytes).ok_or(Refusal::Busy)?),
-            _account: self.clone(),
+        let own = take_memory(&self.kept_kibibytes, bytes).ok_or(Refusal::Throttled)?;
+        let common = take_memory(&self.common.kept_kibibytes, bytes).ok_or(Refusal::Busy)?;
+        Ok(self.reservation(own, Some(common)))
+    }
+
+    /// One of this writer's places in a librarian's queue.
+    pub fn take_write(self: &Arc<Self>) -> Result<Reservation, Refusal> {
+        self.take_one(&self.writes)
+    }
+
+    /// As [`offload`](crate::offload), a few at a time for each account. Work that has begun cannot be stopped, so it
+    /// keeps its turn even if this future is dropped.
+    pub async fn offload<T: Send + 'static>(self: &Arc<Self>, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let turn = self.computations.clone().acquire_owned().await.expect("it is never closed");
+        let turn = self.reservation(turn, None);
+        crate::offload(move || {
+            let _turn = turn;
+            work()
         })
+        .await
+    }
+
+    pub(crate) fn take_connection(self: &Arc<Self>) -> Result<Reservation, Refusal> {
+        self.take_one(&self.connections)
     }
 
     /// Sets memory aside for a call.
     pub(crate) fn reserve(self: &Arc<Self>, bytes: usize) -> Result<Reservation, Refusal> {
-        let take = |from| take(from, bytes).ok_or(Refusal::Busy);
-        Ok(Reservation {
-            _own: take(&self.kibibytes)?,
-            _common: self.rate.map(|_| take(&self.common.people_kibibytes)).transpose()?,
-            _account: self.clone(),
-        })
+        let take = |from| take_memory(from, bytes).ok_or(Refusal::Busy);
+        let own = take(&self.call_kibibytes)?;
+        let common = self.holder.is_person().then(|| take(&self.common.people_kibibytes)).transpose()?;
+        Ok(self.reservation(own, common))
     }
 
-    /// Makes a server that is over its rate wait. A refusal would fail an honest repair, and cost a flood nothing;
-    /// a request that waits holds its share of the account's memory, which bounds how many can.
-    pub(crate) async fn pace(&self, bytes: usize) {
-        let Some(rate) = self.bytes_per_second else { return };
-        let debt = self.allowance.spend(rate, |left| {
-            *left -= bytes as f64;
-            -*left
-        });
-        if debt > 0.0 {
-            sleep(Duration::from_secs_f64(debt / rate)).await;
+    fn take_one(self: &Arc<Self>, of: &Arc<Semaphore>) -> Result<Reservation, Refusal> {
+        let permit = of.clone().try_acquire_owned().map_err(|_| Refusal::Throttled)?;
+        Ok(self.reservation(permit, None))
+    }
+
+    fn reservation(self: &Arc<Self>, own: OwnedSemaphorePermit, common: Option<OwnedSemaphorePermit>) -> Reservation {
+        Reservation { _own: own, _common: common, account: self.clone() }
+    }
+
+    /// Whether its holder would gain nothing by getting a new one.
+    fn is_idle(self: &Arc<Self>) -> bool {
+        Arc::strong_count(self) == 1
+            && [&self.messages, &self.bytes, &self.retrievals].iter().all(|each| each.is_full())
+    }
+}
+
+impl Reservation {
+    /// The account that it is on.
+    pub fn account(&self) -> AccountId {
+        self.account.id
+    }
+}
+
+impl Holder {
+    fn is_person(self) -> bool {
+        matches!(self, Self::Person { .. })
+    }
+}
+
+impl Accounts {
+    /// This key's account, which is opened if there is none.
+    pub fn of(&mut self, key: PublicKey, holder: Holder) -> Arc<Account> {
+        if let Some(account) = self.open.get(&(key, holder)) {
+            return account.clone();
+        }
+        // Each time that their number has doubled, so that it takes no timer and a constant time for each account.
+        if self.open.len() >= 2 * self.in_use.max(64) {
+            self.open.retain(|_, account| !account.is_idle());
+            self.in_use = self.open.len();
+        }
+        self.last_id += 1;
+        let account = Account::new(AccountId(self.last_id), holder, self.common.clone());
+        self.open.insert((key, holder), account.clone());
+        account
+    }
+}
+
+impl Default for Common {
+    fn default() -> Self {
+        Self {
+            people_kibibytes: semaphore(2 * LARGEST_ACCOUNT_MIB * 1024),
+            kept_kibibytes: semaphore(ALL_KEPT_MIB * 1024),
         }
     }
 }
 
-fn take(kibibytes: &Arc<Semaphore>, bytes: usize) -> Option<OwnedSemaphorePermit> {
+fn semaphore(permits: usize) -> Arc<Semaphore> {
+    Arc::new(Semaphore::new(permits))
+}
+
+fn take_memory(kibibytes: &Arc<Semaphore>, bytes: usize) -> Option<OwnedSemaphorePermit> {
     kibibytes.clone().try_acquire_many_owned(bytes.div_ceil(1024).try_into().ok()?).ok()
 }
 
-/// What may be had at once, which grows back at some rate; and when that was worked out.
-pub struct Allowance(Mutex<(f64, Instant)>);
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-impl Default for Allowance {
-    fn default() -> Self {
-        Self(Mutex::new((f64::INFINITY, Instant::now())))
+    const PERSON: Holder = Holder::Person { retrievals_per_second: 10 };
+
+    fn key(number: u16) -> PublicKey {
+        PublicKey(std::array::from_fn(|at| number.to_le_bytes()[at % 2]))
     }
-}
 
-impl Allowance {
-    /// Refuses what would exceed the rate.
-    pub fn charge(&self, cost: f64, rate: f64) -> Result<(), Refusal> {
-        self.spend(rate, |left| {
-            if *left < cost {
-                return Err(Refusal::Throttled);
+    #[test]
+    fn an_account_is_closed_once_it_holds_nothing_and_owes_nothing() {
+        let mut accounts = Accounts::default();
+        let kept = accounts.of(key(0), PERSON).keep(1).unwrap();
+        let debtor = accounts.of(key(1), PERSON).id();
+        accounts.of(key(1), PERSON).retrievals.adjust(1e6);
+        (2..10_000).for_each(|number| _ = accounts.of(key(number), PERSON));
+
+        assert!(accounts.open.len() <= 128);
+        assert_eq!([0, 1].map(|number| accounts.of(key(number), PERSON).id()), [kept.account(), debtor]);
+    }
+
+    #[test]
+    fn what_is_kept_between_calls_is_bounded_for_each_and_in_all_and_leaves_room_for_calls() {
+        let (mut accounts, mut kept) = (Accounts::default(), Vec::new());
+        let mut keep_all = |number| loop {
+            match accounts.of(key(number), PERSON).keep(64 << 10) {
+                Ok(reservation) => kept.push(reservation),
+                Err(refusal) => return (refusal, kept.len()),
             }
-            *left -= cost;
-            Ok(())
-        })
-    }
-
-    fn spend<T>(&self, rate: f64, spend: impl FnOnce(&mut f64) -> T) -> T {
-        let (left, at) = &mut *self.0.lock();
-        let now = Instant::now();
-        *left = (*left + rate * (now - *at).as_secs_f64()).min(rate * BURST_SECONDS);
-        *at = now;
-        spend(left)
+        };
+        assert_eq!(keep_all(0), (Refusal::Throttled, 20));
+        assert_eq!(keep_all(1), (Refusal::Throttled, 40));
+        let mut more = Vec::new();
+        for number in 1000..3000 {
+            more.extend(accounts.of(key(number), PERSON).keep(1 << 20));
+        }
+        assert_eq!(more.len(), ALL_KEPT_MIB - 3);
+        assert!(accounts.of(key(0), PERSON).reserve(1 << 20).is_ok());
     }
 }

@@ -7,8 +7,10 @@
 
 mod access;
 mod account;
+mod allowance;
 mod calls;
 pub mod catalog;
+mod costs;
 mod link;
 mod members;
 pub mod messages;
@@ -21,7 +23,8 @@ pub mod trust;
 mod versions;
 
 pub use access::{AccessControl, Caller, Observer, Service};
-pub use account::{Account, AccountId, Allowance, Reservation};
+pub use account::{Account, AccountId, Reservation};
+pub use allowance::Allowance;
 pub use calls::{Calls, Outgoing};
 pub use link::{Health, Link, Network, Peer};
 pub use members::{Members, Membership};

@@ -52,3 +52,4 @@ mod seeds;
 mod shape;
 mod spoilers;
 mod truth;
+mod writers;

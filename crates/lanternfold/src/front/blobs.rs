@@ -25,7 +25,7 @@ pub struct Blobs {
 
 impl Blobs {
     pub fn new(service: Arc<dyn Service>) -> Self {
-        Self { service, allowance: Allowance::default(), leaving: Arc::new(Semaphore::new(LEAVING_BYTES)) }
+        Self { service, allowance: Allowance::new(BYTES_PER_SECOND), leaving: Arc::new(Semaphore::new(LEAVING_BYTES)) }
     }
 
     pub fn get(&self, digest: &str, hang_up: Arc<Notify>) -> Response {
@@ -33,7 +33,7 @@ impl Blobs {
             return StatusCode::NOT_FOUND.into_response();
         };
         match self.leaving.clone().try_acquire_many_owned(blob.len() as u32) {
-            Ok(permit) if self.allowance.charge(blob.len() as f64, BYTES_PER_SECOND).is_ok() => {
+            Ok(permit) if self.allowance.charge(blob.len() as f64).is_ok() => {
                 ([(CACHE_CONTROL, "public, max-age=86400, immutable")], watched(blob, permit, hang_up)).into_response()
             }
             _ => StatusCode::SERVICE_UNAVAILABLE.into_response(),

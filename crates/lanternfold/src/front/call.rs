@@ -56,6 +56,7 @@ impl Routes {
         let read = async {
             let length = upload.length(caller.request_limit()).await?;
             let reservation = caller.reserve(length)?;
+            caller.pay_for_message(length).await;
             Ok::<_, Rejection>((upload.last_bytes(length).await?, reservation))
         };
         let (request, reservation) = timeout(BODY_LIMIT, read).await.map_err(|_| Refusal::Broken)??;

@@ -12,12 +12,12 @@ use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
-use lanternfold_protocol::Caller;
 use lanternfold_protocol::timing::DRAIN_LIMIT;
+use lanternfold_protocol::{Caller, Reservation};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
@@ -42,7 +42,7 @@ pub struct Connection {
     pub hang_up: Arc<Notify>,
     pub unchecked_bytes: Semaphore,
     /// One of the connections that a person's account allows, once somebody has been let in.
-    permit: Mutex<Option<OwnedSemaphorePermit>>,
+    permit: Mutex<Option<Reservation>>,
     asked: Notify,
 }
 

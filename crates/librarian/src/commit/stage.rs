@@ -1,5 +1,7 @@
 //! The first step of a commit: seating the waiting writes, coding their stripes, and staging them on the servers.
 
+use std::collections::BTreeMap;
+
 use lanternfold_protocol::catalog::{Commit, MAX_STRIPES, Manifest, SnapshotId};
 use lanternfold_protocol::timing::REGISTER_RECHECK_LIMIT;
 use lanternfold_protocol::{Members, Refusal};
@@ -7,10 +9,11 @@ use tokio::time::timeout;
 
 use super::{Committer, Current};
 use crate::stripes::{self};
-use crate::{Pending, QUEUE, delivery};
+use crate::{Pending, delivery};
 
 /// Bounds a commit's memory, and the wait of the writes behind it.
 const STRIPES_IN_A_COMMIT: usize = 24;
+const WRITES_IN_A_COMMIT: usize = 512;
 
 /// A commit that enough servers hold, and that the register has yet to accept.
 pub(super) struct Staged {
@@ -25,8 +28,10 @@ impl Committer {
         let Current { seating, manifest: parent } = self.current.as_ref().expect("the register was followed");
         let mut plan = seating.plan();
         let mut writes = Vec::new();
+        take_turns(&mut self.pending);
         let clashing = self.pending.extract_if(.., |Pending { write, document, .. }| {
-            let is_full = plan.rows.len() >= STRIPES_IN_A_COMMIT || plan.names.len() >= QUEUE;
+            let is_full =
+                plan.rows.len() >= STRIPES_IN_A_COMMIT || plan.names.len().max(writes.len()) >= WRITES_IN_A_COMMIT;
             if is_full || writes.iter().any(|&(id, _)| id == write.id) {
                 return false;
             }
@@ -79,4 +84,17 @@ impl Committer {
     async fn has_moved_on_from(&self, parent: SnapshotId) -> bool {
         matches!(timeout(REGISTER_RECHECK_LIMIT, self.register.read()).await, Ok(Ok(held)) if held != Some(parent))
     }
+}
+
+/// Puts each writer's first write before anyone's second, and so on. So however many writes one has queued, another's
+/// goes into the next commit.
+fn take_turns(pending: &mut Vec<Pending>) {
+    let (mut queued, mut ranked) = (BTreeMap::<_, usize>::new(), Vec::new());
+    for one in pending.drain(..) {
+        let rank = queued.entry(one.place.account()).or_default();
+        *rank += 1;
+        ranked.push((*rank, one));
+    }
+    ranked.sort_by_key(|&(rank, _)| rank);
+    pending.extend(ranked.into_iter().map(|(_, one)| one));
 }

@@ -182,6 +182,14 @@ impl Session {
             if length > limit && length > caller.request_limit() {
                 return Err(io::ErrorKind::InvalidData.into());
             }
+            // Taking a call back was paid for with the call.
+            if (kind, length) == (Kind::Cancel, 0)
+                && let Some(task) = self.running.lock().remove(&call)
+            {
+                task.abort();
+                continue;
+            }
+            caller.pay_for_message(length).await;
             match kind {
                 // Memory is set aside before the body is read, so bodies that never end count against their sender.
                 Kind::Call if !self.running.lock().contains_key(&call) => match caller.reserve(length) {
@@ -194,7 +202,7 @@ impl Session {
                         timeout(BODY_LIMIT, header.skip_body(reader)).await??;
                     }
                 },
-                Kind::Cancel if length == 0 => self.running.lock().remove(&call).iter().for_each(AbortHandle::abort),
+                Kind::Cancel if length == 0 => {}
                 _ => return Err(io::ErrorKind::InvalidData.into()),
             }
         }

@@ -4,8 +4,9 @@
 //! the document's length (u32, little-endian) | parts (u8) | 1 if zstd, else 0 | two zeros | one part
 //! ```
 //!
-//! The writer compresses and cuts. The librarian checks the sizes and never expands anything. The reader expands only
-//! what it has verified, and never past the declared length, which is bounded by the number of slots that it fetched.
+//! The writer compresses and cuts. The librarian compresses afresh, because whoever chooses a zstd frame also chooses how
+//! long it takes to expand, and could mark a document that way. The reader expands only what it has verified, and never
+//! past the declared length, which is bounded by the number of slots that it fetched.
 
 use bytes::Bytes;
 use lanternfold_scheme::Scheme;
@@ -139,6 +140,16 @@ impl Packed {
         self.parts.iter().map(move |part| [&header[..], part].concat().into())
     }
 
+    /// The same document, in a frame of our own making if it is compressed.
+    fn afresh(self, limits: Limits) -> Result<Self, Unfit> {
+        self.check(limits)?;
+        if !self.compressed {
+            return Ok(self);
+        }
+        let document = expand(&self.parts.concat(), self.length as usize).ok_or(Unfit::Inconsistent)?;
+        Self::new(limits, document.into())
+    }
+
     fn check(&self, limits: Limits) -> Result<(), Unfit> {
         let (length, stored) = (self.length as usize, self.parts.iter().map(Bytes::len).sum::<usize>());
         limits.admit(length as u64)?;
@@ -157,13 +168,16 @@ impl Upload {
         Self { text: text.filter(|text| !text.is_long()), ..self }
     }
 
-    /// All that can be told of a writer's work without expanding it.
-    pub fn check(&self, limits: Limits) -> Result<(), Unfit> {
-        self.document.check(limits)?;
-        match &self.text {
-            Some(text) if text.is_long() || !self.document.is_long() => Err(Unfit::Inconsistent),
-            text => text.as_ref().map_or(Ok(()), |text| text.check(limits)),
+    /// Checks a writer's work, and does again the part of it that could be done with ill intent.
+    pub fn afresh(self, limits: Limits) -> Result<Self, Unfit> {
+        if self.text.as_ref().is_some_and(|text| text.is_long() || !self.document.is_long()) {
+            return Err(Unfit::Inconsistent);
         }
+        let document = self.document.afresh(limits)?;
+        let text = self.text.map(|text| text.afresh(limits)).transpose()?;
+        // Our frames may take more slots or fewer than the writer's.
+        let text = text.filter(|text| document.is_long() && !text.is_long());
+        Ok(Self { document, text, ..self })
     }
 }
 
@@ -186,8 +200,13 @@ pub fn unpack(slot_bytes: usize, slots: &[impl AsRef<[u8]>]) -> Result<Vec<u8>, 
     }
     let parts = slots.get(..parts).ok_or(UnpackError::Long)?.iter().map(|slot| slot.as_ref().strip_prefix(header));
     let stored = parts.collect::<Option<Vec<_>>>().ok_or(UnpackError::Damaged)?.concat();
-    let document = if compressed == 1 { zstd::bulk::decompress(&stored, length).ok() } else { Some(stored) };
+    let document = if compressed == 1 { expand(&stored, length) } else { Some(stored) };
     document.filter(|document| document.len() == length).ok_or(UnpackError::Damaged)
+}
+
+/// `None` unless it comes to exactly `length`. It never takes more memory than that.
+fn expand(frame: &[u8], length: usize) -> Option<Vec<u8>> {
+    zstd::bulk::decompress(frame, length).ok().filter(|document| document.len() == length)
 }
 
 /// `None` if it would be no shorter. The quickest level finds that out first, at a small part of the cost.
@@ -249,6 +268,19 @@ mod tests {
             let packed = Packed { length, compressed: true, parts: vec![stored.clone().into()] };
             assert_eq!(unpack(SLOT, &Vec::from_iter(packed.slots())), Err(UnpackError::Damaged));
         }
+    }
+
+    #[test]
+    fn what_is_stored_depends_on_the_document_alone_and_not_on_how_its_writer_compressed_it() {
+        let document = Bytes::from(b"Certiorari denied. ".repeat(50));
+        let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
+        for block in document.chunks(40) {
+            std::io::Write::write_all(&mut encoder, block).and_then(|()| std::io::Write::flush(&mut encoder)).unwrap();
+        }
+        let marked = Packed { length: 950, compressed: true, parts: vec![encoder.finish().unwrap().into()] };
+        let plain = Packed::new(SHORT, document).unwrap();
+        assert_ne!(marked.parts, plain.parts);
+        assert_eq!(Upload::from(marked).afresh(SHORT).unwrap().document.parts, plain.parts);
     }
 
     #[test]

@@ -1,0 +1,67 @@
+//! What every message costs its sender. All of it is charged before the work is done, so nothing is saved by cancelling.
+//!
+//! An [account](crate::Account) has a rate for each of three things:
+//!
+//! | | What is counted | Over the rate |
+//! | --- | --- | --- |
+//! | messages | Whatever is sent, before it is read: also what is malformed, forbidden or taken back | Reading waits |
+//! | bytes | What a node must read or copy for a reply, which may be far more than the request | The request waits |
+//! | retrievals | A person's requests, against the rate in their credential | The request is refused |
+//!
+//! Waiting is the rule, because a refusal would fail an honest repair and cost a flood nothing.
+
+use lanternfold_scheme::Scheme;
+
+use crate::messages::Request;
+
+/// A blob, or a page of manifests.
+const HISTORY_BYTES: usize = 1 << 20;
+/// Reading and decrypting this much takes about as long as taking up a short request.
+const BYTES_IN_A_MESSAGE: usize = 32 << 10;
+/// Finding a piece or a blob, or finding it missing, takes as long as sending this many bytes. It is never given back.
+pub const LOOK_UP_BYTES: usize = 4 << 10;
+
+/// What a request costs, beyond the message that carried it.
+pub struct Cost {
+    /// Against a person's rate.
+    pub retrievals: f64,
+    pub bytes: Bytes,
+}
+
+/// A request's charge in bytes.
+#[derive(Clone, Copy)]
+pub enum Bytes {
+    /// Its reply is short, or it waits its turn in a queue of its own, such as the scan's.
+    None,
+    /// Work that takes as long as sending this many.
+    Like(usize),
+    /// A reply of up to about this many, which is also set aside in memory. Once the reply is there, its own length
+    /// counts instead.
+    UpTo(usize),
+}
+
+/// The cost of a frame or an HTTP call with a body of this length, in messages.
+pub fn of_message(length: usize) -> f64 {
+    1.0 + length as f64 / BYTES_IN_A_MESSAGE as f64
+}
+
+/// There is no default, so that whoever adds a request must price it.
+pub fn of_request(request: &Request, scheme: &Scheme) -> Cost {
+    use Request::*;
+    let cost = |retrievals, bytes| Cost { retrievals, bytes };
+    match request {
+        Ask(_) | Retrieve(_) => cost(1.0, Bytes::None),
+        // Its signature and every key in it are checked.
+        OfferRoster(_) => cost(1.0, Bytes::Like(1 << 20)),
+        GetBlob(_) | GetManifests(_) | GetOutline(_) => cost(0.05, Bytes::UpTo(HISTORY_BYTES)),
+        Prepare(_) => cost(0.05, Bytes::UpTo(scheme.slot_bytes)),
+        // These come from memory. Thousands of calls for news may wait at once, too many to set a page aside for each.
+        GetRoster(_) | GetSurvey(_) | GetNews(_) => cost(0.05, Bytes::UpTo(0)),
+        GetPiece(_) | AwaitPiece(_) => cost(0.01, Bytes::UpTo(scheme.slot_bytes / scheme.slices)),
+        // The librarian has places for each writer.
+        Write(_) | Settle(_) => cost(0.01, Bytes::None),
+        GetStatus(_) | GetHeld(_) | Attest(_) | Pin(_) | GetSums(_) => cost(0.01, Bytes::None),
+        // From librarians alone, who are trusted with the whole library.
+        Stage(_) | StageCopy(_) | Publish(_) | Compact(_) => cost(0.0, Bytes::None),
+    }
+}
