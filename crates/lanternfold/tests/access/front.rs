@@ -351,3 +351,43 @@ async fn open_forwards_a_pages_calls_and_with_direct_needs_no_relay() {
         assert_eq!(is_alive, direct);
     }
 }
+
+/// The start of an HTTP/2 connection, and 64 calls that each have this many empty headers and never a body.
+fn calls_without_bodies(headers: usize) -> Vec<u8> {
+    let frame = |kind: u8, flags: u8, stream: u32, body: &[u8]| {
+        [&(body.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), body].concat()
+    };
+    let mut block = b"\x83\x86\x04\x08/v1/call".to_vec();
+    for number in 0..headers {
+        block.extend([0, 2, b'a' + (number / 26) as u8, b'a' + (number % 26) as u8, 0]);
+    }
+    let calls = (0..64).flat_map(|call| frame(1, 4, 2 * call + 1, &block));
+    b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".iter().copied().chain(frame(4, 0, 0, &[])).chain(calls).collect()
+}
+
+/// All the connections are opened first, so that a bound which is checked only for a new one does not help.
+#[tokio::test]
+async fn a_strangers_calls_that_never_begin_take_little_memory_however_many_headers_they_have() {
+    lanternfold::deploy::node::allow_many_connections();
+    let attack = async |tenancy: &Tenancy, node: &Node| {
+        let mut streams = Vec::new();
+        for headers in [450, 100, 0] {
+            streams.clear();
+            for _ in 0..500 {
+                streams.push(TcpStream::connect(tenancy.front(node)).await.unwrap());
+            }
+            let calls = calls_without_bodies(headers);
+            for stream in &mut streams {
+                _ = stream.write_all(&calls).await;
+            }
+            sleep(Duration::from_secs(2)).await;
+        }
+        streams
+    };
+    // What the allocator keeps grows with the threads.
+    let two_threads = |node: &mut Process| {
+        let settings = NodeSettings { message_threads: Some(2), ..read_toml(&node.settings).unwrap() };
+        write_toml(&node.settings, &settings).unwrap();
+    };
+    Tenancy::start_with(3, two_threads).await.fronts_withstand(80, attack).await;
+}
