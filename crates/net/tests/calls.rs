@@ -394,3 +394,27 @@ async fn a_call_to_a_node_with_no_version_in_common_says_who_must_upgrade() {
         assert!(refusal.await.unwrap().unwrap_err().to_string().ends_with(who));
     }
 }
+
+/// So a first call costs TCP's round trip, TLS's and its own.
+#[tokio::test]
+async fn a_first_call_follows_the_handshake_without_waiting_for_a_greeting() {
+    let (node, proxy) = (Running::on(own_address()), TcpListener::bind(own_address()).await.unwrap());
+    let _call = held_call(&peer(proxy.local_addr().unwrap(), NODE));
+    let (mut caller, mut called) = (proxy.accept().await.unwrap().0, TcpStream::connect(node.address).await.unwrap());
+    let (mut up, mut down) = (vec![0; 1 << 16], vec![0; 1 << 16]);
+    let (mut has_node_spoken, mut has_caller_spoken_again) = (false, false);
+    loop {
+        tokio::select! {
+            () = node.until_holding(1) => return,
+            length = caller.read(&mut up) => {
+                assert_ne!(*length.as_ref().unwrap(), 0, "the caller waited for a second reply");
+                has_caller_spoken_again = has_node_spoken;
+                called.write_all(&up[..length.unwrap()]).await.unwrap();
+            }
+            length = called.read(&mut down), if !has_caller_spoken_again => {
+                has_node_spoken = true;
+                caller.write_all(&down[..length.unwrap()]).await.unwrap();
+            }
+        }
+    }
+}

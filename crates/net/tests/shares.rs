@@ -13,7 +13,7 @@ use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{
     Cell, Credential, Digest, Node, OpeningKey, Role, Roster, Share, Signed, SigningKey,
 };
-use lanternfold_protocol::{AccessControl, Account, Caller, Membership, Refusal, Service};
+use lanternfold_protocol::{AccessControl, Account, Caller, Membership, Network, Refusal, Service};
 use lanternfold_scheme::Scheme;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -70,15 +70,19 @@ fn server() -> (Arc<AccessControl>, Arc<Shelf>) {
     (AccessControl::new(membership, shelf.clone()), shelf)
 }
 
-fn caller(access: &Arc<AccessControl>, seed: u8) -> Caller {
+fn reader() -> Signed<Credential> {
     let credential = Credential {
         holder: String::new(),
-        key: key(seed).public(),
+        key: key(READER).public(),
         role: Role::Reader,
         expires_unix_seconds: u64::MAX,
         retrievals_per_second: 10,
     };
-    access.admit(key(seed).public(), (seed == READER).then(|| Signed::new(&credential, &key(TENANT)))).unwrap()
+    Signed::new(&credential, &key(TENANT))
+}
+
+fn caller(access: &Arc<AccessControl>, seed: u8) -> Caller {
+    access.admit(key(seed).public(), (seed == READER).then(reader)).unwrap()
 }
 
 fn blob(bytes: u64) -> Bytes {
@@ -146,4 +150,19 @@ async fn frames_that_ask_for_nothing_are_read_no_faster_than_their_senders_rate(
     };
     flood(Kind::Cancel).await;
     flood(Kind::Call).await;
+}
+
+#[tokio::test]
+async fn a_device_whose_handshakes_are_displaced_dials_ever_more_rarely() {
+    let listener = bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let node = Node { address: listener.local_addr().unwrap().to_string(), key: key(NODE).public() };
+    let link = Dialer::new(key(READER), Some(reader())).link(&node);
+    let mut dialled = 0;
+    tokio::select! {
+        _ = async { loop { _ = link.call(Bytes::new()).await } } => {}
+        () = async { while listener.accept().await.is_ok() { dialled += 1 } } => {}
+        () = sleep(Duration::from_secs(3)) => {}
+    }
+    // Without backing off it would be nearly 60.
+    assert!(dialled <= 25, "{dialled}");
 }

@@ -43,7 +43,7 @@ impl Allowance {
     }
 
     /// Waits until there is no debt, and then takes `cost`. Whoever gives up waiting pays nothing.
-    pub(crate) async fn wait_and_charge(&self, cost: f64) {
+    pub async fn wait_and_charge(&self, cost: f64) {
         let _first = match self.line.try_lock() {
             Ok(first) => first,
             Err(_) => self.line.lock().await,

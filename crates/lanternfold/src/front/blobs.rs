@@ -8,6 +8,7 @@ use std::sync::Arc;
 use axum::http::StatusCode;
 use axum::http::header::CACHE_CONTROL;
 use axum::response::{IntoResponse, Response};
+use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Allowance, Service};
 use tokio::sync::{Notify, Semaphore};
 
@@ -28,8 +29,8 @@ impl Blobs {
         Self { service, allowance: Allowance::new(BYTES_PER_SECOND), leaving: Arc::new(Semaphore::new(LEAVING_BYTES)) }
     }
 
-    pub fn get(&self, digest: &str, hang_up: Arc<Notify>) -> Response {
-        let Some(blob) = digest.parse().ok().and_then(|digest| self.service.held_blob(&digest)) else {
+    pub fn get(&self, digest: &Digest, hang_up: Arc<Notify>) -> Response {
+        let Some(blob) = self.service.held_blob(digest) else {
             return StatusCode::NOT_FOUND.into_response();
         };
         match self.leaving.clone().try_acquire_many_owned(blob.len() as u32) {

@@ -1,12 +1,11 @@
 //! Reading a call: a pass, and then a request, each after its length.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream};
 use axum::http::StatusCode;
 use axum::response::Response;
-use bytes::{Buf, Bytes};
+use bytes::{Buf, Bytes, BytesMut};
 use futures::StreamExt;
 use lanternfold_protocol::timing::BODY_LIMIT;
 use lanternfold_protocol::trust::Pass;
@@ -14,7 +13,7 @@ use lanternfold_protocol::{Caller, Incompatible, Refusal, Reservation, Versions}
 use tokio::time::timeout;
 
 use super::Routes;
-use super::listen::Connection;
+use super::listen::{Connection, Unchecked};
 use super::respond::{self, Rejection};
 
 /// How long a pass may take to arrive.
@@ -23,16 +22,22 @@ const PASS_LIMIT: Duration = Duration::from_secs(10);
 const LINGER: Duration = Duration::from_secs(5);
 
 impl Routes {
-    pub(super) async fn call(&self, query: Option<&str>, body: Body, connection: Arc<Connection>) -> Response {
+    pub(super) async fn call(
+        &self,
+        version: Result<(), Refusal>,
+        body: Body,
+        connection: &Connection,
+        unchecked: &mut Unchecked,
+    ) -> Response {
         let mut upload = Upload::new(body);
-        if let Err(refusal) = check_version(query) {
+        if let Err(refusal) = version {
             self.access.note_not_admitted(&refusal);
             return upload.reject(refusal.into()).await;
         }
-        match self.receive(&mut upload, &connection).await {
+        match self.receive(&mut upload, connection, unchecked).await {
             Ok((caller, request, reservation)) => {
                 let outcome = async move { caller.call(request).await };
-                respond::stream(outcome, || true, reservation, connection.hang_up.clone())
+                respond::stream(outcome, || true, reservation, connection.visitor.hang_up.clone())
             }
             Err(rejection) => upload.reject(rejection).await,
         }
@@ -42,11 +47,17 @@ impl Routes {
         &self,
         upload: &mut Upload,
         connection: &Connection,
+        unchecked: &mut Unchecked,
     ) -> Result<(Caller, Bytes, Reservation), Rejection> {
         let admit = async {
             let length = upload.length(Pass::MOST_BYTES).await?;
-            let _unchecked = connection.unchecked_bytes.try_acquire_many(length as u32).map_err(|_| Refusal::Busy)?;
-            let credential = self.passes.check(&upload.bytes(length).await?).await;
+            unchecked.grow(length)?;
+            let pass = upload.bytes(length).await?;
+            let credential = tokio::select! {
+                biased;
+                credential = self.passes.check(&pass, &connection.visitor) => credential,
+                refusal = upload.read_ahead(unchecked) => Err(refusal.into()),
+            };
             let credential = credential.inspect_err(|Rejection(_, refusal)| self.access.note_not_admitted(refusal))?;
             Ok::<_, Rejection>(self.access.admit_vouched(credential)?)
         };
@@ -56,8 +67,9 @@ impl Routes {
         let read = async {
             let length = upload.length(caller.request_limit()).await?;
             let reservation = caller.reserve(length)?;
+            let request = upload.last_bytes(length).await?;
             caller.pay_for_message(length).await;
-            Ok::<_, Rejection>((upload.last_bytes(length).await?, reservation))
+            Ok::<_, Rejection>((request, reservation))
         };
         let (request, reservation) = timeout(BODY_LIMIT, read).await.map_err(|_| Refusal::Broken)??;
         Ok((caller, request, reservation))
@@ -110,6 +122,20 @@ impl Upload {
             self.unread = chunk.map_err(|_| Refusal::Malformed)?;
         }
         Err(Refusal::Malformed)
+    }
+
+    /// Takes what arrives while we wait for something else, and resolves only if that is too much. Left to HTTP/2, each
+    /// frame would be kept in a record of its own, however short, and nothing would count those.
+    async fn read_ahead(&mut self, unchecked: &mut Unchecked) -> Refusal {
+        while let Some(Ok(chunk)) = self.chunks.next().await {
+            if let Err(refusal) = unchecked.grow(chunk.len()) {
+                return refusal;
+            }
+            let mut unread = BytesMut::from(std::mem::take(&mut self.unread));
+            unread.extend_from_slice(&chunk);
+            self.unread = unread.freeze();
+        }
+        std::future::pending().await
     }
 
     /// A browser reads no response until it has sent all of its request, so the reason would be lost if we hung up.

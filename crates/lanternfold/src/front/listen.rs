@@ -1,49 +1,51 @@
 //! The front's connections, and the bounds on what a stranger can hold.
 
-use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::pin::pin;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
+use futures::FutureExt;
 use hyper::Request;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
+use lanternfold_net::transport::{Strangers, Visitor};
 use lanternfold_protocol::timing::DRAIN_LIMIT;
-use lanternfold_protocol::{Caller, Reservation};
+use lanternfold_protocol::{Caller, Refusal, Reservation};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Notify, Semaphore, watch};
-use tokio::time::{sleep, timeout};
+use tokio::sync::watch;
+use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use super::Routes;
 
-/// Connections on which nobody has been let in. One more displaces the oldest, so that holding them keeps nobody out.
-const STRANGERS: usize = 512;
-/// The passes that one connection may have on their way in at once, in bytes.
-const UNCHECKED_BYTES: usize = 256 << 10;
-/// Once the strangers' unfinished passes add up to more, a new connection displaces the one that holds the most. Buffers
-/// that are freed and taken again on many threads cost up to twice their size, so a flood must keep few of them.
-const STRANGERS_BYTES: usize = 4 << 20;
+/// What one connection's requests may hold while no account answers for them.
+const UNCHECKED_BYTES: usize = 512 << 10;
+/// What a request takes before any of its body has come: a task, and its stream's state.
+const REQUEST_BYTES: usize = 6 << 10;
 /// What HTTP/2 lets a caller send ahead of our reading. At a round trip of 30 ms it carries 130 Mbit/s.
 const WINDOW_BYTES: u32 = 512 << 10;
 const HEAD_BYTES: usize = 16 << 10;
+/// Under HTTP/2 a byte on the wire can stand for a header that takes 150 in memory, in 64 requests at once.
+const HTTP2_HEAD_BYTES: u32 = 4 << 10;
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
-/// How long a connection may go without a request beginning. Pages refresh more often, so theirs stay open.
-const IDLE_LIMIT: Duration = Duration::from_secs(360);
 
 pub struct Connection {
-    /// Ends the connection at once.
-    pub hang_up: Arc<Notify>,
-    pub unchecked_bytes: Semaphore,
+    pub visitor: Visitor,
+    unchecked_bytes: Mutex<usize>,
     /// One of the connections that a person's account allows, once somebody has been let in.
     permit: Mutex<Option<Reservation>>,
-    asked: Notify,
+}
+
+/// The memory of a request that no account answers for yet. It counts against its connection until this is dropped.
+pub struct Unchecked {
+    connection: Arc<Connection>,
+    bytes: usize,
 }
 
 impl Connection {
@@ -51,7 +53,46 @@ impl Connection {
     pub fn note_caller(&self, caller: &Caller) {
         let mut permit = self.permit.lock();
         if permit.is_none() {
-            *permit = caller.take_connection().ok();
+            *permit = caller.take_connection().ok().inspect(|_| self.visitor.note_known());
+        }
+    }
+
+    /// Counts a request that has just begun.
+    pub fn begin_request(self: &Arc<Self>) -> Result<Unchecked, Refusal> {
+        let mut unchecked = Unchecked { connection: self.clone(), bytes: 0 };
+        unchecked.grow(REQUEST_BYTES).map(|()| unchecked)
+    }
+}
+
+impl Unchecked {
+    pub fn grow(&mut self, bytes: usize) -> Result<(), Refusal> {
+        let mut held = self.connection.unchecked_bytes.lock();
+        if *held + bytes > UNCHECKED_BYTES {
+            return Err(Refusal::Busy);
+        }
+        *held += bytes;
+        self.bytes += bytes;
+        self.connection.visitor.note_holding(*held);
+        Ok(())
+    }
+}
+
+impl Drop for Unchecked {
+    fn drop(&mut self) {
+        let mut held = self.connection.unchecked_bytes.lock();
+        *held -= self.bytes;
+        self.connection.visitor.note_holding(*held);
+    }
+}
+
+/// Runs a connection's HTTP/2 requests, but not those that were read together with the one that displaced it.
+#[derive(Clone)]
+struct Tasks(Arc<Connection>);
+
+impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Tasks {
+    fn execute(&self, request: F) {
+        if !self.0.visitor.is_displaced() {
+            tokio::spawn(request);
         }
     }
 }
@@ -64,30 +105,17 @@ pub async fn serve(
 ) {
     let stopping = watch::Sender::new(false);
     let accept = async {
-        let mut strangers: VecDeque<Weak<Connection>> = VecDeque::new();
+        let strangers = Strangers::new();
         loop {
-            let accepted = listener.accept().await;
-            strangers.retain(|stranger| stranger.upgrade().is_some_and(|open| open.permit.lock().is_none()));
-            displace_the_heaviest(&mut strangers);
-            // A failure is most likely for want of file descriptors.
-            if (strangers.len() == STRANGERS || accepted.is_err())
-                && let Some(oldest) = strangers.pop_front().and_then(|oldest| oldest.upgrade())
-            {
-                oldest.hang_up.notify_one();
-            }
-            let Ok((stream, _)) = accepted else {
-                sleep(Duration::from_millis(10)).await;
-                continue;
-            };
-            let (hang_up, permit, asked) = Default::default();
-            let connection =
-                Arc::new(Connection { hang_up, unchecked_bytes: Semaphore::new(UNCHECKED_BYTES), permit, asked });
-            strangers.push_back(Arc::downgrade(&connection));
-            let talk = greet(stream, tls.clone(), routes.clone(), connection.clone(), stopping.subscribe());
+            let (stream, visitor) = strangers.accept(&listener).await;
+            let connection = Arc::new(Connection { visitor, unchecked_bytes: Mutex::new(0), permit: Mutex::new(None) });
+            let (tls, routes, stopping) = (tls.clone(), routes.clone(), stopping.subscribe());
             tokio::spawn(async move {
                 tokio::select! {
-                    () = talk => {}
-                    () = connection.hang_up.notified() => {}
+                    biased;
+                    () = greet(stream, tls, routes, connection.clone(), stopping) => {}
+                    // Second, so that a connection which displaces itself is gone before the next one is read.
+                    () = connection.visitor.hang_up.notified() => {}
                 }
             });
         }
@@ -101,19 +129,6 @@ pub async fn serve(
     _ = timeout(DRAIN_LIMIT, stopping.closed()).await;
 }
 
-/// Hangs up on strangers, the oldest of equals first, until their passes fit [`STRANGERS_BYTES`].
-fn displace_the_heaviest(strangers: &mut VecDeque<Weak<Connection>>) {
-    let held = |stranger: &Weak<Connection>| {
-        stranger.upgrade().map_or(0, |open| UNCHECKED_BYTES - open.unchecked_bytes.available_permits())
-    };
-    while strangers.iter().map(held).sum::<usize>() > STRANGERS_BYTES {
-        let heaviest = (0..strangers.len()).rev().max_by_key(|&at| held(&strangers[at]));
-        if let Some(open) = heaviest.and_then(|at| strangers.remove(at)?.upgrade()) {
-            open.hang_up.notify_one();
-        }
-    }
-}
-
 async fn greet(
     stream: TcpStream,
     tls: Option<TlsAcceptor>,
@@ -122,9 +137,14 @@ async fn greet(
     stopping: watch::Receiver<bool>,
 ) {
     _ = stream.set_nodelay(true);
-    let Some(tls) = tls else { return talk(stream, routes, connection, stopping).await };
-    if let Ok(Ok(stream)) = timeout(HANDSHAKE_LIMIT, tls.accept(stream)).await {
-        talk(stream, routes, connection, stopping).await;
+    // Each stage is boxed, or a connection would have the memory of all of them for as long as it is open.
+    let Some(tls) = tls else { return Box::pin(talk(stream, routes, connection, stopping)).await };
+    let handshake = Box::pin(async {
+        connection.visitor.pay_for_handshake(&stream).await;
+        tls.accept(stream).await.map(Box::new)
+    });
+    if let Ok(Ok(stream)) = timeout(HANDSHAKE_LIMIT, handshake).await {
+        Box::pin(talk(stream, routes, connection, stopping)).await;
     }
 }
 
@@ -134,26 +154,22 @@ async fn talk(
     connection: Arc<Connection>,
     mut stopping: watch::Receiver<bool>,
 ) {
-    let mut http = auto::Builder::new(TokioExecutor::new());
+    let mut http = auto::Builder::new(Tasks(connection.clone()));
     // Without `writev` a reply would be copied, and its reservation released before it had left.
     http.http1().max_buf_size(HEAD_BYTES).writev(true);
     http.http2()
         .timer(TokioTimer::new())
         .max_concurrent_streams(64)
-        .max_header_list_size(HEAD_BYTES as u32)
+        .max_header_list_size(HTTP2_HEAD_BYTES)
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES);
     let service = service_fn(|request: Request<Incoming>| {
-        let (routes, connection) = (routes.clone(), connection.clone());
-        connection.asked.notify_one();
-        async move { Ok::<_, Infallible>(routes.answer(request.map(Body::new), connection).await) }
+        routes.clone().answer(request.map(Body::new), connection.clone()).map(Ok::<_, Infallible>)
     });
-    let idle = async { while timeout(IDLE_LIMIT, connection.asked.notified()).await.is_ok() {} };
     let mut serving = pin!(http.serve_connection(TokioIo::new(stream), service));
     tokio::select! {
         _ = &mut serving => return,
         _ = stopping.wait_for(|&stopping| stopping) => {}
-        () = idle => {}
     }
     serving.as_mut().graceful_shutdown();
     _ = timeout(DRAIN_LIMIT, serving).await;

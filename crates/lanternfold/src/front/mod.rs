@@ -23,16 +23,17 @@ use axum::http::header::{CACHE_CONTROL, X_CONTENT_TYPE_OPTIONS};
 use axum::http::{HeaderValue, Method, Request, StatusCode};
 use axum::response::{IntoResponse, Response};
 pub(crate) use call::{Upload, check_version};
-use lanternfold_protocol::trust::PublicKey;
-use lanternfold_protocol::{AccessControl, Membership, Service};
+use lanternfold_protocol::trust::{Digest, PublicKey};
+use lanternfold_protocol::{AccessControl, Membership, Refusal, Service};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 
 use self::blobs::Blobs;
 use self::certificate::Certificate;
-use self::listen::Connection;
+use self::listen::{Connection, Unchecked};
 use self::passes::Passes;
 use self::provider::Provider;
+use self::respond::Rejection;
 
 /// The `[web]` table of a node's settings.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -116,17 +117,50 @@ struct Routes {
     blobs: Blobs,
 }
 
+/// All that is kept of a request's head.
+enum Asked {
+    /// With the verdict on its version.
+    Call(Result<(), Refusal>),
+    Alive,
+    Blob(Digest),
+    Nothing,
+}
+
+/// In handshakes, what a request costs that no account pays for.
+const UNPAID_REQUEST: f64 = 0.2;
+
 impl Routes {
-    async fn answer(&self, request: Request<Body>, connection: Arc<Connection>) -> Response {
-        let (head, body) = request.into_parts();
-        let mut response = match (head.method, head.uri.path()) {
-            (Method::POST, "/v1/call") => self.call(head.uri.query(), body, connection).await,
-            (Method::GET, "/v1/alive") => StatusCode::NO_CONTENT.into_response(),
-            (Method::GET, path) if let Some(digest) = path.strip_prefix("/v1/blob/") => {
-                self.blobs.get(digest, connection.hang_up.clone())
+    /// Not an `async fn`, so that the headers are gone and the request is counted before the next one is read.
+    fn answer(self: Arc<Self>, request: Request<Body>, connection: Arc<Connection>) -> impl Future<Output = Response> {
+        let asked = match (request.method(), request.uri().path()) {
+            (&Method::POST, "/v1/call") => Asked::Call(check_version(request.uri().query())),
+            (&Method::GET, "/v1/alive") => Asked::Alive,
+            (&Method::GET, path) if let Some(Ok(digest)) = path.strip_prefix("/v1/blob/").map(str::parse) => {
+                Asked::Blob(digest)
             }
-            _ => StatusCode::NOT_FOUND.into_response(),
+            _ => Asked::Nothing,
         };
+        // A body that is not being read would pile up.
+        let body = if matches!(asked, Asked::Call(_)) { request.into_body() } else { Body::empty() };
+        let unchecked = connection.begin_request();
+        async move {
+            match unchecked {
+                Ok(mut unchecked) => self.respond(asked, body, &connection, &mut unchecked).await,
+                Err(refusal) => Rejection::from(refusal).into_response(),
+            }
+        }
+    }
+
+    async fn respond(&self, asked: Asked, body: Body, connection: &Connection, unchecked: &mut Unchecked) -> Response {
+        let mut response = match asked {
+            Asked::Call(version) => self.call(version, body, connection, unchecked).await,
+            Asked::Alive => StatusCode::NO_CONTENT.into_response(),
+            Asked::Blob(digest) => self.blobs.get(&digest, connection.visitor.hang_up.clone()),
+            Asked::Nothing => StatusCode::NOT_FOUND.into_response(),
+        };
+        if response.status() != StatusCode::OK {
+            connection.visitor.pay(UNPAID_REQUEST).await;
+        }
         let headers = response.headers_mut();
         headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
         headers.entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store, no-transform"));

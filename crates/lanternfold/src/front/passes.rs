@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use lanternfold_net::transport::Visitor;
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Credential, Digest, Pass, PublicKey, Voucher, unix_seconds};
 use lanternfold_protocol::{Members, Membership, Recent, Refusal};
@@ -27,13 +28,15 @@ impl Passes {
         Self { node, membership, provider, checked: Mutex::new(Recent::new(CHECKED_BYTES)) }
     }
 
-    pub async fn check(&self, pass: &[u8]) -> Result<Credential, Rejection> {
+    /// Only a pass that is new here costs a signature check.
+    pub async fn check(&self, pass: &[u8], visitor: &Visitor) -> Result<Credential, Rejection> {
         let members = self.membership.members();
         let id = (members.roster.version, self.provider.keys().version, Digest::of(pass));
         let known = self.checked.lock().get(&id);
         let credential = match known {
             Some(credential) => credential,
             None => {
+                visitor.pay(1.0).await;
                 let credential = self.open(&members, decode(pass).map_err(Refusal::from)?).await?;
                 self.checked.lock().insert(id, credential.clone(), 256 + credential.holder.len());
                 credential

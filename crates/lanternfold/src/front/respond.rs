@@ -1,13 +1,13 @@
 //! A call's response: signs of life, and then the reply or the refusal.
 
 use std::convert::Infallible;
-use std::pin::pin;
 use std::sync::Arc;
 
 use axum::body::Body;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use futures::FutureExt;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::timing::{self, SEND_LIMIT};
 use lanternfold_protocol::trust::encoding::encode;
@@ -17,6 +17,8 @@ use tokio::time::{sleep, timeout};
 const BEAT: u8 = 0;
 const REPLY: u8 = 1;
 const REFUSAL: u8 = 2;
+/// A reply up to this long needs no watching: the limit on a connection's streams bounds how many can wait.
+const SHORT_REPLY_BYTES: usize = 4 << 10;
 /// The second asks a reverse proxy not to hold the signs of life back.
 const HEADERS: [(&str, &str); 2] = [("content-type", "application/octet-stream"), ("x-accel-buffering", "no")];
 
@@ -61,10 +63,19 @@ pub fn stream(
     held: impl Send + 'static,
     hang_up: Arc<Notify>,
 ) -> Response {
+    let mut outcome = Box::pin(outcome);
+    // Most calls are answered at once, and then need no task and no timer.
+    if let Some(outcome) = outcome.as_mut().now_or_never() {
+        let chunks = match frame(outcome) {
+            (header, body) if body.len() <= SHORT_REPLY_BYTES => vec![[header, body].concat().into()],
+            (header, body) => vec![header, watched(body, held, hang_up)],
+        };
+        let chunks = futures::stream::iter(chunks.into_iter().map(Ok::<_, Infallible>));
+        return (HEADERS, Body::from_stream(chunks)).into_response();
+    }
     let (chunks, mut body) = mpsc::channel(3);
     // A task of its own, or a caller who stopped reading could freeze its retrieval while that holds a place.
     tokio::spawn(async move {
-        let mut outcome = pin!(outcome);
         let outcome = loop {
             tokio::select! {
                 biased;

@@ -1,18 +1,22 @@
 //! The calling end of a connection.
 
-use std::io;
+use std::io::{
+    self,
+    ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof},
+};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
-use lanternfold_protocol::timing::{CONNECT_LIMIT, LINK_PATIENCE};
+use lanternfold_protocol::timing::{BEAT, CONNECT_LIMIT, LINK_PATIENCE};
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Credential, Node, Signed, SigningKey};
 use lanternfold_protocol::{Calls, Health, Incompatible, Link, Network, Outgoing, Refusal, Versions};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use crate::transport::frame::{Batch, Frame, Kind};
@@ -21,6 +25,8 @@ use crate::transport::{Traffic, congestion, tls, version};
 
 /// The longest reply: a page of manifests that ends with a large one, or a fold of the largest slot.
 const REPLY_LIMIT: usize = 4 << 20;
+/// The longest that a device stays away from a node that has no room for its handshake.
+const LONGEST_BACK_OFF: Duration = Duration::from_secs(2);
 
 /// Makes links to nodes, as one identity.
 #[derive(Clone)]
@@ -88,6 +94,14 @@ struct Line {
     calls: Calls,
 }
 
+/// How a connection, or a try at one, ended.
+enum Ending {
+    TurnedAway(Refusal),
+    /// The node hung up before it had said anything, as it does when too many connect at once.
+    Displaced,
+    Lost,
+}
+
 #[async_trait::async_trait]
 impl Link for Connection {
     async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
@@ -107,24 +121,34 @@ impl Drop for Connection {
 
 impl Line {
     async fn run(self: Arc<Self>) {
-        let mut is_logged = false;
+        let (mut is_logged, mut back_off) = (false, Duration::ZERO);
         loop {
             self.calls.until_queued().await;
-            let verdict = match self.connect().await {
+            let ending = match self.connect().await {
                 Ok(stream) if version::agreed(stream.get_ref().1).is_none() => {
                     let mismatch = mismatch_with(stream).await;
                     if let Some(why) = mismatch.filter(|_| !std::mem::replace(&mut is_logged, true)) {
                         tracing::warn!(address = self.node.address, "cannot call a node: {why}");
                     }
-                    mismatch.map(Refusal::Incompatible)
+                    mismatch.map_or(Ending::Lost, |why| Ending::TurnedAway(Refusal::Incompatible(why)))
                 }
                 Ok(stream) => self.converse(stream).await,
                 Err(error) => {
                     tracing::debug!(address = self.node.address, %error, "cannot connect");
-                    None
+                    let was_hung_up_on = matches!(error.kind(), UnexpectedEof | ConnectionReset | BrokenPipe);
+                    if was_hung_up_on { Ending::Displaced } else { Ending::Lost }
                 }
             };
-            self.calls.hang_up(verdict).await;
+            // Thousands of devices that come back at once displace each other, so they spread out. A node that is down
+            // loses nothing by being dialled, and should be found as soon as it is back.
+            back_off = match ending {
+                Ending::Displaced if !self.dialer.is_node => (2 * back_off).clamp(BEAT, LONGEST_BACK_OFF),
+                _ => Duration::ZERO,
+            };
+            self.calls.hang_up(if let Ending::TurnedAway(why) = ending { Some(why) } else { None }).await;
+            if !back_off.is_zero() {
+                sleep(back_off.mul_f64(rand::random())).await;
+            }
         }
     }
 
@@ -159,13 +183,13 @@ impl Line {
         outcome
     }
 
-    /// Carries calls until the connection ends. Returns the node's reason, if it turned us away.
-    async fn converse(&self, stream: impl AsyncRead + AsyncWrite) -> Option<Refusal> {
+    /// Carries calls until the connection ends.
+    async fn converse(&self, stream: impl AsyncRead + AsyncWrite) -> Ending {
         let (mut reader, writer) = tokio::io::split(stream);
         tokio::select! {
-            verdict = self.receive(&mut reader) => verdict,
-            _ = self.send(writer) => None,
-            () = self.calls.until_silent() => None,
+            ending = self.receive(&mut reader) => ending,
+            _ = self.send(writer) => Ending::Lost,
+            () = self.calls.until_silent() => Ending::Lost,
         }
     }
 
@@ -187,18 +211,20 @@ impl Line {
         }
     }
 
-    async fn receive(&self, reader: &mut (impl AsyncRead + Unpin)) -> Option<Refusal> {
-        loop {
-            let frame = Frame::read(reader, REPLY_LIMIT).await.ok()?;
+    async fn receive(&self, reader: &mut (impl AsyncRead + Unpin)) -> Ending {
+        let mut ending = Ending::Displaced;
+        while let Ok(frame) = Frame::read(reader, REPLY_LIMIT).await {
+            ending = Ending::Lost;
             let outcome = match frame.kind {
                 Kind::Beat => continue,
                 Kind::Reply => Ok(frame.body),
-                Kind::Refusal if frame.call == 0 => return decode(&frame.body).ok(),
+                Kind::Refusal if frame.call == 0 => return decode(&frame.body).map_or(ending, Ending::TurnedAway),
                 Kind::Refusal => Err(decode(&frame.body).unwrap_or(Refusal::Malformed)),
-                Kind::Hello | Kind::Call | Kind::Cancel => return None,
+                Kind::Hello | Kind::Call | Kind::Cancel => break,
             };
             self.calls.note_reply(frame.call, outcome);
         }
+        ending
     }
 }
 

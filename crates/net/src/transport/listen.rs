@@ -1,6 +1,6 @@
 //! The called end of a connection.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
@@ -9,29 +9,31 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use lanternfold_protocol::timing::{BEAT, BODY_LIMIT, DRAIN_LIMIT, SEND_LIMIT};
 use lanternfold_protocol::trust::SigningKey;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::{AccessControl, Caller, Incompatible, Refusal, Reservation, Versions};
 use parking_lot::Mutex;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 use crate::transport::frame::{Batch, Frame, Header, Kind};
 use crate::transport::socket::{Observer, Socket, TLS_BUFFER_BYTES};
-use crate::transport::{congestion, tls, version};
+use crate::transport::{Strangers, congestion, tls, version};
 
-/// Connections that have yet to show who they are. One more displaces the oldest, so strangers who hold connections
-/// open keep nobody out.
-const UNKNOWN_LIMIT: usize = 512;
 const GREETING_LIMIT: Duration = Duration::from_secs(5);
 const HELLO_BYTES: usize = 4096;
-/// How long a connection may go without a frame beginning.
-const IDLE_LIMIT: Duration = Duration::from_secs(300);
+/// A request up to this long is begun on its connection's own task. A longer one may be work for another thread.
+const SHORT_REQUEST_BYTES: usize = 256;
+/// After this long without a packet, the system asks whether the other end is still there. So the connections of
+/// devices that have vanished are freed, with no timer of ours.
+const KEEPALIVE: Duration = Duration::from_secs(60);
 /// How long a caller has to read our last frames: why it is cut off, or a stopping node's replies.
 const LINGER: Duration = Duration::from_secs(1);
 
@@ -40,6 +42,7 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     congestion::apply(&socket);
+    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 6))?;
     socket.bind(address)?;
     socket.listen(4096)
 }
@@ -55,27 +58,22 @@ pub async fn serve(
     let acceptor = TlsAcceptor::from(tls::server_config(key));
     let stopping = watch::Sender::new(false);
     let accept = async {
-        let mut unknown: VecDeque<oneshot::Sender<()>> = VecDeque::new();
+        let strangers = Strangers::new();
         loop {
-            let Ok((stream, _)) = listener.accept().await else {
-                // Out of file descriptors, most likely.
-                unknown.pop_front();
-                sleep(Duration::from_millis(10)).await;
-                continue;
-            };
-            unknown.retain(|waiting| !waiting.is_closed());
-            if unknown.len() == UNKNOWN_LIMIT {
-                unknown.pop_front();
-            }
-            let (waiting, displaced) = oneshot::channel();
-            unknown.push_back(waiting);
+            let (stream, visitor) = strangers.accept(&listener).await;
             let (acceptor, access, stopping) = (acceptor.clone(), access.clone(), stopping.subscribe());
             tokio::spawn(async move {
                 let session = Arc::new(Session::default());
+                // Boxed, or every open connection would keep the memory that its handshake took.
+                let greeting = Box::pin(async {
+                    visitor.pay_for_handshake(&stream).await;
+                    greet(stream, &acceptor, &access, session.clone()).await
+                });
                 let greeted = tokio::select! {
-                    greeted = timeout(GREETING_LIMIT, greet(stream, &acceptor, &access, session.clone())) => greeted,
-                    _ = displaced => return,
+                    greeted = timeout(GREETING_LIMIT, greeting) => greeted,
+                    () = visitor.hang_up.notified() => return,
                 };
+                drop(visitor);
                 if let Ok(Ok((stream, caller))) = greeted {
                     session.run(stream, caller, stopping).await;
                 }
@@ -91,7 +89,7 @@ pub async fn serve(
     _ = timeout(DRAIN_LIMIT, stopping.closed()).await;
 }
 
-type Stream = TlsStream<Socket<Arc<Session>>>;
+type Stream = Box<TlsStream<Socket<Arc<Session>>>>;
 
 async fn greet(
     stream: TcpStream,
@@ -99,7 +97,7 @@ async fn greet(
     access: &Arc<AccessControl>,
     session: Arc<Session>,
 ) -> io::Result<(Stream, Caller)> {
-    let mut stream = acceptor.accept(Socket::new(stream, session)?).await?;
+    let mut stream = Box::new(acceptor.accept(Socket::new(stream, session)?).await?);
     stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES));
     if version::agreed(stream.get_ref().1).is_none() {
         let caller = version::exchange(&mut stream).await?;
@@ -175,8 +173,7 @@ impl Session {
     ) -> io::Result<Infallible> {
         let limit = caller.request_limit();
         loop {
-            // A caller that is merely idle is told nothing: it will dial again when it has something to ask.
-            let header = timeout(IDLE_LIMIT, Header::read(reader, usize::MAX)).await.map_err(io::Error::other)??;
+            let header = Header::read(reader, usize::MAX).await?;
             let Header { kind, call, length } = header;
             // A newer roster may have raised the limit since the connection began.
             if length > limit && length > caller.request_limit() {
@@ -216,13 +213,18 @@ impl Session {
         caller: Arc<Caller>,
         replies: mpsc::Sender<Outgoing>,
     ) {
-        let session = self.clone();
-        // Held across the spawn, so that a quick task cannot take itself off the list before it is on it.
-        let mut running = self.running.lock();
-        let task = tokio::spawn(async move {
+        let (session, is_short) = (self.clone(), body.len() <= SHORT_REQUEST_BYTES);
+        let mut work = Box::pin(async move {
             _ = replies.send((Frame::reply(call, caller.call(body).await), Some(reservation))).await;
             session.running.lock().remove(&call);
         });
+        // Most calls are answered at once, and then need no task, no second thread and no beat.
+        if is_short && work.as_mut().now_or_never().is_some() {
+            return;
+        }
+        // Held across the spawn, so that a quick task cannot take itself off the list before it is on it.
+        let mut running = self.running.lock();
+        let task = tokio::spawn(work);
         running.insert(call, task.abort_handle());
         // The call's bytes may have arrived before our last frame left, and then nothing else would start the beats.
         self.stirred.notify_one();

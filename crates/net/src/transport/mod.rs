@@ -8,6 +8,7 @@ mod dial;
 pub mod frame;
 mod listen;
 mod socket;
+mod strangers;
 pub mod tls;
 mod version;
 
@@ -15,3 +16,4 @@ pub use congestion::choose_congestion_control;
 pub use dial::Dialer;
 pub use listen::{bind, serve};
 pub use socket::Traffic;
+pub use strangers::{Strangers, Visitor};

@@ -1,0 +1,135 @@
+//! Connections on which nobody has been let in yet. No account can be charged for them, so they share one allowance of
+//! places, memory and processor time.
+//!
+//! When places or memory run out, an earlier stranger is hung up on. Refusing the newcomer would let whoever holds
+//! connections open keep everybody out.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanternfold_protocol::Allowance;
+use parking_lot::Mutex;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
+
+const PLACES: usize = 512;
+/// Buffers that are freed and taken again on many threads cost up to twice their size, so a flood must keep few of them.
+const BYTES: usize = 4 << 20;
+/// While memory is short, a stranger who needs no more than this displaces another. It is room for a call and its pass.
+const MODEST_BYTES: usize = 16 << 10;
+/// For each thread that carries messages, of whose time this is about half.
+const HANDSHAKES_PER_SECOND: f64 = 2000.0;
+
+/// The strangers at one listening socket.
+pub struct Strangers {
+    state: Mutex<State>,
+    handshakes: Allowance,
+}
+
+/// One connection, which counts as a stranger's until [`Self::note_known`].
+pub struct Visitor {
+    strangers: Arc<Strangers>,
+    number: u64,
+    /// Told when the connection must end at once.
+    pub hang_up: Arc<Notify>,
+}
+
+#[derive(Default)]
+struct State {
+    /// In order of arrival.
+    places: BTreeMap<u64, Place>,
+    /// What the displaced hold. It counts until they are gone, which in a flood takes a while.
+    leaving: BTreeMap<u64, usize>,
+    last: u64,
+    /// The sum over both.
+    bytes: usize,
+}
+
+struct Place {
+    hang_up: Arc<Notify>,
+    bytes: usize,
+}
+
+impl Strangers {
+    /// None yet. Call it on the runtime that will serve them.
+    pub fn new() -> Arc<Self> {
+        let threads = tokio::runtime::Handle::current().metrics().num_workers();
+        Arc::new(Self { state: Mutex::default(), handshakes: Allowance::new(HANDSHAKES_PER_SECOND * threads as f64) })
+    }
+
+    /// The next connection. If every place is taken, it gets the oldest stranger's.
+    pub async fn accept(self: &Arc<Self>, listener: &TcpListener) -> (TcpStream, Visitor) {
+        let stream = loop {
+            if let Ok((stream, _)) = listener.accept().await {
+                break stream;
+            }
+            // Out of file descriptors, most likely.
+            self.state.lock().displace_the_oldest();
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        };
+        let (state, hang_up) = (&mut *self.state.lock(), Arc::<Notify>::default());
+        if state.places.len() == PLACES {
+            state.displace_the_oldest();
+        }
+        state.last += 1;
+        state.places.insert(state.last, Place { hang_up: hang_up.clone(), bytes: 0 });
+        (stream, Visitor { strangers: self.clone(), number: state.last, hang_up })
+    }
+}
+
+impl Visitor {
+    /// From now on an account answers for the connection.
+    pub fn note_known(&self) {
+        let state = &mut *self.strangers.state.lock();
+        let held = state.places.remove(&self.number).map(|place| place.bytes);
+        state.bytes -= held.or_else(|| state.leaving.remove(&self.number)).unwrap_or(0);
+    }
+
+    /// Whether it has been told to hang up, to make room.
+    pub fn is_displaced(&self) -> bool {
+        self.strangers.state.lock().leaving.contains_key(&self.number)
+    }
+
+    /// Notes how much memory its unchecked requests hold now. If that makes too much for strangers, one of them goes.
+    pub fn note_holding(&self, bytes: usize) {
+        let state = &mut *self.strangers.state.lock();
+        let Some(place) = state.places.get_mut(&self.number) else { return };
+        let before = std::mem::replace(&mut place.bytes, bytes);
+        state.bytes = state.bytes + bytes - before;
+        if bytes > before && state.bytes > BYTES {
+            let heaviest = || state.places.iter().rev().max_by_key(|(_, place)| place.bytes).map(|(&number, _)| number);
+            state.displace(if bytes > MODEST_BYTES { Some(self.number) } else { heaviest() });
+        }
+    }
+
+    /// Waits for its turn at work that nobody can be charged for, which takes as long as this many handshakes.
+    pub async fn pay(&self, handshakes: f64) {
+        self.strangers.handshakes.wait_and_charge(handshakes).await;
+    }
+
+    /// As [`Self::pay`], once the other end has begun a handshake. Connections that stay silent cost nothing.
+    pub async fn pay_for_handshake(&self, stream: &TcpStream) {
+        _ = stream.readable().await;
+        self.pay(1.0).await;
+    }
+}
+
+impl Drop for Visitor {
+    fn drop(&mut self) {
+        self.note_known();
+    }
+}
+
+impl State {
+    fn displace_the_oldest(&mut self) {
+        self.displace(self.places.keys().next().copied());
+    }
+
+    fn displace(&mut self, number: Option<u64>) {
+        if let Some((number, place)) = number.and_then(|number| self.places.remove_entry(&number)) {
+            self.leaving.insert(number, place.bytes);
+            place.hang_up.notify_one();
+        }
+    }
+}
