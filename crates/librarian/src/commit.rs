@@ -40,6 +40,8 @@ pub struct Committer {
     pending: Vec<Pending>,
     /// Turns in a row that had writes to commit, and lost to another librarian.
     fruitless_turns: usize,
+    /// When the first of those began, or else the present turn.
+    trying_since: Instant,
     stripe_cache: StripeCache,
     checkpoints: Checkpoints,
 }
@@ -78,6 +80,7 @@ impl Committer {
             undecided: None,
             pending: Vec::new(),
             fruitless_turns: 0,
+            trying_since: Instant::now(),
             stripe_cache: StripeCache::new(STRIPE_CACHE_BYTES),
             checkpoints: Checkpoints::default(),
         }
@@ -114,10 +117,15 @@ impl Committer {
     /// A turn may be dropped at any wait: a swap that is under way stays undecided, and the next turn settles it.
     async fn turn_unless_servers_are_lost(&mut self, housekeeping: bool) -> Result<bool, TurnError> {
         let members = self.librarian.membership.members();
+        // Servers that were silent through a lost turn have had their chance, and writers need the time to go elsewhere.
+        if self.fruitless_turns == 0 {
+            self.trying_since = Instant::now();
+        }
+        let started = self.trying_since;
         tokio::select! {
             biased;
             outcome = self.turn(&members, housekeeping) => outcome,
-            refusal = watch::until_servers_are_lost(&members) => Err(refusal.into()),
+            refusal = watch::until_servers_are_lost(&members, started) => Err(refusal.into()),
         }
     }
 

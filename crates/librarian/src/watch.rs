@@ -44,9 +44,8 @@ pub fn is_short(members: &Members, cell: usize) -> bool {
     shortfall(members, &[cell], |health| !health.is_doubtful()).is_some()
 }
 
-/// Returns once some cell has lost too many servers to take a commit.
-pub async fn until_servers_are_lost(members: &Members) -> Refusal {
-    let started = Instant::now();
+/// Returns once some cell has lost too many servers to take a commit that was `started` then.
+pub async fn until_servers_are_lost(members: &Members, started: Instant) -> Refusal {
     loop {
         sleep(BEAT / 2).await;
         let lost = |cell| shortfall(members, &[cell], |health| !is_lost(health));
