@@ -36,11 +36,13 @@ If you read only five, read [scheme-and-layout](scheme-and-layout.md), [query-sh
 
 | Entry | The question that it answers |
 | --- | --- |
-| [two-halves](two-halves.md) | How did 4 servers learn what was read by timing the reader, and what stops that now? |
+| [a-busy-pause](a-busy-pause.md) | How did a relay time the decoding although it had a thread of its own, and how could a writer mark a document? |
+| [two-halves](two-halves.md) † | How did 4 servers learn what was read by timing the reader, and what stops that now? |
 | [naming-liars](naming-liars.md) | How does a relay, which cannot read answers, prove which servers give wrong ones? |
 | [no-final-word](no-final-word.md) | What does a reader do about a relay that refuses, stalls or returns rubbish? |
 | [one-hostile-party](one-hostile-party.md) | What harm could one bad key, slow server, flooding writer or unknown file format do, and what limits it now? |
-| [access-control](access-control.md) | Who may connect to a node, and how much may they take of it? |
+| [bounded-shares](bounded-shares.md) | How did a stranger, a relay and a writer each take most of a node, and how is work charged for now? |
+| [access-control](access-control.md) † | Who may connect to a node, and how much may they take of it? |
 
 ## In a browser
 
@@ -63,6 +65,7 @@ If you read only five, read [scheme-and-layout](scheme-and-layout.md), [query-sh
 | [scan-kernel](scan-kernel.md) † | What did the kernel before it gain from Strassen's and Winograd's methods? |
 | [scan-schedule](scan-schedule.md) † | Why does a query join a scan that goes round and round, and not wait for the next pass? |
 | [messages](messages.md) | What does a retrieval cost apart from the scan, and what reduced that? |
+| [many-connections](many-connections.md) | What do 3,750 open devices cost a relay, and how soon are they all back after a restart? |
 | [transport](transport.md) † | Why do nodes use frames of our own and not HTTP/2? |
 | [relay](relay.md) † | Which servers should a relay ask, and when should it ask more? |
 | [choosing-a-relay](choosing-a-relay.md) † | How does one slow relay not decide the slowest 1% of waits? |

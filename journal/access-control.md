@@ -1,5 +1,7 @@
 # Access control: who gets in, and how much they may take
 
+> **Superseded in part.** Rates are now [charged before the work, from one table](bounded-shares.md), and strangers share one allowance. The rest stands.
+
 ## The problem
 
 Servers and relays are not trusted, any of 60,000 caseworkers' devices may be stolen, and anyone at all can reach a

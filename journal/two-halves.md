@@ -1,5 +1,7 @@
 # A reader whose decoding no peer can time
 
+> **Superseded in part.** The decoder no longer sleeps through its pause, because [a peer could time that](a-busy-pause.md). The rest stands.
+
 ## The problem
 
 A review made within the project, apart from the code, showed that 4 servers could learn which seat of a stripe the reading room
