@@ -133,8 +133,15 @@ async fn main() -> Result<()> {
         tokio::spawn(device.follow(counts.clone(), heard[heard.len() - 1].clone()));
     }
     let until_all_are_heard = async |since: Instant| {
-        while heard.iter().any(|heard| *heard.lock() < since) && since.elapsed().as_secs() < 90 {
-            sleep(Duration::from_millis(50)).await;
+        for tick in 1..=900 {
+            let missing = heard.iter().filter(|heard| *heard.lock() < since).count();
+            if missing == 0 {
+                break;
+            } else if tick % 50 == 0 {
+                let (failed, own) = (counts.failed.load(Relaxed), processor_seconds(std::process::id()).unwrap_or(0.0));
+                eprintln!("{missing} unheard, {failed} calls failed, {own} s of this program's processor time");
+            }
+            sleep(Duration::from_millis(100)).await;
         }
         since.elapsed().as_secs_f64()
     };

@@ -16,7 +16,9 @@ use tokio::sync::Notify;
 const PLACES: usize = 512;
 /// Buffers that are freed and taken again on many threads cost up to twice their size, so a flood must keep few of them.
 const BYTES: usize = 4 << 20;
-/// While memory is short, a stranger who needs no more than this displaces another. It is room for a call and its pass.
+/// The displaced may hold this much until they are gone. Beyond it, whoever needs more than [`MODEST_BYTES`] goes too.
+const LEAVING_BYTES: usize = 2 * BYTES;
+/// Room for a call and a usual pass.
 const MODEST_BYTES: usize = 16 << 10;
 /// For each thread that carries messages, of whose time this is about half.
 const HANDSHAKES_PER_SECOND: f64 = 2000.0;
@@ -39,11 +41,11 @@ pub struct Visitor {
 struct State {
     /// In order of arrival.
     places: BTreeMap<u64, Place>,
-    /// What the displaced hold. It counts until they are gone, which in a flood takes a while.
-    leaving: BTreeMap<u64, usize>,
-    last: u64,
-    /// The sum over both.
     bytes: usize,
+    /// What each of the displaced holds. In a flood it takes them a while to go.
+    leaving: BTreeMap<u64, usize>,
+    leaving_bytes: usize,
+    last: u64,
 }
 
 struct Place {
@@ -82,8 +84,8 @@ impl Visitor {
     /// From now on an account answers for the connection.
     pub fn note_known(&self) {
         let state = &mut *self.strangers.state.lock();
-        let held = state.places.remove(&self.number).map(|place| place.bytes);
-        state.bytes -= held.or_else(|| state.leaving.remove(&self.number)).unwrap_or(0);
+        state.bytes -= state.places.remove(&self.number).map_or(0, |place| place.bytes);
+        state.leaving_bytes -= state.leaving.remove(&self.number).unwrap_or(0);
     }
 
     /// Whether it has been told to hang up, to make room.
@@ -91,15 +93,17 @@ impl Visitor {
         self.strangers.state.lock().leaving.contains_key(&self.number)
     }
 
-    /// Notes how much memory its unchecked requests hold now. If that makes too much for strangers, one of them goes.
+    /// Notes how much memory its unchecked requests hold now. If strangers then hold too much, those with most go.
     pub fn note_holding(&self, bytes: usize) {
         let state = &mut *self.strangers.state.lock();
         let Some(place) = state.places.get_mut(&self.number) else { return };
-        let before = std::mem::replace(&mut place.bytes, bytes);
-        state.bytes = state.bytes + bytes - before;
-        if bytes > before && state.bytes > BYTES {
-            let heaviest = || state.places.iter().rev().max_by_key(|(_, place)| place.bytes).map(|(&number, _)| number);
-            state.displace(if bytes > MODEST_BYTES { Some(self.number) } else { heaviest() });
+        state.bytes = state.bytes + bytes - std::mem::replace(&mut place.bytes, bytes);
+        if bytes > MODEST_BYTES && state.leaving_bytes > LEAVING_BYTES {
+            state.displace(Some(self.number));
+        }
+        while state.bytes > BYTES {
+            let heaviest = state.places.iter().rev().max_by_key(|(_, place)| place.bytes);
+            state.displace(heaviest.map(|(&number, _)| number));
         }
     }
 
@@ -128,6 +132,8 @@ impl State {
 
     fn displace(&mut self, number: Option<u64>) {
         if let Some((number, place)) = number.and_then(|number| self.places.remove_entry(&number)) {
+            self.bytes -= place.bytes;
+            self.leaving_bytes += place.bytes;
             self.leaving.insert(number, place.bytes);
             place.hang_up.notify_one();
         }
