@@ -61,7 +61,12 @@ limit: a write holds one of its writer's 256 places until it has left the queue,
 | Blobs read for a relay that asks and cancels 10,000 times in 10 s | 10,000 | at most 240, and so for a server and a reader |
 | Time to read 30,000 cancellations of no call | 5 ms | 1 s |
 | The commit that takes a write which comes just after 249 of another writer's (simulated) | the 11th, which was the last | by the 3rd, also behind three such writers |
-| A front's growth under the 32,000 requests, with two threads | FRONT_BEFORE | FRONT_AFTER |
+| A front's growth under the 32,000 requests | 2,318 MB, with 32 threads | 36 to 41 MB, with two |
+
+Our first bound on strangers still let the front grow by 115 MB. A connection that is told to go keeps its memory until its task next runs, and in a flood that
+is after every other connection's. The second had newcomers go first while memory was short, and an older test showed that squatters then kept their places. Now the
+oldest go first, and newcomers only while 8 MiB are still on their way out. Another older test found that we had dropped the least charge for a piece, so that
+a flood of tiny ones was nearly free.
 
 We did not repeat the review's measurements of a server's capacity, of the write's 2.75 s, or of the checkpoint on a running library.
 

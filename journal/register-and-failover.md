@@ -94,3 +94,9 @@ replaced the same document.
 - **The gateway leaves out empty fields.** The first etcd register panicked on a key that did not exist yet.
 
 With a writer that draws a new id for each retry, or a recovery that ignores a register that is ahead, the tests fail.
+
+## A lost turn does not start the wait afresh
+
+A librarian gives silent servers a second chance of 1.4 s before it refuses. That used to count from the start of each turn. A seed of the simulation
+made a librarian deaf in mid-commit while another went on committing. Its staging failed after 2 s, the register had moved on, and so it took the turn for merely
+lost and waited again. Its refusal came 4.7 s after the write began, too late for the writer to go elsewhere. The chance now counts from the first of a run of lost turns.

@@ -49,7 +49,8 @@ impl Tenancy {
         for &role in nodes {
             let before = self.peak_memory(role);
             held.push(attack(self, self.node(role)).await);
-            let grown = self.peak_memory(role) - before;
+            // The system counts pages only roughly, so even the peak can fall a little.
+            let grown = self.peak_memory(role).saturating_sub(before);
             println!("the {role} grew by {grown} MB");
             assert!(grown <= most_megabytes, "the {role} grew by {grown} MB");
         }
