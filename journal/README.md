@@ -1,7 +1,8 @@
 # The journal
 
 The journal says why Lanternfold is built as it is. Each entry covers one decision: the problem and how we knew of it, what was tried
-and with what figures, what was chosen, and what we guessed wrongly. Where a losing option was built, its commit is named.
+and with what figures, what was chosen, and what we guessed wrongly. Where a losing option was built, its commit is named,
+or the entry says that it was never committed.
 
 Read [ARCHITECTURE.md](../ARCHITECTURE.md) first, since the entries use its words. An entry records what was true when it was written. One that a later
 decision has changed says so in its first lines, and is marked † below. For the system as it is now, see [the protocol](../docs/protocol.md) and

@@ -90,8 +90,8 @@ has the rest.
 
 A new auditor added long documents, titles, the TypeScript reader, liars, bursts and unreadable files, and made three passes of 33 scenarios with
 slots of 16 KiB on one busy 32-core machine. The last, at `58aca15`, broke no promise in 74,275 reads and 11,273 writes. The first found that
-servers removed a damaged piece of a replaced snapshot too early (`41afaa5`). It also had 3 writes refused with 6 full disks, probably because the
-machine was starved; [the verdicts](../docs/promises.md#failures-in-the-earlier-passes) have the evidence. Nothing ran on separate machines.
+servers removed a damaged piece of a replaced snapshot too early (`41afaa5`). It also had 3 writes refused with 6 full disks, for a cause that is
+still unknown; [the verdicts](../docs/promises.md#failures-in-the-earlier-passes) have the evidence. Nothing ran on separate machines, and the records of these passes were not kept.
 
 Four failures were mistakes in the audit's new code, which was then changed. Someone else checked the first three changes.
 
@@ -100,3 +100,20 @@ Four failures were mistakes in the audit's new code, which was then changed. Som
 - The recorder kept only the end of a long error message, and so lost the words that reported an outage.
 - One claim about a replaced piece was made before the 8 s for which servers keep it.
 - With small slots, `full_relay` did not always fill the relay, and said so. It has its slots of 256 KiB again.
+
+## The second check of `full_relay`
+
+That last change, `eedcfe9`, was made after a failure and went in unchecked. Someone who had no part in it has since read it. **Verdict: the test was wrong, and
+the changed one is as strict.**
+
+- The scenario was written for slots of 256 KiB (`05ace61`). The setting that shrinks them came with `d88770e`, 12 minutes before the change, which only undoes it for this scenario.
+- No limit, duration, load or claim changed, nor did the checker. The claim that the relay was really full still stands in every round, and larger slots make the other readers' task harder.
+- What failed, by the auditor's account, was that claim: the fault had not been brought about, so the run showed nothing either way. That record was not
+  kept, so we cannot confirm that nothing else failed in it.
+
+## Claims that went beyond the evidence
+
+A review of `8ac5056` found several, now corrected. We had called the burst promise kept on a small test that agreed with us, although the one full-size burst did
+not. We had called a scenario kept because it passed when run again, which our own rule on fault tests forbids. The changelog stated as fact what only the
+simulation had shown. Two figures in the capacity guide had come from an earlier build and from arithmetic rather than from the data. In each case the journal or the
+raw data had it right, and the summary lost the qualification.

@@ -52,7 +52,8 @@ it can simply happen after the pin.
 ## What a search needs
 
 Names, lengths and details form a *listing*, which only listing and searching fetch. These sizes come from the `catalog` example of the
-`lanternfold` crate. The variants are edits of one line in `table.rs` or `checkpoint.rs`, and were not committed.
+`lanternfold` crate. The variants are edits of one line in `table.rs` or `checkpoint.rs`, and were not committed. So only the row in bold can be
+reproduced from the history, and the others rest on this note alone.
 
 | Layout | Sent | Compressing all sections |
 | --- | --- | --- |

@@ -8,6 +8,8 @@ All figures are measured, with 400,000 documents that fill their slots and do no
 times, nine in ten by skewed popularity and the rest for names just written. The machines were rented AMD EPYC (Zen 5) virtual machines, one for each
 node, with 16 four-core relays, a four-core librarian and 3 to 7 load generators. Traffic went through tunnels that use the machines' own cores, and bytes
 are counted at the relays' network cards. [`forty-servers.csv`](../bench/results/forty-servers.csv) has each phase of each run.
+Its columns for traffic, cores and memory were read from the machines' counters by a script that was not kept, so the commands below do not reproduce them.
+No run lasted until a checkpoint fell due, and the clients of each generator shared one catalog, which was therefore always current.
 
 ```sh
 lanternfold cluster plan plan --documents 400000 --sizes full --servers HOST... --relays HOST... --librarians HOST

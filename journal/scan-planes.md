@@ -62,7 +62,8 @@ waits for memory.
 ## The kernel's variants
 
 Milliseconds for a pass over 4.4 GB on eight threads, on each of the three machines. The variants of one row ran in one process, taking
-turns every 12 ms, since separate runs differed by more than the variants did. Compare only within a row.
+turns every 12 ms, since separate runs differed by more than the variants did. Compare only within a row. Two losers were never
+committed, so their rows cannot be reproduced.
 
 | Tried | Batch | Kept | Lost | Commit |
 | --- | --- | --- | --- | --- |
