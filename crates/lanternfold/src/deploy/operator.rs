@@ -5,11 +5,12 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use lanternfold_client::Error;
 use lanternfold_disk::create_private_folder;
-use lanternfold_protocol::Peer;
 use lanternfold_protocol::messages::{GetStatus, State, Status};
 use lanternfold_protocol::trust::{Node, OpeningKey, PublicKey, Role, Roster, SealingKey, Signed, SigningKey};
+use lanternfold_protocol::{Peer, Refusal};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -17,6 +18,8 @@ use crate::deploy::BadInput;
 use crate::deploy::genesis::{Founders, Genesis, has_moved_on};
 use crate::deploy::node::membership;
 use crate::deploy::settings::{NodeKeys, NodeSettings, read_binary, write_binary, write_toml};
+
+const STATUS_LIMIT: Duration = Duration::from_secs(5);
 
 /// The public half of a node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,7 +66,8 @@ pub fn create(
     settings: &NodeSettings,
 ) -> Result<Card> {
     let keys_file = dir.join(&settings.keys);
-    ensure!(!keys_file.exists(), BadInput(format!("{} already holds a node's keys; name a new folder", dir.display())));
+    let is_used = keys_file.exists() || dir.join(NodeSettings::FILE).exists();
+    ensure!(!is_used, BadInput(format!("{} already holds a node; name a new folder", dir.display())));
     let (role, share, opening) = match duty {
         Duty::Server { share, opening } => {
             (Role::Server, Some(share), opening.or_else(|| Some(OpeningKey::generate())))
@@ -111,13 +115,11 @@ pub async fn join(settings: &NodeSettings, roster: &Path, genesis: Option<&Path>
 
 /// Asks a node of this machine for its status until it is ready.
 pub async fn until_ready(settings: &NodeSettings, patience: Duration) -> Result<Status> {
-    let key = settings.load_keys()?.signing;
-    let node = Node { address: settings.listen.to_string(), key: key.public() };
-    let peer = Peer::new(node, std::sync::Arc::new(lanternfold_net::transport::Dialer::new(key, None)));
+    let peer = own_node(settings)?;
     let deadline = Instant::now() + patience;
     loop {
-        let why = match timeout(Duration::from_secs(5), peer.call(GetStatus)).await {
-            Ok(Ok(status)) if status.state == State::Ready => return Ok(status),
+        let why = match timeout(STATUS_LIMIT, peer.call(GetStatus)).await {
+            Ok(Ok(status)) if holds_its_shard(&status) => return Ok(status),
             Ok(Ok(Status { trouble: Some(trouble), .. })) => trouble,
             Ok(Ok(Status { state: State::Starting, .. })) => "it is waiting for enough servers to let it in".into(),
             Ok(Ok(status)) => format!("it is catching up, with {} pieces to go", status.missing_pieces),
@@ -127,4 +129,55 @@ pub async fn until_ready(settings: &NodeSettings, patience: Duration) -> Result<
         ensure!(Instant::now() < deadline, Error::unavailable(format!("the node is not ready: {why}")));
         sleep(Duration::from_millis(100)).await;
     }
+}
+
+/// Deletes a stopped server's data, or the `copy` of it that has this name, if the library can do without it.
+pub async fn discard(settings: &NodeSettings, copy: Option<&str>) -> Result<()> {
+    let keys = settings.load_keys()?;
+    ensure!(keys.opening.is_some(), BadInput("this is not a server; a librarian's data is the register".into()));
+    let folder = copy.map_or(settings.data.clone(), |name| settings.data.with_file_name(name));
+    let own_name = settings.data.file_name().unwrap_or_default().to_string_lossy();
+    ensure!(
+        copy.is_none_or(|name| name.starts_with(&format!("{own_name}.")) && !name.contains('/')),
+        BadInput(format!("--copy takes the name of a folder beside the data, such as {own_name}.before"))
+    );
+    if copy.is_none() {
+        let reply = timeout(STATUS_LIMIT, own_node(settings)?.call(GetStatus)).await;
+        ensure!(
+            matches!(reply, Ok(Err(Refusal::Unreachable))),
+            BadInput("this server is running; stop it first".into())
+        );
+    }
+
+    // A server that has left the roster was let go by `tenant publish`, which made the same count.
+    let members = membership(settings, &keys)?.members();
+    let (key, scheme) = (keys.signing.public(), members.roster.scheme);
+    if let Some(cell) = members.cells.iter().find(|cell| cell.iter().any(|server| server.node.key == key)) {
+        let replies = join_all(cell.iter().map(|server| timeout(STATUS_LIMIT, server.call(GetStatus)))).await;
+        let replies: Vec<_> = replies.into_iter().flatten().collect();
+        let has_left =
+            replies.iter().filter(|reply| matches!(reply, Err(Refusal::Denied(_)))).count() >= scheme.pin_quorum();
+        let holding = replies.iter().flatten().filter(|status| holds_its_shard(status)).count();
+        ensure!(
+            has_left || holding >= scheme.write_quorum(),
+            Error::unavailable(format!(
+                "nothing was deleted: only {holding} servers of this cell hold the documents, and with fewer than {} \
+                 they are lost for good. Keep this disk until {} are ready",
+                scheme.seats,
+                scheme.write_quorum()
+            ))
+        );
+    }
+    std::fs::remove_dir_all(&folder).with_context(|| format!("cannot delete {}", folder.display()))
+}
+
+/// A server calls itself ready while the last few pieces are on their way, and those may be all that a library has.
+pub(crate) fn holds_its_shard(status: &Status) -> bool {
+    status.state == State::Ready && status.missing_pieces == 0
+}
+
+fn own_node(settings: &NodeSettings) -> Result<Peer> {
+    let key = settings.load_keys()?.signing;
+    let node = Node { address: settings.listen.to_string(), key: key.public() };
+    Ok(Peer::new(node, std::sync::Arc::new(lanternfold_net::transport::Dialer::new(key, None))))
 }

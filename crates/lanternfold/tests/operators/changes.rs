@@ -116,3 +116,26 @@ fn a_roster_that_would_stop_writes_or_leave_stale_servers_attesting_reaches_no_n
     // With the relay gone too, the retired servers are all that a device from the first roster knows.
     shell.prints("stop relay; lanternfold --profile registrar.toml --state new get iqbal.txt", "Dismissed.");
 }
+
+#[test]
+fn a_disk_is_not_discarded_while_the_library_needs_it() {
+    let mut shell = Shell::with_library();
+    shell.refuses("node discard server-0", 2, "is running");
+    shell.run("for node in server-{0..6}; do stop $node; done");
+    shell.refuses("node discard server-0", 4, "only 33 servers");
+    shell.refuses("node discard librarian", 2, "register");
+    shell.refuses("node discard server-7 --copy ../tenant", 2, "beside");
+    shell.run("start server-6; lanternfold node wait server-6; lanternfold node discard server-0");
+    shell.run("test ! -e server-0/data; test -e server-0/keys.toml");
+}
+
+#[test]
+fn writers_follow_a_new_librarian_by_themselves() {
+    let (mut shell, runtime) = (Shell::with_library(), Runtime::new().unwrap());
+    let _context = runtime.enter();
+    let running = shell.client("clerk.toml", Options::default());
+    runtime.block_on(running.put(name(0), document(0, 0))).unwrap();
+    shell.run(Shell::commands("Replace a librarian").split_once("lanternfold --profile").unwrap().0);
+    runtime.block_on(running.put(name(0), document(0, 1))).unwrap();
+    shell.run("lanternfold --profile clerk.toml --state new rm iqbal.txt");
+}

@@ -22,7 +22,7 @@ pub struct Shell {
     bash: Child,
     printed: BufReader<ChildStdout>,
     home: TempDir,
-    _turn: MutexGuard<'static, ()>,
+    _turn: Option<MutexGuard<'static, ()>>,
 }
 
 /// Each section's title and commands.
@@ -33,12 +33,26 @@ fn sections() -> impl Iterator<Item = (&'static str, String)> {
     })
 }
 
+/// The first of them.
+fn free_ports() -> u16 {
+    Plan { replicas: 3, ..Plan::new("", 0) }.on_free_ports().unwrap().port.unwrap()
+}
+
 impl Shell {
     /// In an empty folder, with nothing done but the guide's preparations.
     pub fn new() -> Self {
-        let (_turn, home) = (turn(), tempfile::tempdir().unwrap());
+        Self::on(free_ports(), Some(turn()))
+    }
+
+    /// As [`Self::new`], for a caller who has taken the turn, and who runs one shell at a time on each thread.
+    pub fn beside_others() -> Self {
+        thread_local!(static PORT: u16 = free_ports());
+        Self::on(PORT.with(|port| *port), None)
+    }
+
+    fn on(port: u16, _turn: Option<MutexGuard<'static, ()>>) -> Self {
+        let home = tempfile::tempdir().unwrap();
         std::fs::create_dir(home.path().join("work")).unwrap();
-        let port = Plan { replicas: 3, ..Plan::new("", 0) }.on_free_ports().unwrap().port.unwrap();
         let path = format!("{}:{}", Path::new(PROGRAM).parent().unwrap().display(), std::env::var("PATH").unwrap());
         let mut bash = Command::new("bash");
         bash.env_clear().env("PATH", path).env("HOME", home.path()).env("PORT", port.to_string());
@@ -71,12 +85,25 @@ impl Shell {
 
     /// What the commands print. They must all succeed.
     pub fn run(&mut self, commands: &str) -> String {
+        self.try_to(commands).unwrap_or_else(|printed| panic!("{commands}\nfailed with\n{printed}"))
+    }
+
+    /// Runs the commands up to the first that fails. The shell goes on.
+    pub fn until_refused(&mut self, commands: &str) {
+        let attempt = format!("attempt() {{ trap 'trap - ERR; return 0' ERR\n{commands}\n}}");
+        self.run(&format!("{attempt}\nset +eu; attempt; trap - ERR; set -eu"));
+    }
+
+    /// What the commands print, as an error if one fails. That ends the shell.
+    pub fn try_to(&mut self, commands: &str) -> Result<String, String> {
         writeln!(self.bash.stdin.as_ref().unwrap(), "{{\n{commands}\necho '{DONE}'\n}} </dev/null").unwrap();
         let mut printed = String::new();
         while !printed.trim_end().ends_with(DONE) {
-            assert_ne!(self.printed.read_line(&mut printed).unwrap(), 0, "{commands}\nfailed with\n{printed}");
+            if self.printed.read_line(&mut printed).unwrap() == 0 {
+                return Err(printed);
+            }
         }
-        printed.trim_end().trim_end_matches(DONE).into()
+        Ok(printed.trim_end().trim_end_matches(DONE).into())
     }
 
     pub fn prints(&mut self, commands: &str, words: &str) {

@@ -4,6 +4,7 @@ mod changes;
 mod cluster;
 mod export;
 mod guide;
+mod mistakes;
 mod setting_up;
 mod stopping;
 mod theft;

@@ -96,3 +96,38 @@ fn expiry_and_revocation_reach_open_connections_and_outlast_a_restart() {
     shell.refuses("--profile clerk.toml get iqbal.txt", 6, "revoked");
     shell.refuses("--profile ada.toml get iqbal.txt", 6, "revoked");
 }
+
+#[test]
+fn a_folder_that_has_lost_a_file_is_not_founded_anew() {
+    let (mut shell, commands) = (Shell::new(), Shell::commands("Set up across operators"));
+    shell.run(commands.split_once("for node in server-*").unwrap().0);
+    shell.run("cp -a tenant whole; mv tenant/tenant.toml .");
+    shell.refuses("tenant sign", 2, "restore it from your backup");
+    shell.refuses("tenant init Another", 2, "restore it from your backup");
+    shell.run("mv tenant.toml tenant/; rm tenant/published/*");
+    shell.refuses("tenant sign", 2, "would found a second library");
+    shell.run("cp whole/published/* tenant/published/; diff -r tenant whole");
+
+    shell.run("rm server-0/keys.toml");
+    shell.refuses("node init server-0 --library $LIBRARY --share 0 --operator A --address a:1", 2, "already holds");
+}
+
+/// Its versions can overtake the real ones, and would then undo whatever those changed.
+#[test]
+fn a_folder_from_an_old_backup_publishes_nothing_however_often_it_has_signed() {
+    let mut shell = Shell::with_library();
+    shell.run("cp -a tenant backup; lanternfold tenant revoke ada");
+    shell.run("for name in One Two; do sed -i \"1s/.*/name = '$name'/\" backup/library.toml; lanternfold tenant --dir backup sign; done");
+    shell.refuses("tenant --dir backup publish", 2, "a roster that this folder does not know of");
+    shell.refuses("--profile ada.toml get iqbal.txt", 6, "revoked");
+}
+
+#[test]
+fn importing_long_documents_into_a_library_without_them_says_what_to_do() {
+    let mut shell = Shell::with_library();
+    shell.run("head -c 300000 /dev/urandom >cases/long");
+    shell.refuses("--profile clerk.toml put cases", 2, "tenant allow-long-documents");
+    shell.run("for step in allow-long-documents sign publish; do lanternfold tenant $step; done");
+    shell.run("lanternfold --profile clerk.toml put cases");
+    shell.prints("lanternfold --profile registrar.toml export backup", "tenant allow-long-documents");
+}

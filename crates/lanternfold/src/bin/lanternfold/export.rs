@@ -69,13 +69,20 @@ impl Export {
         create_private_folder(&self.dir).with_context(|| format!("cannot create {shown}"))?;
 
         let mut copy = Copy { dir: &self.dir, saved: BTreeMap::new() };
-        let catalog = online(copy.fill(&session.reader(true)?))??;
+        let client = session.reader(true)?;
+        let catalog = online(copy.fill(&client))??;
         let snapshot = catalog.snapshot();
         copy.write_index(catalog.listing()).with_context(|| format!("cannot write the index in {shown}"))?;
         println!("Exported and verified snapshot {snapshot}: {} documents, in {shown}.", copy.files().count());
         match copy.files().filter(|(.., file)| file.starts_with("other")).count() {
             0 => {}
             odd => println!("{odd} have names that cannot be paths. They are in other/, and index.jsonl names them."),
+        }
+        match copy.files().filter(|&(_, bytes, _)| bytes > client.scheme().slot_bytes).count() {
+            0 => {}
+            long => {
+                println!("{long} are longer than a slot. A library needs `tenant allow-long-documents` to import them.")
+            }
         }
         let damaged: Vec<_> =
             copy.saved.iter().filter(|(_, saved)| saved.file.is_none()).map(|(name, _)| name).collect();

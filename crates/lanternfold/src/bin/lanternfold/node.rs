@@ -33,6 +33,14 @@ pub enum Node {
         #[arg(long = "for", default_value = "10min", value_parser = humantime::parse_duration, value_name = "TIME")]
         patience: Duration,
     },
+    /// Delete a stopped server's data, unless the library needs it. Its keys stay
+    Discard {
+        /// The node's folder
+        dir: PathBuf,
+        /// Delete this copy beside the data instead, such as data.before. The server may be running
+        #[arg(long, value_name = "NAME")]
+        copy: Option<String>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -96,6 +104,10 @@ impl Node {
             Self::Wait { dir, patience } => {
                 let status = online(operator::until_ready(&NodeSettings::load(&dir)?, patience))??;
                 println!("{} is ready, with roster {}.", dir.display(), status.roster);
+            }
+            Self::Discard { dir, copy } => {
+                online(operator::discard(&NodeSettings::load(&dir)?, copy.as_deref()))??;
+                println!("Deleted. The other servers hold the documents.");
             }
         }
         Ok(())

@@ -9,6 +9,7 @@ use futures::future::OptionFuture;
 use lanternfold::details::{self, List};
 use lanternfold::room::pdf::Sandbox;
 use lanternfold_client::{Client, EarlierDetails, Error, Fields, MAX_PARTS, Name, Receipt};
+use lanternfold_protocol::catalog::Limits;
 use tokio::sync::Semaphore;
 use walkdir::WalkDir;
 
@@ -92,6 +93,14 @@ impl Put {
         drop(progress);
         if stored > 0 || total == 0 {
             eprintln!("Stored {stored} document{}.", if stored == 1 { "" } else { "s" });
+        }
+        let (limits, longest) = (client.limits(), Limits { parts: MAX_PARTS, ..client.limits() });
+        let needs_long = |upload: &&Upload| limits.admit(upload.bytes).is_err() && longest.admit(upload.bytes).is_ok();
+        if let count @ 1.. = uploads.iter().filter(needs_long).count() {
+            eprintln!(
+                "lanternfold: {count} of the files would fit if the library took long documents. The tenant can run \
+                 `lanternfold tenant allow-long-documents`, `tenant sign` and `tenant publish`; then repeat this command"
+            );
         }
         exit::summary(&codes, total)
     }

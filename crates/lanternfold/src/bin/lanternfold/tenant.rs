@@ -35,7 +35,7 @@ enum Action {
     Sign,
     /// Put the signed roster in force on the running nodes
     Publish {
-        /// The retired servers that cannot be reached will never run again
+        /// The retired or replaced servers that cannot be reached will never run again
         #[arg(long)]
         gone: bool,
     },

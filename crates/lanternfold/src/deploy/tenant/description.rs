@@ -14,7 +14,7 @@ use crate::deploy::BadInput;
 use crate::deploy::operator::Card;
 use crate::deploy::settings::{port_of, read_toml, write};
 
-const FILE: &str = "library.toml";
+pub const FILE: &str = "library.toml";
 /// The provider that people sign in through, if there is one.
 const SIGN_IN: &str = "sign-in.toml";
 

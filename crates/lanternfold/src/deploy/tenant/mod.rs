@@ -44,6 +44,7 @@ impl Tenant {
     /// Makes the tenant's key, and a description to fill in.
     pub fn create(dir: &Path, name: &str, slices: usize) -> Result<Self> {
         ensure!(!dir.join(KEYS).exists(), BadInput(format!("{} already holds a tenant's key", dir.display())));
+        refuse_if_key_is_missing(dir)?;
         create_private_folder(&dir.join(PUBLISHED)).with_context(|| format!("cannot create {}", dir.display()))?;
         Description::begin(dir, name, slices)?;
         write_toml(&dir.join(KEYS), &NodeKeys { signing: SigningKey::generate(), opening: None })?;
@@ -52,6 +53,7 @@ impl Tenant {
 
     /// Opens a folder that was set up earlier.
     pub fn open(dir: &Path) -> Result<Self> {
+        refuse_if_key_is_missing(dir)?;
         ensure!(
             dir.join(KEYS).exists(),
             BadInput(format!("{} is not a tenant's folder; make one with `lanternfold tenant init`", dir.display()))
@@ -70,6 +72,14 @@ impl Tenant {
     pub fn sign(&self) -> Result<(Roster, Vec<String>)> {
         let (published, described) = (self.published()?, Description::load(&self.dir)?.roster(&self.dir)?);
         let Some((_, in_force)) = published.last() else {
+            ensure!(
+                !self.dir.join(ROSTER).exists(),
+                BadInput(format!(
+                    "this folder has signed before, but {} is empty, and signing now would found a second library under \
+                     the same key; restore it from your backup, or copy a node's `roster` file into it",
+                    self.dir.join(PUBLISHED).display()
+                ))
+            );
             let nothing = Generated { documents: 0, sizes: Sizes::Mixed, seed: 0, case_names: false };
             let genesis =
                 Genesis::create(&self.key, &described.scheme, nothing, &|_, _| Ok(()), &ProgressBar::hidden());
@@ -146,6 +156,20 @@ impl Tenant {
         let roster = open_roster(&signed, &self.library(), path)?;
         Ok((signed, roster))
     }
+}
+
+/// Another key would be another library, which no node or reader of this one accepts.
+fn refuse_if_key_is_missing(dir: &Path) -> Result<()> {
+    let was_begun = [description::FILE, ROSTER].iter().any(|file| dir.join(file).exists());
+    ensure!(
+        !was_begun || dir.join(KEYS).exists(),
+        BadInput(format!(
+            "{} is missing. That key is the library's identity, and no other can take its place: restore it from your \
+             backup. If it is lost, see \"If the tenant's key is lost\" in the operators' guide",
+            dir.join(KEYS).display()
+        ))
+    );
+    Ok(())
 }
 
 /// In the order of their names, and without the hidden ones.

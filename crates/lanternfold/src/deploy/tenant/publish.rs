@@ -14,15 +14,17 @@ use lanternfold_client::Error;
 use lanternfold_net::gather::newest_held;
 use lanternfold_net::transport::Dialer;
 use lanternfold_protocol::catalog::Head;
-use lanternfold_protocol::messages::{GetRoster, GetStatus, OfferRoster, State, Status};
+use lanternfold_protocol::messages::{GetRoster, GetStatus, OfferRoster, Status};
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Cell, Credential, Node, PublicKey, Role, Roster, Signed, SigningKey, unix_seconds};
 use lanternfold_protocol::{Membership, Network, Peer, Refusal};
+use lanternfold_scheme::Scheme;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::succession::{cell_of, departed};
 use super::{PUBLISHED, Tenant};
 use crate::deploy::BadInput;
+use crate::deploy::operator::holds_its_shard;
 
 const NODES_AT_ONCE: usize = 128;
 const CALL_LIMIT: Duration = Duration::from_secs(10);
@@ -74,7 +76,7 @@ impl Tenant {
         let statuses = loop {
             let servers = old.cells.iter().chain(&new.cells).flat_map(|cell| &cell.servers);
             let statuses = ask(&network, servers, async |peer| peer.call(GetStatus).await).await;
-            if check_cells(old, &new, &statuses).is_ok() || started.elapsed() > SETTLING {
+            if check_cells(old, &new, gone, &statuses).is_ok() || started.elapsed() > SETTLING {
                 break statuses;
             }
             sleep(Duration::from_millis(200)).await;
@@ -82,7 +84,11 @@ impl Tenant {
         let ahead = new.nodes().map(|(_, node)| node);
         let ahead = ahead.filter(|node| statuses.get(&node.key).is_some_and(|status| status.roster >= new.version));
         self.holders(&network, ahead, &signed, new.version).await?;
-        check_cells(old, &new, &statuses)?;
+        // An old copy of this folder may have signed so often that its versions have overtaken the real ones.
+        let servers = old.cells.iter().flat_map(|cell| &cell.servers);
+        let ahead = servers.filter(|node| statuses.get(&node.key).is_some_and(|status| status.roster > old.version));
+        self.holders(&network, ahead, &signed, old.version + 1).await?;
+        check_cells(old, &new, gone, &statuses)?;
         check_departures(old, &new, gone, |key| statuses.contains_key(key))?;
 
         self.record(&signed, new.version)?;
@@ -151,7 +157,7 @@ impl Tenant {
 }
 
 /// Every commit will wait for each new cell, and a slice that loses one must have another that is whole.
-fn check_cells(old: &Roster, new: &Roster, statuses: &BTreeMap<PublicKey, Status>) -> Result<()> {
+fn check_cells(old: &Roster, new: &Roster, gone: bool, statuses: &BTreeMap<PublicKey, Status>) -> Result<()> {
     let quorum = new.scheme.write_quorum();
     let heard = |cell: &Cell| cell.servers.iter().filter_map(|node| statuses.get(&node.key)).collect::<Vec<_>>();
     for cell in &new.cells {
@@ -159,10 +165,13 @@ fn check_cells(old: &Roster, new: &Roster, statuses: &BTreeMap<PublicKey, Status
         let why = format!("only {running} servers of cell {id} are running, and every write would wait for {quorum}");
         let has_newcomers = cell_of(old, id).is_none_or(|before| before.servers != cell.servers);
         ensure!(!has_newcomers || running >= quorum, Error::unavailable(format!("{why}; start the new ones first")));
+        if let Some(before) = cell_of(old, id) {
+            check_replacements(&new.scheme, before, cell, gone, statuses)?;
+        }
     }
     let is_whole = |cell: &Cell| {
         let speaks = |status: &Status| status.head.is_some_and(|head| head.roster >= cell.since);
-        heard(cell).iter().filter(|status| status.state == State::Ready && speaks(status)).count() >= quorum
+        heard(cell).iter().filter(|status| holds_its_shard(status) && speaks(status)).count() >= quorum
     };
     for Cell { id, slice, .. } in old.cells.iter().filter(|cell| cell_of(new, cell.id).is_none()) {
         ensure!(
@@ -173,6 +182,32 @@ fn check_cells(old: &Roster, new: &Roster, statuses: &BTreeMap<PublicKey, Status
         );
     }
     Ok(())
+}
+
+/// A new server runs long before it holds anything. So servers leave a cell only while it has a write quorum that holds
+/// the documents without them. If they are gone for good, nothing is lost by saying so while the rest can rebuild them.
+fn check_replacements(
+    scheme: &Scheme,
+    before: &Cell,
+    after: &Cell,
+    gone: bool,
+    statuses: &BTreeMap<PublicKey, Status>,
+) -> Result<()> {
+    let leaving: Vec<_> = departed(before, Some(after)).collect();
+    let holding = after.servers.iter().filter(|node| statuses.get(&node.key).is_some_and(holds_its_shard)).count();
+    let (quorum, seats) = (scheme.write_quorum(), scheme.seats);
+    let may_be_gone = holding >= seats && leaving.iter().all(|node| !statuses.contains_key(&node.key));
+    if leaving.is_empty() || holding >= quorum || (gone && may_be_gone) {
+        return Ok(());
+    }
+    let other_way = if may_be_gone { ". If the old servers' disks are lost already, publish with --gone" } else { "" };
+    Err(Error::unavailable(format!(
+        "cell {} would be left with only {holding} servers that hold the documents, and with fewer than {seats} they \
+         are lost for good. Keep the old servers' disks, and publish again when {quorum} of those that stay are \
+         ready{other_way}",
+        after.id
+    ))
+    .into())
 }
 
 /// A server that has left without knowing it goes on attesting to an ever older head, and readers who have not heard

@@ -1,6 +1,6 @@
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{Commit, Manifest};
-use lanternfold_protocol::messages::{Call, Request};
+use lanternfold_protocol::messages::{Call, Request, State};
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::{Health, Link};
 use parking_lot::Mutex;
@@ -11,19 +11,35 @@ use super::*;
 #[derive(Clone)]
 struct Nodes {
     commit: Instant,
+    /// Those that run, but have yet to fetch their shards, and those that do not run.
+    rebuilding: Arc<BTreeSet<PublicKey>>,
+    stopped: Arc<BTreeSet<PublicKey>>,
+    /// The one that a link leads to.
+    key: Option<PublicKey>,
     offered: Arc<Mutex<Option<Signed<Roster>>>>,
 }
 
+impl Nodes {
+    fn committing_at(commit: Instant) -> Self {
+        Self { commit, rebuilding: Arc::default(), stopped: Arc::default(), key: None, offered: Arc::default() }
+    }
+}
+
 impl Network for Nodes {
-    fn link(&self, _: &Node) -> Arc<dyn Link> {
-        Arc::new(self.clone())
+    fn link(&self, node: &Node) -> Arc<dyn Link> {
+        Arc::new(Self { key: Some(node.key), ..self.clone() })
     }
 }
 
 #[async_trait::async_trait]
 impl Link for Nodes {
     async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
+        let is_among = |keys: &BTreeSet<_>| self.key.is_some_and(|key| keys.contains(&key));
         match decode(&request)? {
+            _ if is_among(&self.stopped) => Err(Refusal::Unreachable),
+            Request::GetStatus(_) if is_among(&self.rebuilding) => {
+                GetStatus::reply(Ok(Status { state: State::CatchingUp, roster: 2, ..Status::default() }))
+            }
             Request::GetStatus(_) => {
                 let (key, roster) = (SigningKey::generate(), if Instant::now() < self.commit { 1 } else { 2 });
                 let head = Head::sign(&key.public(), &Manifest::new(Commit { roster, ..Commit::default() }), &key);
@@ -54,7 +70,7 @@ async fn retire_when_the_commit_comes_after(wait: Duration) -> (Result<Published
     tenant.record(&tenant.seal(&both).unwrap(), 2).unwrap();
     tenant.seal(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both }).unwrap();
 
-    let nodes = Nodes { commit: Instant::now() + wait, offered: Arc::default() };
+    let nodes = Nodes::committing_at(Instant::now() + wait);
     (tenant.publish_over(Arc::new(nodes.clone()), false).await, nodes.offered.lock().is_some())
 }
 
@@ -68,4 +84,43 @@ async fn a_cell_can_be_retired_right_after_its_successor_became_ready() {
 async fn a_cell_is_not_retired_for_a_successor_that_no_commit_lets_speak() {
     let (outcome, was_offered) = retire_when_the_commit_comes_after(Duration::from_secs(60)).await;
     assert!(outcome.is_err_and(|error| error.to_string().contains("cell 0 cannot retire")) && !was_offered);
+}
+
+/// Publishes a roster that replaces the first 6 servers, while the last ones have yet to fetch their shards.
+async fn replace_six(rebuilding: usize, old_ones_run: bool, gone: bool) -> Result<(), String> {
+    let dir = tempfile::tempdir().unwrap();
+    let tenant = Tenant::create(dir.path(), "Test", 1).unwrap();
+    let roles = std::iter::repeat_n(Role::Server, 40).chain([Role::Librarian]);
+    let nodes: Vec<_> = roles.map(|role| (role, "host:1".into())).collect();
+    let old = Roster { version: 2, ..crate::deploy::test_library::enlist("Test", Default::default(), &nodes).0 };
+    let mut new = Roster { version: 3, ..old.clone() };
+    new.cells[0].servers[..6].iter_mut().for_each(|server| server.key = SigningKey::generate().public());
+    tenant.record(&tenant.seal(&old).unwrap(), 2).unwrap();
+    tenant.seal(&new).unwrap();
+
+    let keys = |servers: &[Node]| servers.iter().map(|server| server.key).collect::<BTreeSet<_>>();
+    let (old, new) = (&old.cells[0].servers, &new.cells[0].servers);
+    let nodes = Nodes {
+        rebuilding: Arc::new(&keys(&new[..6]) | &keys(&new[40 - rebuilding..])),
+        stopped: Arc::new(keys(if old_ones_run { &[] } else { &old[..6] })),
+        ..Nodes::committing_at(Instant::now())
+    };
+    let outcome = tenant.publish_over(Arc::new(nodes.clone()), gone).await;
+    assert_eq!(outcome.is_ok(), nodes.offered.lock().is_some());
+    outcome.map(drop).map_err(|error| error.to_string())
+}
+
+#[tokio::test(start_paused = true)]
+async fn servers_are_not_replaced_while_earlier_replacements_hold_nothing() {
+    assert_eq!(replace_six(0, true, false).await, Ok(()));
+    for old_ones_run in [true, false] {
+        assert!(replace_six(6, old_ones_run, false).await.unwrap_err().contains("only 28 servers that hold"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn servers_that_are_gone_for_good_are_replaced_while_the_others_can_rebuild_them() {
+    assert_eq!(replace_six(10, false, true).await, Ok(()));
+    assert!(replace_six(11, false, true).await.is_err());
+    assert!(replace_six(1, true, true).await.is_err());
 }

@@ -1,0 +1,118 @@
+//! The guide's recipes, with each step left out and each done twice. Whoever follows one stops at the first refusal.
+//! Afterwards the documents must all be on the disks that are left, and the tenant must still have its library.
+//!
+//! There are over a hundred cases, so the library has 9 servers, of which 1 may be down and 3 hold enough.
+
+use rayon::prelude::*;
+
+use crate::guide::Shell;
+
+const AT_ONCE: usize = 12;
+const FOUNDING: [&str; 3] = ["Set up across operators", "Issue credentials", "Import a library"];
+const FEW_SERVERS: &str = "sed -i -E 's/^servers = 40/servers = 9/; s/^seats = .*/seats = 3/; s/^colluders = .*/colluders = 2/; \
+                           s/^silent = .*/silent = 1/; s/^lanes = .*/lanes = 2/' tenant/library.toml";
+
+/// Ends whatever runs, starts every server that has a disk, and exports.
+const SALVAGE: &str = r#"
+    kill -KILL $(jobs -p) $(cat */pid 2>/dev/null) 2>/dev/null || true; wait || true
+    for node in server-* replica-* new-server-*; do
+      if [ -d $node/data.after ]; then rm -rf $node/data; mv $node/data.after $node/data; fi
+      if [ -d $node/data ]; then start $node; fi
+    done
+    lanternfold profile update registrar.toml $(ls -v tenant/published/* | tail -1)
+    for try in $(seq 40); do
+      rm -rf salvaged; lanternfold --profile registrar.toml --state salvage export salvaged && break; sleep 0.5
+    done
+    diff -r cases salvaged/documents
+    cmp tenant/tenant.toml first-key"#;
+
+/// A recipe's commands, for 9 servers and for someone who does not wait long.
+fn recipe(title: &str) -> Vec<String> {
+    let commands = Shell::commands(title)
+        .replace("\\\n", "")
+        .replace("seq 0 39", "seq 0 8")
+        .replace("%g 0 15", "%g 0 5")
+        .replace("%g 16 39", "%g 6 8")
+        .replace("node wait ", "node wait --for 8s ")
+        .replace("until lanternfold tenant publish; do sleep 1; done", "lanternfold tenant publish")
+        .replace("Legal Aid\")", &format!("Legal Aid\"); {FEW_SERVERS}"));
+    commands.lines().filter(|line| !line.trim().is_empty()).map(String::from).collect()
+}
+
+/// Each way to get one step wrong, and its description. A step in a loop goes wrong in every round.
+fn slips(title: &str) -> Vec<(String, Vec<String>)> {
+    let steps = recipe(title);
+    let is_a_step = |line: &str| !line.ends_with("; do") && line != "done";
+    let mut slips = Vec::new();
+    for (at, step) in steps.iter().enumerate().filter(|(_, step)| is_a_step(step)) {
+        for (how, instead) in [("left out", ":".to_owned()), ("done twice", format!("{step}\n{step}"))] {
+            let mut steps = steps.clone();
+            steps[at] = instead;
+            slips.push((format!("{title}: `{}` {how}", step.trim()), steps));
+        }
+    }
+    slips.push((format!("{title}: all done twice"), [steps.clone(), steps].concat()));
+    slips
+}
+
+/// `before` are the recipes that this one builds on.
+fn no_slip_loses_a_document(before: &[&str], title: &str) {
+    let _turn = crate::turn();
+    let lost = |(slip, steps): &(String, Vec<String>)| {
+        let mut shell = Shell::beside_others();
+        for title in FOUNDING.iter().chain(before) {
+            shell.run(&recipe(title).join("\n"));
+        }
+        // This one is in no copy that an earlier recipe made.
+        shell.run(
+            "echo Late. >cases/late.txt; lanternfold --profile clerk.toml put cases; cp tenant/tenant.toml first-key",
+        );
+        shell.until_refused(&steps.join("\n"));
+        shell.try_to(SALVAGE).err().map(|printed| format!("{slip}\n{printed}"))
+    };
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(AT_ONCE.min(lanternfold::deploy::node::cores())).build();
+    let losses: Vec<_> = pool.unwrap().install(|| slips(title).par_iter().with_max_len(1).filter_map(lost).collect());
+    assert!(losses.is_empty(), "{}", losses.join("\n"));
+}
+
+/// A slip before there is a library loses nothing, so these are made in one that has begun.
+#[test]
+fn setting_up_or_importing_again_loses_nothing() {
+    let mut shell = Shell::new();
+    let steps: Vec<_> = FOUNDING.iter().flat_map(|title| recipe(title)).collect();
+    shell.run(&steps.join("\n"));
+    shell.run("cp tenant/tenant.toml first-key");
+    let mut command = String::new();
+    for step in steps {
+        command = format!("{command}{step}\n");
+        if !command.lines().next().unwrap().ends_with("; do") || step == "done" {
+            shell.until_refused(&std::mem::take(&mut command));
+        }
+    }
+    shell.run(SALVAGE);
+}
+
+#[test]
+fn no_slip_in_revoking_restarting_or_recovering_loses_a_document() {
+    for title in ["Revoke a credential", "Restart in turn", "Recover the register", "Replace a librarian"] {
+        no_slip_loses_a_document(&[], title);
+    }
+}
+
+#[test]
+fn no_slip_in_upgrading_or_going_back_loses_a_document() {
+    no_slip_loses_a_document(&[], "Upgrade");
+    no_slip_loses_a_document(&["Upgrade"], "Go back");
+}
+
+#[test]
+fn no_slip_in_replacing_a_machine_loses_a_document() {
+    no_slip_loses_a_document(&[], "Replace a machine");
+}
+
+#[test]
+fn no_slip_in_adding_or_retiring_a_replica_or_exporting_loses_a_document() {
+    no_slip_loses_a_document(&[], "Add a replica");
+    no_slip_loses_a_document(&["Add a replica"], "Retire a replica");
+    no_slip_loses_a_document(&["Add a replica"], "Export the library");
+}
