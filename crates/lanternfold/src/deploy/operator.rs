@@ -1,13 +1,14 @@
 //! What an operator does to set up one node. Its secret keys are made in its folder and never leave it: the tenant
 //! gets a [`Card`].
 
+use std::io::ErrorKind;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use lanternfold_client::Error;
-use lanternfold_disk::create_private_folder;
+use lanternfold_disk::{claim, create_private_folder};
 use lanternfold_protocol::messages::{GetStatus, State, Status};
 use lanternfold_protocol::trust::{Node, OpeningKey, PublicKey, Role, Roster, SealingKey, Signed, SigningKey};
 use lanternfold_protocol::{Peer, Refusal};
@@ -141,13 +142,11 @@ pub async fn discard(settings: &NodeSettings, copy: Option<&str>) -> Result<()> 
         copy.is_none_or(|name| name.starts_with(&format!("{own_name}.")) && !name.contains('/')),
         BadInput(format!("--copy takes the name of a folder beside the data, such as {own_name}.before"))
     );
-    if copy.is_none() {
-        let reply = timeout(STATUS_LIMIT, own_node(settings)?.call(GetStatus)).await;
-        ensure!(
-            matches!(reply, Ok(Err(Refusal::Unreachable))),
-            BadInput("this server is running; stop it first".into())
-        );
-    }
+    // A server whose folder was renamed under it still counts as holding its shard, but has it nowhere else.
+    let _claim = claim(&folder).map_err(|error| match error.kind() {
+        ErrorKind::ResourceBusy => BadInput(format!("a server is running on {}; stop it first", folder.display())),
+        _ => BadInput(format!("cannot use {}: {error}", folder.display())),
+    })?;
 
     // A server that has left the roster was let go by `tenant publish`, which made the same count.
     let members = membership(settings, &keys)?.members();
