@@ -3,6 +3,7 @@
 
 use std::io::ErrorKind;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -11,7 +12,7 @@ use lanternfold_client::Error;
 use lanternfold_disk::{claim, create_private_folder};
 use lanternfold_protocol::messages::{GetStatus, State, Status};
 use lanternfold_protocol::trust::{Node, OpeningKey, PublicKey, Role, Roster, SealingKey, Signed, SigningKey};
-use lanternfold_protocol::{Peer, Refusal};
+use lanternfold_protocol::{Members, Peer, Refusal};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -148,26 +149,35 @@ pub async fn discard(settings: &NodeSettings, copy: Option<&str>) -> Result<()> 
         _ => BadInput(format!("cannot use {}: {error}", folder.display())),
     })?;
 
-    // A server that has left the roster was let go by `tenant publish`, which made the same count.
     let members = membership(settings, &keys)?.members();
-    let (key, scheme) = (keys.signing.public(), members.roster.scheme);
-    if let Some(cell) = members.cells.iter().find(|cell| cell.iter().any(|server| server.node.key == key)) {
-        let replies = join_all(cell.iter().map(|server| timeout(STATUS_LIMIT, server.call(GetStatus)))).await;
-        let replies: Vec<_> = replies.into_iter().flatten().collect();
-        let has_left =
-            replies.iter().filter(|reply| matches!(reply, Err(Refusal::Denied(_)))).count() >= scheme.pin_quorum();
-        let holding = replies.iter().flatten().filter(|status| holds_its_shard(status)).count();
-        ensure!(
-            has_left || holding >= scheme.write_quorum(),
-            Error::unavailable(format!(
-                "nothing was deleted: only {holding} servers of this cell hold the documents, and with fewer than {} \
-                 they are lost for good. Keep this disk until {} are ready",
-                scheme.seats,
-                scheme.write_quorum()
-            ))
-        );
+    let deadline = Instant::now() + STATUS_LIMIT;
+    // While writes go on, a few servers are short of a piece at any moment.
+    while let Err(refusal) = check_spare(&members, &keys.signing.public()).await {
+        ensure!(Instant::now() < deadline, refusal);
+        sleep(Duration::from_millis(100)).await;
     }
     std::fs::remove_dir_all(&folder).with_context(|| format!("cannot delete {}", folder.display()))
+}
+
+/// Fails unless a write quorum of this server's cell holds the documents. One that has left the roster was let go by
+/// `tenant publish`, which made the same count.
+async fn check_spare(members: &Members, key: &PublicKey) -> Result<(), Error> {
+    let is_own = |cell: &&Vec<Arc<Peer>>| cell.iter().any(|server| server.node.key == *key);
+    let Some(cell) = members.cells.iter().find(is_own) else { return Ok(()) };
+    let replies = join_all(cell.iter().map(|server| timeout(STATUS_LIMIT, server.call(GetStatus)))).await;
+    let replies: Vec<_> = replies.into_iter().flatten().collect();
+    let denials = replies.iter().filter(|reply| matches!(reply, Err(Refusal::Denied(_)))).count();
+    let holding = replies.iter().flatten().filter(|status| holds_its_shard(status)).count();
+
+    let scheme = members.roster.scheme;
+    let (quorum, seats) = (scheme.write_quorum(), scheme.seats);
+    if denials >= scheme.pin_quorum() || holding >= quorum {
+        return Ok(());
+    }
+    Err(Error::unavailable(format!(
+        "nothing was deleted: only {holding} servers of this cell hold the documents, and with fewer than {seats} they \
+         are lost for good. Keep this disk until {quorum} are ready"
+    )))
 }
 
 /// A server calls itself ready while the last few pieces are on their way, and those may be all that a library has.
@@ -178,5 +188,5 @@ pub(crate) fn holds_its_shard(status: &Status) -> bool {
 fn own_node(settings: &NodeSettings) -> Result<Peer> {
     let key = settings.load_keys()?.signing;
     let node = Node { address: settings.listen.to_string(), key: key.public() };
-    Ok(Peer::new(node, std::sync::Arc::new(lanternfold_net::transport::Dialer::new(key, None))))
+    Ok(Peer::new(node, Arc::new(lanternfold_net::transport::Dialer::new(key, None))))
 }
