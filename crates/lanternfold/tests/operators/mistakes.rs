@@ -19,9 +19,9 @@ const SALVAGE: &str = r#"
       if [ -d $node/data.after ]; then rm -rf $node/data; mv $node/data.after $node/data; fi
       if [ -d $node/data ]; then start $node; fi
     done
-    lanternfold profile update registrar.toml $(ls -v tenant/published/* | tail -1)
+    lanternfold profile update admin.toml $(ls -v tenant/published/* | tail -1)
     for try in $(seq 40); do
-      rm -rf salvaged; lanternfold --profile registrar.toml --state salvage export salvaged && break; sleep 0.5
+      rm -rf salvaged; lanternfold --profile admin.toml --state salvage export salvaged && break; sleep 0.5
     done
     diff -r cases salvaged/documents
     cmp tenant/tenant.toml first-key"#;
@@ -39,11 +39,12 @@ fn recipe(title: &str) -> Vec<String> {
     commands.lines().filter(|line| !line.trim().is_empty()).map(String::from).collect()
 }
 
-/// Each way to get one step wrong, and its description. A step in a loop goes wrong in every round.
+/// The recipe as it is, and then each way to get one step wrong, with descriptions.
+/// A step in a loop goes wrong in every round.
 fn slips(title: &str) -> Vec<(String, Vec<String>)> {
     let steps = recipe(title);
     let is_a_step = |line: &str| !line.ends_with("; do") && line != "done";
-    let mut slips = Vec::new();
+    let mut slips = vec![(title.to_owned(), steps.clone())];
     for (at, step) in steps.iter().enumerate().filter(|(_, step)| is_a_step(step)) {
         for (how, instead) in [("left out", ":".to_owned()), ("done twice", format!("{step}\n{step}"))] {
             let mut steps = steps.clone();
@@ -65,9 +66,14 @@ fn no_slip_loses_a_document(before: &[&str], title: &str) {
         }
         // This one is in no copy that an earlier recipe made.
         shell.run(
-            "echo Late. >cases/late.txt; lanternfold --profile clerk.toml put cases; cp tenant/tenant.toml first-key",
+            "echo Late. >cases/late.txt; lanternfold --profile clerk.toml put cases; cp tenant/tenant.toml first-key; cp registrar.toml admin.toml",
         );
-        shell.until_refused(&steps.join("\n"));
+        if slip == title {
+            // Otherwise every slip might be refused before it is reached.
+            shell.run(&steps.join("\n"));
+        } else {
+            shell.until_refused(&steps.join("\n"));
+        }
         shell.try_to(SALVAGE).err().map(|printed| format!("{slip}\n{printed}"))
     };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(AT_ONCE.min(lanternfold::deploy::node::cores())).build();
@@ -81,7 +87,7 @@ fn setting_up_or_importing_again_loses_nothing() {
     let mut shell = Shell::new();
     let steps: Vec<_> = FOUNDING.iter().flat_map(|title| recipe(title)).collect();
     shell.run(&steps.join("\n"));
-    shell.run("cp tenant/tenant.toml first-key");
+    shell.run("cp tenant/tenant.toml first-key; cp registrar.toml admin.toml");
     let mut command = String::new();
     for step in steps {
         command = format!("{command}{step}\n");
