@@ -110,7 +110,8 @@ fn an_export_that_outlasts_its_snapshot_ends_as_exactly_a_newer_one() {
         // Longer than the servers keep a snapshot.
         sleep(Duration::from_secs(12)).await;
         kill_process(pid, Signal::CONT).unwrap();
-        assert!(export.wait().await.unwrap().success());
+        let ended = export.wait().await.unwrap();
+        assert!(ended.success(), "the export ended with {ended}");
         let (snapshot, documents) = read(&copy);
         assert!(snapshot > 1 && documents == expected);
     });

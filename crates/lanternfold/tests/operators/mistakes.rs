@@ -10,7 +10,7 @@ use crate::guide::Shell;
 const AT_ONCE: usize = 12;
 const FOUNDING: [&str; 3] = ["Set up across operators", "Issue credentials", "Import a library"];
 const FEW_SERVERS: &str = "sed -i -E 's/^servers = 40/servers = 9/; s/^seats = .*/seats = 3/; s/^colluders = .*/colluders = 2/; \
-                           s/^silent = .*/silent = 1/; s/^lanes = .*/lanes = 2/' tenant/library.toml";
+                           s/^silent = .*/silent = 1/; s/^lanes = .*/lanes = 2/; s/^settling_ms = .*/settling_ms = 0/' tenant/library.toml";
 
 /// Ends whatever runs, starts every server that has a disk, and exports.
 const SALVAGE: &str = r#"
@@ -26,14 +26,13 @@ const SALVAGE: &str = r#"
     diff -r cases salvaged/documents
     cmp tenant/tenant.toml first-key"#;
 
-/// A recipe's commands, for 9 servers and for someone who does not wait long.
+/// A recipe's commands, for 9 servers.
 fn recipe(title: &str) -> Vec<String> {
     let commands = Shell::commands(title)
         .replace("\\\n", "")
         .replace("seq 0 39", "seq 0 8")
         .replace("%g 0 15", "%g 0 5")
         .replace("%g 16 39", "%g 6 8")
-        .replace("node wait ", "node wait --for 8s ")
         .replace("until lanternfold tenant publish; do sleep 1; done", "lanternfold tenant publish")
         .replace("Legal Aid\")", &format!("Legal Aid\"); {FEW_SERVERS}"));
     commands.lines().filter(|line| !line.trim().is_empty()).map(String::from).collect()
@@ -72,7 +71,8 @@ fn no_slip_loses_a_document(before: &[&str], title: &str) {
             // Otherwise every slip might be refused before it is reached.
             shell.run(&steps.join("\n"));
         } else {
-            shell.until_refused(&steps.join("\n"));
+            // After a slip, a node may never become ready.
+            shell.until_refused(&steps.join("\n").replace("node wait ", "node wait --for 8s "));
         }
         shell.try_to(SALVAGE).err().map(|printed| format!("{slip}\n{printed}"))
     };
