@@ -61,6 +61,10 @@ That test found a mistake of ours in Firefox: a tab that slept through the quiet
 Refreshes moved into the worker whole, timer and all. The title is shown when the retrieval has ended. PDF.js is stopped when it has drawn
 for 2 s without a pause, since a person closes a tab that hangs, and a relay sees its requests stop.
 
+**A worker is not always apart.** Renewals had moved into the worker too, and in Firefox still stopped while the page's thread was held. With that thread spinning for 3 s,
+a worker's `fetch` left on time, and so did one that followed reading a body as a stream. One that followed `json()`, `text()` or `arrayBuffer()` left when the
+spinning ended (Firefox 153). The calls to fronts happened to read streams. Those to the provider now do too.
+
 ## What is shown, and what is not
 
 The tests check the rules and not the statistics, so that a busy machine cannot hide a failure in noise: that no ping is answered, that no browser holds a connection to

@@ -38,6 +38,21 @@ test("a caseworker signs in, reads, and is offered no writing", async () => {
   assert.deepEqual(await texts(page, "#person, #write-tab"), ["ada"]);
 });
 
+test("a sign-in is renewed while the page's thread is held up, as by a hostile PDF", async () => {
+  const [before, page] = [proxy.exchanges.length, await enter(library.page(), { isNew: true })];
+  // So that the page takes its first token for four minutes old, and renews it at its first look, after 5 s.
+  await page.evaluate(() => void (Date.now = ((now) => () => now() - 240_000)(Date.now)));
+  await signInAs(page, "ada");
+  await sees(page, "#count", "in the library");
+  const endedAt = await page.evaluate(() => {
+    const began = new Date().getTime();
+    while (new Date().getTime() < began + 12_000);
+    return began + 12_000;
+  });
+  const renewal = proxy.exchanges.slice(before).find(({ body }) => body?.includes("grant_type=refresh_token"));
+  assert.ok(performance.timeOrigin + renewal?.began < endedAt);
+});
+
 test("a link outlasts signing in, and neither the provider nor the host sees it", async () => {
   const sent = await proxy.during(async () => {
     const page = await signIn("ben", `${library.page()}#document=${TEXT}`);

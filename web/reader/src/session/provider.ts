@@ -7,6 +7,7 @@ import { Voucher } from "../protocol/messages.ts";
 import { encode } from "../protocol/postcard.ts";
 import { printable } from "../protocol/refusal.ts";
 import type { Config, SignInSettings } from "../types.ts";
+import { fetchWhole } from "./fetch-whole.ts";
 import type { Identity } from "./identity.ts";
 
 const REQUEST_LIMIT_MS = 10_000;
@@ -144,6 +145,7 @@ async function discover(config: Config) {
   const issuer = new URL(settings.issuer);
   const options = {
     signal: () => AbortSignal.timeout(REQUEST_LIMIT_MS),
+    [oauth.customFetch]: fetchWhole,
     [oauth.allowInsecureRequests]: ["localhost", "127.0.0.1", "[::1]"].includes(issuer.hostname),
   };
   // The nodes judge a token's times. This device's clock may be wrong by hours.
