@@ -37,8 +37,14 @@ async function pinAForgedHead(exchange: Exchange) {
   const committed = statement("lanternfold head 1", roster.library, encode(SnapshotId, id), encode(uint, 1));
   liar.head = { id, roster: 1, signer: roster.librarians[0].key, signature: signAs("librarian-00", committed) };
   const challenge = await sha256(concat(round.nonces));
-  const attested = [challenge, encode(SnapshotId, id), encode(uint, liar.roster), encode(Load, liar.load)];
-  const message = statement("lanternfold attestation 1", roster.library, ...attested);
+  const attested = [
+    challenge,
+    encode(SnapshotId, id),
+    encode(uint, liar.settled),
+    encode(uint, liar.roster),
+    encode(Load, liar.load),
+  ];
+  const message = statement("lanternfold attestation 2", roster.library, ...attested);
   liar.signature = signAs(`server-${String(liar.share).padStart(2, "0")}`, message);
   exchange.reply(Pin, round);
 }
