@@ -12,8 +12,13 @@ use lanternfold_protocol::Allowance;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
 
 const PLACES: usize = 512;
+/// A stranger keeps its place for at least this long, while later ones wait in the system's queue. Otherwise a crowd
+/// that comes back after a restart can displace each of its members before any has finished.
+const GRACE: Duration = Duration::from_millis(250);
+const PAUSE: Duration = Duration::from_millis(10);
 /// Buffers that are freed and taken again on many threads cost up to twice their size, so a flood must keep few of them.
 const BYTES: usize = 4 << 20;
 /// The displaced may hold this much until they are gone. Beyond it, whoever needs more than [`MODEST_BYTES`] goes too.
@@ -49,6 +54,7 @@ struct State {
 }
 
 struct Place {
+    since: Instant,
     hang_up: Arc<Notify>,
     bytes: usize,
 }
@@ -62,20 +68,23 @@ impl Strangers {
 
     /// The next connection. If every place is taken, it gets the oldest stranger's.
     pub async fn accept(self: &Arc<Self>, listener: &TcpListener) -> (TcpStream, Visitor) {
+        while !self.state.lock().has_room() {
+            sleep(PAUSE).await;
+        }
         let stream = loop {
             if let Ok((stream, _)) = listener.accept().await {
                 break stream;
             }
             // Out of file descriptors, most likely.
             self.state.lock().displace_the_oldest();
-            tokio::time::sleep(Duration::from_millis(10)).await;
+            sleep(PAUSE).await;
         };
         let (state, hang_up) = (&mut *self.state.lock(), Arc::<Notify>::default());
         if state.places.len() == PLACES {
             state.displace_the_oldest();
         }
         state.last += 1;
-        state.places.insert(state.last, Place { hang_up: hang_up.clone(), bytes: 0 });
+        state.places.insert(state.last, Place { since: Instant::now(), hang_up: hang_up.clone(), bytes: 0 });
         (stream, Visitor { strangers: self.clone(), number: state.last, hang_up })
     }
 }
@@ -126,6 +135,10 @@ impl Drop for Visitor {
 }
 
 impl State {
+    fn has_room(&self) -> bool {
+        self.places.len() < PLACES || self.places.values().next().is_some_and(|oldest| oldest.since.elapsed() > GRACE)
+    }
+
     fn displace_the_oldest(&mut self) {
         self.displace(self.places.keys().next().copied());
     }
@@ -137,5 +150,21 @@ impl State {
             self.leaving.insert(number, place.bytes);
             place.hang_up.notify_one();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_crowd_waits_for_the_first_stranger_to_have_had_its_time() {
+        let (listener, strangers) = (crate::transport::bind(([127, 0, 0, 1], 0).into()).unwrap(), Strangers::new());
+        let (start, mut crowd) = (Instant::now(), Vec::new());
+        for _ in 0..=PLACES {
+            drop(TcpStream::connect(listener.local_addr().unwrap()).await.unwrap());
+            crowd.push(strangers.accept(&listener).await.1);
+        }
+        assert!(start.elapsed() > GRACE && crowd[0].is_displaced() && !crowd[1].is_displaced());
     }
 }
