@@ -207,6 +207,16 @@ fn a_relay_that_never_finishes_a_query_is_gone_around() {
     is_gone_around_even_alone(|request, reply| on_queries(request, reply, |_, _| pending().boxed()));
 }
 
+/// Waiting out both in turn would leave the servers too little of the deadline.
+#[test]
+fn a_relay_that_never_finishes_and_another_that_is_silent_leave_time_to_ask_the_servers() {
+    holds(with_relays(2), async |load| {
+        inject(&load.library, &load.library.machine("relay-1"), MachineFault::Mute);
+        let hang: Conduct = |request, reply| on_queries(request, reply, |_, _| pending().boxed());
+        Reader::new(load, "relay-0", hang).gets_within(load, SECOND * 26 / 10).await;
+    });
+}
+
 #[test]
 fn a_relay_that_drips_history_is_gone_around() {
     fn drip(request: Request, reply: Reply) -> Reply {

@@ -146,16 +146,18 @@ impl<'a> Failover<'a> {
             };
         }
         let pin_patience = if state.count(&Stage::Pinning) > 1 { SECOND_PIN_LATE } else { Duration::ZERO };
+        let (pin_patience, servers_are_busy) = (pin_patience.max(relays.patience()), relays.are_servers_busy());
         let standing = |attempt: &Progress| {
             let (relay, stage, age) = (attempt.route.relay()?, &attempt.stage, attempt.since.elapsed());
             let (health, is_believed) = (relay.health(), !relays.is_stonewalling(relay));
-            let (pin_patience, silence, is_down) = (pin_patience.max(relays.patience()), health.silence, health.down);
-            Some(plan::standing(&Facts { stage, age, pin_patience, silence, is_down, is_believed }))
+            let is_silence_failure = health.down || (state.knows_roster && !servers_are_busy);
+            let silence = health.silence;
+            Some(plan::standing(&Facts { stage, age, pin_patience, silence, is_silence_failure, is_believed }))
         };
         let situation = Situation {
             has_untried_relay,
             knows_roster: state.knows_roster,
-            servers_are_busy: relays.are_servers_busy(),
+            servers_are_busy,
             is_any_running: listed().any(Progress::is_running),
         };
         plan::next(&listed().filter_map(standing).collect::<Vec<_>>(), situation)

@@ -35,8 +35,8 @@ pub struct Facts<'a> {
     pub pin_patience: Duration,
     /// How long the relay has owed a sign of life.
     pub silence: Duration,
-    /// Whether its connection has failed.
-    pub is_down: bool,
+    /// Whether overload is no explanation of a silence: the connection has failed, or a pin has just shown idle servers.
+    pub is_silence_failure: bool,
     /// False once it has served nothing for so long that overload is no explanation.
     pub is_believed: bool,
 }
@@ -87,14 +87,13 @@ pub fn standing(facts: &Facts) -> Standing {
         Stage::Refused(refusal) if is_overload(refusal) && facts.is_believed => return Standing::Overloaded,
         Stage::Refused(_) => return Standing::Failed,
     };
-    // A relay that is only silent may be overloaded. One whose connection has failed as well is not.
-    let is_lost = until_silent.is_zero() && facts.is_down;
+    let until_lost = if facts.is_silence_failure { until_silent } else { Duration::MAX };
     if !until_late.is_zero() {
         Standing::Timely(until_late)
-    } else if is_lost || !facts.is_believed {
+    } else if until_lost.is_zero() || !facts.is_believed {
         Standing::Failed
     } else if !until_overdue.is_zero() {
-        Standing::Late(until_overdue)
+        Standing::Late(until_overdue.min(until_lost))
     } else {
         Standing::Overloaded
     }
@@ -144,10 +143,11 @@ mod tests {
     #[test]
     fn an_attempt_stands_as_its_stage_its_age_and_its_link_say() {
         let (busy, outage) = (Stage::Refused(Refusal::Busy), Stage::Refused(Refusal::Unavailable(String::new())));
-        // The stage, its age, the silence, whether the link is down, whether the relay is believed.
+        // The stage, its age, the silence, whether a silence is a failure, whether the relay is believed.
         let cases = [
             (&Stage::Pinning, 10, 10, false, true, Timely(ms(40))),
             (&Stage::Pinning, 50, 50, false, true, Late(ms(1450))),
+            (&Stage::Pinning, 50, 50, true, true, Late(ms(750))),
             (&Stage::Pinning, 1500, 0, false, true, Overloaded),
             (&Stage::Working, 100, 100, false, true, Timely(ms(700))),
             (&Stage::Working, 1400, 0, false, true, Timely(ms(100))),
@@ -162,8 +162,8 @@ mod tests {
             (&outage, 0, 0, false, true, Outage),
             (&Stage::Refused(Refusal::Malformed), 0, 0, false, true, Failed),
         ];
-        for (stage, age, silence, is_down, is_believed, expected) in cases {
-            let facts = Facts { stage, age: ms(age), pin_patience: ms(50), silence: ms(silence), is_down, is_believed };
+        for (stage, age, silence, is_silence_failure, is_believed, expected) in cases {
+            let facts = Facts { stage, age: ms(age), pin_patience: ms(50), silence: ms(silence), is_silence_failure, is_believed };
             assert_eq!(standing(&facts), expected, "{stage:?} for {age} ms");
         }
     }
