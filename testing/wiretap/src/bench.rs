@@ -9,11 +9,14 @@ use anyhow::{Context, Result, bail};
 use itertools::Itertools;
 use lanternfold_client::{Class, Client, Delivery, Error, Name, Options, Profile};
 use lanternfold_net::transport::Dialer;
-use lanternfold_protocol::trust::Signed;
+use lanternfold_protocol::messages::Request;
+use lanternfold_protocol::timing::NEWS_PAUSE;
+use lanternfold_protocol::trust::{Roster, Signed};
 use lanternfold_protocol::{AccessControl, Membership, Network};
 use lanternfold_relay::Relay;
 use tempfile::TempDir;
 use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 
 use crate::stage::{COALITION, Stage};
 use crate::tap::{Event, Move, Node, Notes, Pool, Post, Script, Tap};
@@ -95,13 +98,33 @@ impl<'a> Bench<'a> {
     /// As [`Self::visit`], with retrievals of this class.
     pub fn visit_as(&self, names: &[Name], class: Class, script: Script) -> Result<Visit> {
         *self.pool.notes.lock() = Notes::starting_with(script);
-        let options = Options {
-            state: Some(self.state.path().into()),
-            direct: self.route == Route::Direct,
-            follow: false,
-            ..Options::default()
+        let (state, direct) = (Some(self.state.path().into()), self.route == Route::Direct);
+        let client = Client::open(&self.profile, Options { state, direct, follow: false, ..Options::default() })?;
+        self.fetch_and_leave(client, names, class)
+    }
+
+    /// As [`Self::visit_as`], by a reader that has been open for long enough to send its queries ahead.
+    pub fn follow(&self, names: &[Name], class: Class, script: Script) -> Result<Visit> {
+        *self.pool.notes.lock() = Notes::starting_with(script);
+        // Only the reader is told that writes settle. The librarian settles each at once, which is as safe.
+        let roster =
+            Roster { settling_ms: Roster::USUAL_SETTLING_MS, ..self.profile.roster.open(&self.profile.library)? };
+        let profile = Profile { roster: Signed::new(&roster, &self.stage.tenant), ..self.profile.clone() };
+        let client = Client::open(&profile, Options { state: Some(self.state.path().into()), ..Options::default() })?;
+        let is_prepare = |event: &Event| matches!(event.request(), Some(Request::Prepare(_)));
+        let settle_in = async {
+            while client.refresh().await.is_err() {}
+            while !self.pool.notes.lock().events.iter().any(is_prepare) {
+                sleep(NEWS_PAUSE / 10).await;
+            }
+            sleep(NEWS_PAUSE / 4).await;
         };
-        let client = Client::open(&self.profile, options)?;
+        let limited = async { timeout(CLOSING_LIMIT, settle_in).await };
+        self.stage.runtime.block_on(limited).context("an open reader sent no queries ahead")?;
+        self.fetch_and_leave(client, names, class)
+    }
+
+    fn fetch_and_leave(&self, client: Client, names: &[Name], class: Class) -> Result<Visit> {
         let deliveries = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let mut deliveries = Vec::new();
             for wanted in client.look_up(names, class) {
@@ -168,7 +191,7 @@ impl<'a> Bench<'a> {
     /// Ends a visit, once the taps have seen the reader leave.
     fn events(&self) -> Result<Vec<Event>> {
         let mut open = self.pool.open.subscribe();
-        let closed = async { tokio::time::timeout(CLOSING_LIMIT, open.wait_for(|&open| open == 0)).await.map(drop) };
+        let closed = async { timeout(CLOSING_LIMIT, open.wait_for(|&open| open == 0)).await.map(drop) };
         self.stage.runtime.block_on(closed).context("a reader's connection stayed open")?;
         Ok(std::mem::take(&mut *self.pool.notes.lock()).events)
     }

@@ -24,6 +24,8 @@ const SPOILED_QUERIES: usize = 3;
 pub enum Condition {
     Healthy,
     SixDown,
+    /// The reader has been following the library. Its queries wait at the relay, and their aim leaves beside the pin.
+    OpenReader,
     /// With 6 down, the servers hang up on a first query, and they and the relay call a snapshot expired.
     Refusals,
     /// The relay falls silent on a query, so that the reader tries the servers. Without a relay, they fall silent.
@@ -60,7 +62,13 @@ impl Condition {
         match route {
             Route::Direct => {
                 !self.is_a_lie_of(Post::Relay)
-                    && !matches!(self, Self::RelayTakesEverySum | Self::RelaySpoilsOneSlot | Self::RelayAltersTheAim)
+                    && !matches!(
+                        self,
+                        Self::RelayTakesEverySum
+                            | Self::RelaySpoilsOneSlot
+                            | Self::RelayAltersTheAim
+                            | Self::OpenReader
+                    )
             }
             Route::Relayed => self != Self::ServersTimeAHangUp,
         }

@@ -111,7 +111,11 @@ impl Experiment {
                 continue;
             }
             // Readers that mostly wait leave room for more.
-            let crowd = if matches!(condition, Condition::Timeouts | Condition::Refusals) { 4 } else { 1 };
+            let crowd = if matches!(condition, Condition::Timeouts | Condition::Refusals | Condition::OpenReader) {
+                4
+            } else {
+                1
+            };
             let readers = self.readers.map_or(cores().div_ceil(2).clamp(2, 12) * crowd, usize::from).min(self.rounds);
             let benches = side_by_side(0..readers, |_| Bench::new(stage, route, condition.servers_down()))?;
             for &pair in pairs {
@@ -148,7 +152,8 @@ impl Experiment {
             let visits = in_random_order(|at| bench.stay(&targets[at], class, script(at)))?;
             return Ok(visits.map(|(events, failures)| View::new(stage, events, failures)));
         }
-        let [first, second] = in_random_order(|at| bench.visit_as(&targets[at], class, script(at)))?;
+        let visit = if condition == Condition::OpenReader { Bench::follow } else { Bench::visit_as };
+        let [first, second] = in_random_order(|at| visit(bench, &targets[at], class, script(at)))?;
         // Only now: the taps share this machine, and would feel the work of decoding as no real server could.
         Ok([open(stage, first, &targets[0], class)?, open(stage, second, &targets[1], class)?])
     }

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use bytes::Bytes;
 use indicatif::ProgressBar;
 use itertools::Itertools;
 use lanternfold::deploy::generated::Sizes;
@@ -146,9 +147,7 @@ impl Stage {
         let open = |(share, keys): (usize, &NodeKeys)| {
             let sent = events.iter().filter_map(|event| match event.request()? {
                 Request::Ask(ask) if event.post == Post::Server(share) => Some((&ask.sealed, &ask.aim)),
-                Request::Retrieve(Retrieve { queries: Queries::Enclosed(sealed), aim, .. }) => {
-                    Some((&sealed[share], aim))
-                }
+                Request::Retrieve(Retrieve { queries, aim, .. }) => Some((&sealed_of(queries, events)?[share], aim)),
                 _ => None,
             });
             let key = keys.opening.as_ref().expect("a server has an opening key");
@@ -182,6 +181,17 @@ impl Stage {
     pub fn upload(&self, name: &Name) -> Result<u64> {
         let put = || self.writer.put(name.clone(), self.documents[name].clone());
         Ok(self.runtime.block_on(patiently(put))?.snapshot)
+    }
+}
+
+/// The queries of a retrieval, which may have come ahead of it.
+fn sealed_of<'a>(queries: &'a Queries, events: &'a [Event]) -> Option<&'a [Bytes]> {
+    match queries {
+        Queries::Enclosed(sealed) => Some(sealed),
+        Queries::Parked(id) => events.iter().find_map(|event| match event.request()? {
+            Request::Prepare(prepare) if prepare.id == *id => Some(&prepare.sealed[..]),
+            _ => None,
+        }),
     }
 }
 

@@ -20,7 +20,7 @@ const SUSPICIOUS_AGREEMENT: usize = 16;
 
 pub type Feature = (&'static str, fn(&View) -> f64);
 
-pub const FEATURES: [Feature; 23] = [
+pub const FEATURES: [Feature; 24] = [
     ("connections opened", |view| view.times(|what| matches!(what, What::Opened)).count() as f64),
     ("calls", |view| view.times(|what| matches!(what, What::Call(..))).count() as f64),
     ("queries", |view| view.queries().count() as f64),
@@ -30,6 +30,7 @@ pub const FEATURES: [Feature; 23] = [
     ("order across nodes", |view| fingerprint(view.queries().map(|event| event.post))),
     ("time from connecting to the query", |view| gap(view.start(), view.first_query())),
     ("time from the last reply to the query", |view| gap(view.reply_before(view.first_query()), view.first_query())),
+    ("time from the pin to the query", |view| gap(view.pin_before(view.first_query()), view.first_query())),
     ("time from the first query to the last", |view| gap(view.first_query(), view.queries().last().map(|e| e.at))),
     ("time from the last reply to closing", |view| gap(view.reply_before(view.close()), view.close())),
     ("time from hanging up to closing", View::reaction_to_hanging_up),
@@ -111,6 +112,11 @@ impl View {
 
     fn close(&self) -> Option<Instant> {
         self.times(|what| matches!(what, What::Closed)).last()
+    }
+
+    fn pin_before(&self, moment: Option<Instant>) -> Option<Instant> {
+        let pins = self.times(|what| matches!(what, What::Call(request, _) if matches!(**request, Request::Pin(_))));
+        pins.take_while(|&at| Some(at) < moment).last()
     }
 
     fn reply_before(&self, moment: Option<Instant>) -> Option<Instant> {

@@ -163,7 +163,14 @@ mod tests {
             (&Stage::Refused(Refusal::Malformed), 0, 0, false, true, Failed),
         ];
         for (stage, age, silence, is_silence_failure, is_believed, expected) in cases {
-            let facts = Facts { stage, age: ms(age), pin_patience: ms(50), silence: ms(silence), is_silence_failure, is_believed };
+            let facts = Facts {
+                stage,
+                age: ms(age),
+                pin_patience: ms(50),
+                silence: ms(silence),
+                is_silence_failure,
+                is_believed,
+            };
             assert_eq!(standing(&facts), expected, "{stage:?} for {age} ms");
         }
     }

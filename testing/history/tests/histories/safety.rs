@@ -99,6 +99,20 @@ fn a_write_seen_and_then_unseen_is_wrong_only_without_replicas() {
 }
 
 #[test]
+fn where_writes_settle_a_write_may_be_seen_and_then_unseen_until_it_is_acknowledged() {
+    let settling = |operations| {
+        let mut history = history(operations);
+        history.header.layout.settles = true;
+        broken(&[history])
+    };
+    assert_eq!(settling([put(0..50, "new", acknowledged(2)), get(5..10, 2, "new"), get(15..20, 1, "original")]), []);
+    assert_eq!(
+        settling([put(0..12, "new", acknowledged(2)), get(5..10, 2, "new"), get(15..20, 1, "original")]),
+        [Visibility, Linearizable]
+    );
+}
+
+#[test]
 fn a_thousand_overlapping_reads_do_not_swamp_the_search() {
     let reads = (0..1000).map(|i| if i % 2 == 0 { get(i..5000, 1, "original") } else { get(i..4000, 2, "new") });
     let verdict = check(

@@ -56,11 +56,11 @@ fn assert_condition_had_its_effect(comparison: &Comparison) {
     let visits = 2 * rounds;
     let had_effect = match (condition, route) {
         _ if pair == Pair::FirstReadAndReread => attempts > visits,
-        (Healthy | SixDown, _) if pair == Pair::SpoiledAndSound => failures > rounds / 2,
+        (Healthy | SixDown | OpenReader, _) if pair == Pair::SpoiledAndSound => failures > rounds / 2,
         (FewerAtHand, _) => visits_with_further_sums > visits / 10 && failures < visits * 3 / 4,
         (RelayTakesEverySum, _) => visits_with_further_sums > rounds && failures < visits * 3 / 4,
         (Refusals, _) | (Timeouts, Route::Relayed) => attempts > visits,
-        (Healthy | SixDown | Timeouts, _) => failures < visits,
+        (Healthy | SixDown | OpenReader | Timeouts, _) => failures < visits,
         _ => failures > rounds,
     };
     assert!(had_effect, "{comparison}");

@@ -22,6 +22,8 @@ fn every_planted_leak_is_caught() {
             caught(RETRY_AFTER_FAILED_HASH, SpoiledAndSound, SixDown, "queries");
             caught(UNCHECKED_FILLER, FirstAndLastSlot, ServersAimAtFiller, "failures");
         }
+        assert_caught(stage, DELAY_BY_NAME, Relayed, PresentAndMissing, OpenReader, "time from the pin to the query");
+        assert_caught(stage, LOW_DEGREE, Relayed, FirstAndLastSlot, OpenReader, "target by interpolation");
         assert_caught(stage, REUSED_RANDOMNESS, Relayed, FirstAndLastSlot, Timeouts, "reused randomness");
         assert_caught(stage, UNCHECKED_FILLER, Relayed, FirstAndLastSlot, RelayAimsAtFiller, "failures");
     });

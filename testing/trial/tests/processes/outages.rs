@@ -87,3 +87,10 @@ fn long_documents_are_whole_or_absent_while_servers_and_a_librarian_fail() {
     assert!(operations().any(|get| matches!(get.outcome, Outcome::Read { value: Some(read), .. } if is_long(read))));
     assert!(operations().any(|get| matches!(get.outcome, Outcome::Long { .. })));
 }
+
+#[test]
+fn open_readers_see_every_acknowledged_write_while_servers_a_relay_and_a_librarian_fail() {
+    let faults = "4:pause:0-5,relay0 9:resume:0-5,relay0 12:kill:librarian0";
+    let trial = Trial::run("--seconds 18 --seed 1 --settling-ms 1000 --warm-reads 1 --relays 2 --librarians 2", faults);
+    trial.assert_no_retrieval_failed();
+}
