@@ -10,7 +10,8 @@ use std::collections::VecDeque;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::timing::{LONGEST_SETTLING, PUBLISH_LIMIT};
-use tokio::sync::{Mutex, watch};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{Librarian, delivery};
@@ -18,9 +19,11 @@ use crate::{Librarian, delivery};
 #[derive(Default)]
 pub struct Settling {
     /// The heads that this librarian has lately published, oldest first.
-    published: watch::Sender<VecDeque<Published>>,
+    published: Mutex<VecDeque<Published>>,
+    /// Unlike a watch channel it wakes its waiters in order, which lets a simulation be replayed.
+    was_published: Notify,
     /// Held while the servers are told, so that the writes which fall due meanwhile share the next round.
-    telling: Mutex<()>,
+    telling: tokio::sync::Mutex<()>,
 }
 
 #[derive(Clone, Copy)]
@@ -33,34 +36,34 @@ struct Published {
 impl Settling {
     /// A write quorum of every cell has this head. In a library that does not wait, that has settled it too.
     pub fn note_published(&self, head: Head, is_settled: bool) {
-        self.published.send_modify(|published| {
-            while published.get(1).is_some_and(|next| next.at.elapsed() > LONGEST_SETTLING) {
-                published.pop_front();
-            }
-            // Numbers come again after a register has been recovered.
-            published.retain(|earlier| earlier.head.number() < head.number() || earlier.head.id == head.id);
-            published.push_back(Published { head, at: Instant::now(), is_settled });
-        });
+        let mut published = self.published.lock();
+        while published.get(1).is_some_and(|next| next.at.elapsed() > LONGEST_SETTLING) {
+            published.pop_front();
+        }
+        // Numbers come again after a register has been recovered.
+        published.retain(|earlier| earlier.head.number() < head.number() || earlier.head.id == head.id);
+        published.push_back(Published { head, at: Instant::now(), is_settled });
+        self.was_published.notify_waiters();
     }
 
     /// Waits until a head has been published that holds `snapshot`, and returns the first.
     async fn first_holding(&self, snapshot: u64) -> Published {
-        let mut published = self.published.subscribe();
         loop {
-            if let Some(&first) = published.borrow_and_update().iter().find(|one| one.head.number() >= snapshot) {
+            let next = self.was_published.notified();
+            if let Some(&first) = self.published.lock().iter().find(|one| one.head.number() >= snapshot) {
                 return first;
             }
-            _ = published.changed().await;
+            next.await;
         }
     }
 
     fn is_settled(&self, snapshot: u64) -> bool {
-        self.published.borrow().iter().any(|one| one.is_settled && one.head.number() >= snapshot)
+        self.published.lock().iter().any(|one| one.is_settled && one.head.number() >= snapshot)
     }
 
     fn note_settled(&self, head: Head) {
         let settle = |one: &mut Published| one.is_settled |= one.head.id == head.id;
-        self.published.send_modify(|published| published.iter_mut().for_each(settle));
+        self.published.lock().iter_mut().for_each(settle);
     }
 }
 
@@ -82,7 +85,7 @@ impl Librarian {
 
         let _telling = settling.telling.lock().await;
         if !settling.is_settled(snapshot) {
-            let due = settling.published.borrow().iter().rfind(|one| one.at.elapsed() >= pause).map(|one| one.head);
+            let due = settling.published.lock().iter().rfind(|one| one.at.elapsed() >= pause).map(|one| one.head);
             let head = due.filter(|due| due.number() >= snapshot).unwrap_or(first.head);
             delivery::publish(&self.membership.members(), head, true).await?;
             settling.note_settled(head);

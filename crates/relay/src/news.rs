@@ -7,7 +7,8 @@ use lanternfold_protocol::timing::{LINK_PATIENCE, NEWS_PAUSE, RELAY_NEWS_PAUSE};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::{Account, Members, Refusal};
-use tokio::sync::{Notify, watch};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Relay;
@@ -20,7 +21,9 @@ const MOST_FETCHED_AHEAD: u64 = 64;
 #[derive(Default)]
 pub struct Newest {
     /// A head whose manifest is in the cache, and when a server was last seen to have no later one.
-    head: watch::Sender<Option<(Head, Instant)>>,
+    head: Mutex<Option<(Head, Instant)>>,
+    /// Unlike a watch channel it wakes its waiters in order, which lets a simulation be replayed.
+    was_seen: Notify,
     wanted: Notify,
 }
 
@@ -35,10 +38,16 @@ impl Relay {
     /// Waits only if nobody has asked for a while.
     async fn newest_head(&self) -> Result<Head, Refusal> {
         self.newest.wanted.notify_one();
-        let mut newest = self.newest.head.subscribe();
-        let is_fresh = |newest: &Option<(Head, Instant)>| newest.is_some_and(|(_, at)| at.elapsed() < NEWS_PAUSE);
-        let fresh = timeout(NEWS_PAUSE, newest.wait_for(is_fresh)).await.ok().and_then(|fresh| *fresh.ok()?);
-        fresh.map(|(head, _)| head).ok_or(Refusal::Behind)
+        let fresh = async {
+            loop {
+                let next = self.newest.was_seen.notified();
+                if let Some((head, _)) = self.newest.head.lock().filter(|(_, at)| at.elapsed() < NEWS_PAUSE) {
+                    return head;
+                }
+                next.await;
+            }
+        };
+        timeout(NEWS_PAUSE, fresh).await.map_err(|_| Refusal::Behind)
     }
 
     async fn manifests_since(&self, after: u64, head: Head) -> Result<Page, Refusal> {
@@ -85,13 +94,14 @@ impl Relay {
             self.probes.pace.lock().note_head(head);
         }
         let later = self.newest_valid(&members).filter(|known| known.number() > head.number());
-        self.newest.head.send_replace(Some((later.unwrap_or(head), Instant::now())));
+        *self.newest.head.lock() = Some((later.unwrap_or(head), Instant::now()));
+        self.newest.was_seen.notify_waiters();
         Ok(())
     }
 
     /// A head stops counting if its signer is revoked.
     fn newest_valid(&self, members: &Members) -> Option<Head> {
-        let newest = *self.newest.head.borrow();
+        let newest = *self.newest.head.lock();
         newest.map(|(head, _)| head).filter(|head| members.verify(head).is_ok())
     }
 }
