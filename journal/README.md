@@ -72,6 +72,7 @@ If you read only five, read [scheme-and-layout](scheme-and-layout.md), [query-sh
 | [transport](transport.md) † | Why do nodes use frames of our own and not HTTP/2? |
 | [relay](relay.md) † | Which servers should a relay ask, and when should it ask more? |
 | [choosing-a-relay](choosing-a-relay.md) † | How does one slow relay not decide the slowest 1% of waits? |
+| [one-queue](one-queue.md) | One fair queue for relays and servers, one rule for hedging, and why servers are told no deadline |
 | [overload](overload.md) † | What happens when a library is offered more than it can do? |
 
 ## Measurements of whole libraries

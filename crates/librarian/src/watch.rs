@@ -41,14 +41,14 @@ impl Librarian {
 
 /// Whether the latest calls leave too few of a cell's servers for a commit.
 pub fn is_short(members: &Members, cell: usize) -> bool {
-    shortfall(members, &[cell], |health| !health.is_doubtful()).is_some()
+    shortfall(members, &[cell], |peer| !peer.health().is_doubtful()).is_some()
 }
 
 /// Returns once some cell has lost too many servers to take a commit that was `started` then.
 pub async fn until_servers_are_lost(members: &Members, started: Instant) -> Refusal {
     loop {
         sleep(BEAT / 2).await;
-        let lost = |cell| shortfall(members, &[cell], |health| !is_lost(health));
+        let lost = |cell| shortfall(members, &[cell], |peer| !is_lost(peer.health()));
         if started.elapsed() > SECOND_CHANCE
             && let Some(refusal) = (0..members.cells.len()).find_map(lost)
         {

@@ -45,9 +45,12 @@ pub struct Health {
 }
 
 impl Health {
+    /// The silence after which a link is doubtful.
+    pub const DOUBTFUL_AFTER: Duration = BEAT.saturating_mul(3);
+
     /// Whether it is time to ask someone else as well.
     pub fn is_doubtful(&self) -> bool {
-        self.down || self.silence > 3 * BEAT
+        self.down || self.silence > Self::DOUBTFUL_AFTER
     }
 
     /// Whether the node is known to have been there a moment ago.

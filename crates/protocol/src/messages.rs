@@ -543,7 +543,7 @@ pub struct Retrieve {
     pub queries: Queries,
     /// What finishes them.
     pub aim: Bytes,
-    /// How much longer the reader will wait. A relay whose queue is too long for that refuses at once. It is never passed
+    /// How much longer the reader will wait. A relay with a queue serves those with little left last. It is never passed
     /// on to the servers, which could tell readers from probes by it, and one reader's link from another's.
     pub time_left_ms: u16,
 }

@@ -98,16 +98,12 @@ fit!(LONGEST_SETTLING + PUBLISH_LIMIT, within WRITER_PATIENCE_IN_DOUBT);
 
 // A retrieval, at a relay.
 
-/// A relay refuses a retrieval that is likely to wait longer in its queue. A burst of twice the capacity for 2 s waits
-/// less.
-pub const RELAY_QUEUE_WAIT: Duration = ms(2400);
-/// The same for a retrieval that another relay is already at work on.
-pub const RELAY_SECOND_QUEUE_WAIT: Duration = ms(300);
-/// How much longer than was likely a retrieval may wait in a relay's queue after all.
-pub const RELAY_QUEUE_OVERRUN: Duration = ms(600);
+/// A queue, at a relay or at a server, holds no more than can be done in this time. A burst of twice the capacity for 2 s
+/// takes less.
+pub const QUEUE_WAIT: Duration = ms(3200);
 /// Under overload a relay lets in so many retrievals that each spends about this long with the servers.
-pub const TARGET_TIME_WITH_SERVERS: Duration = ms(750);
-/// A relay stops gathering a retrieval's answers after this long, even if its reader has not hung up.
+pub const RELAY_ROUND: Duration = ms(750);
+/// A relay gives a retrieval no longer than this, however much time its reader says is left.
 pub const RELAY_RETRIEVAL_LIMIT: Duration = ms(5000);
 /// How long a relay takes at most to fetch manifests for a reader.
 pub const RELAY_MANIFEST_LIMIT: Duration = ms(2500);
@@ -116,9 +112,8 @@ pub const RELAY_WATCH_PAUSE: Duration = ms(500);
 /// A node that takes longer to give its status is shown as down.
 pub const SURVEY_LIMIT: Duration = ms(1200);
 
-// A retrieval that a relay lets wait is still answered in time, also if it is a second attempt.
-fit!(RELAY_QUEUE_WAIT + RELAY_QUEUE_OVERRUN + TARGET_TIME_WITH_SERVERS, within READER_DEADLINE);
-fit!(ATTEMPT_LATE + RELAY_SECOND_QUEUE_WAIT + RELAY_QUEUE_OVERRUN + TARGET_TIME_WITH_SERVERS, within READER_DEADLINE);
+// A retrieval at the end of a full queue has a round to spare.
+fit!(QUEUE_WAIT + RELAY_ROUND, within READER_DEADLINE);
 // A relay never gives up before its reader does.
 fit!(READER_DEADLINE, within RELAY_RETRIEVAL_LIMIT);
 // A relay that cannot fetch manifests leaves the reader time for another.
@@ -129,8 +124,8 @@ fit!(SURVEY_LIMIT, within READER_DEADLINE);
 
 // A retrieval, at a server.
 
-/// The longest that a server makes a query wait, its turn on the scan included.
-pub const SERVER_QUEUE_WAIT: Duration = ms(3200);
+/// On a slow machine the batch is kept small enough for a turn of the scan to take about this long.
+pub const SERVER_ROUND: Duration = ms(1200);
 /// The longest that a request waits for a server to catch up with the snapshot that it names.
 pub const SERVER_CATCH_UP_WAIT: Duration = ms(3000);
 /// How long a server keeps an answer's other sums, in case the relay asks for them.
@@ -138,12 +133,12 @@ pub const SUMS_LIFETIME: Duration = ms(4000);
 /// How long a server keeps a snapshot after the next has come.
 pub const RETENTION: Duration = ms(8000);
 
-fit!(SERVER_QUEUE_WAIT, within READER_DEADLINE);
+fit!(QUEUE_WAIT + SERVER_ROUND, within READER_DEADLINE);
 fit!(SERVER_CATCH_UP_WAIT, within READER_DEADLINE);
 // The first server to answer still has its sums when the last one does.
-fit!(SERVER_QUEUE_WAIT, within SUMS_LIFETIME);
+fit!(QUEUE_WAIT, within SUMS_LIFETIME);
 // A server that stops answers the queries that it has let in.
-fit!(SERVER_QUEUE_WAIT, within DRAIN_LIMIT);
+fit!(QUEUE_WAIT, within DRAIN_LIMIT);
 // A pinned snapshot outlasts a retrieval of one slot, and leaves as long for the queries as catching up may take.
 fit!(READER_DEADLINE + SPARES_LIMIT, within RETENTION);
 fit!(LONG_CATCH_UP + LONG_CATCH_UP, within RETENTION);

@@ -5,7 +5,6 @@
 
 #![warn(missing_docs)]
 
-mod admission;
 mod cache;
 mod news;
 mod parked;
@@ -20,18 +19,21 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::try_join_all;
-use lanternfold_net::gather::{Breadth, Gathered, Gathering, ServerRecords, outage, until_enough_are_up};
+use lanternfold_net::gather::{Breadth, Gathered, Gathering, ServerRecords, until_enough_are_up};
+use lanternfold_net::queue::{Claim, Limits, Queue};
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::queries::Aimed;
-use lanternfold_protocol::timing::{BEAT, RELAY_QUEUE_WAIT, RELAY_RETRIEVAL_LIMIT, RELAY_SECOND_QUEUE_WAIT};
+use lanternfold_protocol::timing::{
+    ATTEMPT_LATE, BEAT, READER_DEADLINE, RELAY_RETRIEVAL_LIMIT, RELAY_ROUND, SERVER_CATCH_UP_WAIT,
+};
 use lanternfold_protocol::trust::{Digest, PublicKey};
-use lanternfold_protocol::{Account, Members, Membership, Peer, Refusal, Service};
+use lanternfold_protocol::{Account, AccountId, Members, Membership, Peer, Refusal, Service};
 use lanternfold_scheme::Scheme;
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::admission::Admission;
 use crate::cache::Cache;
 use crate::news::Newest;
 use crate::parked::Parked;
@@ -43,7 +45,8 @@ use crate::surveys::Surveys;
 pub struct Relay {
     key: PublicKey,
     membership: Arc<Membership>,
-    admission: Admission,
+    /// A retrieval needs nearly all of the servers, so it is let in whole or waits here, where that costs them nothing.
+    queue: Queue<AccountId>,
     pins: Pins,
     cache: Cache,
     newest: Newest,
@@ -71,12 +74,14 @@ impl Relay {
 
     fn build(key: PublicKey, membership: Arc<Membership>, seed: [u8; 32], is_personal: bool) -> Arc<Self> {
         let probes = Probes::new(seed);
-        let admission = Admission::new(membership.members().relays.len());
+        // What the relays let in before they know the library's pace waits at the servers, where it is harder to spread.
+        let first_places = (64 / membership.members().relays.len().max(1)).max(16);
+        let queue = Queue::new(Limits { round: RELAY_ROUND, first_places, most_places: usize::MAX });
         let (pins, cache, surveys, records, status, retrievals) = Default::default();
         Arc::new(Self {
             key,
             membership,
-            admission,
+            queue,
             pins,
             cache,
             newest: Newest::default(),
@@ -137,35 +142,45 @@ impl Relay {
             Queries::Parked(id) => self.parked.take(account, id)?,
         };
         check_shape(&scheme, &sealed, &aim)?;
-        let patience = if time_left_ms < 3000 { RELAY_SECOND_QUEUE_WAIT } else { RELAY_QUEUE_WAIT };
-        let slices = self.gather_for_reader(members, Aimed { head, sealed, aim }, patience).await;
+        let claim = claim(account.id(), Duration::from_millis(time_left_ms.into()));
+        let slices = self.gather_for_reader(members, Aimed { head, sealed, aim }, claim).await;
         // Only now. Servers can read this count, and would otherwise know a probe by its not rising.
         self.retrievals.fetch_add(1, Relaxed);
         Ok(slices?.iter().map(|sums| sums.fold(&scheme).expect("enough sums were gathered")).collect())
     }
 
-    /// For each slice, sums that decode. It waits for its turn, if that is due within `patience`.
+    /// For each slice, sums that decode, once the claim has had its turn in the queue.
     /// Readers' retrievals and probes both go this way, and must not differ on it.
     async fn gather(
         &self,
         members: &Arc<Members>,
         queries: &Aimed,
-        patience: Duration,
+        claim: Claim<AccountId>,
     ) -> Result<Vec<Gathered>, Refusal> {
         let slices: Vec<_> = (0..members.roster.scheme.slices).map(|slice| self.cells(members, slice)).collect();
-        // First, so that an outage costs the servers no scans, and is not taken for the overload that it would cause.
-        try_join_all(slices.iter().map(|cells| until_enough_are_up(members, cells))).await?;
-        let permit = self.admission.admit(patience).await;
-        let permit = permit.map_err(|busy| slices.iter().find_map(|cells| outage(members, cells)).unwrap_or(busy))?;
-        self.probes.pace.lock().note_sent();
-        let ticket = rand::random();
-        let gather = async |slice: usize| {
-            Gathering::new(members, &slices[slice], &self.records, Breadth::Fitted, queries, ticket).enough().await
+        let work = async {
+            // First, so that an outage costs the servers no scans.
+            try_join_all(slices.iter().map(|cells| until_enough_are_up(members, cells))).await?;
+            let place = self.queue.enter(claim).await?;
+            self.probes.pace.lock().note_sent();
+            let ticket = rand::random();
+            let gather = async |cells: &Vec<usize>| {
+                Gathering::new(members, cells, &self.records, Breadth::Fitted, queries, ticket).enough().await
+            };
+            let gathered = try_join_all(slices.iter().map(gather)).await?;
+            place.finish();
+            Ok(gathered)
         };
-        let gathered = timeout(RELAY_RETRIEVAL_LIMIT, try_join_all((0..slices.len()).map(gather))).await;
-        let gathered = gathered.unwrap_or(Err(Refusal::TimedOut));
-        permit.finish(gathered.as_ref().err());
-        gathered
+        // Servers that are out or loading fill the queue as overload does. But overload passes, and they need an operator.
+        let outage = || slices.iter().find_map(|cells| self.records.outage(members, cells));
+        tokio::select! {
+            biased;
+            outcome = timeout_at(claim.deadline, work) => match outcome.unwrap_or(Err(Refusal::TimedOut)) {
+                Err(refusal @ (Refusal::Busy | Refusal::TimedOut)) => Err(outage().unwrap_or(refusal)),
+                outcome => outcome,
+            },
+            Some(refusal) = sleep(SERVER_CATCH_UP_WAIT).map(|()| outage()) => Err(refusal),
+        }
     }
 
     /// The replicas of a slice that this relay uses: its own few, and others only in place of those that are out.
@@ -237,6 +252,12 @@ fn check_shape(scheme: &Scheme, sealed: &[Bytes], aim: &[u8]) -> Result<(), Refu
         return Err(Refusal::Invalid("a query is longer than any library needs".into()));
     }
     Ok(())
+}
+
+/// A retrieval's claim on a relay's queue. One ticket serves for all, so a full queue turns away hedges and then the latest.
+fn claim(account: AccountId, time_left: Duration) -> Claim<AccountId> {
+    let is_hedge = time_left + ATTEMPT_LATE <= READER_DEADLINE;
+    Claim { line: account, ticket: 0, is_hedge, deadline: Instant::now() + time_left.min(RELAY_RETRIEVAL_LIMIT) }
 }
 
 #[async_trait::async_trait]

@@ -87,8 +87,8 @@ impl Relay {
     /// A server's status, if it is ready.
     async fn look_at(&self, peer: &Peer, deadline: Instant, known_ready: &Ready) -> Option<Status> {
         let status = timeout_at(deadline, peer.call(GetStatus)).await.ok().and_then(Result::ok);
+        self.records.note_state(peer, status.as_ref().map(|status| status.state));
         let status = status.filter(|status| status.state == State::Ready);
-        self.records.set_ready(peer, status.is_some());
         match status {
             Some(_) => known_ready.lock().insert(peer.node.key),
             None => known_ready.lock().remove(&peer.node.key),

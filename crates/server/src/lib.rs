@@ -8,7 +8,6 @@
 mod catch_up;
 mod inventory;
 mod kept;
-mod queue;
 mod repair;
 mod requests;
 pub mod scan;
@@ -21,8 +20,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use lanternfold_disk::Disk;
-use lanternfold_protocol::timing::SERVER_CATCH_UP_WAIT;
-use lanternfold_protocol::trust::{OpeningKey, SigningKey};
+use lanternfold_net::queue::{Limits, Queue};
+use lanternfold_protocol::timing::{SERVER_CATCH_UP_WAIT, SERVER_ROUND};
+use lanternfold_protocol::trust::{OpeningKey, PublicKey, SigningKey};
 use lanternfold_protocol::{Members, Membership, Refusal};
 use lanternfold_scheme::Scheme;
 use parking_lot::Mutex;
@@ -31,7 +31,6 @@ use tokio::sync::Notify;
 use crate::inventory::Inventory;
 pub use crate::inventory::LocalPiece;
 use crate::kept::Kept;
-use crate::queue::Queue;
 use crate::scan::{Scan, Scanner};
 use crate::store::Store;
 
@@ -48,7 +47,8 @@ pub struct Server {
     /// Signals each change to the inventory that anyone waits for.
     changed: Notify,
     scanner: Arc<dyn Scan<LocalPiece>>,
-    queue: Queue,
+    /// Each relay has a line of its own, and readers without one share another.
+    queue: Queue<Option<PublicKey>>,
     kept: Mutex<Kept>,
     queries: AtomicU64,
     /// Of history, begun since the start.
@@ -95,8 +95,8 @@ impl Server {
             store,
             inventory: Mutex::new(Inventory::new(cell.slice, head, manifests)),
             changed: Notify::new(),
-            scanner: scanner.clone(),
-            queue: Queue::new(scanner.largest_batch(), move || scanner.expected_turn()),
+            queue: Queue::new(Limits { round: SERVER_ROUND, first_places: 64, most_places: scanner.largest_batch() }),
+            scanner,
             kept: Mutex::default(),
             queries: AtomicU64::new(0),
             downloads: AtomicUsize::new(0),

@@ -6,10 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanternfold_net::gather::history;
+use lanternfold_net::queue::{Claim, Counts};
 use lanternfold_protocol::catalog::{Manifest, Piece, SnapshotId};
 use lanternfold_protocol::messages::*;
+use lanternfold_protocol::timing::{READER_DEADLINE, RELAY_ROUND};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Account, Refusal, Service, offload};
+use tokio::time::Instant;
 
 use crate::Server;
 use crate::kept::Unsent;
@@ -62,7 +65,7 @@ impl Server {
         let (head, applied) = (inventory.head, inventory.applied().unwrap_or_default().number);
         let unsaved = inventory.unsaved.iter().filter(|file| matches!(file, File::Piece(_))).count();
         let missing_pieces = (inventory.current_gaps().count() + unsaved) as u64;
-        let lagging = inventory.current_gaps().any(|(_, gap)| gap.due < tokio::time::Instant::now());
+        let lagging = inventory.current_gaps().any(|(_, gap)| gap.due < Instant::now());
         let damaged =
             inventory.memory_is_damaged.then(|| "a piece was damaged in memory; restart this server".to_owned());
         let stuck = inventory.stuck_since.filter(|since| since.elapsed() > STUCK_AFTER).map(|_| {
@@ -105,7 +108,7 @@ impl Server {
             let inventory = self.inventory.lock();
             (inventory.head.filter(|_| inventory.informed).ok_or(Refusal::Behind)?, inventory.settled)
         };
-        let (library, roster, load) = (members.library, members.roster.version, self.queue.load());
+        let (library, roster, load) = (members.library, members.roster.version, self.load());
         let signature = self.key.sign(&Attested { library, challenge, head: head.id, settled, roster, load });
         Ok(Attestation { head, settled, roster, load, signature })
     }
@@ -126,17 +129,28 @@ impl Server {
             return Err(Refusal::Unavailable("this server's memory is damaged".into()));
         }
         let view = self.soon(|inventory| inventory.view(head.id)).await??;
-        let (permit, stripes) = (self.queue.enter(relay, ticket).await?, view.stripes());
+        // A query carries no deadline, which would tell one reader from another. Its sender cancels it when the time is up.
+        let claim = Claim { line: relay, ticket, is_hedge: false, deadline: Instant::now() + READER_DEADLINE };
+        let (place, stripes) = (self.queue.enter(claim).await?, view.stripes());
         let query = self.scheme.finish(self.share, &prepared, &ask.aim, Ask::stripes(stripes));
         let coefficients = query.and_then(|query| self.scheme.expand(&query, Ask::stripes(stripes)));
         let coefficients = coefficients.map_err(|error| Refusal::Invalid(error.to_string()))?;
         let buffer = self.kept.lock().spare_buffer();
         let lanes = self.scanner.answer_into(view, coefficients, buffer).await;
-        drop(permit);
+        place.finish();
         let (bytes, mut unsent) = (lanes.len(), Unsent::new(&self.scheme, self.slice, mask, lanes));
         let sums = unsent.take(widths)?;
         let id = self.kept.lock().keep(relay, unsent, bytes, stripes);
-        Ok(Answer { sums, id, load: self.queue.load() })
+        Ok(Answer { sums, id, load: self.load() })
+    }
+
+    fn load(&self) -> Load {
+        let Counts { placed, waiting } = self.queue.counts();
+        let wait = self.scanner.expected_turn().mul_f64(1.0 + waiting as f64 / placed.max(1) as f64);
+        // Relays begin to hold retrievals back well before a slow machine's batch is full.
+        let is_slow = wait > RELAY_ROUND / 2;
+        let is_nearly_full = waiting > 0 || placed > self.scanner.largest_batch() * 85 / 100;
+        Load { wait_ms: wait.as_millis().try_into().unwrap_or(u16::MAX), crowded: is_slow || is_nearly_full }
     }
 
     pub(crate) fn own_manifests(&self, wanted: &GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {

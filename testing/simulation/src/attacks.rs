@@ -29,13 +29,13 @@ use crate::spoilers::network_of_node;
 
 const SECOND: Duration = Duration::from_secs(1);
 
-fn real_code(slot_bytes: usize, relays: usize) -> Shape {
+pub fn real_code(slot_bytes: usize, relays: usize) -> Shape {
     let scheme = Settings { slot_bytes, ..Settings::default() }.try_into().unwrap();
     Shape { scheme, relays, librarians: 1, documents: 24, ..Shape::small() }
 }
 
 /// As [`holds`], once: for stories that are costly and leave little to chance.
-fn holds_once(shape: Shape, story: impl AsyncFn(&Load)) {
+pub fn holds_once(shape: Shape, story: impl AsyncFn(&Load)) {
     let report = run(0, || shape, async |load| sleep(SECOND).then(|()| story(load)).await);
     assert!(report.violations.is_empty(), "{:#?}", report.violations);
 }

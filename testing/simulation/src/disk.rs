@@ -30,6 +30,8 @@ struct Platter {
     ailment: Option<Ailment>,
     /// The most that it adds to each operation, in milliseconds.
     delay: usize,
+    /// The most that it adds to a read, in milliseconds.
+    read_delay: usize,
     /// What was durable here until a fault destroyed it, which is not the server's failing.
     destroyed: BTreeSet<String>,
     destroyed_head: u64,
@@ -59,6 +61,10 @@ impl Drive {
 
     pub fn ail(&self, ailment: Option<Ailment>) {
         self.0.lock().ailment = ailment;
+    }
+
+    pub fn slow_down_reads(&self, delay: usize) {
+        self.0.lock().read_delay = delay;
     }
 
     pub fn slow_down(&self, delay: usize) {
@@ -248,7 +254,8 @@ impl Disk for Mounted {
     async fn read(&self, name: &str) -> io::Result<Vec<u8>> {
         self.process.awake().await;
         let bytes = self.drive.0.lock().files.get(name).map(|bytes| bytes.to_vec());
-        sleep(dice::millis(0..=1)).await;
+        let longest = 1 + self.drive.0.lock().read_delay;
+        sleep(dice::millis(0..=longest)).await;
         bytes.ok_or(io::ErrorKind::NotFound.into())
     }
 

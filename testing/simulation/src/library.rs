@@ -18,6 +18,7 @@ use lanternfold_protocol::trust::{
 use lanternfold_protocol::{AccessControl, Account, Membership, Network, Refusal, Service};
 use lanternfold_relay::Relay;
 use lanternfold_server::Server;
+use lanternfold_server::scan::Scanner;
 use lanternfold_server::store::{File, piece_file};
 use parking_lot::Mutex;
 
@@ -27,6 +28,7 @@ use crate::machine::{Machine, Process, Step};
 use crate::network::Dialer;
 use crate::outages::Outages;
 use crate::register::{Remote, Stored};
+use crate::scan::Timed;
 use crate::shape::Shape;
 use crate::truth::{self, Truth};
 
@@ -181,7 +183,9 @@ impl Library {
                     return;
                 };
                 let (opening_key, disk) = (self.opening_keys[share].clone(), machine.drive.mount(process));
-                let server = match Server::open(key, opening_key, membership.clone(), disk, 0).await {
+                let scanner = Scanner::new(0, self.shape.scheme.lanes, self.shape.scheme.answer_bytes());
+                let scan = Arc::new(Timed { machine: machine.clone(), scanner, batch: Arc::default() });
+                let server = match Server::open_with(key, opening_key, membership.clone(), disk, scan).await {
                     Ok(server) => server,
                     Err(error) => return machine.state.lock().last_words = Some(error.to_string()),
                 };

@@ -8,6 +8,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use lanternfold_protocol::trust::{Node, PublicKey, Role, Roster, Signed, SigningKey};
 use lanternfold_protocol::{AccessControl, Service};
@@ -52,6 +53,8 @@ pub struct State {
     /// Why a server would not start.
     pub last_words: Option<String>,
     pub calls: CallCount,
+    /// What each query adds to a turn of its scan. It is zero unless a story needs a library that can be overloaded.
+    pub time_for_a_query: Duration,
     pub bytes_sent: usize,
     pub reply_bytes_received: u64,
     /// Started, and not yet seen serving.

@@ -50,7 +50,7 @@ fn a_paused_relay_is_overtaken_long_before_it_counts_as_silent() {
 fn what_a_full_relay_turns_away_another_takes() {
     holds(Shape { relays: 8, ..Shape::small() }, async |load| {
         let reader = connected_reader(load).await;
-        // Each of so many relays lets in 48 at once. A refusal with nothing down fails the run.
+        // Each of so many relays lets in 16 at once. A refusal with nothing down fails the run.
         join_all((0..80).map(|_| load.get(&reader, load.name(0)))).await;
     });
 }

@@ -65,7 +65,7 @@ impl NetworkHalf {
     }
 }
 
-/// Whether a slice has too few shares that reply in time. If most do not, that may be our own link, and settles nothing.
+/// Whether a slice has too few shares that are up. If most do not reply, that may be our own link, and settles nothing.
 async fn sees_outage(members: &Members) -> bool {
     let (scheme, until) = (members.roster.scheme, Instant::now() + OUTAGE_CHECK_LIMIT);
     let needed = scheme.servers - scheme.silent;
@@ -78,13 +78,15 @@ async fn sees_outage(members: &Members) -> bool {
                 if matches!(state, State::Ready | State::CatchingUp) { Ok(()) } else { Err(Refusal::Behind) }
             })
         };
-        let (mut replies, mut up): (FuturesUnordered<_>, _) = ((0..scheme.servers).map(ask).collect(), 0);
+        let mut replies: FuturesUnordered<_> = (0..scheme.servers).map(ask).collect();
+        let (mut up, mut heard) = (0, 0);
         while up < needed
             && let Ok(Some(reply)) = timeout_at(until, replies.next()).await
         {
             up += usize::from(reply.is_ok());
+            heard += usize::from(matches!(reply, Ok(()) | Err(Refusal::Behind)));
         }
-        (scheme.servers / 2..needed).contains(&up)
+        up < needed && heard >= scheme.servers / 2
     };
     futures::future::join_all((0..scheme.slices).map(is_out)).await.contains(&true)
 }

@@ -4,57 +4,67 @@
 //! using them up would stop without warning, and would answer while it can no longer take a write.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use lanternfold_protocol::messages::GetStatus;
-use lanternfold_protocol::timing::SECOND_CHANCE;
+use lanternfold_protocol::timing::{BEAT, LINK_PATIENCE, SECOND_CHANCE};
 use lanternfold_protocol::{Health, Members, Peer, Refusal};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::gather::quorum::{RETRY_PAUSE, TICK, too_few};
+use crate::gather::quorum::{RETRY_PAUSE, too_few};
 
 /// The refusal to give if too few shares have a server in `cells` that was heard from just now.
-pub fn outage(members: &Members, cells: &[usize]) -> Option<Refusal> {
-    shortfall(members, cells, |health| health.is_up())
+fn outage(members: &Members, cells: &[usize]) -> Option<Refusal> {
+    shortfall(members, cells, |peer| peer.health().is_up())
 }
 
-/// Returns at once if there is no [outage]. Otherwise it calls the servers that have not been heard from, until enough
+/// Returns at once if enough servers are up. Otherwise it calls the servers that have not been heard from, until enough
 /// have shown a sign of life or too many are lost.
 pub async fn until_enough_are_up(members: &Members, cells: &[usize]) -> Result<(), Refusal> {
     if outage(members, cells).is_none() {
         return Ok(());
     }
     let started = Instant::now();
-    let call = async |peer: &Arc<Peer>| loop {
-        if !peer.health().is_up() {
-            _ = peer.call(GetStatus).await;
+    let peers: Vec<&Arc<Peer>> = cells.iter().flat_map(|&cell| &members.cells[cell]).collect();
+    let call = async |at: usize, pause| {
+        sleep(pause).await;
+        if !peers[at].health().is_up() {
+            _ = peers[at].call(GetStatus).await;
         }
-        sleep(RETRY_PAUSE).await;
+        at
     };
-    let calls = join_all(cells.iter().flat_map(|&cell| &members.cells[cell]).map(call).collect::<Vec<_>>());
-    let verdict = async {
-        while outage(members, cells).is_some() {
-            lost(members, cells, started).map_or(Ok(()), Err)?;
-            sleep(TICK / 5).await;
+    let mut calls: FuturesUnordered<_> = (0..peers.len()).map(|at| call(at, Duration::ZERO)).collect();
+    while outage(members, cells).is_some() {
+        lost(members, cells, started).map_or(Ok(()), Err)?;
+        // A server may show a sign of life without replying, once in every beat.
+        if let Ok(Some(at)) = timeout(BEAT, calls.next()).await {
+            calls.push(call(at, RETRY_PAUSE));
         }
-        Ok(())
-    };
-    tokio::select! {
-        biased;
-        _ = calls => unreachable!("the calls go on for ever"),
-        verdict = verdict => verdict,
     }
+    Ok(())
+}
+
+/// The earliest moment at which one of these links could become doubtful, or count as lost for work that `started` then.
+pub(crate) fn next_change(health: &[Health], started: Instant, now: Instant) -> Instant {
+    let doubtful = health.iter().filter_map(|health| Health::DOUBTFUL_AFTER.checked_sub(health.silence));
+    let until_verdicts = SECOND_CHANCE.saturating_sub(now - started);
+    let lost = health.iter().map(|health| LINK_PATIENCE.saturating_sub(health.silence).max(until_verdicts));
+    let soonest = doubtful.chain(lost.filter(|wait| !wait.is_zero())).min().unwrap_or(Health::DOUBTFUL_AFTER);
+    // Each of those limits has to be passed, and not just reached.
+    now + soonest + Duration::from_millis(1)
 }
 
 /// The refusal to give if so many shares are lost that work which `started` then is waiting in vain.
 pub fn lost(members: &Members, cells: &[usize], started: Instant) -> Option<Refusal> {
-    (started.elapsed() > SECOND_CHANCE).then(|| shortfall(members, cells, |health| !health.is_lost()))?
+    (started.elapsed() > SECOND_CHANCE).then(|| shortfall(members, cells, |peer| !peer.health().is_lost()))?
 }
 
-/// The refusal to give if too few shares have a server whose health `counts`.
-pub fn shortfall(members: &Members, cells: &[usize], counts: impl Fn(Health) -> bool) -> Option<Refusal> {
+/// The refusal to give if too few shares have a server that `counts`.
+pub fn shortfall(members: &Members, cells: &[usize], counts: impl Fn(&Peer) -> bool) -> Option<Refusal> {
     let scheme = members.roster.scheme;
-    let is_there = |share: &usize| cells.iter().any(|&cell| counts(members.cells[cell][*share].health()));
+    let is_there = |share: &usize| cells.iter().any(|&cell| counts(&members.cells[cell][*share]));
     let shares = (0..scheme.servers).filter(is_there).count();
     (shares < scheme.write_quorum()).then(|| too_few(shares, scheme.servers, scheme.write_quorum()))
 }

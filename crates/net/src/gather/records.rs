@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternfold_protocol::Peer;
-use lanternfold_protocol::messages::{AnswerId, Ask, Load};
+use lanternfold_protocol::messages::{AnswerId, Ask, Load, State};
 use lanternfold_protocol::trust::PublicKey;
+use lanternfold_protocol::{Health, Members, Peer, Refusal};
 use parking_lot::Mutex;
 use tokio::time::Instant;
+
+use crate::gather::outage::shortfall;
 
 /// After this long without news, a wait counts for half.
 const FADING: Duration = Duration::from_secs(1);
@@ -19,8 +21,6 @@ const CROWDED_FOR: Duration = Duration::from_millis(300);
 #[derive(Default)]
 pub struct ServerRecords {
     servers: Mutex<BTreeMap<PublicKey, Arc<Mutex<ServerRecord>>>>,
-    /// A moving average of the time that fetching further sums takes, and when it last moved.
-    narrowing: Arc<Mutex<Option<(Duration, Instant)>>>,
 }
 
 /// A server's wait is foretold by what it says of its load, which is fresh but may be false, plus how much longer than
@@ -38,6 +38,8 @@ pub(crate) struct ServerRecord {
     /// Answers whose other sums it may drop. It is told with the next query.
     finished: Vec<AnswerId>,
     unready: bool,
+    /// It has said that it is still loading its shard.
+    loading: bool,
     /// It has been caught answering wrongly.
     convicted: bool,
 }
@@ -61,14 +63,18 @@ pub(crate) struct Outstanding {
     answered: Option<Load>,
 }
 
-/// What fetching further sums costs in time, as one gatherer has found.
-#[derive(Clone)]
-pub(crate) struct NarrowingCost(Arc<Mutex<Option<(Duration, Instant)>>>);
-
 impl ServerRecords {
-    /// Notes whether a server says that it is ready. One that is not is asked last.
-    pub fn set_ready(&self, peer: &Peer, ready: bool) {
-        self.of(peer).lock().unready = !ready;
+    /// Notes the state that a server gave in its status, if it gave one. One that is not ready is asked last.
+    pub fn note_state(&self, peer: &Peer, state: Option<State>) {
+        let record = self.of(peer);
+        let record = &mut *record.lock();
+        record.unready = state != Some(State::Ready);
+        record.loading = state == Some(State::Starting);
+    }
+
+    /// The refusal to give if too few shares have a server in `cells` that is up and has loaded its shard.
+    pub fn outage(&self, members: &Members, cells: &[usize]) -> Option<Refusal> {
+        shortfall(members, cells, |peer| peer.health().is_up() && !self.of(peer).lock().loading)
     }
 
     /// Leaves a server that answered wrongly out of every fitted gathering, or lets it back in.
@@ -83,14 +89,10 @@ impl ServerRecords {
 
     /// The positions of the `count` best among `servers`.
     pub(crate) fn quickest(&self, servers: &[Arc<Peer>], count: usize) -> Vec<usize> {
-        let mut order: Vec<usize> = (0..servers.len()).collect();
-        order.sort_by_cached_key(|&at| self.of(&servers[at]).lock().rank(&servers[at]));
+        let (mut order, now) = (Vec::from_iter(0..servers.len()), Instant::now());
+        order.sort_by_cached_key(|&at| self.of(&servers[at]).lock().rank(servers[at].health(), now));
         order.truncate(count);
         order
-    }
-
-    pub(crate) fn narrowing_cost(&self) -> NarrowingCost {
-        NarrowingCost(self.narrowing.clone())
     }
 
     pub(crate) fn of(&self, peer: &Peer) -> Arc<Mutex<ServerRecord>> {
@@ -103,18 +105,14 @@ impl ServerRecord {
         self.convicted
     }
 
-    pub fn expected_wait(&self) -> Duration {
-        Duration::from_secs_f32((seconds(self.load) + self.excess).max(0.0))
-    }
-
-    pub fn rank(&self, peer: &Peer) -> Rank {
-        let health = peer.health();
+    pub fn rank(&self, health: Health, now: Instant) -> Rank {
+        let expected = Duration::from_secs_f32((seconds(self.load) + self.excess).max(0.0));
         // Old news fades, so that a server that was left out for being slow gets to show whether it still is.
-        let age = self.news.max(self.tried).map_or(Duration::ZERO, |at| at.elapsed());
+        let age = self.news.max(self.tried).map_or(Duration::ZERO, |at| now - at);
         Rank {
             troubled: self.unready || health.is_doubtful(),
             // A server that has just stopped looks as quick as ever, but for its silence.
-            wait: faded(self.expected_wait(), age).max(health.silence),
+            wait: expected.div_f32(1.0 + age.div_duration_f32(FADING)).max(health.silence),
             queries_out: self.queries_out,
             crowded: self.load.crowded && age < CROWDED_FOR,
         }
@@ -170,21 +168,13 @@ impl Drop for Outstanding {
     }
 }
 
-impl NarrowingCost {
-    pub fn get(&self) -> Duration {
-        self.0.lock().map_or(Duration::ZERO, |(cost, at)| faded(cost, at.elapsed() / 4))
-    }
-
-    pub fn note(&self, took: Duration) {
-        let average = (self.get() * 3 + took) / 4;
-        *self.0.lock() = Some((average, Instant::now()));
+impl Rank {
+    /// Counting the queries that are out keeps all relays from rushing to whichever replica was quick just now.
+    pub fn among_replicas(self) -> impl Ord {
+        (self.troubled, self.wait * (self.queries_out + 1), self.queries_out)
     }
 }
 
 fn seconds(load: Load) -> f32 {
     f32::from(load.wait_ms) / 1000.0
-}
-
-fn faded(wait: Duration, age: Duration) -> Duration {
-    wait.div_f32(1.0 + age.div_duration_f32(FADING))
 }

@@ -4,7 +4,8 @@
 //! empty slot, and checks those. A liar will spare every query that it can tell is one of these *probes*, so a probe
 //! takes the very path of a reader's retrieval, and comes in two kinds that between them look like any:
 //!
-//! - A *twin* leaves together with a reader's retrieval, with the same head, and a coin says which goes first.
+//! - A *twin* leaves together with a reader's retrieval, with the same head and the same claim on the queue. A coin says
+//!   which goes first.
 //! - *Lone* probes come at random times. With a pin of their own they replay what went with some reader's pin: as many
 //!   queries, as long after its start or its end, and as many snapshots behind.
 //!
@@ -21,19 +22,20 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use futures::{FutureExt, StreamExt};
 use lanternfold_net::gather::Gathered;
+use lanternfold_net::queue::Claim;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Ask, GetStatus, PinRound};
 use lanternfold_protocol::queries::{Aimed, digest_of_aim, seal};
-use lanternfold_protocol::timing::RELAY_QUEUE_WAIT;
+use lanternfold_protocol::timing::READER_DEADLINE;
 use lanternfold_protocol::trust::{Mask, PublicKey};
-use lanternfold_protocol::{Members, Peer, Refusal, offload};
+use lanternfold_protocol::{AccountId, Members, Peer, Refusal, offload};
 use lanternfold_scheme::Query;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::exclusions::Exclusions;
 use self::pace::{Pace, Timing};
-use crate::Relay;
+use crate::{Relay, claim};
 
 /// The longest that a reader is held up for the making of a twin, which may have to fetch a manifest.
 const TWIN_LIMIT: Duration = Duration::from_millis(25);
@@ -83,7 +85,7 @@ impl Relay {
         self: &Arc<Self>,
         members: Arc<Members>,
         queries: Aimed,
-        patience: Duration,
+        claim: Claim<AccountId>,
     ) -> Result<Vec<Gathered>, Refusal> {
         let head = queries.head;
         let (timing, twin_goes_first) = self.probes.pace.lock().note_reader(&head);
@@ -92,13 +94,13 @@ impl Relay {
             None => None,
         };
         let relay = self.clone();
-        let real = async move { relay.gather(&members, &queries, patience).await };
+        let real = async move { relay.gather(&members, &queries, claim).await };
         let gathered = match twin {
             None => real.await,
             Some(twin) => {
                 // Each is a task, so that nothing but the coin orders them. Dropping the handle cancels the reader's.
                 let (relay, (real, gathered)) = (self.clone(), real.remote_handle());
-                let mut pair = [real.boxed(), async move { _ = relay.send_probe(twin).await }.boxed()];
+                let mut pair = [real.boxed(), async move { _ = relay.send_probe(twin, claim).await }.boxed()];
                 pair.rotate_left(usize::from(twin_goes_first == Some(true)));
                 pair.into_iter().for_each(|task| _ = tokio::spawn(task));
                 gathered.await
@@ -143,7 +145,7 @@ impl Relay {
     async fn send_visit(&self, visit: &[Timing], probes: Vec<Probe>, from: Instant) {
         let send = async |(probe, timing): (Probe, &Timing)| {
             sleep_until(from + timing.delay).await;
-            self.send_probe(probe).await
+            self.send_probe(probe, claim(AccountId::default(), READER_DEADLINE)).await
         };
         join_all(probes.into_iter().zip(visit).map(send).collect::<Vec<_>>()).await;
     }
@@ -156,8 +158,8 @@ impl Relay {
         Ok(offload(move || Probe::new(members, head, stripes)).await)
     }
 
-    async fn send_probe(&self, probe: Probe) -> Result<(), Refusal> {
-        let gathered = self.gather(&probe.members, &probe.queries, RELAY_QUEUE_WAIT).await?;
+    async fn send_probe(&self, probe: Probe, claim: Claim<AccountId>) -> Result<(), Refusal> {
+        let gathered = self.gather(&probe.members, &probe.queries, claim).await?;
         self.check_probe(probe, gathered).await;
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! How many servers to ask, and for which sums. It follows from their waits alone.
+//! How many servers to ask at first, and for which sums. It follows from their ranks alone.
 //!
 //! Each further server costs a scan and saves bytes. So those beyond the fewest are asked unless they would keep the
 //! retrieval waiting, and those beyond a full quorum only while they have room to spare.
@@ -11,63 +11,100 @@ use lanternfold_scheme::{Scheme, Widths};
 use crate::gather::records::Rank;
 
 /// Waits that differ by less than this are alike.
-pub const LATENESS: Duration = Duration::from_millis(8);
-
-/// What a server may be slower than the others and still be worth its scan, since narrower sums cost bytes that other
-/// retrievals wait behind.
+const LATENESS: Duration = Duration::from_millis(8);
+/// A server may take this many times as long as the others and still be waited for.
 const MARGIN: f32 = 1.2;
-/// With servers to spare the slow ones are not asked, so a straggler is most often just unlucky, and soon there.
-const MARGIN_WITH_SPARES: f32 = 1.5;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Plan {
     /// The best this many are asked.
     pub asked: usize,
-    /// With this many answers, no further sums are needed.
-    pub needed: usize,
     pub widths: Widths,
-    /// A straggler is waited for until it has taken this many times as long as the fewest that decode.
-    pub margin: f32,
+    /// How long the fewest that decode should take.
+    pub expected: Duration,
 }
 
 impl Plan {
     /// Every server, for sums that a bare quorum decodes. The rest are spares that show up liars.
-    pub fn everyone(scheme: &Scheme) -> Self {
-        Self { asked: scheme.servers, ..Self::for_servers(scheme, scheme.write_quorum()) }
+    pub fn everyone(scheme: &Scheme, ranks: &[Rank]) -> Self {
+        Self { asked: scheme.servers, ..Self::for_servers(scheme, ranks, scheme.write_quorum()) }
     }
 
     /// `ranks` has each share's best server, the best first.
-    pub fn fitted(scheme: &Scheme, ranks: &[Rank], narrowing: Duration) -> Self {
-        let fewest = scheme.fewest_answers();
-        let Some(last_needed) = ranks.get(fewest - 1) else { return Self::for_servers(scheme, fewest) };
+    pub fn fitted(scheme: &Scheme, ranks: &[Rank]) -> Self {
+        let (fewest, quorum) = (scheme.fewest_answers(), scheme.write_quorum());
+        let Some(last_needed) = ranks.get(fewest - 1) else { return Self::for_servers(scheme, ranks, fewest) };
         let is_worth_asking = |&(at, rank): &(usize, &Rank)| {
             // Busy servers are held against the median. Against one another, several of them would all look in time,
             // and fall ever further behind together.
-            let is_busy = rank.crowded || rank.wait >= Load::HEAVY_WAIT;
-            let others = if is_busy { ranks[fewest / 2].wait } else { last_needed.wait };
-            let is_in_time = rank.wait <= patience(others, MARGIN, narrowing);
-            is_in_time && !rank.troubled && !(rank.crowded && at >= scheme.write_quorum())
+            let others = if is_busy(rank) { ranks[fewest / 2].wait } else { last_needed.wait };
+            rank.wait <= patience(others) && !rank.troubled && !(rank.crowded && at >= quorum)
         };
         let worth_asking = fewest + ranks.iter().enumerate().skip(fewest).take_while(is_worth_asking).count();
         // Leaving this many out by turns evens the load. In an overload all are slow, and leaving out more only adds bytes.
         let sound = ranks.iter().filter(|rank| !rank.troubled).count();
-        let at_hand = worth_asking.max(sound.saturating_sub(scheme.silent));
-        let plan = Self::for_servers(scheme, at_hand);
-        // A spare saves fetching narrower sums from everyone when one server is late.
-        let has_spare = at_hand > plan.needed && ranks[..=plan.needed].iter().all(|rank| !rank.crowded);
-        let margin = if sound > scheme.write_quorum() + 2 { MARGIN_WITH_SPARES } else { MARGIN };
-        Self { asked: plan.needed + usize::from(has_spare), margin, ..plan }
+        let usable = worth_asking.max(sound.saturating_sub(scheme.silent));
+
+        // With a spare, one late server costs no round trip. If no server is left over, it takes narrower sums from all.
+        let plan = Self::for_servers(scheme, ranks, usable);
+        if usable > plan.asked && ranks[..=plan.asked].iter().all(|rank| !rank.crowded) {
+            Self { asked: plan.asked + 1, ..plan }
+        } else if usable == quorum && usable > fewest && !ranks[..usable].iter().any(is_busy) {
+            Self { asked: usable, ..Self::for_servers(scheme, ranks, usable - 1) }
+        } else {
+            plan
+        }
     }
 
-    fn for_servers(scheme: &Scheme, servers: usize) -> Self {
+    /// The fewest bytes that so many servers allow, from as few of them as that takes.
+    fn for_servers(scheme: &Scheme, ranks: &[Rank], servers: usize) -> Self {
         let steps = scheme.steps_for(servers).expect("no fewer than the fewest are planned for");
-        let needed = steps.iter().map(|step| step.servers).max().unwrap_or(servers);
-        Self { asked: needed, needed, widths: steps.iter().map(|step| step.width).collect(), margin: MARGIN }
+        Self {
+            asked: steps.iter().map(|step| step.servers).max().unwrap_or(servers),
+            widths: steps.iter().map(|step| step.width).collect(),
+            expected: ranks.get(scheme.fewest_answers() - 1).map_or(Duration::ZERO, |rank| rank.wait),
+        }
     }
 }
 
-/// How long a server is worth waiting for when enough others take `wait`, and doing without it takes `narrowing` more.
-pub fn patience(wait: Duration, margin: f32, narrowing: Duration) -> Duration {
-    // A wider margin already covers the noise that LATENESS allows for.
-    wait.mul_f32(margin).max(wait.mul_f32(MARGIN) + LATENESS) + narrowing
+/// How long a server is worth waiting for when enough others take `wait`.
+pub fn patience(wait: Duration) -> Duration {
+    wait.mul_f32(MARGIN) + LATENESS
+}
+
+fn is_busy(rank: &Rank) -> bool {
+    rank.crowded || rank.wait >= Load::HEAVY_WAIT
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternfold_scheme::Settings;
+
+    use super::*;
+
+    #[test]
+    fn the_table_of_cases() {
+        let taking = |milliseconds| Rank { wait: Duration::from_millis(milliseconds), ..Rank::default() };
+        let (usual, down) = (taking(100), Rank { troubled: true, ..taking(100) });
+        let crowded = Rank { crowded: true, ..taking(400) };
+        // How many servers have each rank, how many of them are asked, and for how many sums each.
+        let cases = [
+            ("healthy", &[(40, usual)][..], 38, 1),
+            ("three down", &[(37, usual), (3, down)], 37, 1),
+            ("four down", &[(36, usual), (4, down)], 35, 2),
+            ("six down", &[(34, usual), (6, down)], 34, 3),
+            ("six down, and the rest busy", &[(34, taking(300)), (6, down)], 34, 2),
+            ("six down, and one slow", &[(33, usual), (1, taking(200)), (6, down)], 33, 3),
+            ("six down, and two slow", &[(32, usual), (2, taking(200)), (6, down)], 32, 6),
+            ("crowded", &[(40, crowded)], 34, 2),
+            ("half on graphics cards", &[(20, taking(3)), (20, usual)], 38, 1),
+            ("all but seven on graphics cards", &[(33, taking(3)), (7, usual)], 34, 3),
+        ];
+        let scheme: Scheme = Settings::default().try_into().unwrap();
+        for (what, servers, asked, sums) in cases {
+            let ranks: Vec<Rank> = servers.iter().flat_map(|&(count, rank)| vec![rank; count]).collect();
+            let plan = Plan::fitted(&scheme, &ranks);
+            assert_eq!((plan.asked, plan.widths.len()), (asked, sums), "{what}");
+        }
+    }
 }

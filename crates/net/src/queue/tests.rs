@@ -1,7 +1,12 @@
+//! The queue under load, first as a relay has it and then as a server does.
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
-use lanternfold_protocol::timing::RELAY_QUEUE_WAIT;
+use lanternfold_protocol::timing::{READER_DEADLINE, RELAY_ROUND, SERVER_ROUND};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
@@ -9,9 +14,17 @@ use super::*;
 
 const TICK: Duration = Duration::from_millis(10);
 
+fn admission() -> Queue<u8> {
+    Queue::new(Limits { round: RELAY_ROUND, first_places: 64, most_places: usize::MAX })
+}
+
+fn claim(line: u8, ticket: u32) -> Claim<u8> {
+    Claim { line, ticket, is_hedge: false, deadline: Instant::now() + READER_DEADLINE }
+}
+
 /// Finishes retrievals in the order they came, so many each tick.
 struct Library {
-    admission: Admission,
+    admission: Queue<u8>,
     per_tick: AtomicUsize,
     finishing: Semaphore,
     tally: Mutex<Tally>,
@@ -27,7 +40,7 @@ struct Tally {
 
 impl Library {
     fn new(capacity: usize) -> Arc<Self> {
-        let (admission, per_tick) = (Admission::new(1), (capacity / 100).into());
+        let (admission, per_tick) = (admission(), (capacity / 100).into());
         Arc::new(Self { admission, per_tick, finishing: Semaphore::new(0), tally: Mutex::default() })
     }
 
@@ -44,13 +57,14 @@ impl Library {
 
     async fn retrieve(self: Arc<Self>) {
         let started = Instant::now();
-        let Ok(permit) = self.admission.admit(RELAY_QUEUE_WAIT).await else { return self.tally.lock().refused += 1 };
+        let Ok(permit) = self.admission.enter(claim(0, 0)).await else { return self.tally.lock().refused += 1 };
+        let admitted = Instant::now();
         self.finishing.acquire().await.unwrap().forget();
         let tally = &mut *self.tally.lock();
         tally.finished += 1;
         tally.longest_wait = tally.longest_wait.max(started.elapsed());
-        tally.longest_with_servers = tally.longest_with_servers.max(permit.waited());
-        permit.finish(None);
+        tally.longest_with_servers = tally.longest_with_servers.max(admitted.elapsed());
+        permit.finish();
     }
 }
 
@@ -107,13 +121,74 @@ async fn the_limit_follows_a_library_that_slows_down_and_recovers() {
 
 #[tokio::test(start_paused = true)]
 async fn readers_who_give_up_free_their_places() {
-    let admission = Admission::new(1);
+    let admission = admission();
     for _ in 0..2 {
         let mut permits = Vec::new();
-        while let Ok(permit) = admission.admit(Duration::ZERO).await {
+        while let Ok(permit) = admission.enter(Claim { deadline: Instant::now(), ..claim(0, 0) }).await {
             permits.push(permit);
         }
-        assert_eq!(permits.len(), BURST as usize);
-        sleep(WINDOW).await;
+        assert_eq!(permits.len(), 64);
+        sleep(Duration::from_secs(3)).await;
+    }
+}
+
+/// A server that scans 100 queries at a time, and takes this long over each.
+struct Server {
+    queue: Queue<u8>,
+    turn: Duration,
+}
+
+fn server(turn_ms: u64) -> Arc<Server> {
+    let queue = Queue::new(Limits { round: SERVER_ROUND, first_places: 64, most_places: 100 });
+    Arc::new(Server { queue, turn: Duration::from_millis(turn_ms) })
+}
+
+/// How long the query took, unless it was turned away.
+async fn ask(server: Arc<Server>, relay: u8, ticket: u32) -> Option<Duration> {
+    let started = Instant::now();
+    let place = server.queue.enter(claim(relay, ticket)).await.ok()?;
+    sleep(server.turn).await;
+    place.finish();
+    Some(started.elapsed())
+}
+
+/// Sends each query to all of the servers. Returns how many of them all answered.
+async fn offer(servers: &[Arc<Server>], per_second: u32, seconds: u32) -> usize {
+    let (mut rng, mut retrievals) = (StdRng::seed_from_u64(1), Vec::new());
+    for _ in 0..seconds * 100 {
+        for ticket in (0..per_second / 100).map(|_| rng.random()) {
+            retrievals.push(servers.iter().map(|one| tokio::spawn(ask(one.clone(), 0, ticket))).collect::<Vec<_>>());
+        }
+        sleep(Duration::from_millis(10)).await;
+    }
+    let mut answered = 0;
+    for answers in retrievals {
+        answered += usize::from(futures::future::try_join_all(answers).await.unwrap().iter().all(Option::is_some));
+    }
+    answered
+}
+
+#[tokio::test(start_paused = true)]
+async fn at_a_server_too_a_burst_of_twice_the_capacity_for_two_seconds_is_refused_nothing() {
+    assert_eq!(offer(&[server(250)], 800, 2).await, 1600);
+}
+
+#[tokio::test(start_paused = true)]
+async fn overloaded_servers_of_different_speeds_shed_the_same_queries() {
+    let servers: Vec<_> = (0..10).map(|at| server(250 - 7 * at)).collect();
+    let (together, slowest_alone) = (offer(&servers, 1200, 20).await, offer(&servers[..1], 1200, 20).await);
+    assert!(slowest_alone >= 400 * 20 && together >= slowest_alone * 95 / 100, "{together} of {slowest_alone}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_floods_with_low_tickets_delays_only_its_own_readers() {
+    let (queue, mut honest) = (server(250), Vec::new());
+    for _ in 0..1000 {
+        (0..20).for_each(|_| drop(tokio::spawn(ask(queue.clone(), 1, 0))));
+        honest.push(tokio::spawn(ask(queue.clone(), 2, u32::MAX)));
+        sleep(Duration::from_millis(10)).await;
+    }
+    for wait in futures::future::try_join_all(honest).await.unwrap() {
+        assert!(wait.is_some_and(|wait| wait <= Duration::from_millis(510)), "{wait:?}");
     }
 }

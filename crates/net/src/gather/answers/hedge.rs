@@ -1,0 +1,295 @@
+//! When to send which request, for one retrieval. There is no I/O here, and no clock.
+//!
+//! The rule is that of a *hedged request*. A call is late once it has taken a [margin](patience) longer than the calls
+//! like it that are back. A late call stays out, but is no longer counted on, and nor is a call on a doubtful link. If what
+//! is held and counted on would not decode, the cheapest requests that make up for it are sent: further sums from the
+//! servers that have answered, which take a round trip, or queries to other servers, which take a scan.
+
+use std::time::Duration;
+
+use lanternfold_protocol::timing::{SECOND_CHANCE, SERVER_CATCH_UP_WAIT};
+use lanternfold_protocol::{Health, Refusal};
+use lanternfold_scheme::{Scheme, Widths};
+use tokio::time::Instant;
+
+use super::plan::{Plan, patience};
+use crate::gather::quorum::{RETRY_PAUSE, verdict};
+
+/// One retrieval's calls. Servers are known by their position in the list that it was made with.
+pub struct Hedge {
+    scheme: Scheme,
+    plan: Plan,
+    started: Instant,
+    servers: Vec<Server>,
+    /// By share, the sums that have come.
+    held: Vec<Widths>,
+    scans: Times,
+    fetches: Times,
+    fetches_sent: usize,
+}
+
+struct Server {
+    share: usize,
+    state: State,
+    /// Whether it has turned the query away once already.
+    was_busy: bool,
+}
+
+enum State {
+    /// May be asked from this time on. Its last refusal, if any, was a passing one.
+    Free(Instant, Option<Refusal>),
+    Scanning(Instant),
+    /// With each request for further sums that is out, and when it left.
+    Answered(Vec<(Widths, Instant)>),
+    Refused(Refusal),
+}
+
+/// How many calls of one kind are back, and the longest that one of them took.
+#[derive(Default)]
+struct Times {
+    back: usize,
+    longest: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Request {
+    /// The query. One that is sent again after a `Busy` carries the ticket that is shed last.
+    Ask {
+        widths: Widths,
+        is_urgent: bool,
+    },
+    Fetch(Widths),
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Next {
+    Decode,
+    Refuse(Refusal),
+    /// Send each server its request, and come back with the next reply, or at the time given.
+    Send(Vec<(usize, Request)>, Option<Instant>),
+}
+
+impl Hedge {
+    /// `shares` has the share of each server that may be asked, the best first.
+    pub fn new(scheme: Scheme, plan: Plan, shares: impl Iterator<Item = usize>, now: Instant) -> Self {
+        Self {
+            scheme,
+            plan,
+            started: now,
+            servers: shares.map(|share| Server { share, state: State::Free(now, None), was_busy: false }).collect(),
+            held: vec![Widths::default(); scheme.servers],
+            scans: Times::default(),
+            fetches: Times::default(),
+            fetches_sent: 0,
+        }
+    }
+
+    pub fn note_reply(&mut self, server: usize, request: Request, outcome: Result<(), Refusal>, now: Instant) {
+        let Server { share, state, .. } = &mut self.servers[server];
+        if let Err(refusal) = outcome {
+            // The same share gets the same bytes again, which shows it nothing new. Missing sums were kept no longer.
+            let may_pass = refusal.is_passing() || refusal == Refusal::Missing;
+            *state = if may_pass { State::Free(now + RETRY_PAUSE, Some(refusal)) } else { State::Refused(refusal) };
+            return;
+        }
+        match (request, &mut *state) {
+            (Request::Ask { .. }, &mut State::Scanning(since)) => {
+                // Answers beyond the fewest are the stragglers, which do not set the measure for one another.
+                if self.held[*share].is_empty() && self.scans.back < self.scheme.fewest_answers() {
+                    self.scans.note(now - since);
+                }
+                *state = State::Answered(Vec::new());
+            }
+            (Request::Fetch(widths), State::Answered(out)) => {
+                out.extract_if(.., |(asked, _)| *asked == widths).for_each(|(_, since)| self.fetches.note(now - since));
+            }
+            _ => {}
+        }
+        request.widths().iter().for_each(|width| self.held[*share].insert(width));
+    }
+
+    /// What to do now, given the `health` of each server's link.
+    pub fn next(&mut self, health: &[Health], now: Instant) -> Next {
+        let holding = |width| self.held.iter().filter(|held| held.contains(width)).count();
+        if self.scheme.cheapest_steps(holding, holding).is_some() {
+            return Next::Decode;
+        }
+        if let Some(refusal) = self.reason_to_give_up(health, now) {
+            return Next::Refuse(refusal);
+        }
+        let mut requests = self.ask_more(health, now);
+        requests.extend(self.fetch_more(health, now));
+        let changes = self.servers.iter().filter_map(|server| match server.state {
+            State::Free(from, _) => Some(from),
+            _ => self.late_at(server),
+        });
+        Next::Send(requests, changes.filter(|&at| at > now).min())
+    }
+
+    /// Whether a share that has yet to answer has a live server at work on the query.
+    pub fn awaits_a_spare(&self, health: &[Health]) -> bool {
+        let is_at_work = |(server, health): (&Server, &Health)| {
+            matches!(server.state, State::Scanning(_)) && !health.is_doubtful() && self.held[server.share].is_empty()
+        };
+        self.servers.iter().zip(health).any(is_at_work)
+    }
+
+    /// When the server's oldest call is late. Until half of the calls like it are back, there is nothing to tell by.
+    fn late_at(&self, server: &Server) -> Option<Instant> {
+        let (Self { scans, fetches, .. }, fewest) = (self, self.scheme.fewest_answers());
+        match &server.state {
+            // Further sums can now do without it, and sooner than a scan that began late would end.
+            State::Scanning(_) if scans.back == fewest => Some(self.started + patience(scans.longest)),
+            // A server that is as slow as ever is not late. Asking another would only load one that is slower still.
+            State::Scanning(since) if 2 * scans.back >= fewest => {
+                Some(*since + patience(scans.longest.max(self.plan.expected)))
+            }
+            State::Answered(out) if 2 * fetches.back >= self.fetches_sent => {
+                out.first().map(|&(_, since)| since + patience(fetches.longest))
+            }
+            _ => None,
+        }
+    }
+
+    fn is_counted_on(&self, server: &Server, health: &Health, now: Instant) -> bool {
+        match &server.state {
+            State::Answered(out) if out.is_empty() => true,
+            State::Answered(_) | State::Scanning(_) => {
+                !health.is_doubtful() && self.late_at(server).is_none_or(|late| now < late)
+            }
+            State::Free(..) | State::Refused(_) => false,
+        }
+    }
+
+    /// Once most servers have done their part, one that was busy has only fallen behind, and giving up would waste the
+    /// others' scans. So it is asked once more.
+    fn has_a_second_chance(&self, server: &Server) -> bool {
+        let most_have_answered = 4 * self.scans.back >= 3 * self.scheme.fewest_answers();
+        matches!(server.state, State::Refused(Refusal::Busy)) && !server.was_busy && most_have_answered
+    }
+
+    /// By share, whether `test` holds for any server of it.
+    fn shares_where(&self, health: &[Health], test: impl Fn(&Server, &Health) -> bool) -> Vec<bool> {
+        let mut shares = vec![false; self.scheme.servers];
+        for (server, health) in self.servers.iter().zip(health) {
+            shares[server.share] |= test(server, health);
+        }
+        shares
+    }
+
+    fn reason_to_give_up(&self, health: &[Health], now: Instant) -> Option<Refusal> {
+        let (scheme, has_had_time) = (&self.scheme, now - self.started > SECOND_CHANCE);
+        let is_lost = |health: &Health| has_had_time && health.is_lost();
+        let may_answer = |server: &Server, health: &Health| match server.state {
+            State::Refused(_) if !self.has_a_second_chance(server) => false,
+            // It has waited as long as it will for its shard to load or to catch up.
+            State::Free(_, Some(Refusal::Behind)) if now - self.started >= SERVER_CATCH_UP_WAIT => false,
+            _ => !is_lost(health),
+        };
+        let possible = count(&self.shares_where(health, may_answer));
+        if possible >= scheme.fewest_answers() {
+            return None;
+        }
+        let mut refusals = vec![None; scheme.servers];
+        for server in &self.servers {
+            if let State::Refused(refusal) = &server.state {
+                refusals[server.share].get_or_insert(refusal.clone());
+            }
+        }
+        Some(verdict(refusals.into_iter().flatten().collect(), possible, scheme.servers, scheme.write_quorum()))
+    }
+
+    /// Queries for the best servers that are free, until enough shares are counted on.
+    fn ask_more(&mut self, health: &[Health], now: Instant) -> Vec<(usize, Request)> {
+        let mut counted = self.shares_where(health, |server, health| self.is_counted_on(server, health, now));
+        let fewest = self.scheme.fewest_answers();
+        let wanted = if 2 * self.scans.back < fewest {
+            self.plan.asked
+        } else if count(&counted) < fewest {
+            // One more than is needed, since each may stall in its turn.
+            fewest + 1
+        } else {
+            0
+        };
+        let (mut lacking, mut requests) = (wanted.saturating_sub(count(&counted)), Vec::new());
+        for (at, health) in health.iter().enumerate() {
+            let server = &self.servers[at];
+            let is_urgent = self.has_a_second_chance(server);
+            let is_free = is_urgent || matches!(server.state, State::Free(from, _) if from <= now);
+            if lacking > 0 && is_free && !counted[server.share] {
+                counted[server.share] = !health.is_doubtful();
+                lacking -= usize::from(counted[server.share]);
+                self.servers[at].state = State::Scanning(now);
+                self.servers[at].was_busy |= is_urgent;
+                requests.push((at, Request::Ask { widths: self.plan.widths, is_urgent }));
+            }
+        }
+        requests
+    }
+
+    /// Once no query is counted on, the fewest further sums that do without those that are still out.
+    fn fetch_more(&mut self, health: &[Health], now: Instant) -> Vec<(usize, Request)> {
+        let is_awaited = |(server, health): (&Server, &Health)| {
+            matches!(server.state, State::Scanning(_)) && self.is_counted_on(server, health, now)
+        };
+        if self.scans.back < self.scheme.fewest_answers() || self.servers.iter().zip(health).any(is_awaited) {
+            return Vec::new();
+        }
+        // By share, the sums that are held or on their way, and the server that could send more.
+        let (mut coming, mut source) = (self.held.clone(), vec![None; self.scheme.servers]);
+        for (at, (server, health)) in self.servers.iter().zip(health).enumerate() {
+            if let State::Answered(out) = &server.state
+                && self.is_counted_on(server, health, now)
+            {
+                out.iter().flat_map(|(widths, _)| widths.iter()).for_each(|width| coming[server.share].insert(width));
+                source[server.share].get_or_insert(at);
+            }
+        }
+        let coming_of = |width| coming.iter().filter(|widths| widths.contains(width)).count();
+        let sources_of = |width| {
+            let lacks_it = |&at: &usize| !coming[self.servers[at].share].contains(width);
+            let mut sources: Vec<usize> = source.iter().flatten().copied().filter(lacks_it).collect();
+            sources.sort_unstable();
+            sources
+        };
+        let steps = self.scheme.cheapest_steps(coming_of, |width| coming_of(width) + sources_of(width).len());
+
+        let mut wanted = vec![Widths::default(); self.servers.len()];
+        for step in steps.iter().flatten().filter(|step| coming_of(step.width) < step.servers) {
+            // Again one more than is needed.
+            for at in sources_of(step.width).into_iter().take(step.servers + 1 - coming_of(step.width)) {
+                wanted[at].insert(step.width);
+            }
+        }
+        let mut requests = Vec::new();
+        for (at, widths) in wanted.into_iter().enumerate().filter(|(_, widths)| !widths.is_empty()) {
+            if let State::Answered(out) = &mut self.servers[at].state {
+                out.push((widths, now));
+                requests.push((at, Request::Fetch(widths)));
+            }
+        }
+        self.fetches_sent += requests.len();
+        requests
+    }
+}
+
+impl Request {
+    pub fn widths(self) -> Widths {
+        let (Self::Ask { widths, .. } | Self::Fetch(widths)) = self;
+        widths
+    }
+}
+
+impl Times {
+    fn note(&mut self, took: Duration) {
+        self.back += 1;
+        self.longest = self.longest.max(took);
+    }
+}
+
+fn count(shares: &[bool]) -> usize {
+    shares.iter().filter(|&&counts| counts).count()
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,93 @@
+use std::ops::Range;
+
+use lanternfold_scheme::Settings;
+
+use super::*;
+
+enum Event {
+    /// So many milliseconds after the start.
+    At(u64),
+    /// These servers reply to what they were last sent.
+    Reply(Range<usize>),
+    Refuse(Range<usize>, Refusal),
+    /// These servers have been silent since the start.
+    Silent(Range<usize>),
+}
+use Event::*;
+
+/// What follows the last event, when 38 of 40 servers are asked for one sum each and are expected to take 100 ms.
+fn after(events: &[Event]) -> String {
+    let scheme: Scheme = Settings::default().try_into().unwrap();
+    let plan = Plan { asked: 38, widths: [6].into_iter().collect(), expected: Duration::from_millis(100) };
+    let (started, mut health, mut sent) = (Instant::now(), [Health::default(); 40], [None; 40]);
+    let (mut hedge, mut now, mut next) = (Hedge::new(scheme, plan, 0..40, started), started, Next::Decode);
+    for event in [At(0)].iter().chain(events) {
+        match event {
+            At(milliseconds) => now = started + Duration::from_millis(*milliseconds),
+            Reply(servers) => servers.clone().for_each(|at| hedge.note_reply(at, sent[at].unwrap(), Ok(()), now)),
+            Refuse(servers, why) => {
+                servers.clone().for_each(|at| hedge.note_reply(at, sent[at].unwrap(), Err(why.clone()), now))
+            }
+            Silent(servers) => servers.clone().for_each(|at| health[at].silence = now - started),
+        }
+        next = hedge.next(&health, now);
+        if let Next::Send(requests, _) = &next {
+            requests.iter().for_each(|&(at, request)| sent[at] = Some(request));
+        }
+    }
+    match next {
+        Next::Decode => "decode".into(),
+        Next::Refuse(refusal) => format!("refuse: {refusal}"),
+        Next::Send(requests, due) => {
+            let is_query = |(_, request): &&(usize, Request)| matches!(request, Request::Ask { .. });
+            let (queries, fetches): (Vec<_>, Vec<_>) = requests.iter().partition(is_query);
+            let sums: usize = fetches.iter().map(|(_, request)| request.widths().len()).sum();
+            let due = due.map_or("a reply".into(), |at| format!("{:.0}", (at - started).as_secs_f32() * 1000.0));
+            format!("{} queries, {sums} sums, wait for {due}", queries.len())
+        }
+    }
+}
+
+#[test]
+fn the_table_of_cases() {
+    let cases: &[(&str, &[Event], &str)] = &[
+        ("the plan is asked", &[], "38 queries, 0 sums, wait for a reply"),
+        ("its answers decode", &[At(100), Reply(0..37)], "decode"),
+        (
+            "nobody is late before half have answered",
+            &[At(100), Reply(0..15), At(900)],
+            "0 queries, 0 sums, wait for a reply",
+        ),
+        ("an early refusal is made up for", &[Refuse(0..1, Refusal::Unreachable)], "1 queries, 0 sums, wait for 100"),
+        ("so is a silent server", &[At(301), Silent(0..1)], "1 queries, 0 sums, wait for a reply"),
+        ("quick servers do not make the usual ones late", &[At(5), Reply(0..20)], "0 queries, 0 sums, wait for 128"),
+        ("stragglers get a margin", &[At(200), Reply(0..34)], "0 queries, 0 sums, wait for 248"),
+        ("then the others send more", &[At(100), Reply(0..34), At(129)], "0 queries, 34 sums, wait for a reply"),
+        ("the fewest send every sum", &[At(100), Reply(0..32), At(129)], "0 queries, 160 sums, wait for a reply"),
+        ("a late answer still counts", &[At(100), Reply(0..34), At(129), Reply(34..37)], "decode"),
+        ("too many stragglers cost scans", &[At(100), Reply(0..31), At(129)], "2 queries, 0 sums, wait for 257"),
+        (
+            "further sums can be late too",
+            &[At(100), Reply(0..34), At(129), At(139), Reply(0..33), At(150)],
+            "0 queries, 33 sums, wait for a reply",
+        ),
+        (
+            "a retrieval that many shed is refused",
+            &[Refuse(0..9, Refusal::Busy)],
+            "refuse: the library is overloaded; try again shortly",
+        ),
+        (
+            "unless most have scanned",
+            &[At(100), Reply(0..29), Refuse(29..38, Refusal::Busy)],
+            "4 queries, 0 sums, wait for 228",
+        ),
+        (
+            "servers that stay behind are out",
+            &[At(3000), Refuse(0..9, Refusal::Behind)],
+            "refuse: only 31 of 40 servers are available, and 34 are needed",
+        ),
+    ];
+    for (what, events, expected) in cases {
+        assert_eq!(after(events), *expected, "{what}");
+    }
+}

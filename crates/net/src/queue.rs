@@ -1,0 +1,106 @@
+//! The queue in which work waits for a place: retrievals at a relay, and queries at a server.
+//!
+//! [`rules`] decides who goes ahead and who is turned away. This module gives it the time, and wakes those who wait.
+
+mod rules;
+
+use std::collections::BTreeMap;
+
+use lanternfold_protocol::Refusal;
+use lanternfold_protocol::timing::QUEUE_WAIT;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout_at};
+
+pub use self::rules::{Counts, Limits};
+use self::rules::{Entry, Rules, Verdict};
+
+/// A fair queue before a limited number of places. `L` names the line that a claim stands in.
+pub struct Queue<L> {
+    limits: Limits,
+    state: Mutex<State<L>>,
+}
+
+/// What a piece of work brings to the queue.
+#[derive(Clone, Copy)]
+pub struct Claim<L> {
+    /// Whose work it is.
+    pub line: L,
+    /// The highest is turned away first, and of equal ones the latest.
+    pub ticket: u32,
+    /// Whether the same work is probably under way elsewhere. If hedges took their turn, a burst would double itself.
+    pub is_hedge: bool,
+    /// After this, nobody will want the outcome.
+    pub deadline: Instant,
+}
+
+struct State<L> {
+    rules: Rules<L>,
+    /// How to tell each that waits to go ahead. Dropping the sender turns it away.
+    waiting: BTreeMap<Entry<L>, oneshot::Sender<()>>,
+}
+
+/// A position in the queue, and then a place. Dropping it gives up either.
+pub struct Place<'a, L: Ord + Copy> {
+    queue: &'a Queue<L>,
+    entry: Entry<L>,
+    is_finished: bool,
+}
+
+impl<L: Ord + Copy> Queue<L> {
+    /// An empty queue.
+    pub fn new(limits: Limits) -> Self {
+        Self { limits, state: Mutex::new(State { rules: Rules::new(limits), waiting: BTreeMap::new() }) }
+    }
+
+    /// Waits for a place, but no longer than [`QUEUE_WAIT`], and only while a round is left before the claim's deadline.
+    pub async fn enter(&self, claim: Claim<L>) -> Result<Place<'_, L>, Refusal> {
+        let (sender, go_ahead) = oneshot::channel();
+        let place = {
+            let (mut state, now) = (self.state.lock(), Instant::now());
+            let entry = state.rules.arrive(claim, now);
+            state.waiting.insert(entry, sender);
+            state.settle(now);
+            Place { queue: self, entry, is_finished: false }
+        };
+        let latest_start = claim.deadline.checked_sub(self.limits.round).unwrap_or(claim.deadline);
+        match timeout_at(latest_start.min(Instant::now() + QUEUE_WAIT), go_ahead).await {
+            Ok(Ok(())) => Ok(place),
+            _ => Err(Refusal::Busy),
+        }
+    }
+
+    /// How many have a place, and how many wait.
+    pub fn counts(&self) -> Counts {
+        self.state.lock().rules.counts()
+    }
+}
+
+impl<L: Ord + Copy> State<L> {
+    fn settle(&mut self, now: Instant) {
+        while let Some((entry, verdict)) = self.rules.next_verdict(now) {
+            if let (Some(waiter), Verdict::GoAhead) = (self.waiting.remove(&entry), verdict) {
+                _ = waiter.send(());
+            }
+        }
+    }
+}
+
+impl<L: Ord + Copy> Place<'_, L> {
+    /// Gives up the place because the work is done. Only such work counts towards the number of places.
+    pub fn finish(mut self) {
+        self.is_finished = true;
+    }
+}
+
+impl<L: Ord + Copy> Drop for Place<'_, L> {
+    fn drop(&mut self) {
+        let (mut state, now) = (self.queue.state.lock(), Instant::now());
+        state.waiting.remove(&self.entry);
+        state.rules.leave(self.entry, self.is_finished, now);
+        state.settle(now);
+    }
+}
+
+#[cfg(test)]
+mod tests;

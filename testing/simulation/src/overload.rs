@@ -1,0 +1,177 @@
+//! More retrievals than a library can carry, or than one reader is due. The clock is simulated, and so is the time that a
+//! scan takes, so these limits do not depend on the machine.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{FutureExt, StreamExt};
+use lanternfold_client::{Cause, Client, Error, Options};
+use lanternfold_protocol::Peer;
+use lanternfold_protocol::messages::{Queries, Request};
+use lanternfold_protocol::trust::Role;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::attacks::{holds_once, real_code};
+use crate::faults::{MachineFault, inject, restore};
+use crate::load::Load;
+use crate::readers::tapped;
+use crate::shape::Shape;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+struct Read {
+    /// From the start of the load.
+    ended: Duration,
+    took: Duration,
+    outcome: Result<(), Error>,
+}
+
+/// Offers so many retrievals a second for so many seconds, one phase after another, whatever comes of them.
+async fn offer(load: &Load, readers: &[Client], phases: &[(f64, u32)]) -> Vec<Read> {
+    let (started, mut from, mut times) = (Instant::now(), Duration::ZERO, Vec::new());
+    for &(rate, seconds) in phases {
+        times.extend((0..(rate * f64::from(seconds)) as u32).map(|number| from + (SECOND * number).div_f64(rate)));
+        from += SECOND * seconds;
+    }
+    let read = async |(due, reader): (Duration, &Client)| {
+        sleep_until(started + due).await;
+        let outcome = reader.get(&load.name(0)).await.map(drop);
+        Read { ended: started.elapsed(), took: started.elapsed() - due, outcome }
+    };
+    join_all(times.into_iter().zip(readers.iter().cycle()).map(read)).await
+}
+
+async fn connected_readers(load: &Load, count: usize) -> Vec<Client> {
+    let readers: Vec<_> = (0..count).map(|_| load.library.client(Role::Reader, Options::default())).collect();
+    for reader in &readers {
+        reader.get(&load.name(0)).await.unwrap();
+    }
+    readers
+}
+
+fn refused(reads: &[Read]) -> usize {
+    reads.iter().filter(|read| read.outcome.is_err()).count()
+}
+
+/// Gives the servers speeds from 50 queries a second down to 40, and returns the retrievals a second that they can carry.
+fn limit_the_servers(load: &Load) -> f64 {
+    let times: Vec<_> = (0..40).map(|share| Duration::from_micros(20_000 + 125 * share)).collect();
+    for (server, &time) in load.library.cells()[0].iter().zip(&times) {
+        server.state.lock().time_for_a_query = time;
+    }
+    let rates: Vec<f64> = times.iter().map(|time| 1.0 / time.as_secs_f64()).collect();
+    // Relays ask 34 servers by turns, and add 5 probes a second.
+    // A reader without one asks all, and so goes at the pace of the 34th.
+    if load.library.shape.relays > 0 { rates.iter().sum::<f64>() / 34.0 - 5.0 } else { rates[33] }
+}
+
+#[test]
+fn a_burst_of_twice_the_capacity_for_two_seconds_is_refused_nothing() {
+    for relays in [0, 1, 4] {
+        holds_once(real_code(100, relays), async |load| {
+            let (readers, capacity) = (connected_readers(load, 10).await, limit_the_servers(load));
+            let reads = offer(load, &readers, &[(capacity * 0.75, 3), (capacity * 2.0, 2), (capacity * 0.75, 4)]).await;
+            println!("{relays} relays: the longest wait was {:?}", reads.iter().map(|read| read.took).max());
+            assert_eq!(refused(&reads), 0, "of {} with {relays} relays", reads.len());
+        });
+    }
+}
+
+fn three_times_the_capacity_keeps_95_per_cent_of_it(relays: usize) {
+    holds_once(real_code(100, relays), async |load| {
+        let (readers, capacity) = (connected_readers(load, 10).await, limit_the_servers(load));
+        let reads = offer(load, &readers, &[(capacity * 3.0, 20)]).await;
+        let is_counted = |read: &&Read| read.outcome.is_ok() && (8 * SECOND..20 * SECOND).contains(&read.ended);
+        let answered = reads.iter().filter(is_counted).count() as f64 / 12.0;
+        println!("{relays} relays: {answered:.1} a second were answered, of a capacity of {capacity:.1}");
+        assert!(answered >= 0.95 * capacity);
+    });
+}
+
+#[test]
+fn three_times_the_capacity_keeps_95_per_cent_of_it_through_one_relay() {
+    three_times_the_capacity_keeps_95_per_cent_of_it(1);
+}
+
+#[test]
+fn three_times_the_capacity_keeps_95_per_cent_of_it_through_four_relays() {
+    three_times_the_capacity_keeps_95_per_cent_of_it(4);
+}
+
+#[test]
+fn three_times_the_capacity_keeps_95_per_cent_of_it_without_a_relay() {
+    three_times_the_capacity_keeps_95_per_cent_of_it(0);
+}
+
+/// The reader spoils so many queries that it needs further sums from every other server, and one never gives them.
+#[test]
+fn a_reader_and_a_server_together_do_not_keep_others_from_the_relays() {
+    for down in [0, 6] {
+        holds_once(real_code(100, 8), async |load| {
+            let (library, servers) = (&load.library, load.library.cells().concat());
+            let readers = connected_readers(load, 5).await;
+            let sent = Arc::new(Mutex::new(None));
+            let note = sent.clone();
+            let spoiler = tapped(load, false, move |_, request, reply| {
+                if let Request::Retrieve(retrieve) = request {
+                    note.lock().get_or_insert(retrieve);
+                }
+                reply
+            });
+            spoiler.get(&load.name(0)).await.unwrap();
+            let mut stuck = sent.lock().take().unwrap();
+            let Queries::Enclosed(sealed) = &mut stuck.queries else {
+                panic!("a first retrieval encloses its queries")
+            };
+            sealed[..8].fill(vec![1; 100].into());
+
+            servers.iter().for_each(|server| server.state.lock().time_for_a_query = SECOND / 1000);
+            servers[..down].iter().for_each(|server| inject(library, server, MachineFault::Pause));
+            servers[39].misbehave(|honest, request| match request {
+                Request::GetSums(_) => pending().boxed(),
+                request => honest.handle(request),
+            });
+            let network = library.network_at_rate(Role::Reader, 20).1;
+            let relays = library.roster().relays.clone().into_iter().map(|relay| Peer::new(relay, network.clone()));
+            let relays: Vec<_> = relays.collect();
+            let ticks = futures::stream::repeat(()).then(|()| sleep(SECOND / 15));
+            let attack = ticks.for_each_concurrent(None, |()| {
+                let stall = |relay| tokio::time::timeout(SECOND * 49 / 10, Peer::call(relay, stuck.clone()));
+                join_all(relays.iter().map(stall)).map(drop)
+            });
+            let reads = tokio::select! {
+                biased;
+                reads = offer(load, &readers, &[(10.0, 25)]) => reads,
+                () = attack => unreachable!(),
+            };
+            let slow = reads.iter().filter(|read| read.took > SECOND / 2).count();
+            assert_eq!((refused(&reads), slow), (0, 0), "refused and slow, of {} with {down} down", reads.len());
+        });
+    }
+}
+
+#[test]
+fn servers_that_are_still_loading_are_an_outage_and_no_overload() {
+    for (relays, loading) in [(0, 5), (0, 10), (1, 5), (1, 10), (2, 5), (2, 10)] {
+        holds_once(Shape { relays, documents: 400, ..Shape::small() }, async |load| {
+            let (library, readers) = (&load.library, connected_readers(load, 4).await);
+            for server in &library.cells()[0][..loading] {
+                inject(library, server, MachineFault::Kill);
+                restore(library, server);
+                // It listens once it has read its manifests, and then reads its pieces.
+                while server.state.lock().server.is_none() {
+                    sleep(SECOND / 1000).await;
+                }
+                server.drive.slow_down_reads(2000);
+            }
+            sleep(2 * SECOND).await;
+            for Read { outcome, .. } in offer(load, &readers, &[(200.0, 4)]).await {
+                let is_right = matches!(outcome, Err(Error::Refused(Cause::Unavailable(_))));
+                assert!(is_right, "{outcome:?} with {relays} relays and {loading} loading");
+            }
+        });
+    }
+}
