@@ -18,6 +18,8 @@ use crate::store::File;
 
 const AT_ONCE: usize = 3;
 const AT_ONCE_WHILE_A_QUERY_WAITS: usize = 12;
+/// One try reads from the own cell and at most this many others, so that a server which is cut off does not call them all.
+const OTHER_CELLS_A_TRY: usize = 3;
 const BYTES_PER_SECOND: f64 = 120e6;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const TICK: Duration = Duration::from_millis(10);
@@ -26,6 +28,7 @@ impl Server {
     pub(crate) async fn repair(&self) {
         let mut running = FuturesUnordered::new();
         let mut started = BTreeSet::new();
+        let mut failures = 0;
         let mut rested_at = Instant::now();
         loop {
             let leisure = running.len() < AT_ONCE && rested_at <= Instant::now();
@@ -33,7 +36,7 @@ impl Server {
                 && let Some(root) = self.next_gap(&started, leisure)
             {
                 started.insert(root);
-                running.push(async move { (root, self.fetch_own(root).await) });
+                running.push(async move { (root, self.fetch_own(root, failures).await) });
             } else if running.is_empty() {
                 self.until(|inventory| (!inventory.gaps.is_empty()).then_some(())).await;
                 sleep(TICK).await;
@@ -50,6 +53,7 @@ impl Server {
                         });
                     }
                     Err(refusal) => {
+                        failures += 1;
                         tracing::debug!(%refusal, "cannot rebuild a piece yet");
                         if let Some(gap) = self.inventory.lock().gaps.get_mut(&root) {
                             gap.due = Instant::now() + RETRY_PAUSE;
@@ -67,15 +71,15 @@ impl Server {
         wanted.find(|(root, gap)| gap.due <= now && !started.contains(root)).map(|(&root, _)| root)
     }
 
-    /// Our piece under `root`, checked, and the bytes that it took to get it.
-    async fn fetch_own(&self, root: Digest) -> Result<(Piece, usize), Refusal> {
+    /// Our piece under `root`, checked, and the bytes that it took to get it. After `failures`, other cells have their turn.
+    async fn fetch_own(&self, root: Digest, failures: usize) -> Result<(Piece, usize), Refusal> {
         let (members, scheme, share) = (self.members(), self.scheme, self.share);
         let is_own = |cell: &usize| members.cells[*cell][share].node.key == self.key.public();
         let (own, mut others): (Vec<usize>, Vec<usize>) = members.replicas(self.slice).into_iter().partition(is_own);
 
         // A copy costs one piece, and rebuilding as many as a stripe has seats. This share's other replicas have copies,
         // and a librarian keeps what it could not deliver.
-        let first = usize::from(root.0[0]) % others.len().max(1);
+        let first = (usize::from(root.0[0]) + failures) % others.len().max(1);
         others.rotate_left(first);
         let holders = others.iter().map(|&cell| &members.cells[cell][share]).chain(&members.librarians);
         let holders: Vec<_> = holders.filter(|peer| !peer.health().is_doubtful()).collect();
@@ -85,6 +89,7 @@ impl Server {
             return Ok((piece, fetched_bytes));
         }
 
+        others.truncate(OTHER_CELLS_A_TRY);
         let pieces = stripe_pieces(&members, &[own, others].concat(), root).await?;
         offload(move || {
             let known: Vec<_> = pieces.iter().map(|(share, piece)| (*share, &piece.data[..])).collect();
