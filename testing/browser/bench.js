@@ -1,5 +1,7 @@
 // Measures the page: testing/browser/run bench. bench/README.md describes the settings and the figures.
 
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
 import { readFileSync, readdirSync, statSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -9,7 +11,7 @@ import { Library, run } from "./support/library.js";
 import { slowDown, slowLine } from "./support/line.js";
 import { Proxy, spoilAnswers } from "./support/proxy.js";
 
-const { NAMES = "400000", RUNS = "3", ROUNDS = "30", PDFS, PARTS = "visits drawing reactions" } = process.env;
+const { NAMES = "400000", RUNS = "3", ROUNDS = "30", PDFS, PARTS = "visits openings drawing reactions" } = process.env;
 /** By default, long enough for the first tab to have its document and to have begun drawing it. */
 const HELD_MS = Number(process.env.HELD_MS ?? 100);
 const TYPED = ["smith v. united states", "565 U.S. 400", "No. 10-209", "hosuing authorty of chicago", "state"];
@@ -22,7 +24,7 @@ const report = (what, values, digits = 0) => {
 
 const proxy = await Proxy.start();
 const line = await slowLine(proxy.port, { downMbit: 100, upMbit: 20, roundTripMs: 30 });
-for (const part of PARTS.split(" ")) await { visits, drawing, reactions }[part]();
+for (const part of PARTS.split(" ")) await { visits, openings, drawing, reactions }[part]();
 proxy.stop();
 
 /** From the address to the first results, each key to its results, and the memory then. */
@@ -82,6 +84,54 @@ async function largestProcessMb(browser) {
   const { stdout } = await run("pgrep", ["-g", browser.process().pid]);
   const own = (pid) => Number(readFileSync(`/proc/${pid}/smaps_rollup`, "utf8").match(/Private_Dirty: +(\d+)/)?.[1] ?? 0);
   return (Math.max(...stdout.trim().split("\n").map(own)) * 1024) / 1e6;
+}
+
+/**
+ * From the key that chooses a document of 256 KB to its verified bytes, while a writer keeps uploading. In turn: the page
+ * behind the line, the page without it, and an open Rust reader without it.
+ */
+async function openings() {
+  const names = Array.from({ length: 10 }, (_, at) => `sample${at + 1000}`);
+  const documents = Object.fromEntries(names.map((name) => [`${name}.bin`, randomBytes(256_000)]));
+  const library = await Library.holding(documents, ["--documents", process.env.FULL_DOCUMENTS ?? "2000"]);
+  const browsers = await Promise.all([line, undefined].map((proxy, at) => launch(join(library.dir, `browser-${at}`), { proxy })));
+  const [far, near] = await Promise.all(browsers.map((browser) => visit(browser, library.page("reader"))));
+  for (const page of [far, near]) await settled(page);
+  const room = await library.room("reader");
+
+  const inPage = (page) => async (name) => {
+    await fill(page, "#query", name);
+    await sees(page, "#count", "1 document found");
+    await page.evaluate(() => (performance.clearMarks("verified"), addEventListener("keydown", ({ timeStamp }) => (window.pressed = timeStamp), true)));
+    await page.keyboard.press("Enter");
+    await sleep(400);
+    await until(() => page.evaluate(() => performance.getEntriesByName("verified").length > 0));
+    return page.evaluate(() => performance.getEntriesByName("verified")[0].startTime - window.pressed);
+  };
+  const inRust = async (name) => {
+    const began = performance.now();
+    const bytes = Buffer.from(await (await fetch(`${room.address}v1/document?name=${name}.bin`)).arrayBuffer());
+    const took = performance.now() - began;
+    assert.ok(bytes.equals(documents[`${name}.bin`]));
+    return took;
+  };
+  const ways = { "the page, behind the line": inPage(far), "the page": inPage(near), "the Rust reader": inRust };
+  const took = Object.fromEntries(Object.keys(ways).map((way) => [way, []]));
+
+  let isWriting = true;
+  const writers = [0, 1, 2].map(async (writer) => {
+    while (isWriting) await library.put(`upload${writer}.bin`, randomBytes(256_000));
+  });
+  for (let round = 0; round < ROUNDS; round++) {
+    for (const [way, read] of Object.entries(ways)) {
+      await sleep(800);
+      took[way].push(await read(names[round % names.length]));
+    }
+  }
+  isWriting = false;
+  await Promise.all([...writers, ...browsers.map((browser) => browser.close())]);
+  for (const [way, values] of Object.entries(took)) report(`a key to verified bytes, ${way}, ms`, values);
+  await library.stop();
 }
 
 /** From the verified bytes to the first page drawn. */
