@@ -93,3 +93,13 @@ The stories in `refusals.rs` passed unchanged, and now run with an open reader a
   no such word, and went to the servers.
 - We could not remove the check of a relay's word on an outage. A second attempt needs 1.4 s to find one, and the promise is 2 s in all.
   The relays' reputations stay too.
+
+## The page
+
+The page takes the same steps (`web/reader/src/network/following.ts`). Four things differ, because it draws on the processors that it sends with.
+
+- **Nothing follows from news before the next tick.** The Rust reader fetches at once what the news lacks. In a page that would have let a relay
+  [time a reaction](timing-a-page.md) twice a second. So the page stops following until its next refresh, which a relay can bring on once in 4 minutes.
+- **It asks for no news in the quiet second after a document.** A second click within about two seconds therefore pins first.
+- **The pads of a waiting set are in one worker's memory.** Tabs share nothing, so no lock is needed to aim a set once. Each tab follows by itself.
+- **Where writes do not settle, it does not follow.** It could still send its queries ahead, but that is little to gain for two calls a second.

@@ -1,4 +1,5 @@
 // Everything that the browser sends, as a proxy records it: to the fronts, to the page's host and to anyone else.
+// Writes do not settle here, so the page sends nothing by the clock. following.test.js has a page that does.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -16,7 +17,7 @@ const documents = {
   "lengthy.pdf": lengthened(rulingPdf("Lengthy v. Holt", "22-9")),
   "transcript.txt": lengthened(Buffer.from("startxref")),
 };
-const { library, enter, proxy, retrievalsDuring } = await suite(documents, ["--long-documents"]);
+const { library, enter, proxy, retrievalsDuring } = await suite(documents, ["--long-documents", "--settling-ms", "0"]);
 
 /** All but the random bytes. A reply's length is the relay's choice, and follows from which servers were quick. */
 const shape = ({ method, url, headers, body, isCut }) => ({ method, url, headers, bytes: body?.length, isCut });

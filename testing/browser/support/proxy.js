@@ -6,12 +6,13 @@ import { createServer, request as forward } from "node:http";
 import { buffer } from "node:stream/consumers";
 
 const isLoopback = ({ hostname }) => hostname.startsWith("127.") || hostname.endsWith("localhost");
-/** Only sealed queries make a reader's request this long. */
-const SHORTEST_QUERY_BYTES = 3000;
+/** A request begins with the number of its kind (docs/protocol.md). */
+const KINDS = { 12: "Pin", 13: "Retrieve", 20: "GetNews", 21: "Prepare" };
 
 /** A call's body is a pass and a request, each after its length. */
 const requestIn = (body) => body.subarray(8 + body.readUInt32LE(0));
-export const isRetrieval = (body) => requestIn(body).length > SHORTEST_QUERY_BYTES;
+const kindOf = (body) => KINDS[requestIn(body)[0]];
+export const isRetrieval = (body) => kindOf(body) === "Retrieve";
 /** A reply without the zeros that a front sends while it waits, which tell only how long the servers took. */
 const outcomeIn = (body) => body.subarray(Math.max(0, body.findIndex(Boolean)));
 
@@ -61,6 +62,7 @@ export class Proxy {
     const body = (exchange.body = await buffer(request));
     if (url.endsWith("/v1/call")) {
       exchange.request = requestIn(body);
+      exchange.kind = kindOf(body);
       exchange.isRetrieval = isRetrieval(body);
     }
     const onward = forward(url, { method, headers, lookup: (_, __, found) => found(null, [{ address: this.namesLeadTo, family: 4 }]) });

@@ -10,17 +10,30 @@ import type { Bytes } from "./protocol/bytes.ts";
 import type { Fold, SnapshotId } from "./protocol/messages.ts";
 import type { Scheme } from "./scheme/settings.ts";
 
-/** What the secret half needs to make one set of queries. */
-export interface Order {
+/** What a set of queries is made for. */
+export interface Need {
+  library: Bytes;
+  /** The version of the roster that has the sealing keys. */
+  roster: number;
+  scheme: Scheme;
+  sealingKeys: Bytes[];
+  side: number;
+}
+
+/** A set of queries from fresh randomness, one sealed to each share. A relay that keeps it knows it by `id`. */
+export interface PreparedSet {
+  id: Bytes;
+  sealed: Bytes[];
+}
+
+/** What the secret half needs to aim one set of queries. */
+export interface Order extends Need {
   retrieval: number;
   /** Which of the retrieval's slots the queries are for. */
   part: number;
   snapshot: SnapshotId;
   /** The index at that snapshot. It is left out if the order before was for the same. */
   index?: Index;
-  library: Bytes;
-  scheme: Scheme;
-  sealingKeys: Bytes[];
 }
 
 /** The reply to one set of queries. Its shape has been checked, and nothing else. */
@@ -32,8 +45,10 @@ export interface Answered {
 
 /** The secret half, as the network half calls it. Only `aim` and `open` touch the name or a decoded byte. */
 export interface Handover {
-  /** A set of queries from fresh randomness, one sealed to each share, and its number. */
-  prepare(order: Order): Promise<{ set: number; sealed: Bytes[] }>;
+  /** Makes a set for some later order. It takes the place of any that is still waiting. */
+  prepareAhead(need: Need): Promise<PreparedSet>;
+  /** Gives the order the set that is waiting if it fits, or else a new one. `set` is its number in the retrieval. */
+  prepare(order: Order): Promise<PreparedSet & { set: number }>;
   /** Points the set at the wanted slot. */
   aim(retrieval: number, set: number): Promise<Bytes>;
   /** Takes the masks off the replies, which are in the order of the slots. */

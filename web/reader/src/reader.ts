@@ -127,6 +127,14 @@ export class Reader {
   }
 
   /**
+   * From the first `refresh` or `get` on, asks a relay for news about twice a second and leaves queries with it, so that
+   * a `get` takes one round trip. For a reader that stays open.
+   */
+  follow(): Promise<void> {
+    return this.#network.follow();
+  }
+
+  /**
    * Refreshes the index, the listing and the status now and about every `everyMs`, and the listing after each write. Call
    * it once. Unlike a timer of the caller's, it goes on while the caller's thread is busy with a document.
    */
@@ -155,7 +163,7 @@ export class Reader {
   async put(
     name: string,
     bytes: Uint8Array,
-    { details = {}, guessed = {}, clearDetails = false, text }: PutOptions = {},
+    { details = {}, guessed = {}, clearDetails = false, text, provisional = false }: PutOptions = {},
   ): Promise<Receipt> {
     this.#checkWrite(name);
     const line = lineOf(details, guessed);
@@ -164,18 +172,24 @@ export class Reader {
     const encoded = words === undefined ? undefined : utf8(words);
     const packed =
       encoded && encoded.length <= this.about.documentBytes ? await this.#network.pack(encoded) : undefined;
-    return this.#network.write(name, {
+    const upload = {
       document,
       text: packed?.parts.length === 1 ? packed : undefined,
       details: line,
       clearsDetails: clearDetails,
-    });
+    };
+    return this.#network.write(name, upload, provisional);
+  }
+
+  /** Acknowledges the provisional writes up to this snapshot: every retrieval that starts afterwards sees them. */
+  settle(snapshot: number): Promise<void> {
+    return this.#network.settle(snapshot);
   }
 
   /** Deletes a document, and with a long PDF its text. */
   async delete(name: string): Promise<Receipt> {
     this.#checkWrite(name);
-    return this.#network.write(name, undefined);
+    return this.#network.write(name, undefined, false);
   }
 
   /** Finishes storing the catalog, and ends both workers. Operations that are still under way fail. */

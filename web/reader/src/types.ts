@@ -80,6 +80,8 @@ export interface PutOptions {
   clearDetails?: boolean;
   /** Called only if the document turns out to be long. Its text is stored in the same commit, as `NAME.txt`. */
   text?: () => Promise<string | undefined>;
+  /** Returns once the document is stored, which saves a second on each of many. `settle` then acknowledges it. */
+  provisional?: boolean;
 }
 
 /** A write that 34 servers of every cell hold. */

@@ -72,7 +72,9 @@ test("a document that was just read is fetched again, with a new aim and a new k
   const sets = relays[0].seen
     .filter(({ kind }) => kind === "Retrieve")
     .map((it) => decode(Retrieve.request, it.request));
-  const keys = sets.flatMap(({ queries }) => queries.sealed.map((query) => hex(query.subarray(0, 32))));
+  const keys = sets.flatMap(({ queries }) =>
+    (queries.kind === "enclosed" ? queries.sealed : []).map((query) => hex(query.subarray(0, 32))),
+  );
   assert.deepEqual([sets.length, new Set(sets.map(({ aim }) => hex(aim))).size, new Set(keys).size], [3, 3, 3 * 40]);
 });
 
@@ -84,10 +86,10 @@ test("the network half goes on at one of few moments, however long the secret ha
     const work = () => new Promise<never>((done) => setTimeout(done, workMs - 0.5));
     const [began, seen] = [clock, [] as number[]];
     const release = async () => void seen.push(clock - began);
-    const prepare = async () => ({ set: 0, sealed: [] });
-    const secret: Handover = { prepare, aim: work, unmask: async () => {}, open: work, release };
+    const prepare = async () => ({ set: 0, id: new Uint8Array(), sealed: [] });
+    const secret: Handover = { prepareAhead: prepare, prepare, aim: work, unmask: async () => {}, open: work, release };
     const delay = new FixedDelay(secret);
-    void delay.seal(() => ({ retrieval: 0 }) as never).then(release);
+    void delay.aim(() => ({ retrieval: 0 }) as never).then(release);
     // It is held up by the first, which must not show in it either.
     void delay.finish(1, [{ set: 0, folds: [{ steps: [], masked: new Uint8Array(SLOT) }] }]);
     while (seen.length < 2) {

@@ -54,7 +54,7 @@ for (const file of ["standard", "sliced"]) {
 
     test("the pin is made and verified", async () => {
       assert.equal(hex(encodeRequest(Pin, nonce)), known.pin.request);
-      assert.deepEqual(await verifyPin(roster, round(), nonce), head);
+      assert.deepEqual((await verifyPin(roster, round(), nonce)).head, head);
     });
 
     test("a pin that is replayed, short of a quorum or has one server twice is refused", async () => {

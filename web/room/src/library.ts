@@ -65,6 +65,7 @@ export class Library {
     library.#inTurn(() => library.#indexKept());
     const everyMs = 1000 * (config.refreshSeconds ?? REFRESH_SECONDS);
     await library.#reader.keepCurrent(everyMs, (check) => library.#noteCheck(check));
+    await library.#reader.follow();
     if (config.via) {
       await library.#askCommand();
       setInterval(() => library.#askCommand(), COMMAND_POLL_MS);
@@ -97,6 +98,10 @@ export class Library {
 
   put(name: string, bytes: Uint8Array, options: PutOptions) {
     return this.#attempt(this.#reader.put(name, bytes, options));
+  }
+
+  settle(snapshot: number) {
+    return this.#attempt(this.#reader.settle(snapshot));
   }
 
   delete(name: string) {

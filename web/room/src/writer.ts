@@ -3,7 +3,7 @@
  * from reading: operators see every write, and one that follows an opening would give that away.
  */
 
-import { ReaderError } from "@lanternfold/reader";
+import { ReaderError, type Receipt } from "@lanternfold/reader";
 import { detailsOf } from "./details.ts";
 import {
   type Child,
@@ -99,12 +99,14 @@ class Batch {
   #viewer: Promise<Viewer>;
   #waiting: Entry[] = [];
   #running = 0;
+  /** Those that are stored, and not yet acknowledged. */
+  #settling = 0;
   #tally = { changes: 0, acknowledged: 0, failed: 0 };
 
   constructor(library: Library, viewer: Promise<Viewer>) {
     this.#library = library;
     this.#viewer = viewer;
-    addEventListener("beforeunload", (event) => this.#running > 0 && event.preventDefault());
+    addEventListener("beforeunload", (event) => this.#running + this.#settling > 0 && event.preventDefault());
   }
 
   submit(changes: Change[]) {
@@ -129,6 +131,16 @@ class Batch {
   async #write(entry: Entry) {
     this.#report(entry, undefined, "Waiting for the servers to acknowledge…");
     const outcome = await this.#send(entry).catch((error: Error) => new ReaderError("input", error.message));
+    if (!entry.file || outcome === "taken" || outcome instanceof ReaderError) return this.#conclude(entry, outcome);
+    // The next file need not wait for this.
+    this.#settling++;
+    void this.#library.settle(outcome.snapshot).then((problem) => {
+      this.#settling--;
+      this.#conclude(entry, problem ?? outcome);
+    });
+  }
+
+  #conclude(entry: Entry, outcome: Receipt | ReaderError | "taken") {
     if (outcome !== "taken" && !(outcome instanceof ReaderError)) {
       const done = !entry.file
         ? outcome.existed
@@ -173,7 +185,7 @@ class Batch {
       const whole = (await viewer.inspect(bytes, Infinity))?.pages.join("\f");
       return whole && /[\p{L}\p{N}]/u.test(whole) ? whole : undefined;
     };
-    return library.put(name, bytes, { guessed: detailsOf(await viewer.inspect(bytes, 1)), text });
+    return library.put(name, bytes, { guessed: detailsOf(await viewer.inspect(bytes, 1)), text, provisional: true });
   }
 
   #report({ name, row }: Entry, tone: Tone | undefined, outcome: string, action?: Child) {

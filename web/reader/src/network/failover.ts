@@ -43,11 +43,16 @@ export class Attempt extends Progress {
   readonly signal: AbortSignal;
   /** When a slot of a long retrieval last came. */
   progressedAt = -Infinity;
+  /** Whether nothing has been tried before, by this relay or another. */
+  isFirst: boolean;
   readonly #plan: Plan;
+  readonly #deadline: () => number;
 
-  constructor(relay: Front, plan: Plan, signal: AbortSignal) {
+  constructor(relay: Front, plan: Plan, deadline: () => number, signal: AbortSignal) {
     super(relay);
+    this.isFirst = plan.attempts.length === 0;
     this.#plan = plan;
+    this.#deadline = deadline;
     this.signal = signal;
   }
 
@@ -58,19 +63,18 @@ export class Attempt extends Progress {
     this.reach("working");
   }
 
-  /** Whether another relay is still at work on the operation. */
-  get isASecondTry(): boolean {
-    const { attempts } = this.#plan;
-    return attempts.slice(0, attempts.indexOf(this)).some(({ isAtWork }) => isAtWork);
+  /** How much longer the reader will wait. */
+  get timeLeftMs(): number {
+    return Math.max(0, Math.min(Math.floor(this.#deadline() - now()), 0xffff));
   }
 }
 
 type Steps<T> = (attempt: Attempt) => Promise<T>;
 
 /** Throws a `ReaderError` if no relay brings the operation to an end. */
-export function withFailover<T>(context: Context, steps: Steps<T>): Promise<T> {
+export function withFailover<T>(context: Context, turn: number, steps: Steps<T>): Promise<T> {
   const { relays, membership, deadlineMs } = context;
-  const [plan, receivedBefore] = [new Plan(relays), membership.traffic.received];
+  const [plan, receivedBefore] = [new Plan(relays, turn), membership.traffic.received];
   let began = now();
   const attempts = plan.attempts as Attempt[];
   const running = new Map<Attempt, Promise<{ value: T } | undefined>>();
@@ -102,7 +106,7 @@ export function withFailover<T>(context: Context, steps: Steps<T>): Promise<T> {
         const next = plan.next();
         if (typeof next === "object" && "giveUp" in next) throw errorOf(next.giveUp);
         if (typeof next === "object") {
-          const attempt = new Attempt(next.try, plan, signal);
+          const attempt = new Attempt(next.try, plan, deadline, signal);
           const outcome = persist(context, attempt, steps);
           attempts.push(attempt);
           running.set(attempt, outcome);
@@ -142,6 +146,7 @@ async function persist<T>(context: Context, attempt: Attempt, steps: Steps<T>): 
       attempt.reach("done");
       return { value };
     } catch (error) {
+      attempt.isFirst = false;
       if (signal.aborted) return undefined;
       if (error instanceof Overtaken) return void attempt.reach("overtaken");
       const reason = error instanceof Afresh ? undefined : reasonOf(error);

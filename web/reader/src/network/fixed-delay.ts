@@ -3,12 +3,12 @@
  * secret work ends. It looks at moments that were fixed before the work began, and goes on at the first that finds it done.
  */
 
-import type { Answered, Handover, Order } from "../handover.ts";
+import type { Answered, Handover, Need, Order, PreparedSet } from "../handover.ts";
 import type { Bytes } from "../protocol/bytes.ts";
 import { now, Queue, sleep } from "./waiting.ts";
 
-/** The least time allowed for making and sealing one set of queries. */
-const SEALING_MS = 8;
+/** The least time allowed for aiming one set of queries. */
+const AIMING_MS = 8;
 /** The least time allowed for opening: so much, and so much more for each 256 KiB that was fetched. */
 const OPENING_MS = 6;
 const OPENING_A_SLOT_MS = 4;
@@ -22,13 +22,19 @@ export class FixedDelay {
     this.#secret = secret;
   }
 
-  /** One set of queries. The order is made when its turn has come, and may throw if it is no longer wanted. */
-  seal(makeOrder: () => Order): Promise<{ set: number; sealed: Bytes[]; aim: Bytes }> {
+  /** It involves no secret, but it takes its turn so that it cannot make a step that does overrun. */
+  prepareAhead(need: Need): Promise<PreparedSet> {
+    return this.#steps.run(() => this.#secret.prepareAhead(need));
+  }
+
+  /** One set of queries and its aim. The order is made when its turn has come, and may throw if it is no longer wanted. */
+  aim(makeOrder: () => Order): Promise<PreparedSet & { set: number; aim: Bytes }> {
     return this.#steps.run(async () => {
       const [order, began] = [makeOrder(), now()];
-      const { set, sealed } = await this.#secret.prepare(order);
-      const allowance = allow(SEALING_MS, now() - began);
-      return { set, sealed, aim: await atFixedMoment(allowance, () => this.#secret.aim(order.retrieval, set)) };
+      const prepared = await this.#secret.prepare(order);
+      const allowance = allow(AIMING_MS, now() - began);
+      const aim = await atFixedMoment(allowance, () => this.#secret.aim(order.retrieval, prepared.set));
+      return { ...prepared, aim };
     });
   }
 
@@ -50,7 +56,7 @@ export class FixedDelay {
 }
 
 /**
- * Each secret step follows a longer one that involves no secret. The time that one took shows how slow this device is
+ * Each secret step follows one that involves no secret. The time that one took shows how slow this device is
  * just now, so that the allowance can fit the device without ever having been fitted to a document.
  */
 const allow = (least: number, measured: number) => Math.ceil(Math.max(least, measured));

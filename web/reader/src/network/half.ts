@@ -13,15 +13,16 @@ import { ReaderError } from "../error.ts";
 import type { Answered, Handover, Order } from "../handover.ts";
 import { type Bytes, check, Malformed, randomBytes } from "../protocol/bytes.ts";
 import { GetSurvey, type Head, isSame, Pin, Retrieve } from "../protocol/messages.ts";
-import type { Fold, Packed, Upload } from "../protocol/messages.ts";
-import { refused } from "../protocol/refusal.ts";
-import { isVoid, verifyPin } from "../protocol/roster.ts";
+import type { Fold, Packed, Queries, Upload } from "../protocol/messages.ts";
+import { Refused, refused } from "../protocol/refusal.ts";
+import { admits, isVoid, type VerifiedPin, verifyPin } from "../protocol/roster.ts";
 import { answerBytes, areSteps, type Scheme } from "../scheme/settings.ts";
 import type { Identity } from "../session/identity.ts";
 import { identityOf } from "../session/provider.ts";
 import { keepRenewed, type Renewable, type Renewed } from "../session/renewal.ts";
 import type { About, Config, LibraryStatus, Progress, Receipt } from "../types.ts";
 import { FixedDelay } from "./fixed-delay.ts";
+import { Following, needOf } from "./following.ts";
 import { Source } from "./history.ts";
 import { fetchAll } from "./long.ts";
 import { Membership } from "./membership.ts";
@@ -33,7 +34,7 @@ import { IN_TURN, Relays, SILENCE_MS } from "./relays.ts";
 import { describe } from "./status.ts";
 import { type Store, storeSince } from "./store.ts";
 import { type Check, Upkeep } from "./upkeep.ts";
-import { now, scoped } from "./waiting.ts";
+import { now, scoped, within } from "./waiting.ts";
 import { Writer } from "./writer.ts";
 
 /** The wait for a newer roster that only so few servers speak of that they may all be lying. */
@@ -62,6 +63,18 @@ export interface Setup {
 /** What the reader's own thread is told without having asked. */
 export type News = { about: About } | { progress: Progress } | { renewed: Renewed } | { check: Check };
 
+/** A snapshot that queries can be made for. */
+interface Snapshot {
+  head: Head;
+  index: Index;
+}
+
+/** All that this half knows of what the caller wants. */
+interface Wanted {
+  retrieval: number;
+  slots: number;
+}
+
 export class NetworkHalf {
   readonly #setup: Setup;
   readonly #store: Store;
@@ -70,6 +83,7 @@ export class NetworkHalf {
   readonly #membership: Membership;
   readonly #relays: Relays;
   readonly #context: Context;
+  readonly #following: Following;
   readonly #writer: Writer;
   /** The version of the roster whose endorsement the head and the mirrors are later than, or 0. */
   #since?: number;
@@ -105,6 +119,12 @@ export class NetworkHalf {
     this.#relays = new Relays(setup.home, () => membership.relays);
     const checkRoster = () => this.#checkRoster();
     this.#context = { membership, relays: this.#relays, deadlineMs: setup.deadlineMs, checkRoster };
+    this.#following = new Following(membership, this.#relays, {
+      index: () => this.#indexed && { number: this.#indexed.id.number, stripes: this.#index!.stripes },
+      advance: (head, manifests) => this.#takeNews(head, manifests),
+      refresh: () => this.#refresh("index"),
+      prepareAhead: (need) => this.#delay.prepareAhead(need),
+    });
     this.#heedEndorsement();
   }
 
@@ -177,11 +197,14 @@ export class NetworkHalf {
     const { quiet } = this.#membership;
     this.#latest = retrieval;
     quiet.end();
+    this.#following.retrievals++;
     let replies;
     try {
       await this.#mirrors.index.load();
-      replies = await withFailover(this.#context, (attempt) => this.#retrieveBy(attempt, retrieval, slots));
+      const turn = this.#relays.takeTurn();
+      replies = await withFailover(this.#context, turn, (attempt) => this.#retrieveBy(attempt, { retrieval, slots }));
     } finally {
+      this.#following.retrievals--;
       // After a refusal too, since the page then lays out the title.
       if (retrieval === this.#latest) quiet.begin();
       await this.#delay.finish(retrieval, replies);
@@ -194,6 +217,10 @@ export class NetworkHalf {
       for (const relay of this.#relays.inOrder(0).slice(0, IN_TURN)) void relay.probe();
     }
     return this.#refresh("index");
+  }
+
+  follow() {
+    void this.#following.run();
   }
 
   keepCurrent(everyMs: number) {
@@ -221,7 +248,7 @@ export class NetworkHalf {
 
   /** Asks a relay, which asks the nodes. So the servers see no more of a reader than when it retrieves. */
   status(): Promise<LibraryStatus> {
-    return withFailover(this.#context, async (attempt) => {
+    return withFailover(this.#context, this.#relays.turn, async (attempt) => {
       attempt.reach("working");
       const [{ relay, signal }, { roster }] = [attempt, this.#membership];
       const survey = await relay.call(GetSurvey, {}, signal);
@@ -245,10 +272,14 @@ export class NetworkHalf {
     );
   }
 
-  async write(name: string, document?: Upload): Promise<Receipt> {
-    const receipt = await this.#writer.write(name, document);
+  async write(name: string, document: Upload | undefined, isProvisional: boolean): Promise<Receipt> {
+    const receipt = await this.#writer.write(name, document, isProvisional);
     void this.#upkeep?.checkListing();
     return receipt;
+  }
+
+  settle(snapshot: number): Promise<void> {
+    return this.#writer.settle(snapshot);
   }
 
   /** Waits until the device's copies are written. */
@@ -258,53 +289,98 @@ export class NetworkHalf {
 
   async #refresh(part: Part["name"]): Promise<number> {
     await this.#mirrors[part].load();
-    return withFailover(this.#context, async (attempt) => {
-      const head = await this.#pin(attempt);
+    return withFailover(this.#context, this.#relays.turn, async (attempt) => {
+      const head = await this.#newest.raise((await this.#pin(attempt)).head);
       await this.#catchUp(attempt, part, head);
       return head.id.number;
     });
   }
 
-  async #retrieveBy(attempt: Attempt, retrieval: number, slots: number): Promise<Answered[]> {
-    const pinned = await this.#pin(attempt);
-    const pinnedAt = now();
-    await this.#catchUp(attempt, "index", pinned);
-    // Another operation may have moved the index on, and then its head serves as well as ours.
-    const head = this.#indexed;
-    if (now() - pinnedAt > LONG_CATCH_UP_MS || !head || !isSame(head.id, this.#mirrors.index.id!)) throw new Afresh();
-    // The index changes in place, and every slot of this attempt must be found in the same one.
-    const index = (this.#frozen ??= structuredClone(this.#index!));
+  /** One try, by one relay. */
+  async #retrieveBy(attempt: Attempt, wanted: Wanted): Promise<Answered[]> {
+    const followed = attempt.isFirst && this.#following.isCurrent ? this.#snapshot() : undefined;
+    if (!followed) return this.#query(attempt, await this.#pinFirst(attempt), wanted, attempt.signal);
 
-    const { library, scheme, shares } = this.#membership.roster;
-    const order = { retrieval, snapshot: head.id, library, scheme, sealingKeys: shares.map((it) => it.sealingKey) };
+    // The replies are used only if the pin admits their snapshot. Whether it does depends on no name.
+    const admit = async () => {
+      const { head } = followed;
+      const isAdmitted = admits(await this.#pin(attempt), head) && isSame((await this.#newest.raise(head)).id, head.id);
+      if (!isAdmitted || isVoid(this.#membership.roster, head)) throw new Afresh();
+    };
+    // Another attempt would cost a second scan, so a late pin is no reason for one.
+    attempt.reach("working");
+    return scoped(attempt.signal, Infinity, async (signal) => {
+      const [, replies] = await Promise.all([admit(), this.#query(attempt, followed, wanted, signal)]);
+      return replies;
+    });
+  }
+
+  /** Learns a head that holds every acknowledged write, and brings the index up to it. */
+  async #pinFirst(attempt: Attempt): Promise<Snapshot> {
+    const hearing = this.#following.hearBesidePin(attempt.relay, attempt.signal);
+    const [pin, pinnedAt] = [await this.#pin(attempt), now()];
+    if (this.#indexed && !admits(pin, this.#indexed)) await within(this.#relays.patience, hearing);
+    const admitted = this.#indexed && admits(pin, this.#indexed) ? this.#indexed : pin.head;
+    const head = await this.#newest.raise(admitted);
+    await this.#catchUp(attempt, "index", head);
+    // Another operation may have moved the index on, and then its head serves as well as ours.
+    const snapshot = this.#snapshot();
+    if (!snapshot || now() - pinnedAt > LONG_CATCH_UP_MS) throw new Afresh();
+    if (!isSame(snapshot.head.id, head.id)) await this.#newest.raise(snapshot.head);
+    return snapshot;
+  }
+
+  /** The index as it is now, if its head is known. It changes in place, and all slots must be found in the same one. */
+  #snapshot(): Snapshot | undefined {
+    const head = this.#indexed;
+    if (!head || !isSame(head.id, this.#mirrors.index.id!)) return undefined;
+    return { head, index: (this.#frozen ??= structuredClone(this.#index!)) };
+  }
+
+  /** For each slot, has the secret half aim a set of queries, and sends it. */
+  async #query(attempt: Attempt, { head, index }: Snapshot, { retrieval, slots }: Wanted, outer: AbortSignal) {
+    const [{ relay }, { roster, identity }] = [attempt, this.#membership];
+    const order = { ...needOf(roster, index.stripes), retrieval, snapshot: head.id };
     const fetch = async (part: number, signal: AbortSignal): Promise<Answered> => {
-      const { set, sealed, aim } = await this.#delay.seal((): Order => {
+      const { set, id, sealed, aim } = await this.#delay.aim((): Order => {
         if (signal.aborted) throw refused("unreachable");
         const isKnown = this.#handedOver === index;
         this.#handedOver = index;
         return { ...order, part, index: isKnown ? undefined : index };
       });
-      const queries = { kind: "enclosed" as const, sealed };
-      const folds = await attempt.relay.call(
-        Retrieve,
-        { head, queries, aim, timeLeftMs: attempt.isASecondTry ? 2900 : 4400 },
-        signal,
-      );
-      check(folds.length === scheme.slices && folds.every((fold) => isWellFormed(scheme, fold)));
+      const send = (queries: Queries) =>
+        relay.call(Retrieve, { head, queries, aim, timeLeftMs: attempt.timeLeftMs }, signal);
+      const enclose = () => send({ kind: "enclosed", sealed });
+      // The same queries with the same aim show the relay nothing new.
+      const encloseIfLost = (error: unknown) =>
+        error instanceof Refused && error.reason.kind === "missing" ? enclose() : Promise.reject(error);
+      const isParked = this.#following.noteAimed(id, relay);
+      const folds = await (isParked ? send({ kind: "parked", id }).catch(encloseIfLost) : enclose());
+      check(folds.length === roster.scheme.slices && folds.every((fold) => isWellFormed(roster.scheme, fold)));
       return { set, folds };
     };
     if (slots > 1) {
-      const rate = this.#membership.identity?.rate ?? this.#membership.roster.signIn?.retrievalsPerSecond ?? USUAL_RATE;
-      return fetchAll(attempt, slots, rate, fetch);
+      const rate = identity?.rate ?? roster.signIn?.retrievalsPerSecond ?? USUAL_RATE;
+      return fetchAll(attempt, { slots, rate }, outer, fetch);
     }
-    const answered = await fetch(0, attempt.signal);
-    this.#relays.noteServed(attempt.relay, attempt.elapsed);
+    const answered = await fetch(0, outer);
+    this.#relays.noteServed(relay, attempt.elapsed);
     return [answered];
   }
 
-  /** The newest head that a quorum of servers attest to now, or the reader's own if that is newer. */
-  async #pin(attempt: Attempt): Promise<Head> {
-    const [{ relay, signal }, { roster }, nonce, began] = [attempt, this.#membership, randomBytes(16), now()];
+  /** Moves the index on by a relay's news, and returns whether it is then at `head` or beyond. */
+  async #takeNews(head: Head, manifests: Manifest[]): Promise<boolean> {
+    const mirror = this.#mirrors.index;
+    await mirror.follow(manifests);
+    if (mirror !== this.#mirrors.index || !mirror.id) return false;
+    if (isSame(mirror.id, head.id)) this.#indexed = head;
+    return mirror.id.number >= head.id.number;
+  }
+
+  /** What a quorum of servers attest to now, under the roster that we hold. */
+  async #pin(attempt: Attempt): Promise<VerifiedPin> {
+    const [{ relay, signal }, { roster }, nonce] = [attempt, this.#membership, randomBytes(16)];
+    const began = this.#following.beginPin();
     const round = await relay.call(Pin, nonce, signal);
 
     // If more than can lie say that there is a newer roster, it is so. It may replace stolen keys, so a relay that
@@ -315,15 +391,16 @@ export class NetworkHalf {
       await this.#membership.learnFrom(relay, isCertain ? SILENCE_MS : UNCONFIRMED_ROSTER_PATIENCE_MS, signal);
     if (isCertain || this.#membership.roster !== roster) throw new Afresh();
 
-    const head = await verifyPin(roster, round, nonce).catch((error) => {
+    const pin = await verifyPin(roster, round, nonce).catch((error) => {
       // A relay that is itself about to learn of our roster may have asked servers that it has replaced.
       const isDated = round.attestations.some((attestation) => attestation.roster < roster.version);
       throw error instanceof Malformed && isDated ? new Afresh() : error;
     });
-    this.#relays.notePin(now() - began);
+    this.#relays.notePin(began.age);
+    this.#following.notePinned(roster, began);
     attempt.notePinned();
-    if (isVoid(this.#membership.roster, head)) throw new Afresh();
-    return this.#newest.raise(head);
+    if (isVoid(this.#membership.roster, pin.head)) throw new Afresh();
+    return pin;
   }
 
   /** Brings a part of the catalog up to `head`, or finds it there or beyond. */

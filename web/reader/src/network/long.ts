@@ -22,8 +22,8 @@ const BENEFIT_OF_THE_DOUBT_MS = 4000;
 /** Has `fetch` bring each slot, and returns them in order. `rate` is in retrievals a second. */
 export function fetchAll<T>(
   attempt: Attempt,
-  slots: number,
-  rate: number,
+  { slots, rate }: { slots: number; rate: number },
+  outer: AbortSignal,
   fetch: (part: number, signal: AbortSignal) => Promise<T>,
 ): Promise<T[]> {
   // A little slower than the rate, so that every server has room at once although each counts for itself.
@@ -56,7 +56,7 @@ export function fetchAll<T>(
       if (lastCame - began < BENEFIT_OF_THE_DOUBT_MS) attempt.since = lastCame;
     }
   };
-  return scoped(attempt.signal, Infinity, async (signal) => {
+  return scoped(outer, Infinity, async (signal) => {
     await Promise.all(Array.from({ length: AT_ONCE }, () => work(signal)));
     return fetched;
   });

@@ -84,6 +84,12 @@ export class Mirror {
     if (this.id!.number === target.number && !isSame(this.id!, target)) throw forked(target.number);
   }
 
+  /** Takes `manifests`, newest first, if they lead on from the snapshot that the part is at. It fetches nothing. */
+  async follow(manifests: Manifest[]) {
+    const leadsOn = this.id && manifests.length > 0 && manifests.at(-1)!.parentId.number <= this.id.number;
+    if (leadsOn && this.#replaces === undefined) await this.#take({ manifests: manifests.toReversed() });
+  }
+
   /** For a newcomer this takes two round trips: one for the outline, and one for the blobs and the manifests since. */
   async #fetch(source: Source, target: SnapshotId): Promise<Update> {
     const have = this.id;

@@ -7,7 +7,7 @@
  * - Once two relays are full or at work on it, the trouble is the library's, and a third would only add to it.
  */
 
-import type { Reason } from "../protocol/refusal.ts";
+import { isOverload, type Reason } from "../protocol/refusal.ts";
 import type { Front } from "./front.ts";
 import { type Relays, SILENCE_MS } from "./relays.ts";
 import { now } from "./waiting.ts";
@@ -55,7 +55,7 @@ export class Progress {
 
   /** Its relay turned it away as an overloaded one would. */
   get isFull(): boolean {
-    return ["busy", "throttled", "behind", "timed-out"].includes(this.refusal?.kind ?? "");
+    return this.refusal !== undefined && isOverload(this.refusal);
   }
 
   get isHeard(): boolean {
@@ -84,9 +84,9 @@ export class Plan {
   readonly #relays: Relays;
   readonly #turn: number;
 
-  constructor(relays: Relays) {
+  constructor(relays: Relays, turn: number) {
     this.#relays = relays;
-    this.#turn = relays.nextTurn();
+    this.#turn = turn;
   }
 
   next(): Next {

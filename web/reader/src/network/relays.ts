@@ -64,7 +64,12 @@ export class Relays {
     this.#listed = listed;
   }
 
-  nextTurn(): number {
+  /** The turn of the next retrieval. */
+  get turn(): number {
+    return this.#turns;
+  }
+
+  takeTurn(): number {
     return this.#turns++;
   }
 

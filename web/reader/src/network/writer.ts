@@ -2,12 +2,12 @@
 
 import { ReaderError } from "../error.ts";
 import { equal, randomBytes } from "../protocol/bytes.ts";
-import { GetStatus, type Upload, Write } from "../protocol/messages.ts";
+import { GetStatus, Settle, type Upload, Write } from "../protocol/messages.ts";
 import { errorOf, type Reason, reasonOf, refused } from "../protocol/refusal.ts";
 import type { Receipt } from "../types.ts";
 import type { Front } from "./front.ts";
 import type { Membership } from "./membership.ts";
-import { now, scoped, sleep } from "./waiting.ts";
+import { firstOf, now, Queue, scoped, sleep } from "./waiting.ts";
 
 /** No new try begins after this long, unless an earlier one may have been applied: that is worth finding out. */
 const PATIENCE_MS = 2000;
@@ -27,15 +27,18 @@ export class Writer {
   /** The librarian to try first. */
   #turn = 0;
   #check?: { at: number; done: Promise<unknown> };
+  readonly #settlings = new Queue();
+  #nextSettling?: Promise<void>;
+  #toSettle = 0;
 
   constructor(membership: Membership) {
     this.#membership = membership;
   }
 
   /** A put, or without a document a delete. */
-  async write(name: string, document?: Upload): Promise<Receipt> {
+  async write(name: string, document: Upload | undefined, isProvisional: boolean): Promise<Receipt> {
     const [write, began, inVain] = [
-      { id: randomBytes(16), after: 0, name, document, isProvisional: false },
+      { id: randomBytes(16), after: 0, name, document, isProvisional },
       now(),
       new Set<Front>(),
     ];
@@ -90,6 +93,28 @@ export class Writer {
       }
       throw errorOf(isSilent ? (turnedDown ?? { kind: "unavailable", why: "no librarian can be reached" }) : reason);
     }
+  }
+
+  /** Has some librarian settle the provisional writes up to `snapshot`. One call at a time serves all who wait. */
+  settle(snapshot: number): Promise<void> {
+    this.#toSettle = Math.max(this.#toSettle, snapshot);
+    return (this.#nextSettling ??= this.#settlings.run(() => {
+      this.#nextSettling = undefined;
+      return this.#settleUpTo(this.#toSettle);
+    }));
+  }
+
+  async #settleUpTo(snapshot: number) {
+    const { librarians, roster } = this.#membership;
+    const inOrder = librarians.map((_, at) => librarians[(this.#turn + at) % librarians.length]);
+    const isLate = (_: Front, waited: number) => waited > roster.settlingMs + PATIENCE_MS;
+    const ask = (librarian: Front, signal: AbortSignal) => librarian.call(Settle, snapshot, signal);
+    await scoped(undefined, PATIENCE_WHEN_IN_DOUBT_MS, (signal) => firstOf(inOrder, signal, isLate, ask)).catch(
+      (error) => {
+        const why = errorOf(reasonOf(error)).message;
+        throw new ReaderError("unknown-outcome", `it is stored, but may not be visible yet (${why})`);
+      },
+    );
   }
 
   /**

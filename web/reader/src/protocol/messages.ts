@@ -133,7 +133,8 @@ export const Write = call(
   struct({ snapshot: uint, existed: bool }),
 );
 export const Pin = call(12, fixed(16), PinRound);
-const Queries = variants({ enclosed: struct({ sealed: list(bytes) }) });
+export type Queries = Of<typeof Queries>;
+const Queries = variants({ enclosed: struct({ sealed: list(bytes) }), parked: struct({ id: fixed(16) }) });
 export const Retrieve = call(
   13,
   struct({ head: Head, queries: Queries, aim: bytes, timeLeftMs: uint }),
@@ -141,3 +142,10 @@ export const Retrieve = call(
 );
 export const GetSurvey = call(17, nothing, list(struct({ key, status: Status }), 16384));
 export const GetOutline = call(18, SnapshotId, struct({ manifest: bytes, contents: option(bytes) }));
+export const GetNews = call(
+  20,
+  struct({ after: uint, parked: option(fixed(16)) }),
+  struct({ head: Head, manifests: list(bytes, PAGE_BYTES / 64), roster: uint, isParked: bool }),
+);
+export const Prepare = call(21, struct({ id: fixed(16), sealed: list(bytes), warmUp: bool }), bytes);
+export const Settle = call(22, uint, nothing);

@@ -73,3 +73,6 @@ export function errorOf(reason: Reason): ReaderError {
       return new ReaderError("deadline", "too few servers answered in time");
   }
 }
+
+/** Whether an overloaded relay would refuse in this way. */
+export const isOverload = ({ kind }: Reason) => ["busy", "throttled", "behind", "timed-out"].includes(kind);

@@ -1,6 +1,6 @@
 /** The tenant's signed list of the library's nodes, and the checks of what those nodes sign. */
 
-import { pinQuorum } from "../scheme/settings.ts";
+import { canSettle, pinQuorum } from "../scheme/settings.ts";
 import { type Bytes, check, concat, equal, hex, isSigned, sha256 } from "./bytes.ts";
 import { Head, isSame, key, Load, type PinRound, type Signed, SnapshotId, statement } from "./messages.ts";
 import { bool, decode, encode, list, type Of, option, string, struct, uint } from "./postcard.ts";
@@ -84,8 +84,24 @@ export async function isValidHead(roster: Roster, head: Head): Promise<boolean> 
   );
 }
 
-/** The newest head, if a quorum of one cell's servers validly attested to valid heads after `nonce` was drawn. */
-export async function verifyPin(roster: Roster, round: PinRound, nonce: Bytes): Promise<Head> {
+/** What a quorum of one cell's servers have attested to. */
+export interface VerifiedPin {
+  head: Head;
+  /** No write in a later snapshot had been acknowledged when the pin began. Some schemes cannot tell. */
+  settled?: number;
+  /** The version of the roster that added the cell. */
+  since: number;
+}
+
+/** Whether `head` holds every write that was acknowledged before the pin began. */
+export function admits(pin: VerifiedPin, { id, roster }: Head): boolean {
+  if (id.number === pin.head.id.number && !isSame(id, pin.head.id)) throw forked(id.number);
+  // A cell knows nothing of what settled before it was added.
+  return id.number >= pin.head.id.number || (id.number >= (pin.settled ?? Infinity) && roster >= pin.since);
+}
+
+/** Throws unless a quorum of one cell's servers validly attested to valid heads after `nonce` was drawn. */
+export async function verifyPin(roster: Roster, round: PinRound, nonce: Bytes): Promise<VerifiedPin> {
   const cell = roster.cells.find(({ id }) => id === round.cell);
   const shares = new Set(round.attestations.map(({ share }) => share));
   check(cell && round.nonces.some((other) => equal(other, nonce)));
@@ -105,14 +121,18 @@ export async function verifyPin(roster: Roster, round: PinRound, nonce: Bytes): 
       encode(Load, load),
     ];
     const message = statement("lanternfold attestation 2", ...attested);
-    return (await isSigned(cell.servers[share].key, message, signature)) && (await headChecks.get(name)) ? [head] : [];
+    const isValid = (await isSigned(cell.servers[share].key, message, signature)) && (await headChecks.get(name));
+    return isValid ? [{ head, settled }] : [];
   });
-  const heads = (await Promise.all(checks)).flat();
+  const valid = (await Promise.all(checks)).flat();
+  const heads = valid.map(({ head }) => head);
   check(heads.length >= pinQuorum(roster.scheme));
 
   // A cell that was added later speaks for the library only once it holds a commit that waited for it.
   const [newest] = heads.filter((head) => head.roster >= cell.since).sort((a, b) => b.id.number - a.id.number);
   if (!newest) throw new Refused({ kind: "behind" });
   if (heads.some(({ id }) => id.number === newest.id.number && !isSame(id, newest.id))) throw forked(newest.id.number);
-  return newest;
+  // Those who lie may name any number, so the highest are passed over.
+  const { settled } = valid.toSorted((a, b) => b.settled - a.settled)[roster.scheme.colluders];
+  return { head: newest, settled: canSettle(roster.scheme) ? settled : undefined, since: cell.since };
 }

@@ -27,6 +27,9 @@ export const interference = (s: Scheme) => s.seats + s.axes * s.colluders - 1;
 /** Replies of one cell among which some honest server knows the newest head that anyone has acted on. */
 export const pinQuorum = (s: Scheme) => Math.max(s.servers - interference(s) + s.colluders, (s.servers >> 1) + 1);
 
+/** Whether more honest servers than can lie are sure to be in both a pin and a write's quorum. */
+export const canSettle = (s: Scheme) => pinQuorum(s) > s.silent + 2 * s.colluders;
+
 /** The bytes of the path that leads from a seat to the root of its stripe's hash tree. */
 export const pathBytes = (s: Scheme) => 32 * (32 - Math.clz32(s.seats - 1));
 

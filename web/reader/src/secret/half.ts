@@ -3,11 +3,10 @@
 import type { Index } from "../catalog/index.ts";
 import { nameKey } from "../catalog/names.ts";
 import { unpack } from "../catalog/packing.ts";
-import type { Answered, Handover, Order } from "../handover.ts";
+import type { Answered, Handover, Need, Order, PreparedSet } from "../handover.ts";
 import { type Bytes, equal, randomBytes } from "../protocol/bytes.ts";
 import { compress, decompress } from "../protocol/zstd.ts";
 import { aimAt, noiseBytes, type Pads, prepare, unfold } from "../scheme/retrieval.ts";
-import { sideOf } from "../scheme/settings.ts";
 import type { Retrieved } from "../types.ts";
 import { masksOf, seal, SEED_BYTES, unmask } from "./sealing.ts";
 import { choose, emptyDigest, find, openSeat, type Location } from "./seat.ts";
@@ -15,11 +14,15 @@ import { choose, emptyDigest, find, openSeat, type Location } from "./seat.ts";
 /** A failure is a value here, so that nothing but the caller can learn of it. */
 export type Opened = Retrieved | { outcome: "failed"; why: string };
 
-/** One set of queries, for one slot. */
-interface QuerySet {
-  order: Order & { index: Index };
+/** What only the reader knows of a set of queries. */
+interface Secrets {
   pads: Pads;
   seeds: Bytes[];
+}
+
+/** One set of queries, for one slot. */
+interface QuerySet extends Secrets {
+  order: Order & { index: Index };
   aim?: Bytes;
   location?: Location;
 }
@@ -46,6 +49,8 @@ export class SecretHalf implements Handover {
   readonly #retrievals = new Map<number, Retrieval>();
   #index?: Index;
   #empty?: Bytes;
+  /** Whoever takes it out may aim it. It is nowhere else, not even in another tab, so it is aimed once. */
+  #ahead?: { need: Need; prepared: PreparedSet; secrets: Secrets };
 
   constructor() {
     // Code is compiled when it is first run. Otherwise the first compressed document would take longer than others.
@@ -68,16 +73,20 @@ export class SecretHalf implements Handover {
     return { opened, transfer: [opened?.outcome === "found" ? opened.bytes.buffer : new ArrayBuffer(0)] };
   }
 
-  async prepare(order: Order): Promise<{ set: number; sealed: Bytes[] }> {
-    const { scheme, library, sealingKeys } = order;
-    const index = (this.#index = order.index ?? this.#index!);
-    this.#empty ??= await emptyDigest(scheme);
-    const side = sideOf(scheme, index.stripes);
-    const { queries, pads } = prepare(scheme, side, randomBytes(noiseBytes(scheme, side)));
-    const seeds = queries.map(() => randomBytes(SEED_BYTES));
-    const sealed = queries.map((query, share) => seal(library, share, sealingKeys[share], seeds[share], query));
-    const set = this.#retrieval(order.retrieval).sets.push({ order: { ...order, index }, pads, seeds }) - 1;
-    return { set, sealed: await Promise.all(sealed) };
+  async prepareAhead(need: Need): Promise<PreparedSet> {
+    this.#empty ??= await emptyDigest(need.scheme);
+    this.#ahead = { need, ...(await makeSet(need)) };
+    return this.#ahead.prepared;
+  }
+
+  async prepare(order: Order): Promise<PreparedSet & { set: number }> {
+    const [index, ahead] = [(this.#index = order.index ?? this.#index!), this.#ahead];
+    this.#ahead = undefined;
+    const fits = ahead?.need.roster === order.roster && ahead.need.side === order.side;
+    const { prepared, secrets } = fits ? ahead : await makeSet(order);
+    this.#empty ??= await emptyDigest(order.scheme);
+    const set = this.#retrieval(order.retrieval).sets.push({ order: { ...order, index }, ...secrets }) - 1;
+    return { set, ...prepared };
   }
 
   async aim(number: number, at: number): Promise<Bytes> {
@@ -114,6 +123,13 @@ export class SecretHalf implements Handover {
     if (!this.#retrievals.has(number)) this.#retrievals.set(number, new Retrieval());
     return this.#retrievals.get(number)!;
   }
+}
+
+async function makeSet({ library, scheme, sealingKeys, side }: Need) {
+  const { queries, pads } = prepare(scheme, side, randomBytes(noiseBytes(scheme, side)));
+  const seeds = queries.map(() => randomBytes(SEED_BYTES));
+  const sealed = queries.map((query, share) => seal(library, share, sealingKeys[share], seeds[share], query));
+  return { prepared: { id: randomBytes(16), sealed: await Promise.all(sealed) }, secrets: { pads, seeds } };
 }
 
 /** The same work whether or not the text is wanted. */

@@ -1,0 +1,88 @@
+// The page as it usually runs: it asks for news by the clock, and leaves its queries with a relay before any click.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { fill, linger, open, sees, settled, until } from "./support/browser.js";
+import { RULINGS, demandingPdf } from "./support/documents.js";
+import { spoilAnswers } from "./support/proxy.js";
+import { suite } from "./support/suite.js";
+
+// News stays current for as long as writes take to settle, so a busy machine needs longer.
+const options = ["--settling-ms", "3000", "--relays", "1"];
+const { library, enter, proxy } = await suite({ ...RULINGS, "demanding.pdf": demandingPdf() }, options);
+
+/** Until a set of queries has been parked since the exchange numbered `from`, and the page has had news since. */
+async function untilReady(from) {
+  const since = (kind, from) => proxy.exchanges.findIndex((it, at) => at >= from && it.kind === kind && it.ended);
+  await until(() => since("Prepare", from) >= 0);
+  const parked = proxy.exchanges.length;
+  await until(() => proxy.exchanges.slice(parked).filter(({ kind }) => kind === "GetNews").length >= 2);
+}
+
+async function enterReady(address) {
+  const from = proxy.exchanges.length;
+  const page = await enter(address);
+  await settled(page);
+  await untilReady(from);
+  return page;
+}
+
+const besideNews = (sent) => sent.filter(({ kind, url }) => kind !== "GetNews" && !/\/v1\/(alive|overview)$/.test(url));
+
+test("a click sends its aim without waiting for the pin, in a hosted page or through `open`", async () => {
+  for (const address of [library.page("reader"), (await library.room("reader")).address]) {
+    const page = await enterReady(address);
+    const from = proxy.exchanges.length;
+    const retrieval = () => proxy.exchanges.slice(from).find(({ isRetrieval }) => isRetrieval);
+    proxy.meddle = async ({ kind }) => void (kind === "Pin" && (await until(retrieval)));
+    await open(page, "reyes");
+    await sees(page, ".textLayer", "We reverse");
+    const [pin] = proxy.exchanges.slice(from).filter(({ kind }) => kind === "Pin");
+    assert.ok(retrieval().began < pin.ended && retrieval().request.length < 1000);
+    proxy.meddle = undefined;
+    await page.close();
+  }
+});
+
+test("besides news, the traffic is the same for a PDF, a text, a missing name and a failed verification", async () => {
+  const page = await enterReady();
+  // The page still lists it.
+  await library.command("rm", "State-v-Pruitt_2015_No-14-2290.pdf");
+  await untilNews();
+  const openings = [
+    [() => open(page, "lindqvist"), ".sheet", "So ordered"],
+    [() => open(page, "demanding"), ".textLayer", "判決"],
+    [() => open(page, "pruitt"), ".notice", "not in the library"],
+    [() => open(page, "reyes"), ".notice", "The answer failed verification"],
+  ];
+  const records = [];
+  for (const [choose, where, shown] of openings) {
+    const from = proxy.exchanges.length;
+    proxy.meddle = shown.includes("verification") ? spoilAnswers : undefined;
+    await choose();
+    await sees(page, where, shown);
+    await untilReady(from);
+    const shapes = besideNews(proxy.exchanges.slice(from)).map(({ kind, url, body }) => [kind, url, body.length]);
+    records.push(shapes.sort());
+    assert.deepEqual(records.at(-1), records[0], shown);
+  }
+  assert.deepEqual(records[0].map(([kind]) => kind), ["Pin", "Prepare", "Retrieve"]);
+});
+
+test("while a person searches, only news is asked for, and always in the same words", async () => {
+  const page = await enterReady();
+  const sent = await proxy.during(async () => {
+    await page.keyboard.type("housing authority 17-266", { delay: 30 });
+    await sees(page, "#count", "1 document found");
+    await fill(page, "#court", "quillmarsh");
+    await linger();
+    await untilNews();
+  });
+  assert.deepEqual(besideNews(sent), []);
+  assert.equal(new Set(sent.filter(({ kind }) => kind).map(({ body }) => body.toString("hex"))).size, 1);
+});
+
+async function untilNews() {
+  const from = proxy.exchanges.length;
+  await until(() => proxy.exchanges.slice(from).some(({ kind }) => kind === "GetNews"));
+}

@@ -1,0 +1,157 @@
+// A reader that stays open: what it sends ahead, and that nothing a relay does with it costs more than time.
+
+import assert from "node:assert/strict";
+import { after, afterEach, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { hex } from "../src/protocol/bytes.ts";
+import { GetNews, Prepare, Retrieve } from "../src/protocol/messages.ts";
+import { decode } from "../src/protocol/postcard.ts";
+import { admits } from "../src/protocol/roster.ts";
+import { noise, SLOT } from "./support/documents.ts";
+import { Library } from "./support/library.ts";
+import { type Exchange, spoiling, type Tap } from "./support/tap.ts";
+
+// News stays current for as long as writes take to settle, so a busy machine needs longer.
+const library = await Library.start(["--documents", "100", "--relays", "1", "--settling-ms", "3000"]);
+const full = noise(SLOT);
+await library.put("full", full);
+afterEach(() => library.closeReaders());
+after(() => library.stop());
+
+async function until(condition: () => unknown) {
+  for (const began = Date.now(); !condition(); await sleep(10)) assert.ok(Date.now() < began + 30_000, `${condition}`);
+}
+
+const of = (relay: Tap, kind: string, from = 0) => relay.seen.slice(from).filter((it) => it.kind === kind);
+const retrievalsOf = (relay: Tap, from = 0) =>
+  of(relay, "Retrieve", from).map((it) => decode(Retrieve.request, it.request));
+
+/** Until the reader has parked a new set, and asked after it twice. Then it has had the first of those replies. */
+async function untilReady(relay: Tap) {
+  const [from, aimed] = [
+    relay.seen.length,
+    retrievalsOf(relay).map(({ queries }) => "id" in queries && hex(queries.id)),
+  ];
+  const isNew = ({ request }: Exchange) => {
+    const { parked } = decode(GetNews.request, request);
+    return parked && !aimed.includes(hex(parked));
+  };
+  await until(() => of(relay, "GetNews", from).filter(isNew).length >= 2);
+}
+
+async function openReader() {
+  const { reader, relays } = await library.reader();
+  await reader.follow();
+  await reader.refresh();
+  await untilReady(relays[0]);
+  return { reader, relay: relays[0] };
+}
+
+test("an open reader's aim leaves before its pin is answered, and its queries have gone ahead", async () => {
+  const { reader, relay } = await openReader();
+  relay.conduct = { Pin: (pin) => until(() => relay.count("Retrieve") > 0).then(() => pin.pass()) };
+  const got = await reader.get("full");
+  assert.deepEqual(got.outcome === "found" && got.bytes, full);
+  assert.deepEqual(
+    retrievalsOf(relay).map(({ queries }) => queries.kind),
+    ["parked"],
+  );
+});
+
+test("it sends the same for any name, and when verification fails", async () => {
+  const { reader, relay } = await openReader();
+  const sent = new Set<string>();
+  for (const [name, conduct] of [["full"], ["missing"], ["full", { Retrieve: spoiling(0) }]] as const) {
+    const from = relay.seen.length;
+    relay.conduct = conduct ?? {};
+    await reader.get(name).catch(({ kind }) => assert.ok(conduct && kind === "verification"));
+    await untilReady(relay);
+    const calls = relay.seen.slice(from).filter(({ kind }) => kind !== "GetNews" && kind !== "alive");
+    sent.add(String(calls.map(({ kind, body }) => `${kind} ${body.length}`).sort()));
+  }
+  assert.equal(sent.size, 1);
+  assert.match([...sent][0], /^Pin \d+,Prepare \d+,Retrieve \d+$/);
+});
+
+test("a set of queries is aimed once, even by retrievals that begin together", async () => {
+  const { reader, relay } = await openReader();
+  await Promise.all([reader.get("full"), reader.get("missing"), reader.get("full")]);
+  const parked = new Map(
+    of(relay, "Prepare")
+      .map((it) => decode(Prepare.request, it.request))
+      .map(({ id, sealed }) => [hex(id), sealed]),
+  );
+  const sets = retrievalsOf(relay).map(({ queries }) =>
+    "id" in queries ? parked.get(hex(queries.id))! : queries.sealed,
+  );
+  assert.deepEqual([sets.length, new Set(sets.map(([query]) => hex(query))).size], [3, 3]);
+});
+
+test("a relay that has lost the queries gets them again, with the same aim", async () => {
+  const { reader, relay } = await openReader();
+  relay.conduct = { Retrieve: (it) => (relay.count("Retrieve") === 1 ? it.refuse({ kind: "missing" }) : it.pass()) };
+  assert.equal((await reader.get("full")).outcome, "found");
+  const [first, second] = retrievalsOf(relay);
+  assert.deepEqual([first.queries.kind, second.queries.kind, second.aim], ["parked", "enclosed", first.aim]);
+});
+
+test("old news cannot hide an upload, and the second try has queries of its own", async () => {
+  const { reader, relay } = await openReader();
+  let old: Awaited<ReturnType<typeof GetNews.reply.read>> | undefined;
+  relay.conduct = { GetNews: async (it) => it.reply(GetNews, (old ??= await it.honest(GetNews))) };
+  await until(() => old);
+  await library.put("late", noise(9));
+  await untilReady(relay);
+  // The first try must get as far as its aim, or there would be nothing to compare.
+  relay.conduct.Pin = (pin) => until(() => relay.count("Retrieve") > 0).then(() => pin.pass());
+  assert.equal((await reader.get("late")).outcome, "found");
+  const [first, second] = retrievalsOf(relay);
+  assert.ok(first.head.id.number < second.head.id.number && second.queries.kind === "enclosed");
+  const parked = decode(Prepare.request, of(relay, "Prepare")[0].request);
+  assert.notDeepEqual(second.queries.sealed[0], parked.sealed[0]);
+});
+
+test("a relay that withholds manifests cannot make the reader call between two ticks, again and again", async () => {
+  const { relay } = await openReader();
+  relay.conduct = { GetNews: async (it) => it.reply(GetNews, { ...(await it.honest(GetNews)), manifests: [] }) };
+  const from = relay.seen.length;
+  for (const name of ["one", "two"]) {
+    await library.put(name, noise(9));
+    const heard = relay.count("GetNews");
+    await until(() => relay.count("GetNews") > heard);
+  }
+  assert.equal(of(relay, "Pin", from).length, 1);
+});
+
+test("once a pin has gone unanswered, no aim leaves before a valid one", async () => {
+  const { reader, relay } = await openReader();
+  relay.conduct = { Pin: (pin) => pin.hold() };
+  await assert.rejects(reader.get("full"));
+  await untilReady(relay);
+  await assert.rejects(reader.get("full"));
+  assert.equal(relay.count("Retrieve"), 1);
+});
+
+test("many provisional writes are acknowledged by few calls, and are then seen", async () => {
+  const [{ reader }, { reader: writer, librarians }] = [await openReader(), await library.reader("writer")];
+  const names = ["a", "b", "c", "d", "e", "f"];
+  const receipts = await Promise.all(names.map((name) => writer.put(name, noise(9), { provisional: true })));
+  await Promise.all(receipts.map(({ snapshot }) => writer.settle(snapshot)));
+  assert.ok(librarians[0].count("Settle") <= 2, "one for the first to ask, and one for all the rest");
+  for (const name of names) assert.equal((await reader.get(name)).outcome, "found");
+});
+
+test("which heads a pin admits", () => {
+  const head = (number: number, roster = 2, mark = 0) => {
+    const none = new Uint8Array();
+    return { id: { number, manifest: Uint8Array.of(mark) }, roster, signer: none, signature: none };
+  };
+  const pin = { head: head(10), settled: 8, since: 2 };
+  assert.deepEqual(
+    [7, 8, 10, 11].map((number) => admits(pin, head(number))),
+    [false, true, true, true],
+  );
+  assert.equal(admits(pin, head(9, 1)), false);
+  assert.equal(admits({ ...pin, settled: undefined }, head(9)), false);
+  assert.throws(() => admits(pin, head(10, 2, 1)), { reason: { kind: "fork", number: 10 } });
+});
