@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use lanternfold_history::Outcome;
 use lanternfold_protocol::trust::Role;
 use tokio::time::{Instant, sleep};
 
@@ -69,4 +70,24 @@ fn librarians_that_are_cut_off_from_the_servers_fail_no_write() {
 #[test]
 fn librarians_that_fail_in_different_ways_fail_no_write() {
     writes_succeed_despite(&[MachineFault::Pause, MachineFault::PowerLoss, MachineFault::CutFrom(&[Role::Server])]);
+}
+
+/// Seed 120 with long documents: the writer asked the last librarian once, and gave up with 3 s to spare.
+#[test]
+fn a_librarian_that_doubts_its_servers_for_a_moment_is_asked_again() {
+    holds(Shape { librarians: 3, ..Shape::small() }, async |load| {
+        let (library, writer) = (&load.library, load.person(Role::Writer));
+        load.write(&writer, load.name(0), true).await;
+        let librarians = library.machines_of(&library.roster().librarians);
+        inject(library, &librarians[0], MachineFault::CutFrom(&[Role::Server]));
+        inject(library, &librarians[1], MachineFault::Pause);
+        inject(library, &librarians[2], MachineFault::CutFrom(&[Role::Server]));
+        sleep(Duration::from_secs(3)).await;
+        let mend = async {
+            sleep(Duration::from_millis(1550)).await;
+            restore(library, &librarians[2]);
+        };
+        let (outcome, ()) = tokio::join!(biased; load.write(&writer, load.name(0), true), mend);
+        assert!(matches!(outcome, Outcome::Acknowledged { .. }), "{outcome:?}");
+    });
 }

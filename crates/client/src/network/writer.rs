@@ -180,9 +180,13 @@ impl NetworkHalf {
     /// A librarian cannot tell its own partition from an outage, and there is no time to let each in turn find out. So we
     /// ask all that have not been tried in vain at once whether they hear from the servers. Returns whether one does.
     async fn turn_to_an_able_librarian(&self, members: &Members, tries: &mut Tries) -> bool {
-        let ask = async |at: usize| match members.librarians[at].call(GetStatus).await {
-            Ok(status) if status.reaches_servers && status.state == State::Ready => Ok((at, status.applied)),
-            _ => Err(()),
+        // A no may be a moment's doubt, so each is asked again for as long as the search lasts.
+        let ask = async |at: usize| loop {
+            match members.librarians[at].call(GetStatus).await {
+                Ok(status) if status.reaches_servers && status.state == State::Ready => break Ok((at, status.applied)),
+                Ok(_) => sleep(PAUSE).await,
+                Err(_) => break Err(()),
+            }
         };
         let others = in_office(members).filter(|at| !tries.in_vain.contains(at));
         let calls: Vec<_> = others.map(|at| Box::pin(ask(at))).collect();

@@ -3,7 +3,7 @@
 import { ReaderError } from "../error.ts";
 import { equal, randomBytes } from "../protocol/bytes.ts";
 import { GetStatus, Settle, type Upload, Write } from "../protocol/messages.ts";
-import { errorOf, type Reason, reasonOf, refused } from "../protocol/refusal.ts";
+import { errorOf, type Reason, reasonOf } from "../protocol/refusal.ts";
 import type { Receipt } from "../types.ts";
 import type { Front } from "./front.ts";
 import type { Membership } from "./membership.ts";
@@ -140,9 +140,11 @@ export class Writer {
   async #turnToAble(inVain: Set<Front>): Promise<boolean> {
     const { librarians } = this.#membership;
     const ask = async (librarian: Front, signal: AbortSignal) => {
-      const { reachesServers, state } = await librarian.call(GetStatus, {}, signal);
-      if (!reachesServers || state !== "ready") throw refused("unreachable");
-      return librarian;
+      // A no may be a moment's doubt, so each is asked again for as long as the search lasts.
+      for (; ; await sleep(PAUSE_MS)) {
+        const { reachesServers, state } = await librarian.call(GetStatus, {}, signal);
+        if (reachesServers && state === "ready") return librarian;
+      }
     };
     const others = librarians.filter((librarian) => !inVain.has(librarian));
     const search = (signal: AbortSignal) => Promise.any(others.map((other) => ask(other, signal)));
