@@ -7,7 +7,7 @@
 The target: offered three times its capacity, a library completes 80% of capacity, refuses the rest within 1 s, and is
 back to normal within 5 s. A retrieval needs 34 of 40 servers, so servers that each shed different queries complete
 almost nothing. There are two controls. A relay admits whole retrievals, as many as have lately been finishing in 750 ms
-(`crates/relay/src/admission.rs`). Servers rank queries by a random ticket that is the same for all 40, and give out a
+(then in `admission.rs`). Servers rank queries by a random ticket that is the same for all 40, and give out a
 limited number of places in the scan. Readers without a relay meet only the second control. Since these runs, a reader
 that a relay turns away [tries one other](choosing-a-relay.md).
 

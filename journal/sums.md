@@ -59,6 +59,8 @@ while healthy.
 
 ## Overload
 
+> **Superseded** by [one queue and one hedge](one-queue.md), as are the margins for stragglers above.
+
 A relay used to refuse whatever it could not let in at once. It now keeps a queue in front of the same limit, and refuses only a retrieval that is likely to wait
 over 2.4 s. Waiting there costs the servers nothing, and the choice of servers is made when the wait is over. A reader's second try at a retrieval that another relay
 already has is refused if the queue is longer than 0.3 s, since otherwise a burst would double itself.
