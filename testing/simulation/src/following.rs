@@ -13,7 +13,7 @@ use lanternfold_client::{Course, Options};
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::timing::{PARKING_LIFETIME, PIN_LIFETIME};
 use lanternfold_protocol::trust::encoding::{decode, encode};
-use lanternfold_protocol::trust::{Role, Roster};
+use lanternfold_protocol::trust::{Node, Role, Roster};
 use lanternfold_protocol::{Peer, Refusal};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -329,4 +329,82 @@ fn a_relay_that_never_finishes_its_news_holds_up_no_retrieval_for_long() {
             }
         });
     }
+}
+
+/// A reader whose first relay sends its news for ever, just fast enough to pass for a slow line.
+async fn beside_endless_news(load: &Load, story: impl AsyncFnOnce(&Person)) {
+    let library = &load.library;
+    let (profile, network) = library.network_of(Role::Reader);
+    let device = library.machine(&profile.credential.open(&profile.library).unwrap().holder);
+    let client = library.open(&profile, Options { home: 0, ..Options::default() }, network);
+    client.refresh().await.unwrap();
+    library.machine("relay-0").misbehave(move |honest, request| {
+        let device = device.clone();
+        async move {
+            let Request::GetNews(_) = request else { return honest.handle(request).await };
+            loop {
+                sleep(SECOND / 10).await;
+                device.state.lock().reply_bytes_received += 2000;
+            }
+        }
+    });
+    story(&Person { number: 100, client }).await;
+}
+
+#[test]
+fn news_that_drips_for_ever_does_not_hold_up_a_reader_who_is_far_behind() {
+    holds(Shape { open_readers: false, ..shape(2) }, async |load| {
+        beside_endless_news(load, async |reader| {
+            let writer = load.person(Role::Writer);
+            for _ in 0..40 {
+                load.write(&writer, load.name(0), true).await;
+            }
+            load.get(reader, load.name(0)).await;
+        })
+        .await
+    });
+}
+
+#[test]
+fn news_that_drips_for_ever_costs_only_its_own_relays_turn() {
+    holds(shape(2), async |load| {
+        beside_endless_news(load, async |reader| {
+            sleep(2 * SECOND).await;
+            load.get(reader, load.name(0)).await;
+            sleep(3 * SECOND).await;
+            let course = reader.client.get(&load.name(0)).await.unwrap().course;
+            assert!(!course.pinned_first && course.sent_ahead, "{course:?}");
+        })
+        .await
+    });
+}
+
+/// Where readers cannot reach the servers, the pins are all that could tell them of keys that were replaced.
+#[test]
+fn a_relay_that_keeps_a_pin_back_gets_no_further_aim_without_one() {
+    holds(shape(1), async |load| {
+        let (is_hiding, aims) = (Arc::new(Mutex::new(false)), Arc::new(Mutex::new(0)));
+        let (hides, count) = (is_hiding.clone(), aims.clone());
+        let conduct = move |node: &Node, request, reply| match request {
+            _ if node.address != "relay-0" => ready(Err(Refusal::Unreachable)).boxed(),
+            Request::Pin(_) if *hides.lock() => pending().boxed(),
+            Request::Retrieve(_) => {
+                *count.lock() += 1;
+                reply
+            }
+            _ => reply,
+        };
+        let client = tapped_with(load, Options::default(), conduct);
+        client.refresh().await.unwrap();
+        *is_hiding.lock() = true;
+        for _ in 0..3 {
+            sleep(15 * SECOND).await;
+            assert!(client.get(&load.name(0)).await.is_err());
+        }
+        assert_eq!(*aims.lock(), 1);
+
+        *is_hiding.lock() = false;
+        sleep(15 * SECOND).await;
+        assert!(!client.get(&load.name(0)).await.unwrap().course.pinned_first);
+    });
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::ParkingId;
 use lanternfold_protocol::queries::Prepared;
-use lanternfold_protocol::timing::PIN_LIFETIME;
+use lanternfold_protocol::timing::{ATTEMPT_LATE, PIN_LIFETIME};
 use lanternfold_protocol::trust::PublicKey;
 use lanternfold_protocol::{Members, Peer, offload};
 use parking_lot::Mutex;
@@ -18,6 +18,8 @@ pub struct Following {
     /// A head that the index has reached, and when the relay was asked that called it the newest.
     news: Mutex<Option<(Head, Instant)>>,
     roster_checked: Mutex<Option<RosterCheck>>,
+    /// When the first pin began of those that have come to nothing since the last valid one.
+    unanswered_pin: Mutex<Option<Instant>>,
     /// Whoever takes it out may aim it, so it is aimed once.
     ready: Mutex<Option<Ready>>,
     /// Each retrieval that is under way holds a clone.
@@ -55,7 +57,12 @@ impl Following {
         *self.news.lock() = Some((head, asked));
     }
 
+    pub fn note_pin_begun(&self) {
+        self.unanswered_pin.lock().get_or_insert_with(Instant::now);
+    }
+
     pub fn note_roster_checked(&self, check: RosterCheck) {
+        *self.unanswered_pin.lock() = None;
         *self.roster_checked.lock() = Some(check);
     }
 
@@ -74,6 +81,10 @@ impl Following {
 
     /// How long ago our roster was last known to be the newest.
     pub fn roster_age(&self, members: &Members) -> Duration {
+        // A relay that hides a newer one has to keep back or spoil every pin.
+        if self.unanswered_pin.lock().is_some_and(|began| began.elapsed() > ATTEMPT_LATE) {
+            return Duration::MAX;
+        }
         let check = self.roster_checked.lock().filter(|check| check.roster == members.roster.version);
         let age = |RosterCheck { at, .. }| at.0.elapsed().max(at.1.elapsed().unwrap_or(Duration::MAX));
         check.map_or(Duration::MAX, age)

@@ -23,6 +23,7 @@ impl NetworkHalf {
     pub(super) async fn pin(&self, route: &Route) -> Result<VerifiedPin, AttemptError> {
         let (members, started) = (self.members(), Instant::now());
         let check = RosterCheck::now(&members);
+        self.following.note_pin_begun();
         let (pinned, challenge) = self.attestations(route, &members).await?;
         if self.is_overtaken_by_a_roster(route, &members, &pinned).await {
             return Err(AttemptError::Afresh);

@@ -11,8 +11,8 @@ use lanternfold_net::gather::VerifiedPin;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Head, Index, Limits, ReadersPart};
 use lanternfold_protocol::queries::{Aimed, Prepared};
-use lanternfold_protocol::timing::LONG_CATCH_UP;
-use tokio::time::Instant;
+use lanternfold_protocol::timing::{ATTEMPT_LATE, LONG_CATCH_UP};
+use tokio::time::{Instant, timeout};
 
 use super::failover::{Attempt, AttemptError, Failover, LONGEST_DOWNLOAD};
 use super::following::Ready;
@@ -155,7 +155,9 @@ impl Retrieval<'_> {
         let news = async {
             let relay = attempt.route.relay().filter(|_| is_worth_asking)?;
             let mut history = half.history(&attempt.route, false);
-            Some((half.news(relay, &mut history, None).await.ok()?.head, history))
+            // It is only a short cut. Unlike a download it cannot turn to another relay, so this one could drip it.
+            let heard = timeout(ATTEMPT_LATE, half.news(relay, &mut history, None)).await.ok()?.ok()?;
+            Some((heard.head, history))
         };
         let pin = async {
             let pin = half.pin_for(attempt).await?;

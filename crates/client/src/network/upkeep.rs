@@ -27,17 +27,32 @@ impl NetworkHalf {
     /// Runs for as long as the client is open. It sends nothing until the client has pinned once.
     pub async fn keep_up(&self) {
         let opened = Instant::now();
+        let pause = |ticks: u32| {
+            let past = opened.elapsed().as_millis() / NEWS_PAUSE.as_millis();
+            sleep_until(opened + NEWS_PAUSE * (past as u32 + ticks))
+        };
+        let next_relay = || self.relays.in_order(&self.members(), self.relays.turn()).into_iter().next();
         // The relays whose connections have carried a fold's worth of bytes.
         let (mut warm, mut back_off) = (BTreeSet::new(), 1);
         loop {
-            let ticks = opened.elapsed().as_millis() / NEWS_PAUSE.as_millis();
-            sleep_until(opened + NEWS_PAUSE * (ticks as u32 + back_off)).await;
-            let next = self.relays.in_order(&self.members(), self.relays.turn()).into_iter().next();
-            let Some(relay) = next.filter(|_| self.following.has_pinned()) else { continue };
+            pause(back_off).await;
+            let Some(relay) = next_relay().filter(|_| self.following.has_pinned()) else { continue };
             if relay.health().down {
                 warm.remove(&relay.node.key);
             }
-            back_off = match self.keep_up_with(&relay, &mut warm).await {
+            // A relay that drips its replies could otherwise keep us from all the others.
+            let its_turn_is_over = async {
+                while next_relay().is_some_and(|next| next.node.key == relay.node.key) {
+                    pause(1).await;
+                }
+                Ok(())
+            };
+            let outcome = tokio::select! {
+                biased;
+                outcome = self.keep_up_with(&relay, &mut warm) => outcome,
+                outcome = its_turn_is_over => outcome,
+            };
+            back_off = match outcome {
                 Ok(()) => 1,
                 Err(refusal) => {
                     if !is_overload(&refusal) {
