@@ -189,6 +189,10 @@ impl Server {
         let stray = || Refusal::Unavailable(format!("this snapshot {} is not in the servers' history", head.number()));
         let mut inventory = self.inventory.lock();
         inventory.manifest(head.id).ok_or_else(stray)?;
+        // If a revoked key's later head brought us here, the tenant's endorsement may take us back before this one.
+        if inventory.head.is_some_and(|own| own.signer_is_revoked(&self.members().roster)) {
+            return Err(Refusal::Behind);
+        }
         if is_settled {
             inventory.settled = inventory.settled.max(head.number());
         }

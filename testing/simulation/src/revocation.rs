@@ -1,20 +1,25 @@
 //! The tenant revokes a librarian, whose key a thief may be using.
 
+use std::future::ready;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use lanternfold_client::Options;
 use lanternfold_history::Outcome;
 use lanternfold_net::gather::newest_held;
-use lanternfold_protocol::catalog::{Head, SnapshotId};
-use lanternfold_protocol::messages::{Attest, Attestation, Attested, Call, Request};
+use lanternfold_protocol::catalog::{Commit, Head, Manifest, SnapshotId};
+use lanternfold_protocol::messages::*;
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Digest, Role, Roster};
-use tokio::time::{Instant, sleep};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::dice;
-use crate::faults::publish;
+use crate::faults::{MachineFault, inject, publish, restore};
 use crate::load::Load;
+use crate::machine::Step;
 use crate::regressions::holds;
 use crate::shape::Shape;
 
@@ -22,6 +27,10 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// As `tenant revoke` does it, but with a pause between its steps.
 async fn revoke_the_first_librarian(load: &Load) {
+    revoke_the_first_librarian_around(load, async { sleep(dice::millis(0..=300)).await }).await
+}
+
+async fn revoke_the_first_librarian_around(load: &Load, pause: impl Future<Output = ()>) {
     let library = &load.library;
     let mut roster = Roster::clone(&library.roster());
     roster.version += 1;
@@ -32,7 +41,7 @@ async fn revoke_the_first_librarian(load: &Load) {
     tenant.status().await.unwrap();
     assert_eq!(tenant.members().roster.version, roster.version);
     let held = newest_held(&tenant.members()).await.expect("all servers are up");
-    sleep(dice::millis(0..=300)).await;
+    pause.await;
     let version = roster.version + 1;
     publish(library, roster.endorsing(library.endorse(held), version)).await;
 }
@@ -93,6 +102,62 @@ fn a_server_that_attests_to_a_revoked_keys_head_holds_up_no_reader() {
         load.write(&load.person(Role::Writer), name.clone(), true).await;
         for reader in readers.iter().chain([&load.person(Role::Reader)]) {
             assert!(matches!(load.get(reader, name.clone()).await, Outcome::Read { .. }));
+        }
+    });
+}
+
+/// The thief signs a snapshot on top of one that the other librarian is about to publish. Its accomplice keeps the
+/// manifest back until the tenant has asked what the servers hold, so the endorsement takes them back before both.
+#[test]
+fn no_write_is_acknowledged_on_the_strength_of_a_revoked_keys_later_head() {
+    holds(Shape { librarians: 2, ..Shape::small() }, async |load| {
+        let (library, writer) = (&load.library, load.person(Role::Writer).client);
+        let (thief, honest) = (library.machine("librarian-0"), library.machine("librarian-1"));
+        let (accomplice, tenant) = (library.machine("server-0.0"), writer.members().library);
+        inject(library, &thief, MachineFault::Kill);
+        let staged = Arc::new(Mutex::new(None));
+        let seen = staged.clone();
+        accomplice.misbehave(move |honest, request| {
+            if let Request::Stage(Stage { manifest, .. }) = &request {
+                *seen.lock() = Manifest::parse(manifest.clone()).ok();
+            }
+            honest.handle(request)
+        });
+        honest.state.lock().trap = Some((Step::BeforeSwap, 1));
+
+        let steal = async {
+            honest.trapped.notified().await;
+            let staged = staged.lock().take().expect("the accomplice was sent the commit");
+            let next = Manifest::new(Commit {
+                number: staged.number + 1,
+                parent: staged.id().manifest,
+                roster: staged.roster,
+                checkpoint: staged.checkpoint,
+                stripe_count: staged.stripe_count,
+                ..Commit::default()
+            });
+            let head = Head::sign(&tenant, &next, &thief.key);
+            let servers = library.cells().concat().into_iter().filter_map(|server| server.state.lock().service.clone());
+            let calls = servers.map(|server| server.handle(Publish { head, is_settled: false }.into()));
+            _ = timeout(SECOND / 10, join_all(calls)).await;
+            restore(library, &honest);
+
+            let show_the_manifest = async {
+                accomplice.misbehave(move |honest, request| match request {
+                    Request::GetManifests(wanted) if wanted.newest == head.id => {
+                        ready(GetManifests::reply(Ok([next.bytes().clone()].into_iter().collect()))).boxed()
+                    }
+                    request => honest.handle(request),
+                });
+                sleep(2 * SECOND).await;
+            };
+            revoke_the_first_librarian_around(load, show_the_manifest).await;
+        };
+        let outcome = tokio::join!(biased; steal, writer.delete(load.name(0))).1;
+        for _ in 0..20 {
+            let Ok(read) = load.person(Role::Reader).client.get(&load.name(0)).await else { continue };
+            assert!(outcome.is_err() || read.bytes.is_none(), "{outcome:?}, and then {read:?}");
+            sleep(SECOND / 10).await;
         }
     });
 }
