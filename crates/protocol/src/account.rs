@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use lanternfold_scheme::Scheme;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::trust::PublicKey;
-use crate::{Allowance, Refusal};
+use crate::{Allowance, Refusal, costs};
 
 /// The most that one key may have set aside for calls. All people together may have twice that.
 const LARGEST_ACCOUNT_MIB: usize = 2048;
@@ -135,6 +136,11 @@ impl Account {
         let own = take_memory(&self.kept_kibibytes, bytes).ok_or(Refusal::Throttled)?;
         let common = take_memory(&self.common.kept_kibibytes, bytes).ok_or(Refusal::Busy)?;
         Ok(self.reservation(own, Some(common)))
+    }
+
+    /// Charges for a call that the node makes for this caller. If that leaves a debt, their next requests are refused.
+    pub fn charge_for_a_call(&self, scheme: &Scheme) {
+        self.retrievals.adjust(costs::of_call_on_behalf(scheme));
     }
 
     /// One of this writer's places in a librarian's queue.

@@ -45,6 +45,12 @@ pub fn of_message(length: usize) -> f64 {
     1.0 + length as f64 / BYTES_IN_A_MESSAGE as f64
 }
 
+/// The cost in retrievals of each call that a relay makes for history which a person wants. What does not exist is asked
+/// of every server, and that uses up as much of the relay's rate of messages as a retrieval does.
+pub fn of_call_on_behalf(scheme: &Scheme) -> f64 {
+    1.0 / scheme.servers as f64
+}
+
 /// There is no default, so that whoever adds a request must price it.
 pub fn of_request(request: &Request, scheme: &Scheme) -> Cost {
     use Request::*;

@@ -9,7 +9,7 @@ use lanternfold_protocol::catalog::{Manifest, SnapshotId};
 use lanternfold_protocol::messages::{GetBlob, GetManifests, Outline};
 use lanternfold_protocol::timing::RELAY_MANIFEST_LIMIT;
 use lanternfold_protocol::trust::Digest;
-use lanternfold_protocol::{Recent, Refusal};
+use lanternfold_protocol::{Account, Recent, Refusal};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -40,7 +40,11 @@ impl Cache {
 
 impl Relay {
     /// As full a page as can be had in time. What is cached may end early, which would cost the reader a round trip.
-    pub(crate) async fn manifests(&self, wanted: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
+    pub(crate) async fn manifests(
+        &self,
+        account: &Arc<Account>,
+        wanted: GetManifests,
+    ) -> Result<Vec<Arc<Manifest>>, Refusal> {
         let (peers, deadline) = (OnceLock::new(), Instant::now() + RELAY_MANIFEST_LIMIT);
         loop {
             let cached = {
@@ -52,7 +56,8 @@ impl Relay {
             if !cached.is_empty() && (newest.number <= wanted.above || bytes >= GetManifests::PAGE_BYTES) {
                 return Ok(cached);
             }
-            let rest = peers.get_or_init(|| self.peers(newest.manifest)).manifests(GetManifests { newest, ..wanted });
+            let rest =
+                peers.get_or_init(|| self.peers(account, newest.manifest)).manifests(GetManifests { newest, ..wanted });
             match timeout_at(deadline, rest).await.unwrap_or(Err(Refusal::TimedOut)) {
                 Ok(rest) => {
                     let mut manifests = self.cache.manifests.lock();
@@ -65,29 +70,30 @@ impl Relay {
         }
     }
 
-    pub(crate) async fn manifest(&self, id: SnapshotId) -> Result<Arc<Manifest>, Refusal> {
-        Ok(self.manifests(GetManifests { newest: id, above: id.number.saturating_sub(1) }).await?.remove(0))
+    pub(crate) async fn manifest(&self, account: &Arc<Account>, id: SnapshotId) -> Result<Arc<Manifest>, Refusal> {
+        Ok(self.manifests(account, GetManifests { newest: id, above: id.number.saturating_sub(1) }).await?.remove(0))
     }
 
-    pub(crate) async fn outline(&self, newest: SnapshotId) -> Result<Outline, Refusal> {
-        let manifest = self.manifest(newest).await?;
-        let contents =
-            self.blob(GetBlob { checkpoint: manifest.checkpoint.number, digest: manifest.checkpoint.contents });
+    pub(crate) async fn outline(&self, account: &Arc<Account>, newest: SnapshotId) -> Result<Outline, Refusal> {
+        let manifest = self.manifest(account, newest).await?;
+        let contents = self
+            .blob(account, GetBlob { checkpoint: manifest.checkpoint.number, digest: manifest.checkpoint.contents });
         let contents = timeout(CONTENTS_LIMIT, contents).await.ok().and_then(Result::ok);
         Ok(Outline { manifest: manifest.bytes().clone(), contents })
     }
 
-    pub(crate) async fn blob(&self, wanted: GetBlob) -> Result<Bytes, Refusal> {
+    pub(crate) async fn blob(&self, account: &Arc<Account>, wanted: GetBlob) -> Result<Bytes, Refusal> {
         if let Some(compressed) = self.cache.blob(&wanted.digest) {
             return Ok(compressed);
         }
-        let (blob, _) = self.peers(wanted.digest).fetch_blob(wanted).await?;
+        let (blob, _) = self.peers(account, wanted.digest).fetch_blob(wanted).await?;
         self.cache.blobs.lock().insert(blob.digest, blob.compressed.clone(), blob.compressed.len() + 128);
         Ok(blob.compressed)
     }
 
-    fn peers(&self, wanted: Digest) -> Peers {
+    fn peers(&self, account: &Arc<Account>, wanted: Digest) -> Peers {
         let members = self.membership.members();
         Peers::new(self.all_cells(&members).into_iter().flat_map(|cell| &members.cells[cell]), wanted.0[0].into())
+            .on_behalf_of(account, members.roster.scheme)
     }
 }

@@ -116,10 +116,10 @@ impl Relay {
             Request::GetNews(wanted) => GetNews::reply(self.news(account, wanted).await),
             Request::Prepare(prepare) => Prepare::reply(self.prepare(account, prepare)),
             Request::GetManifests(wanted) => GetManifests::reply(
-                self.manifests(wanted).await.map(|page| page.iter().map(|m| m.bytes().clone()).collect()),
+                self.manifests(account, wanted).await.map(|page| page.iter().map(|m| m.bytes().clone()).collect()),
             ),
-            Request::GetOutline(GetOutline(newest)) => GetOutline::reply(self.outline(newest).await),
-            Request::GetBlob(wanted) => GetBlob::reply(self.blob(wanted).await),
+            Request::GetOutline(GetOutline(newest)) => GetOutline::reply(self.outline(account, newest).await),
+            Request::GetBlob(wanted) => GetBlob::reply(self.blob(account, wanted).await),
             other => Err(Refusal::Invalid(format!("a relay does not take {}", other.name()))),
         }
     }

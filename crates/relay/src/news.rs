@@ -1,5 +1,7 @@
 //! The newest head, for readers who follow the library. However many they are, the servers are asked at one rate.
 
+use std::sync::Arc;
+
 use futures::{FutureExt, StreamExt};
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{GetManifests, GetNews, GetStatus, News, Page};
@@ -28,10 +30,15 @@ pub struct Newest {
 }
 
 impl Relay {
-    pub(crate) async fn news(&self, account: &Account, GetNews { after, parked }: GetNews) -> Result<News, Refusal> {
+    pub(crate) async fn news(
+        &self,
+        account: &Arc<Account>,
+        GetNews { after, parked }: GetNews,
+    ) -> Result<News, Refusal> {
         let is_parked = parked.is_some_and(|id| self.parked.renew(account, id));
         let head = self.newest_head().await?;
-        let manifests = if head.number() > after { self.manifests_since(after, head).await? } else { Page(Vec::new()) };
+        let manifests =
+            if head.number() > after { self.manifests_since(account, after, head).await? } else { Page(Vec::new()) };
         Ok(News { head, manifests, roster: self.membership.members().roster.version, is_parked })
     }
 
@@ -50,11 +57,11 @@ impl Relay {
         timeout(NEWS_PAUSE, fresh).await.map_err(|_| Refusal::Behind)
     }
 
-    async fn manifests_since(&self, after: u64, head: Head) -> Result<Page, Refusal> {
-        if after < self.manifest(head.id).await?.log_start() {
+    async fn manifests_since(&self, account: &Arc<Account>, after: u64, head: Head) -> Result<Page, Refusal> {
+        if after < self.manifest(account, head.id).await?.log_start() {
             return Ok(Page(Vec::new()));
         }
-        let manifests = self.manifests(GetManifests { newest: head.id, above: after }).await?;
+        let manifests = self.manifests(account, GetManifests { newest: head.id, above: after }).await?;
         Ok(manifests.iter().map(|manifest| manifest.bytes().clone()).collect())
     }
 
@@ -90,7 +97,7 @@ impl Relay {
         if head.number() > known {
             // Fetched before the head is given out, or every reader's call would fetch them.
             let above = known.max(head.number().saturating_sub(MOST_FETCHED_AHEAD));
-            self.manifests(GetManifests { newest: head.id, above }).await?;
+            self.manifests(&Account::own(), GetManifests { newest: head.id, above }).await?;
             self.probes.pace.lock().note_head(head);
         }
         let later = self.newest_valid(&members).filter(|known| known.number() > head.number());

@@ -4,9 +4,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lanternfold_client::Options;
-use lanternfold_protocol::trust::Role;
+use lanternfold_protocol::catalog::SnapshotId;
+use lanternfold_protocol::messages::{GetBlob, GetManifests, GetOutline, Request};
+use lanternfold_protocol::trust::encoding::encode;
+use lanternfold_protocol::trust::{Digest, Role};
 use tokio::time::{Instant, sleep};
 
+use crate::dice;
 use crate::faults::{MachineFault, inject, restore};
 use crate::load::{Load, Person};
 use crate::machine::Machine;
@@ -70,4 +74,30 @@ fn readers_go_around_a_relay_that_is_cut_off_from_the_servers_although_the_other
             sleep(Duration::from_secs(3)).await;
         }
     });
+}
+
+/// A server reads only so many messages a second from a relay, and the other readers' queries wait behind them.
+#[test]
+fn asking_for_history_that_nobody_has_costs_the_servers_no_more_calls_than_retrieving() {
+    const RATE: u32 = 10;
+    let nonsense: [fn() -> Request; 3] = [
+        || GetManifests { newest: SnapshotId { number: 5, manifest: Digest(dice::array()) }, above: 0 }.into(),
+        || GetOutline(SnapshotId { number: 5, manifest: Digest(dice::array()) }).into(),
+        || GetBlob { checkpoint: 0, digest: Digest(dice::array()) }.into(),
+    ];
+    for request in nonsense {
+        holds(Shape { relays: 1, ..Shape::small() }, async |load| {
+            let (library, relay) = (&load.library, load.library.machine("relay-0"));
+            let link = library.network_at_rate(Role::Reader, RATE).1.link(&relay.node());
+            let ask = async |turn: u32| {
+                sleep(Duration::from_millis(5) * turn).await;
+                _ = link.call(encode(&request()).into()).await;
+            };
+            let before = relay.state.lock().calls.count;
+            // For ten seconds, which with the burst allow fifteen seconds' worth of retrievals.
+            join_all((0..2000).map(ask)).await;
+            let calls = relay.state.lock().calls.count - before - 2000;
+            assert!(calls < 2 * 15 * RATE as usize * library.shape.scheme.servers, "{calls}");
+        });
+    }
 }

@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use lanternfold_protocol::catalog::{Blob, Contents, Manifest, SnapshotId};
 use lanternfold_protocol::messages::{Call, GetBlob, GetManifests, GetOutline, Outline};
-use lanternfold_protocol::{Peer, Refusal, offload};
+use lanternfold_protocol::{Account, Peer, Refusal, offload};
+use lanternfold_scheme::Scheme;
 use parking_lot::Mutex;
 
 use crate::gather::history::{Source, check_page};
@@ -32,6 +33,7 @@ pub struct Peers {
     /// The next to be asked is first.
     line: Mutex<VecDeque<Arc<Peer>>>,
     calls_under_way: AtomicU32,
+    payer: Option<(Arc<Account>, Scheme)>,
 }
 
 impl Peers {
@@ -39,7 +41,12 @@ impl Peers {
     pub fn new<'a>(peers: impl IntoIterator<Item = &'a Arc<Peer>>, turn: usize) -> Self {
         let mut line: VecDeque<_> = peers.into_iter().cloned().collect();
         line.rotate_left(turn % line.len().max(1));
-        Self { line: Mutex::new(line), calls_under_way: AtomicU32::new(0) }
+        Self { line: Mutex::new(line), calls_under_way: AtomicU32::new(0), payer: None }
+    }
+
+    /// Every call is charged to this account.
+    pub fn on_behalf_of(self, account: &Arc<Account>, scheme: Scheme) -> Self {
+        Self { payer: Some((account.clone(), scheme)), ..self }
     }
 
     /// A blob as it was sent, and its plain bytes.
@@ -74,6 +81,9 @@ impl Peers {
         line.retain(|other| !Arc::ptr_eq(other, peer));
         line.push_back(peer.clone());
         self.calls_under_way.fetch_add(1, Relaxed);
+        if let Some((payer, scheme)) = &self.payer {
+            payer.charge_for_a_call(scheme);
+        }
         Turn(self)
     }
 }

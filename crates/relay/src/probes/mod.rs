@@ -28,7 +28,7 @@ use lanternfold_protocol::messages::{Ask, GetStatus, PinRound};
 use lanternfold_protocol::queries::{Aimed, digest_of_aim, seal};
 use lanternfold_protocol::timing::READER_DEADLINE;
 use lanternfold_protocol::trust::{Mask, PublicKey};
-use lanternfold_protocol::{AccountId, Members, Peer, Refusal, offload};
+use lanternfold_protocol::{Account, AccountId, Members, Peer, Refusal, offload};
 use lanternfold_scheme::Query;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -154,7 +154,7 @@ impl Relay {
     async fn prepare_probe(&self, head: Head) -> Result<Probe, Refusal> {
         let members = self.membership.members();
         members.verify(&head)?;
-        let stripes = self.manifest(head.id).await?.stripe_count as usize;
+        let stripes = self.manifest(&Account::own(), head.id).await?.stripe_count as usize;
         Ok(offload(move || Probe::new(members, head, stripes)).await)
     }
 
