@@ -53,6 +53,20 @@ fn a_server_that_lies_only_to_distant_readers_is_left_out() {
     is_left_out(distant, |seen| seen.company == 0 && (60..140).contains(&seen.since_pin.as_millis()));
 }
 
+/// An open reader's query can overtake its pin, which no other reader's does.
+#[test]
+fn a_server_that_lies_only_to_lone_queries_that_no_pin_came_before_is_left_out() {
+    is_left_out(Traffic { open_readers: true, ..SPARSE }, |seen| {
+        seen.company == 0 && seen.since_pin > 35 * MILLISECOND
+    });
+}
+
+#[test]
+fn a_server_that_lies_only_to_open_readers_older_heads_is_left_out() {
+    let traffic = Traffic { open_readers: true, writes: true, ..SPARSE };
+    is_left_out(traffic, |seen| seen.company == 0 && seen.snapshots_behind >= 2);
+}
+
 #[test]
 fn a_server_that_lies_only_in_a_crowd_is_left_out() {
     is_left_out(Traffic { burst: 4, ..SPARSE }, |seen| seen.company >= 3);
@@ -215,9 +229,11 @@ struct Traffic {
     /// The most that a reader's link adds to each message, in milliseconds.
     delay: usize,
     writes: bool,
+    open_readers: bool,
 }
 
-const STEADY: Traffic = Traffic { relays: 1, replicas: 1, pause: 100, burst: 1, delay: 0, writes: false };
+const STEADY: Traffic =
+    Traffic { relays: 1, replicas: 1, pause: 100, burst: 1, delay: 0, writes: false, open_readers: false };
 const SPARSE: Traffic = Traffic { pause: 700, ..STEADY };
 
 /// What a liar has worked out about one query, and the sum of it that is wanted now.
@@ -258,6 +274,7 @@ fn story(traffic: Traffic, plot: impl AsyncFn(&Cell)) {
         documents: 24,
         ..Shape::small()
     };
+    let shape = if traffic.open_readers { shape.followed() } else { shape };
     let story = async |load: &Load| {
         // Liars answer first, so that they are always among those asked.
         let honest = load.library.cells().remove(0).into_iter().enumerate().filter(|(share, _)| !FOUR.contains(share));
@@ -294,7 +311,7 @@ async fn keep_reading(load: &Load, traffic: Traffic) {
 }
 
 async fn keep_writing(load: &Load) {
-    let writer = load.library.client(Role::Writer, Options::default());
+    let writer = load.library.client(Role::Writer, Options::default()).provisional();
     loop {
         _ = writer.write(WriteId(dice::array()), load.name(1), Some(dice::bytes(50).into())).await;
         sleep(SECOND / 10).await;
