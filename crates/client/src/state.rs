@@ -36,12 +36,16 @@ pub(crate) struct State {
     folder: PathBuf,
     /// The last heads that were found in the folder. Another process may have stored one that our catalog has not reached.
     heads_found: Mutex<BTreeSet<SnapshotId>>,
+    /// The version of the roster whose endorsement this process's catalog is later than.
+    own_since: Mutex<u64>,
 }
 
 impl State {
     pub fn open(parent: &Path, library: &PublicKey) -> Result<Self, Error> {
-        let state = Self { folder: parent.join(format!("{library:.16}")), heads_found: Mutex::default() };
+        let folder = parent.join(format!("{library:.16}"));
+        let state = Self { folder, heads_found: Mutex::default(), own_since: Mutex::default() };
         create_private_folder(&state.folder).and_then(|()| state.claim_format()).map_err(|error| state.error(error))?;
+        *state.own_since.lock() = state.catalog_since();
         Ok(state)
     }
 
@@ -122,9 +126,16 @@ impl State {
                     _ => {}
                 }
             }
-            replace(&self.folder.join(CATALOG_SINCE), &record(&encode(&since)))
+            *self.own_since.lock() = since;
+            replace(&self.folder.join(CATALOG_SINCE), &record(&encode(&since.max(self.catalog_since()))))
         };
         forget().map_err(|error| self.error(error))
+    }
+
+    /// Fails if another process has heard of a later revocation. Our catalog may then be a thief's.
+    fn check_no_revocation_was_missed(&self) -> io::Result<()> {
+        let is_current = *self.own_since.lock() >= self.catalog_since();
+        if is_current { Ok(()) } else { Err(io::Error::other("a librarian was revoked")) }
     }
 
     fn remember(&self, head: SnapshotId) {
@@ -200,6 +211,7 @@ impl State {
     /// Replaces a stored part with one that has no log, and ends its download.
     pub fn keep_checkpoint<P: ReadersPart>(&self, section: &[u8]) -> io::Result<()> {
         let _turn = take_turn(&self.folder)?;
+        self.check_no_revocation_was_missed()?;
         replace_with(&self.path::<P>(""), &[&header(section), section], 0o600)?;
         replace(&self.path::<P>(LOG), &[])?;
         _ = fs::remove_file(self.path::<P>(SET_ASIDE));
@@ -210,6 +222,7 @@ impl State {
     /// Not synced: a lost change is only fetched again.
     pub fn keep_manifests<P: ReadersPart>(&self, manifests: &[Arc<Manifest>]) -> io::Result<()> {
         let _turn = take_turn(&self.folder)?;
+        self.check_no_revocation_was_missed()?;
         let records: Vec<u8> = manifests.iter().flat_map(|manifest| record(manifest.bytes())).collect();
         File::options().append(true).open(self.path::<P>(LOG))?.write_all(&records)?;
         _ = fs::remove_file(self.path::<P>(SET_ASIDE));

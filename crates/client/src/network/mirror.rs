@@ -2,6 +2,7 @@
 
 use std::marker::PhantomData;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use lanternfold_net::gather::history::{self, Progress, Source, Update};
@@ -29,6 +30,8 @@ pub struct Mirror<P> {
     /// The newest snapshot that those who wait for `fetching` need. Were each to fetch only its own, they would queue
     /// without end whenever commits come faster than round trips.
     awaited: Mutex<SnapshotId>,
+    /// How often the copy has been forgotten. An update that began before the last time may lead to a thief's head.
+    generation: AtomicU64,
     pub progress: Progress,
 }
 
@@ -49,6 +52,7 @@ impl<P: ReadersPart> Mirror<P> {
             fetching: Default::default(),
             updating,
             awaited: Mutex::default(),
+            generation: AtomicU64::new(0),
             progress: Progress::default(),
         }
     }
@@ -69,6 +73,7 @@ impl<P: ReadersPart> Mirror<P> {
             Some(have) if have.number == target.number && have != target => Err(Refusal::Fork(have.number)),
             _ => Ok(have.is_some_and(|have| have.number >= target.number)),
         };
+        let generation = self.generation.load(SeqCst);
         if is_current(self.id())? {
             return Ok(());
         }
@@ -92,19 +97,23 @@ impl<P: ReadersPart> Mirror<P> {
                 fetch.await
             }
         };
-        self.apply(update?).await
+        self.apply(update?, generation).await
     }
 
     /// Drops the copy, so that the next advance begins from a checkpoint.
     pub async fn forget(&self) {
         let _updating = self.updating.lock().await;
+        self.generation.fetch_add(1, SeqCst);
         *self.awaited.lock() = SnapshotId::default();
         *self.current.lock() = None;
     }
 
     /// Applies as much of `update` as is still new.
-    async fn apply(&self, mut update: Update<P>) -> Result<(), Refusal> {
+    async fn apply(&self, mut update: Update<P>, generation: u64) -> Result<(), Refusal> {
         let mut changes = self.updating.clone().lock_owned().await;
+        if generation != self.generation.load(SeqCst) {
+            return Ok(());
+        }
         if let Some(have) = self.id() {
             update.checkpoint.take_if(|checkpoint| checkpoint.id().number <= have.number);
             update.manifests.retain(|manifest| manifest.number > have.number);
@@ -120,7 +129,7 @@ impl<P: ReadersPart> Mirror<P> {
             if in_place.transpose()?.is_none() {
                 let old = current.lock().clone();
                 let Some(mut part) = update.checkpoint.or_else(|| old.as_deref().cloned()) else {
-                    // It was forgotten meanwhile.
+                    // It was being forgotten as this update began.
                     return Ok(());
                 };
                 apply(&mut part)?;
@@ -246,6 +255,18 @@ mod tests {
         }
     }
 
+    /// It may be for a thief's head, and whoever began it may be gone before they can look.
+    #[tokio::test(start_paused = true)]
+    async fn an_update_that_began_before_the_copy_was_forgotten_is_not_applied_to_the_next() {
+        let (mirror, slow) = (new_mirror(), twenty_commits(2 * SECOND));
+        let start_afresh = async {
+            mirror.forget().await;
+            *mirror.current.lock() = Some(Arc::default());
+        };
+        _ = tokio::join!(biased; mirror.advance(&slow, slow.chain[19].id(), SECOND), start_afresh);
+        assert_eq!(mirror.id(), Some(SnapshotId::default()));
+    }
+
     #[tokio::test]
     async fn a_longer_history_must_lead_through_the_head_that_another_process_has_stored() {
         let (key, source) = (SigningKey::generate(), twenty_commits(Duration::ZERO));
@@ -289,11 +310,9 @@ mod tests {
             drop(turn);
             pause();
             runtime()
-                .block_on(mirror.apply(Update {
-                    checkpoint: None,
-                    sections: Vec::new(),
-                    manifests: source.chain.clone(),
-                }))
+                .block_on(
+                    mirror.apply(Update { checkpoint: None, sections: Vec::new(), manifests: source.chain.clone() }, 0),
+                )
                 .unwrap();
             drop(awaited);
             assert_eq!(advance.join().unwrap(), Ok(()));

@@ -102,6 +102,9 @@ impl NetworkHalf {
         head: Head,
         news: Option<History<'_>>,
     ) -> Result<Arc<P>, AttemptError> {
+        if head.is_void(&self.members().roster) {
+            return Err(AttemptError::Afresh);
+        }
         let is_download = is_far_behind(mirror, &head);
         let history = self.history(&attempt.route, is_download).with_news_of(news);
         if is_download {
@@ -109,7 +112,6 @@ impl NetworkHalf {
         }
         mirror.advance(&history, head.id, if is_download { LONGEST_DOWNLOAD } else { self.relays.patience() }).await?;
         attempt.reach(Stage::Working);
-        self.forget_catalog_if_void(&head).await.map_err(AttemptError::Final)?;
         mirror.view().ok_or(AttemptError::Afresh)
     }
 }

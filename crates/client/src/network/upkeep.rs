@@ -92,9 +92,11 @@ impl NetworkHalf {
         }
         // A folder that cannot be written is no fault of the relay's. The next retrieval reports it.
         self.heed_endorsement().await.map_err(|_| Refusal::Behind)?;
+        if news.head.is_void(&self.members().roster) {
+            return Err(Refusal::Behind);
+        }
         let advance = self.index.advance(&history, news.head.id, self.relays.patience());
         timeout(LONGEST_DOWNLOAD, advance).await.map_err(|_| Refusal::Broken)??;
-        self.forget_catalog_if_void(&news.head).await.map_err(|_| Refusal::Behind)?;
         self.following.note_news(news.head, asked);
         Ok(news.head)
     }

@@ -178,3 +178,20 @@ fn the_unreadable_end_of_a_log_is_set_aside_until_it_has_been_fetched_again() {
     fixture.open().keep_manifests::<Listing>(&fixture.manifests[2..]).unwrap();
     assert!(!path.with_added_extension("damaged").exists());
 }
+
+#[test]
+fn a_process_that_has_not_heard_of_a_revocation_stores_no_catalog_over_that_of_one_that_has() {
+    let library = Fixture::new(9);
+    let (unaware, aware) = (library.open(), library.open());
+    aware.forget_catalog(3).unwrap();
+    aware.keep_checkpoint::<Listing>(&library.checkpoint(2)).unwrap();
+
+    _ = unaware.keep_manifests::<Listing>(&library.manifests[2..4]);
+    assert_eq!(library.found(), Some(2));
+    _ = unaware.keep_checkpoint::<Listing>(&library.checkpoint(9));
+    assert_eq!(library.found(), Some(2));
+
+    unaware.forget_catalog(3).unwrap();
+    unaware.keep_checkpoint::<Listing>(&library.checkpoint(5)).unwrap();
+    assert_eq!(library.found(), Some(5));
+}
