@@ -6,6 +6,7 @@
 //! acknowledged before a write quorum of every cell has said that it is settled.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::Head;
@@ -23,7 +24,7 @@ pub struct Settling {
     /// Unlike a watch channel it wakes its waiters in order, which lets a simulation be replayed.
     was_published: Notify,
     /// Held while the servers are told, so that the writes which fall due meanwhile share the next round.
-    telling: tokio::sync::Mutex<()>,
+    telling: Arc<tokio::sync::Mutex<()>>,
 }
 
 #[derive(Clone, Copy)]
@@ -69,13 +70,13 @@ impl Settling {
 
 impl Librarian {
     /// Returns once every retrieval that starts later will see `snapshot`.
-    pub(crate) async fn settle(&self, snapshot: u64) -> Result<(), Refusal> {
+    pub(crate) async fn settle(self: &Arc<Self>, snapshot: u64) -> Result<(), Refusal> {
         let limit = self.membership.members().roster.settling() + PUBLISH_LIMIT;
         let outcome = timeout(limit, self.settle_when_due(snapshot)).await.unwrap_or(Err(Refusal::TimedOut));
         outcome.map_err(|refusal| Refusal::Undecided(format!("it is stored, but may not be visible yet: {refusal}")))
     }
 
-    async fn settle_when_due(&self, snapshot: u64) -> Result<(), Refusal> {
+    async fn settle_when_due(self: &Arc<Self>, snapshot: u64) -> Result<(), Refusal> {
         let (settling, pause) = (&self.settling, self.membership.members().roster.settling());
         let first = settling.first_holding(snapshot).await;
         if settling.is_settled(snapshot) {
@@ -83,13 +84,20 @@ impl Librarian {
         }
         sleep_until(first.at + pause).await;
 
-        let _telling = settling.telling.lock().await;
-        if !settling.is_settled(snapshot) {
-            let due = settling.published.lock().iter().rfind(|one| one.at.elapsed() >= pause).map(|one| one.head);
-            let head = due.filter(|due| due.number() >= snapshot).unwrap_or(first.head);
-            delivery::publish(&self.membership.members(), head, true).await?;
-            settling.note_settled(head);
+        let telling = settling.telling.clone().lock_owned().await;
+        if settling.is_settled(snapshot) {
+            return Ok(());
         }
-        Ok(())
+        let due = settling.published.lock().iter().rfind(|one| one.at.elapsed() >= pause).map(|one| one.head);
+        let head = due.filter(|due| due.number() >= snapshot).unwrap_or(first.head);
+        // In a task of its own, or a writer could begin one round after another by taking its call back.
+        let librarian = self.clone();
+        let round = tokio::spawn(async move {
+            let _telling = telling;
+            delivery::publish(&librarian.membership.members(), head, true).await?;
+            librarian.settling.note_settled(head);
+            Ok(())
+        });
+        round.await.unwrap_or(Err(Refusal::Broken))
     }
 }

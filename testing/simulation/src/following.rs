@@ -16,7 +16,7 @@ use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Node, Role, Roster};
 use lanternfold_protocol::{Peer, Refusal};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::faults::{MachineFault, inject, publish, restore};
 use crate::load::{Load, Person};
@@ -406,5 +406,29 @@ fn a_relay_that_keeps_a_pin_back_gets_no_further_aim_without_one() {
         *is_hiding.lock() = false;
         sleep(15 * SECOND).await;
         assert!(!client.get(&load.name(0)).await.unwrap().course.pinned_first);
+    });
+}
+
+#[test]
+fn a_writer_who_keeps_taking_back_its_call_to_settle_causes_one_round_of_calls() {
+    holds(Shape { librarians: 1, ..shape(0) }, async |load| {
+        let (library, librarian) = (&load.library, load.library.machine("librarian-0"));
+        let writer = load.person(Role::Writer).client.provisional();
+        let snapshot = writer.delete(load.name(0)).await.unwrap().snapshot;
+        let rounds = Arc::new(Mutex::new(0));
+        for server in &library.cells()[0] {
+            let rounds = rounds.clone();
+            server.misbehave(move |honest, request| {
+                let settles = matches!(request, Request::Publish(Publish { is_settled: true, .. }));
+                *rounds.lock() += usize::from(settles);
+                sleep(SECOND / 10 * u32::from(settles)).then(|()| honest.handle(request))
+            });
+        }
+        sleep(2 * SECOND).await;
+        let librarian = Peer::new(librarian.node(), library.network_of(Role::Writer).1);
+        for _ in 0..100 {
+            _ = timeout(SECOND / 50, librarian.call(Settle(snapshot))).await;
+        }
+        assert_eq!(*rounds.lock(), library.shape.scheme.servers);
     });
 }
