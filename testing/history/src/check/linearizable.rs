@@ -85,7 +85,7 @@ fn steps(case: &Case, name: &str, operations: &[&Operation]) -> Vec<porcupine_rs
     for alike in reads.values() {
         let ends = [alike.iter().min_by_key(|read| read.returned), alike.iter().max_by_key(|read| read.called)];
         for read in ends.into_iter().flatten() {
-            add(earliest_effect(case, read, operations), read.returned + case.clock_error, Step::Read(read.value()));
+            add(read.called, latest_effect(case, read, operations), Step::Read(read.value()));
         }
     }
 
@@ -107,14 +107,17 @@ fn steps(case: &Case, name: &str, operations: &[&Operation]) -> Vec<porcupine_rs
     steps
 }
 
-/// Where writes settle, a read may miss one that another reader has seen, for as long as it is not acknowledged. It then
-/// counts as made just before that write.
-fn earliest_effect(case: &Case, read: &Operation, operations: &[&Operation]) -> Micros {
+/// Where writes settle, a read may see one that is not yet acknowledged, and that later reads still miss. It then counts
+/// as lasting as long as that write. No read counts as beginning early, so none is excused for missing a write.
+fn latest_effect(case: &Case, read: &Operation, operations: &[&Operation]) -> Micros {
+    let returned = read.returned + case.clock_error;
     if !case.histories[0].header.layout.settles {
-        return read.called;
+        return returned;
     }
-    let is_pending = |write: &&&Operation| {
-        write.is_in_doubt() || write.is_acknowledged() && write.returned + case.clock_error >= read.called
+    let may_have_seen = |write: &&&Operation| write.value() == read.value() && write.called <= returned;
+    let end = |write: &&Operation| match write.is_in_doubt() {
+        true => Some(Micros::MAX),
+        false => write.is_acknowledged().then_some(write.returned + case.clock_error),
     };
-    operations.iter().filter(is_pending).map(|write| write.called).fold(read.called, Micros::min)
+    operations.iter().filter(may_have_seen).filter_map(end).fold(returned, Micros::max)
 }

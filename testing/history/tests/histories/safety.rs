@@ -112,6 +112,17 @@ fn where_writes_settle_a_write_may_be_seen_and_then_unseen_until_it_is_acknowled
     );
 }
 
+/// The snapshots agree with each other here, so only the times show that the read is stale.
+#[test]
+fn where_writes_settle_one_that_is_pending_excuses_no_read_for_missing_another() {
+    for pending in [put(0..5, "in doubt", unknown()), put(0..50, "slow", acknowledged(4))] {
+        let writes = [pending, put(10..12, "a", acknowledged(3)), put(20..22, "b", acknowledged(3))];
+        let mut history = history(writes.into_iter().chain([get(30..35, 3, "a")]));
+        history.header.layout.settles = true;
+        assert_eq!(broken(&[history]), [Linearizable]);
+    }
+}
+
 #[test]
 fn a_thousand_overlapping_reads_do_not_swamp_the_search() {
     let reads = (0..1000).map(|i| if i % 2 == 0 { get(i..5000, 1, "original") } else { get(i..4000, 2, "new") });
