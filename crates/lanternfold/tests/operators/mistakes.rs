@@ -13,8 +13,11 @@ const FEW_SERVERS: &str = "sed -i -E 's/^servers = 40/servers = 9/; s/^seats = .
                            s/^silent = .*/silent = 1/; s/^lanes = .*/lanes = 2/; s/^settling_ms = .*/settling_ms = 0/' tenant/library.toml";
 
 /// Ends whatever runs, starts every server that has a disk, and exports.
+/// A node that has died leaves its id behind, which by now may be another test's process. Ours all work in this folder.
 const SALVAGE: &str = r#"
-    kill -KILL $(jobs -p) $(cat */pid 2>/dev/null) 2>/dev/null || true; wait || true
+    for pid in $(jobs -p) $(cat */pid 2>/dev/null); do
+      if [ /proc/$pid/cwd -ef . ]; then kill -KILL $pid 2>/dev/null || true; fi
+    done; wait || true
     for node in server-* replica-* new-server-*; do
       if [ -d $node/data.after ]; then rm -rf $node/data; mv $node/data.after $node/data; fi
       if [ -d $node/data ]; then start $node; fi
