@@ -12,6 +12,7 @@ from pathlib import Path
 from record import PROGRAM, SLOT, Command, now
 
 DOCUMENTS = 300
+SETTLING_MS = int(os.environ.get("AUDIT_SETTLING_MS", 1000))
 # Each node gets a group of its own, by which the firewall knows the connections that it opens. That takes real root.
 GROUPS = "4294967295" in Path("/proc/self/gid_map").read_text()
 
@@ -26,7 +27,8 @@ class Library:
         home = self.folder / "library"
         self.profile = home / "writer.toml"
         words = [PROGRAM, "up", "--dir", home, "--documents", str(DOCUMENTS), "--port", "7000"]
-        words += ["--slices", str(slices), "--replicas", str(replicas), "--slot-bytes", str(SLOT), *options]
+        words += ["--slices", str(slices), "--replicas", str(replicas), "--slot-bytes", str(SLOT)]
+        words += ["--settling-ms", str(SETTLING_MS), *options]
         with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as up:
             ready = up.stdout.readline()
             up.terminate()
@@ -41,7 +43,8 @@ class Library:
         nft("add table ip audit\nadd chain ip audit out { type filter hook output priority 0; }\n"
             "add chain ip audit in { type filter hook input priority 0; }")
         counts = {role: len(self.everyone[role]) for role in ("relays", "librarians")}
-        record.add(slices=slices, replicas=replicas, **counts, at=now(), load_average=os.getloadavg()[0])
+        shape = {"slices": slices, "replicas": replicas, "settling_ms": SETTLING_MS}
+        record.add(**shape, **counts, at=now(), load_average=os.getloadavg()[0])
         self.start(**self.everyone)
 
     def pick(self, **who):
