@@ -7,11 +7,12 @@ use bytes::Bytes;
 use lanternfold_net::gather::history::Source;
 use lanternfold_protocol::catalog::{CheckpointId, Contents, Section};
 use lanternfold_protocol::messages::GetBlob;
+use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Refusal, offload};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Server;
-use crate::store::{File, parse_head, piece_file};
+use crate::store::{File, parse_head, parse_piece, piece_file};
 
 const SWEEP_PAUSE: Duration = Duration::from_millis(500);
 const SAVED_AT_ONCE: usize = 32;
@@ -113,20 +114,33 @@ impl Server {
     async fn scrub_file(&self, file: File) -> usize {
         let Some(expected) = self.contents(file) else { return 0 };
         let length = expected.len();
-        if self.store.read_uncached(file).await.as_ref() == Some(&expected) {
+        let stored = self.store.read_uncached(file).await;
+        if stored.as_ref() == Some(&expected) {
             return length;
         }
-        // Answers come from memory, so which of the two is wrong matters.
-        if let (File::Piece(root), share) = (file, self.share)
-            && offload(move || crate::store::parse_piece(&expected, &root, share)).await.is_none()
-        {
-            tracing::error!(%file, "a piece was damaged in memory; answering no more queries until a restart");
-            self.inventory.lock().memory_is_damaged = true;
-        } else if self.contents(file).is_some() {
+        // Answers come from memory, so which of the two is wrong matters. Neither is, if the file has an earlier format.
+        if let File::Piece(root) = file {
+            if !self.is_piece(root, expected).await {
+                tracing::error!(%file, "a piece was damaged in memory; answering no more queries until a restart");
+                self.inventory.lock().memory_is_damaged = true;
+                return length;
+            }
+            if let Some(stored) = stored
+                && self.is_piece(root, stored).await
+            {
+                return length;
+            }
+        }
+        if self.contents(file).is_some() {
             tracing::warn!(%file, "mending a damaged file");
             self.inventory.lock().unsaved.insert(file);
         }
         length
+    }
+
+    async fn is_piece(&self, root: Digest, file: Bytes) -> bool {
+        let share = self.share;
+        offload(move || parse_piece(&file, &root, share)).await.is_some()
     }
 
     async fn scrub_head(&self) {

@@ -68,6 +68,7 @@ fn every_operator_upgrades_in_turn_and_goes_back_with_no_failed_retrieval_or_wri
     shell.run("diff -r server-0/data before-refusal; PATH=$NEW:$PATH start server-0; lanternfold node wait server-0");
     let formats = "for piece in server-0/data/piece-*; do od -An -tu1 -N1 $piece || true; done 2>/dev/null | sort -u";
     assert_eq!(shell.run(formats).split_whitespace().collect::<Vec<_>>(), ["2", "3"]);
+    assert_eq!(shell.run("grep -l 'mending a damaged file' server-*/log || true"), "");
     shell.run("cp -al server-39/data.before kept");
 
     let started = Instant::now();
