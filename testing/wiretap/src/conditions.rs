@@ -12,7 +12,7 @@ use lanternfold_scheme::Scheme;
 
 use crate::bench::Route;
 use crate::experiment::Pair;
-use crate::stage::{COALITION, LAST_STRIPE};
+use crate::stage::COALITION;
 use crate::tap::{Move, Post, Script, Timing, is_query};
 
 /// The seat that damage is aimed at: that of the first slot, and of every missing name.
@@ -46,7 +46,7 @@ pub enum Condition {
     RelayAimsAtPadding,
     RelayAimsAtFiller,
     RelayAimsAtSeat,
-    /// The relay alters the aim, in a way that would spoil no retrieval of one seat if the masks stayed the same.
+    /// The relay alters the aim, in a way that would spare the retrievals of one row if the masks stayed the same.
     RelayAltersTheAim,
     /// The relay spoils the fourth slot of a long retrieval, which is empty for a short document.
     RelaySpoilsOneSlot,
@@ -196,11 +196,13 @@ impl Condition {
     }
 }
 
-/// Also asks for the last seat in the library's last row, which has only its first column. A reader of that seat and
-/// another column gets zeros added to its document. For every other reader the decoding breaks.
+/// Also asks for the last column, in every lane. Each reader then gets the document in that column of its own row added
+/// to its own. The library's last row is too short to have one, so only a missing name or the empty document verifies.
 fn alter(scheme: &Scheme, aim: &[u8]) -> Bytes {
     let (mut aim, side) = (aim.to_vec(), aim.len() / (scheme.seats + scheme.lanes));
-    aim[(scheme.seats - 1) * side + LAST_STRIPE / side] ^= 1;
+    for columns in aim[scheme.seats * side..].chunks_exact_mut(side) {
+        columns[side - 1] ^= 1;
+    }
     aim.into()
 }
 

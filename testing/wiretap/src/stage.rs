@@ -25,9 +25,7 @@ use crate::tap::{Event, Post};
 /// The shares whose servers pool their views.
 pub const COALITION: [usize; 4] = [3, 11, 20, 31];
 
-/// The generated documents fill the stripes before it, and the empty one lies in it.
-pub(crate) const LAST_STRIPE: usize = 8;
-const DOCUMENTS: usize = LAST_STRIPE * 24;
+const DOCUMENTS: usize = 8 * 24;
 
 pub struct Stage {
     pub scheme: Scheme,

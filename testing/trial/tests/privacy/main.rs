@@ -97,7 +97,7 @@ fn a_relay_that_takes_every_sum_catches_servers_that_give_all_widths_one_mask() 
 #[ignore = "needs the planted build"]
 fn a_relay_that_alters_the_aim_catches_masks_that_do_not_depend_on_it() {
     let _turn = turn();
-    let arguments = "privacy --route relayed --condition relay-alters-the-aim --pair first-and-last-slot --rounds 64";
+    let arguments = "privacy --route relayed --condition relay-alters-the-aim --pair present-and-missing --rounds 64";
     let mut command = Command::new(TRIAL);
     command.args(arguments.split(' ')).env("LANTERNFOLD_PLANT", lanternfold_planted::UNBOUND_AIM);
     let report = String::from_utf8_lossy(&command.output().unwrap().stdout).into_owned();
