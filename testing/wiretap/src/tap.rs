@@ -325,8 +325,9 @@ async fn finish_and_hang_up(mut writer: impl AsyncWrite + Unpin, frame: Frame, n
     note(What::Replied);
     writer.write_all(last).await?;
     writer.flush().await?;
-    // The runtime's timers count whole milliseconds.
-    std::thread::sleep(HANG_UP_AFTER);
+    // The runtime's timers count whole milliseconds, and on a busy machine a thread that sleeps is as late.
+    let written = std::time::Instant::now();
+    while written.elapsed() < HANG_UP_AFTER {}
     note(What::HungUp);
     writer.shutdown().await
 }
