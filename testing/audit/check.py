@@ -94,7 +94,7 @@ def check_snapshots(ops):
                 yield "4: never an older snapshot", op
 
 
-def check_name(ops, one_cell):
+def check_name(ops, is_linearizable):
     """Every read of one name must be explained by a write that nothing had surely replaced."""
     reads = [op for op in ops if op["op"] == "get" and op["outcome"] in ANSWERED]
     first_read, held, previous, gone = {}, {}, None, set()
@@ -143,7 +143,7 @@ def check_name(ops, one_cell):
             yield "2: exact bytes", read
         elif replaced([w for w in writes if w["end"] < read["start"]]):
             yield "4: sees what was acknowledged", read
-        elif one_cell and all(source["high"] < shown.at(read["start"]) for source in sources):
+        elif is_linearizable and all(source["high"] < shown.at(read["start"]) for source in sources):
             yield "one name's operations are linearizable", read
 
 
@@ -247,8 +247,10 @@ def check(lines, slack=0):
     sent = [op for op in ops if "listed" not in op]  # an entry of the catalog is no retrieval
     figures = Counter(f"{op['op']} {op['outcome']}" for op in sent)
     broken = list(check_snapshots(ops))
+    # With replicas, or where writes settle, two readers may differ over a write until it is acknowledged.
+    is_linearizable = replicas == 1 and not shape.get("settling_ms")
     for same in grouped(ops, "name"):
-        broken += check_name(same, replicas == 1)
+        broken += check_name(same, is_linearizable)
     outages = Outages([line for line in lines if "fault" in line], slack)
     broken += check_progress(sent, outages, slices, replicas, shape.get("librarians", 1), shape.get("relays", 1), figures)
     visits = [line for line in lines if "seen" in line]

@@ -37,7 +37,8 @@ def doctorings(lines):
     again = [{**get, "sha256": value, "snapshot": top + 1 + i} for i, value in enumerate("aba")]
     yield "a write applies at most once", [open_ended, {**open_ended, "sha256": "b"}, *again]
     absent = {**failed, "outcome": "not_found", "start": end + 5, "end": end + 6}
-    yield "one name's operations are linearizable", [{**put, "end": end + 9}, get, absent]
+    at_once = {"slices": 1, "replicas": 1, "settling_ms": 0}
+    yield "one name's operations are linearizable", [at_once, {**put, "end": end + 9}, get, absent]
     back = {**seven, "fault": "start", "at": end + 1}
     yield "recovers within 3 s", [seven, back, {**failed, "start": end + 4.5, "end": end + 4.6}]
     yield "an outage is reported as one", [seven, {**failed, "start": end + 3, "end": end + 4, "message": "overloaded"}]

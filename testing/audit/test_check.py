@@ -40,5 +40,20 @@ class Excuses(unittest.TestCase):
         self.assertEqual(broken("get", "refused", kill(servers=range(7))), [])
 
 
+def seen_and_then_unseen(settling_ms, acknowledged):
+    """One reader sees a write, and then another does not."""
+    put = {"op": "put", "client": "a", "name": "n", "outcome": "ok", "sha256": "a", "snapshot": 2, "start": 1, "end": acknowledged}
+    seen = {**put, "op": "get", "client": "b", "start": 2, "end": 3}
+    unseen = {"op": "get", "client": "c", "name": "n", "outcome": "not_found", "start": 5, "end": 6}
+    return [promise for promise, _ in check([{"slices": 1, "replicas": 1, "settling_ms": settling_ms}, put, seen, unseen])[0]]
+
+
+class Settling(unittest.TestCase):
+    def test_readers_may_differ_only_where_writes_settle_and_only_until_the_acknowledgment(self):
+        self.assertEqual(seen_and_then_unseen(1000, acknowledged=9), [])
+        self.assertEqual(seen_and_then_unseen(0, acknowledged=9), ["one name's operations are linearizable"])
+        self.assertEqual(seen_and_then_unseen(1000, acknowledged=4), ["4: sees what was acknowledged"])
+
+
 if __name__ == "__main__":
     unittest.main()
