@@ -19,11 +19,14 @@ Each test failed before its fix.
 | A thief of a librarian's key, with one server | Have a read miss an acknowledged write *after* the revocation | That it is enough to look at who signed the head that is being published | Servers acknowledge nothing while their own head bears a revoked key. |
 | The same thief, with a relay | Leave a forged catalog on a device for good: by a download that ends after the device has forgotten its catalog, or through a second process that has not heard of the revocation | That whoever begins an update is still there to check it afterwards. Attempts are dropped all the time. | The copy refuses an update that began before it was forgotten, and the folder one from a process that missed a revocation. These two were shown in unit tests, and not played through. |
 | One writer | Make the librarian call every server of every cell for each `Settle` that it sent and took back: 100 rounds where one was due | That a lock kept it to one round at a time. The lock went with the call, and the calls to the servers did not. | A round runs to its end in a task of its own. |
+| Nobody, after a library is restored from a backup | A following process took its index past a head that another process had stored, by a history without that head, and no fork was reported. A review of the page found this there first. | That every move of the index comes after the head is raised, which reads the stored one | A follower reads the stored head too. |
 | Readers | Make a relay call every server 20 times for each retrieval of their rate, by asking for history that does not exist. That was known and cheap. But servers now read only 5,000 messages a second from a relay, so by arithmetic 25 readers at the usual rate would hold up all of its queries. | That a limit on a relay can only restrain the relay | Each such call is charged to the reader. |
 
 The stale read went like this. The thief's server sees an honest librarian stage snapshot 2. The thief signs a snapshot 3 on top of it, and keeps the
 manifest back, so the servers can apply neither. The tenant revokes the key, and hears that they hold snapshot 1. Then the manifest is shown. The servers
 apply both and acknowledge 2, and the endorsement takes them back to 1.
+
+That review also noticed that `time_left_ms` was read after the aiming, and so timed it by the device's own clock. It is now read before. That has no test.
 
 For history, we first thought of charging a whole retrieval for each miss. But a request can end in a page that is merely short, and a server that is the reader's
 accomplice can answer last. Charging for the calls themselves leaves nothing to arrange.

@@ -103,11 +103,19 @@ impl State {
         let Some(Endorsement { head, .. }) = roster.endorsement else { return Ok(()) };
         let path = self.folder.join("head");
         let _turn = take_turn(&self.folder).map_err(|error| self.error(error))?;
-        let stored = fs::read(&path).ok().and_then(|file| decode::<Head>(split_record(&file)?.0).ok());
-        if stored.is_some_and(|stored| stored.is_void(roster)) {
+        if self.stored_head().is_some_and(|stored| stored.is_void(roster)) {
             replace(&path, &record(&encode(&head))).map_err(|error| self.error(error))?;
         }
         Ok(())
+    }
+
+    /// For a catalog that is about to move on without a head being raised. It must lead through the stored one.
+    pub fn heed_stored_head(&self, roster: &Roster) {
+        self.stored_head().filter(|stored| !stored.is_void(roster)).inspect(|stored| self.remember(stored.id));
+    }
+
+    fn stored_head(&self) -> Option<Head> {
+        decode(split_record(&fs::read(self.folder.join("head")).ok()?)?.0).ok()
     }
 
     /// The version of the roster whose endorsement the stored catalog is later than, or 0.

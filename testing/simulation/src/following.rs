@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
 use lanternfold_client::{Course, Options};
+use lanternfold_protocol::catalog::{Commit, Head, Manifest};
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::timing::{PARKING_LIFETIME, PIN_LIFETIME};
 use lanternfold_protocol::trust::encoding::{decode, encode};
@@ -430,5 +431,37 @@ fn a_writer_who_keeps_taking_back_its_call_to_settle_causes_one_round_of_calls()
             _ = timeout(SECOND / 50, librarian.call(Settle(snapshot))).await;
         }
         assert_eq!(*rounds.lock(), library.shape.scheme.servers);
+    });
+}
+
+/// Only a library that was restored from a backup has two histories. Here the librarian's key makes up the second.
+#[test]
+fn a_follower_does_not_pass_a_head_that_another_process_stored_by_a_history_without_it() {
+    holds(shape(1), async |load| {
+        let (library, folder) = (&load.library, tempfile::tempdir().unwrap());
+        let options = Options { state: Some(folder.path().into()), ..Options::default() };
+        let news = Arc::new(Mutex::new(None::<Bytes>));
+        let told = news.clone();
+        let follower = tapped_with(load, options.clone(), move |_, request, reply| match request {
+            Request::GetNews(_) => ready(told.lock().clone().ok_or(Refusal::Behind)).boxed(),
+            _ => reply,
+        });
+        let shared = follower.refresh().await.unwrap();
+        let mut parent = library.register.lock().value.unwrap();
+
+        load.write(&load.person(Role::Writer), load.name(0), true).await;
+        let other = library.client(Role::Reader, Options { follow: false, ..options });
+        assert_eq!(other.refresh().await.unwrap(), shared + 1);
+
+        let rivals = [1, 2].map(|step| {
+            let rival = Manifest::new(Commit { number: shared + step, parent: parent.manifest, ..Commit::default() });
+            parent = rival.id();
+            rival
+        });
+        let head = Head::sign(&follower.members().library, &rivals[1], &library.machine("librarian-0").key);
+        let manifests = rivals.iter().rev().map(|rival| rival.bytes().clone()).collect();
+        *news.lock() = GetNews::reply(Ok(News { head, manifests, roster: 1, is_parked: false })).ok();
+        sleep(10 * SECOND).await;
+        assert_eq!(follower.snapshot(), Some(shared));
     });
 }

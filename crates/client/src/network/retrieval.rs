@@ -193,12 +193,14 @@ impl Retrieval<'_> {
             let Ready { prepared, parking, .. } = half.following.take_ready(members, snapshot.stripes).await;
             let Prepared { sealed, secrets } = prepared;
             let order = Order { part, head, index: snapshot.index.clone(), scheme, limits, secrets };
+            // Read before the aiming, or it would time that for the relay, with no noise from the line.
+            let time_left = attempt.time_left();
             let Aim { number, bytes } = self.aimer.aim(order).await?;
 
             let is_there = |relay| attempt.route.relay().is_some_and(|own| own.node.key == relay);
             let parked = parking.filter(|parking| parking.is_kept && is_there(parking.relay)).map(|parking| parking.id);
             let (queries, sent) = (Aimed { head, sealed, aim: bytes }, self.began.elapsed());
-            let answered = half.send(&attempt.route, members, queries, parked, attempt.time_left()).await?;
+            let answered = half.send(&attempt.route, members, queries, parked, time_left).await?;
             let course = Course { pinned_first, sent_ahead: parked.is_some(), sent, replied: self.began.elapsed() };
             Ok(Fetched { set: number, answered, course })
         };

@@ -11,7 +11,7 @@ use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::Prepare;
 use lanternfold_protocol::timing::{NEWS_PAUSE, PARKING_LIFETIME, PIN_LIFETIME, READER_DEADLINE};
 use lanternfold_protocol::trust::PublicKey;
-use lanternfold_protocol::{Peer, Refusal};
+use lanternfold_protocol::{Peer, Refusal, offload};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::NetworkHalf;
@@ -92,6 +92,10 @@ impl NetworkHalf {
         }
         // A folder that cannot be written is no fault of the relay's. The next retrieval reports it.
         self.heed_endorsement().await.map_err(|_| Refusal::Behind)?;
+        if let Some(state) = self.state.clone() {
+            let members = self.members();
+            offload(move || state.heed_stored_head(&members.roster)).await;
+        }
         if news.head.is_void(&self.members().roster) {
             return Err(Refusal::Behind);
         }
