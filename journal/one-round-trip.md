@@ -103,3 +103,31 @@ The page takes the same steps (`web/reader/src/network/following.ts`). Four thin
 - **It asks for no news in the quiet second after a document.** A second click within about two seconds therefore pins first.
 - **The pads of a waiting set are in one worker's memory.** Tabs share nothing, so no lock is needed to aim a set once. Each tab follows by itself.
 - **Where writes do not settle, it does not follow.** It could still send its queries ahead, but that is little to gain for two calls a second.
+
+## A command after an hour away
+
+A `get` on the command line was to take at most 4 round trips. TCP and TLS take two, since the hello and the first calls leave with the
+end of the handshake, and the query takes one. So the pin and all the catching up must share the other. We had believed that `GetNews` beside the pin did that.
+But at ten commits a second, nodes keep manifests for only about 20 minutes. A test in the simulation (`one_shot.rs`) counts the calls that wait for one another:
+
+| The device | Bytes at 400,000 documents (calculated) | Their time at 100 Mbit/s | Round trips before | Now |
+| --- | --- | --- | --- | --- |
+| Is current | none | | 4 | 4 |
+| Is 300 commits behind | 0.1 MB | 8 ms | 4 | 4 |
+| Needs more than a page of manifests | 1 to 3.3 MB | 80 to 260 ms | 5 to 7 (calculated) | 4 |
+| Is an hour behind at the peak, or new | 3.8 MB of index, and up to 0.9 of manifests | 300 to 380 ms | 6 | 4 |
+
+**The gain is small:** 60 ms on a caseworker's line, beside 300 or more for the bytes, and slow start comes on top of both. We have not timed it here.
+The manifests are the shorter way as far back as nodes keep them, because that is how far they were chosen to be kept. An hour's would be about 10 MB.
+
+- **A shorter handshake** saves one round trip of the two that were needed. TLS's early data can be replayed, and its tickets link a device's connections.
+- **One reply with everything** would pass the limit of 4 MiB, and a relay must set a reply's memory aside before it knows the length.
+- **Parts by position,** asked for side by side, were chosen: `GetCatchUp`. They fill a store that the old catching up looks into by hash, so no check has changed.
+  It replaces `GetNews` in a process's first retrieval. It could not replace the requests by hash, which are what lets a download turn to another relay.
+
+Replies share a connection, so the parts would have overtaken the pin. The reader would have found its pin late, and downloaded everything again from a second relay. The
+relay now holds the parts until the pin is answered. That gives up the pin's 40 ms, in which they could have been on their way.
+
+**The price.** A first retrieval costs up to 0.35 more of its credential's rate. A relay that drips its parts costs a reader up to 4 s, where there are others. A line below about 10 Mbit/s
+cannot finish in that time either, and fetches the parts that it still lacks a second time. The parts are not stored until the short cut ends, and show no progress.
+An index above 660,000 documents takes a fifth round trip, and a library whose `settling_ms` is 0 is as it was.

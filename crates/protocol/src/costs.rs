@@ -12,7 +12,7 @@
 
 use lanternfold_scheme::Scheme;
 
-use crate::messages::Request;
+use crate::messages::{self, Request};
 
 /// A blob, or a page of manifests.
 const HISTORY_BYTES: usize = 1 << 20;
@@ -60,6 +60,8 @@ pub fn of_request(request: &Request, scheme: &Scheme) -> Cost {
         // Its signature and every key in it are checked.
         OfferRoster(_) => cost(1.0, Bytes::Like(1 << 20)),
         GetBlob(_) | GetManifests(_) | GetOutline(_) => cost(0.05, Bytes::UpTo(HISTORY_BYTES)),
+        GetCatchUp(messages::GetCatchUp { part: 0, .. }) => cost(0.05, Bytes::UpTo(messages::GetCatchUp::LOG_BYTES)),
+        GetCatchUp(_) => cost(0.05, Bytes::UpTo(HISTORY_BYTES)),
         Prepare(_) => cost(0.05, Bytes::UpTo(scheme.slot_bytes)),
         // These come from memory. Thousands of calls for news may wait at once, too many to set a page aside for each.
         GetRoster(_) | GetSurvey(_) | GetNews(_) => cost(0.05, Bytes::UpTo(0)),

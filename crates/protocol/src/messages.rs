@@ -87,6 +87,7 @@ requests! {
     GetNews -> News, from Reader | Writer | Admin,
     Prepare -> Bytes, from Reader | Writer | Admin,
     Settle -> (), from Writer,
+    GetCatchUp -> CatchUp, from Reader | Writer | Admin,
 }
 
 /// To any node.
@@ -193,7 +194,12 @@ impl GetManifests {
 
 /// The bytes of some manifests. None is shorter than 64 bytes, which bounds their number.
 #[derive(Serialize, Deserialize)]
-pub struct Page(#[serde(deserialize_with = "at_most::<{ GetManifests::PAGE_BYTES / 64 }, _, _>")] pub Vec<Bytes>);
+pub struct Page(#[serde(deserialize_with = "at_most::<{ Page::MOST_MANIFESTS }, _, _>")] pub Vec<Bytes>);
+
+impl Page {
+    /// No longer list is decoded.
+    pub const MOST_MANIFESTS: usize = GetManifests::PAGE_BYTES / 64;
+}
 
 impl FromIterator<Bytes> for Page {
     fn from_iter<I: IntoIterator<Item = Bytes>>(manifests: I) -> Self {
@@ -244,6 +250,32 @@ pub struct News {
     pub roster: u64,
     /// Whether the relay has the queries that were named.
     pub is_parked: bool,
+}
+
+/// To a relay: one part of what leads a reader to the newest head that the relay knows. No part is named by a hash, so a
+/// reader that has just started can ask for them all beside its pin.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetCatchUp {
+    /// The snapshot that the reader has, or 0.
+    pub after: u64,
+    /// Part 0 has the manifests and the checkpoint's contents. Each further part has the next blob of the index.
+    pub part: u32,
+}
+
+impl GetCatchUp {
+    /// The most bytes of manifests in part 0. Nodes keep a little less than this for 400,000 documents.
+    pub const LOG_BYTES: usize = 7 << 19;
+}
+
+/// The reply to [`GetCatchUp`]. Nothing in it is trusted.
+#[derive(Serialize, Deserialize)]
+pub struct CatchUp {
+    /// It may differ from part to part.
+    pub head: Head,
+    /// Newest first, back to the reader's snapshot or, if it needs one, to the checkpoint. They may end sooner.
+    pub manifests: Page,
+    /// Compressed. There is none if the reader needs no checkpoint, or the index has no such blob.
+    pub blob: Option<Bytes>,
 }
 
 /// To a relay: keep these prepared queries until a [`Retrieve`] names them. The reply is padding.

@@ -33,7 +33,7 @@ fn requests_keep_their_bytes() {
     };
     let widths = [6, 3].into_iter().collect();
     let ask = Ask { finished: vec![[0xee; 16]], ..Ask::new(head, "abc".into(), "de".into(), 128, widths) };
-    let known: [(Request, &str); 17] = [
+    let known: [(Request, &str); 18] = [
         (GetStatus.into(), "00"),
         (GetRoster { newer_than: 2 }.into(), "01 02"),
         (GetManifests { newest, above: 5 }.into(), "03 ac02 aa*32 05"),
@@ -52,6 +52,7 @@ fn requests_keep_their_bytes() {
         (StageCopy { manifest: "m".into(), sibling: PublicKey([0xbb; 32]) }.into(), "0e 01 6d bb*32"),
         (GetNews { after: 9, parked: Some([0xdd; 16]) }.into(), "14 09 01 dd*16"),
         (Prepare { id: [0xdd; 16], sealed: vec!["abc".into()], warm_up: true }.into(), "15 dd*16 01 03 616263 01"),
+        (GetCatchUp { after: 9, part: 2 }.into(), "17 09 02"),
         (Settle(300).into(), "16 ac02"),
         (AwaitPiece(digest).into(), "0f aa*32"),
     ];

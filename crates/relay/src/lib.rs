@@ -6,6 +6,7 @@
 #![warn(missing_docs)]
 
 mod cache;
+mod catch_up;
 mod news;
 mod parked;
 mod pins;
@@ -114,6 +115,7 @@ impl Relay {
             Request::Pin(Pin(nonce)) => Pin::reply(self.pin_for_reader(nonce).await),
             Request::Retrieve(retrieve) => Retrieve::reply(self.retrieve(account, retrieve).await.map(Folds)),
             Request::GetNews(wanted) => GetNews::reply(self.news(account, wanted).await),
+            Request::GetCatchUp(wanted) => GetCatchUp::reply(self.catch_up(account, wanted).await),
             Request::Prepare(prepare) => Prepare::reply(self.prepare(account, prepare)),
             Request::GetManifests(wanted) => GetManifests::reply(
                 self.manifests(account, wanted).await.map(|page| page.iter().map(|m| m.bytes().clone()).collect()),

@@ -43,7 +43,7 @@ impl Relay {
     }
 
     /// Waits only if nobody has asked for a while.
-    async fn newest_head(&self) -> Result<Head, Refusal> {
+    pub(crate) async fn newest_head(&self) -> Result<Head, Refusal> {
         self.newest.wanted.notify_one();
         let fresh = async {
             loop {

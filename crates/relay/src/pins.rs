@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::future::{OptionFuture, Shared};
+use futures::{FutureExt, StreamExt};
 use lanternfold_net::gather::attestations;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::PinRound;
@@ -26,6 +27,8 @@ type Waiter = ([u8; 16], oneshot::Sender<Result<PinRound, Refusal>>);
 pub struct Pins {
     waiting: Mutex<Vec<Waiter>>,
     arrived: Notify,
+    /// Ends when the pin that came last has its outcome.
+    latest: Mutex<Option<Shared<oneshot::Receiver<()>>>>,
 }
 
 impl Pins {
@@ -40,8 +43,16 @@ impl Pins {
             }
             Some(waiting).filter(|waiting| waiting.len() < MOST_WAITING).ok_or(Refusal::Busy)?.push((nonce, sender));
         }
+        let (_under_way, ended) = oneshot::channel();
+        *self.latest.lock() = Some(ended.shared());
         self.arrived.notify_one();
         outcome.await.unwrap_or(Err(Refusal::Broken))
+    }
+
+    /// Waits for the pin that came last, if that is still under way. It starts no round, so servers see nothing of it.
+    pub async fn until_answered(&self) {
+        let latest = self.latest.lock().clone();
+        OptionFuture::from(latest).await;
     }
 
     async fn next_round(&self) -> Vec<Waiter> {

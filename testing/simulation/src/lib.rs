@@ -37,6 +37,7 @@ mod long;
 mod machine;
 mod network;
 mod newcomers;
+mod one_shot;
 mod outages;
 mod overload;
 mod prompt;

@@ -1,5 +1,6 @@
 //! Fetching history by a route. The deadline waits for a download, so a relay must not be able to draw one out.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,6 +8,7 @@ use std::time::Duration;
 use lanternfold_net::gather::history::{Peers, Source, check_page, page};
 use lanternfold_protocol::catalog::{Contents, Head, Manifest, SnapshotId};
 use lanternfold_protocol::messages::{GetBlob, GetManifests, GetNews, News, ParkingId};
+use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Network, Peer, Refusal};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
@@ -26,10 +28,18 @@ const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 /// A source of history that gives up on relays which stall or drip.
 pub struct History<'a> {
     peers: Peers,
-    /// The manifests that came with the news, newest first.
-    news: Vec<Arc<Manifest>>,
+    at_hand: AtHand,
     /// `None` for the servers, of which another is asked when one is slow.
     pace: Option<Pace<'a>>,
+}
+
+/// What a relay has sent already, checked against the head that came with it. It is only ever looked up by hash.
+#[derive(Default)]
+pub struct AtHand {
+    /// A chain, newest first.
+    pub manifests: Vec<Arc<Manifest>>,
+    /// Plain bytes.
+    pub blobs: BTreeMap<Digest, Vec<u8>>,
 }
 
 /// A relay's news, once it has been checked.
@@ -50,12 +60,20 @@ impl NetworkHalf {
     pub(super) fn history(&self, route: &Route, is_download: bool) -> History<'_> {
         let members = self.members();
         let Route::Relay(relay) = route else {
-            return History { peers: Peers::new(members.servers(), self.options.home), news: Vec::new(), pace: None };
+            return History {
+                peers: Peers::new(members.servers(), self.options.home),
+                at_hand: AtHand::default(),
+                pace: None,
+            };
         };
         let others = if is_download { self.relays.others(&members, relay) } else { Vec::new() };
         let (counted_from, on_short_pages) = Default::default();
         let pace = Pace { network: &*self.network, counted_from, on_short_pages };
-        History { peers: Peers::new([relay].into_iter().chain(&others), 0), news: Vec::new(), pace: Some(pace) }
+        History {
+            peers: Peers::new([relay].into_iter().chain(&others), 0),
+            at_hand: AtHand::default(),
+            pace: Some(pace),
+        }
     }
 
     /// The relay's newest head. The manifests that come with it are left in `history`, and a newer roster is taken up.
@@ -73,7 +91,7 @@ impl NetworkHalf {
             self.membership.learn_from(relay).await?;
         }
         self.members().verify(&head)?;
-        history.news = check_page(&GetManifests { newest: head.id, above: after }, manifests)?;
+        history.at_hand.manifests = check_page(&GetManifests { newest: head.id, above: after }, manifests)?;
         Ok(Heard { head, is_parked })
     }
 }
@@ -81,7 +99,7 @@ impl NetworkHalf {
 #[async_trait::async_trait]
 impl Source for History<'_> {
     async fn manifests(&self, wanted: GetManifests) -> Result<Vec<Arc<Manifest>>, Refusal> {
-        if let Ok(page) = page(&wanted, |id| self.in_the_news(id)) {
+        if let Ok(page) = page(&wanted, |id| self.at_hand.manifest(id)) {
             return Ok(page);
         }
         let Some(pace) = &self.pace else { return self.peers.manifests(wanted).await };
@@ -95,12 +113,15 @@ impl Source for History<'_> {
     }
 
     async fn blob(&self, wanted: GetBlob) -> Result<Vec<u8>, Refusal> {
+        if let Some(plain) = self.at_hand.blobs.get(&wanted.digest) {
+            return Ok(plain.clone());
+        }
         let Some(pace) = &self.pace else { return self.peers.blob(wanted).await };
         pace.unless_stalled(self.peers.blob(wanted)).await
     }
 
     async fn outline(&self, newest: SnapshotId) -> Result<(Arc<Manifest>, Option<Contents>), Refusal> {
-        if let Some(manifest) = self.in_the_news(newest) {
+        if let Some(manifest) = self.at_hand.manifest(newest) {
             return Ok((manifest, None));
         }
         let Some(pace) = &self.pace else { return self.peers.outline(newest).await };
@@ -109,13 +130,19 @@ impl Source for History<'_> {
 }
 
 impl History<'_> {
-    pub fn with_news_of(self, other: Option<Self>) -> Self {
-        Self { news: other.map(|other| other.news).unwrap_or_default(), ..self }
+    pub fn starting_with(self, at_hand: AtHand) -> Self {
+        Self { at_hand, ..self }
     }
 
-    fn in_the_news(&self, id: SnapshotId) -> Option<Arc<Manifest>> {
-        let behind = self.news.first()?.number.checked_sub(id.number)?;
-        self.news.get(behind as usize).filter(|manifest| manifest.id() == id).cloned()
+    pub fn into_at_hand(self) -> AtHand {
+        self.at_hand
+    }
+}
+
+impl AtHand {
+    fn manifest(&self, id: SnapshotId) -> Option<Arc<Manifest>> {
+        let behind = self.manifests.first()?.number.checked_sub(id.number)?;
+        self.manifests.get(behind as usize).filter(|manifest| manifest.id() == id).cloned()
     }
 }
 

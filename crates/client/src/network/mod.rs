@@ -7,6 +7,7 @@
 
 mod endorsement;
 mod failover;
+mod first_catch_up;
 mod following;
 #[cfg(test)]
 mod fork_cases;
@@ -60,6 +61,8 @@ pub struct NetworkHalf {
     records: ServerRecords,
     relays: Relays,
     following: Following,
+    /// Held by the retrieval that makes the [first catch-up](first_catch_up), so that others do not download it too.
+    first_catch_up: tokio::sync::Mutex<()>,
     /// Servers that claim a newer roster are asked for it in turn, so that a liar among them is not always the one.
     informant: AtomicUsize,
     /// When the servers were last asked for the roster because no relay would pin.
@@ -96,6 +99,7 @@ impl NetworkHalf {
             records: ServerRecords::default(),
             relays: Relays::new(options.home),
             following: Following::default(),
+            first_catch_up: Default::default(),
             informant: AtomicUsize::new(options.home),
             roster_checked: Mutex::default(),
             librarian: AtomicUsize::new(0),

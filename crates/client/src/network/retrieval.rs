@@ -8,18 +8,18 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::join_all;
 use lanternfold_net::gather::VerifiedPin;
-use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Head, Index, Limits, ReadersPart};
 use lanternfold_protocol::queries::{Aimed, Prepared};
 use lanternfold_protocol::timing::{ATTEMPT_LATE, LONG_CATCH_UP};
+use lanternfold_protocol::{Peer, Refusal};
 use tokio::time::{Instant, timeout};
 
 use super::failover::{Attempt, AttemptError, Failover, LONGEST_DOWNLOAD};
 use super::following::Ready;
-use super::history::History;
+use super::history::AtHand;
 use super::mirror::Mirror;
 use super::plan::Stage;
-use super::route::Answered;
+use super::route::{Answered, Route};
 use super::{NetworkHalf, NewestHead, long};
 use crate::Error;
 use crate::handover::{Aim, Aimer, Class, Course, Order, Received};
@@ -75,7 +75,7 @@ impl NetworkHalf {
     ) -> Result<u64, AttemptError> {
         let pin = self.pin_for(&attempt).await?;
         let head = self.raise(newest, pin.head).await?;
-        self.catch_up(&attempt, mirror, head, None).await?;
+        self.catch_up(&attempt, mirror, head, AtHand::default()).await?;
         Ok(head.number())
     }
 
@@ -83,6 +83,15 @@ impl NetworkHalf {
         let pin = self.pin(&attempt.route).await?;
         attempt.note_pinned()?;
         Ok(pin)
+    }
+
+    /// The relay's head and the manifests that lead there, for a reader that has an index.
+    async fn ask_for_news(&self, route: &Route, relay: &Peer) -> Option<(Head, AtHand)> {
+        self.index.id()?;
+        let mut history = self.history(route, false);
+        // It is only a short cut. Unlike a download it cannot turn to another relay, so this one could drip it.
+        let heard = timeout(ATTEMPT_LATE, self.news(relay, &mut history, None)).await.ok()?.ok()?;
+        Some((heard.head, history.into_at_hand()))
     }
 
     /// The later of `head` and the newest that the reader has seen, unless that one's signer was revoked.
@@ -94,19 +103,19 @@ impl NetworkHalf {
         newest.raise(head).await.map_err(AttemptError::Final)
     }
 
-    /// Brings a part of the catalog up to `head`, or finds it there or beyond. `news` may have what that takes.
+    /// Brings a part of the catalog up to `head`, or finds it there or beyond. `at_hand` may have what that takes.
     async fn catch_up<P: ReadersPart>(
         &self,
         attempt: &Attempt<'_>,
         mirror: &Mirror<P>,
         head: Head,
-        news: Option<History<'_>>,
+        at_hand: AtHand,
     ) -> Result<Arc<P>, AttemptError> {
         if head.is_void(&self.members().roster) {
             return Err(AttemptError::Afresh);
         }
         let is_download = is_far_behind(mirror, &head);
-        let history = self.history(&attempt.route, is_download).with_news_of(news);
+        let history = self.history(&attempt.route, is_download).starting_with(at_hand);
         if is_download {
             attempt.reach(Stage::Downloading);
         }
@@ -152,14 +161,15 @@ impl Retrieval<'_> {
     /// Learns a head that holds every acknowledged write, and brings the index up to it.
     async fn pin_first(&self, attempt: &Attempt<'_>) -> Result<Snapshot, AttemptError> {
         let half = self.half;
-        // Where writes settle, the relay's news is most often new enough. Its manifests then save a round trip.
-        let is_worth_asking = half.members().roster.settling_ms > 0 && half.index.id().is_some();
-        let news = async {
-            let relay = attempt.route.relay().filter(|_| is_worth_asking)?;
-            let mut history = half.history(&attempt.route, false);
-            // It is only a short cut. Unlike a download it cannot turn to another relay, so this one could drip it.
-            let heard = timeout(ATTEMPT_LATE, half.news(relay, &mut history, None)).await.ok()?.ok()?;
-            Some((heard.head, history))
+        // Where writes settle, the relay's head is most often new enough, so the way to it can come beside the pin.
+        let relay = attempt.route.relay().filter(|_| half.members().roster.settling_ms > 0);
+        let is_starting = relay.is_some() && attempt.is_first && !half.following.has_pinned();
+        let first_catch_up = if is_starting { half.first_catch_up.try_lock().ok() } else { None };
+        let short_cut = async {
+            match first_catch_up {
+                Some(_) => half.ask_for_catch_up(relay?).await,
+                None => half.ask_for_news(&attempt.route, relay?).await,
+            }
         };
         let pin = async {
             let pin = half.pin_for(attempt).await?;
@@ -168,11 +178,15 @@ impl Retrieval<'_> {
             }
             Ok::<_, AttemptError>((pin, Instant::now()))
         };
-        let ((pin, pinned_at), news) = tokio::try_join!(biased; pin, async { Ok(news.await) })?;
-        let (heard, history) = news.unzip();
+        let ((pin, pinned_at), short_cut) = tokio::try_join!(biased; pin, short_cut.map(Ok))?;
+        let (heard, at_hand) = short_cut.unzip();
         let head =
             half.raise(self.newest, heard.filter(|heard| pin.admits(heard) == Ok(true)).unwrap_or(pin.head)).await?;
-        let index = half.catch_up(attempt, &half.index, head, history).await?;
+        if first_catch_up.is_none() && attempt.is_first && is_far_behind(&half.index, &head) {
+            // Another retrieval may have the same download on its way.
+            drop(half.first_catch_up.lock().await);
+        }
+        let index = half.catch_up(attempt, &half.index, head, at_hand.unwrap_or_default()).await?;
 
         // If that took so long that servers may have dropped the snapshot, pin again.
         let stripes = index.stripes_at(head.id).map_err(Refusal::from)?;

@@ -39,6 +39,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (Write { id: WriteId([0; 16]), after: 0, name, document: None, is_provisional: false }.into(), &[Writer]),
         (Settle(1).into(), &[Writer]),
         (GetNews { after: 0, parked: None }.into(), &[Reader, Writer, Admin]),
+        (GetCatchUp { after: 0, part: 0 }.into(), &[Reader, Writer, Admin]),
         (Prepare { id: [0; 16], sealed: Vec::new(), warm_up: false }.into(), &[Reader, Writer, Admin]),
     ]
 }

@@ -70,6 +70,11 @@ impl Index {
         Ok(self.way_back(pinned)?.map(|(_, stripes)| stripes))
     }
 
+    /// About how long its section of a checkpoint is.
+    pub fn stored_bytes(&self) -> usize {
+        size_of_val(&self.keys[..]) + size_of_val(&self.stripes[..])
+    }
+
     /// The first step after `pinned`, and how many stripes that snapshot has.
     fn way_back(&self, pinned: SnapshotId) -> Result<Option<(usize, usize)>, Fork> {
         let ahead = self.id.number.checked_sub(pinned.number);

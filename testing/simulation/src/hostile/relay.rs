@@ -66,7 +66,11 @@ impl HostileRelay {
         }
         let truth = honest.handle(request.clone()).await?;
         match request {
-            Request::GetOutline(_) | Request::GetManifests(_) | Request::GetBlob(_) | Request::GetNews(_)
+            Request::GetOutline(_)
+            | Request::GetManifests(_)
+            | Request::GetBlob(_)
+            | Request::GetNews(_)
+            | Request::GetCatchUp(_)
                 if has(Trick::Garble) =>
             {
                 Ok(garble(&truth))
