@@ -76,6 +76,8 @@ async function historiesWith(checkpointAt: number) {
 
 const withholding = { call: () => Promise.reject(refused("missing")) } as unknown as Front;
 
+const headOf = (id: SnapshotId) => ({ id, roster: 0, signer: new Uint8Array(32), signature: new Uint8Array(64) });
+
 function startProcess(store: FolderStore) {
   const newest = new NewestHead(store);
   const mirrorOf = (name: Step["part"]) => new Mirror({ name, begin() {}, apply() {} }, store, newest, () => {});
@@ -93,12 +95,7 @@ for (const { name, checkpoint, steps } of cases) {
     for (const step of steps) {
       if (step.head_lost) for (const key of await store.keys("head.")) await store.delete(key);
       const { newest, [step.part]: mirror } = (processes[step.process] ??= startProcess(store));
-      const pinned = {
-        id: snapshots.get(step.pin)!,
-        roster: 0,
-        signer: new Uint8Array(32),
-        signature: new Uint8Array(64),
-      };
+      const pinned = headOf(snapshots.get(step.pin)!);
       const source = new Source([step.withheld ? withholding : relay], { received: 0 }, false, t.signal);
       try {
         await mirror.load();
@@ -115,3 +112,22 @@ for (const { name, checkpoint, steps } of cases) {
     );
   });
 }
+
+test("news cannot lead one tab past a snapshot that another tab has seen, by another history", async (t) => {
+  const folder = mkdtempSync(join(tmpdir(), "lanternfold-forks-"));
+  t.after(() => rmSync(folder, { recursive: true }));
+  const store = new FolderStore(folder);
+  const { snapshots, relay } = await historiesWith(0);
+  const source = new Source([relay], { received: 0 }, false, t.signal);
+  const tabAt = async (name: string) => {
+    const { newest, index } = startProcess(store);
+    await index.load();
+    await index.advance(source, (await newest.raise(headOf(snapshots.get(name)!))).id, 60_000);
+    await index.copy.flush();
+    return index;
+  };
+  const following = await tabAt("3");
+  await tabAt("4");
+  const news = await source.manifests(snapshots.get("5b")!, 3);
+  await assert.rejects(following.follow(news), { reason: { kind: "fork", number: 4 } });
+});

@@ -52,6 +52,8 @@ export class NewestHead {
    * has seen. Tabs that are opened later then throw too.
    */
   async checkHistory(manifests: Manifest[]) {
+    // News comes without a pin, so we may not have looked at what other tabs have stored for a long time.
+    if (this.#head) await this.raise(this.#head);
     const history = [manifests[0].parentId, ...manifests.map(({ id }) => id)];
     const isLeftOut = (seen: SnapshotId) => history.some((id) => id.number === seen.number && !isSame(id, seen));
     const [contradicted, replaced] = await Promise.all([this.#read(CONTRADICTED), this.#read(REPLACED)]);
