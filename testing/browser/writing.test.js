@@ -70,6 +70,14 @@ test("a taken name is replaced only on request, and a file larger than a slot is
   assert.equal(await stored(TEXT), "amended");
 });
 
+test("of two files with one name that are chosen together, the second does not replace the first unasked", async () => {
+  const page = await enterToWrite();
+  await choose(page, "Choose files", [file("2019/order.txt", "the first"), file("2020/order.txt", "the second")]);
+  await sees(page, "#batch-count", "1 of 2 changes acknowledged, 1 to look at");
+  await sees(page, "#writes li", "this name is taken");
+  assert.equal(await stored("order.txt"), "the first");
+});
+
 test("replacing and deleting ask first, and retrieve nothing", async () => {
   const page = await enterToWrite();
   await fill(page, "#change-query", "reyes");

@@ -101,6 +101,8 @@ class Batch {
   #running = 0;
   /** Those that are stored, and not yet acknowledged. */
   #settling = 0;
+  /** The last change that was begun under each name. The next must see it, or it would replace it without asking. */
+  #lastByName = new Map<string, Promise<unknown>>();
   #tally = { changes: 0, acknowledged: 0, failed: 0 };
 
   constructor(library: Library, viewer: Promise<Viewer>) {
@@ -130,7 +132,11 @@ class Batch {
 
   async #write(entry: Entry) {
     this.#report(entry, undefined, "Waiting for the servers to acknowledge…");
-    const outcome = await this.#send(entry).catch((error: Error) => new ReaderError("input", error.message));
+    const sending = Promise.resolve(this.#lastByName.get(entry.name))
+      .then(() => this.#send(entry))
+      .catch((error: Error) => new ReaderError("input", error.message));
+    this.#lastByName.set(entry.name, sending);
+    const outcome = await sending;
     if (!entry.file || outcome === "taken" || outcome instanceof ReaderError) return this.#conclude(entry, outcome);
     // The next file need not wait for this.
     this.#settling++;
