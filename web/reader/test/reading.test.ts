@@ -174,7 +174,9 @@ test("a device that is far behind catches up, to the listing that a newcomer rea
   const nameOf = (commit: number) => `Peña-v-Łódź_${commit % 70}_\u{1d504}${"é".repeat(commit % 7)}`;
   for (let commit = 0; commit < 300; commit++) {
     const details = [{}, { title: "Łódź v. Peña, Peña" }, { court: `${commit % 70}` }, { citations: ["1 v", "Peña"] }];
-    await writer.put(nameOf(commit), (bytes = noise(commit)), { details: details[commit % 4] });
+    // Only the last waits to settle, or this would take five minutes.
+    const options = { details: details[commit % 4], provisional: commit < 299 };
+    await writer.put(nameOf(commit), (bytes = noise(commit)), options);
     followed = followed.updated(await writer.updateListing());
   }
   assertFound(await reader.get(nameOf(299)), bytes);
