@@ -82,6 +82,18 @@ test("while a person searches, only news is asked for, and always in the same wo
   assert.equal(new Set(sent.filter(({ kind }) => kind).map(({ body }) => body.toString("hex"))).size, 1);
 });
 
+test("news is asked for while the page's thread is held up, so a document that holds it shows in no gap", async () => {
+  const page = await enterReady();
+  const spinning = page.evaluate(() => {
+    const began = Date.now();
+    while (Date.now() < began + 12_000);
+    return [began, Date.now()];
+  });
+  const [from, to] = (await spinning).map((time) => time - performance.timeOrigin);
+  const asked = proxy.exchanges.filter(({ kind, began }) => kind === "GetNews" && began > from + 4000 && began < to - 200);
+  assert.ok(asked.length > 1, "news was not asked for again and again in the last 8 s of 12");
+});
+
 async function untilNews() {
   const from = proxy.exchanges.length;
   await until(() => proxy.exchanges.slice(from).some(({ kind }) => kind === "GetNews"));

@@ -123,6 +123,26 @@ test("a relay that withholds manifests cannot make the reader call between two t
   assert.equal(of(relay, "Pin", from).length, 1);
 });
 
+test("a relay that holds its news back is not asked for signs of life, which would be a clock for it to watch", async () => {
+  const { relay } = await openReader();
+  const from = relay.seen.length;
+  relay.conduct = {
+    GetNews: (it) => sleep(1500).then(() => it.pass()),
+    alive: (it) => it.response.writeHead(404).end(),
+  };
+  await until(() => of(relay, "GetNews", from).length >= 2);
+  assert.equal(of(relay, "alive", from).length, 0);
+});
+
+test("the time that a retrieval says is left does not tell a relay how soon the reader reacted", async () => {
+  const { reader, relay } = await openReader();
+  const loseLate = (it: Exchange) => sleep(300).then(() => it.refuse({ kind: "missing" }));
+  relay.conduct = { Retrieve: (it) => (relay.count("Retrieve") === 1 ? loseLate(it) : it.pass()) };
+  await reader.get("full");
+  const [first, second] = retrievalsOf(relay);
+  assert.equal(second.timeLeftMs, first.timeLeftMs);
+});
+
 test("once a pin has gone unanswered, no aim leaves before a valid one", async () => {
   const { reader, relay } = await openReader();
   relay.conduct = { Pin: (pin) => pin.hold() };
@@ -139,6 +159,14 @@ test("many provisional writes are acknowledged by few calls, and are then seen",
   await Promise.all(receipts.map(({ snapshot }) => writer.settle(snapshot)));
   assert.ok(librarians[0].count("Settle") <= 2, "one for the first to ask, and one for all the rest");
   for (const name of names) assert.equal((await reader.get(name)).outcome, "found");
+});
+
+test("a receipt for a snapshot that never comes does not keep later writes from being acknowledged", async () => {
+  const { reader: writer, librarians } = await library.reader("writer");
+  librarians[0].conduct = { Settle: (it) => it.refuse({ kind: "undecided", why: "there is no such snapshot" }) };
+  await assert.rejects(writer.settle(2 ** 50), { kind: "unknown-outcome" });
+  librarians[0].conduct = {};
+  await writer.settle((await writer.put("g", noise(9), { provisional: true })).snapshot);
 });
 
 test("which heads a pin admits", () => {

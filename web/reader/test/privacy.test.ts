@@ -2,14 +2,19 @@
 
 import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
+import { join } from "node:path";
 import { after, afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Handover } from "../src/handover.ts";
 import { FixedDelay } from "../src/network/fixed-delay.ts";
-import type { Slots } from "../src/node/index.ts";
+import { NetworkHalf } from "../src/network/half.ts";
+import { MemoryStore } from "../src/network/store.ts";
+import { loadProfile, type Slots } from "../src/node/index.ts";
 import { hex } from "../src/protocol/bytes.ts";
 import { Retrieve } from "../src/protocol/messages.ts";
 import { decode } from "../src/protocol/postcard.ts";
+import { loadZstd } from "../src/protocol/zstd.ts";
+import { SecretHalf } from "../src/secret/half.ts";
 import { noise, prose, SLOT } from "./support/documents.ts";
 import { Library } from "./support/library.ts";
 import { spoiling, type Tap } from "./support/tap.ts";
@@ -102,6 +107,41 @@ test("the network half goes on at one of few moments, however long the secret ha
   for (const workMs of [1, 4, 7]) assert.deepEqual(await moments(workMs), [8, 8 + 10]);
   for (const workMs of [11, 15]) assert.deepEqual(await moments(workMs), [16, 16 + 20]);
   for (const workMs of [21, 31]) assert.deepEqual(await moments(workMs), [32, 32 + 40]);
+});
+
+test("a relay that makes unmasking slow does not use up the quiet that is meant for drawing", async ({ mock }) => {
+  const QUIET_MS = 400;
+  // A real channel would keep this process running.
+  Object.assign(globalThis, {
+    BroadcastChannel: class {
+      postMessage() {}
+    },
+  });
+  await loadZstd();
+  const { config, session } = await loadProfile(join(library.home, "reader.toml"));
+  const setup = { config, identity: session.identity, home: 0, deadlineMs: 4400, quietMs: QUIET_MS };
+  const secret = new SecretHalf();
+  const half = await NetworkHalf.open(setup, new MemoryStore(), secret, () => {});
+
+  const [send, sentAt] = [fetch, [] as number[]];
+  mock.method(globalThis, "fetch", (url: string, init: RequestInit) => {
+    sentAt.push(performance.now());
+    return send(url, init);
+  });
+  let [refreshing, releasedAt] = [Promise.resolve(0), Infinity];
+  const unmask = secret.unmask.bind(secret);
+  mock.method(secret, "unmask", async (...args: Parameters<typeof unmask>) => {
+    await unmask(...args);
+    await sleep(2 * QUIET_MS);
+  });
+  mock.method(secret, "release", async () => {
+    [releasedAt, sentAt.length] = [performance.now(), 0];
+    refreshing = half.refresh();
+  });
+  void secret.want(0, { name: "full", orText: false });
+  await half.retrieve(0, 1);
+  await refreshing;
+  assert.ok(sentAt[0] - releasedAt >= 0.75 * QUIET_MS, `sent ${sentAt[0] - releasedAt} ms into the drawing`);
 });
 
 test("neither half imports the other, and the secret half has no way out", () => {

@@ -6,9 +6,10 @@ import { createPrivateKey, sign } from "node:crypto";
 import { copyFileSync, mkdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { loadProfile } from "../src/node/index.ts";
 import { type Bytes, concat, fromBase64, fromHex, hex, sha256 } from "../src/protocol/bytes.ts";
-import { Load, Pin, Signed, SnapshotId, statement, Write } from "../src/protocol/messages.ts";
+import { Load, Pin, Settle, Signed, SnapshotId, statement, Write } from "../src/protocol/messages.ts";
 import { decode, encode, uint } from "../src/protocol/postcard.ts";
 import { openRoster } from "../src/protocol/roster.ts";
 import { assertFound, noise } from "./support/documents.ts";
@@ -60,21 +61,48 @@ function revokeTheLibrarian() {
   execFileSync(process.env.LANTERNFOLD!, ["tenant", "--dir", tenant, "revoke", hex(roster.librarians[0].key)]);
 }
 
+/** A device that has just been given a forged pin, and waits for news before it stores the head. */
+async function deviceInMidRetrieval() {
+  const { reader, relays } = await library.reader("reader", { deadlineMs: 30_000 });
+  // The slower its pins are, the longer it waits for news.
+  const SLOW_MS = 1800;
+  relays[0].conduct = { Pin: (it) => sleep(SLOW_MS).then(() => it.pass()), GetNews: (it) => it.hold() };
+  await reader.follow();
+  await reader.refresh();
+  await library.put("unheard of", noise(10));
+  const pinned = new Promise<Exchange>((resolve) => (relays[0].conduct.Pin = resolve));
+  const retrieving = reader.get("ruling").catch(() => {});
+  const pin = await pinned;
+  delete relays[0].conduct.Pin;
+  await sleep(SLOW_MS);
+  await pinAForgedHead(pin);
+  await sleep(100);
+  return { reader, retrieving };
+}
+
 test("after a revocation, devices that stored a forged head read again, and a writer believes no receipt", async () => {
   const [bytes, state] = [noise(10), join(library.dir, "state")];
   await library.put("ruling", bytes);
   const { reader: writer, librarians } = await library.reader("writer");
+  const settling = await library.reader("writer");
   const { reader, relays } = await library.reader("reader", { state });
   assertFound(await reader.get("ruling"), bytes);
   relays[0].conduct = { Pin: pinAForgedHead };
-  await assert.rejects(reader.get("ruling"));
+  // A retrieval would pass the forged head over, since the pin also admits the snapshot that the device is at.
+  await assert.rejects(reader.refresh());
   relays[0].conduct = {};
   await assert.rejects(reader.get("ruling"));
 
+  const caught = await deviceInMidRetrieval();
   revokeTheLibrarian();
+  await caught.reader.status();
+  await caught.retrieving;
+  assertFound(await caught.reader.get("ruling"), bytes);
   assertFound(await reader.get("ruling"), bytes);
   assertFound(await (await library.reader("reader", { state })).reader.get("ruling"), bytes);
 
   librarians[0].conduct = { Write: (it) => it.reply(Write, { snapshot: 9, existed: false }) };
   await assert.rejects(writer.put("new", bytes), /no librarian/);
+  settling.librarians[0].conduct = { Settle: (it) => it.reply(Settle, {}) };
+  await assert.rejects(settling.reader.settle(9), { kind: "unknown-outcome" });
 });

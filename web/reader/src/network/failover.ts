@@ -23,6 +23,8 @@ const OUTAGE_CHECK_MS = 400;
 /** A relay's status may be this old, and so speak of an outage that ended before the retrieval began. */
 const AGE_OF_A_STATUS_MS = 1200;
 const ROSTER_LIMIT_MS = 500;
+/** A relay is told the time that is left in multiples of this. */
+const TIME_LEFT_STEP_MS = 200;
 
 /** Thrown by an attempt's steps to start again by the same relay, with a new pin and new randomness. */
 export class Afresh extends Error {}
@@ -45,14 +47,19 @@ export class Attempt extends Progress {
   progressedAt = -Infinity;
   /** Whether nothing has been tried before, by this relay or another. */
   isFirst: boolean;
+  /**
+   * How much longer the reader would wait when the attempt began, roughly. A later reading of the clock would tell the
+   * relay how long the device took over a reply, even if that was during a quiet.
+   */
+  readonly timeLeftMs: number;
   readonly #plan: Plan;
-  readonly #deadline: () => number;
 
-  constructor(relay: Front, plan: Plan, deadline: () => number, signal: AbortSignal) {
+  constructor(relay: Front, plan: Plan, deadline: number, signal: AbortSignal) {
     super(relay);
     this.isFirst = plan.attempts.length === 0;
     this.#plan = plan;
-    this.#deadline = deadline;
+    const left = Math.max(0, Math.min(deadline - now(), 0xffff));
+    this.timeLeftMs = Math.floor(left / TIME_LEFT_STEP_MS) * TIME_LEFT_STEP_MS;
     this.signal = signal;
   }
 
@@ -61,11 +68,6 @@ export class Attempt extends Progress {
     this.#plan.knowsRoster = true;
     if (this.stage === "pinning" && this.#plan.hasALeader) throw new Overtaken();
     this.reach("working");
-  }
-
-  /** How much longer the reader will wait. */
-  get timeLeftMs(): number {
-    return Math.max(0, Math.min(Math.floor(this.#deadline() - now()), 0xffff));
   }
 }
 
@@ -106,7 +108,7 @@ export function withFailover<T>(context: Context, turn: number, steps: Steps<T>)
         const next = plan.next();
         if (typeof next === "object" && "giveUp" in next) throw errorOf(next.giveUp);
         if (typeof next === "object") {
-          const attempt = new Attempt(next.try, plan, deadline, signal);
+          const attempt = new Attempt(next.try, plan, deadline(), signal);
           const outcome = persist(context, attempt, steps);
           attempts.push(attempt);
           running.set(attempt, outcome);

@@ -26,6 +26,7 @@ const CALL_LIMIT_MS = 4400;
 const PIN_LIFETIME_MS = 300_000;
 /** A relay that refuses or loses every set must not be able to keep us uploading. */
 const BETWEEN_PARKINGS_MS = 5000;
+const BACKGROUND = { isBackground: true };
 
 /** What following needs of the rest of the network half. */
 export interface Follower {
@@ -162,7 +163,7 @@ export class Following {
       return Promise.all([
         this.#hear(relay, signal),
         this.#park(relay, signal),
-        isRosterDue && this.#membership.learnFrom(relay, CALL_LIMIT_MS, signal),
+        isRosterDue && this.#membership.learnFrom(relay, CALL_LIMIT_MS, signal, BACKGROUND),
       ]);
     });
     await this.#prepare();
@@ -172,7 +173,7 @@ export class Following {
   async #hear(relay: Front, signal: AbortSignal) {
     const [ready, asked, after] = [this.#ready, new Moment(), this.#follower.index()!.number];
     const parking = ready?.parking?.relay === relay && ready.parking.isKept ? ready.parking : undefined;
-    const news = await relay.call(GetNews, { after, parked: parking && ready!.id }, signal);
+    const news = await relay.call(GetNews, { after, parked: parking && ready!.id }, signal, BACKGROUND);
     if (parking) parking.isKept = news.isParked;
     this.#rumouredRoster = news.roster;
     if (news.roster > this.#membership.roster.version) return;
@@ -190,7 +191,7 @@ export class Following {
     const parking = (ready.parking = { relay, triedAt: now(), isKept: false as boolean });
     const request = { id: ready.id, sealed: ready.sealed, warmUp: !this.#warm.has(relay) };
     this.#warm.add(relay);
-    parking.isKept = (await unlessRefused(relay.call(Prepare, request, signal))) !== undefined;
+    parking.isKept = (await unlessRefused(relay.call(Prepare, request, signal, BACKGROUND))) !== undefined;
   }
 
   /** Has the secret half make a set, unless the one at hand still fits the library. */

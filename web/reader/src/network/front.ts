@@ -5,7 +5,7 @@ import { type Call, encodeRequest, Refusal } from "../protocol/messages.ts";
 import { decode } from "../protocol/postcard.ts";
 import { Refused, refused } from "../protocol/refusal.ts";
 import type { Quiet } from "./quiet.ts";
-import { now, scoped } from "./waiting.ts";
+import { now, roughly, scoped } from "./waiting.ts";
 
 /** A front that owes a reply shows a sign of life this often. */
 const BEAT_MS = 100;
@@ -22,6 +22,14 @@ const PLAIN: RequestInit = { credentials: "omit", redirect: "error", referrerPol
 /** The bytes of replies that have come from all fronts. They tell a slow link from a stalling node. */
 export interface Traffic {
   received: number;
+}
+
+export interface CallOptions {
+  /**
+   * For a call that nobody waits for. Its front is not asked for signs of life: by holding such calls back, a relay
+   * could have the page send several times a second for as long as it is open, and time that.
+   */
+  isBackground?: boolean;
 }
 
 export class Front {
@@ -58,10 +66,15 @@ export class Front {
   }
 
   /** Sends the request at most once. Throws `Refused` or `Malformed`. Aborting cancels the node's work. */
-  async call<Request, Reply>(call: Call<Request, Reply>, request: Request, signal: AbortSignal): Promise<Reply> {
+  async call<Request, Reply>(
+    call: Call<Request, Reply>,
+    request: Request,
+    signal: AbortSignal,
+    options?: CallOptions,
+  ): Promise<Reply> {
     const [pass, encoded] = [await this.#pass(), encodeRequest(call, request)];
     const body = concat([u32(pass.length), pass, u32(encoded.length), encoded]);
-    const { status, bytes } = await this.#fetch("call", body, MOST_REPLY_BYTES, signal);
+    const { status, bytes } = await this.#fetch("call", body, MOST_REPLY_BYTES, signal, options);
     const isWhole = bytes.length >= 5 && readU32(bytes, 1) === bytes.length - 5;
     if (!isWhole || !OUR_STATUSES.includes(status)) throw refused("broken");
     if (status === 200 && bytes[0] === REPLY) return decode(call.reply, bytes.subarray(5));
@@ -89,16 +102,18 @@ export class Front {
   }
 
   /** The whole response, without the beats before it. */
-  async #fetch(path: string, body: Bytes | undefined, most: number, outer: AbortSignal) {
+  async #fetch(path: string, body: Bytes | undefined, most: number, outer: AbortSignal, options?: CallOptions) {
     await this.#quiet.pass();
     if (outer.aborted) throw refused("unreachable");
     const [began, patience] = [now(), PATIENCE_MS + (body?.length ?? 0) / SLOWEST_BYTES_PER_MS];
     const request = new AbortController();
     const abort = () => request.abort();
-    const watch = setInterval(() => {
-      if (Math.min(this.silence, now() - began) > patience) abort();
-      else if (this.silence > DOUBTFUL_MS) void this.probe();
-    }, BEAT_MS);
+    const look = () => {
+      if (Math.min(this.silence, now() - began) > patience) return abort();
+      if (this.silence > DOUBTFUL_MS && !options?.isBackground) void this.probe();
+      watch = setTimeout(look, roughly(BEAT_MS));
+    };
+    let watch = setTimeout(look, roughly(BEAT_MS));
     outer.addEventListener("abort", abort);
     if (this.#underWay++ === 0) this.#unansweredSince = began;
     try {
@@ -124,7 +139,7 @@ export class Front {
       throw refused("broken");
     } finally {
       this.#underWay--;
-      clearInterval(watch);
+      clearTimeout(watch);
       outer.removeEventListener("abort", abort);
     }
   }

@@ -198,7 +198,7 @@ export class NetworkHalf {
     this.#latest = retrieval;
     quiet.end();
     this.#following.retrievals++;
-    let replies;
+    let replies: Answered[] | undefined;
     try {
       await this.#mirrors.index.load();
       const turn = this.#relays.takeTurn();
@@ -206,8 +206,8 @@ export class NetworkHalf {
     } finally {
       this.#following.retrievals--;
       // After a refusal too, since the page then lays out the title.
-      if (retrieval === this.#latest) quiet.begin();
-      await this.#delay.finish(retrieval, replies);
+      const willBeDrawn = () => retrieval === this.#latest;
+      await quiet.around(() => this.#delay.finish(retrieval, replies), willBeDrawn);
     }
   }
 
@@ -290,7 +290,7 @@ export class NetworkHalf {
   async #refresh(part: Part["name"]): Promise<number> {
     await this.#mirrors[part].load();
     return withFailover(this.#context, this.#relays.turn, async (attempt) => {
-      const head = await this.#newest.raise((await this.#pin(attempt)).head);
+      const head = await this.#raise((await this.#pin(attempt)).head);
       await this.#catchUp(attempt, part, head);
       return head.id.number;
     });
@@ -304,7 +304,7 @@ export class NetworkHalf {
     // The replies are used only if the pin admits their snapshot. Whether it does depends on no name.
     const admit = async () => {
       const { head } = followed;
-      const isAdmitted = admits(await this.#pin(attempt), head) && isSame((await this.#newest.raise(head)).id, head.id);
+      const isAdmitted = admits(await this.#pin(attempt), head) && isSame((await this.#raise(head)).id, head.id);
       if (!isAdmitted || isVoid(this.#membership.roster, head)) throw new Afresh();
     };
     // Another attempt would cost a second scan, so a late pin is no reason for one.
@@ -321,13 +321,19 @@ export class NetworkHalf {
     const [pin, pinnedAt] = [await this.#pin(attempt), now()];
     if (this.#indexed && !admits(pin, this.#indexed)) await within(this.#relays.patience, hearing);
     const admitted = this.#indexed && admits(pin, this.#indexed) ? this.#indexed : pin.head;
-    const head = await this.#newest.raise(admitted);
+    const head = await this.#raise(admitted);
     await this.#catchUp(attempt, "index", head);
     // Another operation may have moved the index on, and then its head serves as well as ours.
     const snapshot = this.#snapshot();
     if (!snapshot || now() - pinnedAt > LONG_CATCH_UP_MS) throw new Afresh();
-    if (!isSame(snapshot.head.id, head.id)) await this.#newest.raise(snapshot.head);
+    if (!isSame(snapshot.head.id, head.id)) await this.#raise(snapshot.head);
     return snapshot;
+  }
+
+  /** The roster may have changed since `head` was checked, and a void one would then be stored for good. */
+  #raise(head: Head): Promise<Head> {
+    if (isVoid(this.#membership.roster, head)) throw new Afresh();
+    return this.#newest.raise(head);
   }
 
   /** The index as it is now, if its head is known. It changes in place, and all slots must be found in the same one. */

@@ -7,7 +7,7 @@ import { decode, encode, uint } from "../protocol/postcard.ts";
 import { type Node, openRoster, type Roster } from "../protocol/roster.ts";
 import type { Identity } from "../session/identity.ts";
 import type { Config } from "../types.ts";
-import { Front, type Traffic } from "./front.ts";
+import { type CallOptions, Front, type Traffic } from "./front.ts";
 import type { Quiet } from "./quiet.ts";
 import type { Held, Store, Versioned } from "./store.ts";
 import { Queue, scoped, unlessRefused } from "./waiting.ts";
@@ -66,9 +66,9 @@ export class Membership {
   }
 
   /** Takes a node's roster, if it answers within `patience` and has a newer one. */
-  async learnFrom(front: Front, patience: number, outer?: AbortSignal) {
+  async learnFrom(front: Front, patience: number, outer?: AbortSignal, options?: CallOptions) {
     const learn = async (signal: AbortSignal) => {
-      const newer = await front.call(GetRoster, { newerThan: this.roster.version }, signal);
+      const newer = await front.call(GetRoster, { newerThan: this.roster.version }, signal, options);
       if (newer) await this.#offer(newer);
     };
     await unlessRefused(scoped(outer, patience, learn));

@@ -28,10 +28,25 @@ export class Quiet {
     return Math.max(this.#own, this.#others);
   }
 
-  /** A document is about to be opened and drawn in this tab. */
-  begin() {
-    this.#otherTabs?.postMessage(null);
-    if (this.#ms > 0) this.#own = now() + roughly(this.#ms);
+  /**
+   * Keeps the quiet while `opening` runs, and for the whole length after it, as long as the document `willBeDrawn`. A
+   * relay chooses how many sums there are to unmask, and could otherwise use the quiet up before the drawing begins.
+   */
+  async around(opening: () => Promise<void>, willBeDrawn: () => boolean) {
+    if (this.#ms === 0) return opening();
+    const begin = () => {
+      if (!willBeDrawn()) return;
+      this.#otherTabs?.postMessage(null);
+      this.#own = now() + roughly(this.#ms);
+    };
+    begin();
+    const renewing = setInterval(begin, this.#ms / 4);
+    try {
+      await opening();
+    } finally {
+      clearInterval(renewing);
+      begin();
+    }
   }
 
   /** The person has asked for another document in this tab, which ends the drawing of the last. */

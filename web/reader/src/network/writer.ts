@@ -3,7 +3,7 @@
 import { ReaderError } from "../error.ts";
 import { equal, randomBytes } from "../protocol/bytes.ts";
 import { GetStatus, Settle, type Upload, Write } from "../protocol/messages.ts";
-import { errorOf, type Reason, reasonOf } from "../protocol/refusal.ts";
+import { errorOf, type Reason, reasonOf, refused } from "../protocol/refusal.ts";
 import type { Receipt } from "../types.ts";
 import type { Front } from "./front.ts";
 import type { Membership } from "./membership.ts";
@@ -99,8 +99,10 @@ export class Writer {
   settle(snapshot: number): Promise<void> {
     this.#toSettle = Math.max(this.#toSettle, snapshot);
     return (this.#nextSettling ??= this.#settlings.run(() => {
-      this.#nextSettling = undefined;
-      return this.#settleUpTo(this.#toSettle);
+      const upTo = this.#toSettle;
+      // A false receipt may name a snapshot that never comes, and later calls must not wait for it.
+      [this.#nextSettling, this.#toSettle] = [undefined, 0];
+      return this.#settleUpTo(upTo);
     }));
   }
 
@@ -108,7 +110,11 @@ export class Writer {
     const { librarians, roster } = this.#membership;
     const inOrder = librarians.map((_, at) => librarians[(this.#turn + at) % librarians.length]);
     const isLate = (_: Front, waited: number) => waited > roster.settlingMs + PATIENCE_MS;
-    const ask = (librarian: Front, signal: AbortSignal) => librarian.call(Settle, snapshot, signal);
+    const ask = async (librarian: Front, signal: AbortSignal) => {
+      await Promise.all([librarian.call(Settle, snapshot, signal), this.#checkLibrarians(false)]);
+      // That may be a thief's word.
+      if (this.#isRevoked(librarian)) throw refused("broken");
+    };
     await scoped(undefined, PATIENCE_WHEN_IN_DOUBT_MS, (signal) => firstOf(inOrder, signal, isLate, ask)).catch(
       (error) => {
         const why = errorOf(reasonOf(error)).message;
