@@ -55,6 +55,7 @@ If you read only five, read [scheme-and-layout](scheme-and-layout.md), [query-sh
 | [front-and-sign-in](front-and-sign-in.md) † | How does a page reach the library and sign a person in, without giving a relay a token that it could use? |
 | [page](page.md) † | How does a page show PDFs and search 400,000 names without loading anything on demand, and what can a relay still time? |
 | [timing-a-page](timing-a-page.md) | How did a relay see what a browser was drawing, and why does a page now talk only to its own host? |
+| [attacking-the-open-page](attacking-the-open-page.md) | How could a relay get around the page's quiet, and which fork did following let back in? |
 | [forks-sign-ins-and-citations](forks-sign-ins-and-citations.md) | What did the page leave on a shared computer, which forks did the readers miss, and when was a search too sure? |
 | [reading-room](reading-room.md) † | What must a page avoid, so that the browser does not give away what is read? |
 
