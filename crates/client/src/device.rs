@@ -1,6 +1,6 @@
 //! Where the two halves meet. This file only carries messages between them, and decides nothing.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use futures::future::join_all;
 use lanternfold_protocol::catalog::Name;
@@ -18,7 +18,7 @@ pub struct Device {
     pub(crate) threads: Arc<Threads>,
     pub(crate) newest: Arc<NewestHead>,
     /// The task that follows the library ends with the last device.
-    pub(crate) _upkeep: Option<Arc<Cancel>>,
+    pub(crate) upkeep: Arc<OnceLock<Cancel>>,
 }
 
 impl Device {

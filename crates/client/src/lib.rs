@@ -133,14 +133,25 @@ impl Client {
         let role = profile.credential.open(&profile.library).map_err(|_| damaged())?.role;
         let state =
             options.state.as_deref().map(|folder| State::open(folder, &profile.library)).transpose()?.map(Arc::new);
-        let follows = options.follow && !options.direct;
+        let follows = options.follow;
         let network = NetworkHalf::new(profile, options, state.clone(), network, traffic).map_err(|_| damaged())?;
         let network = Arc::new(network);
-        let follower = network.clone();
-        let _upkeep =
-            follows.then(|| Arc::new(threads.on_network(async move { follower.keep_up().await }).until_dropped()));
-        let device = Device { network, threads: threads.into(), newest: NewestHead::new(state).into(), _upkeep };
-        Ok(Self { device, role, is_provisional: false })
+        let (newest, upkeep) = (NewestHead::new(state).into(), Arc::default());
+        let client =
+            Self { device: Device { network, threads: threads.into(), newest, upkeep }, role, is_provisional: false };
+        if follows {
+            client.follow();
+        }
+        Ok(client)
+    }
+
+    /// Does from now on what [`Options::follow`] would have. A direct reader has no relay to follow.
+    pub fn follow(&self) {
+        let Device { network, threads, upkeep, .. } = &self.device;
+        if !network.options.direct {
+            let network = network.clone();
+            upkeep.get_or_init(|| threads.on_network(async move { network.keep_up().await }).until_dropped());
+        }
     }
 
     /// See [`Device::get`].

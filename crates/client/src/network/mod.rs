@@ -55,7 +55,7 @@ pub struct NetworkHalf {
     state: Option<Arc<State>>,
     membership: Arc<Membership>,
     network: Arc<dyn Network>,
-    options: Options,
+    pub options: Options,
     /// The credential's, in retrievals a second.
     rate: u32,
     records: ServerRecords,

@@ -107,6 +107,8 @@ impl Library for Client {
     }
 
     async fn get_all(&self, names: &[Name], class: Class) -> Vec<Result<Retrieved, Error>> {
+        // Not before, since a page follows the library by itself and never comes here.
+        self.follow();
         self.get_all_as(names, class).await
     }
 
