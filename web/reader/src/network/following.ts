@@ -24,6 +24,7 @@ const LONGEST_BACK_OFF = 16;
 const CALL_LIMIT_MS = 4400;
 /** For so long after a pin has shown our roster to be the newest, an aim may leave before the next pin has come. */
 const PIN_LIFETIME_MS = 300_000;
+const LONGEST_UNANSWERED_MS = 1500;
 /** A relay that refuses or loses every set must not be able to keep us uploading. */
 const BETWEEN_PARKINGS_MS = 5000;
 const BACKGROUND = { isBackground: true };
@@ -102,7 +103,7 @@ export class Following {
   get isCurrent(): boolean {
     const { settlingMs } = this.#membership.roster;
     // A relay may be withholding pins because they would tell of new keys.
-    const areKeysInDoubt = this.#rosterAge >= PIN_LIFETIME_MS || (this.#unanswered?.age ?? 0) >= settlingMs;
+    const areKeysInDoubt = this.#rosterAge >= PIN_LIFETIME_MS || (this.#unanswered?.age ?? 0) >= LONGEST_UNANSWERED_MS;
     return (this.#heard?.age ?? Infinity) < settlingMs && !areKeysInDoubt;
   }
 
