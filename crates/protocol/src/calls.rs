@@ -12,6 +12,9 @@ use crate::timing::{BEAT, LINK_PATIENCE};
 use crate::{Health, Refusal};
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
+/// A sign of life shows that its node was there so long after it was asked for, at the most. One that is read later may
+/// have lain in a buffer while we ourselves were paused.
+const LONGEST_CREDITED: Duration = BEAT.saturating_mul(5);
 
 /// The calls that are waiting on one link.
 #[derive(Default)]
@@ -37,6 +40,7 @@ struct State {
     unsent: VecDeque<Outgoing>,
     silent_since: Option<Instant>,
     heard_at: Option<Instant>,
+    connected_at: Option<Instant>,
     down: bool,
     closed: bool,
 }
@@ -92,13 +96,15 @@ impl Calls {
     /// Notes that a connection has opened.
     pub fn note_connected(&self) {
         let mut state = self.state.lock();
-        (state.down, state.silent_since) = (false, None);
+        (state.down, state.silent_since, state.connected_at) = (false, None, Some(Instant::now()));
     }
 
     /// Anything at all has come from the node.
     pub fn note_heard(&self) {
         let mut state = self.state.lock();
-        (state.silent_since, state.heard_at) = (None, Some(Instant::now()));
+        let now = Instant::now();
+        let owed_since = state.silent_since.take().max(state.heard_at).max(state.connected_at);
+        state.heard_at = Some(owed_since.map_or(now, |since| now.min(since + LONGEST_CREDITED)));
     }
 
     /// Hands a call's outcome to its caller, if that still waits.
@@ -176,5 +182,27 @@ impl Drop for CancelOnDrop<'_> {
         }
         state.unsent.push_back(Outgoing::Cancel(self.call));
         self.calls.queued.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::timeout;
+
+    use super::*;
+
+    /// Seed 90 with hostile nodes and open readers: a relay that had been paused answered during an outage.
+    #[tokio::test(start_paused = true)]
+    async fn replies_that_waited_through_our_own_pause_do_not_show_that_a_node_is_up() {
+        let calls = Calls::default();
+        calls.note_connected();
+        timeout(Duration::from_secs(3), calls.call(Bytes::new())).await.unwrap_err();
+        calls.note_heard();
+        calls.note_heard();
+        assert!(!calls.health().is_up());
+
+        timeout(BEAT, calls.call(Bytes::new())).await.unwrap_err();
+        calls.note_heard();
+        assert_eq!(calls.health().unheard, Duration::ZERO);
     }
 }
