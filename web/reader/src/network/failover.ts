@@ -23,6 +23,7 @@ const OUTAGE_CHECK_MS = 400;
 /** A relay's status may be this old, and so speak of an outage that ended before the retrieval began. */
 const AGE_OF_A_STATUS_MS = 1200;
 const ROSTER_LIMIT_MS = 500;
+const USUAL_AIMING_MS = 500;
 /** A relay is told the time that is left in multiples of this. */
 const TIME_LEFT_STEP_MS = 200;
 
@@ -37,6 +38,8 @@ export interface Context {
   deadlineMs: number;
   /** Asks for a newer roster from nodes other than the relays. */
   checkRoster(): Promise<void>;
+  /** A clock that runs while the device makes queries. */
+  aimingMs(): number;
 }
 
 /** One relay's try at the operation, and its way to tell the plan how far it has come. */
@@ -83,6 +86,19 @@ export function withFailover<T>(context: Context, turn: number, steps: Steps<T>)
   const isAny = (stage: string) => attempts.some((attempt) => attempt.stage === stage);
   let downloading = 0;
 
+  /** So much of the time that has passed counts against neither the deadline nor a relay. */
+  const excuse = (ms: number) => {
+    began += ms;
+    for (const attempt of attempts) attempt.since = Math.min(attempt.since + ms, now());
+  };
+  // A slow device takes seconds to seal the queries of a long retrieval. A quick one's few milliseconds are not counted.
+  let [aimedBefore, excusedAiming] = [context.aimingMs() + USUAL_AIMING_MS, 0];
+  const excuseAiming = () => {
+    const due = Math.max(0, Math.min(context.aimingMs() - aimedBefore, LONGEST_OVERRUN_MS));
+    excuse(due - excusedAiming);
+    excusedAiming = due;
+  };
+
   const deadline = () => {
     // A download puts the deadline off by no more than the slowest link would have needed for the bytes that came.
     const earned = (membership.traffic.received - receivedBefore) / SLOWEST_BYTES_PER_MS - deadlineMs;
@@ -94,15 +110,13 @@ export function withFailover<T>(context: Context, turn: number, steps: Steps<T>)
   return scoped(undefined, Infinity, async (signal) => {
     let checking: Promise<undefined> | undefined;
     try {
-      while (now() < deadline()) {
+      for (; now() < deadline(); excuseAiming()) {
         if (membership.quiet.until > now()) {
-          // Nothing can be sent meanwhile, so the time counts against neither the deadline nor a relay.
+          // Nothing can be sent meanwhile.
           const from = now();
           const outcome = await within(membership.quiet.until - from, Promise.race(running.values()));
           if (outcome) return outcome.value;
-          const held = now() - from;
-          began += held;
-          for (const attempt of attempts) attempt.since = Math.min(attempt.since + held, now());
+          excuse(now() - from);
           continue;
         }
         const next = plan.next();

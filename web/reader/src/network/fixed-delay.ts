@@ -18,8 +18,16 @@ export class FixedDelay {
   /** One step at a time, its pause included. Otherwise one retrieval could be timed by how long it holds up another. */
   readonly #steps = new Queue();
 
+  #aimedMs = 0;
+  #aimingSince?: number;
+
   constructor(secret: Handover) {
     this.#secret = secret;
+  }
+
+  /** All the time so far that has gone into queries while a retrieval waited. It shows no more than when they left. */
+  get aimingMs(): number {
+    return this.#aimedMs + (this.#aimingSince === undefined ? 0 : now() - this.#aimingSince);
   }
 
   /** It involves no secret, but it takes its turn so that it cannot make a step that does overrun. */
@@ -31,10 +39,15 @@ export class FixedDelay {
   aim(makeOrder: () => Order): Promise<PreparedSet & { set: number; aim: Bytes }> {
     return this.#steps.run(async () => {
       const [order, began] = [makeOrder(), now()];
-      const prepared = await this.#secret.prepare(order);
-      const allowance = allow(AIMING_MS, now() - began);
-      const aim = await atFixedMoment(allowance, () => this.#secret.aim(order.retrieval, prepared.set));
-      return { ...prepared, aim };
+      this.#aimingSince = began;
+      try {
+        const prepared = await this.#secret.prepare(order);
+        const allowance = allow(AIMING_MS, now() - began);
+        const aim = await atFixedMoment(allowance, () => this.#secret.aim(order.retrieval, prepared.set));
+        return { ...prepared, aim };
+      } finally {
+        [this.#aimedMs, this.#aimingSince] = [this.aimingMs, undefined];
+      }
     });
   }
 

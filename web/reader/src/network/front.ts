@@ -108,8 +108,12 @@ export class Front {
     const [began, patience] = [now(), PATIENCE_MS + (body?.length ?? 0) / SLOWEST_BYTES_PER_MS];
     const request = new AbortController();
     const abort = () => request.abort();
+    let lookedAt = began;
     const look = () => {
-      if (Math.min(this.silence, now() - began) > patience) return abort();
+      // If this thread has stood still, a reply may be waiting to be read.
+      const hasStoodStill = now() - lookedAt > DOUBTFUL_MS;
+      lookedAt = now();
+      if (!hasStoodStill && Math.min(this.silence, now() - began) > patience) return abort();
       if (this.silence > DOUBTFUL_MS && !options?.isBackground) void this.probe();
       watch = setTimeout(look, roughly(BEAT_MS));
     };

@@ -118,7 +118,13 @@ export class NetworkHalf {
     this.#writer = new Writer(membership);
     this.#relays = new Relays(setup.home, () => membership.relays);
     const checkRoster = () => this.#checkRoster();
-    this.#context = { membership, relays: this.#relays, deadlineMs: setup.deadlineMs, checkRoster };
+    this.#context = {
+      membership,
+      relays: this.#relays,
+      deadlineMs: setup.deadlineMs,
+      checkRoster,
+      aimingMs: () => this.#delay.aimingMs,
+    };
     this.#following = new Following(membership, this.#relays, {
       index: () => this.#indexed && { number: this.#indexed.id.number, stripes: this.#index!.stripes },
       advance: (head, manifests) => this.#takeNews(head, manifests),
