@@ -12,7 +12,7 @@ use lanternfold_protocol::catalog::{Blob, Head, Manifest};
 use lanternfold_protocol::messages::{GetBlob, GetManifests, GetStatus};
 use lanternfold_protocol::timing::LINK_PATIENCE;
 use lanternfold_protocol::trust::Endorsement;
-use lanternfold_protocol::{Refusal, offload};
+use lanternfold_protocol::{Members, Refusal, offload};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Server;
@@ -96,9 +96,10 @@ impl Server {
             self.until_admitted().await;
         }
         let members = self.members();
-        let newest = timeout(2 * LINK_PATIENCE, newest_head(&members, &self.key.public()))
-            .await
-            .map_err(|_| Refusal::TimedOut)??;
+        let newest =
+            timeout(2 * LINK_PATIENCE, newest_head(&members, &self.cells_to_ask(&members), &self.key.public()))
+                .await
+                .map_err(|_| Refusal::TimedOut)??;
         let own = self.inventory.lock().head;
         let head = own.filter(|own| own.number() > newest.number()).unwrap_or(newest);
         // Even our own is written again: the process that wrote it may have died before its sync.
@@ -199,16 +200,23 @@ impl Server {
         }
     }
 
-    /// The source for one download: our own cell, and then one other, which is the next one each time. A server that is
-    /// cut off would otherwise call every server of the library, over and over.
+    /// The source for one download.
     pub(crate) fn history(&self) -> OwnFirst<'_> {
         let members = self.members();
-        let cells = &members.cells;
-        let own = cells.iter().position(|cell| cell[self.share].node.key == self.key.public()).unwrap_or(0);
-        let turn = self.share + self.downloads.fetch_add(1, Relaxed);
-        let other = (cells.len() > 1).then(|| &cells[(own + 1 + turn % (cells.len() - 1)) % cells.len()]);
-        let (before, after) = cells[own].split_at(self.share + 1);
-        OwnFirst { server: self, peers: Peers::new(after.iter().chain(before).chain(other.into_iter().flatten()), 0) }
+        let cells = self.cells_to_ask(&members);
+        let (before, after) = members.cells[cells[0]].split_at(self.share + 1);
+        let others = cells[1..].iter().flat_map(|&cell| &members.cells[cell]);
+        OwnFirst { server: self, peers: Peers::new(after.iter().chain(before).chain(others), 0) }
+    }
+
+    /// Our own cell, and then one other, which is the next one each time. A server that is cut off, or that starts before
+    /// its cell does, would otherwise call every server of the library, over and over.
+    fn cells_to_ask(&self, members: &Members) -> Vec<usize> {
+        let count = members.cells.len();
+        let own = members.cells.iter().position(|cell| cell[self.share].node.key == self.key.public()).unwrap_or(0);
+        let turn = self.share + self.searches.fetch_add(1, Relaxed);
+        let other = (count > 1).then(|| (own + 1 + turn % (count - 1)) % count);
+        [own].into_iter().chain(other).collect()
     }
 }
 

@@ -51,8 +51,8 @@ pub struct Server {
     queue: Queue<Option<PublicKey>>,
     kept: Mutex<Kept>,
     queries: AtomicU64,
-    /// Of history, begun since the start.
-    downloads: AtomicUsize,
+    /// For the newest head or for history, begun since the start.
+    searches: AtomicUsize,
 }
 
 impl Server {
@@ -99,7 +99,7 @@ impl Server {
             scanner,
             kept: Mutex::default(),
             queries: AtomicU64::new(0),
-            downloads: AtomicUsize::new(0),
+            searches: AtomicUsize::new(0),
         }))
     }
 

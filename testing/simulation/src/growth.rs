@@ -96,6 +96,19 @@ fn a_server_that_is_cut_off_from_the_others_does_not_keep_calling_them_all() {
     assert!(many.calls_per_second <= 2.0 * few.calls_per_second, "{few:?} {many:?}");
 }
 
+#[test]
+fn a_server_that_starts_before_all_others_does_not_call_them_all() {
+    holds(Shape { replicas: 16, ..Shape::small() }, async |load| {
+        let servers = load.library.cells().concat();
+        servers.iter().for_each(|server| inject(&load.library, server, MachineFault::Kill));
+        servers[0].state.lock().calls = Default::default();
+        restore(&load.library, &servers[0]);
+        sleep(4 * SECOND).await;
+        let called = servers[0].state.lock().calls.peers.len();
+        assert!(called <= 5 * load.library.shape.scheme.servers, "it called {called} servers");
+    });
+}
+
 /// An idle librarian looks at one cell at a time, so none of these may know of the outage when the writer comes.
 #[test]
 fn a_write_is_refused_in_time_when_one_cell_of_many_has_just_been_lost() {

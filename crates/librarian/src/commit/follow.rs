@@ -21,7 +21,8 @@ impl Committer {
             return Ok(());
         }
         // The servers first: whatever head they have was in the register before they had it.
-        let on_servers = timeout(REGISTER_LIMIT, newest_head(members, &self.librarian.key.public())).await;
+        let cells: Vec<usize> = (0..members.cells.len()).collect();
+        let on_servers = timeout(REGISTER_LIMIT, newest_head(members, &cells, &self.librarian.key.public())).await;
         let on_servers = on_servers.unwrap_or(Err(Refusal::TimedOut))?.id;
         let known = have.filter(|have| have.number > on_servers.number).unwrap_or(on_servers);
         let held = in_time(&self.librarian, self.register.read()).await?;

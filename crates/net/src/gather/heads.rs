@@ -100,12 +100,10 @@ pub fn verify_pin(members: &Members, pinned: &Pinned, challenge: Digest) -> Resu
     })
 }
 
-/// The newest head among a quorum of one cell's servers whose disks are not empty, `me` apart. For nodes: it works
-/// while the servers are still starting, and so rests on what their disks say.
-pub async fn newest_head(members: &Members, me: &PublicKey) -> Result<Head, Refusal> {
-    let mut cells: Vec<usize> = (0..members.cells.len()).collect();
-    cells.sort_by_key(|&at| members.cells[at].iter().all(|peer| peer.node.key != *me));
-    from_one_cell(members, &cells, async |at| {
+/// The newest head among a quorum of the servers of the first of `cells` that has one whose disks are not empty, `me`
+/// apart. For nodes: it works while the servers are still starting, and so rests on what their disks say.
+pub async fn newest_head(members: &Members, cells: &[usize], me: &PublicKey) -> Result<Head, Refusal> {
+    from_one_cell(members, cells, async |at| {
         let servers = &members.cells[at];
         let head_of = async |share: usize| {
             if servers[share].node.key == *me {
