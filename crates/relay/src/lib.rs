@@ -16,7 +16,7 @@ mod watch;
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -60,6 +60,8 @@ pub struct Relay {
     /// What the last look at the servers showed.
     status: Mutex<Status>,
     retrievals: AtomicU64,
+    /// Of looking at the servers, since the start.
+    rounds: AtomicUsize,
 }
 
 impl Relay {
@@ -89,6 +91,7 @@ impl Relay {
             parked: Parked::default(),
             probes,
             is_personal,
+            rounds: AtomicUsize::new(0),
             surveys,
             records,
             status,
@@ -189,15 +192,18 @@ impl Relay {
     /// So neither its connections nor a server's grow with the size of the library.
     fn cells(&self, members: &Members, slice: usize) -> Vec<usize> {
         let (mut cells, own) = replicas(members, slice, self.position(members));
-        if cells.len() > own {
-            let is_out = |cell: usize| {
-                let sound = members.cells[cell].iter().filter(|peer| !peer.health().is_doubtful());
-                sound.count() < members.roster.scheme.write_quorum()
-            };
-            let mut stand_ins = cells.split_off(own).into_iter().filter(|&cell| !is_out(cell));
-            for position in 0..own {
-                cells.extend(is_out(cells[position]).then(|| stand_ins.next()).flatten());
-            }
+        let is_out = |&cell: &usize| {
+            let sound = members.cells[cell].iter().filter(|peer| !peer.health().is_doubtful());
+            sound.count() < members.roster.scheme.write_quorum()
+        };
+        let others = cells.split_off(own);
+        let wanted = cells.iter().filter(|cell| is_out(cell)).count();
+        if wanted > 0 {
+            // Only calls show that a replica is back. So if no other is left, those that were out are tried in turn.
+            let (mut out, sound): (Vec<_>, Vec<_>) = others.into_iter().partition(is_out);
+            let first = self.rounds.load(Relaxed) % out.len().max(1);
+            out.rotate_left(first);
+            cells.extend(sound.into_iter().chain(out).take(wanted));
         }
         cells
     }

@@ -4,6 +4,7 @@
 //! the same however many it uses.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::FutureExt;
 use futures::future::join_all;
@@ -24,7 +25,8 @@ impl Relay {
     /// Also keeps the connections open, so that no retrieval waits for one.
     pub(crate) async fn watch_servers(&self) {
         let known_ready = Ready::default();
-        for turn in 0.. {
+        loop {
+            let turn = self.rounds.fetch_add(1, Relaxed);
             let members = self.membership.members();
             let scheme = members.roster.scheme;
             let look_at_slice = |slice| self.look_at_slice(&members, slice, turn, &known_ready);

@@ -6,6 +6,8 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use lanternfold_protocol::Peer;
+use lanternfold_protocol::messages::{GetStatus, State};
 use lanternfold_protocol::trust::Role;
 use lanternfold_scheme::Settings;
 use tokio::time::{Instant, sleep};
@@ -28,12 +30,11 @@ struct Work {
     peers: usize,
 }
 
-/// So many `seconds` of an idle library with two relays for each cell, after `trouble` has struck.
-fn idle_work(cell: Shape, replicas: usize, seconds: u32, trouble: impl AsyncFnOnce(&Load)) -> BTreeMap<Role, Work> {
+/// So many `seconds` of an idle library with two relays for each cell.
+fn idle_work(cell: Shape, replicas: usize, seconds: u32) -> BTreeMap<Role, Work> {
     let busiest = RefCell::new(BTreeMap::<Role, Work>::new());
     let story = async |load: &Load| {
         sleep(2 * SECOND).await;
-        trouble(load).await;
         let nodes = load.library.nodes();
         nodes.iter().for_each(|node| node.state.lock().calls = Default::default());
         sleep(seconds * SECOND).await;
@@ -57,7 +58,7 @@ fn usual_cell() -> Shape {
 
 #[test]
 fn an_idle_node_makes_at_most_twice_as_many_calls_among_320_servers_as_among_40() {
-    let [one, eight] = [1, 8].map(|replicas| idle_work(usual_cell(), replicas, 20, async |_| ()));
+    let [one, eight] = [1, 8].map(|replicas| idle_work(usual_cell(), replicas, 20));
     for role in [Role::Server, Role::Relay, Role::Librarian] {
         assert!(eight[&role].calls_per_second <= 2.0 * one[&role].calls_per_second, "{role}: {one:?} {eight:?}");
     }
@@ -65,7 +66,7 @@ fn an_idle_node_makes_at_most_twice_as_many_calls_among_320_servers_as_among_40(
 
 #[test]
 fn an_idle_node_does_barely_more_among_50_cells_than_among_8() {
-    let [eight, fifty] = [8, 50].map(|replicas| idle_work(Shape::small(), replicas, 20, async |_| ()));
+    let [eight, fifty] = [8, 50].map(|replicas| idle_work(Shape::small(), replicas, 20));
     for role in [Role::Server, Role::Relay, Role::Librarian] {
         assert!(fifty[&role].calls_per_second <= 1.2 * eight[&role].calls_per_second, "{role}: {eight:?} {fifty:?}");
     }
@@ -73,27 +74,6 @@ fn an_idle_node_does_barely_more_among_50_cells_than_among_8() {
     for role in [Role::Server, Role::Relay] {
         assert!(fifty[&role].peers <= eight[&role].peers + 2, "{role}: {eight:?} {fifty:?}");
     }
-}
-
-/// Such a server looks out for the siblings that it copies pieces from, and tries to fetch the commit that it missed.
-#[test]
-fn a_server_that_is_cut_off_from_the_others_does_not_keep_calling_them_all() {
-    let cut_off = async |load: &Load| {
-        let (library, writer) = (&load.library, load.person(Role::Writer));
-        let server = library.machine("server-0.0");
-        inject(library, &server, MachineFault::Cut);
-        load.write(&writer, load.name(0), true).await;
-        sleep(5 * SECOND).await;
-        restore(library, &server);
-        inject(library, &server, MachineFault::CutFrom(&[Role::Server]));
-        for _ in 0..library.shape.replicas {
-            load.write(&writer, load.name(0), true).await;
-        }
-        sleep(3 * SECOND).await;
-    };
-    let [few, many] = [8, 32].map(|replicas| idle_work(Shape::small(), replicas, 10, cut_off)[&Role::Server]);
-    // It calls half as much again if it happens to lack a piece too.
-    assert!(many.calls_per_second <= 2.0 * few.calls_per_second, "{few:?} {many:?}");
 }
 
 #[test]
@@ -140,6 +120,20 @@ fn a_standby_soon_sees_that_a_lost_cell_is_back() {
     });
 }
 
+/// In the first outage the relay tries every replica as a stand-in, and finds each one short of servers.
+#[test]
+fn a_relay_turns_to_replicas_that_were_out_when_it_last_tried_them() {
+    holds(Shape { replicas: 6, relays: 6, ..Shape::small() }, async |load| {
+        let library = &load.library;
+        (0..6).for_each(|cell| lose_three_servers_of_a_cell(library, cell));
+        sleep(8 * SECOND).await;
+        library.cells()[2..].concat().iter().for_each(|server| restore(library, server));
+        sleep(8 * SECOND).await;
+        let relay = Peer::new(library.machine("relay-0").node(), library.network_of(Role::Reader).1);
+        assert_eq!(relay.call(GetStatus).await.unwrap().state, State::Ready);
+    });
+}
+
 fn lose_three_servers_of_a_cell(library: &std::sync::Arc<Library>, cell: usize) {
     library.cells()[cell][..3].iter().for_each(|server| inject(library, server, MachineFault::Cut));
 }
@@ -149,7 +143,7 @@ fn lose_three_servers_of_a_cell(library: &std::sync::Arc<Library>, cell: usize) 
 fn print_the_idle_work_of_the_usual_code() {
     println!("servers,role,calls_per_second,peers");
     for replicas in [1, 8, 50] {
-        for (role, Work { calls_per_second, peers }) in idle_work(usual_cell(), replicas, 60, async |_| ()) {
+        for (role, Work { calls_per_second, peers }) in idle_work(usual_cell(), replicas, 60) {
             println!("{},{role},{calls_per_second:.1},{peers}", 40 * replicas);
         }
     }

@@ -86,8 +86,9 @@ impl Relays {
     }
 
     /// The rest of `home` decides which comes second, so the readers of a failing relay do not all go to its neighbour.
+    /// The later ones lie far apart, because relays that are listed together often stand together and use the same replicas.
     fn position(&self, rank: usize, count: usize) -> usize {
-        let step = if rank == 0 { 0 } else { 1 + (self.home / count + rank) % (count - 1) };
+        let step = if rank == 0 { 0 } else { 1 + (self.home / count + rank * stride(count - 1)) % (count - 1) };
         (self.home + step) % count
     }
 
@@ -158,6 +159,13 @@ impl Relays {
     }
 }
 
+/// A step that visits each of `count` places in a circle once. Near three eighths of the circle, it spreads any few
+/// successive visits evenly.
+fn stride(count: usize) -> usize {
+    let shares_a_factor = |step: usize| (2..=step).any(|by| step.is_multiple_of(by) && count.is_multiple_of(by));
+    ((count * 3 / 8).max(1)..).find(|&step| !shares_a_factor(step)).unwrap_or(1)
+}
+
 impl Record {
     fn is_passed_over(&self) -> bool {
         self.passed_over.is_some_and(|(until, _)| Instant::now() < until)
@@ -183,10 +191,23 @@ mod tests {
 
     #[test]
     fn every_relay_has_one_rank() {
-        for count in 1..12 {
+        for count in 1..30 {
             for home in 0..count * count {
                 let positions: BTreeSet<_> = (0..count).map(|rank| Relays::new(home).position(rank, count)).collect();
                 assert_eq!(positions, (0..count).collect());
+            }
+        }
+    }
+
+    /// Relays that are listed together often stand together, and use the same replicas.
+    #[test]
+    fn no_tenth_of_the_roster_holds_more_than_two_of_a_readers_first_five_relays() {
+        let count = 212;
+        for home in (0..count * count).step_by(97) {
+            let first_five: Vec<_> = (0..5).map(|rank| Relays::new(home).position(rank, count)).collect();
+            for start in &first_five {
+                let near = first_five.iter().filter(|&position| (position + count - start) % count < count / 10);
+                assert!(near.count() <= 2, "{first_five:?}");
             }
         }
     }

@@ -135,9 +135,12 @@ export class Relays {
     return this.#of(relay).isStonewalling;
   }
 
-  /** The rest of `home` decides which comes second, so the readers of a failing relay do not all go to its neighbour. */
+  /**
+   * The rest of `home` decides which comes second, so the readers of a failing relay do not all go to its neighbour.
+   * The later ones lie far apart, because relays that are listed together often stand together and use the same replicas.
+   */
   #position(rank: number, count: number): number {
-    const step = rank === 0 ? 0 : 1 + ((Math.floor(this.#home / count) + rank) % (count - 1));
+    const step = rank === 0 ? 0 : 1 + ((Math.floor(this.#home / count) + rank * stride(count - 1)) % (count - 1));
     return (this.#home + step) % count;
   }
 
@@ -145,4 +148,12 @@ export class Relays {
     if (!this.#histories.has(relay)) this.#histories.set(relay, new History());
     return this.#histories.get(relay)!;
   }
+}
+
+/** A step that visits each of `count` places in a circle once, and spreads any few successive visits evenly. */
+function stride(count: number): number {
+  const commonFactor = (a: number, b: number): number => (b === 0 ? a : commonFactor(b, a % b));
+  let step = Math.max(1, Math.floor((count * 3) / 8));
+  while (commonFactor(count, step) !== 1) step++;
+  return step;
 }
