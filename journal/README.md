@@ -86,6 +86,8 @@ If you read only five, read [scheme-and-layout](scheme-and-layout.md), [query-sh
 | [one-cell-run](one-cell-run.md) † | 20,000 documents at 600 retrievals a second on 40 machines, with faults and power loss |
 | [full-size-run](full-size-run.md) † | 400,000 documents (100 GB) on 480 to 960 cores, with slices and with replicas |
 | [wide-run](wide-run.md) † | 20,000 documents on up to 16 replicas, on 254 machines |
+| [idle-work](idle-work.md) | What an idle node does among 40, 320 and 2,000 servers |
+| [six-hundred-machines](six-hundred-machines.md) | 18 replicas on 628 machines, through three faults; and 4 million documents on paper |
 
 ## Tests and reviews
 

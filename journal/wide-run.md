@@ -1,7 +1,7 @@
 # Do more machines give more retrievals?
 
 > **Figures of an earlier design,** from before [sums of several widths](sums.md) and
-> [the plane kernel](scan-planes.md). [The capacity guide](../docs/capacity.md) has the newest.
+> [the plane kernel](scan-planes.md). [The capacity guide](../docs/capacity.md) has the newest, and [a later run](six-hundred-machines.md) had 628 machines.
 
 **Target:** the 5 GB library on as near 1,000 small machines as can be had, at 6,000 retrievals/s with a p99 of at most 500 ms,
 and with 80% of one cell's rate per server. **Missed.** We had 254 machines, which ran 16 cells. They held **4,800/s** with a p99 of
