@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use lanternfold_net::gather::history::{self, Peers, Progress, Source};
 use lanternfold_net::gather::newest_head;
-use lanternfold_protocol::catalog::{Blob, Head, Manifest};
+use lanternfold_protocol::catalog::{Blob, Head, Manifest, SnapshotId};
 use lanternfold_protocol::messages::{GetBlob, GetManifests, GetStatus};
 use lanternfold_protocol::timing::LINK_PATIENCE;
 use lanternfold_protocol::trust::Endorsement;
@@ -198,6 +198,23 @@ impl Server {
                 }
             }
         }
+    }
+
+    /// Whether `earlier` is in the history of `applied`. A server that has just caught up from a checkpoint lacks the
+    /// manifests before it, yet may be asked to settle one of them. It then follows the hashes back.
+    pub(crate) async fn descends_from(&self, applied: SnapshotId, earlier: SnapshotId) -> bool {
+        if self.inventory.lock().manifest(earlier).is_some() {
+            return true;
+        }
+        let ancestor = async {
+            let (history, mut newest) = (self.history(), applied);
+            while newest.number > earlier.number {
+                let page = history.manifests(GetManifests { newest, above: earlier.number }).await.ok()?;
+                newest = page.last()?.parent_id();
+            }
+            Some(newest)
+        };
+        timeout(LINK_PATIENCE, ancestor).await == Ok(Some(earlier))
     }
 
     /// The source for one download.

@@ -180,15 +180,20 @@ impl Server {
     /// The last step of a commit. Returns once `head` is on disk and its manifest is applied.
     async fn publish(self: &Arc<Self>, Publish { head, is_settled }: Publish) -> Result<(), Refusal> {
         self.learn(head).await?;
-        self.soon(|inventory| inventory.applied().filter(|applied| applied.number >= head.number())).await?;
+        let applied = self.soon(|inventory| inventory.applied().filter(|at| at.number >= head.number())).await?;
+        let is_in_history = self.descends_from(applied, head.id).await;
         // The tenant may have asked what we hold while this call waited, and will endorse no more than that.
         if head.signer_is_revoked(&self.members().roster) {
             return Err(Refusal::Denied("this librarian was revoked".into()));
         }
         // Being further on is not enough: a register restored from a copy lets a librarian win a number that is taken.
-        let stray = || Refusal::Unavailable(format!("this snapshot {} is not in the servers' history", head.number()));
+        if !is_in_history {
+            return Err(Refusal::Unavailable(format!(
+                "this snapshot {} is not in the servers' history",
+                head.number()
+            )));
+        }
         let mut inventory = self.inventory.lock();
-        inventory.manifest(head.id).ok_or_else(stray)?;
         // If a revoked key's later head brought us here, the tenant's endorsement may take us back before this one.
         if inventory.head.is_some_and(|own| own.signer_is_revoked(&self.members().roster)) {
             return Err(Refusal::Behind);
