@@ -147,6 +147,16 @@ def check_name(ops, is_linearizable):
             yield "one name's operations are linearizable", read
 
 
+def pass_has_expired(op, clocks):
+    """Whether a TypeScript reader was told so when a clock explains it. A program notices a jump within 2 s."""
+    if op["outcome"] != "sign_in-expired" or not op["client"].startswith("typescript"):
+        return False
+    before = [line for line in clocks if line["at"] <= op["end"]]
+    in_force = [line for line in before if line["at"] <= op["start"] - 2][-1:] + [line for line in before if line["at"] > op["start"] - 2]
+    kind = "get" if op["op"] == "get" else "write"
+    return any(line["front_ahead"][kind] for line in in_force) or any(line["device_behind"] == op["client"] for line in before)
+
+
 def check_progress(ops, outages, slices, replicas, librarians, relays, figures):
     def down(nodes):
         counts = Counter(i // 40 for role, i in nodes if role == "servers")
@@ -163,7 +173,7 @@ def check_progress(ops, outages, slices, replicas, librarians, relays, figures):
         return max(Counter(part for (part, _), cells in lost.items() if cells == replicas).values(), default=0) > 6
 
     def no_front(op, nodes):  # the TypeScript reader cannot turn to the servers
-        return op["client"] == "typescript" and all(("relays", i) in nodes for i in range(relays))
+        return op["client"].startswith("typescript") and all(("relays", i) in nodes for i in range(relays))
 
     def highest(name, figure):
         figures[name] = max(figures[name], round(figure, 1))
@@ -172,7 +182,7 @@ def check_progress(ops, outages, slices, replicas, librarians, relays, figures):
         wait, answered = op["end"] - op["start"], op["outcome"] in ANSWERED
         may, surely = outages.may(op), outages.surely(op)
         is_get = op["op"] == "get"
-        in_doubt = not is_get and op["outcome"] != "refused" and any(role == "librarians" for role, _ in may)
+        in_doubt = not is_get and op["outcome"] != "refused" and "refused" not in op and any(role == "librarians" for role, _ in may)
         stretches = outages.stretches(op, IN_DOUBT if in_doubt else PROMPT)
         if wait > STALL:
             yield "3: never stalls", op
@@ -248,11 +258,14 @@ def check(lines, slack=0):
     figures = Counter(f"{op['op']} {op['outcome']}" for op in sent)
     broken = list(check_snapshots(ops))
     # With replicas, or where writes settle, two readers may differ over a write until it is acknowledged.
-    is_linearizable = replicas == 1 and not shape.get("settling_ms")
+    is_linearizable = replicas == 1 and not shape.get("settling_ms") and not any("settling_changes" in line for line in lines)
     for same in grouped(ops, "name"):
         broken += check_name(same, is_linearizable)
     outages = Outages([line for line in lines if "fault" in line], slack)
-    broken += check_progress(sent, outages, slices, replicas, shape.get("librarians", 1), shape.get("relays", 1), figures)
+    clocks = [line for line in lines if "front_ahead" in line]
+    owed = [op for op in sent if not pass_has_expired(op, clocks)]
+    figures["refused for a pass that a wrong clock expired"] = len(sent) - len(owed)
+    broken += check_progress(owed, outages, slices, replicas, shape.get("librarians", 1), shape.get("relays", 1), figures)
     visits = [line for line in lines if "seen" in line]
     broken += check_wire(visits)
     counted = [line for line in lines if "disks" in line]
@@ -264,9 +277,12 @@ def check(lines, slack=0):
     figures.update({"visits": len(visits), "uploads traced to disk": len(counted), "other claims": len(claims)})
     figures["titles checked"] = len(ops) - len(sent)
     figures["long retrievals"] = sum(op["op"] == "get" and op.get("slots", 1) > 1 for op in ops)
-    figures["by the TypeScript reader"] = sum(op["client"] == "typescript" for op in ops)
+    figures["by the TypeScript reader"] = sum(op["client"].startswith("typescript") for op in ops)
+    figures["files of folders acknowledged"] = sum("in_folder" in op and op["outcome"] == "ok" for op in ops)
+    figures["read at once by a follower"] = sum("witness" in op and op["outcome"] in ANSWERED for op in ops)
     figures["load average"] = round(shape.get("load_average", 0))
-    dict.update(figures, *(line["figures"] for line in lines if "figures" in line))
+    for line in lines:
+        dict.update(figures, line.get("figures", {}))
     figures["reads among several"] = sum("among" in op for op in ops)
     figures["longest wait, s"] = round(max((op["end"] - op["start"] for op in ops), default=0), 1)
     figures["longest stall of the recorder, s"] = round(max(line.get("machine_stall", 0) for line in lines), 1)
@@ -282,7 +298,8 @@ def report(title, lines, slack=0):
     zero = next(line["at"] for line in lines if "slices" in line)
     print(f"{'BROKEN' if broken else 'kept'}: {title} {json.dumps(figures)}")
     for promise, count in Counter(promise for promise, _ in broken).items():
-        print(f"  {count} x {promise}")
+        clients = Counter(line["client"].split("/")[0] for name, line in broken if name == promise and "client" in line)
+        print(f"  {count} x {promise}", *[dict(clients)] * bool(clients))
         for line in [line for name, line in broken if name == promise][:4]:
             print("     ", {k: round(v - zero, 2) if k in ("start", "end", "at") else v for k, v in line.items()})
     sys.stdout.flush()

@@ -46,6 +46,15 @@ def doctorings(lines):
     yield "3: completes with up to 6 down", [liar, {**failed, "outcome": "verification", "start": end + 31, "end": end + 32}]
     yield "2: exact bytes", [put, {**failed, "outcome": "long", "slots": 1, "start": end + 3, "end": end + 4}]
     yield "2: exact bytes", [{**last, "listed": True, "sha256": old["sha256"]}]
+    ahead = {"at": end - 9, "front_ahead": {"get": True}, "device_behind": None}
+    expired = {**failed, "client": "typescript", "outcome": "sign_in-expired"}
+    yield "3: completes with up to 6 down", [ahead, {**ahead, "at": end - 2, "front_ahead": {"get": False}}, expired]
+    yield "3: completes with up to 6 down", [ahead, {**expired, "outcome": "refused"}]
+    for client in "command", "typescript-following":  # a follower reads what a folder's file held before
+        files = [op for op in ops if op["name"].endswith("folder/a") and op["outcome"] == "ok"]
+        newest = max((op for op in files if op["client"] == client and op["op"] == "put"), key=lambda op: op["end"])
+        stale = min((op for op in files if op["op"] == "get"), key=lambda op: op["end"])
+        yield "4: sees what was acknowledged", [{**stale, "client": "doctored", "start": newest["end"] + 0.001, "end": end + 1}]
     three = {"slices": 1, "replicas": 3}
     yield "any replica answers for its share", [three, {**seven, "servers": [*range(7), *range(47, 54), *range(94, 101)]}, failed]
     yield "writes complete with a librarian and 34 up in each cell", [three, {**open_ended, "outcome": "refused"}]

@@ -17,8 +17,8 @@ SETTLE = GRACE + 1  # after this, what was undone excuses nothing
 
 
 @contextlib.contextmanager
-def loaded(record, folder, options=(), **shape):
-    library = Library(record, folder, options=[*options, "--long-documents"], **shape)
+def loaded(record, folder, options=(), kind=Library, **shape):
+    library = kind(record, folder, options=[*options, "--long-documents"], **shape)
     load = Load(record, library.profile, folder, DOCUMENTS, long=True)
     sleep(SETTLE)
     yield library, load

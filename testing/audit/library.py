@@ -26,25 +26,31 @@ class Library:
         self.record, self.folder, self.cuts = record, Path(folder), []
         home = self.folder / "library"
         self.profile = home / "writer.toml"
+        self.nodes = {(n["role"] + "s", n["index"]): n for n in self.make(home, slices, replicas, options)}
+        self.take_over(slices, replicas)
+
+    def make(self, home, slices, replicas, options):
         words = [PROGRAM, "up", "--dir", home, "--documents", str(DOCUMENTS), "--port", "7000"]
         words += ["--slices", str(slices), "--replicas", str(replicas), "--slot-bytes", str(SLOT)]
         words += ["--settling-ms", str(SETTLING_MS), *options]
         with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as up:
             ready = up.stdout.readline()
             up.terminate()
-        record.claim("`up` prints `ready`, and stops at SIGTERM", ready.startswith("ready") and up.returncode == 0, ready)
-        self.nodes = {(n["role"] + "s", n["index"]): n for n in json.loads((home / "nodes.json").read_text())}
+        self.record.claim("`up` prints `ready`, and stops at SIGTERM", ready.startswith("ready") and up.returncode == 0, ready)
+        return json.loads((home / "nodes.json").read_text())
+
+    def take_over(self, slices, replicas):
         self.everyone = {role: [i for r, i in self.nodes if r == role] for role in ("servers", "relays", "librarians")}
         for group, node in enumerate(self.nodes.values(), 20000):
             node.update(group=group, port=int(node["address"].rsplit(":")[-1]), data=Path(node["data"]))
             ports = [address.rsplit(":")[-1] for address in (node["address"], node.get("front")) if address]
             node["ports"] = "{ " + ",".join(ports) + " }"  # with its front's
-        self.watcher = Command("watcher", self.profile, folder, forgetful=True)
+        self.watcher = Command("watcher", self.profile, self.folder, forgetful=True)
         nft("add table ip audit\nadd chain ip audit out { type filter hook output priority 0; }\n"
             "add chain ip audit in { type filter hook input priority 0; }")
         counts = {role: len(self.everyone[role]) for role in ("relays", "librarians")}
         shape = {"slices": slices, "replicas": replicas, "settling_ms": SETTLING_MS}
-        record.add(**shape, **counts, at=now(), load_average=os.getloadavg()[0])
+        self.record.add(**shape, **counts, at=now(), load_average=os.getloadavg()[0])
         self.start(**self.everyone)
 
     def pick(self, **who):
@@ -74,7 +80,8 @@ class Library:
             for node in nodes:
                 with open(self.folder / f"{node['role']}-{node['index']}.log", "a") as log:
                     group = node["group"] if GROUPS else None
-                    node["process"] = subprocess.Popen(node["command"], stdout=log, stderr=log, group=group)
+                    node["process"] = subprocess.Popen(node["command"], stdout=log, stderr=log, group=group,
+                                                       env=os.environ | node.get("environment", {}))
             if wait:
                 self.await_ready(**who)
 

@@ -2,18 +2,29 @@
 import { createHash } from "node:crypto";
 import { createInterface } from "node:readline";
 
-const [module, profile, state] = process.argv.slice(2);
+const [module, profile, state, manner] = process.argv.slice(2);
 const { loadProfile, openReader } = await import(module);
 const reader = await openReader({ ...(await loadProfile(profile)), state });
+if (manner === "following") {
+  await reader.follow();
+  await reader.refresh().catch(() => {}); // or else the first `get` starts the following
+}
 const digest = (bytes) => createHash("sha256").update(bytes).digest("hex");
+const decode = (base64) => new Uint8Array(Buffer.from(base64, "base64"));
 const REFUSALS = ["overload", "throttled", "deadline", "unavailable"];
 
-async function call({ op, name, slots, body }) {
+async function call({ op, name, slots, body, files }) {
   if (op === "get") {
     const { outcome, snapshot, bytes } = await reader.get(name, { slots });
     return { outcome: { found: "ok", missing: "not_found", long: "long" }[outcome], snapshot, sha256: bytes && digest(bytes) };
   }
-  const bytes = new Uint8Array(Buffer.from(body, "base64"));
+  if (op === "folder") {
+    const put = ([name, body]) => reader.put(name, decode(body), { provisional: true });
+    const snapshots = (await Promise.all(Object.entries(files).map(put))).map((receipt) => receipt.snapshot);
+    await reader.settle(Math.max(...snapshots));
+    return { outcome: "ok", snapshots };
+  }
+  const bytes = decode(body);
   const receipt = await (op === "put" ? reader.put(name, bytes, { details: { title: digest(bytes) } }) : reader.delete(name));
   return { outcome: "ok", snapshot: receipt.snapshot };
 }

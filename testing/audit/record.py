@@ -3,6 +3,7 @@
 import argparse
 import base64
 import contextlib
+import functools
 import hashlib
 import http.client
 import itertools
@@ -15,6 +16,7 @@ import subprocess
 import tempfile
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlencode, urlsplit
 
@@ -49,9 +51,9 @@ class Record:
     def claim(self, what, held, detail=""):
         self.add(claim=what, held=bool(held), detail=str(detail)[:400], at=now())
 
-    def call(self, client, op, name, body=None, slots=1):
+    def call(self, client, op, name, body=None, slots=1, **marks):
         """A put's title is the hash of its bytes. Its `slots` are those that it needs, and a get's those that it fetches."""
-        line = {"op": op, "client": client.name, "name": name, "slots": slots}
+        line = {"op": op, "client": client.name, "name": name, "slots": slots, **marks}
         if op == "put":
             line.update(sha256=digest(body), bytes=len(body))
         line["start"] = now()
@@ -63,6 +65,17 @@ class Record:
         start, results = now(), client.several(names)
         line = {"op": "get", "client": client.name, "start": start, "end": now(), "among": len(names)}
         return [self.add(**line, name=name, **result) for name, result in zip(names, results)]
+
+    def folder(self, client, files):
+        """A folder is acknowledged as a whole. If it fails, any of its files may have been stored."""
+        start, result = now(), client.put_folder(files)
+        snapshots = result.pop("snapshots", [None] * len(files))
+        if result["outcome"] == "refused":
+            result.update(outcome="unknown_outcome", refused=True)
+        line = {"op": "put", "client": client.name, "in_folder": True, "start": start, "end": now(), **result}
+        for (name, body), snapshot in zip(files.items(), snapshots):
+            self.add(**line, name=name, sha256=digest(body), **{"snapshot": snapshot} if snapshot else {})
+        return line
 
 
 class Command:
@@ -103,6 +116,17 @@ class Command:
                 got.update(snapshot=json.loads(ran.stdout)["snapshot"], sha256=digest(file.read_bytes()))
             return got
 
+    def put_folder(self, files):
+        with tempfile.TemporaryDirectory(dir=self.folder) as scratch:
+            for name, body in files.items():
+                Path(scratch, name).parent.mkdir(parents=True, exist_ok=True)
+                Path(scratch, name).write_bytes(body)
+            try:
+                ran = self.run("put", scratch)
+            except subprocess.TimeoutExpired:
+                return {"outcome": "stalled"}
+            return {"outcome": EXITS.get(ran.returncode, f"exit {ran.returncode}"), "message": ran.stderr.strip()[-300:]}
+
     def several(self, names):
         with tempfile.TemporaryDirectory(dir=self.folder) as scratch:
             try:
@@ -129,14 +153,16 @@ class Command:
 class Room:
     """A device that keeps a reading room open."""
 
-    def __init__(self, name, profile, folder, direct=False, group=None):
+    def __init__(self, name, profile, folder, direct=False, group=None, environment=None):
         self.name, self.life, self.group = name, 0, group
+        self.environment = os.environ | (environment or {})
         self.words = [PROGRAM, "open", "--no-browser", "--profile", profile, "--state", Path(folder) / name]
         self.words += ["--direct"] * direct
         self.open()
 
     def open(self):
-        self.process = subprocess.Popen(self.words, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True, group=self.group)
+        self.process = subprocess.Popen(self.words, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True,
+                                        group=self.group, env=self.environment)
         self.address = urlsplit(self.process.stdout.readline().strip())
         deadline = now() + PATIENCE
         while self.request("POST", "refresh")[0] != 200 and now() < deadline:
@@ -195,19 +221,31 @@ class Room:
 class Script:
     """A device that runs the TypeScript reader in Node. It reaches relays and librarians only, through their fronts."""
 
-    def __init__(self, name, profile, folder):
+    def __init__(self, name, profile, folder, following=False, group=None, environment=None):
         words = ["node", Path(__file__).with_name("reader.mjs"), TYPESCRIPT, profile, Path(folder) / name]
-        self.process = subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self.process = subprocess.Popen(words + ["following"] * following, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True,
+                                        group=group, env=os.environ | (environment or {}))
         self.name, self.lock, self.waiting, self.serial = name, threading.Lock(), {}, itertools.count()
         self.process.stdout.readline()
         threading.Thread(target=self.listen, daemon=True).start()
+
+    def scheduling(self):
+        """The kernel's account, which tells a starved device from a slow library."""
+        threads = [file.read_text().split() for file in Path(f"/proc/{self.process.pid}/task").glob("*/schedstat")]
+        return [round(sum(int(thread[column]) for thread in threads) / 1e9) for column in (0, 1)]
 
     def listen(self):
         for reply in map(json.loads, self.process.stdout):
             self.waiting.pop(reply.pop("id")).put(reply)
 
     def call(self, op, name, body, slots=1):
-        call = {"id": next(self.serial), "op": op, "name": name, "slots": slots, "body": base64.b64encode(body or b"").decode()}
+        return self.send(op=op, name=name, slots=slots, body=base64.b64encode(body or b"").decode())
+
+    def put_folder(self, files):
+        return self.send(op="folder", files={name: base64.b64encode(body).decode() for name, body in files.items()})
+
+    def send(self, **call):
+        call["id"] = next(self.serial)
         self.waiting[call["id"]] = replies = queue.SimpleQueue()
         with self.lock:
             print(json.dumps(call), file=self.process.stdin, flush=True)
@@ -222,8 +260,14 @@ def prose(size):
     return (os.urandom(16).hex().encode() * size)[:size]
 
 
+def together(*acts):
+    with ThreadPoolExecutor(len(acts)) as pool:
+        return list(pool.map(lambda act: act(), acts))
+
+
 class Load:
-    """Readers and writers who fight over a few names. Each acknowledged write is read at once by another device."""
+    """Readers and writers who fight over a few names. Each acknowledged write is read at once: by a device drawn by
+    lot, and by one that follows the library and is not the writer."""
 
     def __init__(self, record, profile, folder, documents, readers=12, writers=4, pause=0.3, long=False):
         self.record, self.documents, self.pause = record, documents, pause
@@ -235,6 +279,8 @@ class Load:
         commands = [shared, shared, Command("command-direct", profile, folder, direct=True)]
         commands.append(Command("newcomer", profile, folder, forgetful=True))
         self.script = Script("typescript", profile, folder)
+        self.follower = Script("typescript-following", profile, folder, following=True)
+        self.witnesses = self.rooms[:3] + [self.follower] * 2
         self.devices = [self.script] * 2 + self.rooms[:3] * 3 + self.rooms[3:] + commands
         self.long = [f"{self.prefix}long-{i}" for i in range(2)] * long
         self.stopping, self.threads = threading.Event(), []
@@ -247,6 +293,8 @@ class Load:
         self.repeat(self.write, shared, 1)
         self.repeat(self.read, self.script, pause)
         self.repeat(self.write, self.script, 1)
+        self.repeat(self.read, self.follower, 2 * pause)
+        self.repeat(self.write_folder, [shared, self.follower], 1.5)
         self.repeat(self.read_titles, self.rooms[1], 1)
         if long:
             self.repeat(self.write_long, None, 1)
@@ -292,7 +340,8 @@ class Load:
         body, slots = random.choice([(os.urandom(slots * SLOT - random.randrange(99)), slots)] * 3
                                     + [(prose(16 * SLOT), 4), (prose(3 * SLOT), 1), (None, 1)])
         if self.record.call(device, "put" if body else "delete", name, body, slots)["outcome"] == "ok":
-            self.record.call(random.choice(self.devices), "get", name, slots=16)
+            together(lambda: self.record.call(random.choice(self.devices), "get", name, slots=16),
+                     lambda: self.witness(device, name))
 
     def read_long(self, _):
         self.record.call(random.choice(self.devices), "get", random.choice(self.long), slots=random.choice([1, 4, 16]))
@@ -323,7 +372,18 @@ class Load:
             size = random.choice([16, SLOT, random.randint(16, 4096), random.randint(16, SLOT)])
             line = self.record.call(device, "put", name, random.choice([os.urandom, os.urandom, prose])(size))
         if line["outcome"] == "ok":
-            self.record.call(random.choice(self.devices), "get", name)
+            together(lambda: self.record.call(random.choice(self.devices), "get", name), lambda: self.witness(device, name))
+
+    def write_folder(self, devices):
+        """Three names that are replaced each time, and a new one. These writes are provisional until the end."""
+        names = [f"{self.prefix}folder/{i}" for i in ("a", "b", "c", next(self.serial))]
+        self.written.update(names)
+        device = random.choice(devices)
+        if self.record.folder(device, {name: os.urandom(random.randint(16, SLOT)) for name in names})["outcome"] == "ok":
+            together(*(functools.partial(self.witness, device, name) for name in names))
+
+    def witness(self, writer, name):
+        self.record.call(random.choice([one for one in self.witnesses if one is not writer]), "get", name, witness=True)
 
     def finish(self):
         """Stops the load. Then a write must work, and every name that anyone tried to write is read once more."""
@@ -335,7 +395,9 @@ class Load:
         self.read_all()
         for room in self.rooms:
             room.close()
+        self.record.add(figures={"the TypeScript follower ran and waited to run, s": self.follower.scheduling()})
         self.script.process.kill()
+        self.follower.process.kill()
 
     def read_all(self):
         names = sorted(self.written)
