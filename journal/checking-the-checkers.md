@@ -158,3 +158,50 @@ Three entries had noted that a write could be refused after more than 5 s, and e
 
 We had believed that short limits for each step would add up to the promise. They did not, whichever we shortened. With three or
 more librarians silent at once, a writer still spends 1.5 s on each, and so can pass the 5 s.
+
+## The changes since `8ac5056`, checked
+
+These were checked within the project by someone who did not write the change. The check read the differences in the existing tests up to
+`e56cc38`, the two that `8d2e199` and `3b3cd3c` declared, and a list of the tests whose names had gone. It asked the same two questions.
+
+Weaker than before, or unable to fail:
+
+| Change | What was wrong | Now |
+| --- | --- | --- |
+| `bb2caf0`: linearizability where writes settle | The design did change. But a read counted as beginning with the earliest pending write, so one write in doubt excused every later read of that name, unless the snapshots' numbers gave it away. | A read that saw a write early counts as lasting until its acknowledgment, and none begins early (`4d6981f`). The new test failed before. |
+| `a51c8d5`: a relay that alters the aim | It added an empty seat, which harms nobody. With `unbound-aim` planted, 0 of 32 retrievals failed. | It adds a column that only the last row lacks, and the bug is caught (`3ae8932`). |
+| `e56cc38`: the page's traffic | The exact comparison now runs without settling. The usual page was compared for 4 of its 12 openings, without headers, printing or saving. | Both run all 12. The order of the pin and the aim, and closed connections, are still compared only without settling. |
+
+Found sound:
+
+| Change | Finding |
+| --- | --- |
+| `bb2caf0`: the old process tests, seeds and wiretap visits do not settle or follow | Their limits, faults and seeds are the same. But they no longer test the usual settings, which have one process test, 300 seeds and one condition of the wiretap. The tests of recovery do not settle either, which had not been declared. |
+| `a51c8d5`: the exact test of coalitions | It covers the aim as well, with the same coalitions and the same planted bug. |
+| `a51c8d5`: sealing | Three tests went with our own HPKE. A key for each query is the stricter demand, and the known answers still come from a second implementation. |
+| `a51c8d5`: lies by aim, and the length of a query | An aim belongs to one reader, as a query did. The limit on length now covers the aim too. |
+| `f8b5640`: the queue's tests (not declared) | Moved, with the same loads and limits. Only the number of first places follows the design. |
+| `ee114e5`: a peak of memory that falls | The test was wrong, and its limits are the same. |
+| `a506702`, `a9ca50e`: the operators' mistakes | New tests, whose final comparison is unchanged. |
+| `ade6b17`, `2418e7e`, `c5c7a15`: sign-ins and origins | The design changed. The test of a shared computer replaces that of a reload. |
+| `3b3cd3c`: a forged head in TypeScript | A retrieval may now pass it over. The device still stores it, still fails, and must still recover. |
+| `f4e413d`, `5e0ba27`, `8d2e199`, and the proxy's way to know a retrieval | They follow formats or settling. No assertion changed. |
+
+### What the long suites then found
+
+All ran on one 32-core machine with a load average of 90 to 630, at `e56cc38` with the fixes below, unless a commit is named. The seeds, the fuzzing, and the tests of processes and
+recovery passed. The changes to tests in this section, and the three above, have not had a second check.
+
+- **After an upgrade the scrub rewrote every piece** (at `9581efa`). It compared each file with what it would write now, so an earlier format looked
+  like damage, and the copy that an operator keeps would have doubled the disk. The test of upgrading noticed only because it had become slow enough. Mended in `a25c299`.
+- **`sleep-in-the-pause` was missed** at a load of 190 (at `9581efa`). The tap slept for its 400 µs, and we think that it woke after the decoding. It now
+  spins (`a41a8df`), and caught the bug in one run, at a load of about 100. That does not show that the change was the reason.
+- **An export once ended without a message.** Every error of the command prints one, so a signal is the likely cause. The test of mistakes killed the ids in
+  dead nodes' files, and that machine reused its 32,768 ids about every 45 s. It now checks whose they are (`85986b6`). That this killed the export is not proved.
+- **The test of mistakes failed at a load of 375,** while setting up, before any mistake. Three libraries found too few servers, and one relay could not be
+  reached. The logs were not kept. Seven searches of seeds ran beside it with 32 threads each, as they would on any machine. They now run first and alone.
+- **The audit, with settling and slots of 16 KiB, broke a promise in 11 of 33 scenarios,** at a load of 250 to 630. No answer was wrong or stale. In 124 of the 126 cases the reader in
+  TypeScript missed its deadline, in 98 during a long retrieval of its own, and the Rust readers beside it did not. Sealing 40 queries takes Node about 60 ms of processor
+  since each has a key of its own, or a second for 16 slots. That is the likely cause, and it is not mended. In the other two, a reader without a relay failed verification 31 s after a third server began to lie.
+- **The audit's checker had to follow the design** (`0a71055`). With its old rule, 30 reads missed a write that another reader had seen before its acknowledgment. The rule still holds without settling.
+- **`replica_acknowledgments` passed** at a load of 300, so its one failure is still unexplained. A server with a full disk passes its pieces on from memory, so its siblings do not wait for it.

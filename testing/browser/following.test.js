@@ -3,13 +3,13 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { fill, linger, open, sees, settled, until } from "./support/browser.js";
-import { RULINGS, demandingPdf } from "./support/documents.js";
+import { DOCUMENTS, OPENINGS, shape } from "./support/openings.js";
 import { spoilAnswers } from "./support/proxy.js";
 import { suite } from "./support/suite.js";
 
 // News stays current for as long as writes take to settle, so a busy machine needs longer.
-const options = ["--settling-ms", "3000", "--relays", "1"];
-const { library, enter, proxy } = await suite({ ...RULINGS, "demanding.pdf": demandingPdf() }, options);
+const options = ["--long-documents", "--settling-ms", "3000", "--relays", "1"];
+const { library, enter, proxy } = await suite(DOCUMENTS, options);
 
 /** Until a set of queries has been parked since the exchange numbered `from`, and the page has had news since. */
 async function untilReady(from) {
@@ -44,29 +44,30 @@ test("a click sends its aim without waiting for the pin, in a hosted page or thr
   }
 });
 
-test("besides news, the traffic is the same for a PDF, a text, a missing name and a failed verification", async () => {
+test("besides news, the traffic is the same for a PDF and a text, short and long, present and missing, and a failed verification", async () => {
   const page = await enterReady();
-  // The page still lists it.
-  await library.command("rm", "State-v-Pruitt_2015_No-14-2290.pdf");
-  await untilNews();
-  const openings = [
-    [() => open(page, "lindqvist"), ".sheet", "So ordered"],
-    [() => open(page, "demanding"), ".textLayer", "判決"],
-    [() => open(page, "pruitt"), ".notice", "not in the library"],
-    [() => open(page, "reyes"), ".notice", "The answer failed verification"],
-  ];
+  await page.evaluate(() => void (window.print = () => (window.printed = true)));
   const records = [];
-  for (const [choose, where, shown] of openings) {
+  for (const [typed, where, shown, use] of OPENINGS) {
+    if (typed === "pruitt") {
+      // The page still lists it.
+      await library.command("rm", "State-v-Pruitt_2015_No-14-2290.pdf");
+      await untilNews();
+    }
     const from = proxy.exchanges.length;
     proxy.meddle = shown.includes("verification") ? spoilAnswers : undefined;
-    await choose();
-    await sees(page, where, shown);
+    await open(page, typed);
+    // First, since the document before may have shown the same words.
     await untilReady(from);
-    const shapes = besideNews(proxy.exchanges.slice(from)).map(({ kind, url, body }) => [kind, url, body.length]);
-    records.push(shapes.sort());
-    assert.deepEqual(records.at(-1), records[0], shown);
+    await sees(page, where, shown);
+    await use?.(page);
+    await linger();
+    // The pin and the aim leave together, so either may arrive first.
+    const sent = besideNews(proxy.exchanges.slice(from)).sort((one, other) => `${one.kind}`.localeCompare(other.kind));
+    assert.deepEqual(sent.map(({ kind }) => kind), ["Pin", "Prepare", "Retrieve"], `${typed}: ${shown}`);
+    records.push(sent.map(shape));
+    assert.deepEqual(records.at(-1), records[0], `${typed}: ${shown}`);
   }
-  assert.deepEqual(records[0].map(([kind]) => kind), ["Pin", "Prepare", "Retrieve"]);
 });
 
 test("while a person searches, only news is asked for, and always in the same words", async () => {

@@ -4,54 +4,15 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { assertAccessible, click, fill, linger, open, sees, settled, texts, until } from "./support/browser.js";
-import { RULINGS, bombPdf, demandingPdf, hostile, lengthened, rulingPdf } from "./support/documents.js";
+import { DOCUMENTS, OPENINGS, shape } from "./support/openings.js";
 import { spoilAnswers } from "./support/proxy.js";
 import { suite } from "./support/suite.js";
 
-const documents = {
-  ...RULINGS,
-  "demanding.pdf": demandingPdf(),
-  "bomb.pdf": bombPdf(),
-  "script.pdf": hostile("http://127.0.0.1:9")["script.pdf"],
-  "archive.zip": Buffer.of(80, 75, 3, 4, 0, 255),
-  "lengthy.pdf": lengthened(rulingPdf("Lengthy v. Holt", "22-9")),
-  "transcript.txt": lengthened(Buffer.from("startxref")),
-};
-const { library, enter, proxy, retrievalsDuring } = await suite(documents, ["--long-documents", "--settling-ms", "0"]);
-
-/** All but the random bytes. A reply's length is the relay's choice, and follows from which servers were quick. */
-const shape = ({ method, url, headers, body, isCut }) => ({ method, url, headers, bytes: body?.length, isCut });
-
-async function useFully(page) {
-  await click(page, "Zoom in");
-  await fill(page, "#page", "90");
-  await page.keyboard.press("Enter");
-  await click(page, "Find");
-  await page.keyboard.type("the");
-  await sees(page, "#find-count", / of |Not found/);
-  await click(page, "Print");
-  await until(() => page.evaluate(() => window.printed && delete window.printed));
-  await click(page, "Save");
-  await page.bringToFront();
-}
+const { library, enter, proxy, retrievalsDuring } = await suite(DOCUMENTS, ["--long-documents", "--settling-ms", "0"]);
 
 test("the traffic is the same for a PDF and a text, short and long, present and missing, and a failed verification", async () => {
-  const openings = [
-    ["lindqvist", ".sheet", "So ordered", useFully],
-    ["lindqvist", ".sheet", "So ordered"],
-    ["reyes", ".textLayer", "We reverse"],
-    ["okafor", ".textLayer", "We reverse", useFully],
-    ["demanding", ".textLayer", "判決", useFully],
-    ["script.pdf", ".textLayer", "looks harmless"],
-    ["bomb", ".notice", "too complex to draw"],
-    ["archive", ".notice", "cannot be shown here"],
-    ["lengthy", ".sheet", "Lengthy v. Holt"],
-    ["transcript", ".notice", "This is a long document"],
-    ["pruitt", ".notice", "This document is not in the library"],
-    ["reyes", ".notice", "The answer failed verification"],
-  ];
   const records = [];
-  for (const [typed, where, shown, use] of openings) {
+  for (const [typed, where, shown, use] of OPENINGS) {
     // Each in a page that has loaded nothing on demand before, and that learns of one deletion with its opening.
     const deleted = typed === "pruitt" ? "State-v-Pruitt_2015_No-14-2290.pdf" : "spare.txt";
     await library.put("spare.txt", "spare");
