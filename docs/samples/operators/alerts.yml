@@ -1,4 +1,4 @@
-# Prometheus rules for nodes scraped under the job name `lanternfold`. The sections named are in docs/operators.md.
+# Prometheus rules for nodes scraped under the job name `lanternfold`. The sections named are in docs/tenants.md.
 groups:
   - name: lanternfold
     rules:

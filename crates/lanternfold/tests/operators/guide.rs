@@ -1,4 +1,4 @@
-//! A shell that follows docs/operators.md.
+//! A shell that follows docs/tenants.md.
 
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::process::CommandExt;
@@ -13,8 +13,9 @@ use tempfile::TempDir;
 
 use crate::{PROGRAM, turn};
 
-const GUIDE: &str = include_str!("../../../../docs/operators.md");
+const GUIDE: &str = include_str!("../../../../docs/tenants.md");
 const WEB_GUIDE: &str = include_str!("../../../../docs/web.md");
+const MONITORING: &str = include_str!("../../../../docs/monitoring.md");
 const ALERTS: &str = include_str!("../../../../docs/samples/operators/alerts.yml");
 const DONE: &str = "-- done --";
 
@@ -195,7 +196,8 @@ fn the_metrics_that_the_guide_and_the_alerts_name_exist_and_follow_what_happens(
         await metrics '^lanternfold_roster_version 2$'"#,
     );
     let metrics = shell.run("page metrics");
-    let words = [GUIDE, ALERTS].into_iter().flat_map(|text| text.split(|c: char| !c.is_alphanumeric() && c != '_'));
+    let words =
+        [GUIDE, MONITORING, ALERTS].into_iter().flat_map(|text| text.split(|c: char| !c.is_alphanumeric() && c != '_'));
     for name in words.filter(|word| word.starts_with("lanternfold_")) {
         assert!(metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "there is no {name}");
     }
