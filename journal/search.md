@@ -61,7 +61,7 @@ The reading of headings was then tried on 144 other opinions of that court, as t
 year, and four of those titles had a word parted at the end of a line. With both faults mended, all 144 have theirs.
 
 **No real PDF of a lower court was at hand.** Their headings are tested on 10 invented first pages in the layouts of federal
-appeals, district and state courts (`details/headings.txt`). Expect misses on real ones.
+appeals, district and state courts (`guessing/headings.txt`). Expect misses on real ones.
 
 Among the 400,000 invented cases, a title alone put the wanted case first for 17 of 20, since many cases share a title such as
 "State v." a common name. With the year, or any number, it was always among the first three.

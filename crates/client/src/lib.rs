@@ -43,8 +43,8 @@ use lanternfold_net::gather::history::{self, Peers};
 use lanternfold_net::transport::Dialer;
 pub use lanternfold_net::transport::Traffic;
 pub use lanternfold_protocol::catalog::{
-    Catalog, Date, Details, DetailsError, Entry, Fields, Limits, Listed, Listing, MAX_PARTS, Name, NameError, NameKey,
-    Receipt,
+    Catalog, Date, Details, DetailsError, Entry, Fields, Heading, Limits, Listed, Listing, MAX_PARTS, Name, NameError,
+    NameKey, Receipt,
 };
 use lanternfold_protocol::timing::READER_DEADLINE;
 use lanternfold_protocol::trust::Role;

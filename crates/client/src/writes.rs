@@ -1,7 +1,9 @@
 //! A writer's calls: a document is checked against the library's limits, packed, and handed to the network half.
 
 use bytes::Bytes;
-use lanternfold_protocol::catalog::{Details, Limits, MAX_PARTS, Name, Packed, Receipt, Upload, WriteId};
+use lanternfold_protocol::catalog::{
+    Change, Details, Heading, Limits, MAX_PARTS, Name, Packed, Receipt, Upload, WriteId,
+};
 use lanternfold_protocol::offload;
 
 use crate::{Client, Error};
@@ -21,7 +23,9 @@ impl Client {
         self.write(WriteId(rand::random()), name, Some(document.into())).await
     }
 
-    /// As [`Self::put`], with details for searching. If the document turns out to be long, `text` is awaited and stored
+    /// As [`Self::put`], with details for searching. The librarian guesses those that are absent from the `heading`.
+    ///
+    /// If the document turns out to be long, `text` is awaited and stored
     /// in the same commit under [`Name::of_text`], unless it does not fit a slot or somebody has uploaded
     /// a document of that name.
     pub async fn put_with(
@@ -29,11 +33,13 @@ impl Client {
         name: Name,
         document: Bytes,
         details: Details,
+        heading: Option<Heading>,
         earlier: EarlierDetails,
         text: impl Future<Output = Option<String>>,
     ) -> Result<Receipt, Error> {
         let clears_details = earlier == EarlierDetails::Clear;
-        let (mut upload, limits) = (Upload { details, clears_details, ..self.pack(document).await? }, self.limits());
+        let mut upload = Upload { details, clears_details, heading, ..self.pack(document).await? };
+        let limits = self.limits();
         if upload.document.is_long()
             && let Some(text) = text.await
         {
@@ -47,6 +53,12 @@ impl Client {
         self.write(WriteId(rand::random()), name, None).await
     }
 
+    /// Replaces all of a document's details, without sending or retrieving the document. If the receipt says that the
+    /// name did not exist, nothing was changed.
+    pub async fn describe(&self, name: Name, details: Details) -> Result<Receipt, Error> {
+        self.change(WriteId(rand::random()), name, Change::Describe(details)).await
+    }
+
     /// A put, or without a document a delete, under an id of the caller's that no other write may ever have.
     pub async fn write(&self, id: WriteId, name: Name, document: Option<Bytes>) -> Result<Receipt, Error> {
         let upload = match document {
@@ -58,12 +70,16 @@ impl Client {
 
     /// As [`Self::write`], of a document that the caller has packed.
     pub async fn write_packed(&self, id: WriteId, name: Name, upload: Option<Upload>) -> Result<Receipt, Error> {
+        self.change(id, name, upload.map_or(Change::Delete, Change::Put)).await
+    }
+
+    async fn change(&self, id: WriteId, name: Name, change: Change) -> Result<Receipt, Error> {
         if !self.can_write() {
             return Err(Error::NotAuthorised(format!("this is a {}'s profile; writing takes a writer's", self.role)));
         }
         let is_provisional = self.is_provisional;
         let written =
-            self.device.ask(|network| async move { network.write(id, name, upload, is_provisional).await }).await;
+            self.device.ask(|network| async move { network.write(id, name, change, is_provisional).await }).await;
         written.map_err(|disconnected| Error::UnknownOutcome(disconnected.to_string()))?
     }
 

@@ -9,6 +9,7 @@
 mod checkpoints;
 mod commit;
 mod delivery;
+mod guessing;
 mod recovery;
 pub mod register;
 mod seating;
@@ -19,7 +20,7 @@ mod watch;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternfold_protocol::catalog::{Limits, Piece, Receipt};
+use lanternfold_protocol::catalog::{Change, Limits, Piece, Receipt};
 use lanternfold_protocol::messages::{Call, GetPiece, GetStatus, Request, Settle, State, Status, Write};
 use lanternfold_protocol::timing::REGISTER_LATE;
 use lanternfold_protocol::trust::{Digest, SigningKey};
@@ -31,7 +32,7 @@ use tokio::time::Instant;
 use crate::commit::Committer;
 pub use crate::recovery::{Recovered, RecoveryError, recover_register};
 use crate::register::Register;
-use crate::seating::Put;
+use crate::seating::{Edit, Put};
 use crate::settling::Settling;
 
 const UNDELIVERED_BYTES: usize = 1 << 30;
@@ -55,10 +56,9 @@ pub struct Librarian {
 
 /// A write and its waiting writer.
 struct Pending {
-    /// Without its document.
+    /// Its change has been taken out, and is in `edit`.
     write: Write,
-    /// For a put, its document, hashed.
-    document: Option<Put>,
+    edit: Edit,
     /// Whether it was in a manifest that we tried to put in the register.
     in_doubt: bool,
     /// Held until the write has left the queue, even if its writer takes it back.
@@ -109,16 +109,21 @@ impl Librarian {
         let members = self.membership.members();
         let (scheme, limits) = (members.roster.scheme, Limits::of(&members.roster));
         let (place, name) = (account.take_write()?, write.name.clone());
-        let document = match write.document.take() {
-            Some(upload) => {
-                let put =
-                    account.offload(move || upload.afresh(limits).map(|upload| Put::new(&scheme, &name, &upload)));
-                Some(put.await.map_err(|unfit| Refusal::Invalid(unfit.to_string()))?)
+        let edit = match std::mem::replace(&mut write.change, Change::Delete) {
+            Change::Delete => Edit::Delete,
+            Change::Describe(details) => Edit::Describe(details),
+            Change::Put(mut upload) => {
+                let put = account.offload(move || {
+                    if let Some(heading) = upload.heading.take() {
+                        upload.details = upload.details.or_guessed(&guessing::details(&heading));
+                    }
+                    upload.afresh(limits).map(|upload| Put::new(&scheme, &name, &upload))
+                });
+                Edit::Put(put.await.map_err(|unfit| Refusal::Invalid(unfit.to_string()))?)
             }
-            None => None,
         };
         let (reply, outcome) = oneshot::channel();
-        _ = self.queue.send(Pending { write, document, in_doubt: false, place, reply });
+        _ = self.queue.send(Pending { write, edit, in_doubt: false, place, reply });
         outcome.await.unwrap_or(Err(Refusal::Broken))
     }
 }

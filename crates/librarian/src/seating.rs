@@ -31,6 +31,13 @@ pub struct Plan<'a> {
     described: BTreeMap<Name, Details>,
 }
 
+/// A writer's change, checked and ready to be planned.
+pub enum Edit {
+    Delete,
+    Put(Put),
+    Describe(Details),
+}
+
 /// What a put seats: each part under its name in the catalog, hashed.
 #[derive(Clone)]
 pub struct Put {
@@ -155,6 +162,16 @@ impl Plan<'_> {
             }
         }
         old_parts > 0
+    }
+
+    /// Replaces a document's details. Returns whether it exists. The text of a long PDF has no details, and gets none.
+    pub fn describe(&mut self, name: &Name, details: Details) -> bool {
+        let Some(entry) = self.entry(name).filter(|entry| !entry.is_text) else { return false };
+        // A manifest's names must lie in its stripes, so this is planned as a move to the same seat.
+        self.row(self.seating.scheme.stripe_and_seat(entry.slot).0);
+        self.names.insert(name.clone(), Some(entry));
+        self.described.insert(name.clone(), details);
+        true
     }
 
     /// Whether readers could not tell a new name from another, whose hash begins alike. It takes a search to find two.

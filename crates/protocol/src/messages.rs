@@ -5,7 +5,7 @@ use lanternfold_scheme::{Scheme, Widths};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{CheckpointId, Head, MAX_STRIPES, Name, Piece, Receipt, SnapshotId, Upload, WriteId};
+use crate::catalog::{Change, CheckpointId, Head, MAX_STRIPES, Name, Piece, Receipt, SnapshotId, WriteId};
 use crate::refusal::printable_if_any;
 use crate::trust::encoding::{at_most, decode_sharing, decode_start, encode, shared, shared_list};
 use crate::trust::{Digest, Mask, MaskNonce, PublicKey, Role, Roster, Signature, Signed, Statement};
@@ -500,7 +500,7 @@ pub struct Compact {
     pub checkpoint: CheckpointId,
 }
 
-/// To a librarian: a put, or without a document a delete.
+/// To a librarian: a put, a delete or a correction of details.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Write {
     /// The same in every try, so that the write is applied at most once.
@@ -508,10 +508,10 @@ pub struct Write {
     /// A snapshot from before the first try. A librarian that no longer remembers every write since then cannot tell
     /// a retry from a new write, and says that it has expired.
     pub after: u64,
-    /// The name to put or delete.
+    /// The document's name.
     pub name: Name,
-    /// What to put, or `None` to delete.
-    pub document: Option<Upload>,
+    /// What becomes of it.
+    pub change: Change,
     /// Asks for the receipt before the commit has settled. Such a write is safely stored, but is not acknowledged until
     /// a [`Settle`] has been answered.
     pub is_provisional: bool,

@@ -1,7 +1,7 @@
 //! The bytes on the wire. A change that fails these needs a new wire version: see `Versions::wire`.
 
 use bytes::Bytes;
-use lanternfold_protocol::catalog::{Head, Name, Packed, SnapshotId, WriteId};
+use lanternfold_protocol::catalog::{Change, Details, Head, Name, Packed, SnapshotId, WriteId};
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Digest, PublicKey, Role};
@@ -24,16 +24,16 @@ fn requests_keep_their_bytes() {
     let (head, digest) = (decode::<Head>(&bytes(HEAD)).unwrap(), Digest([0xaa; 32]));
     let newest = SnapshotId { number: 300, manifest: digest };
     assert_eq!((head.id, head.roster), (newest, 1));
-    let write = |document| Write {
+    let write = |change| Write {
         id: WriteId([0xdd; 16]),
         after: 9,
         name: Name::new("é").unwrap(),
-        document,
+        change,
         is_provisional: false,
     };
     let widths = [6, 3].into_iter().collect();
     let ask = Ask { finished: vec![[0xee; 16]], ..Ask::new(head, "abc".into(), "de".into(), 128, widths) };
-    let known: [(Request, &str); 18] = [
+    let known: [(Request, &str); 19] = [
         (GetStatus.into(), "00"),
         (GetRoster { newer_than: 2 }.into(), "01 02"),
         (GetManifests { newest, above: 5 }.into(), "03 ac02 aa*32 05"),
@@ -45,10 +45,11 @@ fn requests_keep_their_bytes() {
         (Stage { manifest: "m".into(), pieces: Vec::new() }.into(), "08 01 6d 00"),
         (Publish { head, is_settled: true }.into(), &format!("09 {HEAD} 01")),
         (
-            write(Some(Packed::verbatim("abc".into()).into())).into(),
-            "0b dd*16 09 02 c3a9 01 03 00 01 03 616263 00 00 00 00",
+            write(Change::Put(Packed::verbatim("abc".into()).into())).into(),
+            "0b dd*16 09 02 c3a9 01 03 00 01 03 616263 00 00 00 00 00",
         ),
-        (write(None).into(), "0b dd*16 09 02 c3a9 00 00"),
+        (write(Change::Delete).into(), "0b dd*16 09 02 c3a9 00 00"),
+        (write(Change::Describe(Details::default())).into(), "0b dd*16 09 02 c3a9 02 00 00"),
         (StageCopy { manifest: "m".into(), sibling: PublicKey([0xbb; 32]) }.into(), "0e 01 6d bb*32"),
         (GetNews { after: 9, parked: Some([0xdd; 16]) }.into(), "14 09 01 dd*16"),
         (Prepare { id: [0xdd; 16], sealed: vec!["abc".into()], warm_up: true }.into(), "15 dd*16 01 03 616263 01"),

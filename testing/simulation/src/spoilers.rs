@@ -9,7 +9,7 @@ use futures::future::join_all;
 use lanternfold_client::{Name, Options};
 use lanternfold_history::Outcome;
 use lanternfold_net::gather::history::{Peers, Source};
-use lanternfold_protocol::catalog::{SnapshotId, WriteId};
+use lanternfold_protocol::catalog::{Change, SnapshotId, WriteId};
 use lanternfold_protocol::messages::{Answer, Ask, Call, GetManifests, GetPiece, GetStatus, Request, State, Write};
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Digest, Role, Roster};
@@ -279,7 +279,7 @@ fn a_writer_that_floods_the_librarian_does_not_keep_the_others_out() {
                 let (id, name) = (WriteId(dice::array()), Name::new("absent").unwrap());
                 _ = timeout(
                     patience,
-                    librarian.call(Write { is_provisional: false, id, after: u64::MAX, name, document: None }),
+                    librarian.call(Write { is_provisional: false, id, after: u64::MAX, name, change: Change::Delete }),
                 )
                 .await;
             };

@@ -1,7 +1,7 @@
 /** Where the caller meets the two halves. This file only carries messages between them, and decides nothing. */
 
 import type { ListingUpdate } from "./catalog/listing.ts";
-import { checkName, lineOf } from "./catalog/names.ts";
+import { checkName, lineOf, startOf } from "./catalog/names.ts";
 import { ReaderError } from "./error.ts";
 import type { Start } from "./halves.ts";
 import type { NetworkHalf, News } from "./network/half.ts";
@@ -10,7 +10,17 @@ import { type Bytes, utf8 } from "./protocol/bytes.ts";
 import type { SecretHalf } from "./secret/half.ts";
 import type { Session } from "./session/session.ts";
 import { connect, type Remote } from "./threads.ts";
-import type { About, Config, GetOptions, LibraryStatus, Progress, PutOptions, Receipt, Retrieved } from "./types.ts";
+import type {
+  About,
+  Config,
+  Details,
+  GetOptions,
+  LibraryStatus,
+  Progress,
+  PutOptions,
+  Receipt,
+  Retrieved,
+} from "./types.ts";
 
 /** What a reader needs of a worker. */
 export interface Thread {
@@ -163,20 +173,22 @@ export class Reader {
   async put(
     name: string,
     bytes: Uint8Array,
-    { details = {}, guessed = {}, clearDetails = false, text, provisional = false }: PutOptions = {},
+    { details = {}, heading, clearDetails = false, text, provisional = false }: PutOptions = {},
   ): Promise<Receipt> {
     this.#checkWrite(name);
-    const line = lineOf(details, guessed);
+    const line = lineOf(details);
     const document = await this.#network.pack(bytes as Bytes);
     const words = document.parts.length > 1 ? await text?.() : undefined;
     const encoded = words === undefined ? undefined : utf8(words);
     const packed =
       encoded && encoded.length <= this.about.documentBytes ? await this.#network.pack(encoded) : undefined;
     const upload = {
+      kind: "put" as const,
       document,
       text: packed?.parts.length === 1 ? packed : undefined,
       details: line,
       clearsDetails: clearDetails,
+      heading: heading && { pdfTitle: heading.pdfTitle && startOf(heading.pdfTitle), text: startOf(heading.text) },
     };
     return this.#network.write(name, upload, provisional);
   }
@@ -189,7 +201,13 @@ export class Reader {
   /** Deletes a document, and with a long PDF its text. */
   async delete(name: string): Promise<Receipt> {
     this.#checkWrite(name);
-    return this.#network.write(name, undefined, false);
+    return this.#network.write(name, { kind: "delete" }, false);
+  }
+
+  /** Replaces all of a document's details, without sending or retrieving it. If it does not exist, nothing changes. */
+  async describe(name: string, details: Details): Promise<Receipt> {
+    this.#checkWrite(name);
+    return this.#network.write(name, { kind: "describe", details: lineOf(details) }, false);
   }
 
   /** Finishes storing the catalog, and ends both workers. Operations that are still under way fail. */

@@ -74,8 +74,11 @@ export interface GetOptions {
 export interface PutOptions {
   /** Each stays with the name until it is given anew, or cleared. */
   details?: Details;
-  /** What the document says of itself. It counts only where no writer has given a detail. */
-  guessed?: Details;
+  /**
+   * The start of a text, or the text of a PDF's first four pages and the `Title` of its metadata, even if that is empty.
+   * From it the librarian guesses the details that no writer has given.
+   */
+  heading?: { pdfTitle?: string; text: string };
   /** Drops the details that the name had. */
   clearDetails?: boolean;
   /** Called only if the document turns out to be long. Its text is stored in the same commit, as `NAME.txt`. */

@@ -4,7 +4,6 @@
  */
 
 import { ReaderError, type Receipt } from "@lanternfold/reader";
-import { detailsOf } from "./details.ts";
 import {
   type Child,
   type Tone,
@@ -25,10 +24,12 @@ import { catchDrops, named } from "./dropping.ts";
 import { summary } from "./finder.ts";
 import { type Library, isRefusal } from "./library.ts";
 import type { Hit } from "./search/index.ts";
-import type { Viewer } from "./viewer/index.ts";
+import { type Viewer, isPdf } from "./viewer/index.ts";
 
 const AT_ONCE = 4;
 const CHANGEABLE_SHOWN = 5;
+/** As many as the command sends. */
+const HEADING_PAGES = 4;
 
 /** One without a file is a deletion. */
 interface Change {
@@ -91,6 +92,13 @@ export function startWriter(library: Library, viewer: Promise<Viewer>) {
     if (library.overview.catalog?.snapshot !== snapshot) findChangeable();
     snapshot = library.overview.catalog?.snapshot;
   });
+}
+
+/** What the librarian guesses a document's details from. */
+async function headingOf(bytes: Uint8Array, viewer: Viewer) {
+  if (!isPdf(bytes)) return { text: new TextDecoder().decode(bytes).split("\ufffd")[0] };
+  const pdf = await viewer.inspect(bytes, HEADING_PAGES);
+  return pdf && { pdfTitle: (pdf.title ?? "").replace(/[\s\p{Cc}]+/gu, " ").trim(), text: pdf.pages.join("") };
 }
 
 /** The changes of this visit, a few of which are on their way at a time. */
@@ -191,7 +199,7 @@ class Batch {
       const whole = (await viewer.inspect(bytes, Infinity))?.pages.join("\f");
       return whole && /[\p{L}\p{N}]/u.test(whole) ? whole : undefined;
     };
-    return library.put(name, bytes, { guessed: detailsOf(await viewer.inspect(bytes, 1)), text, provisional: true });
+    return library.put(name, bytes, { heading: await headingOf(bytes, viewer), text, provisional: true });
   }
 
   #report({ name, row }: Entry, tone: Tone | undefined, outcome: string, action?: Child) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, select_ok};
 use lanternfold_net::gather::quorum::{NO_LIMIT, any_of, first_of};
-use lanternfold_protocol::catalog::{Name, Receipt, Upload, WriteId};
+use lanternfold_protocol::catalog::{Change, Name, Receipt, WriteId};
 use lanternfold_protocol::messages::{GetStatus, Settle, State, Write};
 use lanternfold_protocol::timing::{
     BEAT, WRITER_CALL_LIMIT, WRITER_PATIENCE, WRITER_PATIENCE_IN_DOUBT, WRITER_SEARCH_DEADLINE, WRITER_SHORT_PATIENCE,
@@ -33,13 +33,7 @@ impl NetworkHalf {
     }
 
     /// Tries one librarian after another until the write is acknowledged, or trying again is of no use.
-    pub async fn write(
-        &self,
-        id: WriteId,
-        name: Name,
-        document: Option<Upload>,
-        is_provisional: bool,
-    ) -> Result<Receipt, Error> {
+    pub async fn write(&self, id: WriteId, name: Name, change: Change, is_provisional: bool) -> Result<Receipt, Error> {
         // Beside the tries, so that it never makes a refusal later.
         let watch_the_roster = async {
             self.check_librarians(ROSTER_LIFETIME).await;
@@ -50,7 +44,7 @@ impl NetworkHalf {
         };
         tokio::select! {
             biased;
-            outcome = self.keep_trying(Write { id, after: 0, name, document, is_provisional }) => outcome,
+            outcome = self.keep_trying(Write { id, after: 0, name, change, is_provisional }) => outcome,
             never = watch_the_roster => never,
         }
     }

@@ -2,11 +2,11 @@
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
-use lanternfold_client::{Details, Fields};
+use lanternfold_client::{Date, Details, Fields};
+use regex::Regex;
 use serde_json::{Map, Value};
-
-use super::numbers::parse_date;
 
 /// The details of some documents, each checked.
 #[derive(Default)]
@@ -102,8 +102,9 @@ fn row(entry: Entry) -> Result<(Row, Option<String>), String> {
             "docket" | "docket_number" => fields.docket = Some(text),
             "court" => fields.court = Some(text),
             "date" | "date_filed" | "year" => {
-                fields.date =
-                    fields.date.max(Some(parse_date(&text).ok_or("a date is written as 2012-03-21, or as 2012")?));
+                fields.date = fields
+                    .date
+                    .max(Some(Date::as_written(&text).ok_or("a date is written as 2012-03-21, or as 2012")?));
             }
             _ => {}
         }
@@ -123,6 +124,7 @@ fn text_of(value: Value) -> Option<String> {
 
 /// Citations that are given as one text have semicolons between them, or commas as in `566 U.S. 156, 132 S. Ct. 1376`.
 pub fn split_citations(text: &str) -> Vec<String> {
-    let parted = super::pattern!(r", (\d+ [A-Z])").replace_all(text, ";$1");
+    static BETWEEN: LazyLock<Regex> = LazyLock::new(|| Regex::new(r", (\d+ [A-Z])").expect("the pattern is valid"));
+    let parted = BETWEEN.replace_all(text, ";$1");
     parted.split(';').map(str::trim).filter(|one| !one.is_empty()).map(String::from).collect()
 }

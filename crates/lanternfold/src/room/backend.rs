@@ -8,12 +8,11 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lanternfold_client::search::{Page, Query};
-use lanternfold_client::{Class, EarlierDetails, Error, Fields, Name, Receipt, Retrieved};
+use lanternfold_client::{Class, Details, EarlierDetails, Error, Fields, Name, Receipt, Retrieved};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::task::{JoinHandle, spawn_blocking};
 
-use crate::details;
 use crate::room::library::{Library, Status};
 use crate::room::pdf::Sandbox;
 use crate::room::problem::{Kind, Problem};
@@ -124,7 +123,7 @@ impl Backend {
         pdfs: &Sandbox,
     ) -> Result<Receipt, Problem> {
         self.library.limits().admit(bytes.len() as u64).map_err(|unfit| Problem::new(Kind::TooLarge, unfit))?;
-        let details = details::complete(given, &bytes, pdfs).await.map_err(|why| Problem::new(Kind::BadInput, why))?;
+        let details = Details::new(&given).map_err(|why| Problem::new(Kind::BadInput, why))?;
         if !may_replace {
             self.library.refresh().await?;
             if self.library.listing().is_some_and(|listing| listing.get(name.as_str()).is_some()) {

@@ -10,6 +10,7 @@ use lanternfold_client::{
 };
 use serde::Serialize;
 
+use crate::details;
 use crate::room::pdf::Sandbox;
 
 /// Only `refresh`, `status`, `get_all`, `put` and `delete` use the network. [`Client`] describes them.
@@ -120,7 +121,8 @@ impl Library for Client {
         earlier: EarlierDetails,
         pdfs: &Sandbox,
     ) -> Result<Receipt, Error> {
-        self.put_with(name, bytes.clone(), details, earlier, pdfs.text(bytes)).await
+        let heading = details::heading(&bytes, pdfs).await;
+        self.put_with(name, bytes.clone(), details, heading, earlier, pdfs.text(bytes)).await
     }
 
     async fn delete(&self, name: Name) -> Result<Receipt, Error> {

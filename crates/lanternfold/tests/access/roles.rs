@@ -3,7 +3,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use lanternfold_client::Error;
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Commit, Head, Manifest, WriteId};
+use lanternfold_protocol::catalog::{Change, Commit, Head, Manifest, WriteId};
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::trust::Role::{self, *};
 use lanternfold_protocol::trust::{Credential, Digest, Roster, Signed, SigningKey, unix_seconds};
@@ -36,7 +36,10 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (AwaitPiece(digest).into(), &[Server]),
         (Publish { head, is_settled: true }.into(), &[Librarian]),
         (Compact { snapshot: head.id, checkpoint: Default::default() }.into(), &[Librarian]),
-        (Write { id: WriteId([0; 16]), after: 0, name, document: None, is_provisional: false }.into(), &[Writer]),
+        (
+            Write { id: WriteId([0; 16]), after: 0, name, change: Change::Delete, is_provisional: false }.into(),
+            &[Writer],
+        ),
         (Settle(1).into(), &[Writer]),
         (GetNews { after: 0, parked: None }.into(), &[Reader, Writer, Admin]),
         (GetCatchUp { after: 0, part: 0 }.into(), &[Reader, Writer, Admin]),

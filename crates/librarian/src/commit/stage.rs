@@ -8,6 +8,7 @@ use lanternfold_protocol::{Members, Refusal};
 use tokio::time::timeout;
 
 use super::{Committer, Current};
+use crate::seating::Edit;
 use crate::stripes::{self};
 use crate::{Pending, delivery};
 
@@ -29,16 +30,21 @@ impl Committer {
         let mut plan = seating.plan();
         let mut writes = Vec::new();
         take_turns(&mut self.pending);
-        let clashing = self.pending.extract_if(.., |Pending { write, document, .. }| {
+        let clashing = self.pending.extract_if(.., |Pending { write, edit, .. }| {
             let is_full =
                 plan.rows.len() >= STRIPES_IN_A_COMMIT || plan.names.len().max(writes.len()) >= WRITES_IN_A_COMMIT;
             if is_full || writes.iter().any(|&(id, _)| id == write.id) {
                 return false;
             }
-            if document.as_ref().is_some_and(|put| plan.clashes(put)) {
+            if matches!(edit, Edit::Put(put) if plan.clashes(put)) {
                 return true;
             }
-            writes.push((write.id, plan.write(&write.name, document.clone())));
+            let existed = match edit {
+                Edit::Delete => plan.write(&write.name, None),
+                Edit::Put(put) => plan.write(&write.name, Some(put.clone())),
+                Edit::Describe(details) => plan.describe(&write.name, details.clone()),
+            };
+            writes.push((write.id, existed));
             false
         });
         for Pending { reply, .. } in clashing {

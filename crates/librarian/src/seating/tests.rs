@@ -39,7 +39,7 @@ impl Model {
             assert_eq!(plan.write(&name, new), self.documents.remove(&name).is_some());
             self.documents.remove(&name.of_text().unwrap());
             let earlier = self.details.remove(&name).unwrap_or_default();
-            if let Some(Upload { document, text, details, clears_details }) = upload {
+            if let Some(Upload { document, text, details, clears_details, .. }) = upload {
                 let keeps = details == Details::default() && !clears_details;
                 self.details.insert(name.clone(), if keeps { earlier } else { details });
                 self.documents.extend(text.map(|text| (name.of_text().unwrap(), text.slots().collect())));

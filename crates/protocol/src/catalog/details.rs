@@ -39,6 +39,24 @@ pub struct Fields {
     pub date: Option<Date>,
 }
 
+/// The start of a document as plain text, from which the librarian guesses the details that its writer did not give.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Heading {
+    /// For a PDF, the `Title` of its metadata, which may be empty.
+    pub pdf_title: Option<String>,
+    /// The start of a text, or the text of a PDF's first pages, with a line break after every line.
+    pub text: String,
+}
+
+impl Heading {
+    /// A caption may follow a cover page, and the official reports give a case's citation on its odd pages only.
+    pub const PAGES: usize = 4;
+    /// No more of the text is read.
+    pub const MAX_TEXT_BYTES: usize = 16 << 10;
+    /// No more of the title is read.
+    pub const MAX_TITLE_BYTES: usize = 4 << 10;
+}
+
 /// A day of the calendar, or only a year. It is written `2012-03-21` or `2012`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
@@ -233,6 +251,27 @@ impl<Line> fmt::Debug for Details<Line> {
 }
 
 impl Date {
+    /// A date as American courts write it: `March 21, 2012`, `21 Mar. 2012`, `3/21/12` or `2012-03-21`.
+    pub fn as_written(text: &str) -> Option<Self> {
+        const MONTHS: [&str; 12] = ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"];
+
+        let lower = text.to_lowercase();
+        let numbers: Vec<u16> =
+            lower.split(|c: char| !c.is_ascii_digit()).filter_map(|part| part.parse().ok()).collect();
+        let (year, month, day) = match (MONTHS.iter().position(|month| lower.contains(month)), &numbers[..]) {
+            (None, &[year]) => return Self::new(year, None).ok(),
+            (Some(month), &[day, year]) => (year, month as u16 + 1, day),
+            (None, &[year @ 1000..=9999, month, day] | &[month, day, year]) => (year, month, day),
+            _ => return None,
+        };
+        let century = match year {
+            ..50 => 2000,
+            50..100 => 1900,
+            _ => 0,
+        };
+        Self::new(century + year, Some((month.try_into().ok()?, day.try_into().ok()?))).ok()
+    }
+
     /// Years run from 1000 to 9999.
     pub fn new(year: u16, month_and_day: Option<(u8, u8)>) -> Result<Self, DetailsError> {
         let is_leap = year.is_multiple_of(4) && (!year.is_multiple_of(100) || year.is_multiple_of(400));

@@ -18,13 +18,13 @@ mod table;
 mod whole;
 
 pub use checkpoint::{Blob, Checkpoint, CheckpointId, Contents, Part, ReadersPart, Section};
-pub use details::{Date, Details, DetailsError, Fields};
+pub use details::{Date, Details, DetailsError, Fields, Heading};
 pub use head::{Head, SnapshotId};
 pub use index::{Found, Index};
 pub use listing::{Listed, Listing};
 pub use manifest::{Attempt, Commit, Entry, MAX_STRIPES, Manifest, Receipt, WriteId};
 pub use name::{Name, NameError, NameKey};
-pub use packing::{Limits, MAX_EXPANSION, MAX_PARTS, Packed, Unfit, UnpackError, Upload, unpack};
+pub use packing::{Change, Limits, MAX_EXPANSION, MAX_PARTS, Packed, Unfit, UnpackError, Upload, unpack};
 pub use piece::{Label, Piece, Stripe};
 pub use seat::{Location, Seated};
 pub use whole::{Catalog, Fork, Summary};

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use lanternfold_scheme::Scheme;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::Details;
+use crate::catalog::{Details, Heading};
 use crate::trust::encoding::at_most;
 
 /// The most slots that one document may lie in.
@@ -34,6 +34,17 @@ pub struct Packed {
     parts: Vec<Bytes>,
 }
 
+/// What a write does to its name.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Change {
+    /// Removes the document.
+    Delete,
+    /// Stores or replaces the document.
+    Put(Upload),
+    /// Replaces all of the document's details, and leaves its bytes alone. It does nothing if there is no such document.
+    Describe(Details),
+}
+
 /// What one put stores.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Upload {
@@ -45,6 +56,8 @@ pub struct Upload {
     pub details: Details,
     /// Whether those are dropped first.
     pub clears_details: bool,
+    /// What the librarian guesses the other details from.
+    pub heading: Option<Heading>,
 }
 
 /// Why a library does not take a document.
@@ -183,7 +196,7 @@ impl Upload {
 
 impl From<Packed> for Upload {
     fn from(document: Packed) -> Self {
-        Self { document, text: None, details: Details::default(), clears_details: false }
+        Self { document, text: None, details: Details::default(), clears_details: false, heading: None }
     }
 }
 

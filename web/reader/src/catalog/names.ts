@@ -10,8 +10,7 @@ export const PART_MARK = "\x01";
 
 const CONTROL = /\p{Cc}/u;
 const MOST_CITATIONS = 6;
-/** A letter for each field. Those of the fields that were only guessed follow the date, after a question mark. */
-const GUESS_MARKS = "TDNCR";
+const HEADING_BYTES = 16 << 10;
 
 function demand(holds: boolean, rule: string) {
   if (!holds) throw new ReaderError("input", rule);
@@ -31,12 +30,14 @@ export function nameKey(name: string, part = 0): Bytes {
 }
 
 /** Checks details, and makes the line `title ⇥ date ⇥ docket ⇥ court ⇥ citation…` that they are stored as. */
-export function lineOf(given: Details, guessed: Details = {}): string {
-  const [first, second] = [fieldsOf(given), fieldsOf(guessed)];
-  const fields = first.map((field, at) => field || second[at]);
-  const marks = [...GUESS_MARKS].filter((_, at) => !first[at] && second[at]).join("");
-  if (marks) fields[1] += `?${marks}`;
-  return fields.join("\t").replace(/\t+$/, "");
+export function lineOf(details: Details): string {
+  return fieldsOf(details).join("\t").replace(/\t+$/, "");
+}
+
+/** As much of a heading as a librarian reads. */
+export function startOf(text: string): string {
+  const { read } = new TextEncoder().encodeInto(text, new Uint8Array(HEADING_BYTES));
+  return text.slice(0, read).toWellFormed();
 }
 
 function fieldsOf({ title, date = "", docket, court, citations = [] }: Details): string[] {

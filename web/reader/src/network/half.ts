@@ -13,7 +13,7 @@ import { ReaderError } from "../error.ts";
 import type { Answered, Handover, Order } from "../handover.ts";
 import { type Bytes, check, Malformed, randomBytes } from "../protocol/bytes.ts";
 import { GetSurvey, type Head, isSame, Pin, Retrieve } from "../protocol/messages.ts";
-import type { Fold, Packed, Queries, Upload } from "../protocol/messages.ts";
+import type { Fold, Packed, Queries, Change as Edit } from "../protocol/messages.ts";
 import { Refused, refused } from "../protocol/refusal.ts";
 import { admits, isVoid, type VerifiedPin, verifyPin } from "../protocol/roster.ts";
 import { answerBytes, areSteps, type Scheme } from "../scheme/settings.ts";
@@ -278,8 +278,8 @@ export class NetworkHalf {
     );
   }
 
-  async write(name: string, document: Upload | undefined, isProvisional: boolean): Promise<Receipt> {
-    const receipt = await this.#writer.write(name, document, isProvisional);
+  async write(name: string, change: Edit, isProvisional: boolean): Promise<Receipt> {
+    const receipt = await this.#writer.write(name, change, isProvisional);
     void this.#upkeep?.checkListing();
     return receipt;
   }

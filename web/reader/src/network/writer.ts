@@ -2,7 +2,7 @@
 
 import { ReaderError } from "../error.ts";
 import { equal, randomBytes } from "../protocol/bytes.ts";
-import { GetStatus, Settle, type Upload, Write } from "../protocol/messages.ts";
+import { type Change, GetStatus, Settle, Write } from "../protocol/messages.ts";
 import { errorOf, type Reason, reasonOf, refused } from "../protocol/refusal.ts";
 import type { Receipt } from "../types.ts";
 import type { Front } from "./front.ts";
@@ -35,10 +35,9 @@ export class Writer {
     this.#membership = membership;
   }
 
-  /** A put, or without a document a delete. */
-  async write(name: string, document: Upload | undefined, isProvisional: boolean): Promise<Receipt> {
+  async write(name: string, change: Change, isProvisional: boolean): Promise<Receipt> {
     const [write, began, inVain] = [
-      { id: randomBytes(16), after: 0, name, document, isProvisional },
+      { id: randomBytes(16), after: 0, name, change, isProvisional },
       now(),
       new Set<Front>(),
     ];

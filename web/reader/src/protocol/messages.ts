@@ -67,8 +67,18 @@ export type Status = Of<typeof Status>;
 export const Packed = struct({ length: uint, compressed: bool, parts: list(bytes) });
 export type Packed = Of<typeof Packed>;
 
-export const Upload = struct({ document: Packed, text: option(Packed), details: string, clearsDetails: bool });
-export type Upload = Of<typeof Upload>;
+export const Change = variants({
+  delete: nothing,
+  put: struct({
+    document: Packed,
+    text: option(Packed),
+    details: string,
+    clearsDetails: bool,
+    heading: option(struct({ pdfTitle: option(string), text: string })),
+  }),
+  describe: struct({ details: string }),
+});
+export type Change = Of<typeof Change>;
 
 const why = struct({ why: string });
 export const Refusal = variants({
@@ -129,7 +139,7 @@ export const GetManifests = call(3, struct({ newest: SnapshotId, above: uint }),
 export const GetBlob = call(4, struct({ checkpoint: uint, digest }), bytes);
 export const Write = call(
   11,
-  struct({ id: fixed(16), after: uint, name: string, document: option(Upload), isProvisional: bool }),
+  struct({ id: fixed(16), after: uint, name: string, change: Change, isProvisional: bool }),
   struct({ snapshot: uint, existed: bool }),
 );
 export const Pin = call(12, fixed(16), PinRound);

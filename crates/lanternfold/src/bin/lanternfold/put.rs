@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::future::OptionFuture;
 use lanternfold::details::{self, List};
 use lanternfold::room::pdf::Sandbox;
-use lanternfold_client::{Client, EarlierDetails, Error, Fields, MAX_PARTS, Name, Receipt};
+use lanternfold_client::{Client, Details, EarlierDetails, Error, Fields, MAX_PARTS, Name, Receipt};
 use lanternfold_protocol::catalog::Limits;
 use tokio::sync::Semaphore;
 use walkdir::WalkDir;
@@ -155,8 +155,10 @@ impl Upload {
             .and_then(|file| file.take((MAX_PARTS * slot_bytes) as u64 + 1).read_to_end(&mut document));
         read.map_err(Failure::bad_input).context("cannot read it")?;
         let document = Bytes::from(document);
-        let details = details::complete(self.given.clone().unwrap_or_default(), &document, pdfs).await?;
-        Ok(client.put_with(self.name.clone(), document.clone(), details, self.earlier, pdfs.text(document)).await?)
+        let details = Details::new(&self.given.clone().unwrap_or_default())?;
+        let heading = details::heading(&document, pdfs).await;
+        let text = pdfs.text(document.clone());
+        Ok(client.put_with(self.name.clone(), document, details, heading, self.earlier, text).await?)
     }
 }
 

@@ -1,11 +1,10 @@
 //! Finds a paper's own docket number, date and citations, as apart from those of the cases that it mentions.
 
-use lanternfold_client::Date;
+use lanternfold_protocol::catalog::Date;
 
 use super::lines::is_prose;
 use super::pattern;
 
-const MONTHS: [&str; 12] = ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"];
 pub const DATE: &str = r"(?i:(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.? ?\d{1,2}(?:st|nd|rd|th)?,? \d{4}|\d{1,2} (?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\.?,? \d{4}|\d{4}-\d\d-\d\d|\d{1,2}[/-]\d{1,2}[/-](?:\d{4}|\d\d)\b)";
 /// A volume, a reporter and a page, or a court's own citation such as `2019 IL 123456` or `2012-Ohio-1234`.
 pub const CITATION: &str = r"(?:\d{4}-[A-Z][A-Za-z]{1,4}-\d+|\d{4} [A-Z]{2,5}(?: App| Slip Op)?(?: \(\w+\))? ?\d+|\d{1,4} [A-Z][A-Za-z]{0,5}\.(?: ?(?:[A-Z][A-Za-z'’]{0,5}\.?|\d(?:d|th)))* \d{1,6})";
@@ -40,25 +39,7 @@ pub fn date(head: &[String]) -> Option<Date> {
         let lines = headings.array_windows().filter(|[before, _]| !is_of_hearing(before));
         lines.filter_map(|[_, line]| pattern!(r"^[\[(]?(", DATE, r")[\])]?\.?$").captures(line)).next()
     };
-    parse_date(&patterns.iter().find_map(|pattern| pattern.captures(&text)).or_else(alone)?[1])
-}
-
-/// A date as American courts write it: `March 21, 2012`, `21 Mar. 2012`, `3/21/12` or `2012-03-21`.
-pub fn parse_date(text: &str) -> Option<Date> {
-    let lower = text.to_lowercase();
-    let numbers: Vec<u16> = lower.split(|c: char| !c.is_ascii_digit()).filter_map(|part| part.parse().ok()).collect();
-    let (year, month, day) = match (MONTHS.iter().position(|month| lower.contains(month)), &numbers[..]) {
-        (None, &[year]) => return Date::new(year, None).ok(),
-        (Some(month), &[day, year]) => (year, month as u16 + 1, day),
-        (None, &[year @ 1000..=9999, month, day] | &[month, day, year]) => (year, month, day),
-        _ => return None,
-    };
-    let century = match year {
-        ..50 => 2000,
-        50..100 => 1900,
-        _ => 0,
-    };
-    Date::new(century + year, Some((month.try_into().ok()?, day.try_into().ok()?))).ok()
+    Date::as_written(&patterns.iter().find_map(|pattern| pattern.captures(&text)).or_else(alone)?[1])
 }
 
 /// Those that stand on a line of their own in the heading, or after "Cite as" on any page. A slip opinion has none.

@@ -1,6 +1,6 @@
 //! Reads a case's name and its court from the heading of an opinion, or from the one line of a PDF's `Title`.
 
-use lanternfold_client::Fields;
+use lanternfold_protocol::catalog::{Date, Fields};
 
 use super::lines::{self, in_title_case, is_prose};
 use super::numbers::{self, CITATION, DATE};
@@ -38,17 +38,25 @@ pub fn read_label(label: &str) -> (Fields, bool) {
     let (part, title) = (|name| parts.name(name).map(|part| part.as_str()), &parts["title"]);
     let names_a_case = pattern!(r"\S (?i:v\.?|vs\.?) \S|", WITHOUT_PARTIES).is_match(title)
         || part("docket").and(part("date")).is_some();
-    let is_junk = pattern!(r"(?i)[\\_]|^\S*$|^(?:untitled|document|microsoft|scan)|^\PL*$").is_match(title)
-        || part("ending").is_some()
-        || label.starts_with("Microsoft");
+    let is_junk = is_junk(title) || part("ending").is_some() || label.starts_with("Microsoft");
     let fields = Fields {
         title: (names_a_case || !is_junk).then(|| title.into()),
         citations: part("citation").filter(|_| names_a_case).into_iter().map(String::from).collect(),
         docket: part("docket").filter(|_| names_a_case).map(|docket| docket.replace('–', "-")),
         court: None,
-        date: part("date").filter(|_| names_a_case).and_then(numbers::parse_date),
+        date: part("date").filter(|_| names_a_case).and_then(Date::as_written),
     };
     (fields, names_a_case)
+}
+
+/// What a program, a template or the first line of a page put in a `Title`, and nobody would know a document by.
+fn is_junk(title: &str) -> bool {
+    let left_over = pattern!(
+        r"(?i)[\\_\[<{«]|^\S*$|^\PL*$|^(?:untitled|document|microsoft|scan|in the\b|case:? \d|page \d|form\b|rev\b)|",
+        r"\b(?:template|letterhead|macro|pleading paper|draft|caption|coversheet)\b|",
+        r"^(?:united states|state of|commonwealth of)(?: \w+){0,2}$",
+    );
+    left_over.is_match(title) || is_court(title) || is_seat(title) || is_aside(title)
 }
 
 /// Whether the text has any telling word of the title.

@@ -1,6 +1,8 @@
 //! Cuts the start of a court's paper into lines, and tells its headings from its sentences.
 
-use super::{TEXT_BYTES_READ, pattern};
+use lanternfold_protocol::catalog::Heading;
+
+use super::pattern;
 
 /// The heading is over by then. The notices that some courts print above it stay below this many lines of sentences.
 const MOST_LINES: usize = 120;
@@ -13,7 +15,7 @@ const INITIALS: &str = "AT&T EEOC EPA FDA FDIC FEC FERC II III INS IRS IV NAACP 
 
 /// Lines without the rules, borders and line numbers of a caption. Each column is a line of its own.
 pub fn of(text: &str) -> Vec<String> {
-    let text = text[..text.floor_char_boundary(TEXT_BYTES_READ)].replace(['‐', '‑', '–', '−', '\u{ad}'], "-");
+    let text = text[..text.floor_char_boundary(Heading::MAX_TEXT_BYTES)].replace(['‐', '‑', '–', '−', '\u{ad}'], "-");
     let columns = text.lines().flat_map(|line| pattern!(r"\s{4,}|\t|\s[):§|│┐┘](?:\s|$)|[_*=─-]{4,}x?").split(line));
     let tidy = |column: &str| {
         let column = column.trim_start_matches(|first: char| first.is_whitespace() || "):§|│>*".contains(first));

@@ -1,0 +1,77 @@
+//! Guesses a document's details from the [`Heading`] that its writer sends with it.
+//!
+//! This is done here, and not by each writer, so that the command, the page and any other program get the same details.
+//! No document is parsed here: a heading is a little plain text, read with regular expressions that take linear time.
+
+mod caption;
+mod lines;
+mod numbers;
+#[cfg(test)]
+mod tests;
+
+use lanternfold_protocol::catalog::{Details, Fields, Heading};
+
+/// Whatever the heading plainly says. One that says nothing gives no details.
+pub fn details(Heading { pdf_title, text }: &Heading) -> Details {
+    let fields = match pdf_title {
+        Some(title) => of_pdf(&title[..title.floor_char_boundary(Heading::MAX_TITLE_BYTES)], text),
+        None => of_text(text),
+    };
+    Details::new(&fields).unwrap_or_default()
+}
+
+fn of_pdf(title: &str, text: &str) -> Fields {
+    let (page, (label, names_a_case)) = (caption::read(text), caption::read_label(title));
+    // A court that reuses a file may leave another case's name in it.
+    let is_stale = page.title.is_some() && label.title.as_deref().is_some_and(|title| !caption::is_in(title, text));
+    let decided = page.date.filter(|_| label.date.is_some_and(|date| date.month_and_day().is_none()));
+    within_limits(match (names_a_case, is_stale) {
+        (true, false) => either(Fields { date: decided.or(label.date), ..label }, page),
+        (true, true) => page,
+        // A court's paper is known by its case. Any other `Title` on one comes from a template.
+        (false, _) if page.court.is_some() || page.docket.is_some() => page,
+        (false, _) => either(page, label),
+    })
+}
+
+/// Any text may mention a case, so only one that is headed by a court and a caption is taken for a court's paper.
+fn of_text(text: &str) -> Fields {
+    let fields = caption::read(text);
+    if fields.court.is_some() && fields.title.is_some() { within_limits(fields) } else { Fields::default() }
+}
+
+fn either(first: Fields, second: Fields) -> Fields {
+    Fields {
+        title: first.title.or(second.title),
+        citations: if first.citations.is_empty() { second.citations } else { first.citations },
+        docket: first.docket.or(second.docket),
+        court: first.court.or(second.court),
+        date: first.date.or(second.date),
+    }
+}
+
+/// So that nothing in a document can make its upload fail.
+fn within_limits(Fields { title, citations, docket, court, date }: Fields) -> Fields {
+    let cut = |text: String, limit| {
+        let text = text.replace(char::is_control, " ");
+        text[..text.floor_char_boundary(limit)].to_owned()
+    };
+    let citations = citations.into_iter().take(Details::MAX_CITATIONS);
+    Fields {
+        title: title.map(|title| cut(title, Details::MAX_TITLE_BYTES)),
+        citations: citations.map(|citation| cut(citation, Details::MAX_CITATION_BYTES)).collect(),
+        docket: docket.map(|docket| cut(docket, Details::MAX_DOCKET_BYTES)),
+        court: court.map(|court| cut(court, Details::MAX_COURT_BYTES)),
+        date,
+    }
+}
+
+/// A regular expression that is compiled at its first use, from parts that are put end to end.
+macro_rules! pattern {
+    ($($part:expr),+ $(,)?) => {{
+        static PATTERN: std::sync::LazyLock<regex::Regex> =
+            std::sync::LazyLock::new(|| regex::Regex::new(&[$($part),+].concat()).expect("the pattern is valid"));
+        &*PATTERN
+    }};
+}
+use pattern;

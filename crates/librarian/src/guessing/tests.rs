@@ -1,0 +1,89 @@
+//! The layouts are those of real courts. The cases are invented.
+
+use super::*;
+
+/// Title, docket number, court, date and citations.
+fn shown(Fields { title, citations, docket, court, date }: Fields) -> String {
+    let parts = [title, docket, court, date.map(String::from), Some(citations.join("; "))];
+    parts.map(Option::unwrap_or_default).join(" | ").trim_end_matches([' ', '|']).into()
+}
+
+const SLIP_OPINION: &str = "1\n(Slip Opinion)\nOCTOBER TERM, 2011\nSyllabus\n\
+    NOTE: Where it is feasible, a syllabus (headnote) will be released, as is\n\
+    See United States v. Detroit Timber & Lumber Co., 200 U. S. 321, 337.\nSUPREME COURT OF THE UNITED STATES\nSyllabus\n\
+    MCALDER HOUSING, LLC, ET AL. v.\nO’REYES\nCERTIORARI TO THE UNITED STATES COURT OF APPEALS FOR\nTHE NINTH CIRCUIT\n\
+    No. 10–209. Argued October 31, 2011—Decided March 21, 2012*\nRespondent was charged under state law. See\n466 U. S. 668.\n";
+
+#[test]
+fn headings_are_read_in_the_layouts_of_many_courts() {
+    let mut wrong = Vec::new();
+    for sample in include_str!("headings.txt").split("\n=== ").skip(1) {
+        let (expected, text) = sample.split_once('\n').unwrap();
+        wrong.extend(
+            Some(shown(of_pdf("", text))).filter(|got| got != expected).map(|got| format!("{got}\n{expected}\n")),
+        );
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+#[test]
+fn a_title_that_names_the_case_is_preferred_and_a_junk_or_stale_one_is_not() {
+    let rest = "10-209 | Supreme Court of the United States | 2012-03-21";
+    for title in ["10-209 Alder v. Reyes (03/21/12)", "10-209 Alder v. Reyes (3-21-2012)", "Alder v. Reyes (2012)"] {
+        assert_eq!(shown(of_pdf(title, SLIP_OPINION)), format!("Alder v. Reyes | {rest}"), "{title}");
+    }
+    for title in [
+        "",
+        "untitled",
+        "Microsoft Word - 10-209 final.doc",
+        r"C:\OP\10-209.wpd",
+        "Slip Opinion",
+        "9-1 Quagga v. Zebra",
+    ] {
+        assert_eq!(shown(of_pdf(title, SLIP_OPINION)), format!("McAlder Housing, LLC v. O’Reyes | {rest}"), "{title}");
+    }
+}
+
+#[test]
+fn a_pdf_without_a_caption_keeps_what_its_title_says() {
+    assert_eq!(shown(of_pdf("Alder v. Reyes, 566 U.S. 156 (2012)", "")), "Alder v. Reyes |  |  | 2012 | 566 U.S. 156");
+    assert_eq!(shown(of_pdf("141, Orig. Texas v. Ohio (3/5/18)", "")), "Texas v. Ohio | 141, Orig. |  | 2018-03-05");
+    assert_eq!(shown(of_pdf("A Tenant's Guide to Eviction", "You have rights.")), "A Tenant's Guide to Eviction");
+    assert_eq!(shown(of_pdf("scan0001.pdf", "")), "");
+}
+
+#[test]
+fn what_a_template_left_in_a_title_is_not_offered() {
+    for title in [
+        "UNITED STATES COURT OF APPEALS",
+        "IN THE SUPREME COURT OF THE STATE OF IDAHO",
+        "FOR THE NINTH CIRCUIT",
+        "NOT FOR PUBLICATION",
+        "Opinion Template 2010",
+        "Memorandum Opinion and Order",
+        "STATE OF MINNESOTA",
+        "Filed 3/21/12",
+        "[Type the document title]",
+        "No. 10-209",
+    ] {
+        assert_eq!(of_pdf(title, "").title, None, "{title}");
+    }
+    assert_eq!(of_pdf("Judge Alder's chambers file", "UNITED STATES DISTRICT COURT\nNo. 10-209\n").title, None);
+    assert_eq!(of_pdf("Anything at all", "UNITED STATES DISTRICT COURT\nNo. 10-209\n").title, None);
+}
+
+#[test]
+fn a_text_has_details_only_under_a_courts_heading() {
+    assert!(of_text(SLIP_OPINION).title.is_some());
+    assert_eq!(of_text("Notes on\nAlder v. Reyes\nMarch 21, 2012\n"), Fields::default());
+}
+
+proptest::proptest! {
+    #[test]
+    fn nothing_in_a_document_makes_details_that_are_refused(
+        title in "\\PC{0,500}",
+        text in "(SUPREME COURT OF |In re | v\\. |No\\. 1|Cite as 1 U\\.S\\. 1|O’|Mc|MC|É{1,200}|[0-9]{1,70}|\n|\n|(?s:.)){0,40}",
+    ) {
+        assert!(Details::new(&of_pdf(&title, &text)).is_ok() && Details::new(&of_text(&text)).is_ok());
+    }
+}
