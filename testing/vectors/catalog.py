@@ -7,6 +7,7 @@ from primitives import blake3, le32, listed, option, sha256, string, uint, zstd
 from scheme import ceiling, cut
 
 FORMAT = b"\2"
+NO_TEXT_INDEX = uint(0) + string(b"") + listed([])
 WORD = re.compile(rb"[0-9A-Za-z\x80-\xff]+")
 
 
@@ -128,7 +129,7 @@ class Library:
         keys = {row.slot: sha256(name.encode())[:8] for name, row in self.rows.items()}
         keys = [bytes([keys[slot][0] | 1]) + keys[slot][1:] if slot in keys else bytes(8) for slot in range(max(keys) + 1)]
         widths, digests = le32(*(one.width for one in self.stripes)), b"".join(one.digest for one in self.stripes)
-        return self.header(len(self.stripes), len(keys)) + widths + digests + b"".join(keys)
+        return self.header(len(self.stripes), len(keys)) + widths + digests + b"".join(keys) + NO_TEXT_INDEX
 
     def sorted_rows(self):
         return sorted((name.encode(), row) for name, row in self.rows.items())
@@ -142,7 +143,7 @@ class Library:
         """Ends snapshot 0."""
         count = max(row.slot for row in self.rows.values()) // self.scheme.seats + 1
         self.stripes = [Stripe(self.scheme, number, self.rows, uint(0, 0)) for number in range(count)]
-        summary = self.id() + listed(option(stripe.encode()) for stripe in self.stripes) + listed([]) + uint(0)
+        summary = self.id() + listed(option(stripe.encode()) for stripe in self.stripes) + listed([]) + uint(0) + NO_TEXT_INDEX
         self.sections = [self.index(), self.listing(), summary, planes([row.slot for _, row in self.sorted_rows()])]
         self.contents = b"".join(listed([sha256(section)]) for section in self.sections)
         self.changed = []
@@ -169,5 +170,6 @@ class Library:
             + listed(map(uint, self.vacated))
             + listed(uint(at) + option(self.stripes[at].encode()) for at in stripes)
             + listed(write + uint(existed) for write, existed in writes)
+            + option(None)
         )
         self.changed, self.vacated = [], []

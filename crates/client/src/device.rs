@@ -46,11 +46,19 @@ impl Device {
 
     /// As [`Self::get_all`], each with a retrieval of this class.
     pub async fn get_all_as(&self, names: &[Name], class: Class) -> Vec<Result<Retrieved, Error>> {
-        let wanted: Vec<_> = names.iter().map(|name| Wanted::new(name, class)).collect();
+        self.fetch_and_open(names.iter().map(|name| Wanted::new(name, class)).collect(), Delivery::open).await
+    }
+
+    /// Fetches them all, opens each, and returns at a moment that was set before the opening began.
+    pub(crate) async fn fetch_and_open<T: Send + 'static>(
+        &self,
+        wanted: Vec<Wanted>,
+        open: fn(&Delivery) -> Result<T, Error>,
+    ) -> Vec<Result<T, Error>> {
         let deliveries = join_all(wanted.into_iter().map(|wanted| self.fetch(wanted))).await;
         let delay = FixedDelay::for_opening(deliveries.iter().flatten());
         let delay = if deliveries.iter().all(Result::is_ok) { delay } else { delay.counted_from_now() };
-        let open = || deliveries.into_iter().map(|delivery| delivery?.open()).collect();
+        let open = move || deliveries.into_iter().map(|delivery| open(&delivery?)).collect();
         let opened = self.threads.on_opening(open, move || delay.end()).outcome().await;
         opened.expect("the secret half lasts as long as the client")
     }
@@ -58,10 +66,10 @@ impl Device {
     /// Runs both halves of one retrieval until its replies are in. Decoding them is left to [`Delivery::open`].
     pub(crate) async fn fetch(&self, wanted: Wanted) -> Result<Delivery, Error> {
         let (aimer, orders) = handover::channel();
-        let (network, newest, class) = (self.network.clone(), self.newest.clone(), wanted.class);
+        let (network, newest, purpose) = (self.network.clone(), self.newest.clone(), wanted.purpose);
         let openers = self.threads.on_aiming(wanted.aim_on_order(orders));
         let received =
-            self.threads.on_network(async move { network.retrieve(&newest, class, aimer).await }).outcome().await??;
+            self.threads.on_network(async move { network.retrieve(&newest, purpose, aimer).await }).outcome().await??;
         Ok(Delivery::new(openers.outcome().await?, received))
     }
 

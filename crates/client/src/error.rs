@@ -25,6 +25,9 @@ pub enum Error {
         /// The snapshot that was read.
         snapshot: u64,
     },
+    /// The index of the documents' text has been replaced since the caller read it. That is public.
+    #[error("the index of the documents' text has just been replaced; try again")]
+    Superseded,
     /// The folder in [`Options::state`](crate::Options::state) cannot be read or written.
     #[error("cannot use the reader's state in {}: {}", .0.display(), .1)]
     State(std::path::PathBuf, std::io::Error),

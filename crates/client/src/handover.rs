@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lanternfold_net::gather::Gathered;
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Head, Index, Limits};
+use lanternfold_protocol::catalog::{Head, Index, Limits, TextIndex};
 use lanternfold_protocol::messages::Fold;
 use lanternfold_protocol::queries::Secrets;
 use lanternfold_scheme::Scheme;
@@ -29,6 +29,16 @@ pub enum Class {
     Four = 4,
     /// A long retrieval that has room for any document.
     Sixteen = 16,
+}
+
+/// What a retrieval is for, as far as peers can see.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    Document(Class),
+    /// Blocks of the index of the text that was switched to at this snapshot.
+    Search {
+        switched: u64,
+    },
 }
 
 /// What the secret half needs to aim one set of queries.
@@ -96,6 +106,16 @@ impl Class {
     /// The long retrieval of this many slots, if there is one.
     pub fn long(slots: usize) -> Option<Self> {
         [Self::Four, Self::Sixteen].into_iter().find(|class| class.slots() == slots)
+    }
+}
+
+impl Purpose {
+    /// The sets of queries that it takes.
+    pub fn sets(self) -> usize {
+        match self {
+            Self::Document(class) => class.slots(),
+            Self::Search { .. } => TextIndex::BLOCKS_IN_A_SEARCH,
+        }
     }
 }
 

@@ -29,6 +29,7 @@ mod secret;
 // Public only so that the format of its log can be fuzzed.
 #[doc(hidden)]
 pub mod state;
+mod text_index;
 mod threads;
 mod writes;
 
@@ -43,8 +44,8 @@ use lanternfold_net::gather::history::{self, Peers};
 use lanternfold_net::transport::Dialer;
 pub use lanternfold_net::transport::Traffic;
 pub use lanternfold_protocol::catalog::{
-    Catalog, Date, Details, DetailsError, Entry, Fields, Heading, Limits, Listed, Listing, MAX_PARTS, Name, NameError,
-    NameKey, Receipt,
+    BlockNumber, Catalog, Date, Details, DetailsError, Entry, Fields, Generation, GenerationId, Heading, Limits,
+    Listed, Listing, MAX_PARTS, Name, NameError, NameKey, Receipt, TextIndex,
 };
 use lanternfold_protocol::timing::READER_DEADLINE;
 use lanternfold_protocol::trust::Role;
@@ -52,7 +53,7 @@ pub use lanternfold_protocol::trust::{Profile, ProfileError};
 use lanternfold_protocol::{Members, Network};
 use lanternfold_scheme::Scheme;
 pub use network::{LibraryStatus, NodeStatus};
-pub use secret::{Delivery, FixedDelay, Retrieved, Wanted};
+pub use secret::{Blocks, Delivery, FixedDelay, Retrieved, Wanted};
 pub use writes::EarlierDetails;
 
 use crate::network::{NetworkHalf, NewestHead};

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use lanternfold_protocol::catalog::{
     Change, Details, Heading, Limits, MAX_PARTS, Name, Packed, Receipt, Upload, WriteId,
 };
+use lanternfold_protocol::messages::Write;
 use lanternfold_protocol::offload;
 
 use crate::{Client, Error};
@@ -77,9 +78,8 @@ impl Client {
         if !self.can_write() {
             return Err(Error::NotAuthorised(format!("this is a {}'s profile; writing takes a writer's", self.role)));
         }
-        let is_provisional = self.is_provisional;
-        let written =
-            self.device.ask(|network| async move { network.write(id, name, change, is_provisional).await }).await;
+        let write = Write { id, after: 0, name, change, is_provisional: self.is_provisional };
+        let written = self.device.ask(|network| async move { network.write(write).await }).await;
         written.map_err(|disconnected| Error::UnknownOutcome(disconnected.to_string()))?
     }
 

@@ -129,8 +129,8 @@ impl Committer {
         }
     }
 
-    /// Makes at most one commit. With `housekeeping` it may also tidy, which is to move documents out of sparse stripes.
-    /// Returns whether it did, and so whether more of that may be due.
+    /// Makes at most one commit. With `housekeeping` it may also tidy, which is to move documents out of sparse stripes
+    /// or to erase unused blocks. Returns whether it did, and so whether more of that may be due.
     async fn turn(&mut self, members: &Arc<Members>, housekeeping: bool) -> Result<bool, TurnError> {
         // First finish the last commit, whoever made it: its author may have died before publishing it.
         self.swap().await?;
@@ -160,7 +160,7 @@ impl Committer {
     /// From here on the manifest may be committed without our hearing of it, so its writes can no longer be refused.
     fn propose(&mut self, manifest: &Manifest) {
         let proposed: BTreeSet<_> = manifest.writes.iter().map(|&(id, _)| id).collect();
-        self.pending.iter_mut().for_each(|pending| pending.in_doubt |= proposed.contains(&pending.write.id));
+        self.pending.iter_mut().for_each(|pending| pending.in_doubt |= proposed.contains(&pending.id));
         self.undecided = Some((manifest.parent_id(), manifest.id()));
     }
 
@@ -225,9 +225,9 @@ impl Committer {
 /// Answers the writes that `catalog`, which is published, has applied, and those too old to tell.
 fn acknowledge(pending: &mut Vec<Pending>, catalog: &Catalog, head: Head) {
     for one in std::mem::take(pending) {
-        match catalog.receipt(one.write.id) {
+        match catalog.receipt(one.id) {
             Some(receipt) => _ = one.reply.send(Ok(receipt)),
-            None if catalog.remembers_writes_after(one.write.after) => pending.push(one),
+            None if catalog.remembers_writes_after(one.after) => pending.push(one),
             None if one.in_doubt => _ = one.reply.send(Err(Refusal::Undecided("too many commits have passed".into()))),
             None => _ = one.reply.send(Err(Refusal::Expired(Box::new(head)))),
         }

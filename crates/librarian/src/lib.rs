@@ -15,13 +15,16 @@ pub mod register;
 mod seating;
 mod settling;
 mod stripes;
+mod text_index;
 mod watch;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternfold_protocol::catalog::{Change, Limits, Piece, Receipt};
-use lanternfold_protocol::messages::{Call, GetPiece, GetStatus, Request, Settle, State, Status, Write};
+use lanternfold_protocol::catalog::{Change, Limits, Name, Piece, Receipt, WriteId};
+use lanternfold_protocol::messages::{
+    Call, GetPiece, GetStatus, IndexChange, Request, Settle, State, Status, Write, WriteIndex,
+};
 use lanternfold_protocol::timing::REGISTER_LATE;
 use lanternfold_protocol::trust::{Digest, SigningKey};
 use lanternfold_protocol::{Account, Membership, Recent, Refusal, Reservation, Service};
@@ -34,6 +37,7 @@ pub use crate::recovery::{Recovered, RecoveryError, recover_register};
 use crate::register::Register;
 use crate::seating::{Edit, Put};
 use crate::settling::Settling;
+use crate::text_index::IndexWrite;
 
 const UNDELIVERED_BYTES: usize = 1 << 30;
 
@@ -56,14 +60,21 @@ pub struct Librarian {
 
 /// A write and its waiting writer.
 struct Pending {
-    /// Its change has been taken out, and is in `edit`.
-    write: Write,
-    edit: Edit,
+    id: WriteId,
+    /// See [`Write::after`].
+    after: u64,
+    subject: Subject,
     /// Whether it was in a manifest that we tried to put in the register.
     in_doubt: bool,
     /// Held until the write has left the queue, even if its writer takes it back.
     place: Reservation,
     reply: oneshot::Sender<Result<Receipt, Refusal>>,
+}
+
+/// What a write asks for, checked and hashed.
+enum Subject {
+    Document(Name, Edit),
+    Index(IndexWrite),
 }
 
 impl Librarian {
@@ -104,7 +115,6 @@ impl Librarian {
         status
     }
 
-    /// Queues a write for the task that commits, and waits for its receipt.
     async fn write(&self, account: &Arc<Account>, mut write: Write) -> Result<Receipt, Refusal> {
         let members = self.membership.members();
         let (scheme, limits) = (members.roster.scheme, Limits::of(&members.roster));
@@ -122,8 +132,25 @@ impl Librarian {
                 Edit::Put(put.await.map_err(|unfit| Refusal::Invalid(unfit.to_string()))?)
             }
         };
+        self.commit(write.id, write.after, Subject::Document(write.name, edit), place).await
+    }
+
+    async fn write_index(self: &Arc<Self>, account: &Arc<Account>, write: WriteIndex) -> Result<Receipt, Refusal> {
+        let WriteIndex { id, after, change } = write;
+        let (scheme, place) = (self.membership.members().roster.scheme, account.take_write()?);
+        let is_switch = matches!(change, IndexChange::Switch { .. });
+        let change = account.offload(move || IndexWrite::new(&scheme, change)).await?;
+        let receipt = self.commit(id, after, Subject::Index(change), place).await?;
+        if is_switch {
+            self.settle(receipt.snapshot).await?;
+        }
+        Ok(receipt)
+    }
+
+    /// Queues a write for the task that commits, and waits for its receipt.
+    async fn commit(&self, id: WriteId, after: u64, subject: Subject, place: Reservation) -> Result<Receipt, Refusal> {
         let (reply, outcome) = oneshot::channel();
-        _ = self.queue.send(Pending { write, edit, in_doubt: false, place, reply });
+        _ = self.queue.send(Pending { id, after, subject, in_doubt: false, place, reply });
         outcome.await.unwrap_or(Err(Refusal::Broken))
     }
 }
@@ -144,6 +171,7 @@ impl Service for Librarian {
                 }
                 Write::reply(Ok(receipt))
             }
+            Request::WriteIndex(write) => WriteIndex::reply(self.write_index(account, write).await),
             Request::Settle(Settle(snapshot)) => Settle::reply(self.settle(snapshot).await),
             Request::GetPiece(GetPiece { root, share }) => {
                 let piece = self.undelivered.lock().get(&(root, share));

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternfold_protocol::catalog::{
-    Catalog, Details, Entry, Fork, MAX_PARTS, Manifest, Name, Packed, Part, Seated, Upload,
+    Catalog, Details, Entry, Fork, MAX_PARTS, Manifest, Name, Packed, Part, Seated, TextIndex, Upload,
 };
 use lanternfold_scheme::{Scheme, Slot};
 
@@ -29,6 +29,8 @@ pub struct Plan<'a> {
     keys: BTreeMap<u64, Name>,
     /// The details of the documents that it puts.
     described: BTreeMap<Name, Details>,
+    /// The index of the text that it switches readers to.
+    pub switched_to: Option<TextIndex>,
 }
 
 /// A writer's change, checked and ready to be planned.
@@ -118,6 +120,7 @@ impl Seating {
             names: BTreeMap::new(),
             keys: BTreeMap::new(),
             described: BTreeMap::new(),
+            switched_to: None,
         }
     }
 
@@ -140,6 +143,41 @@ struct Occupancy {
     stripe: usize,
     width: usize,
     taken: usize,
+}
+
+/// What [`crate::text_index`] needs.
+impl<'a> Plan<'a> {
+    /// The library before this commit.
+    pub fn catalog(&self) -> &'a Catalog {
+        &self.seating.catalog
+    }
+
+    pub fn text_index(&self) -> &TextIndex {
+        self.switched_to.as_ref().unwrap_or(self.catalog().text_index())
+    }
+
+    pub fn has(&self, name: &Name) -> bool {
+        self.entry(name).is_some()
+    }
+
+    /// Whether the library has neither this name nor one that readers could not tell from it.
+    pub fn is_new(&self, name: &Name) -> bool {
+        let key = name.key().short();
+        !self.seating.keys.contains(&key) && !self.keys.contains_key(&key)
+    }
+
+    /// `name` must be [new](Self::is_new).
+    pub fn put_block(&mut self, name: Name, block: Seated) {
+        let width = self.seating.scheme.for_blocks().expect("a block was checked against the scheme").answer_bytes();
+        self.keys.insert(name.key().short(), name.clone());
+        let entry = Entry { slot: Slot(0), length: 0, is_text: false };
+        self.seat(Occupant { name, entry, document: Some(block) }, width, None);
+    }
+
+    /// Returns whether there was such a block.
+    pub fn erase_block(&mut self, name: &Name) -> bool {
+        self.remove(name)
+    }
 }
 
 impl Plan<'_> {

@@ -168,7 +168,8 @@ impl Caller {
             Role::Librarian => 64 << 20,
             Role::Server => 1 << 20,
             Role::Writer if roster.long_documents => retrieval + (crate::catalog::MAX_PARTS + 1) * scheme.slot_bytes,
-            Role::Reader | Role::Writer | Role::Admin | Role::Relay => retrieval + scheme.slot_bytes,
+            Role::Admin | Role::Indexer => retrieval + crate::messages::WriteIndex::MOST_BLOCKS * scheme.block_bytes(),
+            Role::Reader | Role::Writer | Role::Relay => retrieval + scheme.slot_bytes,
         }
     }
 

@@ -67,7 +67,7 @@ pub fn of_request(request: &Request, scheme: &Scheme) -> Cost {
         GetRoster(_) | GetSurvey(_) | GetNews(_) => cost(0.05, Bytes::UpTo(0)),
         GetPiece(_) | AwaitPiece(_) => cost(0.01, Bytes::UpTo(scheme.slot_bytes / scheme.slices)),
         // The librarian has places for each writer.
-        Write(_) | Settle(_) => cost(0.01, Bytes::None),
+        Write(_) | WriteIndex(_) | Settle(_) => cost(0.01, Bytes::None),
         GetStatus(_) | GetHeld(_) | Attest(_) | Pin(_) | GetSums(_) => cost(0.01, Bytes::None),
         // From librarians alone, who are trusted with the whole library.
         Stage(_) | StageCopy(_) | Publish(_) | Compact(_) => cost(0.0, Bytes::None),

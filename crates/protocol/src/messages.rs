@@ -5,7 +5,10 @@ use lanternfold_scheme::{Scheme, Widths};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Change, CheckpointId, Head, MAX_STRIPES, Name, Piece, Receipt, SnapshotId, WriteId};
+use crate::catalog::{
+    Change, CheckpointId, Generation, GenerationId, Head, MAX_STRIPES, Name, Piece, Receipt, SnapshotId, TextIndex,
+    WriteId,
+};
 use crate::refusal::printable_if_any;
 use crate::trust::encoding::{at_most, decode_sharing, decode_start, encode, shared, shared_list};
 use crate::trust::{Digest, Mask, MaskNonce, PublicKey, Role, Roster, Signature, Signed, Statement};
@@ -69,25 +72,26 @@ requests! {
     OfferRoster -> u64, from _,
     GetManifests -> Page, from _,
     GetBlob -> Bytes, from _,
-    Attest -> Attestation, from Reader | Writer | Admin | Relay,
-    Ask -> Answer, from Reader | Writer | Admin | Relay,
-    GetPiece -> Piece, from Server | Librarian | Admin,
+    Attest -> Attestation, from Reader | Writer | Admin | Indexer | Relay,
+    Ask -> Answer, from Reader | Writer | Admin | Indexer | Relay,
+    GetPiece -> Piece, from Server | Librarian | Admin | Indexer,
     Stage -> (), from Librarian,
     Publish -> (), from Librarian,
     Compact -> (), from Librarian,
     Write -> Receipt, from Writer,
-    Pin -> PinRound, from Reader | Writer | Admin,
-    Retrieve -> Folds, from Reader | Writer | Admin,
+    Pin -> PinRound, from Reader | Writer | Admin | Indexer,
+    Retrieve -> Folds, from Reader | Writer | Admin | Indexer,
     StageCopy -> (), from Librarian,
     AwaitPiece -> Piece, from Server,
-    GetSums -> Sums, from Reader | Writer | Admin | Relay,
-    GetSurvey -> Survey, from Reader | Writer | Admin,
+    GetSums -> Sums, from Reader | Writer | Admin | Indexer | Relay,
+    GetSurvey -> Survey, from Reader | Writer | Admin | Indexer,
     GetOutline -> Outline, from _,
     GetHeld -> Held, from _,
-    GetNews -> News, from Reader | Writer | Admin,
-    Prepare -> Bytes, from Reader | Writer | Admin,
+    GetNews -> News, from Reader | Writer | Admin | Indexer,
+    Prepare -> Bytes, from Reader | Writer | Admin | Indexer,
     Settle -> (), from Writer,
-    GetCatchUp -> CatchUp, from Reader | Writer | Admin,
+    GetCatchUp -> CatchUp, from Reader | Writer | Admin | Indexer,
+    WriteIndex -> Receipt, from Admin | Indexer,
 }
 
 /// To any node.
@@ -515,6 +519,47 @@ pub struct Write {
     /// Asks for the receipt before the commit has settled. Such a write is safely stored, but is not acknowledged until
     /// a [`Settle`] has been answered.
     pub is_provisional: bool,
+}
+
+/// To a librarian: a change to the index of the documents' text. It is applied at most once, as a [`Write`] is.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct WriteIndex {
+    /// The same in every try.
+    pub id: WriteId,
+    /// As in [`Write`].
+    pub after: u64,
+    /// If another indexer has overtaken it, nothing changes, and the receipt's `existed` is false.
+    pub change: IndexChange,
+}
+
+impl WriteIndex {
+    /// The most blocks in one write, which usually fill a stripe.
+    pub const MOST_BLOCKS: usize = 24;
+}
+
+/// What a [`WriteIndex`] does.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum IndexChange {
+    /// Stores some blocks of a generation that is not in use yet.
+    Store {
+        /// It must have been begun since the last switch.
+        generation: GenerationId,
+        /// The number of the first of them.
+        first: u32,
+        /// None may have been stored before.
+        #[serde(deserialize_with = "at_most::<{ WriteIndex::MOST_BLOCKS }, _, _>")]
+        blocks: Vec<Bytes>,
+    },
+    /// Switches readers to a new index. The reply comes once that has settled.
+    Switch {
+        /// [`TextIndex::switched`] of the index in use.
+        replaces: u64,
+        /// The new index's header.
+        header: Bytes,
+        /// Its generations, every block of which must have been stored.
+        #[serde(deserialize_with = "at_most::<{ TextIndex::MOST_GENERATIONS }, _, _>")]
+        generations: Vec<Generation>,
+    },
 }
 
 /// To a librarian, which replies once every retrieval that starts later sees this snapshot.

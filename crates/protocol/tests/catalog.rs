@@ -229,8 +229,10 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         vacated: vec![Slot(9)],
         stripes: vec![(0, Some(stripe(0x55)))],
         writes: vec![(WriteId([0xdd; 16]), true)],
+        text_index: Some(TextIndex { switched: 1, header: "h".into(), generations: vec![Generation { id: GenerationId { begun: 3, nonce: 4 }, blocks: 5 }] }),
         ..Commit::default()
     });
+    let text_index = "01 01 68 01 03 04 05";
     let [zeros, digest, root] = ["00", "ee", "55"].map(|byte| byte.repeat(32));
     let write = "dd".repeat(16);
     let bytes = |fields: &[&str]| Bytes::from(hex::decode(fields.concat().replace(' ', "")).unwrap());
@@ -246,6 +248,7 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         "01 09",                               // one slot vacated
         "01 00 01 55", &digest, "01", &root,   // one stripe: its number, width, digest and one root
         "01", &write, "01",                    // one write, whose name existed
+        "01", text_index,                      // a switch to an index with a header and one generation
     ]));
     catalog.apply(&manifest).unwrap();
     let (checkpoint, id) = (catalog.to_checkpoint(), manifest.id().manifest.to_string());
@@ -254,6 +257,7 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         "01000000 03000000",                   // stripes and slots
         "55000000", &digest,                   // widths, digests
         &"00".repeat(16), "cb978112ca1bbdca",  // two free slots, and SHA-256 of "a" with its lowest bit set
+        text_index,
     ]));
     assert_eq!(checkpoint.section(Section::Listing), &bytes(&[
         "02 0100000000000000", &id, "01000000",                   // format, snapshot, names
@@ -265,6 +269,7 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         "01", &id,                             // snapshot
         "01 01 55", &digest, "01", &root,      // stripes
         "01", &write, "01 01 00",              // receipts, and none forgotten
+        text_index,
     ]));
     assert_eq!(checkpoint.section(Section::Slots), &bytes(&["02 00 00 00"]));
 }

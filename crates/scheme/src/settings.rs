@@ -89,6 +89,8 @@ impl Scheme {
     const WIDTHS: usize = 16;
     /// A seat has this much room beyond the largest document, for saying how the document is stored.
     pub const HEADER_BYTES: usize = 8;
+    /// The blocks of a search index are so narrow that this many fit side by side in an answer.
+    pub const BLOCKS_IN_AN_ANSWER: usize = 4;
 
     /// The fewest servers whose sums decode: the interference, and one more.
     pub fn fewest_answers(&self) -> usize {
@@ -148,6 +150,20 @@ impl Scheme {
     pub fn stripe_width(&self, document_bytes: usize) -> usize {
         let step = self.answer_bytes().div_ceil(Self::WIDTHS).next_multiple_of(256);
         self.part_bytes(self.binding_bytes() + document_bytes).next_multiple_of(step).min(self.answer_bytes())
+    }
+
+    /// The same code with slots the size of a search index's blocks, unless those would be empty. Its `answer_bytes` is
+    /// the width of every stripe of blocks, and of no stripe of documents, whose widths go in steps of 256.
+    pub fn for_blocks(&self) -> Option<Self> {
+        let widest = self.answer_bytes() / Self::BLOCKS_IN_AN_ANSWER / 64 * 64;
+        let width = if widest.is_multiple_of(256) { widest.checked_sub(64)? } else { widest };
+        let slot_bytes = self.capacity(width as u32).checked_sub(self.binding_bytes() + Self::HEADER_BYTES)?;
+        Self::try_from(Settings { slot_bytes, ..self.0 }).ok()
+    }
+
+    /// The most that one block holds. It is stored without a document's header.
+    pub fn block_bytes(&self) -> usize {
+        self.for_blocks().map_or(0, |narrow| narrow.slot_bytes + Self::HEADER_BYTES)
     }
 
     /// A document is cut evenly, into one part for each slice and lane.

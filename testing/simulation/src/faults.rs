@@ -16,8 +16,9 @@ use crate::machine::{Machine, Step};
 use crate::outages::{is_sound, observe};
 use crate::{dice, register, report};
 
-const PEOPLE: [Role; 3] = [Role::Reader, Role::Writer, Role::Admin];
-const EVERYONE: [Role; 6] = [Role::Reader, Role::Writer, Role::Admin, Role::Relay, Role::Librarian, Role::Server];
+const PEOPLE: [Role; 4] = [Role::Reader, Role::Writer, Role::Admin, Role::Indexer];
+const EVERYONE: [Role; 7] =
+    [Role::Reader, Role::Writer, Role::Admin, Role::Indexer, Role::Relay, Role::Librarian, Role::Server];
 
 /// A way to take a machine out.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -54,5 +54,6 @@ mod scan;
 mod seeds;
 mod shape;
 mod spoilers;
+mod text_index;
 mod truth;
 mod writers;

@@ -17,6 +17,7 @@ const USUAL_SEEDS: Range<u64> = 0..1000;
 const SEEDS_WITH_LONG_DOCUMENTS: Range<u64> = 0..150;
 const SEEDS_WITH_MANY_RELAYS: Range<u64> = 0..100;
 const SEEDS_WITH_OPEN_READERS: Range<u64> = 0..200;
+const SEEDS_WITH_A_TEXT_INDEX: Range<u64> = 0..60;
 const HOSTILE_SEEDS_WITH_OPEN_READERS: Range<u64> = 0..100;
 const HOSTILE_SEEDS: Range<u64> = 0..300;
 
@@ -110,6 +111,17 @@ fn seeds_with_hostile_nodes_and_open_readers_keep_the_promises() {
     let counts = search(seeds.clone(), hostile::run::with_open_readers, "hostile_nodes_and_open_readers");
     if seeds == HOSTILE_SEEDS_WITH_OPEN_READERS {
         for what in ["false attestations", "liars left out", "retrievals beside their pin", "stale news"] {
+            assert!(counts.get(what) >= Some(&10), "the runs hardly reach {what:?} any more");
+        }
+    }
+}
+
+#[test]
+fn seeds_with_a_text_index_keep_the_promises() {
+    let seeds = chosen_or(SEEDS_WITH_A_TEXT_INDEX);
+    let counts = search(seeds.clone(), crate::text_index::at_random, "seeds_with_a_text_index");
+    if seeds == SEEDS_WITH_A_TEXT_INDEX {
+        for what in ["blocks fetched", "indexers crashed", "indexers overtaken", "searches"] {
             assert!(counts.get(what) >= Some(&10), "the runs hardly reach {what:?} any more");
         }
     }

@@ -53,7 +53,7 @@ async function historiesWith(checkpointAt: number) {
       if (id.number === checkpointAt) checkpoint = await checkpointOf(id);
       const commit = encode(Commit, {
         ...{ number: id.number + 1, parent: id.manifest, roster: 0, checkpoint, stripeCount: 0 },
-        ...{ names: [], details: [], vacated: [], stripes: [], writes: [] },
+        ...{ names: [], details: [], vacated: [], stripes: [], writes: [], textIndex: undefined },
         attempt: { author: Number(name.endsWith("b")), count: 0 },
         earlierCheckpoints: { first: 0, second: 0, third: 0 },
       });

@@ -10,7 +10,6 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use super::failover::Attempt;
-use crate::Class;
 
 /// Slots asked for at a time. On a slow link more would only queue, and all be late together.
 const AT_ONCE: usize = 8;
@@ -22,10 +21,10 @@ const STANDSTILL: Duration = Duration::from_millis(1300);
 /// For so long each slot that comes keeps the attempt from being late. A relay that dawdles gains no more.
 const BENEFIT_OF_THE_DOUBT: Duration = Duration::from_secs(4);
 
-/// Has `fetch` bring each slot of the class, and returns them in order. `rate` is the credential's.
+/// Has `fetch` bring the replies to so many sets of queries, and returns them in order. `rate` is the credential's.
 pub async fn fetch_all<T, F>(
     attempt: &Attempt<'_>,
-    class: Class,
+    sets: usize,
     rate: u32,
     fetch: impl Fn(usize) -> F,
 ) -> Result<Vec<T>, Refusal>
@@ -55,8 +54,7 @@ where
             }
         }
     };
-    let mut slots: Vec<_> =
-        futures::stream::iter(0..class.slots()).map(persist).buffer_unordered(AT_ONCE).try_collect().await?;
+    let mut slots: Vec<_> = futures::stream::iter(0..sets).map(persist).buffer_unordered(AT_ONCE).try_collect().await?;
     slots.sort_by_key(|&(part, _)| part);
     Ok(slots.into_iter().map(|(_, slot)| slot).collect())
 }

@@ -22,7 +22,7 @@ use super::plan::Stage;
 use super::route::{Answered, Route};
 use super::{NetworkHalf, NewestHead, long};
 use crate::Error;
-use crate::handover::{Aim, Aimer, Class, Course, Order, Received};
+use crate::handover::{Aim, Aimer, Course, Order, Purpose, Received};
 
 /// Fetching up to this many commits is part of any retrieval. More is a download, which the deadline waits for.
 const SHORT_CATCH_UP: u64 = 32;
@@ -31,7 +31,7 @@ const SHORT_CATCH_UP: u64 = 32;
 struct Retrieval<'a> {
     half: &'a NetworkHalf,
     newest: &'a NewestHead,
-    class: Class,
+    purpose: Purpose,
     aimer: Aimer,
     began: Instant,
 }
@@ -53,13 +53,18 @@ struct Fetched {
 
 impl NetworkHalf {
     /// Fetches the replies to queries that `aimer` aims, a set for each slot of the class.
-    pub async fn retrieve(&self, newest: &NewestHead, class: Class, aimer: Aimer) -> Result<Received, Error> {
+    pub async fn retrieve(&self, newest: &NewestHead, purpose: Purpose, aimer: Aimer) -> Result<Received, Error> {
         let _under_way = self.following.begin_retrieval();
-        let retrieval = Retrieval { half: self, newest, class, aimer, began: Instant::now() };
+        let retrieval = Retrieval { half: self, newest, purpose, aimer, began: Instant::now() };
         let fetched = Failover::new(self, self.relays.take_turn()).run(|attempt| retrieval.attempt(attempt)).await?;
         let course = Course { replied: retrieval.began.elapsed(), ..fetched[0].course };
         let replies = fetched.into_iter().map(|one| one.answered.with_spares().map(move |all| (one.set, all)));
         Ok(Received { replies: join_all(replies).await, at: Instant::now(), course })
+    }
+
+    /// Whether the index is so recent that a pin is likely to admit it.
+    pub fn is_following(&self) -> bool {
+        self.following.current_head(&self.members()).is_some()
     }
 
     /// Only pins and catches up, for the index or the listing. Returns the newest snapshot's number.
@@ -194,6 +199,17 @@ impl Retrieval<'_> {
         Ok(Snapshot { head, index, stripes })
     }
 
+    /// A search's blocks were chosen for one index of the text, which must be this snapshot's. That is public.
+    fn check_text_index(&self, snapshot: &Snapshot) -> Result<(), AttemptError> {
+        match self.purpose {
+            Purpose::Search { switched } if switched > snapshot.head.number() => Err(AttemptError::Afresh),
+            Purpose::Search { switched } if switched != snapshot.index.text_index().switched => {
+                Err(AttemptError::Final(Error::Superseded))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// For each slot, has the secret half aim a set of queries, and sends it.
     async fn query(
         &self,
@@ -203,6 +219,7 @@ impl Retrieval<'_> {
     ) -> Result<Vec<Fetched>, AttemptError> {
         let (half, members, head) = (self.half, &self.half.members(), snapshot.head);
         let (scheme, limits) = (members.roster.scheme, Limits::of(&members.roster));
+        self.check_text_index(snapshot)?;
         let fetch = |part| async move {
             let Ready { prepared, parking, .. } = half.following.take_ready(members, snapshot.stripes).await;
             let Prepared { sealed, secrets } = prepared;
@@ -218,8 +235,8 @@ impl Retrieval<'_> {
             let course = Course { pinned_first, sent_ahead: parked.is_some(), sent, replied: self.began.elapsed() };
             Ok(Fetched { set: number, answered, course })
         };
-        if self.class != Class::Plain {
-            return Ok(long::fetch_all(attempt, self.class, half.rate, fetch).await?);
+        if self.purpose.sets() > 1 {
+            return Ok(long::fetch_all(attempt, self.purpose.sets(), half.rate, fetch).await?);
         }
         let fetched = fetch(0).await?;
         attempt.note_served();

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::future::{join_all, select_ok};
 use lanternfold_net::gather::quorum::{NO_LIMIT, any_of, first_of};
-use lanternfold_protocol::catalog::{Change, Name, Receipt, WriteId};
-use lanternfold_protocol::messages::{GetStatus, Settle, State, Write};
+use lanternfold_protocol::catalog::Receipt;
+use lanternfold_protocol::messages::{Call, GetStatus, Settle, State, Write, WriteIndex};
 use lanternfold_protocol::timing::{
     BEAT, WRITER_CALL_LIMIT, WRITER_PATIENCE, WRITER_PATIENCE_IN_DOUBT, WRITER_SEARCH_DEADLINE, WRITER_SHORT_PATIENCE,
 };
@@ -24,6 +24,24 @@ const BASE_LIFETIME: Duration = Duration::from_secs(1);
 const ROSTER_LIFETIME: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(100);
 
+/// A request that a librarian applies at most once.
+pub trait AnyWrite: Call<Reply = Receipt> + Clone {
+    /// See [`Write::after`].
+    fn set_after(&mut self, snapshot: u64);
+}
+
+impl AnyWrite for Write {
+    fn set_after(&mut self, snapshot: u64) {
+        self.after = snapshot;
+    }
+}
+
+impl AnyWrite for WriteIndex {
+    fn set_after(&mut self, snapshot: u64) {
+        self.after = snapshot;
+    }
+}
+
 impl NetworkHalf {
     /// Takes up a librarian's roster, if one answers soon and has a newer one.
     pub async fn learn_roster_from_a_librarian(&self) {
@@ -33,7 +51,7 @@ impl NetworkHalf {
     }
 
     /// Tries one librarian after another until the write is acknowledged, or trying again is of no use.
-    pub async fn write(&self, id: WriteId, name: Name, change: Change, is_provisional: bool) -> Result<Receipt, Error> {
+    pub async fn write(&self, write: impl AnyWrite) -> Result<Receipt, Error> {
         // Beside the tries, so that it never makes a refusal later.
         let watch_the_roster = async {
             self.check_librarians(ROSTER_LIFETIME).await;
@@ -44,12 +62,12 @@ impl NetworkHalf {
         };
         tokio::select! {
             biased;
-            outcome = self.keep_trying(Write { id, after: 0, name, change, is_provisional }) => outcome,
+            outcome = self.keep_trying(write) => outcome,
             never = watch_the_roster => never,
         }
     }
 
-    async fn keep_trying(&self, mut write: Write) -> Result<Receipt, Error> {
+    async fn keep_trying(&self, mut write: impl AnyWrite) -> Result<Receipt, Error> {
         let mut tries = Tries::new();
         loop {
             let (members, turn) = (self.members(), self.librarian.load(Relaxed));
@@ -158,13 +176,13 @@ impl NetworkHalf {
     async fn send_write(
         &self,
         librarian: &Peer,
-        write: &mut Write,
+        write: &mut impl AnyWrite,
         base: u64,
         tries: &mut Tries,
     ) -> Result<Receipt, Refusal> {
         // A librarian looks for the write's id in the commits after this snapshot, so it must not pass an earlier try.
         if !tries.maybe_applied {
-            write.after = base;
+            write.set_after(base);
         }
         let outcome = timeout(WRITER_CALL_LIMIT, librarian.call(write.clone())).await.unwrap_or(Err(Refusal::Broken));
         tries.maybe_applied |= matches!(outcome, Err(Refusal::Broken | Refusal::Undecided(_) | Refusal::Malformed));

@@ -32,6 +32,9 @@ pub struct Retrieved {
     pub course: Course,
 }
 
+/// The verified blocks of a search, in the order that they were asked for.
+pub type Blocks = Vec<Vec<u8>>;
+
 impl Delivery {
     /// Pairs the replies with the openers of the sets that they answer.
     pub(crate) fn new(openers: Vec<Opener>, Received { replies, at, course }: Received) -> Self {
@@ -43,19 +46,29 @@ impl Delivery {
     /// Decodes, verifies and expands on this thread, correcting wrong answers if there are spares. Nothing hides how
     /// long that takes, so call it once the client is disconnected.
     pub fn open(&self) -> Result<Retrieved, Error> {
-        let open = |(opener, replies): &(Opener, Replies)| match replies {
-            Replies::Folds(folds) => opener.open_folds(folds),
-            Replies::Answers(slices) => opener.open_answers(slices),
-        };
-        // The empty slots past the document's end count too, or damage aimed at one would find out where that is.
-        let opened: Vec<_> = self.parts.iter().map(open).collect();
-        let opened: Vec<_> = opened.into_iter().collect::<Result<_, _>>()?;
+        let opened = self.open_slots()?;
         let (snapshot, slot_bytes) = (opened[0].snapshot, self.parts[0].0.scheme.slot_bytes);
         let liars: BTreeSet<_> = opened.iter().flat_map(|part| part.liars.iter().cloned()).collect();
         let slots: Vec<_> = opened.iter().map(|part| part.bytes.as_deref().unwrap_or_default()).collect();
         let bytes = opened[0].bytes.is_some().then(|| unpack(slot_bytes, &slots)).transpose();
         let bytes = bytes.map_err(|error| Error::of_unpacking(error, snapshot))?;
         Ok(Retrieved { snapshot, bytes, liars: liars.into_iter().collect(), course: self.course })
+    }
+
+    /// As [`Self::open`], for the blocks of a search. There are always as many as a search fetches, and those
+    /// that were not asked for are empty, as are those that the index lacks.
+    pub fn open_blocks(&self) -> Result<Blocks, Error> {
+        Ok(self.open_slots()?.into_iter().map(|slot| slot.bytes.unwrap_or_default()).collect())
+    }
+
+    fn open_slots(&self) -> Result<Vec<Retrieved>, Error> {
+        let open = |(opener, replies): &(Opener, Replies)| match replies {
+            Replies::Folds(folds) => opener.open_folds(folds),
+            Replies::Answers(slices) => opener.open_answers(slices),
+        };
+        // The empty slots past the document's end count too, or damage aimed at one would find out where that is.
+        let opened: Vec<_> = self.parts.iter().map(open).collect();
+        opened.into_iter().collect()
     }
 
     /// The most by which a document can be longer than the slots that were fetched. It follows from roster and class.

@@ -8,5 +8,5 @@ mod delivery;
 mod query;
 
 pub use delay::FixedDelay;
-pub use delivery::{Delivery, Retrieved};
+pub use delivery::{Blocks, Delivery, Retrieved};
 pub use query::Wanted;

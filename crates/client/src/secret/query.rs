@@ -1,19 +1,19 @@
 //! The only code that holds the wanted slot: it aims the queries, and turns what comes back into a document.
 
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Found, Head, Limits, Location, Name, NameKey};
+use lanternfold_protocol::catalog::{BlockNumber, Found, Head, Limits, Location, Name, NameKey, TextIndex};
 use lanternfold_protocol::messages::{Fold, Sum};
 use lanternfold_protocol::trust::Mask;
 use lanternfold_scheme::{OfWidth, Scheme};
 
 use super::Retrieved;
 use crate::Error;
-use crate::handover::{Aim, Answers, Class, Order, Orders};
+use crate::handover::{Aim, Answers, Class, Order, Orders, Purpose};
 
 /// A name that has been hashed, in a time that depends on its length. Fetching it takes none that depends on it.
 #[derive(Clone)]
 pub struct Wanted {
-    pub(crate) class: Class,
+    pub(crate) purpose: Purpose,
     /// One for each slot of the class, whether or not the document has such a part.
     parts: Vec<NameKey>,
 }
@@ -30,7 +30,17 @@ pub struct Opener {
 
 impl Wanted {
     pub(crate) fn new(name: &Name, class: Class) -> Self {
-        Self { class, parts: (0..class.slots()).map(|number| name.part(number).key()).collect() }
+        let parts = (0..class.slots()).map(|number| name.part(number).key()).collect();
+        Self { purpose: Purpose::Document(class), parts }
+    }
+
+    /// These blocks, and absent ones to make up the number.
+    pub(crate) fn blocks(index: &TextIndex, numbers: &[BlockNumber]) -> Result<Self, Error> {
+        if numbers.len() > TextIndex::BLOCKS_IN_A_SEARCH {
+            return Err(Error::Input(format!("a search fetches at most {} blocks", TextIndex::BLOCKS_IN_A_SEARCH)));
+        }
+        let parts = (0..TextIndex::BLOCKS_IN_A_SEARCH).map(|at| index.name_of(numbers.get(at).copied()).key());
+        Ok(Self { purpose: Purpose::Search { switched: index.switched }, parts: parts.collect() })
     }
 
     /// Aims the queries of each order until the network half is done. Returns every set's opener.

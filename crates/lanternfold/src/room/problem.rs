@@ -64,6 +64,7 @@ impl From<Error> for Problem {
             Error::NotAuthorised(why) => Self::new(Kind::NotAuthorised, why),
             Error::UnknownOutcome(_) => Self::new(Kind::UnknownOutcome, error),
             Error::Long { .. } => Self::new(Kind::Long, error),
+            Error::Superseded => Self::new(Kind::Refused, error),
             Error::State(..) => Self::new(Kind::Internal, error),
         }
     }

@@ -8,9 +8,9 @@ use lanternfold_protocol::{Members, Refusal};
 use tokio::time::timeout;
 
 use super::{Committer, Current};
-use crate::seating::Edit;
+use crate::seating::{Edit, Plan};
 use crate::stripes::{self};
-use crate::{Pending, delivery};
+use crate::{Pending, Subject, delivery, text_index};
 
 /// Bounds a commit's memory, and the wait of the writes behind it.
 const STRIPES_IN_A_COMMIT: usize = 24;
@@ -19,7 +19,7 @@ const WRITES_IN_A_COMMIT: usize = 512;
 /// A commit that enough servers hold, and that the register has yet to accept.
 pub(super) struct Staged {
     pub manifest: Manifest,
-    /// Whether it also moves documents out of sparse stripes.
+    /// Whether it also moves documents out of sparse stripes, or erases unused blocks.
     pub tidied: bool,
 }
 
@@ -30,27 +30,24 @@ impl Committer {
         let mut plan = seating.plan();
         let mut writes = Vec::new();
         take_turns(&mut self.pending);
-        let clashing = self.pending.extract_if(.., |Pending { write, edit, .. }| {
-            let is_full =
-                plan.rows.len() >= STRIPES_IN_A_COMMIT || plan.names.len().max(writes.len()) >= WRITES_IN_A_COMMIT;
-            if is_full || writes.iter().any(|&(id, _)| id == write.id) {
+        let clashing = self.pending.extract_if(.., |Pending { id, subject, .. }| {
+            if is_full(&plan) || writes.len() >= WRITES_IN_A_COMMIT || writes.iter().any(|(other, _)| other == id) {
                 return false;
             }
-            if matches!(edit, Edit::Put(put) if plan.clashes(put)) {
-                return true;
-            }
-            let existed = match edit {
-                Edit::Delete => plan.write(&write.name, None),
-                Edit::Put(put) => plan.write(&write.name, Some(put.clone())),
-                Edit::Describe(details) => plan.describe(&write.name, details.clone()),
+            let existed = match subject {
+                Subject::Document(_, Edit::Put(put)) if plan.clashes(put) => return true,
+                Subject::Document(name, Edit::Put(put)) => plan.write(name, Some(put.clone())),
+                Subject::Document(name, Edit::Delete) => plan.write(name, None),
+                Subject::Document(name, Edit::Describe(details)) => plan.describe(name, details.clone()),
+                Subject::Index(write) => write.add_to(&mut plan),
             };
-            writes.push((write.id, existed));
+            writes.push((*id, existed));
             false
         });
         for Pending { reply, .. } in clashing {
             _ = reply.send(Err(Refusal::Invalid("another name has too similar a hash; change this one".into())));
         }
-        let tidied = housekeeping && plan.tidy();
+        let tidied = housekeeping && (text_index::erase_unused(&mut plan, is_full) || plan.tidy());
         let checkpoint = self.checkpoints.ready();
         // A commit under a new roster is what lets its new cells speak for the library.
         if writes.is_empty() && !tidied && checkpoint.is_none() && parent.roster == members.roster.version {
@@ -78,6 +75,7 @@ impl Committer {
             names: plan.names.into_iter().collect(),
             stripes: encoded.iter().map(|stripe| (stripe.number, stripe.stripe.clone())).collect(),
             writes,
+            text_index: plan.switched_to,
         });
         match delivery::stage(&self.librarian, members, &manifest, &encoded).await {
             Ok(()) => Ok(Some(Staged { manifest, tidied })),
@@ -90,6 +88,10 @@ impl Committer {
     async fn has_moved_on_from(&self, parent: SnapshotId) -> bool {
         matches!(timeout(REGISTER_RECHECK_LIMIT, self.register.read()).await, Ok(Ok(held)) if held != Some(parent))
     }
+}
+
+fn is_full(plan: &Plan) -> bool {
+    plan.rows.len() >= STRIPES_IN_A_COMMIT || plan.names.len() >= WRITES_IN_A_COMMIT
 }
 
 /// Puts each writer's first write before anyone's second, and so on. So however many writes one has queued, another's

@@ -11,9 +11,11 @@ use lanternfold_scheme::{Scheme, Slot};
 
 use crate::catalog::checkpoint::{read_header, take, write_header};
 use crate::catalog::seat::empty_digest;
-use crate::catalog::{Catalog, Fork, Location, Manifest, NameKey, Part, ReadersPart, Section, SnapshotId, Stripe};
+use crate::catalog::{
+    Catalog, Fork, Location, Manifest, NameKey, Part, ReadersPart, Section, SnapshotId, Stripe, TextIndex,
+};
 use crate::trust::Digest;
-use crate::trust::encoding::Malformed;
+use crate::trust::encoding::{Malformed, decode, encode_after};
 
 /// Snapshots that can still be searched behind the newest, for devices that share an index and pinned earlier.
 const STEPS_KEPT: usize = 1024;
@@ -27,6 +29,7 @@ pub struct Index {
     /// By slot.
     keys: Vec<u64>,
     stripes: Vec<Bound>,
+    text_index: Arc<TextIndex>,
     /// Oldest first.
     steps: VecDeque<Arc<Step>>,
     empty: OnceLock<Digest>,
@@ -60,7 +63,8 @@ pub struct Found {
 impl Index {
     pub(crate) fn of(catalog: &Catalog) -> Self {
         let stripes = catalog.stripes().iter().map(Bound::of).collect();
-        let mut index = Self { id: catalog.id(), stripes, ..Self::default() };
+        let text_index = catalog.text_index().clone().into();
+        let mut index = Self { id: catalog.id(), stripes, text_index, ..Self::default() };
         catalog.iter().for_each(|(name, entry)| _ = index.set(entry.slot, NameKey::of(name).short()));
         index
     }
@@ -68,6 +72,11 @@ impl Index {
     /// How many stripes the snapshot `pinned` has, if [`Self::find`] can search it.
     pub fn stripes_at(&self, pinned: SnapshotId) -> Result<Option<usize>, Fork> {
         Ok(self.way_back(pinned)?.map(|(_, stripes)| stripes))
+    }
+
+    /// The index of the documents' text at the newest snapshot, and at all since it was switched to.
+    pub fn text_index(&self) -> &Arc<TextIndex> {
+        &self.text_index
     }
 
     /// About how long its section of a checkpoint is.
@@ -124,7 +133,7 @@ impl Part for Index {
         let bound = |(&width, &digest)| Bound { width: u32::from_le_bytes(width), digest: Digest(digest) };
         let stripes = take(bytes, stripes)?.iter().zip(take(bytes, stripes)?).map(bound).collect();
         let keys = take(bytes, slots)?.iter().copied().map(u64::from_le_bytes).collect();
-        Ok(Self { id, keys, stripes, ..Self::default() })
+        Ok(Self { id, keys, stripes, text_index: Arc::new(decode(bytes)?), ..Self::default() })
     }
 
     fn id(&self) -> SnapshotId {
@@ -146,6 +155,9 @@ impl Part for Index {
         let slots = changes.filter_map(|(slot, key)| Some((slot.0, self.set(slot, key)?, key))).collect();
         self.stripes.truncate(count);
         self.id = manifest.id();
+        if let Some(new) = &manifest.text_index {
+            self.text_index = new.clone().into();
+        }
         self.steps.push_back(Arc::new(Step { from, slots, stripes }));
         self.steps.drain(..self.steps.len().saturating_sub(STEPS_KEPT));
         Ok(())
@@ -161,7 +173,7 @@ impl ReadersPart for Index {
         bytes.extend(self.stripes.iter().flat_map(|stripe| stripe.width.to_le_bytes()));
         bytes.extend(self.stripes.iter().flat_map(|stripe| stripe.digest.0));
         bytes.extend(self.keys[..taken].iter().flat_map(|key| key.to_le_bytes()));
-        bytes
+        encode_after(bytes, &*self.text_index)
     }
 }
 

@@ -58,7 +58,8 @@ impl Listing {
     /// The documents whose names are `first` or come after it, in name order.
     pub fn starting_at<'a>(&'a self, first: &str) -> impl Iterator<Item = Listed<'a>> + use<'a> {
         let is_part = |row: &Row| row.name.as_bytes().iter().nth_back(1) == Some(&(PART_MARK as u8));
-        self.rows(first).peekable().batching(move |rows| {
+        // Names that are not documents' begin with a control character, so they all come before a space.
+        self.rows(first.max(" ")).peekable().batching(move |rows| {
             let Row { name, entry, details } = rows.find(|row| !is_part(row))?;
             let parts = 1 + rows.peeking_take_while(is_part).count();
             Some(Listed { name, bytes: entry.length, parts, is_text: entry.is_text, details })

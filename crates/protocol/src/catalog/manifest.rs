@@ -4,7 +4,7 @@ use bytes::Bytes;
 use lanternfold_scheme::Slot;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{CheckpointId, Details, Fork, Name, SnapshotId, Stripe};
+use crate::catalog::{CheckpointId, Details, Fork, Name, SnapshotId, Stripe, TextIndex};
 use crate::trust::Digest;
 use crate::trust::encoding::{Malformed, at_most, decode, encode_after};
 
@@ -56,6 +56,8 @@ pub struct Commit {
     /// The writes that this commit applies, and whether each one's name existed before it.
     #[serde(deserialize_with = "at_most::<MOST_ITEMS, _, _>")]
     pub writes: Vec<(WriteId, bool)>,
+    /// The index of the documents' text that this commit switches readers to, if it does.
+    pub text_index: Option<TextIndex>,
 }
 
 /// One try at a commit. By making the next, a librarian gives up this one for good.
@@ -87,7 +89,7 @@ pub struct WriteId(pub [u8; 16]);
 pub struct Receipt {
     /// The snapshot that applied the write.
     pub snapshot: u64,
-    /// Whether the name had a document just before.
+    /// Whether the name had a document just before. For a write to the index, whether it took effect.
     pub existed: bool,
 }
 

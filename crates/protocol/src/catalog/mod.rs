@@ -15,6 +15,7 @@ mod packing;
 mod piece;
 mod seat;
 mod table;
+mod text_index;
 mod whole;
 
 pub use checkpoint::{Blob, Checkpoint, CheckpointId, Contents, Part, ReadersPart, Section};
@@ -27,4 +28,5 @@ pub use name::{Name, NameError, NameKey};
 pub use packing::{Change, Limits, MAX_EXPANSION, MAX_PARTS, Packed, Unfit, UnpackError, Upload, unpack};
 pub use piece::{Label, Piece, Stripe};
 pub use seat::{Location, Seated};
+pub use text_index::{BlockNumber, Generation, GenerationId, TextIndex};
 pub use whole::{Catalog, Fork, Summary};

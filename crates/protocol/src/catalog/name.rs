@@ -3,7 +3,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::MAX_PARTS;
+use crate::catalog::{GenerationId, MAX_PARTS};
 use crate::trust::Digest;
 
 /// Stands between a long document's name and the number of a part.
@@ -53,13 +53,21 @@ impl Name {
         &self.0
     }
 
-    /// A name as the catalog holds it, which may be that of a [part](Self::part).
+    /// A name as the catalog holds it, which may be that of a [part](Self::part) or of a block.
     pub fn stored(text: &str) -> Result<Self, NameError> {
+        if let Some((generation, number)) = GenerationId::of_block(text) {
+            return Ok(generation.block(number));
+        }
         let part = text.split_once(PART_MARK).filter(|(_, number)| number.len() == 1);
         match part.and_then(|(whole, number)| Some((whole, usize::from_str_radix(number, MAX_PARTS as u32).ok()?))) {
             Some((whole, number)) => Ok(Self::new(whole)?.part(number)),
             None => Self::new(text),
         }
+    }
+
+    /// A name that begins with a control character, and so is no document's.
+    pub(crate) fn reserved(text: String) -> Self {
+        Self(text.into())
     }
 
     /// What the catalog calls one part of this document. The first has the document's own name. No document can have

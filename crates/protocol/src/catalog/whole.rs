@@ -6,9 +6,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::table::{Row, Table};
+use crate::catalog::text_index::BLOCK_MARK;
 use crate::catalog::{
-    Checkpoint, Details, Entry, Index, Listing, Manifest, Name, Part, ReadersPart, Receipt, Section, SnapshotId,
-    Stripe, WriteId,
+    Checkpoint, Details, Entry, GenerationId, Index, Listing, Manifest, Name, Part, ReadersPart, Receipt, Section,
+    SnapshotId, Stripe, TextIndex, WriteId,
 };
 use crate::trust::encoding::{Malformed, decode, encode};
 
@@ -32,6 +33,7 @@ pub struct Summary {
     receipts: VecDeque<(WriteId, Receipt)>,
     /// No write committed after this snapshot is missing from `receipts`.
     forgotten: u64,
+    text_index: TextIndex,
 }
 
 /// Two histories disagree, which only a lost register or a stolen librarian's key can bring about.
@@ -74,9 +76,19 @@ impl Catalog {
         self.listing.row(name.as_str()).map(|row| row.entry)
     }
 
-    /// Every entry in name order, those of long documents' further parts too.
+    /// Every entry in name order, those of long documents' further parts and of blocks too.
     pub fn iter(&self) -> impl Iterator<Item = (&str, Entry)> {
         self.listing.rows("").map(|row| (row.name, row.entry))
+    }
+
+    /// The index of the documents' text that readers search.
+    pub fn text_index(&self) -> &TextIndex {
+        &self.summary.text_index
+    }
+
+    /// Every block that is stored, in order, whether or not that index uses it.
+    pub fn blocks(&self) -> impl Iterator<Item = (GenerationId, u32)> {
+        self.listing.rows(&BLOCK_MARK.to_string()).map_while(|row| GenerationId::of_block(row.name))
     }
 
     /// What became of a recent write.
@@ -140,7 +152,10 @@ impl Part for Summary {
 
     fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
         manifest.follows(self.id)?;
-        let Self { id, stripes, receipts, forgotten } = self;
+        let Self { id, stripes, receipts, forgotten, text_index } = self;
+        if let Some(new) = &manifest.text_index {
+            text_index.clone_from(new);
+        }
         *id = manifest.id();
         stripes.resize(manifest.stripe_count as usize, None);
         for (number, version) in &manifest.stripes {

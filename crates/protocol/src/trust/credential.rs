@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::trust::encoding::{OtherFormat, armored};
 use crate::trust::{PublicKey, Roster, Signed, SigningKey, Statement};
 
-/// People get the first three from a credential, and nodes the others from the roster.
+/// People get the first four from a credential, and nodes the others from the roster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
@@ -21,6 +21,8 @@ pub enum Role {
     Writer,
     /// A reader who may also export the library.
     Admin,
+    /// A program that reads the whole library and stores the index of its text, as an admin may. It cannot alter documents.
+    Indexer,
     /// A node that carries retrievals for readers.
     Relay,
     /// A node that commits writes.
@@ -83,7 +85,7 @@ impl Statement for Credential {
 impl Role {
     /// Whether this is a person's role, which takes a credential, rather than a node's.
     pub fn is_person(self) -> bool {
-        matches!(self, Self::Reader | Self::Writer | Self::Admin)
+        matches!(self, Self::Reader | Self::Writer | Self::Admin | Self::Indexer)
     }
 }
 

@@ -26,7 +26,10 @@ export interface Change {
 /** Those of documents come before those of their parts. */
 export function changesOf({ names, details }: Manifest): Change[] {
   const changes = names.map(({ name, entry }, at) => ({ name, entry, details: details[at] ?? "" }));
-  return changes.sort((a, b) => Number(a.name.includes(PART_MARK)) - Number(b.name.includes(PART_MARK)));
+  // Names that are not documents' begin with a control character.
+  return changes
+    .filter(({ name }) => name >= " ")
+    .sort((a, b) => Number(a.name.includes(PART_MARK)) - Number(b.name.includes(PART_MARK)));
 }
 
 /** The documents at one snapshot: a large table that seldom changes, and the changes since. It never changes itself. */

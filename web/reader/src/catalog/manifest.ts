@@ -2,7 +2,19 @@
 
 import { type Bytes, check, discard, equal, readU32, sha256 } from "../protocol/bytes.ts";
 import { digest, type SnapshotId } from "../protocol/messages.ts";
-import { bool, decode, fixed, type Input, list, type Of, option, string, struct, uint } from "../protocol/postcard.ts";
+import {
+  bool,
+  bytes,
+  decode,
+  fixed,
+  type Input,
+  list,
+  type Of,
+  option,
+  string,
+  struct,
+  uint,
+} from "../protocol/postcard.ts";
 import { decompress } from "../protocol/zstd.ts";
 
 const FORMAT = 2;
@@ -11,6 +23,15 @@ const BLOB_BYTES = 1 << 20;
 const BLOBS_AT_ONCE = 6;
 /** The most that Zstandard makes of a blob that does not compress. */
 export const MOST_COMPRESSED_BYTES = BLOB_BYTES + BLOB_BYTES / 256;
+
+/** The index of the documents' text: which blocks readers search, and a header that tells them how. */
+export const TextIndex = struct({
+  /** The number of the snapshot that switched readers to it, or 0 if the library has none yet. */
+  switched: uint,
+  header: bytes,
+  generations: list(struct({ id: struct({ begun: uint, nonce: uint }), blocks: uint }), 8),
+});
+export type TextIndex = Of<typeof TextIndex>;
 
 export const Commit = struct({
   number: uint,
@@ -26,6 +47,7 @@ export const Commit = struct({
   vacated: list(uint),
   stripes: list(struct({ number: uint, version: option(struct({ width: uint, digest, roots: list(digest) })) })),
   writes: list(struct({ id: fixed(16), existed: bool })),
+  textIndex: option(TextIndex),
 });
 
 export type Manifest = Of<typeof Commit> & { id: SnapshotId; parentId: SnapshotId; bytes: Bytes };

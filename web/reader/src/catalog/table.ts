@@ -13,6 +13,7 @@ const END = 0xff;
 /** `POINTER + n` stands for the word of the name that comes after skipping `n`, from the word last pointed at. */
 const POINTER = 0x10;
 const TAB = 9;
+const SPACE = 32;
 const PART_MARK = 1;
 /** A name with its part's number, a line of details, and the word that overran that line. */
 const MOST_ROW_BYTES = 4096;
@@ -20,7 +21,7 @@ const MOST_NAME_BYTES = 1026;
 const MOST_DETAILS_BYTES = 1024;
 const IN_WORD = new Uint8Array(256).map((_, byte) => Number(byte > 127 || /[a-z\d]/i.test(String.fromCharCode(byte))));
 
-/** Documents in name order, without an object for each. The hidden parts of long documents have no rows. */
+/** Documents in name order, without an object for each. Blocks and the further parts of long documents have no rows. */
 export class Table {
   readonly size: number;
   /** Names the snapshot that it lists, for a program that keeps something made from it. */
@@ -102,6 +103,8 @@ function readRows(section: Bytes) {
     }
     const middle = columns.readName(text, end);
     const next = columns.readDetails(text, middle);
+    // Names that are not documents' begin with a control character.
+    if (rows.text[end] < SPACE) continue;
     if (middle - end > 2 && rows.text[middle - 2] === PART_MARK) {
       rows.parts[rows.size - 1]++;
       continue;

@@ -110,7 +110,7 @@ export const Voucher = variants({
 export const Credential = struct({
   holder: string,
   key,
-  role: oneOf(["reader", "writer", "admin", "relay", "librarian", "server"]),
+  role: oneOf(["reader", "writer", "admin", "indexer", "relay", "librarian", "server"]),
   expiresUnixSeconds: uint,
   retrievalsPerSecond: uint,
 });

@@ -73,7 +73,7 @@ pub fn code(error: &anyhow::Error) -> Code {
     match (error.downcast_ref(), error.downcast_ref()) {
         (Some(Failure(code, _)), _) => *code,
         (_, Some(Error::Input(_))) => Code::BadInput,
-        (_, Some(Error::Refused(_))) => Code::Refused,
+        (_, Some(Error::Refused(_) | Error::Superseded)) => Code::Refused,
         (_, Some(Error::Verification(_))) => Code::Verification,
         (_, Some(Error::NotAuthorised(_))) => Code::NotAuthorised,
         (_, Some(Error::UnknownOutcome(_))) => Code::UnknownOutcome,

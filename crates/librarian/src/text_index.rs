@@ -1,0 +1,89 @@
+//! The rules for storing the index of the documents' text, for switching readers to it, and for erasing what they no
+//! longer search. No I/O.
+//!
+//! Nothing here goes by a clock. A switch succeeds only against the index that it replaces, so a generation that was begun
+//! before the last switch, and is no part of it, can never come into use.
+
+use std::collections::BTreeSet;
+
+use lanternfold_protocol::Refusal;
+use lanternfold_protocol::catalog::{Generation, GenerationId, Seated, TextIndex};
+use lanternfold_protocol::messages::IndexChange;
+use lanternfold_scheme::Scheme;
+
+use crate::seating::Plan;
+
+/// Of the generations that still await a switch, only the newest are kept. That bounds what an indexer leaves behind
+/// that crashes again and again.
+const MOST_WAITING: usize = 4;
+
+/// An [`IndexChange`] that has been checked, with its blocks hashed.
+pub enum IndexWrite {
+    Store { generation: GenerationId, first: u32, blocks: Vec<Seated> },
+    Switch(TextIndex),
+}
+
+impl IndexWrite {
+    pub fn new(scheme: &Scheme, change: IndexChange) -> Result<Self, Refusal> {
+        let require = |holds: bool, why: &str| if holds { Ok(()) } else { Err(Refusal::Invalid(why.into())) };
+        match change {
+            IndexChange::Store { generation, first, blocks } => {
+                require(scheme.for_blocks().is_some(), "this library's slots are too small for an index")?;
+                require(blocks.iter().all(|block| block.len() <= scheme.block_bytes()), "a block is too long")?;
+                require(first.checked_add(blocks.len() as u32).is_some(), "a block's number is too high")?;
+                let seated = |(block, number)| Seated::new(scheme, generation.block(number).key(), block);
+                Ok(Self::Store { generation, first, blocks: blocks.into_iter().zip(first..).map(seated).collect() })
+            }
+            IndexChange::Switch { replaces, header, generations } => {
+                require(header.len() <= TextIndex::MOST_HEADER_BYTES, "the index's header is too long")?;
+                Ok(Self::Switch(TextIndex { switched: replaces, header, generations }))
+            }
+        }
+    }
+
+    /// Adds it to a commit. Returns `false`, and changes nothing, if it has been overtaken.
+    pub fn add_to(&self, plan: &mut Plan) -> bool {
+        let next_snapshot = plan.catalog().snapshot() + 1;
+        match self {
+            Self::Store { generation, first, blocks } => {
+                let names: Vec<_> = (0..blocks.len() as u32).map(|at| generation.block(first + at)).collect();
+                let is_open = (plan.text_index().switched..next_snapshot).contains(&generation.begun);
+                if !is_open || !names.iter().all(|name| plan.is_new(name)) {
+                    return false;
+                }
+                names.into_iter().zip(blocks).for_each(|(name, block)| plan.put_block(name, block.clone()));
+            }
+            Self::Switch(new) => {
+                let is_whole = |&Generation { id, blocks }| (0..blocks).all(|number| plan.has(&id.block(number)));
+                let is_usable = |generation: &Generation| !is_overtaken(plan.text_index(), generation.id);
+                if new.switched != plan.text_index().switched
+                    || !new.generations.iter().all(|generation| is_usable(generation) && is_whole(generation))
+                {
+                    return false;
+                }
+                plan.switched_to = Some(TextIndex { switched: next_snapshot, ..new.clone() });
+            }
+        }
+        true
+    }
+}
+
+/// Erases blocks that nobody will search, until the commit `is_full`. Returns whether there were any.
+pub fn erase_unused(plan: &mut Plan, is_full: impl Fn(&Plan) -> bool) -> bool {
+    let (catalog, in_use) = (plan.catalog(), plan.text_index().clone());
+    let unused = || catalog.blocks().filter(|&(generation, _)| !in_use.uses(generation));
+    let waiting: BTreeSet<_> = unused().map(|(id, _)| id).filter(|&id| !is_overtaken(&in_use, id)).collect();
+    let kept: Vec<_> = waiting.into_iter().rev().take(MOST_WAITING).collect();
+    let mut has_erased = false;
+    for (generation, number) in unused().filter(|(generation, _)| !kept.contains(generation)) {
+        if is_full(plan) {
+            break;
+        }
+        has_erased |= plan.erase_block(&generation.block(number));
+    }
+    has_erased
+}
+
+fn is_overtaken(in_use: &TextIndex, generation: GenerationId) -> bool {
+    generation.begun < in_use.switched && !in_use.uses(generation)
+}

@@ -1,0 +1,205 @@
+//! The index of the documents' text: indexers that race and crash, and readers that must never see half an index.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use lanternfold_client::{BlockNumber, Client, Error, Generation, Options, TextIndex};
+use lanternfold_protocol::Refusal;
+use lanternfold_protocol::catalog::{Change, WriteId};
+use lanternfold_protocol::messages::{IndexChange, Write, WriteIndex};
+use lanternfold_protocol::trust::{Digest, Role};
+use lanternfold_scheme::Settings;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::faults::{Faults, MachineFault, inject};
+use crate::load::Load;
+use crate::regressions::holds;
+use crate::report::{self, Report};
+use crate::shape::Shape;
+use crate::{dice, ending, run};
+
+/// Longer than the librarian needs to erase what is unused.
+const ERASING: Duration = Duration::from_secs(5);
+
+/// With slots that are large enough for blocks, and still give documents only two widths.
+fn with_room(shape: Shape) -> Shape {
+    let slot_bytes = 440 * shape.scheme.lanes * shape.scheme.slices;
+    Shape { scheme: Settings { slot_bytes, ..*shape.scheme }.try_into().expect("the settings are valid"), ..shape }
+}
+
+fn small() -> Shape {
+    with_room(Shape { relays: 1, ..Shape::small() })
+}
+
+/// The header has one byte for each generation, from which all of that one's blocks follow.
+fn block(client: &Client, mark: u8, number: u32) -> Vec<u8> {
+    let pattern = Digest::of(&[mark, number as u8]).0;
+    pattern.into_iter().cycle().take(client.block_bytes() - number as usize % 3).collect()
+}
+
+async fn store(indexer: &Client, mark: u8, blocks: u32) -> Result<Generation, Error> {
+    indexer.store_generation((0..blocks).map(|number| block(indexer, mark, number).into()).collect()).await
+}
+
+/// Switches to an index of one new generation, after the first of the old ones if that is kept.
+async fn publish(indexer: &Client, blocks: u32, keeps_first: bool) -> Result<TextIndex, Error> {
+    let (old, mark) = (indexer.text_index().await?, dice::array::<1>()[0]);
+    let kept = old.generations.len().min(usize::from(keeps_first));
+    let generations = [&old.generations[..kept], &[store(indexer, mark, blocks).await?]].concat();
+    indexer.switch_text_index(&old, [&old.header[..kept], &[mark]].concat().into(), generations).await
+}
+
+/// Fetches some blocks, of which a few are repeated or out of range, and checks them. Returns the index's number.
+async fn search(reader: &Client) -> Result<u64, Error> {
+    let index = reader.text_index().await?;
+    let draw = |_| BlockNumber { generation: dice::below(3), block: dice::below(dice::pick(&[4, 70])) as u32 };
+    let numbers: Vec<_> = (0..dice::pick(&[0, 5, TextIndex::BLOCKS_IN_A_SEARCH])).map(draw).collect();
+    let expected = numbers.iter().map(|number| match index.generations.get(number.generation) {
+        Some(generation) if number.block < generation.blocks => {
+            report::count("blocks fetched");
+            block(reader, index.header[number.generation], number.block)
+        }
+        _ => Vec::new(),
+    });
+    if reader.get_blocks(&index, &numbers).await? != expected.collect::<Vec<_>>() {
+        report::violation(format!("WholeIndex: a search got other blocks than index {} has", index.switched));
+    }
+    Ok(index.switched)
+}
+
+async fn stored_blocks(client: &Client) -> usize {
+    client.fetch_catalog().await.expect("the library is up").blocks().count()
+}
+
+/// The usual load and faults, with two indexers and two searchers beside them.
+pub fn at_random(seed: u64) -> Report {
+    let shape = || with_room(if dice::one_in(2) { Shape::draw() } else { Shape::draw().followed_at_random() });
+    run::run(seed, shape, async |load| {
+        let (end, acknowledged) = (Instant::now() + dice::millis(12_000..=25_000), Cell::new(0));
+        let indexers = join_all((0..2).map(|_| keep_indexing(load, end, &acknowledged)));
+        let searchers = join_all((0..2).map(|_| keep_searching(load, end, &acknowledged)));
+        tokio::join!(biased; load.run(end), indexers, searchers, Faults::run(load.library.clone(), end));
+
+        // An empty index must leave no block behind, which the ending checks on every disk.
+        let indexer = load.person(Role::Indexer).client;
+        let search_and_empty = async || {
+            publish(&indexer, 9, true).await?;
+            search(&indexer).await?;
+            indexer.switch_text_index(&*indexer.text_index().await?, Bytes::new(), Vec::new()).await
+        };
+        let until_done = async {
+            while search_and_empty().await.is_err() {
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        if timeout(Duration::from_secs(60), until_done).await.is_err() {
+            return report::violation("Healing: the index could not be replaced and searched".into());
+        }
+        sleep(ERASING).await;
+        ending::heal(load).await;
+    })
+}
+
+async fn keep_indexing(load: &Load, end: Instant, acknowledged: &Cell<u64>) {
+    while Instant::now() < end {
+        let (indexer, life) = (load.person(Role::Indexer).client, dice::millis(0..=dice::pick(&[300, 20_000])));
+        match timeout(life, publish(&indexer, dice::within(1..=60) as u32, dice::one_in(2))).await {
+            Ok(Ok(index)) => acknowledged.set(acknowledged.get().max(index.switched)),
+            Ok(Err(Error::Superseded)) => report::count("indexers overtaken"),
+            Ok(Err(_)) => {}
+            Err(_) => report::count("indexers crashed"),
+        }
+        sleep(dice::millis(0..=3000)).await;
+    }
+}
+
+async fn keep_searching(load: &Load, end: Instant, acknowledged: &Cell<u64>) {
+    let reader = load.person(Role::Reader).client;
+    while Instant::now() < end {
+        let due = acknowledged.get();
+        match search(&reader).await {
+            Ok(used) if used < due => report::violation(format!("Visible: a search used index {used} after {due}")),
+            Ok(_) => report::count("searches"),
+            Err(Error::Verification(why)) => report::violation(format!("WholeIndex: nobody lied, but {why}")),
+            Err(_) => {}
+        }
+        sleep(dice::millis(0..=2000)).await;
+    }
+}
+
+#[test]
+fn blocks_come_back_relayed_and_direct_with_as_many_servers_down_as_may_be() {
+    holds(small(), async |load| {
+        let indexer = load.person(Role::Indexer).client;
+        publish(&indexer, 60, false).await.unwrap();
+        let index = publish(&indexer, 3, true).await.unwrap();
+        load.library.cells()[0][..2].iter().for_each(|server| inject(&load.library, server, MachineFault::Kill));
+        for direct in [false, true].repeat(6) {
+            let reader = load.library.client(Role::Reader, Options { direct, ..Options::default() });
+            assert_eq!(search(&reader).await.unwrap(), index.switched);
+        }
+    });
+}
+
+#[test]
+fn blocks_are_not_listed_and_those_of_a_replaced_index_are_erased() {
+    holds(small(), async |load| {
+        let admin = load.person(Role::Admin).client;
+        let old = publish(&admin, 30, false).await.unwrap();
+        publish(&admin, 7, false).await.unwrap();
+        assert!(matches!(admin.get_blocks(&old, &[]).await, Err(Error::Superseded)));
+        sleep(ERASING).await;
+        assert_eq!(stored_blocks(&admin).await, 7);
+        admin.refresh_listing().await.unwrap();
+        assert_eq!(admin.listing().unwrap().iter().count(), load.library.shape.documents);
+    });
+}
+
+#[test]
+fn an_indexer_that_crashes_again_and_again_leaves_little_and_the_next_switch_leaves_nothing() {
+    holds(small(), async |load| {
+        let indexer = load.person(Role::Indexer).client;
+        for _ in 0..9 {
+            store(&indexer, 0, 10).await.unwrap();
+        }
+        sleep(ERASING).await;
+        assert_eq!(stored_blocks(&indexer).await, 4 * 10);
+        publish(&indexer, 3, false).await.unwrap();
+        sleep(ERASING).await;
+        assert_eq!(stored_blocks(&indexer).await, 3);
+    });
+}
+
+#[test]
+fn a_switch_changes_nothing_if_it_lacks_a_block_or_another_came_first() {
+    holds(small(), async |load| {
+        let (indexer, none) = (load.person(Role::Indexer).client, TextIndex::default());
+        let stored = store(&indexer, 1, 5).await.unwrap();
+        let switch = async |old, generation| indexer.switch_text_index(old, vec![1].into(), vec![generation]).await;
+        assert!(matches!(switch(&none, Generation { blocks: 6, ..stored }).await, Err(Error::Superseded)));
+        let first = publish(&indexer, 5, false).await.unwrap();
+        assert!(matches!(switch(&none, first.generations[0]).await, Err(Error::Superseded)));
+        assert!(matches!(switch(&first, stored).await, Err(Error::Superseded)));
+        assert_eq!(*indexer.text_index().await.unwrap(), first);
+    });
+}
+
+#[test]
+fn no_writer_alters_the_index_and_no_indexer_a_document_or_a_block_in_use() {
+    holds(small(), async |load| {
+        let (writer, indexer) = (load.person(Role::Writer).client, load.person(Role::Indexer).client);
+        let generation = publish(&indexer, 2, false).await.unwrap().generations[0].id;
+        let librarian = |client: &Client| client.members().librarians[0].clone();
+        let id = || WriteId(dice::array());
+        let change = IndexChange::Store { generation, first: 0, blocks: vec![vec![0].into()] };
+        let overwrite = || WriteIndex { id: id(), after: 0, change: change.clone() };
+        let delete = |name| Write { id: id(), after: 0, name, change: Change::Delete, is_provisional: false };
+
+        assert!(matches!(librarian(&writer).call(overwrite()).await, Err(Refusal::Denied(_))));
+        assert_eq!(librarian(&writer).call(delete(generation.block(0))).await, Err(Refusal::Malformed));
+        assert!(matches!(librarian(&indexer).call(delete(load.name(0))).await, Err(Refusal::Denied(_))));
+        assert!(!librarian(&indexer).call(overwrite()).await.unwrap().existed);
+    });
+}
