@@ -293,7 +293,7 @@ components:
               role: { enum: [server, relay, librarian] }
               index: { type: integer, description: Among the nodes of its role }
               address: { type: string }
-              state: { enum: [ready, starting, catching-up, blocked, lying, down] }
+              state: { enum: [ready, starting, catching-up, blocked, no-pages, lying, down] }
               cell: { type: [integer, "null"] }
               share: { type: [integer, "null"] }
               operator: { type: [string, "null"] }

@@ -63,7 +63,14 @@ impl Library for Recorder {
     async fn tidy(&self) {}
     async fn status(&self) -> Result<Status, Error> {
         self.record("status");
-        let library = LibraryStatus { name: "recorder".into(), snapshot: 7, spare_failures: 6, nodes: Vec::new() };
+        let library = LibraryStatus {
+            name: "recorder".into(),
+            roster: 1,
+            snapshot: 7,
+            spare_failures: 6,
+            serves_retrievals: true,
+            nodes: Vec::new(),
+        };
         Ok(Status { shares: 40, shares_needed: 34, shares_up: 40, library })
     }
     async fn get_all(&self, names: &[Name], class: Class) -> Vec<Result<Retrieved, Error>> {

@@ -12,6 +12,7 @@ use crate::costs;
 use crate::messages::{Ask, Call, GetRoster, GetStatus, OfferRoster, Request, Status};
 use crate::trust::encoding::decode;
 use crate::trust::{Credential, Digest, PublicKey, Role, Signed, unix_seconds};
+use crate::vitals::Vitals;
 use crate::{Membership, Refusal, Versions};
 
 /// A server, relay or librarian. It sees only requests that their sender's role permits, and never which person sent them.
@@ -53,10 +54,16 @@ pub trait Observer: Send + Sync {
 /// Stands before a [`Service`]: admits callers, and holds each to its role, its rate and its share of memory.
 pub struct AccessControl {
     observer: OnceLock<Arc<dyn Observer>>,
-    build: OnceLock<&'static str>,
+    process: OnceLock<Process>,
     membership: Arc<Membership>,
     service: Arc<dyn Service>,
     accounts: Mutex<Accounts>,
+}
+
+/// What a node's status says of the program and the machine that it runs in.
+struct Process {
+    build: &'static str,
+    vitals: Box<dyn Fn() -> Vitals + Send + Sync>,
 }
 
 /// One admitted connection, or one call from a page.
@@ -85,7 +92,7 @@ impl AccessControl {
     pub fn new(membership: Arc<Membership>, service: Arc<dyn Service>) -> Arc<Self> {
         Arc::new(Self {
             observer: OnceLock::new(),
-            build: OnceLock::new(),
+            process: OnceLock::new(),
             membership,
             service,
             accounts: Mutex::default(),
@@ -97,9 +104,9 @@ impl AccessControl {
         _ = self.observer.set(observer);
     }
 
-    /// Names the program in the node's status. The roles do not know it, so that a new commit does not rebuild them.
-    pub fn name_build(&self, build: &'static str) {
-        _ = self.build.set(build);
+    /// Adds the program's name and the machine's vitals to the node's status. The roles know neither.
+    pub fn describe(&self, build: &'static str, vitals: impl Fn() -> Vitals + Send + Sync + 'static) {
+        _ = self.process.set(Process { build, vitals: Box::new(vitals) });
     }
 
     fn note(&self, request: &'static str, refusal: &Refusal) {
@@ -225,9 +232,10 @@ impl Caller {
                 let members = membership.members();
                 GetRoster::reply(Ok((members.roster.version > newer_than).then(|| members.signed.clone())))
             }
-            request @ Request::GetStatus(_) if let Some(&build) = self.access.build.get() => {
+            request @ Request::GetStatus(_) if let Some(process) = self.access.process.get() => {
                 let status = decode(&self.handle(request).await?)?;
-                GetStatus::reply(Ok(Status { build: build.into(), wire: Versions::wire(), ..status }))
+                let (build, vitals) = (process.build.into(), Some((process.vitals)()));
+                GetStatus::reply(Ok(Status { build, wire: Versions::wire(), vitals, ..status }))
             }
             Request::OfferRoster(OfferRoster(roster)) => OfferRoster::reply(membership.offer(roster)),
             // A relay would ask every server for what it lacks, at its own cost.

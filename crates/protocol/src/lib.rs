@@ -21,6 +21,7 @@ mod refusal;
 pub mod timing;
 pub mod trust;
 mod versions;
+pub mod vitals;
 
 pub use access::{AccessControl, Caller, Observer, Service};
 pub use account::{Account, AccountId, Reservation};

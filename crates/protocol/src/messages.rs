@@ -12,6 +12,7 @@ use crate::catalog::{
 use crate::refusal::printable_if_any;
 use crate::trust::encoding::{at_most, decode_sharing, decode_start, encode, shared, shared_list};
 use crate::trust::{Digest, Mask, MaskNonce, PublicKey, Role, Roster, Signature, Signed, Statement};
+use crate::vitals::Vitals;
 use crate::{Refusal, Versions};
 
 /// A request, tied to the type of its reply.
@@ -84,7 +85,7 @@ requests! {
     StageCopy -> (), from Librarian,
     AwaitPiece -> Piece, from Server,
     GetSums -> Sums, from Reader | Writer | Admin | Indexer | Relay,
-    GetSurvey -> Survey, from Reader | Writer | Admin | Indexer,
+    GetSurvey -> Survey, from _,
     GetOutline -> Outline, from _,
     GetHeld -> Held, from _,
     GetNews -> News, from Reader | Writer | Admin | Indexer,
@@ -126,6 +127,8 @@ pub struct Status {
     pub build: String,
     /// The wire versions that it speaks.
     pub wire: Versions,
+    /// The machine under it.
+    pub vitals: Option<Vitals>,
 }
 
 impl Status {

@@ -11,7 +11,7 @@ use lanternfold_protocol::catalog::{Manifest, Piece, SnapshotId};
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::timing::{READER_DEADLINE, RELAY_ROUND};
 use lanternfold_protocol::trust::Digest;
-use lanternfold_protocol::{Account, Refusal, Service, offload};
+use lanternfold_protocol::{Account, Peer, Refusal, Service, offload};
 use tokio::time::Instant;
 
 use crate::Server;
@@ -86,8 +86,17 @@ impl Server {
             }
             _ => State::CatchingUp,
         };
+        let trouble = trouble.or_else(|| (!inventory.informed).then(|| self.why_uninformed()));
         let (roster, retrievals) = (self.members().roster.version, self.queries.load(Relaxed));
         Status { state, roster, head, applied, missing_pieces, retrievals, trouble, ..Status::default() }
+    }
+
+    fn why_uninformed(&self) -> String {
+        let members = self.members();
+        let is_heard = |peer: &&Arc<Peer>| peer.node.key != self.key.public() && peer.health().is_up();
+        let heard = members.cells.iter().map(|cell| cell.iter().filter(is_heard).count()).max().unwrap_or(0);
+        let needed = self.scheme.pin_quorum();
+        format!("it must learn the newest snapshot from {needed} other servers that know it, and hears from {heard}")
     }
 
     fn held(&self) -> Result<Held, Refusal> {

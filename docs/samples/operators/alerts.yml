@@ -1,4 +1,5 @@
 # Prometheus rules for nodes scraped under the job name `lanternfold`. The sections named are in docs/tenants.md.
+# The limits are those of `lanternfold doctor`, which says what to do.
 groups:
   - name: lanternfold
     rules:
@@ -22,6 +23,46 @@ groups:
         for: 30m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} is not keeping up. Check its disk and its network." }
+      - alert: NodeUnreached
+        # Servers and relays ask one another for their status all the time.
+        expr: >
+          lanternfold_scan_card_bytes unless on (instance)
+            rate(lanternfold_request_seconds_count{request="GetStatus"}[5m]) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The server {{ $labels.instance }} runs, but nobody calls it. Check its firewall and its address." }
+      - alert: ClockWrong
+        expr: abs(lanternfold_clock_offset_seconds) > 30
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The clock of {{ $labels.instance }} is {{ $value }} s from most servers'." }
+      - alert: DiskNearlyFull
+        expr: lanternfold_disk_free_bytes < lanternfold_disk_size_bytes / 10 and lanternfold_disk_free_bytes < 10 * 2^30
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} has only {{ $value | humanize1024 }}B of disk left." }
+      - alert: CertificateEndsSoon
+        expr: lanternfold_certificate_seconds_left > 0 < 14 * 86400
+        labels: { severity: ticket }
+        annotations: { summary: "The certificate of {{ $labels.instance }} ends in {{ $value | humanizeDuration }}." }
+      - alert: CertificateExpired
+        expr: lanternfold_certificate_seconds_left <= 0
+        labels: { severity: page }
+        annotations: { summary: "Pages cannot use {{ $labels.instance }}. Renew its certificate." }
+      - alert: ProviderUnreachable
+        expr: lanternfold_provider_unreachable == 1
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} cannot get the sign-in provider's keys. Its log says why." }
+      - alert: BuildDiffers
+        expr: lanternfold_build_differs == 1
+        for: 1d
+        labels: { severity: ticket }
+        annotations: { summary: "Most servers run another build than {{ $labels.instance }}. See 'Upgrade'." }
+      - alert: CongestionControlRefused
+        expr: lanternfold_congestion_control_refused == 1
+        labels: { severity: ticket }
+        annotations: { summary: "Distant readers wait longer for {{ $labels.instance }}. `lanternfold doctor` says what to set." }
       - alert: ServerLies
         expr: lanternfold_lying_servers > 0
         labels: { severity: page }

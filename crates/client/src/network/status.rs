@@ -1,12 +1,13 @@
 //! The state of every node, as each one tells it to a relay or to us. Nothing here is signed but the heads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lanternfold_net::gather::survey;
 use lanternfold_protocol::messages::{GetSurvey, State, Status, Survey};
 use lanternfold_protocol::timing::RELAY_SILENCE;
 use lanternfold_protocol::trust::{PublicKey, Role};
+use lanternfold_protocol::vitals::Vitals;
 use lanternfold_protocol::{Members, Versions};
 use serde::Serialize;
 use tokio::time::timeout;
@@ -21,11 +22,15 @@ use crate::Error;
 pub struct LibraryStatus {
     /// The library's name, from its roster.
     pub name: String,
+    /// The version of the roster that these are the nodes of.
+    pub roster: u64,
     /// The newest that any server has.
     pub snapshot: u64,
     /// How many more servers the worst cell can lose. Below zero, writes are refused, and retrievals too unless
     /// another replica stands in.
     pub spare_failures: i64,
+    /// Whether enough shares of every slice have a ready server, in any replica.
+    pub serves_retrievals: bool,
     /// Every node of the roster, whether it replied or not.
     pub nodes: Vec<NodeStatus>,
 }
@@ -37,8 +42,12 @@ pub struct NodeStatus {
     pub role: Role,
     /// Among the nodes of its role.
     pub index: usize,
+    /// The key by which it is known.
+    pub key: PublicKey,
     /// Its host and port, from the roster.
     pub address: String,
+    /// Where pages reach it, if they do.
+    pub front: Option<String>,
     /// For a server.
     pub cell: Option<u32>,
     /// The share that a server holds.
@@ -46,8 +55,11 @@ pub struct NodeStatus {
     /// Who runs that share.
     pub operator: Option<String>,
     /// `ready`, `starting`, `catching-up`, `blocked`, `lying` or `down`. A server is `lying` if most of the relays
-    /// that were heard say so. If any does, `trouble` says which.
+    /// that were heard say so. If any does, `trouble` says which. A node that is ready
+    /// but for its front is `no-pages`.
     pub state: &'static str,
+    /// The version of its roster, if it told us.
+    pub roster: Option<u64>,
     /// The newest snapshot that it has applied, if it replied.
     pub snapshot: Option<u64>,
     /// Snapshots behind the newest.
@@ -62,6 +74,8 @@ pub struct NodeStatus {
     pub build: Option<String>,
     /// The wire versions that it speaks.
     pub wire: Option<Versions>,
+    /// The machine under it.
+    pub vitals: Option<Vitals>,
 }
 
 impl NetworkHalf {
@@ -92,7 +106,8 @@ impl NetworkHalf {
 }
 
 impl LibraryStatus {
-    fn new(members: &Members, statuses: &BTreeMap<PublicKey, Status>) -> Self {
+    /// From what those nodes said that replied.
+    pub fn new(members: &Members, statuses: &BTreeMap<PublicKey, Status>) -> Self {
         let (roster, heard) = (&members.roster, || statuses.values());
         let mut heads: Vec<_> = heard().filter_map(|status| status.head).collect();
         heads.sort_by_key(|head| head.number());
@@ -102,8 +117,9 @@ impl LibraryStatus {
         let mut nodes: Vec<NodeStatus> = Vec::new();
         for (role, node) in roster.nodes() {
             let (position, status) = (roster.cell_and_share(&node.key), statuses.get(&node.key));
-            let Status { applied, missing_pieces, retrievals, trouble, build, .. } =
+            let Status { applied, missing_pieces, retrievals, trouble, build, vitals, .. } =
                 status.cloned().unwrap_or_default();
+            let front_trouble = vitals.as_ref().and_then(Vitals::front_trouble).map(String::from);
             let accusers = relays.iter().filter(|(_, relay)| role == Role::Server && relay.liars.contains(&node.key));
             let accusers: Vec<String> = accusers.map(|(at, _)| format!("relay {at}")).collect();
             let accusation =
@@ -111,7 +127,9 @@ impl LibraryStatus {
             nodes.push(NodeStatus {
                 role,
                 index: nodes.last().filter(|last| last.role == role).map_or(0, |last| last.index + 1),
+                key: node.key,
                 address: node.address.clone(),
+                front: roster.web.fronts.get(&node.key).cloned(),
                 cell: position.map(|(cell, _)| cell.id),
                 share: position.map(|(_, share)| share),
                 operator: position.map(|(_, share)| roster.shares[share].operator.clone()),
@@ -121,22 +139,34 @@ impl LibraryStatus {
                     _ if 2 * accusers.len() > relays.len() => "lying",
                     Some(State::Starting) => "starting",
                     Some(State::CatchingUp) => "catching-up",
+                    Some(State::Ready) if front_trouble.is_some() => "no-pages",
                     Some(State::Ready) => "ready",
                     Some(State::Blocked) => "blocked",
                 },
+                roster: status.map(|status| status.roster).filter(|&version| version > 0),
                 snapshot: Some(applied).filter(|&applied| applied > 0),
                 // A relay holds no snapshot, and only reports the one it last saw.
                 behind: if applied > 0 && role != Role::Relay { snapshot.saturating_sub(applied) } else { 0 },
                 missing_pieces,
                 retrievals,
-                trouble: accusation.into_iter().chain(trouble).reduce(|first, second| format!("{first}; {second}")),
+                trouble: [accusation, trouble, front_trouble]
+                    .into_iter()
+                    .flatten()
+                    .reduce(|first, second| format!("{first}; {second}")),
                 build: Some(build).filter(|build| !build.is_empty()),
                 wire: status.map(|status| status.wire),
+                vitals,
             });
         }
         let ready = |id| nodes.iter().filter(|node| node.cell == Some(id) && node.state == "ready").count();
         let fewest = roster.cells.iter().map(|cell| ready(cell.id)).min().unwrap_or(0);
         let spare_failures = fewest as i64 - roster.scheme.write_quorum() as i64;
-        Self { name: roster.name.clone(), snapshot, spare_failures, nodes }
+
+        let serves_retrievals = (0..roster.scheme.slices).all(|slice| {
+            let is_of_slice = |id| roster.cells.iter().any(|cell| cell.id == id && cell.slice == slice);
+            let ready = nodes.iter().filter(|node| node.state == "ready" && node.cell.is_some_and(is_of_slice));
+            ready.map(|node| node.share).collect::<BTreeSet<_>>().len() >= roster.scheme.write_quorum()
+        });
+        Self { name: roster.name.clone(), roster: roster.version, snapshot, spare_failures, serves_retrievals, nodes }
     }
 }

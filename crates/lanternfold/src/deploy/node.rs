@@ -24,7 +24,7 @@ use tokio::time::timeout;
 
 use crate::deploy::settings::{NodeKeys, NodeSettings};
 use crate::front::Front;
-use crate::monitor::{Monitor, Scan};
+use crate::monitor::{Gauges, Monitor, Scan};
 
 /// If this is set, the node ends when its standard input does: when whoever started it is gone, however that went.
 pub(crate) const TIED_TO_INPUT: &str = "LANTERNFOLD_TIED_TO_INPUT";
@@ -64,13 +64,19 @@ pub fn run(settings: &NodeSettings) -> Result<()> {
         let (listener, pages) = (bind(settings.listen)?, settings.monitor.map(bind).transpose()?);
         let (service, work, scan) = start(role, settings, &keys, &membership).await?;
         let access = AccessControl::new(membership.clone(), service.clone());
-        access.name_build(crate::BUILD);
         let front = settings.web.as_ref().map(|web| {
             let kept_keys = settings.roster.with_file_name("provider-keys.json");
             Front::bind(web, keys.signing.public(), membership.clone(), service.clone(), access.clone(), kept_keys)
         });
+        let front = front.transpose()?;
+        let gauges = Gauges::new(settings, role, front.as_ref().map(Front::vitals));
+        tokio::spawn(gauges.clone().run());
+        access.describe(crate::BUILD, {
+            let gauges = gauges.clone();
+            move || gauges.read()
+        });
         let monitor = pages.map(|pages| {
-            let monitor = Monitor::new(keys.signing.public(), membership, service, scan, &access);
+            let monitor = Monitor::new(keys.signing.public(), membership, service, scan, gauges, &access);
             tokio::spawn(monitor.clone().run(pages));
             monitor
         });
@@ -79,7 +85,7 @@ pub fn run(settings: &NodeSettings) -> Result<()> {
             monitor.inspect(|monitor| monitor.note_stopping());
         }
         .shared();
-        let front = OptionFuture::from(front.transpose()?.map(|front| front.serve(stop.clone())));
+        let front = OptionFuture::from(front.map(|front| front.serve(stop.clone())));
         tracing::info!(%role, address = %settings.listen, build = crate::BUILD, "started");
         tokio::select! {
             _ = join(lanternfold_net::transport::serve(listener, &keys.signing, access, stop), front) => Ok(()),

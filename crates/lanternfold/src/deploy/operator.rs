@@ -185,7 +185,8 @@ pub(crate) fn holds_its_shard(status: &Status) -> bool {
     status.state == State::Ready && status.missing_pieces == 0
 }
 
-fn own_node(settings: &NodeSettings) -> Result<Peer> {
+/// The node of this machine, at the address on which it listens.
+pub fn own_node(settings: &NodeSettings) -> Result<Peer> {
     let key = settings.load_keys()?.signing;
     let node = Node { address: settings.listen.to_string(), key: key.public() };
     Ok(Peer::new(node, Arc::new(lanternfold_net::transport::Dialer::new(key, None))))

@@ -21,7 +21,8 @@ const CHECK_PAUSE: Duration = Duration::from_secs(2);
 pub struct Certificate {
     chain: PathBuf,
     key: PathBuf,
-    current: RwLock<Arc<CertifiedKey>>,
+    /// With its end.
+    current: RwLock<(Arc<CertifiedKey>, Option<u64>)>,
 }
 
 impl Certificate {
@@ -40,6 +41,11 @@ impl Certificate {
         Arc::new(config).into()
     }
 
+    /// When the one in use ends, in Unix seconds.
+    pub fn end(&self) -> Option<u64> {
+        self.current.read().1
+    }
+
     /// The two files are not replaced at the same instant, so a pair that does not match leaves the old one in use.
     pub async fn keep_current(&self) -> Infallible {
         let mut was_sound = true;
@@ -47,7 +53,7 @@ impl Certificate {
             tokio::time::sleep(CHECK_PAUSE).await;
             let renewed = read(&self.chain, &self.key);
             match &renewed {
-                Ok(renewed) if renewed.cert != self.current.read().cert => {
+                Ok(renewed) if renewed.0.cert != self.current.read().0.cert => {
                     *self.current.write() = renewed.clone();
                     tracing::info!("took up a renewed certificate");
                 }
@@ -61,16 +67,24 @@ impl Certificate {
 
 impl ResolvesServerCert for Certificate {
     fn resolve(&self, _: ClientHello) -> Option<Arc<CertifiedKey>> {
-        Some(self.current.read().clone())
+        Some(self.current.read().0.clone())
     }
 }
 
-fn read(chain: &Path, key: &Path) -> Result<Arc<CertifiedKey>> {
+/// The last moment at which a certificate in DER is valid, in Unix seconds.
+pub fn end_of(certificate: &[u8]) -> Option<u64> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(certificate).ok()?;
+    Some(certificate.validity().not_after.timestamp().max(0) as u64)
+}
+
+fn read(chain: &Path, key: &Path) -> Result<(Arc<CertifiedKey>, Option<u64>)> {
     let certificates = CertificateDer::pem_file_iter(chain).and_then(Iterator::collect);
     let certificates = certificates.with_context(|| format!("cannot read certificates from {}", chain.display()))?;
     // Without the cause, which may quote a line of the key.
     let secret = PrivateKeyDer::from_pem_file(key).ok();
     let secret = secret.with_context(|| format!("cannot read a private key from {}", key.display()))?;
     let pair = CertifiedKey::from_der(certificates, secret, &default_provider());
-    Ok(pair.with_context(|| format!("{} is not the key of {}", key.display(), chain.display()))?.into())
+    let pair = pair.with_context(|| format!("{} is not the key of {}", key.display(), chain.display()))?;
+    let end = pair.cert.first().and_then(|own| end_of(own));
+    Ok((pair.into(), end))
 }

@@ -12,6 +12,7 @@ mod passes;
 mod provider;
 pub(crate) mod respond;
 mod tokens;
+pub mod visit;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -58,6 +59,24 @@ pub struct Front {
     listener: TcpListener,
 }
 
+/// Tells of what a front needs from outside the library, for as long as it serves.
+pub struct FrontVitals {
+    certificate: Option<Arc<Certificate>>,
+    provider: Arc<Provider>,
+}
+
+impl FrontVitals {
+    /// When its certificate ends, in Unix seconds.
+    pub fn certificate_end(&self) -> Option<u64> {
+        self.certificate.as_ref()?.end()
+    }
+
+    /// Whether its last try to fetch the provider's keys failed.
+    pub fn lacks_provider(&self) -> bool {
+        self.provider.is_away()
+    }
+}
+
 impl FrontSettings {
     /// For plain HTTP, with no certificate.
     pub fn plain(listen: SocketAddr) -> Self {
@@ -89,8 +108,13 @@ impl Front {
         let provider = Provider::new(membership.clone(), settings.provider_ca.as_deref(), kept_keys)?;
         let listener =
             lanternfold_net::transport::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
-        let (passes, blobs) = (Passes::new(key, membership, provider), Blobs::new(service));
+        let (passes, blobs) = (Passes::new(key, membership, provider.into()), Blobs::new(service));
         Ok(Self { access, passes, blobs, certificate, listener })
+    }
+
+    /// For the node's status and metrics.
+    pub fn vitals(&self) -> FrontVitals {
+        FrontVitals { certificate: self.certificate.clone(), provider: self.passes.provider.clone() }
     }
 
     /// Serves until `stop`. Then takes no more calls, and returns when those under way are answered.

@@ -18,13 +18,13 @@ const CHECKED_BYTES: usize = 16 << 20;
 pub struct Passes {
     node: PublicKey,
     membership: Arc<Membership>,
-    pub provider: Provider,
+    pub provider: Arc<Provider>,
     /// By the versions of the roster and of the provider's keys, since a change to either may change the verdict.
     checked: Mutex<Recent<(u64, u64, Digest), Credential>>,
 }
 
 impl Passes {
-    pub fn new(node: PublicKey, membership: Arc<Membership>, provider: Provider) -> Self {
+    pub fn new(node: PublicKey, membership: Arc<Membership>, provider: Arc<Provider>) -> Self {
         Self { node, membership, provider, checked: Mutex::new(Recent::new(CHECKED_BYTES)) }
     }
 

@@ -20,11 +20,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::tokens::Keys;
 
-/// A key that the provider withdraws is of no use after this long.
-const REFRESH_PAUSE: Duration = Duration::from_secs(120);
+/// A key that the provider withdraws is of no use after this long, and a provider that goes away or comes back is noticed.
+const REFRESH_PAUSE: Duration = Duration::from_secs(30);
 /// Strangers can make us look again, with tokens that name unknown keys, but no more often than this.
 const LEAST_PAUSE: Duration = Duration::from_secs(1);
-const FETCH_LIMIT: Duration = Duration::from_secs(5);
+pub const FETCH_LIMIT: Duration = Duration::from_secs(5);
 /// How long a call waits for us to look again.
 const PATIENCE: Duration = Duration::from_secs(3);
 const DOCUMENT_BYTES: usize = 256 << 10;
@@ -40,7 +40,7 @@ pub struct Provider {
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct Published {
+pub struct Published {
     #[serde(default)]
     issuer: String,
     keys: Vec<Value>,
@@ -54,17 +54,20 @@ struct Discovery {
 
 impl Provider {
     pub fn new(membership: Arc<Membership>, authority: Option<&Path>, file: PathBuf) -> Result<Self> {
-        let read = |path: &Path| Ok::<_, anyhow::Error>(reqwest::Certificate::from_pem_bundle(&std::fs::read(path)?)?);
-        let authorities = authority.map(|path| read(path).with_context(|| format!("cannot use {}", path.display())));
         let kept: Published =
             std::fs::read(&file).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or_default();
         let keys = Arc::new(Keys::new(0, &kept.issuer, &kept.keys));
         let (keys, wanted, looked) = (RwLock::new((kept, keys)), Notify::new(), watch::Sender::new(None));
-        Ok(Self { membership, authorities: authorities.transpose()?, file, keys, wanted, looked })
+        Ok(Self { membership, authorities: read_authorities(authority)?, file, keys, wanted, looked })
     }
 
     pub fn keys(&self) -> Arc<Keys> {
         self.keys.read().1.clone()
+    }
+
+    /// Whether the latest look failed.
+    pub fn is_away(&self) -> bool {
+        matches!(*self.looked.borrow(), Some((_, false)))
     }
 
     /// Returns once the keys are at least as new as this call.
@@ -88,6 +91,8 @@ impl Provider {
                 }
                 was_reached = outcome.is_ok();
                 self.looked.send_replace(Some((began, was_reached)));
+            } else {
+                self.looked.send_replace(None);
             }
             sleep(LEAST_PAUSE).await;
             _ = timeout(REFRESH_PAUSE, self.wanted.notified()).await;
@@ -95,17 +100,7 @@ impl Provider {
     }
 
     async fn refresh(&self, issuer: &str, test: bool) -> Result<()> {
-        let mut http = reqwest::Client::builder().timeout(FETCH_LIMIT).redirect(Policy::none());
-        if let Some(authorities) = &self.authorities {
-            http = http.tls_certs_only(authorities.clone());
-        }
-        // Building it reads the system's authorities from disk.
-        let http = offload(move || http.build()).await?;
-        let address = format!("{}/.well-known/openid-configuration", issuer.trim_end_matches('/'));
-        let discovery: Discovery = fetch(&http, &address).await?;
-        ensure!(discovery.issuer == issuer, "it calls itself {:?}, and the roster has {issuer:?}", discovery.issuer);
-        ensure!(Web::origin(&discovery.jwks_uri, test).is_some(), "its keys are not at an https address");
-        let published = Published { issuer: issuer.into(), ..fetch(&http, &discovery.jwks_uri).await? };
+        let published = fetch_keys(issuer, self.authorities.clone(), test).await?;
         if published == self.keys.read().0 {
             return Ok(());
         }
@@ -118,6 +113,27 @@ impl Provider {
         }
         Ok(())
     }
+}
+
+/// Those in a PEM file, if one is named.
+pub fn read_authorities(file: Option<&Path>) -> Result<Option<Vec<reqwest::Certificate>>> {
+    let read = |path: &Path| Ok::<_, anyhow::Error>(reqwest::Certificate::from_pem_bundle(&std::fs::read(path)?)?);
+    file.map(|path| read(path).with_context(|| format!("cannot use {}", path.display()))).transpose()
+}
+
+/// Trusts these `authorities`, or else the system's.
+pub async fn fetch_keys(issuer: &str, authorities: Option<Vec<reqwest::Certificate>>, test: bool) -> Result<Published> {
+    let mut http = reqwest::Client::builder().timeout(FETCH_LIMIT).redirect(Policy::none());
+    if let Some(authorities) = authorities {
+        http = http.tls_certs_only(authorities);
+    }
+    // Building it reads the system's authorities from disk.
+    let http = offload(move || http.build()).await?;
+    let address = format!("{}/.well-known/openid-configuration", issuer.trim_end_matches('/'));
+    let discovery: Discovery = fetch(&http, &address).await?;
+    ensure!(discovery.issuer == issuer, "it calls itself {:?}, and the roster has {issuer:?}", discovery.issuer);
+    ensure!(Web::origin(&discovery.jwks_uri, test).is_some(), "its keys are not at an https address");
+    Ok(Published { issuer: issuer.into(), ..fetch(&http, &discovery.jwks_uri).await? })
 }
 
 async fn fetch<T: DeserializeOwned>(http: &reqwest::Client, address: &str) -> Result<T> {

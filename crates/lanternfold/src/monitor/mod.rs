@@ -6,6 +6,7 @@
 mod cell_health;
 mod http;
 mod requests;
+mod vitals;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -14,6 +15,7 @@ use hyper::StatusCode;
 use lanternfold_protocol::messages::{GetStatus, State, Status};
 use lanternfold_protocol::trust::PublicKey;
 use lanternfold_protocol::trust::encoding::{FORMAT, decode};
+use lanternfold_protocol::vitals::DiskSpace;
 use lanternfold_protocol::{AccessControl, Membership, Service, Versions};
 use lanternfold_server::scan::Totals;
 use parking_lot::Mutex;
@@ -26,6 +28,7 @@ use tokio::net::TcpListener;
 use crate::monitor::cell_health::CellHealth;
 use crate::monitor::http::Page;
 use crate::monitor::requests::Requests;
+pub use crate::monitor::vitals::Gauges;
 
 /// Reads a server's scan totals.
 pub type Scan = Box<dyn Fn() -> Totals + Send + Sync>;
@@ -36,6 +39,7 @@ pub struct Monitor {
     membership: Arc<Membership>,
     service: Arc<dyn Service>,
     scan: Option<Scan>,
+    gauges: Arc<Gauges>,
     requests: Arc<Requests>,
     cell_health: Mutex<Option<CellHealth>>,
     stopping: AtomicBool,
@@ -48,12 +52,13 @@ impl Monitor {
         membership: Arc<Membership>,
         service: Arc<dyn Service>,
         scan: Option<Scan>,
+        gauges: Arc<Gauges>,
         access: &AccessControl,
     ) -> Arc<Self> {
         let (requests, cell_health, stopping) =
             (Arc::new(Requests::default()), Mutex::default(), AtomicBool::default());
         access.observe(requests.clone());
-        Arc::new(Self { key, membership, service, scan, requests, cell_health, stopping })
+        Arc::new(Self { key, membership, service, scan, gauges, requests, cell_health, stopping })
     }
 
     /// Serves the pages for ever.
@@ -84,10 +89,10 @@ impl Monitor {
         Some(match status.state {
             _ if self.stopping.load(Relaxed) => "stopping".into(),
             _ if self.membership.members().role_of(&self.key).is_none() => "retired".into(),
-            State::Starting => "starting".into(),
+            State::Starting => status.trouble.as_ref().map_or("starting".into(), |why| format!("starting: {why}")),
             State::CatchingUp => format!("catching up, with {} pieces to go", status.missing_pieces),
             State::Blocked => format!("blocked: {}", status.trouble.as_deref().unwrap_or("see the log")),
-            State::Ready => return None,
+            State::Ready => format!("not for pages: {}", self.gauges.read().front_trouble()?),
         })
     }
 
@@ -105,7 +110,33 @@ impl Monitor {
         gauge("snapshot", "The newest snapshot applied here", status.applied as i64);
         gauge("missing_pieces", "Pieces that a server has yet to rebuild", status.missing_pieces as i64);
         gauge("lying_servers", "Servers that a relay has caught answering wrongly", status.liars.len() as i64);
-        if let Some(CellHealth { spare_failures, newest }) = *self.cell_health.lock() {
+        let vitals = self.gauges.read();
+        gauge(
+            "provider_unreachable",
+            "Whether the front failed to fetch the provider's keys",
+            vitals.lacks_provider.into(),
+        );
+        gauge(
+            "congestion_control_refused",
+            "Whether Linux refused the one asked for",
+            vitals.lacks_congestion_control.into(),
+        );
+        if let Some(DiskSpace { free_mib, size_mib }) = vitals.disk {
+            gauge("disk_free_bytes", "Room left where the node writes", (free_mib << 20) as i64);
+            gauge("disk_size_bytes", "The size of that file system", (size_mib << 20) as i64);
+        }
+        if let Some(end) = vitals.certificate_ends_unix_seconds {
+            gauge(
+                "certificate_seconds_left",
+                "Until the front's certificate ends",
+                end as i64 - vitals.clock_unix_seconds as i64,
+            );
+        }
+        if let Some(CellHealth { spare_failures, newest, clock_offset_seconds, has_usual_build }) =
+            *self.cell_health.lock()
+        {
+            gauge("clock_offset_seconds", "How far this clock is ahead of most servers'", clock_offset_seconds);
+            gauge("build_differs", "Whether most servers run another build", (!has_usual_build).into());
             gauge("spare_failures", "Further servers that the worst cell watched from here can lose", spare_failures);
             gauge("lag_snapshots", "Snapshots behind the newest seen", newest.saturating_sub(status.applied) as i64);
         }

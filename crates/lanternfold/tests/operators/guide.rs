@@ -198,7 +198,8 @@ fn the_metrics_that_the_guide_and_the_alerts_name_exist_and_follow_what_happens(
     let metrics = shell.run("page metrics");
     let words =
         [GUIDE, MONITORING, ALERTS].into_iter().flat_map(|text| text.split(|c: char| !c.is_alphanumeric() && c != '_'));
-    for name in words.filter(|word| word.starts_with("lanternfold_")) {
+    // A server has no certificate. The doctor's tests look for that metric on a relay.
+    for name in words.filter(|word| word.starts_with("lanternfold_") && !word.contains("_certificate_")) {
         assert!(metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "there is no {name}");
     }
     assert!(metrics.contains(&format!("lanternfold_build_info{{build=\"{}\",wire=\"2\"", lanternfold::BUILD)));
@@ -207,5 +208,6 @@ fn the_metrics_that_the_guide_and_the_alerts_name_exist_and_follow_what_happens(
     // Alone, a server cannot learn the newest head.
     shell.run("for pid in server-*/pid; do stop ${pid%/pid}; done; start server-0; lanternfold node wait server-0 --for 1s || true");
     shell.run("until curl -s localhost:$((PORT + 99))/health; do sleep 0.1; done");
-    assert_eq!(shell.run("page ready"), "starting\n503");
+    let alone = "starting: it must learn the newest snapshot from 21 other servers that know it, and hears from 0\n503";
+    assert_eq!(shell.run("page ready"), alone);
 }

@@ -2,6 +2,7 @@
 
 mod changes;
 mod cluster;
+mod doctor;
 mod export;
 mod guide;
 mod mistakes;

@@ -34,7 +34,7 @@ fn servers_and_devices_that_stored_a_forged_head_recover_once_its_key_is_revoked
     shell.run("! timeout 3 lanternfold --profile ada.toml get iqbal.txt");
     // Now no server has anything but its disk to tell it which snapshot was the last real one.
     shell.run("for node in server-*; do stop $node && start $node; done; stop relay; start relay");
-    shell.run("until lanternfold --profile clerk.toml status --direct >status && ! grep -q down status; do :; done");
+    shell.run("until (lanternfold --profile clerk.toml status --direct >status || [ $? = 4 ]) && grep -q ^server status && ! grep -q down status; do :; done");
 
     shell.run(r#"lanternfold tenant revoke $(grep ^key librarian/card.toml | cut -d'"' -f2)"#);
     shell.run("for node in server-* relay; do lanternfold node wait $node --for 60s; done");

@@ -15,15 +15,20 @@ const USUAL: &str = "bbr";
 const SYSTEM: &str = "system";
 
 static CHOSEN: OnceLock<String> = OnceLock::new();
+static COMPLAINT: Once = Once::new();
 
 /// Names the control for all of this process's sockets, as Linux knows it, or `system`. Call it before there are any.
 pub fn choose_congestion_control(name: Option<&str>) {
     chosen_or(name.unwrap_or(USUAL));
 }
 
+/// Whether the system has refused the chosen control.
+pub fn lacks_congestion_control() -> bool {
+    COMPLAINT.is_completed()
+}
+
 /// Asks for the chosen control. Connections inherit that of the socket that they were accepted from.
 pub(crate) fn apply(socket: &impl AsFd) {
-    static COMPLAINT: Once = Once::new();
     let name = chosen_or(USUAL);
     if name != SYSTEM
         && let Err(error) = SockRef::from(socket).set_tcp_congestion(name.as_bytes())

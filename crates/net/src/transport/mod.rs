@@ -12,7 +12,7 @@ mod strangers;
 pub mod tls;
 mod version;
 
-pub use congestion::choose_congestion_control;
+pub use congestion::{choose_congestion_control, lacks_congestion_control};
 pub use dial::Dialer;
 pub use listen::{bind, serve};
 pub use socket::Traffic;

@@ -49,6 +49,15 @@ export type Fold = Of<typeof Fold>;
 
 const Versions = struct({ oldest: u8, newest: u8 });
 
+const Vitals = struct({
+  clockUnixSeconds: uint,
+  disk: option(struct({ freeMib: uint, sizeMib: uint })),
+  certificateEndsUnixSeconds: option(uint),
+  lacksProvider: bool,
+  lacksCongestionControl: bool,
+  register: option(digest),
+});
+
 export const Status = struct({
   state: oneOf(["starting", "catching-up", "ready", "blocked"]),
   roster: uint,
@@ -61,6 +70,7 @@ export const Status = struct({
   trouble: option(string),
   build: string,
   wire: Versions,
+  vitals: option(Vitals),
 });
 export type Status = Of<typeof Status>;
 

@@ -38,6 +38,17 @@ impl Failure {
     }
 }
 
+/// What `status` or `doctor` found, if the library fails some of its users.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Outage(String);
+
+impl Outage {
+    pub fn unless_empty(words: String) -> anyhow::Result<()> {
+        if words.is_empty() { Ok(()) } else { Err(Self(words).into()) }
+    }
+}
+
 pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
@@ -51,7 +62,7 @@ pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
             eprintln!("lanternfold: {error:#}");
             let code = code(&error);
             match code {
-                Code::Refused => {
+                Code::Refused if !error.is::<Outage>() => {
                     eprintln!("Try again shortly. `lanternfold status` shows which nodes are down or behind.")
                 }
                 Code::Verification => {
@@ -78,6 +89,7 @@ pub fn code(error: &anyhow::Error) -> Code {
         (_, Some(Error::NotAuthorised(_))) => Code::NotAuthorised,
         (_, Some(Error::UnknownOutcome(_))) => Code::UnknownOutcome,
         (_, Some(Error::Long { .. })) => Code::Long,
+        _ if error.is::<Outage>() => Code::Refused,
         _ if error.is::<NameError>()
             || error.is::<ProfileError>()
             || error.is::<BadInput>()

@@ -2,6 +2,7 @@
 
 mod browse;
 mod cluster;
+mod doctor;
 mod exit;
 mod export;
 mod get;
@@ -54,8 +55,10 @@ enum Command {
     /// Parse a PDF for the reading room or for `put`, which start this themselves
     #[command(hide = true)]
     InspectPdf,
-    /// Show every node's state, and how many more failures the library can take
+    /// Show every node's state, and how many more failures the library can take. Exits with 4 in an outage
     Status(status::Status),
+    /// Say what is wrong with the library or with one node, and what to do
+    Doctor(doctor::Doctor),
     /// Copy the whole library into a folder, with an admin's profile
     Export(export::Export),
     /// Make a profile whose secret key only you have seen
@@ -93,6 +96,7 @@ fn main() -> ExitCode {
         Command::Open(open) => open.run(&session),
         Command::InspectPdf => lanternfold::room::pdf::run_job().map_err(Into::into),
         Command::Status(status) => status.run(&session),
+        Command::Doctor(doctor) => doctor.run(&session),
         Command::Serve(serve) => serve.run(),
         Command::Cluster(cluster) => cluster.run(),
         Command::Export(export) => export.run(&session),

@@ -195,7 +195,8 @@ impl Library {
             if status.spare_failures >= 0 {
                 serving_since.get_or_insert_with(Instant::now);
             }
-            if status.nodes.iter().all(|node| node.state == "ready")
+            // Waiting would not bring a provider or a certificate.
+            if status.nodes.iter().all(|node| matches!(node.state, "ready" | "no-pages"))
                 || serving_since.is_some_and(|since| since.elapsed() > STRAGGLER_PATIENCE)
             {
                 return Ok(());

@@ -1,0 +1,170 @@
+use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::vitals::{DiskSpace, Vitals};
+
+use super::*;
+
+const NOW: u64 = 1_800_000_000;
+const DAY: u64 = 86_400;
+/// Positions among the nodes, after 40 servers.
+const RELAYS: [usize; 2] = [40, 41];
+const LIBRARIANS: [usize; 2] = [42, 43];
+
+fn key(at: usize) -> PublicKey {
+    PublicKey([at as u8; 32])
+}
+
+fn healthy() -> Facts {
+    let roles = [(Role::Server, 40), (Role::Relay, 2), (Role::Librarian, 2)];
+    let node = |(at, (role, index))| NodeStatus {
+        role,
+        index,
+        key: key(at),
+        address: "host:1".into(),
+        front: (role == Role::Relay).then(|| "https://host".into()),
+        cell: None,
+        share: None,
+        operator: (role == Role::Server).then(|| format!("firm {index}")),
+        state: "ready",
+        roster: Some(3),
+        snapshot: Some(9),
+        behind: 0,
+        missing_pieces: 0,
+        retrievals: 0,
+        trouble: None,
+        build: Some("1.0".into()),
+        wire: None,
+        vitals: Some(Vitals {
+            clock_unix_seconds: NOW,
+            disk: Some(DiskSpace { free_mib: 1000, size_mib: 10_000 }),
+            certificate_ends_unix_seconds: (role == Role::Relay).then_some(NOW + 14 * DAY),
+            register: (role == Role::Librarian).then(Digest::default),
+            ..Vitals::default()
+        }),
+    };
+    let nodes = roles.into_iter().flat_map(|(role, count)| (0..count).map(move |index| (role, index)));
+    let nodes = nodes.enumerate().map(node).collect();
+    let status =
+        LibraryStatus { name: "".into(), roster: 3, snapshot: 9, spare_failures: 6, serves_retrievals: true, nodes };
+    Facts { status, own_clock_unix_seconds: NOW, seen: BTreeMap::new(), provider_failure: None }
+}
+
+impl Facts {
+    fn node(&mut self, at: usize) -> &mut NodeStatus {
+        &mut self.status.nodes[at]
+    }
+
+    fn vitals(&mut self, at: usize) -> &mut Vitals {
+        self.node(at).vitals.as_mut().unwrap()
+    }
+
+    fn seen(&mut self, at: usize) -> &mut Seen {
+        self.seen.entry(key(at)).or_default()
+    }
+
+    fn stop(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        for at in nodes {
+            (self.node(at).state, self.node(at).vitals) = ("down", None);
+            self.status.spare_failures -= i64::from(at < 40);
+        }
+    }
+
+    fn expire(&mut self, at: usize) {
+        self.vitals(at).certificate_ends_unix_seconds = Some(NOW - DAY);
+    }
+}
+
+/// Each finding's subject and nodes, with a `!` for an outage.
+fn in_short(findings: Vec<Finding>) -> String {
+    let short = |finding: Finding| {
+        let nodes: String = finding.nodes.iter().map(|node| format!(" {}", node.key.0[0])).collect();
+        format!("{}{:?}{nodes}", if finding.severity == Severity::Outage { "!" } else { "" }, finding.subject)
+    };
+    findings.into_iter().map(short).collect::<Vec<_>>().join(", ")
+}
+
+type Case = (&'static str, fn(&mut Facts));
+
+fn check(cases: &[Case], diagnose: impl Fn(&Facts) -> Vec<Finding>) {
+    for (row, (expected, harm)) in cases.iter().enumerate() {
+        let mut facts = healthy();
+        harm(&mut facts);
+        assert_eq!(in_short(diagnose(&facts)), *expected, "in row {row}");
+    }
+}
+
+#[test]
+fn each_trouble_is_found_at_its_limit_and_no_sooner() {
+    let cases: &[Case] = &[
+        ("", |_| {}),
+        ("Reach 0 1 2", |it| it.stop(0..3)),
+        ("Slack, Reach 0 1 2 3", |it| it.stop(0..4)),
+        ("Slack, Reach 0 1 2 3 4 5", |it| it.stop(0..6)),
+        ("!Slack 0 1 2 3 4 5 6, Reach 0 1 2 3 4 5 6", |it| it.stop(0..7)),
+        ("Reach 40, Clock 1", |it| (it.vitals(1).clock_unix_seconds += 31, it.stop([40])).1),
+        ("!Pages 40 41, Reach 40 41", |it| it.stop(RELAYS)),
+        ("Reach 40 41", |it| RELAYS.into_iter().for_each(|at| (it.node(at).front = None, it.stop([at])).1)),
+        ("Reach 42", |it| it.stop([42])),
+        ("!Writes 42 43, Reach 42 43", |it| it.stop(LIBRARIANS)),
+        ("Writes", |it| it.status.nodes.truncate(42)),
+        ("Writes 42 43", |it| it.vitals(43).register = Some(Digest::of(b"another"))),
+        ("Reach 40", |it| it.seen(40).front_failure = Some("refused".into())),
+        ("State 5", |it| it.node(5).state = "starting"),
+        ("State 5", |it| it.node(5).state = "catching-up"),
+        ("State 5", |it| it.node(5).state = "blocked"),
+        ("State 5", |it| it.node(5).trouble = Some("answers wrongly, according to relay 0".into())),
+        ("", |it| it.vitals(5).clock_unix_seconds -= 30),
+        ("Clock 5", |it| it.vitals(5).clock_unix_seconds -= 31),
+        ("Clock", |it| it.own_clock_unix_seconds += 31),
+        ("!Pages 40 41, Clock 40 41", |it| RELAYS.into_iter().for_each(|at| it.vitals(at).clock_unix_seconds += DAY)),
+        ("Disk 5", |it| it.vitals(5).disk = Some(DiskSpace { free_mib: 999, size_mib: 10_000 })),
+        ("", |it| it.vitals(5).disk = Some(DiskSpace { free_mib: 10_240, size_mib: 1 << 30 })),
+        ("Certificate 40", |it| it.vitals(40).certificate_ends_unix_seconds = Some(NOW + 14 * DAY - 1)),
+        ("Certificate 40", |it| it.expire(40)),
+        ("!Pages 40 41, Certificate 40 41", |it| RELAYS.into_iter().for_each(|at| it.expire(at))),
+        ("Provider 41", |it| it.vitals(41).lacks_provider = true),
+        ("!Pages 40 41, Provider 40 41 42 43", |it| {
+            (40..44).for_each(|at| (it.node(at).state, it.vitals(at).lacks_provider) = ("no-pages", true))
+        }),
+        ("Provider", |it| it.provider_failure = Some("refused".into())),
+        ("Version 5", |it| it.node(5).build = Some("0.9".into())),
+        ("Version 5", |it| it.node(5).roster = Some(2)),
+        ("CongestionControl 5", |it| it.vitals(5).lacks_congestion_control = true),
+    ];
+    check(cases, diagnose);
+}
+
+#[test]
+fn nodes_that_lie_neither_hide_nor_invent_the_trouble_of_others() {
+    let cases: &[Case] = &[
+        // They agree with a wrong clock, or would put the time back to before a certificate ended.
+        ("Clock 0 1 2 3 9", |it| [0, 1, 2, 3, 9].into_iter().for_each(|at| it.vitals(at).clock_unix_seconds += DAY)),
+        ("Clock 0 1 2 3, Certificate 40", |it| {
+            (0..4).for_each(|at| it.vitals(at).clock_unix_seconds = 0);
+            it.expire(40);
+        }),
+        ("Clock 0", |it| it.vitals(0).clock_unix_seconds = u64::MAX),
+        ("", |it| it.node(0).roster = Some(u64::MAX)),
+        ("Version 0 1 2 3", |it| (0..4).for_each(|at| it.node(at).build = Some("9.9".into()))),
+        // One relay claims a certificate that it does not show, and the other's trouble becomes an outage all the same.
+        ("!Pages 40 41, Certificate 40 41", |it| {
+            it.expire(40);
+            it.seen(41).certificate_ends_unix_seconds = Some(NOW);
+        }),
+        ("Certificate 40", |it| (it.node(41).vitals = None, it.expire(40)).1),
+    ];
+    check(cases, diagnose);
+}
+
+#[test]
+fn an_operator_is_told_of_its_own_node_and_of_the_whole() {
+    let cases: &[Case] = &[
+        ("", |it| it.stop([0])),
+        ("Slack", |it| it.stop(0..4)),
+        ("!Slack 0 1 2 3 4 5 6", |it| it.stop(0..7)),
+        ("!Reach 9", |it| it.stop([0, 9])),
+        ("!State 9", |it| it.node(9).state = "starting"),
+        ("Reach 9", |it| it.seen(9).unreached_by.push("relay 0".into())),
+        ("Clock 9", |it| [8, 9].into_iter().for_each(|at| it.vitals(at).clock_unix_seconds += DAY)),
+    ];
+    check(cases, |facts| diagnose_for(facts, &key(9)));
+}

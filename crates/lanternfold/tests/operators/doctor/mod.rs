@@ -1,0 +1,182 @@
+//! Each trouble is caused on real processes, and must show in `doctor`, in the metrics and in the alerts.
+
+mod alerts;
+mod scene;
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::atomic::Ordering::Relaxed;
+
+use lanternfold::deploy::local::Plan;
+use lanternfold::deploy::settings::{NodeSettings, write_toml};
+use scene::{Scene, free_address, until};
+
+use crate::{PROGRAM, block_on, start, turn};
+
+#[track_caller]
+fn has(text: &str, words: &[&str]) {
+    words.iter().for_each(|words| assert!(text.contains(words), "nothing says {words:?} in\n{text}"));
+}
+
+#[test]
+fn the_troubles_of_single_machines_are_named_with_their_remedies() {
+    let mut scene = Scene::start();
+    for name in ["server 0", "relay 1", "librarian 0"] {
+        scene.restart(name, |_, _| {});
+        scene.until_metric(name, "lanternfold_ready 1");
+    }
+    has(&scene.finds(&[], 0, &[]), &["Nothing is wrong", "It can take 6 more server failures."]);
+    scene.finds(&["relay-01"], 0, &[]);
+    scene.until_metric("server 0", "lanternfold_spare_failures 6");
+    scene.until_metric("relay 1", "lanternfold_spare_failures 6");
+    scene.until_metric("librarian 0", "lanternfold_spare_failures 6");
+    scene.alerts(&[]);
+
+    let shim = Command::new("faketime").args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"]).output().unwrap().stdout;
+    scene.restart("relay 0", |node, _| {
+        let shim = String::from_utf8_lossy(shim.trim_ascii());
+        let variables = [("LD_PRELOAD", &*shim), ("FAKETIME", "+3d"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")];
+        node.environment.extend(variables.map(|(name, value)| (name.into(), value.into())));
+    });
+    scene.restart("server 2", |node, _| {
+        let mount = r#"mount -t tmpfs -o size=32m small "$0" && head -c 29M /dev/zero >"$0/other" && exec "$@""#;
+        let wrapper = ["unshare", "--map-root-user", "--mount", "sh", "-c", mount].map(PathBuf::from);
+        node.command.splice(..0, wrapper.into_iter().chain([node.data.clone()]));
+    });
+    let other_build = scene.path("other-build");
+    let renamed = Command::new("sed").env("LC_ALL", "C").args([r"s/[0-9]\.[0-9]\.[0-9] (/9.9.9 (/g", PROGRAM]).output();
+    std::fs::write(&other_build, renamed.unwrap().stdout).unwrap();
+    std::fs::set_permissions(&other_build, PermissionsExt::from_mode(0o700)).unwrap();
+    scene.restart("server 3", |node, _| node.command[0] = other_build);
+    scene.restart("server 4", |_, settings| settings.congestion_control = Some("nonesuch".into()));
+    scene.restart("server 5", |_, settings| settings.listen = free_address());
+    scene.certify(3);
+
+    let report = scene.finds(
+        &[],
+        0,
+        &[
+            "warning reach: server 5",
+            "warning clock: relay 0",
+            "warning disk: server 2",
+            "warning certificate: relay 0, relay 1, librarian 0",
+            "warning version: server 3",
+            "warning congestion-control: server 4",
+        ],
+    );
+    has(
+        &report,
+        &["3 days ahead", "of 32 MiB free", "expires in 3 days", "9.9.9 (", "modprobe tcp_bbr", "5 more server"],
+    );
+    has(&scene.finds(&["server-05"], 0, &["warning reach: server 5"]), &["tried from relay 0, relay 1, this machine"]);
+    scene.finds(&["server-02"], 0, &["warning disk: server 2"]);
+    scene.finds(&["server-00"], 0, &[]);
+    assert_eq!(scene.run(&["status"]).code, 0);
+
+    scene.until_metric("relay 0", "lanternfold_clock_offset_seconds 259");
+    scene.until_metric("server 3", "lanternfold_build_differs 1");
+    // By its own clock, relay 0's certificate has just ended.
+    scene.until_metric("relay 0", "lanternfold_certificate_seconds_left -");
+    scene.alerts(&[
+        ("BuildDiffers", "server 3"),
+        ("CertificateEndsSoon", "librarian 0"),
+        ("CertificateEndsSoon", "relay 1"),
+        ("CertificateExpired", "relay 0"),
+        ("ClockWrong", "relay 0"),
+        ("CongestionControlRefused", "server 4"),
+        ("DiskNearlyFull", "server 2"),
+        ("NodeNotCatchingUp", "relay 0"),
+        ("NodeUnreached", "server 5"),
+    ]);
+}
+
+#[test]
+fn nothing_stays_green_while_every_browser_is_locked_out() {
+    let mut scene = Scene::start();
+    scene.restart("relay 0", |_, _| {});
+    let is_red = |scene: &Scene, why: &str, alert: &str| {
+        let status = scene.run(&["status"]);
+        assert_eq!((status.code, status.out.matches("no-pages").count()), (4, 3), "{status:?}");
+        has(&status.err, &["No relay can serve those who read in a browser", why]);
+        assert_eq!(scene.page("relay 0", "ready"), Some((503, format!("not for pages: {why}\n"))));
+        scene.alerts(&[(alert, "relay 0"), ("NodeNotCatchingUp", "relay 0")]);
+        assert_eq!(scene.run(&["get", "doc-000000", "-o", "../got"]).code, 0, "the command needs no front");
+    };
+    let (outage, fronts) = ("outage pages: relay 0, relay 1", "relay 0, relay 1, librarian 0");
+
+    scene.certify(-2);
+    let (reach, certificate) = (format!("warning reach: {fronts}"), format!("warning certificate: {fronts}"));
+    has(&scene.finds(&[], 4, &[outage, &reach, &certificate]), &["expired 2 days ago", "Renew it"]);
+    is_red(&scene, "its certificate has expired", "CertificateExpired");
+    scene.certify(90);
+    scene.finds(&[], 0, &[]);
+
+    // The doctor sees it at once, and the fronts when they next look.
+    scene.provider_is_up.store(false, Relaxed);
+    has(&scene.run(&["doctor"]).out, &["keys cannot be had from here", "502"]);
+    scene.finds(&[], 4, &[outage, "warning provider", &format!("warning provider: {fronts}")]);
+    is_red(&scene, "it cannot get the sign-in provider's keys", "ProviderUnreachable");
+
+    scene.provider_is_up.store(true, Relaxed);
+    scene.restart("relay 1", |_, _| {});
+    until(|| Some(scene.run(&["status"])).filter(|ran| ran.code == 0).ok_or("one sound relay ends the outage"));
+}
+
+#[test]
+fn the_slack_runs_out_and_the_outage_names_the_operators() {
+    let mut scene = Scene::start();
+    scene.restart("server 0", |_, _| {});
+    scene.restart("server 39", |_, _| {});
+    scene.kill_servers(0..4);
+    let down = "server 0, server 1, server 2, server 3";
+    scene.finds(&[], 0, &["warning slack", &format!("warning reach: {down}")]);
+    has(&scene.finds(&["server-00"], 4, &["outage reach: server 0", "warning slack"]), &["systemctl"]);
+    scene.until_metric("server 39", "lanternfold_spare_failures 2");
+    scene.alerts(&[("FewSpareFailures", ""), ("NodeDown", "server 0")]);
+
+    scene.kill_servers(4..6);
+    assert_eq!(scene.run(&["status"]).code, 0);
+    scene.node("librarian 0").kill();
+    // Each of several relays may answer with a survey that it made a moment ago.
+    let until_status_says = |scene: &Scene, words: &str| {
+        until(|| {
+            Some(scene.run(&["status", "--json"])).filter(|ran| ran.code == 4 && ran.err.contains(words)).ok_or(words)
+        })
+    };
+    until_status_says(&scene, "No librarian is ready");
+
+    scene.kill_servers(6..7);
+    let nodes: serde_json::Value =
+        serde_json::from_str(&until_status_says(&scene, "Retrievals and writes").out).unwrap();
+    let operator = nodes["nodes"][6]["operator"].as_str().unwrap();
+    for command in [&["status", "--direct"][..], &["doctor"], &["doctor", "server-39"]] {
+        let ran = scene.run(command);
+        assert_eq!(ran.code, 4, "{ran:?}");
+        has(
+            &(ran.out + &ran.err),
+            &["Retrievals and writes are refused until 1 more", &format!("server 6 ({operator}, ")],
+        );
+    }
+}
+
+#[test]
+fn librarians_with_registers_of_their_own_are_found_out() {
+    let (_turn, folder) = (turn(), tempfile::tempdir().unwrap());
+    let plan = Plan::new(folder.path(), 0);
+    let mut library = block_on(start(Plan { librarians: 2, ..plan }));
+    let doctor = || {
+        let mut command = Command::new(PROGRAM);
+        command.args(["doctor", "--profile", "reader.toml", "--state", "state"]).current_dir(folder.path());
+        String::from_utf8(command.output().unwrap().stdout).unwrap()
+    };
+    assert!(!doctor().contains("register"));
+
+    let second = library.nodes.last_mut().unwrap();
+    second.kill();
+    let mut settings = NodeSettings::load(&second.settings).unwrap();
+    settings.data = folder.path().join("elsewhere");
+    write_toml(&second.settings, &settings).unwrap();
+    second.start().unwrap();
+    until(|| Some(doctor()).filter(|report| report.contains("do not share one register")).ok_or("not found"));
+}
