@@ -101,7 +101,8 @@ test("a PDF that needs a character map shows its words", async () => {
 test("a text is shown exactly, page by page", async () => {
   const page = await enter();
   await open(page, "lindqvist harbor");
-  await sees(page, ".sheet", "So ordered");
+  await click(page, "Original layout");
+  await sees(page, ".sheet pre", "So ordered");
   assert.deepEqual(await texts(page, ".sheet"), RULINGS[TEXT].toString().split("\f"));
   await assertAccessible(page);
   await open(page, "old.txt");
@@ -136,7 +137,7 @@ test("a page number leads to its page, and a link to its document and page, with
   await page.keyboard.press("Enter");
   await sees(page, ".textLayer", "Page 45");
   await click(page, "Copy link");
-  await sees(page, "#link", "Link copied");
+  await sees(page, "#toast", "Link copied");
   await fill(page, "#query", "");
   await shortcut(page, "v");
   const link = await value(page, "#query");
@@ -164,7 +165,9 @@ test("printing gives one sheet with ink on it for each page, of a PDF or a text,
     const file = join(library.dir, `printed-${pages}.pdf`);
     writeFileSync(file, await page.pdf({ format: "letter", timeout: 0 }));
     assert.match((await run("pdfinfo", [file])).stdout, new RegExp(`Pages: +${pages}\n`));
-    assert.doesNotMatch((await run("pdftotext", [file, "-"])).stdout, /Lanternfold|Verified|To print/);
+    const printed = (await run("pdftotext", [file, "-"])).stdout;
+    assert.doesNotMatch(printed, /Lanternfold|Verified|To print/);
+    assert.match(printed, /The tenant withheld two months of rent/);
     await run("pdftoppm", ["-gray", "-scale-to", "330", file, `${file}-sheet`]);
     const sheets = readdirSync(library.dir).filter((name) => name.startsWith(`printed-${pages}.pdf-`));
     const ink = sheets.map((name) => readFileSync(join(library.dir, name)).subarray(20).filter((value) => value < 230).length);
@@ -195,8 +198,11 @@ test("the keyboard alone finds, opens, reaches and closes a document", async () 
   await page.keyboard.press("Enter");
   await sees(page, "#announcer", `${title} is open, verified at snapshot`);
 
-  const stops = [];
-  while (stops.length < 16 && stops.at(-1) !== "sheets") stops.push(await page.keyboard.press("Tab").then(() => focused(page)));
+  const stops = [await focused(page)];
+  assert.deepEqual(stops, ["sheets"]);
+  await page.keyboard.down("Shift");
+  while (stops.length < 16 && stops.at(-1) !== "close") stops.push(await page.keyboard.press("Tab").then(() => focused(page)));
+  await page.keyboard.up("Shift");
   assert.ok(["save", "print", "close", "sheets"].every((id) => stops.includes(id)), stops.join());
   await page.keyboard.press("/");
   assert.equal(await focused(page), "query");
@@ -213,6 +219,11 @@ test("a phone needs no sideways scrolling, and its pages keep their shape", asyn
   await sees(page, "#count", "in the library");
   assert.deepEqual(await widths(), [360, 0]);
   await open(page, "reyes alder");
+  await sees(page, ".reflowed p", "The trial court entered judgment");
+  assert.deepEqual(await widths(), [360, 0]);
+  assert.ok(await page.$eval(".reflowed .block-paragraph", (text) => parseFloat(getComputedStyle(text).fontSize) >= 16));
+  await assertAccessible(page);
+  await click(page, "Original layout");
   await sees(page, ".textLayer", "We reverse");
   assert.deepEqual(await widths(), [360, 0]);
   const { width, height } = await (await page.$(".page canvas")).boundingBox();
@@ -242,6 +253,7 @@ test("finding and copying join a word that a soft hyphen breaks, in a PDF and in
   for (const [name, selector] of [["hyphenated", ".textLayer"], ["wrapped", ".sheet pre"]]) {
     await until(async () => (await fill(page, "#query", name), (await texts(page, "#result-0")).join().includes(name)));
     await page.keyboard.press("Enter");
+    if (name === "wrapped") await click(page, "Original layout");
     await sees(page, selector, "appointed hands");
     await page.$eval(selector, (text) => (document.getElementById("sheets").focus(), getSelection().selectAllChildren(text)));
     await shortcut(page, "c");

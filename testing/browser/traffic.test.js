@@ -76,6 +76,7 @@ test("after a relay's lie the page shows nothing of the document or the one befo
   await open(page, "lindqvist");
   await sees(page, ".sheet", "So ordered");
   proxy.meddle = spoilAnswers;
+  await page.focus("#query");
   await page.keyboard.press("Enter");
   await sees(page, ".notice", "The answer failed verification");
   assert.deepEqual(await texts(page, "#seal, #save, .sheet, .notice button"), []);

@@ -3,11 +3,17 @@ import { mkdirSync, writeFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { test } from "node:test";
 import { assertAccessible, click, fill, isFirefox, open, sees, texts } from "./support/browser.js";
-import { PDF, RULINGS, TEXT, rulingPdf } from "./support/documents.js";
+import { PDF, RULINGS, TEXT, rulingPdf, rulingText } from "./support/documents.js";
 import { suite } from "./support/suite.js";
 
 const { library, enter, retrievalsDuring } = await suite(RULINGS);
 const stored = async (name) => (await library.command("get", name)).toString();
+
+async function detailsOf(name) {
+  const { documents } = JSON.parse(await library.command("search", name, "--json"));
+  const { title, citations, docket, court, date } = documents.find((one) => one.name === name);
+  return { title, citations, docket, court, date };
+}
 
 function file(name, contents) {
   const path = join(library.dir, "uploads", name);
@@ -54,8 +60,42 @@ test("a PDF uploaded through `open` is listed under its own title, and comes bac
   assert.deepEqual(await library.command("get", "scan0001.pdf"), pdf);
   await click(page, "Library");
   await open(page, "ibarra (2022)");
-  await sees(page, "#result-0", /Ibarra v\. Holt.*No\. 22-9 · 2022/);
+  await sees(page, "#result-0", /Ibarra v\. Holt.*No\. 22-9 · Quillmarsh Court of Appeals · 2022/);
   await sees(page, ".textLayer", "Ibarra v. Holt");
+});
+
+test("an upload gets the same details in the page as from the command", async () => {
+  const page = await enterToWrite();
+  const files = { "a.pdf": rulingPdf("Soto v. Marsh", "22-31", 3, "Opinion Template"), "b.txt": rulingText("Soto v. Marsh", "22-32") };
+  for (const [name, bytes] of Object.entries(files)) await library.put(`put-${name}`, bytes);
+  await choose(page, "Choose files", Object.entries(files).map(([name, bytes]) => file(`page-${name}`, bytes)));
+  await sees(page, "#batch-count", "2 of 2 changes acknowledged");
+  for (const name of Object.keys(files)) {
+    const details = await detailsOf(`put-${name}`);
+    assert.deepEqual([details.title, details.court], ["Soto v. Marsh", "Quillmarsh Court of Appeals"]);
+    assert.deepEqual(await detailsOf(`page-${name}`), details);
+  }
+});
+
+test("a writer corrects details without retrieving the document, and they outlast a new upload", async () => {
+  const [name, pdf] = ["wrong.pdf", rulingPdf("Wrongly v. Read", "22-40")];
+  await library.put(name, pdf);
+  const page = await enterToWrite();
+  await fill(page, "#change-query", "wrongly");
+  const correcting = async () => {
+    await click(page, `Correct ${name}`);
+    await assertAccessible(page);
+    for (const [field, typed] of Object.entries({ title: "Rightly v. Read", citations: "5 F.4th 6; 7 S. Ct. 8", date: "2022-02-03" })) await fill(page, `#correct-${field}`, typed);
+    await fill(page, "#correct-docket", "");
+    await page.keyboard.press("Enter");
+    await sees(page, "#writes li", "Corrected. Acknowledged");
+  };
+  assert.equal(await retrievalsDuring(correcting), 0);
+  const corrected = { title: "Rightly v. Read", citations: ["5 F.4th 6", "7 S. Ct. 8"], court: "Quillmarsh Court of Appeals", date: "2022-02-03" };
+  assert.deepEqual(await detailsOf(name), { ...corrected, docket: undefined });
+  assert.deepEqual(await library.command("get", name), pdf);
+  await library.put(name, pdf);
+  assert.deepEqual(await detailsOf(name), { ...corrected, docket: "22-40" });
 });
 
 test("a taken name is replaced only on request, and a file larger than a slot is refused", async () => {

@@ -72,6 +72,24 @@ export function hyphenatedPdf() {
 export const rulingText = (parties, docket) =>
   Buffer.from(`QUILLMARSH COURT OF APPEALS\n\n${parties}\nNo. ${docket}\n\n${OPINION.join("\n").replace("\xad", "-")}\n\fSo ordered — § 12(b).\n`);
 
+/** A brief of 12 pages. Its seventh cites Reyes as it is listed, Vance by name and year alone, and two cases that are not there. */
+export function citingPdf() {
+  const cites = [
+    "    So we held in Reyes v. Alder Court Housing LLC, 310 F. 3d 41, 44 \\(2021\\). See Vance v.",
+    "Old Mill Housing Association, 12 F. 3d 7 \\(2012\\). But see State v. Pruitt, 3 U. S. 9 \\(1950\\),",
+    "and Quagga v. Zebra, 1 U. S. 1 \\(1901\\), under 42 U. S. C. 1983.",
+  ];
+  const content = (_, index) => {
+    const lines = index === 6 ? [...cites, ...OPINION] : [...OPINION, ...OPINION];
+    const head = line(250, 740, index < 9 ? "Opinion of the Court" : "HOLT, J., dissenting");
+    return stream(head + lines.map((text, at) => line(90, 700 - 19 * at, text)).join(""));
+  };
+  return pages(Array.from({ length: 12 }, content), { title: "23-5 Ibarra v. Holt \\(03/21/2024\\)" });
+}
+
+/** A scan's only text is a clerk's stamp. */
+export const scannedPdf = () => pages([stream(line(90, 770, "Case 1:19-cv-01234 Document 7 Filed 03/21/19 Page 1 of 1"))]);
+
 /** A comment after its end makes a PDF long, and leaves it a PDF. */
 export function lengthened(pdf) {
   const padding = Buffer.from(`%${randomBytes(600_000).toString("base64")}\n`);

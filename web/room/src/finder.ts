@@ -134,6 +134,8 @@ export function startFinder(library: Library, openings: Openings) {
     if (event.isComposing) return;
     if (step) {
       event.preventDefault();
+      // Or results that are still on their way would undo the choice.
+      await searching;
       choose(Math.max(0, Math.min(chosen + step, documents.length - 1)));
       list.children[chosen]?.scrollIntoView({ block: "nearest" });
       if (chosen === documents.length - 1) showMore();
@@ -143,7 +145,7 @@ export function startFinder(library: Library, openings: Openings) {
       if (!link) return open(chosen);
       query.value = "";
       search();
-      openings.follow(link);
+      openings.follow(link, false);
     } else if (event.key === "Escape") {
       if (!query.value) court.value = years.value = "";
       query.value = "";

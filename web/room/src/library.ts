@@ -9,6 +9,7 @@
 import {
   type Check,
   type Config,
+  type Details,
   type LibraryStatus,
   type ListingUpdate,
   type Progress,
@@ -102,6 +103,10 @@ export class Library {
 
   settle(snapshot: number) {
     return this.#attempt(this.#reader.settle(snapshot));
+  }
+
+  describe(name: string, details: Details) {
+    return this.#attempt(this.#reader.describe(name, details));
   }
 
   delete(name: string) {

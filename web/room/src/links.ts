@@ -2,12 +2,12 @@
 
 export interface Link {
   name: string;
-  page: number;
+  page?: number;
 }
 
 const here = () => location.origin + location.pathname;
 
-export function linkTo({ name, page }: Link): string {
+export function linkTo({ name, page = 1 }: Link): string {
   return `${here()}#${new URLSearchParams(page > 1 ? { document: name, page: `${page}` } : { document: name })}`;
 }
 
@@ -16,12 +16,12 @@ export function parseLink(address: string): Link | undefined {
   if (!address.startsWith(`${here()}#`)) return;
   const parts = new URLSearchParams(address.slice(here().length + 1));
   const name = parts.get("document");
-  return name ? { name, page: Number(parts.get("page")) || 1 } : undefined;
+  return name ? { name, page: Number(parts.get("page")) || undefined } : undefined;
 }
 
 /** The link that led here, if any. It is taken out of the address, so that going back or reloading opens nothing. */
 export function takeLink(): Link | undefined {
   const link = parseLink(here() + location.hash);
-  if (link) history.replaceState(null, "", location.pathname + location.search);
+  if (link) history.replaceState(history.state, "", location.pathname + location.search);
   return link;
 }

@@ -1,6 +1,7 @@
 /** Signs the person in, and starts the page's parts on the library. */
 
 import { type Config, Session, loadConfig } from "@lanternfold/reader";
+import { startCiting } from "./citing.ts";
 import { byId, input, onClick, setText, showView } from "./dom.ts";
 import { startFinder } from "./finder.ts";
 import { Library } from "./library.ts";
@@ -33,6 +34,7 @@ async function enter(config: Config, session: Session) {
   const library = await Library.open(config, session);
   const openings = new Openings(library, viewer);
   startFinder(library, openings);
+  startCiting(library, openings);
   startStatus(library);
   startWriter(library, viewer);
   if (!config.via) startAccount(config, session, library);
@@ -49,10 +51,10 @@ async function enter(config: Config, session: Session) {
   });
   addEventListener("hashchange", () => {
     const link = takeLink();
-    if (link) openings.follow(link);
+    if (link) openings.follow(link, true);
     else if (location.hash.startsWith("#key=")) location.reload();
   });
-  if (arrivedBy) openings.follow(arrivedBy);
+  if (arrivedBy) openings.follow(arrivedBy, true);
 }
 
 function startAccount(config: Config, session: Session, library: Library) {

@@ -23,3 +23,23 @@ export function describe(name: string, { title, citations = [], docket, court, d
     kind: kind.toUpperCase(),
   };
 }
+
+/** For a saved copy. A name that does not tell the case, such as `10-209.pdf`, gives way to the title. */
+export function fileName(name: string, { title, date }: Details = {}): string {
+  const [, own, ending] = name.match(/([^/]*?)((?:\.pdf)?\.[a-z][a-z0-9]{1,3})?$/i)!;
+  const word = title?.match(/\p{L}{3,}/u)?.[0].toLowerCase();
+  // Without an ending of its own, the title would choose one.
+  if (!word || !ending || own.toLowerCase().includes(word)) return own + (ending ?? "");
+  const safe = title!.replace(/[\\/:*?"<>|\p{C}]/gu, " ").slice(0, 120);
+  return `${safe.trim()}${date ? ` (${date.slice(0, 4)})` : ""}${ending.replace(/^\.pdf(?=\.)/i, "")}`;
+}
+
+/** As a brief would cite it: `Lafler v. Cooper, 566 U.S. 156 (2012)`, or by its docket number and court. */
+export function citationOf(name: string, details: Details = {}): string {
+  const { citations: [reported] = [], docket, court, date } = details;
+  const isSupreme = court === "Supreme Court of the United States";
+  const where = isSupreme ? !reported && "U.S." : court;
+  const remark = [where, date?.slice(0, 4)].filter(Boolean).join(" ");
+  const known = [describe(name, details).title, reported ?? (docket && `No. ${docket}`)].filter(Boolean).join(", ");
+  return remark ? `${known} (${remark})` : known;
+}

@@ -1,9 +1,9 @@
 /**
  * The open document. An opening is one retrieval, and showing, printing and saving use the bytes that it brought.
- * Nothing here asks the library anything else, least of all after a failure: only a person may try again.
+ * So do Back and Forward. Nothing here asks the library anything else, least of all after a failure: only a person may try again.
  */
 
-import { ReaderError, type Slots } from "@lanternfold/reader";
+import { ReaderError, type Retrieved, type Slots } from "@lanternfold/reader";
 import {
   type Child,
   type Tone,
@@ -24,8 +24,11 @@ import { type Library, isRefusal } from "./library.ts";
 import type { Link } from "./links.ts";
 import { describe } from "./names.ts";
 import type { Hit } from "./search/index.ts";
-import { Toolbar } from "./toolbar.ts";
-import { type Viewer, isPdf } from "./viewer/index.ts";
+import { type Position, Toolbar } from "./toolbar.ts";
+import { Trail } from "./trail.ts";
+import { type Form, type Viewer, isPdf } from "./viewer/index.ts";
+import type { OnCitation } from "./viewer/links.ts";
+import { decode, isScan } from "./viewer/text.ts";
 
 /** The same for every long document, or the number would tell of its length. */
 const LONG_SLOTS = 16;
@@ -35,15 +38,25 @@ const WHAT_THE_ORIGINAL_SHOWS =
   "The library’s servers will be able to tell that you asked for a long document, though not which one. " +
   "Long documents are a small part of most libraries, so that narrows down what you may be reading.";
 
-/** What is known of a document before it is retrieved. */
-type Choice = Pick<Hit, "name"> & Partial<Hit>;
+/** So many documents stay open for Back and Forward. Each has at most 16 slots. */
+const MOST_OPEN = 12;
 
-interface Opening {
+/** What is known of a document before it is retrieved. */
+type Choice = Pick<Hit, "name"> & Partial<Hit> & { inferred?: boolean };
+
+/** Where to begin reading. Without either, it is where the person last left this document. */
+interface Start {
+  page?: number;
+  /** Words to find. */
+  find?: string;
+}
+
+interface Opening extends Start {
   choice: Choice;
   slots: Slots;
-  page: number;
-  /** Aborts when another document takes its place. */
-  ended: AbortController;
+  /** It is absent before the retrieval has been sent, and once too many other documents have been opened. */
+  outcome?: Promise<Retrieved | ReaderError>;
+  position?: Position;
 }
 
 interface Notice {
@@ -57,50 +70,113 @@ interface Notice {
 
 export class Openings {
   onChange = () => {};
+  onCitation: OnCitation = () => {};
   #library: Library;
   #viewer: Promise<Viewer>;
-  #toolbar = new Toolbar();
+  #toolbar = new Toolbar((position) => this.#notePosition(position));
+  #trail = new Trail<Opening>((opening) => this.#return(opening));
   #current?: Opening;
+  /** Aborts when something else takes the desk. */
+  #showing = new AbortController();
+  /** Those that hold their bytes, with the most recently shown last. */
+  #open: Opening[] = [];
+  /** Where each document of this visit was left. */
+  #positions = new Map<string, Position>();
+  /** The form that the person last chose, for PDFs and for texts. */
+  #forms: { pdf?: Form; text?: Form } = {};
 
   constructor(library: Library, viewer: Promise<Viewer>) {
     this.#library = library;
     this.#viewer = viewer;
     onClick("close", () => {
+      this.#trail.close();
       this.#begin(undefined);
-      // On a phone, focusing the search would cover the results with the keyboard.
-      byId(matchMedia("(pointer: coarse)").matches ? "listed" : "query").focus();
     });
+    onClick("back", () => history.back());
     onClick("original", async () => {
       const opening = this.#current!;
       const agrees = await confirm("Get the original PDF?", WHAT_THE_ORIGINAL_SHOWS, "Get the original", "primary");
-      if (agrees && opening === this.#current) this.open(opening.choice, LONG_SLOTS, this.#toolbar.page);
+      if (agrees && opening === this.#current) this.#again(opening, LONG_SLOTS);
     });
   }
 
-  get name() {
-    return this.#current?.choice.name;
+  /** The document on the desk. */
+  get choice() {
+    return this.#current?.choice;
   }
 
-  /** A long PDF opens as its text, which is a retrieval like any other, until a person asks for more `slots`. */
-  async open(choice: Choice, slots: Slots = 1, page = 1) {
-    const opening = this.#begin({ choice, slots, page, ended: new AbortController() })!;
-    const { signal } = opening.ended;
+  get name() {
+    return this.choice?.name;
+  }
+
+  /** A long PDF opens as its text, which is a retrieval like any other, until a person asks for more slots. */
+  open(choice: Choice, start: Start = {}) {
+    const opening: Opening = { choice, slots: 1, ...start };
+    if (choice.name === this.name) this.#trail.replace(opening);
+    else this.#trail.add(opening);
+    return this.#retrieve(opening);
+  }
+
+  /** Waits for the catalog, which knows the title and whether the document is long. */
+  async follow({ name, page }: Link, isInAddress: boolean) {
+    showView("read");
+    const opening: Opening = { choice: { name }, slots: 1, page };
+    // The browser has already made an entry for a link in the address.
+    if (isInAddress) this.#trail.replace(opening);
+    else this.#trail.add(opening);
+    const signal = this.#begin(opening);
+    this.#showWaiting();
+    await Promise.all([this.#viewer, this.#library.refresh()]);
+    const [listed] = await Promise.all([this.#library.lookUp(name), sleep(LINK_DELAY_MS)]);
+    opening.choice = listed ?? opening.choice;
+    if (!signal.aborted) this.#retrieve(opening);
+  }
+
+  #again(earlier: Opening, slots: Slots) {
+    const opening = { ...earlier, slots, outcome: undefined };
+    this.#trail.replace(opening);
+    return this.#retrieve(opening);
+  }
+
+  async #retrieve(opening: Opening) {
+    const { choice, slots } = opening;
+    const signal = this.#begin(opening);
     this.#showWaiting();
     // Whatever the document is, so that nothing has to be loaded because of what it turns out to be.
-    const viewer = await this.#viewer;
+    await this.#viewer;
     if (signal.aborted) return;
-    const retrieved = await this.#library.retrieve(choice.name, slots, slots === 1 && Boolean(choice.text));
+    opening.outcome = this.#library.retrieve(choice.name, slots, slots === 1 && Boolean(choice.text));
+    await this.#present(opening, signal);
+  }
+
+  /** After Back or Forward, which send nothing. */
+  #return(opening: Opening | undefined) {
+    showView("read");
+    const signal = this.#begin(opening);
+    if (!opening) return;
+    if (opening.outcome) return (this.#showWaiting(), this.#present(opening, signal));
+    showCaption(opening.choice);
+    const detail = `The room keeps the last ${MOST_OPEN} documents open. Opening it again is one more retrieval.`;
+    const again = button("Open it again", () => this.#again(opening, 1), "primary");
+    notify({ symbol: "search", title: "This document is no longer open", detail, actions: [again] });
+  }
+
+  async #present(opening: Opening, signal: AbortSignal) {
+    const { choice, slots } = opening;
+    const retrieved = await opening.outcome!;
     if (signal.aborted) return;
     // Only now. Some titles take 20 ms longer than others to lay out, which would show in when the retrieval left.
     showCaption(choice);
+    this.#showWayBack();
     if (retrieved instanceof ReaderError) return notify(this.#failure(retrieved, opening));
     if (retrieved.outcome === "missing") {
       const detail = "It has been deleted, or never was there. To the servers this looked like any other retrieval.";
       return notify({ symbol: "search", title: "This document is not in the library", detail });
     }
-    if (retrieved.outcome === "long") {
-      const detail = `It has no text of its own to read instead. You can get the whole of it. ${WHAT_THE_ORIGINAL_SHOWS}`;
-      const whole = button("Get the whole document", () => this.open(choice, LONG_SLOTS, page), "primary");
+    if (retrieved.outcome === "long" || (retrieved.isText && isScan(decode(retrieved.bytes).split("\f")))) {
+      const why = retrieved.outcome === "long" ? "It has no text of its own" : "It is a scan, with almost no text";
+      const detail = `${why} to read instead. You can get the whole of it. ${WHAT_THE_ORIGINAL_SHOWS}`;
+      const whole = button("Get the whole document", () => this.#again(opening, LONG_SLOTS), "primary");
       return notify({ symbol: "split", title: "This is a long document", detail, actions: [whole] });
     }
 
@@ -113,44 +189,71 @@ export class Openings {
     byId("seal").hidden = false;
     byId("as-text").hidden = name === choice.name;
     byId("seal-long").hidden = slots === 1;
-    this.#toolbar.hold({ linked: choice.name, name, bytes });
+    const kind = isPdf(bytes) ? "pdf" : "text";
+    const onForm = (form: Form) => {
+      this.#forms[kind] = form;
+      this.#present(opening, this.#begin(opening));
+    };
+    this.#toolbar.hold({ linked: choice.name, details: choice.details, name, bytes, onForm });
     const onTrouble = () => {
       if (signal.aborted) return;
       this.#toolbar.attach(undefined);
       notify(cannotShow(bytes));
     };
-    const shown = await viewer.show(bytes, { desk: byId("sheets"), signal, onTrouble, ...this.#toolbar.listeners });
+    // A PDF's own pages are too small to read on a phone.
+    const form = this.#forms[kind] ?? (kind === "pdf" && !isNarrow() ? "original" : "reflowed");
+    const place = { desk: byId("sheets"), signal, onTrouble, onCitation: this.onCitation, ...this.#toolbar.listeners };
+    const shown = await (await this.#viewer).show(bytes, place, form);
     if (signal.aborted) return;
     if (!shown) return onTrouble();
-    this.#toolbar.attach(shown, page);
-    const doubt = choice.unconfirmed ? " The citation that you typed is not confirmed." : "";
-    announce(`${title} is open, verified at snapshot ${snapshot}.${doubt}`);
+    byId("no-text").hidden = shown.form === form;
+    const asked = opening.page ? { page: opening.page, part: 0 } : undefined;
+    const position = opening.position ?? asked ?? this.#positions.get(choice.name);
+    await this.#toolbar.attach(shown, position, position ? undefined : opening.find);
+    const doubt = choice.unconfirmed || choice.inferred ? " Its citation is not confirmed." : "";
+    if (!signal.aborted) announce(`${title} is open, verified at snapshot ${snapshot}.${doubt}`);
   }
 
-  /** Waits for the catalog, which knows the title and whether the document is long. */
-  async follow({ name, page }: Link) {
-    showView("read");
-    const opening = this.#begin({ choice: { name }, slots: 1, page, ended: new AbortController() });
-    this.#showWaiting();
-    await Promise.all([this.#viewer, this.#library.refresh()]);
-    const [listed] = await Promise.all([this.#library.lookUp(name), sleep(LINK_DELAY_MS)]);
-    if (opening === this.#current) this.open(listed ?? { name }, 1, page);
+  #notePosition(position: Position) {
+    this.#current!.position = position;
+    this.#positions.set(this.name!, position);
   }
 
-  #begin(opening: Opening | undefined) {
-    this.#current?.ended.abort();
+  #showWayBack() {
+    const earlier = this.#trail.previous?.choice;
+    byId("back").hidden = !earlier;
+    if (earlier)
+      byId("back").title = byId("back").ariaLabel = `Back to ${describe(earlier.name, earlier.details).title}`;
+  }
+
+  /** Clears the desk for a document or for none. The signal aborts when that happens again. */
+  #begin(opening: Opening | undefined): AbortSignal {
+    this.#showing.abort();
+    this.#showing = new AbortController();
     this.#current = opening;
+    this.#keepOpen(opening);
+    this.#toolbar.hold(undefined);
     setText("title", opening ? "Opening…" : "");
     showFacts([]);
     byId("sheets").replaceChildren();
     byId("read").classList.toggle("reading", Boolean(opening));
     byId("welcome").hidden = Boolean(opening);
     byId("heading").hidden = byId("desk").hidden = !opening;
-    byId("seal").hidden = byId("as-text").hidden = true;
-    byId("unconfirmed").hidden = !opening?.choice.unconfirmed;
-    this.#toolbar.hold(undefined);
+    for (const id of ["seal", "as-text", "no-text", "cited-by", "back"]) byId(id).hidden = true;
+    byId("inferred").hidden = !opening?.choice.inferred;
+    byId("unconfirmed").hidden = !opening?.choice.unconfirmed || !byId("inferred").hidden;
+    // On a phone, focusing the search would cover the results with the keyboard.
+    const list = matchMedia("(pointer: coarse)").matches ? "listed" : "query";
+    byId(opening ? "sheets" : list).focus({ focusVisible: false } as FocusOptions);
     this.onChange();
-    return opening;
+    return this.#showing.signal;
+  }
+
+  #keepOpen(latest: Opening | undefined) {
+    const { steps } = this.#trail;
+    this.#open = this.#open.filter((one) => one !== latest && steps.includes(one));
+    if (latest) this.#open.push(latest);
+    if (this.#open.length > MOST_OPEN) this.#open.shift()!.outcome = undefined;
   }
 
   #showWaiting() {
@@ -163,8 +266,8 @@ export class Openings {
     });
   }
 
-  #failure(error: ReaderError, { choice, slots, page }: Opening): Notice {
-    const retry = button("Try again", () => this.open(choice, slots, page), "primary");
+  #failure(error: ReaderError, opening: Opening): Notice {
+    const retry = button("Try again", () => this.#again(opening, opening.slots), "primary");
     const [cause, actions] = [error.message, [retry, button("See the library’s status", () => showView("status"))]];
     if (this.#library.overview.command?.hasStopped) {
       return {
@@ -210,6 +313,8 @@ export class Openings {
   }
 }
 
+const isNarrow = () => byId("reader").clientWidth < 600;
+
 function showCaption({ name, details }: Choice) {
   const { title, facts } = describe(name, details);
   setText("title", title);
@@ -222,9 +327,8 @@ function showFacts(facts: string[]) {
 
 function notify({ tone, symbol = "alert", title, detail, cause, actions }: Notice) {
   const sheets = byId("sheets");
-  // Focus on something that is about to go, or that a phone has hidden, would be lost to the top of the page.
-  const focused = document.activeElement as HTMLElement;
-  if (!focused.offsetParent || sheets.contains(focused)) sheets.focus({ focusVisible: false } as FocusOptions);
+  // Focus on something that is about to go would be lost to the top of the page.
+  if (sheets.contains(document.activeElement)) sheets.focus({ focusVisible: false } as FocusOptions);
   const parts = [icon(symbol), make("h3", {}, title), make("p", {}, detail), cause && make("small", {}, cause)];
   const buttons = actions && make("div", { class: "actions" }, ...actions);
   sheets.replaceChildren(make("div", { class: "notice", "data-tone": tone }, ...parts, buttons));

@@ -1,24 +1,39 @@
-/** What can be done with the open document: going to a page, zooming, finding, linking, printing and saving. */
+/** What can be done with the open document: going to a page, zooming, finding, quoting, linking, printing and saving. */
 
+import type { Details } from "@lanternfold/reader";
 import { announce, byId, input, make, number, onClick, setText } from "./dom.ts";
 import { linkTo } from "./links.ts";
-import type { Listeners, Shown } from "./viewer/index.ts";
+import { fileName } from "./names.ts";
+import { quotation } from "./quoting.ts";
+import type { Form, Listeners, Shown } from "./viewer/index.ts";
 
 const ZOOMS = [0.6, 0.8, 1, 1.25, 1.5, 2, 3];
-const COPIED_MS = 2500;
+const COPIED_MS = 4000;
 
 /** A verified document. For the text of a long PDF, `linked` is the PDF. */
 interface Held {
   name: string;
   linked: string;
+  details?: Details;
   bytes: Uint8Array<ArrayBuffer>;
+  /** Shows it again in another form. */
+  onForm(form: Form): void;
+}
+
+/** The page at the top of the desk, and the part of it that has been scrolled past. It holds in either form and at any width. */
+export interface Position {
+  page: number;
+  part: number;
 }
 
 export class Toolbar {
   page = 1;
   #held?: Held;
   #shown?: Shown;
+  /** Whether the desk is at the place where reading was to begin, so that any move is the person's. */
+  #hasArrived = false;
   #zoom = 1;
+  #toastTimer?: ReturnType<typeof setTimeout>;
   #printing?: AbortController;
   /** Whether `#paper` holds every page. */
   #isOnPaper = false;
@@ -34,7 +49,7 @@ export class Toolbar {
     },
   };
 
-  constructor() {
+  constructor(onMove: (position: Position) => void) {
     const [page, query] = [input("page"), input("find-query")];
     page.addEventListener("focus", () => page.select());
     page.addEventListener("change", () => this.#goTo(Number(page.value)));
@@ -42,14 +57,25 @@ export class Toolbar {
     onClick("larger", () => this.#stepZoom(1));
     onClick("find", () => this.#showFinding(Boolean(byId("finding").hidden)));
     onClick("find-close", () => (this.#showFinding(false), byId("sheets").focus()));
-    onClick("find-next", () => this.#shown?.find(query.value, 1));
-    onClick("find-previous", () => this.#shown?.find(query.value, -1));
-    query.addEventListener("input", () => this.#shown?.find(query.value, 0));
+    onClick("find-next", () => this.#find(1));
+    onClick("find-previous", () => this.#find(-1));
+    query.addEventListener("input", () => this.#find(0));
     query.addEventListener("keydown", ({ key, shiftKey }) => {
-      if (key === "Enter") this.#shown?.find(query.value, shiftKey ? -1 : 1);
+      if (key === "Enter") this.#find(shiftKey ? -1 : 1);
       if (key === "Escape") byId("find-close").click();
     });
-    onClick("link", () => this.#copyLink());
+    byId("sheets").addEventListener(
+      "scroll",
+      () => this.#hasArrived && !byId("read").hidden && onMove(this.#position()),
+    );
+    onClick("form", () => this.#held!.onForm(this.#shown!.form === "original" ? "reflowed" : "original"));
+    // Pressing a button would otherwise end the selection that is to be quoted.
+    byId("quote").addEventListener("mousedown", (event) => event.preventDefault());
+    onClick("quote", () => this.#quote());
+    onClick("link", () => {
+      const link = linkTo({ name: this.#held!.linked, page: this.page });
+      this.#copy(link, "Link copied. Anyone who sees it can tell which document it is.");
+    });
     onClick("save", () => this.#save());
     onClick("print", () => this.#print());
     onClick("preparing-cancel", () => this.#printing?.abort());
@@ -76,25 +102,50 @@ export class Toolbar {
     this.attach(undefined);
   }
 
-  /** Offers the rest. */
-  attach(shown: Shown | undefined, page = 1) {
+  /** Offers the rest, and goes to a position or to some words. */
+  async attach(shown: Shown | undefined, position?: Position, words?: string) {
     this.#printing?.abort();
     this.#clearPaper();
-    this.#shown = shown;
+    [this.#shown, this.#hasArrived] = [shown, false];
     this.#showFinding(false);
-    input("find-query").value = "";
-    byId("viewing").hidden = byId("print").hidden = !shown;
+    input("find-query").value = words ?? "";
+    for (const id of ["viewing", "quote", "print"]) byId(id).hidden = !shown;
     this.listeners.onPage(1);
     if (!shown) return;
-    setText("pages", `of ${number(shown.pages)}`);
+    setText("pages", `of ${number(shown.sheets.length)}`);
+    setText("form-label", shown.form === "original" ? "Reflow text" : "Original layout");
+    byId("form").title = shown.form === "original" ? "Show the text to fit the screen" : "Show the original layout";
     shown.zoom(this.#zoom);
-    if (page > 1) this.#goTo(page);
+    if (position) await this.#goTo(position.page, position.part);
+    if (shown !== this.#shown) return;
+    this.#hasArrived = true;
+    if (words) this.#showFinding(true);
   }
 
-  #goTo(asked: number) {
-    const page = Number.isInteger(asked) ? Math.max(1, Math.min(asked, this.#shown!.pages)) : this.page;
-    this.#shown!.goTo(page);
+  #position(): Position {
+    const [sheets, top] = [this.#shown!.sheets, byId("sheets").scrollTop];
+    const at = Math.max(
+      0,
+      sheets.findLastIndex(({ offsetTop }) => offsetTop <= top + 16),
+    );
+    return { page: at + 1, part: Math.max(0, (top - sheets[at].offsetTop) / (sheets[at].offsetHeight || 1)) };
+  }
+
+  async #goTo(asked: number, part = 0) {
+    const shown = this.#shown!;
+    const page = Number.isInteger(asked) ? Math.max(1, Math.min(asked, shown.sheets.length)) : this.page;
+    if (shown.complete && page > 1) await shown.complete();
+    if (shown !== this.#shown) return;
+    shown.goTo(page);
+    const { offsetTop, offsetHeight } = shown.sheets[page - 1];
+    if (part > 0) byId("sheets").scrollTop = offsetTop + part * offsetHeight;
     this.listeners.onPage(page);
+  }
+
+  async #find(step: 0 | 1 | -1) {
+    const shown = this.#shown;
+    if (shown?.complete) await shown.complete();
+    if (shown === this.#shown) shown?.find(byId("finding").hidden ? "" : input("find-query").value, step);
   }
 
   #stepZoom(step: number) {
@@ -107,40 +158,50 @@ export class Toolbar {
     const [query, wasShown] = [input("find-query"), !byId("finding").hidden];
     byId("finding").hidden = !isShown;
     byId("find").ariaExpanded = `${isShown}`;
-    if (isShown !== wasShown) this.#shown?.find(isShown ? query.value : "", 0);
+    if (isShown !== wasShown && this.#hasArrived) this.#find(0);
     if (isShown) (query.focus(), query.select());
     else setText("find-count", "");
   }
 
-  async #copyLink() {
-    const copying = navigator.clipboard.writeText(linkTo({ name: this.#held!.linked, page: this.page }));
-    const outcome = await copying.then(
-      () => "Link copied",
-      () => "Could not copy",
+  #quote() {
+    const { linked, details } = this.#held!;
+    const { text, isQuoted } = quotation(linked, details, this.#shown!);
+    const advice = "Citation copied. Select some words first to quote them with it.";
+    this.#copy(text, isQuoted ? "Quotation copied, with its citation." : advice);
+  }
+
+  async #copy(text: string, done: string) {
+    const outcome = await navigator.clipboard.writeText(text).then(
+      () => done,
+      () => "The browser did not allow copying.",
     );
-    setText("link-label", outcome);
-    announce(`${outcome}. Anyone who sees the link can tell which document it is.`);
-    byId("link-label").classList.remove("wide");
-    setTimeout(() => (setText("link-label", "Copy link"), byId("link-label").classList.add("wide")), COPIED_MS);
+    setText("toast", outcome);
+    clearTimeout(this.#toastTimer);
+    this.#toastTimer = setTimeout(() => setText("toast", ""), COPIED_MS);
   }
 
   #save() {
-    const { name, bytes } = this.#held!;
+    const { name, details, bytes } = this.#held!;
     const href = URL.createObjectURL(new Blob([bytes], { type: "application/octet-stream" }));
-    make("a", { href, download: name.split("/").pop() }).click();
+    make("a", { href, download: fileName(name, details) }).click();
     setTimeout(() => URL.revokeObjectURL(href), 60_000);
   }
 
   async #print() {
     const [shown, dialog] = [this.#shown!, byId<HTMLDialogElement>("preparing")];
     if (dialog.open) return;
+    await shown.complete?.();
+    if (shown !== this.#shown) return;
     if (shown.paperPage && !this.#isOnPaper) {
       const { signal } = (this.#printing = new AbortController());
-      const progress = Object.assign(byId<HTMLProgressElement>("preparing-progress"), { max: shown.pages, value: 0 });
+      const progress = Object.assign(byId<HTMLProgressElement>("preparing-progress"), {
+        max: shown.sheets.length,
+        value: 0,
+      });
       signal.addEventListener("abort", () => dialog.close());
       this.#clearPaper();
       dialog.showModal();
-      for (let page = 1; page <= shown.pages; progress.value = page++) {
+      for (let page = 1; page <= shown.sheets.length; progress.value = page++) {
         const failed = () => make("p", {}, `Page ${page} could not be drawn.`);
         const sheet = await shown.paperPage(page).catch(failed);
         if (signal.aborted) return;

@@ -1,9 +1,10 @@
 /**
- * Adding, replacing and deleting. A change counts as made only once the library has acknowledged it. It is kept apart
+ * Adding, correcting, replacing and deleting. A change counts as made only once the library has acknowledged it. It is kept apart
  * from reading: operators see every write, and one that follows an opening would give that away.
  */
 
-import { ReaderError, type Receipt } from "@lanternfold/reader";
+import { type Details, ReaderError, type Receipt } from "@lanternfold/reader";
+import { askForDetails } from "./correcting.ts";
 import {
   type Child,
   type Tone,
@@ -31,10 +32,11 @@ const CHANGEABLE_SHOWN = 5;
 /** As many as the command sends. */
 const HEADING_PAGES = 4;
 
-/** One without a file is a deletion. */
+/** One with neither a file nor details is a deletion. */
 interface Change {
   name: string;
   file?: File;
+  details?: Details;
   mayReplace?: boolean;
 }
 type Entry = Change & { row: HTMLElement };
@@ -66,6 +68,11 @@ export function startWriter(library: Library, viewer: Promise<Viewer>) {
     if (await confirm("Delete this document?", detail, "Delete")) batch.submit([{ name }]);
   }
 
+  async function correct(name: string, earlier: Details) {
+    const details = await askForDetails(name, earlier);
+    if (details) batch.submit([{ name, details }]);
+  }
+
   function changeable({ name, details }: Hit) {
     const action = (verb: string, act: (name: string) => void) =>
       Object.assign(
@@ -73,7 +80,8 @@ export function startWriter(library: Library, viewer: Promise<Viewer>) {
         { ariaLabel: `${verb} ${name}` },
       );
     const label = make("span", { class: "name" }, details.title ? `${details.title} (${name})` : name);
-    return make("li", {}, label, action("Replace", replace), action("Delete", remove));
+    const correction = action("Correct", () => correct(name, details));
+    return make("li", {}, label, correction, action("Replace", replace), action("Delete", remove));
   }
 
   async function findChangeable() {
@@ -156,17 +164,14 @@ class Batch {
 
   #conclude(entry: Entry, outcome: Receipt | ReaderError | "taken") {
     if (outcome !== "taken" && !(outcome instanceof ReaderError)) {
-      const done = !entry.file
-        ? outcome.existed
-          ? "Deleted"
-          : "Already gone"
-        : outcome.existed
-          ? "Replaced"
-          : "Added";
+      const [ifThere, ifNot] = entry.file
+        ? ["Replaced", "Added"]
+        : [entry.details ? "Corrected" : "Deleted", "Already gone"];
+      const done = outcome.existed ? ifThere : ifNot;
       this.#tally.acknowledged++;
       return this.#report(entry, "good", `✓ ${done}. Acknowledged at snapshot ${number(outcome.snapshot)}.`);
     }
-    const verb = entry.file ? "stored" : "deleted";
+    const verb = entry.file ? "stored" : entry.details ? "corrected" : "deleted";
     const again = (label: string, mayReplace = entry.mayReplace) =>
       button(label, () => {
         entry.row.focus();
@@ -183,9 +188,9 @@ class Batch {
     }
   }
 
-  async #send({ name, file, mayReplace }: Change) {
+  async #send({ name, file, details, mayReplace }: Change) {
     const library = this.#library;
-    if (!file) return library.delete(name);
+    if (!file) return details ? library.describe(name, details) : library.delete(name);
     const limit = library.about.documentBytes;
     if (file.size > limit)
       return new ReaderError("input", `it is ${size(file.size)}, and the limit is ${size(limit)}.`);

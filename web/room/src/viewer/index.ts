@@ -1,17 +1,21 @@
 /** Shows a document's bytes. Nothing in this folder sends anything once `loadViewer` has resolved. */
 
 import { sleep } from "../dom.ts";
+import type { OnCitation } from "./links.ts";
 import type { Inspection } from "./pdf.ts";
-import { showText } from "./text.ts";
+import { decode, showText, whole } from "./text.ts";
 
 const RETRY_MS = 3000;
 
 export interface Viewer {
   /** Resolves to `undefined` for a document that cannot be shown. */
-  show(bytes: Uint8Array, place: Place): Promise<Shown | undefined>;
+  show(bytes: Uint8Array, place: Place, form: Form): Promise<Shown | undefined>;
   /** What a PDF says of itself, with the text of its first `pages`. */
   inspect(bytes: Uint8Array, pages: number): Promise<Inspection | undefined>;
 }
+
+/** A document is shown in its own pages and lines, or as a text that flows to fit the screen. */
+export type Form = "original" | "reflowed";
 
 export interface Listeners {
   onPage(page: number): void;
@@ -25,10 +29,17 @@ export interface Place extends Listeners {
   signal: AbortSignal;
   /** Called if the document proves too much to draw, which may be after it was first shown. */
   onTrouble(): void;
+  /** Called when a person follows a citation, and never otherwise. */
+  onCitation: OnCitation;
 }
 
 export interface Shown {
-  pages: number;
+  /** It may differ from the one asked for: a scan has no text to reflow. */
+  form: Form;
+  /** The element of each page. */
+  sheets: HTMLElement[];
+  /** Resolves once every page has its height and its words, if they were not all there at first. */
+  complete?(): Promise<void>;
   goTo(page: number): void;
   /** At 1, a page fits the desk's width. */
   zoom(factor: number): void;
@@ -51,7 +62,11 @@ export async function loadViewer(): Promise<Viewer> {
   const pdfs = new Pdfs(files);
   performance.mark("viewer loaded");
   return {
-    show: async (bytes, place) => (isPdf(bytes) ? pdfs.show(bytes, place) : showText(bytes, place)),
+    async show(bytes, place, form) {
+      if (isPdf(bytes)) return pdfs.show(bytes, place, form);
+      const text = decode(bytes);
+      return /[\0-\x06]/.test(text) || !text.trim() ? undefined : showText(whole(text), place, form);
+    },
     inspect: async (bytes, pages) => (isPdf(bytes) ? pdfs.inspect(bytes, pages) : undefined),
   };
 }

@@ -13,7 +13,10 @@ import { EventBus, PDFFindController, PDFLinkService, PDFViewer } from "pdfjs-di
 import { make } from "../dom.ts";
 import { startWorker } from "../workers.ts";
 import { drawingLimit } from "./drawing-limit.ts";
-import type { Place, Shown } from "./index.ts";
+import type { Form, Place, Shown } from "./index.ts";
+import { layLinksOver } from "./links.ts";
+import { laidOut, underlay } from "./pdf-text.ts";
+import { isScan, showText } from "./text.ts";
 
 const MAX_PAGES = 10_000;
 const MAX_IMAGE_PIXELS = 80e6;
@@ -22,6 +25,8 @@ const MAX_CANVAS_PIXELS = 2 ** 24;
 const PATIENCE_MS = 30_000;
 const WIDEST_PAGE_PX = 880;
 const PRINT_DPI = 200;
+/** So many pages are reflowed at once, and the rest when the person moves on. */
+const FIRST_PAGES = 4;
 /** PDF.js draws a note's icon from this address followed by a file name. */
 const NOTE_ICON = "data:image/svg+xml,%3Csvg xmlns='http://www.w3.org/2000/svg'/%3E#";
 
@@ -43,13 +48,17 @@ export class Pdfs {
     this.#spare = startWorker(this.#workerAddress);
   }
 
-  async show(bytes: Uint8Array, place: Place): Promise<Shown | undefined> {
+  async show(bytes: Uint8Array, place: Place, form: Form): Promise<Shown | undefined> {
     const trouble = new AbortController();
     const signal = AbortSignal.any([place.signal, trouble.signal]);
     const patience = setTimeout(() => trouble.abort(), PATIENCE_MS);
     drawingLimit.addEventListener("exceeded", () => trouble.abort(), { signal });
     const onDrawn = () => (clearTimeout(patience), performance.mark("drawn"));
-    const showing = this.#load(bytes, signal, trouble).then((pdf) => present(pdf, { ...place, signal }, onDrawn));
+    const showing = this.#load(bytes, signal, trouble).then(async (pdf) => {
+      const reflowed = form === "reflowed" && (await presentText(pdf, { ...place, signal }));
+      if (reflowed) clearTimeout(patience);
+      return reflowed || present(pdf, { ...place, signal }, onDrawn);
+    });
     const shown = await unlessAborted(showing, signal);
     // After the viewer's own listener, which empties the desk.
     if (shown) signal.addEventListener("abort", place.onTrouble);
@@ -115,9 +124,22 @@ function unlessAborted<T>(work: Promise<T>, signal: AbortSignal): Promise<T | un
   });
 }
 
+/** `undefined` for a scan. */
+async function presentText(pdf: PDFDocumentProxy, place: Place): Promise<Shown | undefined> {
+  const texts: string[] = [];
+  const readUpTo = async (count: number) => {
+    while (texts.length < Math.min(count, pdf.numPages)) texts.push(await laidOut(await pdf.getPage(texts.length + 1)));
+    return texts;
+  };
+  const first = await readUpTo(FIRST_PAGES);
+  place.signal.throwIfAborted();
+  if (isScan(first)) return;
+  return showText({ count: pdf.numPages, first, all: () => readUpTo(Infinity) }, place, "reflowed");
+}
+
 async function present(
   pdf: PDFDocumentProxy,
-  { desk, signal, onPage, onMatches }: Place,
+  { desk, signal, onPage, onMatches, onCitation }: Place,
   onDrawn: () => void,
 ): Promise<Shown> {
   const firstWidth = (await pdf.getPage(1)).getViewport({ scale: PixelsPerInch.PDF_TO_CSS_UNITS }).width;
@@ -163,6 +185,7 @@ async function present(
   }
   on<{ pageNumber: number }>("pagechanging", ({ pageNumber }) => onPage(pageNumber));
   on("pagerendered", onDrawn, true);
+  on<{ source: { div: HTMLElement } }>("textlayerrendered", ({ source }) => layLinksOver(source.div, onCitation));
   // Stamps and notes are drawn, but nothing in a PDF can be followed, filled in or pressed.
   on("annotationlayerrendered", () => {
     for (const link of pages.querySelectorAll(".annotationLayer a")) link.remove();
@@ -176,7 +199,8 @@ async function present(
   resizes.observe(desk);
 
   return {
-    pages: pdf.numPages,
+    form: "original",
+    sheets: [...pages.querySelectorAll<HTMLElement>(".page")],
     goTo: (page) => void (viewer.currentPageNumber = page),
     zoom: (wanted) => ((factor = wanted), fit()),
     find(query, step) {
@@ -198,5 +222,5 @@ async function paperPage(pdf: PDFDocumentProxy, number: number): Promise<HTMLEle
   canvas.width = canvas.height = 0;
   const image = make("img", { src: URL.createObjectURL(picture!), alt: `Page ${number}` });
   await new Promise((loaded, failed) => Object.assign(image, { onload: loaded, onerror: failed }));
-  return make("div", {}, image);
+  return make("div", {}, await underlay(page, viewport), image);
 }

@@ -1,35 +1,58 @@
-/** Shows plain text, with a page for each form feed. */
+/** Shows a text page by page, either reflowed or in its own lines. */
 
 import { make } from "../dom.ts";
-import type { Place, Shown } from "./index.ts";
+import type { Form, Place, Shown } from "./index.ts";
+import { type OnCitation, linked } from "./links.ts";
+import { type Block, reflow } from "./reflow.ts";
 
 const MAX_PAGES = 2000;
 const MAX_MATCHES = 5000;
 const WIDEST_LAYOUT = 132;
+/** A page of a scan may have a clerk's stamp as text, but not as many characters as this. */
+const FEWEST_CHARACTERS_A_PAGE = 200;
 
-export function showText(bytes: Uint8Array, { desk, signal, onPage, onMatches }: Place): Shown | undefined {
-  const text = decode(bytes);
-  if (/[\0-\x06]/.test(text) || !text.trim()) return;
-  // Blank pages within a text stay, so that its numbers are those of the PDF that it came from.
+/** The text of each page. A PDF gives only its `first` pages at once, since reading them all may outlast the quiet. */
+export interface Pages {
+  count: number;
+  first: string[];
+  all?(): Promise<string[]>;
+}
+
+/** A form feed parts two pages. Blank pages within a text stay, so that its numbers are those of the PDF that it came from. */
+export function whole(text: string): Pages {
   const split = text.split("\f");
   while (!split.at(-1)!.trim()) split.pop();
-  const pages = split.length > MAX_PAGES ? [text] : split;
-  // Text that was laid out in lines keeps them, at a size that fits. Text with a paragraph to a line flows.
-  const widths = text
-    .split("\n")
-    .map((line) => line.trimEnd().length)
-    .filter(Boolean)
-    .sort((a, b) => a - b);
-  const columns = widths[Math.floor(widths.length * 0.98)];
-  const pre = (page: string) => make("pre", { class: columns > WIDEST_LAYOUT ? "flowing" : "laid-out" }, page);
-  const sheets = pages.map((page, at) =>
-    make("div", { class: "sheet text", role: "group", "aria-label": `Page ${at + 1}` }, pre(page)),
+  const first = split.length > MAX_PAGES ? [text] : split;
+  return { count: first.length, first };
+}
+
+/** Whether these pages of a PDF have so little text that what they say must be in pictures. */
+export const isScan = (pages: string[]) =>
+  pages.join("").replace(/\s+/g, "").length < FEWEST_CHARACTERS_A_PAGE * pages.length;
+
+export function showText(pages: Pages, { desk, signal, onPage, onMatches, onCitation }: Place, form: Form): Shown {
+  const sheets = Array.from({ length: pages.count }, (_, at) =>
+    make("div", { class: "sheet text", role: "group", "aria-label": `Page ${at + 1}`, "data-page": `${at + 1}` }),
   );
-  const all = make("div", { class: "texts" }, ...sheets);
-  all.style.setProperty("--columns", `${Math.max(columns + 2, 80)}`);
+  const all = make("div", { class: `texts ${form}` }, ...sheets);
+  let filled = 0;
+  const fillIn = (texts: string[]) => {
+    const contents =
+      form === "reflowed"
+        ? reflow(texts).map((blocks) => blocks.map((block) => elementOf(block, onCitation)))
+        : asWritten(texts, all).map((pre) => [pre]);
+    // The last page so far is made again, since a word that it broke can now be completed.
+    for (let at = Math.max(0, filled - 1); at < texts.length; at++) sheets[at].replaceChildren(...contents[at]);
+    filled = texts.length;
+  };
+  fillIn(pages.first);
   desk.replaceChildren(all);
   desk.scrollTo(0, 0);
   performance.mark("drawn");
+
+  let completing: Promise<void> | undefined;
+  const complete = pages.all && (() => (completing ??= pages.all!().then(fillIn, () => {})));
+  if (complete) desk.addEventListener("scroll", () => desk.scrollTop > 0 && complete(), { signal });
 
   let wentTo = -1;
   const notePage = () => {
@@ -40,13 +63,15 @@ export function showText(bytes: Uint8Array, { desk, signal, onPage, onMatches }:
     );
   };
   desk.addEventListener("scroll", notePage, { signal });
-  desk.addEventListener("copy", copyWholeWords, { signal });
+  if (form === "original") desk.addEventListener("copy", copyWholeWords, { signal });
   signal.addEventListener("abort", () => CSS.highlights?.clear());
 
   let matches: Range[] = [];
   let current = 0;
   return {
-    pages: pages.length,
+    form,
+    sheets,
+    complete,
     goTo(page) {
       desk.scrollTop = sheets[page - 1].offsetTop - 8;
       wentTo = desk.scrollTop;
@@ -71,8 +96,26 @@ export function showText(bytes: Uint8Array, { desk, signal, onPage, onMatches }:
       if (matches[current])
         desk.scrollTop += matches[current].getBoundingClientRect().top - top - desk.clientHeight / 4;
     },
-    paperNow: () => pages.map(pre),
+    paperNow: () => sheets.map((sheet) => make("section", { class: form }, ...sheet.cloneNode(true).childNodes)),
   };
+}
+
+function elementOf({ kind, text, continues }: Block, onCitation: OnCitation): HTMLElement {
+  // The line break keeps the last word of one block apart from the first of the next, for finding.
+  const contents = kind === "running" ? [text] : linked(text, onCitation);
+  return make("p", { class: `block-${kind}${continues ? " continues" : ""}` }, ...contents, "\n");
+}
+
+/** Text that was laid out in lines keeps them, at a size that fits. Text with a paragraph to a line flows. */
+function asWritten(pages: string[], holder: HTMLElement): HTMLElement[] {
+  const widths = pages
+    .flatMap((page) => page.split("\n"))
+    .map((line) => line.trimEnd().length)
+    .filter(Boolean)
+    .sort((a, b) => a - b);
+  const columns = widths[Math.floor(widths.length * 0.98)];
+  holder.style.setProperty("--columns", `${Math.max(columns + 2, 80)}`);
+  return pages.map((page) => make("pre", { class: columns > WIDEST_LAYOUT ? "flowing" : "laid-out" }, page));
 }
 
 function copyWholeWords(event: ClipboardEvent) {
@@ -80,7 +123,7 @@ function copyWholeWords(event: ClipboardEvent) {
   event.preventDefault();
 }
 
-function decode(bytes: Uint8Array): string {
+export function decode(bytes: Uint8Array): string {
   const wide = { "255,254": "utf-16le", "254,255": "utf-16be" }[bytes.subarray(0, 2).join()];
   try {
     return new TextDecoder(wide ?? "utf-8", { fatal: true }).decode(bytes);
@@ -102,11 +145,18 @@ function pattern(query: string): RegExp {
 
 function rangesOf(pattern: RegExp, sheets: HTMLElement[]): Range[] {
   const ranges = [];
-  for (const node of sheets.map((sheet) => sheet.firstChild!.firstChild)) {
-    for (const { index, 0: found } of node?.textContent!.matchAll(pattern) ?? []) {
+  for (const sheet of sheets) {
+    // Matches come in order, so one walk over the page's pieces of text finds them all.
+    const walker = document.createTreeWalker(sheet, NodeFilter.SHOW_TEXT);
+    let [node, start] = [walker.nextNode() as Text, 0];
+    const locate = (at: number): [Text, number] => {
+      while (start + node.length < at) [start, node] = [start + node.length, walker.nextNode() as Text];
+      return [node, at - start];
+    };
+    for (const { index, 0: found } of sheet.textContent.matchAll(pattern)) {
       const range = new Range();
-      range.setStart(node!, index);
-      range.setEnd(node!, index + found.length);
+      range.setStart(...locate(index));
+      range.setEnd(...locate(index + found.length));
       if (ranges.push(range) === MAX_MATCHES) return ranges;
     }
   }

@@ -1,0 +1,69 @@
+/**
+ * Following a citation, and asking what cites the open document.
+ *
+ * A citation is looked up when it is clicked, on the device. Only a further click, on a button that says so, searches
+ * the library's text. So nothing is sent, and no lookup is made, because of what a document contains.
+ */
+
+import { type Child, byId, fill, make, onClick, setText } from "./dom.ts";
+import type { Library } from "./library.ts";
+import { describe } from "./names.ts";
+import type { Openings } from "./opening.ts";
+import type { Hit } from "./search/index.ts";
+import type { Citation } from "./viewer/citations.ts";
+
+const MOST_CANDIDATES = 5;
+
+export function startCiting(library: Library, openings: Openings) {
+  const dialog = byId<HTMLDialogElement>("cases");
+  /** Counts what the dialog has shown, so that a late answer does not replace something newer. */
+  let turn = 0;
+  onClick("cases-close", () => dialog.close());
+  dialog.addEventListener("close", () => dialog.open || turn++);
+  addEventListener("popstate", () => dialog.close());
+
+  function show(title: string, detail: string, hits: Hit[] = [], action?: Child) {
+    turn++;
+    setText("cases-title", title);
+    setText("cases-detail", detail);
+    fill(byId("cases-list"), ...hits.map(row));
+    fill(byId("cases-action"), action);
+    if (!dialog.open) dialog.showModal();
+    (dialog.querySelector<HTMLElement>("li button") ?? byId("cases-close")).focus();
+  }
+
+  function row(hit: Hit) {
+    const { title, facts } = describe(hit.name, hit.details);
+    const choice = make("button", {}, make("span", { class: "title" }, title), make("span", {}, facts.join(" · ")));
+    choice.onclick = () => (dialog.close(), openings.open(hit));
+    return make("li", {}, choice);
+  }
+
+  openings.onCitation = async (citation) => {
+    const from = openings.choice;
+    const { sure, possible } = await resolve(library, citation);
+    if (from !== openings.choice) return;
+    if (sure) return void openings.open(sure);
+    const { parties, reported, year } = citation;
+    const title = [parties, reported].filter(Boolean).join(", ") + (year ? ` (${year})` : "");
+    const detail =
+      possible.length > 0
+        ? "The library does not know this citation. A case of the same name may be another case, so check its year."
+        : "The library does not list a case under this citation or name. Nothing was sent to find that out.";
+    show(title, detail, possible);
+  };
+}
+
+/** A case is `sure` if it is listed under the citation, or is the only one of that name and year. */
+async function resolve(library: Library, { reported, parties, year }: Citation) {
+  const find = async (text: string) =>
+    library.overview.catalog ? (await library.search({ text, limit: MOST_CANDIDATES })).documents : [];
+  const listed = reported ? (await find(reported)).filter(({ near, unconfirmed }) => !near && !unconfirmed) : [];
+  if (listed.length === 1) return { sure: listed[0], possible: [] };
+  if (listed.length > 1 || !parties) return { possible: listed };
+
+  const named = await find([parties, reported].filter(Boolean).join(", ") + (year ? ` (${year})` : ""));
+  const possible = named.filter(({ near }) => !near || near === "words").map((hit) => ({ ...hit, unconfirmed: true }));
+  const ofYear = possible.filter(({ near, details }) => !near && year && details.date?.startsWith(year));
+  return { sure: ofYear.length === 1 ? ofYear[0] : undefined, possible };
+}

@@ -1,0 +1,36 @@
+/** The selected words as one clean run of text, with the citation of the document that they are in. */
+
+import type { Details } from "@lanternfold/reader";
+import { citationOf } from "./names.ts";
+import type { Shown } from "./viewer/index.ts";
+import { unwrap } from "./viewer/reflow.ts";
+
+/** A page's running head may say that these are not the court's words. A quotation must say so too. */
+const SEPARATE =
+  /\bSyllabus\b|\b[A-Z][A-Za-z’']+, (?:C\. ?)?J\., (?:dissenting|concurring)(?: in (?:part|(?:the )?judgment))?(?: and (?:dissenting|concurring) in (?:part|(?:the )?judgment))?/;
+const HEAD_CHARACTERS = 130;
+
+export function quotation(name: string, details: Details | undefined, { sheets, form }: Shown) {
+  const [citation, selection] = [citationOf(name, details), getSelection()!];
+  const range = selection.isCollapsed ? undefined : selection.getRangeAt(0);
+  const pages = sheets.flatMap((sheet, at) => (range?.intersectsNode(sheet) ? [at] : []));
+  if (!range || pages.length === 0) return { text: citation, isQuoted: false };
+
+  const drawn = () => sheets.map(({ innerText }) => innerText).join("\n");
+  const words = form === "reflowed" ? withoutAsides(range) : unwrap(selection.toString(), drawn());
+  const [first, last] = [pages[0], pages.at(-1)!];
+  const head = sheets[first].innerText.replace(/\s+/g, " ").slice(0, HEAD_CHARACTERS);
+  const whose = head.match(SEPARATE)?.[0].replace(/(?<=^.)[A-Z]+/, (rest) => rest.toLowerCase());
+  // A file's pages are not a reporter's, so they are not passed off as a pinpoint.
+  const where = first === last ? `page ${first + 1}` : `pages ${first + 1}–${last + 1}`;
+  return { text: `“${words}” ${citation}${whose ? ` (${whose})` : ""} [${where} of the file]`, isQuoted: true };
+}
+
+/** A sentence that crosses the end of a page is quoted without the footnotes and the running head that lie between. */
+function withoutAsides(range: Range): string {
+  const selected = range.cloneContents();
+  if (selected.querySelector(".block-paragraph, .block-quotation")) {
+    for (const aside of selected.querySelectorAll(".block-running, .block-note")) aside.remove();
+  }
+  return selected.textContent.replace(/\s+/g, " ").trim();
+}

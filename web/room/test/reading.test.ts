@@ -1,0 +1,119 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { citationOf, fileName } from "../src/names.ts";
+import { findCitations } from "../src/viewer/citations.ts";
+import { reflow } from "../src/viewer/reflow.ts";
+
+const shown = (pages: string[]) => reflow(pages).map((page) => page.map(({ kind, text }) => `${kind}: ${text}`));
+
+test("lines become paragraphs, and running heads, quotations and footnotes are told apart", () => {
+  const first = `1            ALDER v. REYES
+
+                         II
+  The tenant withheld two months of rent after the heat\u00ad
+ing in her building failed for most of a winter.1 The court-
+appointed inspector wrote this to the landlord in January:
+    “The boiler is beyond repair, and must be replaced at
+    once by a licensed fitter, at the owner’s expense.”
+The landlord did nothing of the kind, and he sued for pos\u00ad
+——————
+  1 The winter was the coldest that the county had seen
+in forty years.`;
+  const second = `2            ALDER v. REYES
+
+session in the spring of that year, without any notice.
+  We reverse the judgment, and remand for a new trial.`;
+  assert.deepEqual(shown([first, second]), [
+    [
+      "running: 1 ALDER v. REYES",
+      "heading: II",
+      "paragraph: The tenant withheld two months of rent after the heating in her building failed for most of a winter.1 " +
+        "The court-appointed inspector wrote this to the landlord in January:",
+      "quotation: “The boiler is beyond repair, and must be replaced at once by a licensed fitter, at the owner’s expense.”",
+      "paragraph: The landlord did nothing of the kind, and he sued for possession",
+      "note: 1 The winter was the coldest that the county had seen in forty years.",
+    ],
+    [
+      "running: 2 ALDER v. REYES",
+      "paragraph: in the spring of that year, without any notice.",
+      "paragraph: We reverse the judgment, and remand for a new trial.",
+    ],
+  ]);
+});
+
+test("a word whose hyphen was lost is joined if the document has it elsewhere, and two words are not", () => {
+  const page = `The police began an interrogation, and then the interro
+gation went on for hours. He may be believed, or he may
+be doubted, and maybe the court should review it all de
+novo when the matter next comes before it on an appeal.`;
+  assert.match(shown([page])[0][0], /the interrogation went.*he may be doubted.*de novo/);
+});
+
+test("no letter or digit of a text is lost or moved, whatever its shape", () => {
+  const pieces = [
+    "\n",
+    "\n",
+    "\n\n",
+    "    ",
+    "——————",
+    "1 ",
+    "-",
+    "\u00ad",
+    ".",
+    "ALDER v. REYES",
+    "the tenant paid his rent ",
+  ];
+  let seed = 1;
+  const piece = () => pieces[(seed = (seed * 48271) % 2147483647) % pieces.length];
+  const letters = (text: string) => text.replace(/[^a-z\d]/gi, "");
+  for (let round = 0; round < 300; round++) {
+    const page = Array.from({ length: 80 }, piece).join("");
+    assert.equal(
+      letters(
+        reflow([page])[0]
+          .map(({ text }) => text)
+          .join(""),
+      ),
+      letters(page),
+      page,
+    );
+  }
+});
+
+test("a citation is found with its case's name and year", () => {
+  const cases: [string, string[]][] = [
+    ["held in Lafler v. Cooper, 566 U. S. 156, 162–163 (2012), that", ["Lafler v. Cooper|566 U. S. 156|2012"]],
+    [
+      "of the States. See Bell Atlantic Corp. v. Twombly, 550 U. S. ___, ___ (2007)",
+      ["Bell Atlantic Corp. v. Twombly||2007"],
+    ],
+    ["Cf. Mc\u00ad\nDonald v. Chicago, 130\nS. Ct. 3020.", ["McDonald v. Chicago|130 S. Ct. 3020|"]],
+    [
+      "under In re Winship, 397 U.S. 358 (1970); 547 F. 3d 572 (CA6 2008)",
+      ["In re Winship|397 U.S. 358|1970", "|547 F. 3d 572|2008"],
+    ],
+    ["Cite as: 560 U. S. ____ (2010); 28 U. S. C. 2254; 110 Stat. 1214; 441 U. S., at 373", []],
+  ];
+  for (const [text, expected] of cases) {
+    const found = findCitations(text).map(({ parties, reported, year }) => [parties, reported, year].join("|"));
+    assert.deepEqual(found, expected);
+  }
+});
+
+test("a document is cited, and saved, by what is known of it", () => {
+  const lafler = {
+    title: "Lafler v. Cooper",
+    docket: "10-209",
+    court: "Supreme Court of the United States",
+    date: "2012-03-21",
+  };
+  assert.equal(citationOf("a.pdf", lafler), "Lafler v. Cooper, No. 10-209 (U.S. 2012)");
+  assert.equal(
+    citationOf("a.pdf", { ...lafler, citations: ["566 U.S. 156"] }),
+    "Lafler v. Cooper, 566 U.S. 156 (2012)",
+  );
+  assert.equal(fileName("us/10-209.pdf.txt", lafler), "Lafler v. Cooper (2012).txt");
+  assert.equal(fileName("us/lafler.pdf", lafler), "lafler.pdf");
+  assert.equal(fileName("1.txt", { title: "../Evil: run.exe" }), ".. Evil  run.exe.txt");
+  assert.equal(fileName("1", { title: "Evil.exe" }), "1");
+});
