@@ -104,6 +104,18 @@ The page takes the same steps (`web/reader/src/network/following.ts`). Four thin
 - **The pads of a waiting set are in one worker's memory.** Tabs share nothing, so no lock is needed to aim a set once. Each tab follows by itself.
 - **Where writes do not settle, it does not follow.** It could still send its queries ahead, but that is little to gain for two calls a second.
 
+The page was to come within 40 ms of the Rust reader. **It misses that by 6 or 7 ms.** These are the medians of three alternating runs, from the key
+that chooses a document of 256 KB to its verified bytes. Each run had 15 openings in Chromium, through the host that `up` starts, while three writers uploaded
+(measured; 2,000 documents, one quiet 32-core AMD EPYC; `PARTS=openings ROUNDS=15 testing/browser/run bench`; [the data](../bench/results/page-openings.csv)).
+
+| | The page, behind 100/20 Mbit/s and 30 ms | The page, with no line | The Rust reader, with no line |
+| --- | --- | --- | --- |
+| Before the page followed (`1503cdd`) | 272, 240, 244 ms | 166, 110, 127 | 33, 29, 30 |
+| Now (`6d66ec2`) | 131, 112, 127 | 72, 67, 70 | 25, 21, 24 |
+
+An earlier sitting showed a gap of 32 to 43 ms, and we nearly called the target met. But the Rust reader that it used was not following the library, by a fault of the local API.
+At least 18 ms of the gap are the pauses that hide how long JavaScript took to aim and to decode (`fixed-delay.ts`). We have not divided up the rest.
+
 ## A command after an hour away
 
 A `get` on the command line was to take at most 4 round trips. TCP and TLS take two, since the hello and the first calls leave with the
