@@ -2,13 +2,14 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
-import { createHash, createPrivateKey, createPublicKey, randomBytes, randomInt, sign } from "node:crypto";
+import { createHash, createPrivateKey, createPublicKey, randomBytes, sign } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { claimPorts } from "./support/ports.js";
 import { TestProvider } from "./support/provider.js";
 
 const varint = (n) => (n < 128 ? [n] : [(n % 128) + 128, ...varint(Math.floor(n / 128))]);
@@ -23,7 +24,7 @@ const REFUSALS = { 3: "denied", 4: "invalid", 6: "throttled" };
 
 const dir = mkdtempSync(join(tmpdir(), "lanternfold-sign-in-"));
 const [provider, stranger] = [await TestProvider.start(), await TestProvider.start()];
-const port = 10_000 + 100 * randomInt(200);
+const port = await claimPorts();
 const options = ["--dir", join(dir, "library"), "--port", port, "--sign-in", provider.writeSettings(dir, { rate: 2 })];
 let up;
 async function start() {

@@ -1,13 +1,13 @@
 // A library of real processes, and reading rooms in front of it.
 
 import { execFile, spawn } from "node:child_process";
-import { randomInt } from "node:crypto";
 import { once } from "node:events";
 import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { promisify } from "node:util";
+import { claimPorts } from "./ports.js";
 
 export const run = promisify(execFile);
 const PROGRAM = process.env.LANTERNFOLD;
@@ -48,7 +48,7 @@ export class Library {
   async #up(options) {
     for (let attempt = 0; attempt < 3; attempt += 1) {
       this.home = join(this.dir, `library-${attempt}`);
-      const port = 10_000 + 100 * randomInt(200);
+      const port = await claimPorts();
       const up = await start(["up", "--dir", this.home, "--port", port, ...options], /^ready/);
       if (up) return (this.#running = up.child);
     }

@@ -1,7 +1,6 @@
 // A library of real processes, and readers of it whose calls pass through taps.
 
 import { execFile, spawn } from "node:child_process";
-import { randomInt } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -10,6 +9,9 @@ import { promisify } from "node:util";
 import { Worker } from "node:worker_threads";
 import { loadProfile, openReader, type Options, type Reader, type Role, type Thread } from "../../src/node/index.ts";
 import { Tap } from "./tap.ts";
+
+// Relative to build/, where the tests run.
+const { claimPorts } = await import(new URL("../../../testing/browser/support/ports.js", import.meta.url).href);
 
 const PROGRAM = process.env.LANTERNFOLD!;
 
@@ -31,7 +33,7 @@ export class Library {
   static async start(options: string[]): Promise<Library> {
     const library = new Library();
     for (let tries = 0; tries < 5; tries++) {
-      library.#options = [...options, "--port", String(10_000 + 100 * randomInt(200))];
+      library.#options = [...options, "--port", String(await claimPorts())];
       if (await library.resume()) return library;
     }
     throw new Error("the library did not start");
