@@ -144,9 +144,21 @@ class Library:
         count = max(row.slot for row in self.rows.values()) // self.scheme.seats + 1
         self.stripes = [Stripe(self.scheme, number, self.rows, uint(0, 0)) for number in range(count)]
         summary = self.id() + listed(option(stripe.encode()) for stripe in self.stripes) + listed([]) + uint(0) + NO_TEXT_INDEX
+        summary += uint(0, 0) + bytes(32) + listed([]) + listed([])  # An empty archive.
         self.sections = [self.index(), self.listing(), summary, planes([row.slot for _, row in self.sorted_rows()])]
         self.contents = b"".join(listed([sha256(section)]) for section in self.sections)
         self.changed = []
+
+    def archive_changes(self, number, writes):
+        """A reader only has to get past these, so their hashes are of nothing that exists."""
+        if not writes:
+            return uint(0) + option(None) + listed([]) + listed([])
+        made_up = sha256(uint(number))
+        coded = option(uint(300) + listed([made_up] * self.scheme.slices))
+        kept = [uint(number + at) + made_up[:16] for at, (_, existed) in enumerate(writes) if existed]
+        splices = [uint(0, 0, number > 2) + coded + listed([])]
+        splices += [uint(1, 0, 0) + coded + listed(kept)] if kept else []
+        return uint(1000 * number) + option(uint(len(writes)) + made_up) + listed([made_up[16:]]) + listed(splices)
 
     def commit(self, roster, writes):
         """Ends a later snapshot. `writes` are pairs of an id and whether the name existed."""
@@ -171,5 +183,6 @@ class Library:
             + listed(uint(at) + option(self.stripes[at].encode()) for at in stripes)
             + listed(write + uint(existed) for write, existed in writes)
             + option(None)
+            + self.archive_changes(number, writes)
         )
         self.changed, self.vacated = [], []

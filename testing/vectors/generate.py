@@ -59,7 +59,7 @@ class World:
 
         roster = (
             string("Known answers")
-            + uint(ROSTER_VERSION, False, *asdict(self.scheme).values(), True, 1000)
+            + uint(ROSTER_VERSION, False, *asdict(self.scheme).values(), True, 1000, 30 * 86_400, 240 * 10**9)
             + listed(string(f"operator {share}") + sealing_key(key) for share, key in enumerate(self.opening_keys))
             + listed(cell(*pair) for pair in enumerate(self.cells))
             + listed([string("relay.example.org:7100") + self.relay.public])

@@ -6,6 +6,7 @@ use lanternfold_protocol::catalog::{
 };
 use lanternfold_protocol::messages::Write;
 use lanternfold_protocol::offload;
+use lanternfold_protocol::trust::Role;
 
 use crate::{Client, Error};
 
@@ -74,11 +75,10 @@ impl Client {
         self.change(id, name, upload.map_or(Change::Delete, Change::Put)).await
     }
 
-    async fn change(&self, id: WriteId, name: Name, change: Change) -> Result<Receipt, Error> {
-        if !self.can_write() {
-            return Err(Error::NotAuthorised(format!("this is a {}'s profile; writing takes a writer's", self.role)));
-        }
-        let write = Write { id, after: 0, name, change, is_provisional: self.is_provisional };
+    /// Any change that the profile's role may make, under an id of the caller's that no other write may ever have.
+    pub async fn change(&self, id: WriteId, name: Name, change: Change) -> Result<Receipt, Error> {
+        self.require(change.role(), if change.role() == Role::Writer { "writing" } else { "restoring or purging" })?;
+        let write = Write { id, after: 0, name, change, is_provisional: self.is_provisional, by: None };
         let written = self.device.ask(|network| async move { network.write(write).await }).await;
         written.map_err(|disconnected| Error::UnknownOutcome(disconnected.to_string()))?
     }
@@ -107,6 +107,12 @@ impl Client {
             self.device.ask(|network| async move { network.learn_roster_from_a_librarian().await }).await?;
         }
         Ok(self.limits().admit(bytes)?)
+    }
+
+    pub(crate) fn require(&self, role: Role, deed: &str) -> Result<(), Error> {
+        let a = |role| if role == Role::Admin { format!("an {role}") } else { format!("a {role}") };
+        let denied = || Error::NotAuthorised(format!("this is {}'s profile; {deed} takes {}'s", a(self.role), a(role)));
+        if self.role == role { Ok(()) } else { Err(denied()) }
     }
 
     async fn pack(&self, document: Bytes) -> Result<Upload, Error> {

@@ -15,11 +15,12 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::stage::Staged;
+use crate::archiving::Archivist;
 use crate::checkpoints::Checkpoints;
 use crate::register::{Register, RegisterError};
 use crate::seating::Seating;
 use crate::stripes::{STRIPE_CACHE_BYTES, StripeCache};
-use crate::{Librarian, Pending, delivery, watch};
+use crate::{Calendar, Librarian, Pending, delivery, watch};
 
 /// How often an idle librarian looks at the register and sees to housekeeping.
 const TICK: Duration = Duration::from_secs(1);
@@ -43,6 +44,7 @@ pub struct Committer {
     /// When the first of those began, or else the present turn.
     trying_since: Instant,
     stripe_cache: StripeCache,
+    archivist: Archivist,
     checkpoints: Checkpoints,
 }
 
@@ -70,7 +72,7 @@ impl From<Refusal> for TurnError {
 }
 
 impl Committer {
-    pub fn new(librarian: Arc<Librarian>, register: Arc<dyn Register>, author: u64) -> Self {
+    pub fn new(librarian: Arc<Librarian>, register: Arc<dyn Register>, author: u64, calendar: Calendar) -> Self {
         Self {
             librarian,
             register,
@@ -82,6 +84,7 @@ impl Committer {
             fruitless_turns: 0,
             trying_since: Instant::now(),
             stripe_cache: StripeCache::new(STRIPE_CACHE_BYTES),
+            archivist: Archivist::new(calendar),
             checkpoints: Checkpoints::default(),
         }
     }
@@ -130,7 +133,7 @@ impl Committer {
     }
 
     /// Makes at most one commit. With `housekeeping` it may also tidy, which is to move documents out of sparse stripes
-    /// or to erase unused blocks. Returns whether it did, and so whether more of that may be due.
+    /// or to erase unused blocks and purged versions. Returns whether it did, and so whether more of that may be due.
     async fn turn(&mut self, members: &Arc<Members>, housekeeping: bool) -> Result<bool, TurnError> {
         // First finish the last commit, whoever made it: its author may have died before publishing it.
         self.swap().await?;
@@ -204,6 +207,7 @@ impl Committer {
 
     fn refuse_all(&mut self, error: &TurnError) {
         let why = error.to_string();
+        self.archivist.stop_counting();
         for Pending { reply, in_doubt, .. } in self.pending.drain(..) {
             _ = reply.send(Err(match error {
                 _ if in_doubt => Refusal::Undecided(why.clone()),

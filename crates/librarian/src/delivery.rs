@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use lanternfold_net::gather::quorum::of_cell;
-use lanternfold_protocol::catalog::{Head, Manifest};
+use lanternfold_protocol::catalog::{Head, Manifest, Piece};
 use lanternfold_protocol::messages::{Call, Publish, Stage, StageCopy};
 use lanternfold_protocol::timing::{COMMIT_STRAGGLER_LIMIT, PUBLISH_LIMIT, STAGING_CALL_LIMIT};
 use lanternfold_protocol::trust::PublicKey;
@@ -14,22 +14,21 @@ use lanternfold_protocol::{Members, Peer, Refusal};
 use tokio::time::timeout;
 
 use crate::Librarian;
-use crate::stripes::Encoded;
 
 /// How many siblings one server passes its pieces on to. Two such steps reach 21 replicas.
 const FAN_OUT: usize = 4;
 
-/// Returns once a write quorum of every cell has the manifest and its pieces on disk.
+/// Returns once a write quorum of every cell has the manifest and its pieces on disk. `coded` has those of each stripe
+/// and volume, by slice and then share.
 pub async fn stage(
     librarian: &Arc<Librarian>,
     members: &Members,
     manifest: &Manifest,
-    stripes: &[Encoded],
+    coded: &[Vec<Vec<Piece>>],
 ) -> Result<(), Refusal> {
     let sources = sources(members, manifest.number);
     let send = |peer: Arc<Peer>, slice: usize, share: usize| {
-        let pieces: Vec<_> =
-            stripes.iter().filter_map(|stripe| Some(stripe.pieces.get(slice)?[share].clone())).collect();
+        let pieces: Vec<_> = coded.iter().filter_map(|pieces| Some(pieces.get(slice)?[share].clone())).collect();
         let (librarian, stage) =
             (librarian.clone(), Stage { manifest: manifest.bytes().clone(), pieces: pieces.clone() });
         let sibling = sources.get(&peer.node.key).copied();

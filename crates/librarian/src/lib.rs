@@ -6,6 +6,7 @@
 
 #![warn(missing_docs)]
 
+mod archiving;
 mod checkpoints;
 mod commit;
 mod delivery;
@@ -21,7 +22,7 @@ mod watch;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternfold_protocol::catalog::{Change, Limits, Name, Piece, Receipt, WriteId};
+use lanternfold_protocol::catalog::{Change, Limits, Name, Person, Piece, Receipt, WriteId};
 use lanternfold_protocol::messages::{
     Call, GetPiece, GetStatus, IndexChange, Request, Settle, State, Status, Write, WriteIndex,
 };
@@ -40,6 +41,9 @@ use crate::settling::Settling;
 use crate::text_index::IndexWrite;
 
 const UNDELIVERED_BYTES: usize = 1 << 30;
+
+/// Tells the time, in seconds since 1970, for the log.
+pub type Calendar = Box<dyn Fn() -> u64 + Send + Sync>;
 
 /// One librarian. It keeps nothing on disk, and any number may run.
 pub struct Librarian {
@@ -73,8 +77,14 @@ struct Pending {
 
 /// What a write asks for, checked and hashed.
 enum Subject {
-    Document(Name, Edit),
+    Document { by: Person, name: Name, edit: Edit },
     Index(IndexWrite),
+}
+
+impl Subject {
+    fn version_to_restore(&self) -> Option<u64> {
+        if let Self::Document { edit: Edit::Restore(entry), .. } = self { *entry } else { None }
+    }
 }
 
 impl Librarian {
@@ -84,6 +94,7 @@ impl Librarian {
         membership: Arc<Membership>,
         register: Arc<dyn Register>,
         author: u64,
+        calendar: Calendar,
     ) -> (Arc<Self>, impl Future<Output = ()>) {
         let (queue, writes) = mpsc::unbounded_channel();
         let undelivered = Mutex::new(Recent::new(UNDELIVERED_BYTES));
@@ -97,7 +108,7 @@ impl Librarian {
             register_asked: Mutex::default(),
             undelivered,
         });
-        let (committer, this) = (Committer::new(librarian.clone(), register, author), librarian.clone());
+        let (committer, this) = (Committer::new(librarian.clone(), register, author, calendar), librarian.clone());
         (librarian, async move {
             _ = tokio::join!(biased; committer.run(writes), this.watch_servers(), this.membership.keep_current(this.key.public()))
         })
@@ -119,9 +130,12 @@ impl Librarian {
         let members = self.membership.members();
         let (scheme, limits) = (members.roster.scheme, Limits::of(&members.roster));
         let (place, name) = (account.take_write()?, write.name.clone());
+        let by = write.by.take().ok_or_else(|| Refusal::Denied("a write must come from a person".into()))?;
         let edit = match std::mem::replace(&mut write.change, Change::Delete) {
             Change::Delete => Edit::Delete,
             Change::Describe(details) => Edit::Describe(details),
+            Change::Restore(entry) => Edit::Restore(entry),
+            Change::Purge => Edit::Purge,
             Change::Put(mut upload) => {
                 let put = account.offload(move || {
                     if let Some(heading) = upload.heading.take() {
@@ -132,7 +146,7 @@ impl Librarian {
                 Edit::Put(put.await.map_err(|unfit| Refusal::Invalid(unfit.to_string()))?)
             }
         };
-        self.commit(write.id, write.after, Subject::Document(write.name, edit), place).await
+        self.commit(write.id, write.after, Subject::Document { by, name: write.name, edit }, place).await
     }
 
     async fn write_index(self: &Arc<Self>, account: &Arc<Account>, write: WriteIndex) -> Result<Receipt, Refusal> {

@@ -2,6 +2,8 @@
 //!
 //! A stripe seats only documents of its own width, so that servers neither store nor scan padding.
 
+mod versions;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternfold_protocol::catalog::{
@@ -38,6 +40,8 @@ pub enum Edit {
     Delete,
     Put(Put),
     Describe(Details),
+    Restore(Option<u64>),
+    Purge,
 }
 
 /// What a put seats: each part under its name in the catalog, hashed.

@@ -8,6 +8,7 @@ use lanternfold_net::gather::read_stripe;
 use lanternfold_protocol::catalog::{Attempt, Piece, Seated, Stripe};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Members, Recent, Refusal, offload};
+use lanternfold_scheme::Scheme;
 
 use crate::seating::{Occupant, Row, Seating};
 
@@ -24,31 +25,47 @@ pub struct Encoded {
     pub pieces: Vec<Vec<Piece>>,
 }
 
+/// The stripes that a commit reads back.
+pub struct Sources {
+    scheme: Scheme,
+    stripes: BTreeMap<usize, Arc<[Option<Seated>]>>,
+}
+
+impl Sources {
+    /// Reads the stripes in which those of `occupants` lie that are not new.
+    pub async fn read(
+        members: &Members,
+        seating: &Seating,
+        stripe_cache: &StripeCache,
+        occupants: Vec<&Occupant>,
+    ) -> Result<Self, Refusal> {
+        let scheme = seating.scheme;
+        let old = occupants.into_iter().filter(|occupant| occupant.document.is_none());
+        let numbers: BTreeSet<usize> = old.map(|occupant| scheme.stripe_and_seat(occupant.entry.slot).0).collect();
+        let read = async |number: usize| {
+            let stripe = seating.catalog.stripes()[number].as_ref().expect("a stripe with a document has a version");
+            let documents = match stripe_cache.get(&stripe.roots[0]) {
+                Some(documents) => documents,
+                None => read_stripe(members, stripe).await?.into(),
+            };
+            Ok::<_, Refusal>((number, documents))
+        };
+        Ok(Self { scheme, stripes: try_join_all(numbers.into_iter().map(read)).await?.into_iter().collect() })
+    }
+
+    pub fn document_of(&self, occupant: &Occupant) -> Option<Seated> {
+        let (stripe, seat) = self.scheme.stripe_and_seat(occupant.entry.slot);
+        occupant.document.clone().or_else(|| self.stripes[&stripe][seat].clone())
+    }
+}
+
 pub async fn encode(
-    members: &Members,
-    seating: &Seating,
+    sources: &Sources,
     stripe_cache: &mut StripeCache,
     attempt: Attempt,
     rows: &BTreeMap<usize, Row>,
-) -> Result<Vec<Encoded>, Refusal> {
-    let scheme = seating.scheme;
-    let staying = rows.values().flat_map(|row| row.seats.values()).filter(|occupant| occupant.document.is_none());
-    let sources: BTreeSet<usize> = staying.map(|occupant| scheme.stripe_and_seat(occupant.entry.slot).0).collect();
-    let read = async |number: usize| {
-        let stripe = seating.catalog.stripes()[number].as_ref().expect("a stripe with a document has a version");
-        let documents = match stripe_cache.get(&stripe.roots[0]) {
-            Some(documents) => documents,
-            None => read_stripe(members, stripe).await?.into(),
-        };
-        Ok::<_, Refusal>((number, documents))
-    };
-    let old: BTreeMap<usize, Arc<[Option<Seated>]>> =
-        try_join_all(sources.into_iter().map(read)).await?.into_iter().collect();
-
-    let document_of = |occupant: &Occupant| {
-        let (stripe, seat) = scheme.stripe_and_seat(occupant.entry.slot);
-        occupant.document.clone().or_else(|| old[&stripe][seat].clone())
-    };
+) -> Vec<Encoded> {
+    let (scheme, document_of) = (sources.scheme, |occupant: &Occupant| sources.document_of(occupant));
     let mut encodings = Vec::new();
     for (&number, row) in rows {
         let documents: Arc<[Option<Seated>]> =
@@ -76,5 +93,5 @@ pub async fn encode(
         }
         encoded
     };
-    Ok(join_all(encodings).await.into_iter().map(remember).collect())
+    join_all(encodings).await.into_iter().map(remember).collect()
 }

@@ -209,6 +209,7 @@ fn roster() -> Roster {
         revoked: Default::default(),
         endorsement: None,
         settling_ms: 0,
+        keeping: Default::default(),
         web: Default::default(),
     }
 }

@@ -115,6 +115,7 @@ async fn last_of(retrievals: usize, script: Script) -> Result<Cost, Refusal> {
         test: true,
         long_documents: false,
         settling_ms: 0,
+        keeping: Default::default(),
         scheme: scheme(),
         shares: (0..40)
             .map(|_| Share { operator: "one".into(), sealing_key: OpeningKey::generate().public() })

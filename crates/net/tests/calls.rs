@@ -83,6 +83,7 @@ impl Running {
             test: true,
             long_documents: false,
             settling_ms: 0,
+            keeping: Default::default(),
             scheme: Scheme::default(),
             shares: (0..40).map(share).collect(),
             cells: vec![Cell { id: 0, slice: 0, since: 1, servers: (0..40).map(node).collect() }],

@@ -62,6 +62,7 @@ fn server() -> (Arc<AccessControl>, Arc<Shelf>) {
         revoked: Default::default(),
         endorsement: None,
         settling_ms: 0,
+        keeping: Default::default(),
         web: Default::default(),
     };
     let (roster, network) = (Signed::new(&roster, &key(TENANT)), Arc::new(Dialer::new(key(NODE), None)));

@@ -8,14 +8,16 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::account::{Account, Accounts, Holder, Reservation};
+use crate::catalog::Person;
 use crate::costs;
-use crate::messages::{Ask, Call, GetRoster, GetStatus, OfferRoster, Request, Status};
+use crate::messages::{Ask, Call, GetRoster, GetStatus, OfferRoster, Request, Status, Write};
 use crate::trust::encoding::decode;
 use crate::trust::{Credential, Digest, PublicKey, Role, Signed, unix_seconds};
 use crate::vitals::Vitals;
 use crate::{Membership, Refusal, Versions};
 
-/// A server, relay or librarian. It sees only requests that their sender's role permits, and never which person sent them.
+/// A server, relay or librarian. It sees only requests that their sender's role permits, and never which person
+/// sent them, unless that is a write.
 #[async_trait::async_trait]
 pub trait Service: Send + Sync {
     /// Answers a request that is made on `account`. The future is dropped if the caller cancels or goes away.
@@ -246,6 +248,13 @@ impl Caller {
             }
             Request::Ask(ask) if self.role == Role::Relay => {
                 self.handle(Ask { relay: Some(self.key), ..ask }.into()).await
+            }
+            Request::Write(write) if write.change.role() != self.role => {
+                Err(Refusal::Denied(format!("this change is for {}s alone", write.change.role())))
+            }
+            Request::Write(write) => {
+                let holder = self.credential.as_ref().map(|credential| credential.holder.clone()).unwrap_or_default();
+                self.handle(Write { by: Some(Person { key: self.key, holder }), ..write }.into()).await
             }
             request => self.handle(request).await,
         }

@@ -6,8 +6,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{
-    Change, CheckpointId, Generation, GenerationId, Head, MAX_STRIPES, Name, Piece, Receipt, SnapshotId, TextIndex,
-    WriteId,
+    Change, CheckpointId, Generation, GenerationId, Head, MAX_STRIPES, Name, Person, Piece, Receipt, SnapshotId,
+    TextIndex, WriteId,
 };
 use crate::refusal::printable_if_any;
 use crate::trust::encoding::{at_most, decode_sharing, decode_start, encode, shared, shared_list};
@@ -79,7 +79,7 @@ requests! {
     Stage -> (), from Librarian,
     Publish -> (), from Librarian,
     Compact -> (), from Librarian,
-    Write -> Receipt, from Writer,
+    Write -> Receipt, from Writer | Admin,
     Pin -> PinRound, from Reader | Writer | Admin | Indexer,
     Retrieve -> Folds, from Reader | Writer | Admin | Indexer,
     StageCopy -> (), from Librarian,
@@ -90,7 +90,7 @@ requests! {
     GetHeld -> Held, from _,
     GetNews -> News, from Reader | Writer | Admin | Indexer,
     Prepare -> Bytes, from Reader | Writer | Admin | Indexer,
-    Settle -> (), from Writer,
+    Settle -> (), from Writer | Admin,
     GetCatchUp -> CatchUp, from Reader | Writer | Admin | Indexer,
     WriteIndex -> Receipt, from Admin | Indexer,
 }
@@ -470,7 +470,7 @@ pub struct GetPiece {
 pub struct Stage {
     /// The manifest, encoded.
     pub manifest: Bytes,
-    /// This server's piece of each stripe that it writes.
+    /// This server's piece of each stripe that it writes, and then of each volume.
     #[serde(deserialize_with = "at_most::<4096, _, _>")]
     pub pieces: Vec<Piece>,
 }
@@ -507,7 +507,7 @@ pub struct Compact {
     pub checkpoint: CheckpointId,
 }
 
-/// To a librarian: a put, a delete or a correction of details.
+/// To a librarian: a change to one name.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Write {
     /// The same in every try, so that the write is applied at most once.
@@ -522,6 +522,9 @@ pub struct Write {
     /// Asks for the receipt before the commit has settled. Such a write is safely stored, but is not acknowledged until
     /// a [`Settle`] has been answered.
     pub is_provisional: bool,
+    /// Who sent it, for the log. It is not on the wire: the librarian notes it from the connection.
+    #[serde(skip)]
+    pub by: Option<Person>,
 }
 
 /// To a librarian: a change to the index of the documents' text. It is applied at most once, as a [`Write`] is.

@@ -230,11 +230,21 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         stripes: vec![(0, Some(stripe(0x55)))],
         writes: vec![(WriteId([0xdd; 16]), true)],
         text_index: Some(TextIndex { switched: 1, header: "h".into(), generations: vec![Generation { id: GenerationId { begun: 3, nonce: 4 }, blocks: 5 }] }),
+        archive: ArchiveChanges {
+            age_ms: 9,
+            page: Some((1, Digest([0xee; 32]))),
+            purged: vec![NameTag::of(&name("a"))],
+            splices: vec![Splice {
+                shelf: Shelf::Versions, at: 0, replaces: 0,
+                with: Some(Coded { bytes: 8, roots: [Digest([0x55; 32])].into() }),
+                added: vec![KeptVersion { entry: 1, tag: NameTag::of(&name("a")) }],
+            }],
+        },
         ..Commit::default()
     });
     let text_index = "01 01 68 01 03 04 05";
     let [zeros, digest, root] = ["00", "ee", "55"].map(|byte| byte.repeat(32));
-    let write = "dd".repeat(16);
+    let (write, tag) = ("dd".repeat(16), "ca978112ca1bbdcafac231b39a23dc4d");
     let bytes = |fields: &[&str]| Bytes::from(hex::decode(fields.concat().replace(' ', "")).unwrap());
     assert_eq!(manifest.bytes(), &bytes(&[
         "02",                                  // format
@@ -249,6 +259,10 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         "01 00 01 55", &digest, "01", &root,   // one stripe: its number, width, digest and one root
         "01", &write, "01",                    // one write, whose name existed
         "01", text_index,                      // a switch to an index with a header and one generation
+        "09", "01 01", &digest,                // the library's age, and a page of the log with one entry
+        "01", tag,                             // one name purged
+        "01 01 00 00", "01 08 01", &root,      // one splice, at the start of the versions: a volume of 8 bytes,
+        "01 01", tag,                          // with the version that entry 1 displaced
     ]));
     catalog.apply(&manifest).unwrap();
     let (checkpoint, id) = (catalog.to_checkpoint(), manifest.id().manifest.to_string());
@@ -270,6 +284,9 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         "01 01 55", &digest, "01", &root,      // stripes
         "01", &write, "01 01 00",              // receipts, and none forgotten
         text_index,
+        "09 01", &Digest::of(&bytes(&[&zeros, &digest])).to_string(),  // age, and the end of the log
+        "00", "01 08 01", &root,               // no volume of the log, and one of versions,
+        "09 09 01 01", tag, "00",              // with its ages and its version, and nothing purged
     ]));
     assert_eq!(checkpoint.section(Section::Slots), &bytes(&["02 00 00 00"]));
 }

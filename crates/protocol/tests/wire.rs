@@ -25,6 +25,7 @@ fn requests_keep_their_bytes() {
     let newest = SnapshotId { number: 300, manifest: digest };
     assert_eq!((head.id, head.roster), (newest, 1));
     let write = |change| Write {
+        by: None,
         id: WriteId([0xdd; 16]),
         after: 9,
         name: Name::new("é").unwrap(),

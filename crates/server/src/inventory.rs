@@ -13,11 +13,12 @@ use tokio::time::Instant;
 
 use crate::scan::{Resident, Scannable, View};
 use crate::store::{File, StoredHead};
+use crate::volumes::Volumes;
 
 /// Of many commits applied at once, only the last few can have been pinned by anyone.
 const RETAINED_OF_A_BACKLOG: usize = 64;
 /// A missing piece is most often on its way from the librarian, so fetching it waits a little.
-const GRACE: Duration = Duration::from_millis(400);
+pub const GRACE: Duration = Duration::from_millis(400);
 const GRACE_WHILE_A_QUERY_WAITS: Duration = Duration::from_millis(40);
 /// With more pieces than this to fetch, a query would wait in vain.
 const MOST_FETCHED_FOR_A_QUERY: usize = 512;
@@ -39,6 +40,8 @@ pub struct Inventory {
     local_pieces: BTreeMap<Digest, Arc<LocalPiece>>,
     /// The pieces of snapshots that have not come yet.
     pub gaps: BTreeMap<Digest, Gap>,
+    /// The pieces of the archive.
+    pub volumes: Volumes,
     /// Right in memory, but not on disk.
     pub unsaved: BTreeSet<File>,
     /// Forgotten, but still on disk.
@@ -75,7 +78,7 @@ pub struct Gap {
 }
 
 impl Inventory {
-    pub fn new(slice: usize, stored: Option<StoredHead>, manifests: Vec<Manifest>) -> Self {
+    pub fn new(slice: usize, stored: Option<StoredHead>, manifests: Vec<Manifest>, volumes: Volumes) -> Self {
         Self {
             slice,
             head: stored.map(|stored| stored.head),
@@ -86,6 +89,7 @@ impl Inventory {
             snapshots: VecDeque::new(),
             local_pieces: BTreeMap::new(),
             gaps: BTreeMap::new(),
+            volumes,
             unsaved: BTreeSet::new(),
             unwanted: Vec::new(),
             memory_is_damaged: false,
@@ -170,6 +174,7 @@ impl Inventory {
         (self.stuck_since, self.forked) = (None, false);
         let mut view = self.snapshots.back().map(|snapshot| View::clone(&snapshot.view)).unwrap_or_default();
         if let Some(checkpoint) = &update.checkpoint {
+            self.volumes.reset(checkpoint.archive());
             view.resize(checkpoint.stripes().len());
             for (number, stripe) in checkpoint.stripes().iter().enumerate() {
                 self.seat(&mut view, number, stripe);
@@ -180,6 +185,7 @@ impl Inventory {
             self.forget_manifests(0..checkpoint.id().number + 1, |manifest| !ancestors.contains(&manifest.id()));
         }
         for (done, manifest) in update.manifests.iter().enumerate() {
+            self.volumes.apply(&manifest.archive);
             view.resize(manifest.stripe_count as usize);
             for (number, stripe) in &manifest.stripes {
                 self.seat(&mut view, *number as usize, stripe);
@@ -240,7 +246,7 @@ impl Inventory {
                 let mut staged = self.numbered(head.number() + 1..u64::MAX).flat_map(|staged| &staged.stripes);
                 self.local_pieces.contains_key(root) || staged.any(|(_, stripe)| self.root_of(stripe) == Some(*root))
             }
-            File::Head(_) | File::Blob(..) => true,
+            File::Head(_) | File::Blob(..) | File::Volume(_) => true,
         };
         !is_needed && self.current_gaps().next().is_none() && self.unsaved.is_empty()
     }
@@ -263,6 +269,10 @@ impl Inventory {
                 (number, other.author) == (staged.number, own.author) && other.count > own.count
             })
         });
+
+        let volumes = self.numbered(undecided.clone()).flat_map(|staged| staged.archive.written());
+        let staged: BTreeSet<Digest> = volumes.filter_map(|coded| coded.roots.get(self.slice).copied()).collect();
+        self.unwanted.extend(self.volumes.sweep(&staged));
 
         let stripes = self.numbered(undecided).flat_map(|staged| &staged.stripes);
         let staged: BTreeSet<Digest> = stripes.filter_map(|(_, stripe)| self.root_of(stripe)).collect();

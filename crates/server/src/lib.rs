@@ -1,7 +1,7 @@
 //! A server holds one share of one slice, and answers a query from exactly the snapshot that it names, or not at all.
 //!
 //! The `inventory` is what it knows, and the [`store`] what it has on disk. Requests and the tasks of
-//! `catch_up`, `repair` and `upkeep` change those two, and otherwise do not know of each other.
+//! `catch_up`, `repair`, `upkeep` and `volumes` change those two, and otherwise do not know of each other.
 
 #![warn(missing_docs)]
 
@@ -14,6 +14,7 @@ pub mod scan;
 mod staging;
 pub mod store;
 mod upkeep;
+mod volumes;
 
 use std::io;
 use std::sync::Arc;
@@ -32,7 +33,8 @@ use crate::inventory::Inventory;
 pub use crate::inventory::LocalPiece;
 use crate::kept::Kept;
 use crate::scan::{Scan, Scanner};
-use crate::store::Store;
+use crate::store::{File, Store};
+use crate::volumes::Volumes;
 
 /// One server: its shard in memory and on disk, and the scan that answers queries from it.
 pub struct Server {
@@ -84,6 +86,8 @@ impl Server {
             return Err(io::Error::other(format!("the roster has another sealing key for share {share}")));
         }
         let (store, head, manifests) = Store::open(disk).await?;
+        let root_of_volume = |file| if let File::Volume(root) = file { Some(root) } else { None };
+        let volumes = Volumes::new(cell.slice, store.list().await?.into_iter().filter_map(root_of_volume));
         let scheme = members.roster.scheme;
         Ok(Arc::new(Self {
             key,
@@ -93,7 +97,7 @@ impl Server {
             slice: cell.slice,
             share,
             store,
-            inventory: Mutex::new(Inventory::new(cell.slice, head, manifests)),
+            inventory: Mutex::new(Inventory::new(cell.slice, head, manifests, volumes)),
             changed: Notify::new(),
             queue: Queue::new(Limits { round: SERVER_ROUND, first_places: 64, most_places: scanner.largest_batch() }),
             scanner,
@@ -107,7 +111,7 @@ impl Server {
     pub async fn run(self: Arc<Self>) {
         let healing = async {
             self.load_pieces().await;
-            tokio::join!(biased; self.follow_head(), self.repair(), self.keep_disk(), self.scrub());
+            tokio::join!(biased; self.follow_head(), self.repair(), self.repair_volumes(), self.keep_disk(), self.scrub());
         };
         tokio::join!(biased; self.track_peers(), healing, self.membership.keep_current(self.key.public()));
     }

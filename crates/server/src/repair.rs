@@ -16,11 +16,11 @@ use crate::Server;
 use crate::scan::Resident;
 use crate::store::File;
 
-const AT_ONCE: usize = 3;
+pub(crate) const AT_ONCE: usize = 3;
 const AT_ONCE_WHILE_A_QUERY_WAITS: usize = 12;
 /// One try reads from the own cell and at most this many others, so that a server which is cut off does not call them all.
 const OTHER_CELLS_A_TRY: usize = 3;
-const BYTES_PER_SECOND: f64 = 120e6;
+pub(crate) const BYTES_PER_SECOND: f64 = 120e6;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const TICK: Duration = Duration::from_millis(10);
 
@@ -72,7 +72,7 @@ impl Server {
     }
 
     /// Our piece under `root`, checked, and the bytes that it took to get it. After `failures`, other cells have their turn.
-    async fn fetch_own(&self, root: Digest, failures: usize) -> Result<(Piece, usize), Refusal> {
+    pub(crate) async fn fetch_own(&self, root: Digest, failures: usize) -> Result<(Piece, usize), Refusal> {
         let (members, scheme, share) = (self.members(), self.scheme, self.share);
         let is_own = |cell: &usize| members.cells[*cell][share].node.key == self.key.public();
         let (own, mut others): (Vec<usize>, Vec<usize>) = members.replicas(self.slice).into_iter().partition(is_own);

@@ -88,6 +88,8 @@ impl Server {
         };
         let trouble = trouble.or_else(|| (!inventory.informed).then(|| self.why_uninformed()));
         let (roster, retrievals) = (self.members().roster.version, self.queries.load(Relaxed));
+        // Queries do not wait for the archive, but whoever is about to retire other servers must.
+        let missing_pieces = missing_pieces + inventory.volumes.missing() as u64;
         Status { state, roster, head, applied, missing_pieces, retrievals, trouble, ..Status::default() }
     }
 
@@ -174,13 +176,14 @@ impl Server {
     }
 
     /// Peers are served even while the shard is loading, or a library that restarts whole could wait on itself.
-    async fn own_piece(&self, GetPiece { root, share }: GetPiece) -> Option<Piece> {
+    pub(crate) async fn own_piece(&self, GetPiece { root, share }: GetPiece) -> Option<Piece> {
         let (local_piece, loading) = {
             let inventory = self.inventory.lock();
             (inventory.local_piece(&root), inventory.applied().is_none())
         };
         match local_piece {
             _ if share != self.share => None,
+            None if let Some(piece) = self.read_volume(root).await => Some(piece),
             None if loading => self.store.read_piece(root, share).await,
             local_piece => local_piece?.piece(),
         }

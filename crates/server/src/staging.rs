@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use lanternfold_protocol::catalog::{Manifest, Piece};
-use lanternfold_protocol::messages::AwaitPiece;
+use lanternfold_protocol::messages::{AwaitPiece, GetPiece};
 use lanternfold_protocol::timing::STAGING_COPY_LIMIT;
 use lanternfold_protocol::trust::{Digest, PublicKey};
 use lanternfold_protocol::{Refusal, offload};
@@ -23,6 +23,9 @@ const SIBLING_PATIENCE: Duration = Duration::from_millis(500);
 const SLOW_BYTES_PER_SECOND: f64 = 50e6;
 const TICK: Duration = Duration::from_millis(25);
 
+/// Each piece of a stripe as it is held, with its file; and the pieces of volumes.
+type Checked = (Vec<(Arc<LocalPiece>, Bytes)>, Vec<Piece>);
+
 pub enum Supply {
     Sent(Vec<Piece>),
     Sibling(PublicKey),
@@ -38,7 +41,8 @@ impl Server {
     async fn take_in(self: Arc<Self>, manifest: Bytes, supply: Supply) -> Result<(), Refusal> {
         let manifest = Arc::new(Manifest::parse(manifest)?);
         let stripes = manifest.stripes.iter().filter_map(|(_, stripe)| stripe.as_ref());
-        let roots: Option<Vec<Digest>> = stripes.map(|stripe| stripe.roots.get(self.slice).copied()).collect();
+        let coded = stripes.map(|stripe| &stripe.roots).chain(manifest.archive.written().map(|coded| &coded.roots));
+        let roots: Option<Vec<Digest>> = coded.map(|roots| roots.get(self.slice).copied()).collect();
         let roots = roots.ok_or(Refusal::Malformed)?;
         self.change(|inventory| inventory.stage(manifest.clone()))?;
 
@@ -51,13 +55,13 @@ impl Server {
                     self.copy(key, &roots, self.patience(&manifest)).await.ok_or(Refusal::Missing)?
                 }
             };
-            let server = self.clone();
-            let checked = offload(move || server.check_and_hold(roots, pieces)).await?;
+            let (server, volumes) = (self.clone(), manifest.archive.written().count());
+            let (checked, volumes) = offload(move || server.check_and_hold(roots, pieces, volumes)).await?;
             for (local_piece, file) in checked {
                 files.push((File::Piece(local_piece.root), file));
                 local_pieces.push(local_piece);
             }
-            self.store.write(files.clone()).await
+            self.save_volumes(volumes, files.clone()).await
         }
         .await;
         let mut inventory = self.inventory.lock();
@@ -69,17 +73,19 @@ impl Server {
         outcome
     }
 
-    /// Returns each piece as it is held, and its file. Siblings can have the pieces from here on, while ours are being
-    /// synced.
-    fn check_and_hold(&self, roots: Vec<Digest>, pieces: Vec<Piece>) -> Result<Vec<(Arc<LocalPiece>, Bytes)>, Refusal> {
+    /// The last few pieces are those of `volumes`. Siblings can have them all from here on, while ours are being synced.
+    fn check_and_hold(&self, roots: Vec<Digest>, mut pieces: Vec<Piece>, volumes: usize) -> Result<Checked, Refusal> {
         if roots.len() != pieces.len() || !roots.iter().zip(&pieces).all(|(root, piece)| piece.is(root, self.share)) {
             return Err(Refusal::Malformed);
         }
+        let volumes = pieces.split_off(pieces.len() - volumes);
+        let by_root = volumes.iter().map(|piece| (piece.label.root(), piece.clone()));
+        self.change(|inventory| inventory.volumes.staged.extend(by_root));
         let hold = |piece: Piece| {
             let (file, bytes) = (piece_file(&piece), Resident::new(&piece.data));
             (self.change(|inventory| inventory.hold(piece.label, bytes)), file)
         };
-        Ok(pieces.into_iter().map(hold).collect())
+        Ok((pieces.into_iter().map(hold).collect(), volumes))
     }
 
     /// What a sibling gives for `roots`, unchecked. Its reasons for giving nothing must not pass for our own.
@@ -107,11 +113,11 @@ impl Server {
     }
 
     pub(crate) async fn await_piece(&self, root: Digest) -> Result<Piece, Refusal> {
-        let arrival = self.until(|inventory| inventory.local_piece(&root).filter(|local_piece| local_piece.has_come()));
-        timeout(STAGING_COPY_LIMIT, arrival)
-            .await
-            .ok()
-            .and_then(|local_piece| local_piece.piece())
-            .ok_or(Refusal::Missing)
+        let arrival = self.until(|inventory| {
+            let is_in_shard = inventory.local_piece(&root).is_some_and(|local_piece| local_piece.has_come());
+            (is_in_shard || inventory.volumes.has(&root)).then_some(())
+        });
+        timeout(STAGING_COPY_LIMIT, arrival).await.map_err(|_| Refusal::Missing)?;
+        self.own_piece(GetPiece { root, share: self.share }).await.ok_or(Refusal::Missing)
     }
 }

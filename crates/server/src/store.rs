@@ -37,6 +37,8 @@ pub enum File {
     Blob(u64, Digest),
     /// By its root.
     Piece(Digest),
+    /// A piece of one of the archive's volumes, by its root.
+    Volume(Digest),
 }
 
 /// What a head's file holds.
@@ -271,6 +273,7 @@ impl File {
             }
             ["checkpoint", number, digest] => Self::Blob(number.parse().ok()?, digest.parse().ok()?),
             ["piece", root] => Self::Piece(root.parse().ok()?),
+            ["volume", root] => Self::Volume(root.parse().ok()?),
             _ => return None,
         })
     }
@@ -283,6 +286,7 @@ impl fmt::Display for File {
             Self::Manifest(id) => write!(f, "manifest-{}-{}", id.number, id.manifest),
             Self::Blob(checkpoint, digest) => write!(f, "checkpoint-{checkpoint}-{digest}"),
             Self::Piece(root) => write!(f, "piece-{root}"),
+            Self::Volume(root) => write!(f, "volume-{root}"),
         }
     }
 }

@@ -89,7 +89,7 @@ impl Server {
                 let local_piece = self.inventory.lock().local_piece(&root)?;
                 Some(piece_file(&local_piece.piece()?))
             }
-            File::Head(_) | File::Blob(..) => None,
+            File::Head(_) | File::Blob(..) | File::Volume(_) => None,
         }
     }
 
@@ -101,6 +101,10 @@ impl Server {
             sleep(SHORTEST_SCRUB).await;
             for file in files {
                 let bytes = self.scrub_file(file).await;
+                sleep(Duration::from_secs_f64(bytes.max(4096) as f64 / SCRUB_BYTES_PER_SECOND)).await;
+            }
+            for root in self.held_volumes() {
+                let bytes = self.read_volume(root).await.map_or(0, |piece| piece.data.len());
                 sleep(Duration::from_secs_f64(bytes.max(4096) as f64 / SCRUB_BYTES_PER_SECOND)).await;
             }
             self.scrub_head().await;

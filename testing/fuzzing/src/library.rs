@@ -54,6 +54,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         test: true,
         long_documents: false,
         settling_ms: 0,
+        keeping: Default::default(),
         scheme,
         shares: (0..SERVERS).map(share).collect(),
         cells: vec![Cell { id: 0, slice: 0, since: 1, servers: (0..SERVERS).map(node).collect() }],
@@ -140,7 +141,7 @@ impl Library {
             }
             LIBRARIAN => {
                 let register = Arc::new(InMemory(Mutex::new(genesis.head.id)));
-                let (librarian, work) = Librarian::new(key, membership.clone(), register, 1);
+                let (librarian, work) = Librarian::new(key, membership.clone(), register, 1, Box::new(|| 0));
                 tokio::spawn(work);
                 librarian
             }

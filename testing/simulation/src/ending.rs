@@ -86,7 +86,8 @@ fn check_disk(
     let newest = committed.last().expect("there is a genesis");
     let pieces = catalog.stripes().iter().flatten().map(|stripe| File::Piece(stripe.roots[slice]));
     let log = committed[newest.checkpoint.number as usize..].iter().map(|manifest| File::Manifest(manifest.id()));
-    let mut lacking: BTreeSet<File> = pieces.chain(log).collect();
+    let volumes = catalog.archive().volumes().map(|volume| File::Volume(volume.coded.roots[slice]));
+    let mut lacking: BTreeSet<File> = pieces.chain(volumes).chain(log).collect();
     let mut head = None;
     for (name, bytes) in files {
         let file = File::parse(name).ok_or(format!("has a stray {name}"))?;
@@ -96,7 +97,7 @@ fn check_disk(
                 head = head.max(parse_head(bytes).map(|head| head.id));
                 continue;
             }
-            File::Piece(root) => (is_needed, parse_piece(bytes, &root, share).is_some()),
+            File::Piece(root) | File::Volume(root) => (is_needed, parse_piece(bytes, &root, share).is_some()),
             File::Manifest(id) => {
                 let manifest = committed.get(id.number as usize - 1).filter(|manifest| manifest.id() == id);
                 (manifest.is_some() && id.number > newest.log_start(), manifest.is_some_and(|m| m.bytes() == bytes))

@@ -8,6 +8,7 @@ use indicatif::ProgressBar;
 use lanternfold::deploy::generated::{Generated, Sizes};
 use lanternfold::deploy::genesis::Genesis;
 use lanternfold_client::{Client, Options, Profile};
+use lanternfold_history::SECOND;
 use lanternfold_librarian::Librarian;
 use lanternfold_protocol::catalog::{Head, Manifest, Piece};
 use lanternfold_protocol::messages::{Held, Request};
@@ -22,7 +23,6 @@ use lanternfold_server::scan::Scanner;
 use lanternfold_server::store::{File, piece_file};
 use parking_lot::Mutex;
 
-use crate::dice;
 use crate::hostile::{Fronted, Lies};
 use crate::machine::{Machine, Process, Step};
 use crate::network::Dialer;
@@ -31,6 +31,7 @@ use crate::register::{Remote, Stored};
 use crate::scan::Timed;
 use crate::shape::Shape;
 use crate::truth::{self, Truth};
+use crate::{dice, report};
 
 pub struct Library {
     pub shape: Shape,
@@ -71,6 +72,7 @@ impl Library {
             test: true,
             long_documents: shape.long_documents,
             settling_ms: shape.settling_ms,
+            keeping: shape.keeping,
             scheme,
             shares: library.opening_keys.iter().map(share).collect(),
             cells: (0..scheme.slices * shape.replicas).map(|id| library.new_cell(id, id % scheme.slices, 1)).collect(),
@@ -201,7 +203,10 @@ impl Library {
             _ => {
                 let register = Arc::new(Remote { library: self.clone(), process: process.clone() });
                 let author = u64::from_le_bytes(dice::array());
-                let (librarian, work) = Librarian::new(key, membership.clone(), register, author);
+                // Every start finds its clock wrong by another number of days, up to years.
+                let error = author % 1000 * 86_400;
+                let calendar = Box::new(move || error + (report::now() / SECOND) as u64);
+                let (librarian, work) = Librarian::new(key, membership.clone(), register, author, calendar);
                 open(Arc::new(Watched { librarian, library: self.clone(), process }));
                 work.await;
             }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternfold_protocol::catalog::{Piece, WriteId};
+use lanternfold_protocol::catalog::{Keeping, Piece, WriteId};
 use lanternfold_protocol::messages::{AwaitPiece, Call, Request};
 use lanternfold_protocol::trust::Role;
 use lanternfold_protocol::trust::encoding::decode;
@@ -59,12 +59,22 @@ async fn pieces_sent(load: &Load) -> (f64, Vec<f64>) {
 #[test]
 fn the_librarian_sends_each_piece_once_and_every_server_passes_on_about_one() {
     for replicas in [1, 2, 19] {
-        holds(shape(replicas), async |load| {
+        holds(Shape { keeping: Keeping::new(0.0, 1.0), ..shape(replicas) }, async |load| {
             let (librarian, servers) = pieces_sent(load).await;
             assert!((10.0..12.0).contains(&librarian), "{librarian} pieces for {replicas} replicas of 10 shares");
             assert!(servers.iter().all(|&pieces| pieces < 1.2), "{servers:?}");
         });
     }
+}
+
+/// A version is a quarter of a piece here, and each of 19 is written about three times as their volumes merge.
+#[test]
+fn earlier_versions_are_passed_on_between_replicas_too() {
+    holds(shape(19), async |load| {
+        let (librarian, servers) = pieces_sent(load).await;
+        assert!((12.0..18.0).contains(&librarian), "{librarian} pieces for 19 replicas of 10 shares");
+        assert!(servers.iter().all(|&pieces| pieces < 3.0), "{servers:?}");
+    });
 }
 
 #[test]

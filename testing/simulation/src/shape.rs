@@ -1,5 +1,6 @@
 //! The kind of library that a seed gets.
 
+use lanternfold_protocol::catalog::Keeping;
 use lanternfold_protocol::trust::Roster;
 use lanternfold_scheme::{Scheme, Settings};
 
@@ -15,6 +16,7 @@ pub struct Shape {
     pub documents: usize,
     pub long_documents: bool,
     pub settling_ms: u16,
+    pub keeping: Keeping,
     /// Whether its readers follow the library and send queries ahead, or pin each time as a command does.
     pub open_readers: bool,
 }
@@ -43,6 +45,7 @@ impl Shape {
             documents: dice::pick(&[0, seats, 5 * seats]),
             long_documents: false,
             settling_ms: 0,
+            keeping: Keeping::default(),
             open_readers: false,
         }
     }
@@ -60,6 +63,7 @@ impl Shape {
             documents: 8,
             long_documents: false,
             settling_ms: 0,
+            keeping: Keeping::default(),
             open_readers: false,
         }
     }

@@ -279,7 +279,14 @@ fn a_writer_that_floods_the_librarian_does_not_keep_the_others_out() {
                 let (id, name) = (WriteId(dice::array()), Name::new("absent").unwrap());
                 _ = timeout(
                     patience,
-                    librarian.call(Write { is_provisional: false, id, after: u64::MAX, name, change: Change::Delete }),
+                    librarian.call(Write {
+                        by: None,
+                        is_provisional: false,
+                        id,
+                        after: u64::MAX,
+                        name,
+                        change: Change::Delete,
+                    }),
                 )
                 .await;
             };

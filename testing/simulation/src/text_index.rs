@@ -195,7 +195,7 @@ fn no_writer_alters_the_index_and_no_indexer_a_document_or_a_block_in_use() {
         let id = || WriteId(dice::array());
         let change = IndexChange::Store { generation, first: 0, blocks: vec![vec![0].into()] };
         let overwrite = || WriteIndex { id: id(), after: 0, change: change.clone() };
-        let delete = |name| Write { id: id(), after: 0, name, change: Change::Delete, is_provisional: false };
+        let delete = |name| Write { by: None, id: id(), after: 0, name, change: Change::Delete, is_provisional: false };
 
         assert!(matches!(librarian(&writer).call(overwrite()).await, Err(Refusal::Denied(_))));
         assert_eq!(librarian(&writer).call(delete(generation.block(0))).await, Err(Refusal::Malformed));

@@ -54,6 +54,7 @@ async function historiesWith(checkpointAt: number) {
       const commit = encode(Commit, {
         ...{ number: id.number + 1, parent: id.manifest, roster: 0, checkpoint, stripeCount: 0 },
         ...{ names: [], details: [], vacated: [], stripes: [], writes: [], textIndex: undefined },
+        archive: { ageMs: 0, page: undefined, purged: [], splices: [] },
         attempt: { author: Number(name.endsWith("b")), count: 0 },
         earlierCheckpoints: { first: 0, second: 0, third: 0 },
       });

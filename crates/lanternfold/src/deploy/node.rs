@@ -12,8 +12,8 @@ use lanternfold_disk::Folder;
 use lanternfold_librarian::Librarian;
 use lanternfold_librarian::register::RegisterError;
 use lanternfold_net::transport::Dialer;
-use lanternfold_protocol::trust::Role;
 use lanternfold_protocol::trust::encoding::encode;
+use lanternfold_protocol::trust::{Role, unix_seconds};
 use lanternfold_protocol::{AccessControl, Membership, Service};
 use lanternfold_relay::Relay;
 use lanternfold_server::Server;
@@ -132,7 +132,7 @@ async fn start(
             if let Ok(Err(error @ RegisterError::Format(_))) = timeout(QUICK_READ_LIMIT, register.read()).await {
                 return Err(error.into());
             }
-            let (librarian, work) = Librarian::new(key, membership, register, rand::random());
+            let (librarian, work) = Librarian::new(key, membership, register, rand::random(), Box::new(unix_seconds));
             (librarian, tokio::spawn(work), None)
         }
         Role::Relay => {

@@ -14,7 +14,11 @@ use crate::{Caller, KINDS_OF_NODE, Tenancy, is_denied};
 /// One harmless request of each kind, and who should be able to send it.
 fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role])> {
     const EVERYONE: &[Role] = &[Reader, Writer, Admin, Relay, Librarian, Server];
-    let (digest, name) = (Digest::default(), "never stored".parse().unwrap());
+    let digest = Digest::default();
+    let write = |change| {
+        let name = "never stored".parse().unwrap();
+        Write { id: WriteId(rand::random()), after: 0, name, change, is_provisional: false, by: None }.into()
+    };
     vec![
         (GetStatus.into(), EVERYONE),
         (GetRoster { newer_than: 0 }.into(), EVERYONE),
@@ -36,11 +40,11 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (AwaitPiece(digest).into(), &[Server]),
         (Publish { head, is_settled: true }.into(), &[Librarian]),
         (Compact { snapshot: head.id, checkpoint: Default::default() }.into(), &[Librarian]),
-        (
-            Write { id: WriteId([0; 16]), after: 0, name, change: Change::Delete, is_provisional: false }.into(),
-            &[Writer],
-        ),
-        (Settle(1).into(), &[Writer]),
+        (write(Change::Delete), &[Writer]),
+        (write(Change::Describe(Default::default())), &[Writer]),
+        (write(Change::Restore(None)), &[Admin]),
+        (write(Change::Purge), &[Admin]),
+        (Settle(1).into(), &[Writer, Admin]),
         (GetNews { after: 0, parked: None }.into(), &[Reader, Writer, Admin]),
         (GetCatchUp { after: 0, part: 0 }.into(), &[Reader, Writer, Admin]),
         (Prepare { id: [0; 16], sealed: Vec::new(), warm_up: false }.into(), &[Reader, Writer, Admin]),

@@ -61,8 +61,11 @@ impl Committer {
             .stripes
             .iter()
             .filter_map(|&(number, _)| current.seating.catalog.stripes().get(number as usize)?.as_ref());
-        let replaced: BTreeSet<_> = replaced.flat_map(|stripe| stripe.roots.iter().copied()).collect();
+        let mut replaced: BTreeSet<_> = replaced.flat_map(|stripe| stripe.roots.iter().copied()).collect();
+        let dropped = current.seating.catalog.archive().clone().apply(&manifest.archive);
+        replaced.extend(dropped.iter().flat_map(|volume| volume.coded.roots.iter()));
         current.seating.apply(&manifest)?;
+        self.archivist.note(&manifest, manifest.attempt.author == self.attempt.author, &replaced);
         self.stripe_cache.retain(|root| !replaced.contains(root));
         self.librarian.undelivered.lock().retain(|(root, _)| !replaced.contains(root));
         self.checkpoints.note(&manifest);

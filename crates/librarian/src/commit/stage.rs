@@ -8,8 +8,9 @@ use lanternfold_protocol::{Members, Refusal};
 use tokio::time::timeout;
 
 use super::{Committer, Current};
-use crate::seating::{Edit, Plan};
-use crate::stripes::{self};
+use crate::archiving::Deeds;
+use crate::seating::Plan;
+use crate::stripes::{self, Sources};
 use crate::{Pending, Subject, delivery, text_index};
 
 /// Bounds a commit's memory, and the wait of the writes behind it.
@@ -19,7 +20,7 @@ const WRITES_IN_A_COMMIT: usize = 512;
 /// A commit that enough servers hold, and that the register has yet to accept.
 pub(super) struct Staged {
     pub manifest: Manifest,
-    /// Whether it also moves documents out of sparse stripes, or erases unused blocks.
+    /// Whether it also moves documents out of sparse stripes, or erases unused blocks or purged versions.
     pub tidied: bool,
 }
 
@@ -27,30 +28,38 @@ impl Committer {
     /// Plans the next commit and stages it, if there is anything to commit.
     pub(super) async fn stage(&mut self, members: &Members, housekeeping: bool) -> Result<Option<Staged>, Refusal> {
         let Current { seating, manifest: parent } = self.current.as_ref().expect("the register was followed");
-        let mut plan = seating.plan();
-        let mut writes = Vec::new();
+        let archive = seating.catalog.archive();
         take_turns(&mut self.pending);
-        let clashing = self.pending.extract_if(.., |Pending { id, subject, .. }| {
-            if is_full(&plan) || writes.len() >= WRITES_IN_A_COMMIT || writes.iter().any(|(other, _)| other == id) {
-                return false;
+        let wanted = self.pending.iter().filter_map(|one| one.subject.version_to_restore()).collect();
+        let fetched = self.archivist.fetch(members, archive, wanted).await;
+
+        let (mut plan, mut deeds) = (seating.plan(), Deeds::new(archive, members.roster.keeping, fetched));
+        let mut writes = Vec::new();
+        for one in std::mem::take(&mut self.pending) {
+            let must_wait = is_full(&plan)
+                || writes.len() >= WRITES_IN_A_COMMIT
+                || writes.iter().any(|&(id, _)| id == one.id)
+                || one.subject.version_to_restore().is_some_and(|entry| !deeds.has_fetched(entry));
+            if !must_wait {
+                let outcome = match &one.subject {
+                    Subject::Document { by, name, edit } => deeds.write(&mut plan, by, name, edit),
+                    Subject::Index(write) => Ok(write.add_to(&mut plan)),
+                };
+                match outcome {
+                    Ok(existed) => writes.push((one.id, existed)),
+                    Err(refusal) => {
+                        _ = one.reply.send(Err(refusal));
+                        continue;
+                    }
+                }
             }
-            let existed = match subject {
-                Subject::Document(_, Edit::Put(put)) if plan.clashes(put) => return true,
-                Subject::Document(name, Edit::Put(put)) => plan.write(name, Some(put.clone())),
-                Subject::Document(name, Edit::Delete) => plan.write(name, None),
-                Subject::Document(name, Edit::Describe(details)) => plan.describe(name, details.clone()),
-                Subject::Index(write) => write.add_to(&mut plan),
-            };
-            writes.push((*id, existed));
-            false
-        });
-        for Pending { reply, .. } in clashing {
-            _ = reply.send(Err(Refusal::Invalid("another name has too similar a hash; change this one".into())));
+            self.pending.push(one);
         }
         let tidied = housekeeping && (text_index::erase_unused(&mut plan, is_full) || plan.tidy());
         let checkpoint = self.checkpoints.ready();
         // A commit under a new roster is what lets its new cells speak for the library.
-        if writes.is_empty() && !tidied && checkpoint.is_none() && parent.roster == members.roster.version {
+        let is_needed = !writes.is_empty() || tidied || checkpoint.is_some() || parent.roster != members.roster.version;
+        if !(is_needed || housekeeping && self.archivist.has_work(members, archive)) {
             return Ok(None);
         }
         let stripe_count = plan.stripe_count() as u32;
@@ -59,7 +68,15 @@ impl Committer {
         }
 
         self.attempt.count += 1;
-        let encoded = stripes::encode(members, seating, &mut self.stripe_cache, self.attempt, &plan.rows).await?;
+        let staying = plan.rows.values().flat_map(|row| row.seats.values());
+        let occupants = staying.chain(deeds.displaced.iter().flat_map(|(_, put)| put.occupants())).collect();
+        let sources = Sources::read(members, seating, &self.stripe_cache, occupants).await?;
+        let (encoded, archived) = tokio::join!(
+            biased;
+            stripes::encode(&sources, &mut self.stripe_cache, self.attempt, &plan.rows),
+            self.archivist.write(members, &seating.catalog, self.attempt, deeds, &sources, housekeeping),
+        );
+        let tidied = tidied || housekeeping && archive.holds_purged() && !archived.changes.splices.is_empty();
         let [first, second, _] = parent.earlier_checkpoints;
         let manifest = Manifest::new(Commit {
             number: parent.number + 1,
@@ -76,8 +93,10 @@ impl Committer {
             stripes: encoded.iter().map(|stripe| (stripe.number, stripe.stripe.clone())).collect(),
             writes,
             text_index: plan.switched_to,
+            archive: archived.changes,
         });
-        match delivery::stage(&self.librarian, members, &manifest, &encoded).await {
+        let pieces: Vec<_> = encoded.into_iter().map(|stripe| stripe.pieces).chain(archived.pieces).collect();
+        match delivery::stage(&self.librarian, members, &manifest, &pieces).await {
             Ok(()) => Ok(Some(Staged { manifest, tidied })),
             // Servers turn down a number that is taken. That is no outage: the writes go into the next commit.
             Err(_) if self.has_moved_on_from(parent.id()).await => Ok(None),

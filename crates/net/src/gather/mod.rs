@@ -18,6 +18,6 @@ pub use answers::{Breadth, Gathered, Gathering};
 pub use heads::{VerifiedPin, attestations, newest_head, verify_pin};
 pub use held::newest_held;
 pub use outage::{lost, shortfall, until_enough_are_up};
-pub use pieces::{fetch_piece, read_stripe, stripe_pieces};
+pub use pieces::{fetch_piece, read_stripe, read_volume, stripe_pieces};
 pub use records::ServerRecords;
 pub use survey::survey;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use lanternfold_protocol::catalog::{Piece, Seated, Stripe};
+use lanternfold_protocol::catalog::{Coded, Item, Piece, Seated, Stripe};
 use lanternfold_protocol::messages::GetPiece;
 use lanternfold_protocol::timing::LINK_PATIENCE;
 use lanternfold_protocol::trust::Digest;
@@ -57,4 +57,12 @@ pub async fn read_stripe(members: &Members, stripe: &Stripe) -> Result<Vec<Optio
         Seated::read_back(&scheme, &stripe, seats).map_err(|_| Refusal::Malformed)
     })
     .await
+}
+
+/// The items in one of the archive's volumes.
+pub async fn read_volume(members: &Members, coded: &Coded) -> Result<Vec<Item>, Refusal> {
+    let of_slice = async |slice: usize| stripe_pieces(members, &members.replicas(slice), coded.roots[slice]).await;
+    let (scheme, slices) = (members.roster.scheme, try_join_all((0..coded.roots.len()).map(of_slice)).await?);
+    let coded = coded.clone();
+    Ok(offload(move || coded.decode(&scheme, &slices)).await?)
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use lanternfold_scheme::Slot;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{CheckpointId, Details, Fork, Name, SnapshotId, Stripe, TextIndex};
+use crate::catalog::{ArchiveChanges, CheckpointId, Details, Fork, Name, SnapshotId, Stripe, TextIndex};
 use crate::trust::Digest;
 use crate::trust::encoding::{Malformed, at_most, decode, encode_after};
 
@@ -58,6 +58,8 @@ pub struct Commit {
     pub writes: Vec<(WriteId, bool)>,
     /// The index of the documents' text that this commit switches readers to, if it does.
     pub text_index: Option<TextIndex>,
+    /// What it adds to the log and to the earlier versions. Readers pass over this.
+    pub archive: ArchiveChanges,
 }
 
 /// One try at a commit. By making the next, a librarian gives up this one for good.

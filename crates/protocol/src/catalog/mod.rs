@@ -3,7 +3,9 @@
 //! A [`Head`] is a signature on a [`Manifest`], which holds one commit's changes and names its parent and a
 //! [`Checkpoint`]. Those give the [`Catalog`], whose stripes verify [`Piece`]s and [`Seated`] documents.
 //! A reader keeps only [`Part`]s of it: the [`Index`] to retrieve, and the [`Listing`] to search.
+//! The [`Archive`] has the log and the earlier versions of documents.
 
+mod archive;
 mod checkpoint;
 mod details;
 mod head;
@@ -16,8 +18,10 @@ mod piece;
 mod seat;
 mod table;
 mod text_index;
+mod volume;
 mod whole;
 
+pub use archive::{Archive, ArchiveChanges, Coded, Keeping, KeptVersion, LogEnd, NameTag, Shelf, Splice, Volume};
 pub use checkpoint::{Blob, Checkpoint, CheckpointId, Contents, Part, ReadersPart, Section};
 pub use details::{Date, Details, DetailsError, Fields, Heading};
 pub use head::{Head, SnapshotId};
@@ -29,4 +33,5 @@ pub use packing::{Change, Limits, MAX_EXPANSION, MAX_PARTS, Packed, Unfit, Unpac
 pub use piece::{Label, Piece, Stripe};
 pub use seat::{Location, Seated};
 pub use text_index::{BlockNumber, Generation, GenerationId, TextIndex};
+pub use volume::{Action, Item, LogEntry, LogPage, Person, Version};
 pub use whole::{Catalog, Fork, Summary};

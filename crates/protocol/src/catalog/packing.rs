@@ -13,6 +13,7 @@ use lanternfold_scheme::Scheme;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Details, Heading};
+use crate::trust::Role;
 use crate::trust::encoding::at_most;
 
 /// The most slots that one document may lie in.
@@ -34,7 +35,7 @@ pub struct Packed {
     parts: Vec<Bytes>,
 }
 
-/// What a write does to its name.
+/// What a write does to its name. All but a purge keep the version that they displace.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Change {
     /// Removes the document.
@@ -43,6 +44,20 @@ pub enum Change {
     Put(Upload),
     /// Replaces all of the document's details, and leaves its bytes alone. It does nothing if there is no such document.
     Describe(Details),
+    /// Brings back the version that this entry of the log displaced. Without one it takes the document away.
+    Restore(Option<u64>),
+    /// Erases the document and all its earlier versions.
+    Purge,
+}
+
+impl Change {
+    /// Who may make it. Nothing that a writer may do erases the way back.
+    pub fn role(&self) -> Role {
+        match self {
+            Self::Delete | Self::Put(_) | Self::Describe(_) => Role::Writer,
+            Self::Restore(_) | Self::Purge => Role::Admin,
+        }
+    }
 }
 
 /// What one put stores.

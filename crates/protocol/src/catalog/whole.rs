@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::table::{Row, Table};
 use crate::catalog::text_index::BLOCK_MARK;
 use crate::catalog::{
-    Checkpoint, Details, Entry, GenerationId, Index, Listing, Manifest, Name, Part, ReadersPart, Receipt, Section,
-    SnapshotId, Stripe, TextIndex, WriteId,
+    Archive, Checkpoint, Details, Entry, GenerationId, Index, Listing, Manifest, Name, Part, ReadersPart, Receipt,
+    Section, SnapshotId, Stripe, TextIndex, WriteId,
 };
 use crate::trust::encoding::{Malformed, decode, encode};
 
@@ -34,6 +34,7 @@ pub struct Summary {
     /// No write committed after this snapshot is missing from `receipts`.
     forgotten: u64,
     text_index: TextIndex,
+    archive: Archive,
 }
 
 /// Two histories disagree, which only a lost register or a stolen librarian's key can bring about.
@@ -64,6 +65,11 @@ impl Catalog {
     /// Every stripe by its number, with `None` for one that is empty.
     pub fn stripes(&self) -> &[Option<Stripe>] {
         self.summary.stripes()
+    }
+
+    /// The log and the earlier versions.
+    pub fn archive(&self) -> &Archive {
+        self.summary.archive()
     }
 
     /// Every document's name and details.
@@ -137,6 +143,11 @@ impl Summary {
     pub fn stripes(&self) -> &[Option<Stripe>] {
         &self.stripes
     }
+
+    /// The log and the earlier versions.
+    pub fn archive(&self) -> &Archive {
+        &self.archive
+    }
 }
 
 impl Part for Summary {
@@ -152,7 +163,8 @@ impl Part for Summary {
 
     fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
         manifest.follows(self.id)?;
-        let Self { id, stripes, receipts, forgotten, text_index } = self;
+        let Self { id, stripes, receipts, forgotten, text_index, archive } = self;
+        archive.apply(&manifest.archive);
         if let Some(new) = &manifest.text_index {
             text_index.clone_from(new);
         }

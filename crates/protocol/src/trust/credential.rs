@@ -19,7 +19,7 @@ pub enum Role {
     Reader,
     /// A reader who may also put and delete.
     Writer,
-    /// A reader who may also export the library.
+    /// A reader who may also export the library, read its log, and restore and purge documents.
     Admin,
     /// A program that reads the whole library and stores the index of its text, as an admin may. It cannot alter documents.
     Indexer,

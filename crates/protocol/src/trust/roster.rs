@@ -6,7 +6,7 @@ use std::time::Duration;
 use lanternfold_scheme::Scheme;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::Head;
+use crate::catalog::{Head, Keeping};
 use crate::timing::{LONGEST_SETTLING, USUAL_SETTLING};
 use crate::trust::encoding::{FORMAT, OtherFormat};
 use crate::trust::{PublicKey, Role, SealingKey, Signed, Statement, Web};
@@ -27,6 +27,8 @@ pub struct Roster {
     /// How long a write waits after its commit before it is acknowledged. In that time open readers hear of it, so that
     /// they need not pin before they query. It affects only waits: the promises hold at any value.
     pub settling_ms: u16,
+    /// How much of what was deleted or replaced can be restored.
+    pub keeping: Keeping,
     /// Who runs each share, in the order of the shares.
     pub shares: Vec<Share>,
     /// The servers.

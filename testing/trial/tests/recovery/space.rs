@@ -1,4 +1,4 @@
-//! What is kept follows the live library, not its past.
+//! What is kept follows the live library, not its past, in a library that keeps no earlier versions.
 
 use std::collections::BTreeSet;
 
@@ -50,7 +50,7 @@ async fn can_be_decoded(scene: &Scene, document: &[u8]) -> bool {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_deleted_documents_bytes_leave_every_server_even_one_that_was_away() {
-    let mut scene = Scene::start(|_| {}).await;
+    let mut scene = Scene::start(|plan| plan.keeping.seconds = 0).await;
     let writer = Client::open(&scene.library.writer().unwrap(), Options::default()).unwrap();
     let (name, document) = (Name::new("sealed").unwrap(), Vec::from_iter((0..8000).map(|_| rand::random::<u8>())));
     writer.put(name.clone(), document.clone()).await.unwrap();
@@ -84,7 +84,7 @@ async fn until_only_live_pieces_remain(scene: &Scene) {
 async fn after_endless_replacing_and_deleting_space_follows_the_live_library() {
     const WRITES: usize = 8000;
     const NAMES: usize = 800;
-    let mut scene = Scene::start(|plan| plan.generated.documents = 24).await;
+    let mut scene = Scene::start(|plan| (plan.generated.documents, plan.keeping.seconds) = (24, 0)).await;
     let (first, writer) =
         (catalog(&scene).await, Client::open(&scene.library.writer().unwrap(), Options::default()).unwrap());
     // Long and random, so that neither the log nor a checkpoint can hide them by compression.

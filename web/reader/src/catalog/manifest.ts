@@ -48,6 +48,21 @@ export const Commit = struct({
   stripes: list(struct({ number: uint, version: option(struct({ width: uint, digest, roots: list(digest) })) })),
   writes: list(struct({ id: fixed(16), existed: bool })),
   textIndex: option(TextIndex),
+  /** The log and the earlier versions of documents, for which a reader has no use. */
+  archive: struct({
+    ageMs: uint,
+    page: option(struct({ entries: uint, digest })),
+    purged: list(fixed(16)),
+    splices: list(
+      struct({
+        shelf: uint,
+        at: uint,
+        replaces: uint,
+        with: option(struct({ bytes: uint, roots: list(digest) })),
+        added: list(struct({ entry: uint, tag: fixed(16) })),
+      }),
+    ),
+  }),
 });
 
 export type Manifest = Of<typeof Commit> & { id: SnapshotId; parentId: SnapshotId; bytes: Bytes };

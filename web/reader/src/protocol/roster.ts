@@ -37,6 +37,7 @@ const Roster = struct({
   scheme: Scheme,
   longDocuments: bool,
   settlingMs: uint,
+  keeping: struct({ seconds: uint, bytes: uint }),
   shares: list(struct({ operator: string, sealingKey: key })),
   cells: list(struct({ id: uint, slice: uint, since: uint, servers: list(Node) })),
   relays: list(Node),

@@ -117,6 +117,7 @@ impl Up {
             scheme: self.shape.scheme()?,
             long_documents: self.shape.long_documents,
             settling_ms: self.shape.settling_ms,
+            keeping: Default::default(),
             replicas: self.shape.replicas.into(),
             relays: self.relays.into(),
             librarians: self.librarians.into(),

@@ -130,6 +130,7 @@ async fn create(plan: &Plan, nodes: &[Process], progress: &ProgressBar) -> Resul
     let addresses: Vec<_> = nodes.iter().map(|node| (node.role, node.address.to_string())).collect();
     let (mut roster, keys) = test_library::enlist("Local library", scheme, &addresses);
     (roster.long_documents, roster.settling_ms) = (plan.long_documents, plan.settling_ms);
+    roster.keeping = plan.keeping;
     let furnish = |(node, keys): (&Process, &NodeKeys)| {
         let is_server = node.role == Role::Server;
         let settings = NodeSettings {

@@ -14,6 +14,7 @@ use anyhow::{Context, Result, bail};
 use indicatif::ProgressBar;
 use lanternfold_client::{Client, Options};
 pub use lanternfold_librarian::register::EtcdSettings;
+use lanternfold_protocol::catalog::Keeping;
 use lanternfold_protocol::trust::{Profile, Role, SignIn};
 use lanternfold_scheme::Scheme;
 pub(crate) use processes::list;
@@ -46,6 +47,9 @@ pub struct Plan {
     pub long_documents: bool,
     /// How long a write waits before it is acknowledged.
     pub settling_ms: u16,
+    /// How much of what was deleted or replaced can be restored.
+    #[serde(default)]
+    pub keeping: Keeping,
     /// The number of cells that hold each slice.
     pub replicas: usize,
     /// The number of relays.
@@ -96,6 +100,7 @@ impl Plan {
             scheme: Scheme::default(),
             long_documents: false,
             settling_ms: 0,
+            keeping: Keeping::default(),
             replicas: 1,
             relays: 1,
             librarians: 1,

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use lanternfold_disk::create_private_folder;
+use lanternfold_protocol::catalog::Keeping;
 use lanternfold_protocol::trust::{Cell, Node, Role, Roster, Share, SignIn, Web};
 use lanternfold_scheme::{Scheme, Settings};
 use serde::Deserialize;
@@ -27,6 +28,8 @@ pub struct Description {
     long_documents: bool,
     #[serde(default)]
     settling_ms: u16,
+    restore_days: Option<f64>,
+    restore_gigabytes: Option<f64>,
     relays: PathBuf,
     librarians: PathBuf,
     scheme: Scheme,
@@ -47,6 +50,7 @@ impl Description {
         let cell = |id| format!("{id} = {{ slice = {id}, servers = \"cards/cell-{id}\" }}\n");
         let (name, cells) = (toml::Value::from(name), (0..slices).map(cell).collect::<String>());
         let settling_ms = Roster::USUAL_SETTLING_MS;
+        let (days, gigabytes) = (Keeping::default().days(), Keeping::default().gigabytes());
         let text = format!(
             "name = {name}\n\
              # A test library lets one operator run enough shares to tell what is read.\n\
@@ -54,7 +58,11 @@ impl Description {
              # Take documents of up to 16 slots. Servers can tell that a reader fetches one. It cannot be turned off again.\n\
              long_documents = false\n\
              # Uploads wait this long to be acknowledged, so that reads take one round trip. At 0, reads take two or three.\n\
-             settling_ms = {settling_ms}\n\n\
+             settling_ms = {settling_ms}\n\
+             # What is deleted or replaced can be restored for this long. Lowering it erases older versions at once.\n\
+             restore_days = {days}\n\
+             # When those versions come to this much, deleting and replacing are refused. Each server holds a 24th of it.\n\
+             restore_gigabytes = {gigabytes}\n\n\
              # Folders of the operators' cards. Writers try the librarians in the order of the cards' names.\n\
              relays = \"cards/relays\"\n\
              librarians = \"cards/librarians\"\n\n\
@@ -110,6 +118,12 @@ impl Description {
         let web = Web { fronts, sign_in };
         let (relays, librarians) = (relays.iter().map(node).collect(), librarians.iter().map(node).collect());
         let Self { name, test, scheme, long_documents, settling_ms, .. } = self;
+        let days = self.restore_days.unwrap_or(Keeping::default().days());
+        let gigabytes = self.restore_gigabytes.unwrap_or(Keeping::default().gigabytes());
+        ensure!(
+            days >= 0.0 && gigabytes > 0.0,
+            "restore_days cannot be negative, and restore_gigabytes must be positive"
+        );
         let (revoked, endorsement) = Default::default();
         let roster = Roster {
             name,
@@ -118,6 +132,7 @@ impl Description {
             scheme,
             long_documents,
             settling_ms,
+            keeping: Keeping::new(days, gigabytes),
             shares,
             cells,
             relays,

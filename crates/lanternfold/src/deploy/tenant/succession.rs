@@ -84,6 +84,8 @@ fn lines(roster: &Roster, other: &Roster) -> BTreeSet<String> {
     let mut lines = BTreeSet::from([format!("name {:?}", roster.name), format!("test = {}", roster.test)]);
     lines.insert(format!("long_documents = {}", roster.long_documents));
     lines.insert(format!("settling_ms = {}", roster.settling_ms));
+    lines.insert(format!("restore_days = {}", roster.keeping.days()));
+    lines.insert(format!("restore_gigabytes = {}", roster.keeping.gigabytes()));
     for (index, share) in roster.shares.iter().enumerate() {
         lines.insert(format!("share {index} run by {}, sealing key {:.12}", share.operator, share.sealing_key));
     }

@@ -1,0 +1,249 @@
+//! A commit's part in the archive: logging its writes, keeping what they displace, and erasing what is purged or expired.
+
+mod deeds;
+mod shelving;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::future::{join_all, try_join_all};
+use lanternfold_net::gather::read_volume;
+use lanternfold_protocol::catalog::{
+    Archive, ArchiveChanges, Attempt, Catalog, Coded, Commit, Item, KeptVersion, LogPage, NameTag, Piece, Shelf,
+    Splice, Volume,
+};
+use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::trust::encoding::{decode, encode};
+use lanternfold_protocol::{Members, Recent, Refusal, offload};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+pub use self::deeds::Deeds;
+use self::deeds::{Fetched, no_such_version};
+use self::shelving::Shelving;
+use crate::Calendar;
+use crate::seating::Put;
+use crate::stripes::Sources;
+
+/// Bounds the volumes that one commit reads for restoring, and those that it rids of purged bytes.
+const VOLUMES_IN_A_COMMIT: usize = 4;
+/// Keeps its manifest short.
+const DROPPED_IN_A_COMMIT: usize = 1024;
+const CACHE_BYTES: usize = 64 << 20;
+
+pub struct Archivist {
+    calendar: Calendar,
+    /// The library's age at some moment since which all commits were ours, and none was refused. Counting from there,
+    /// we can only fall behind the true age, so a version is never dropped early.
+    anchor: Option<(u64, Instant)>,
+    /// The items of volumes written or read lately, by first root.
+    cache: Mutex<Recent<Digest, Arc<[Item]>>>,
+}
+
+/// A commit's changes to the archive.
+pub struct Archived {
+    pub changes: ArchiveChanges,
+    /// Of each volume that it writes, by slice and then share.
+    pub pieces: Vec<Vec<Vec<Piece>>>,
+}
+
+/// Those changes in the making.
+struct Draft<'a> {
+    archivist: &'a Archivist,
+    members: &'a Members,
+    attempt: Attempt,
+    shelving: Shelving,
+    /// As the changes so far leave it.
+    archive: Archive,
+    archived: Archived,
+}
+
+impl Archivist {
+    pub fn new(calendar: Calendar) -> Self {
+        Self { calendar, anchor: None, cache: Mutex::new(Recent::new(CACHE_BYTES)) }
+    }
+
+    /// Takes in a commit, which has dropped the pieces with these roots.
+    pub fn note(&mut self, commit: &Commit, is_ours: bool, dropped: &BTreeSet<Digest>) {
+        if !is_ours || self.anchor.is_none() {
+            self.anchor = Some((commit.archive.age_ms, Instant::now()));
+        }
+        self.cache.lock().retain(|root| !dropped.contains(root));
+    }
+
+    /// Time in which nothing could be written, and so nothing restored, does not count.
+    pub fn stop_counting(&mut self) {
+        self.anchor = None;
+    }
+
+    /// Whether the archive needs a commit though nobody writes. Without one now and then, a restart would lose the age.
+    pub fn has_work(&mut self, members: &Members, archive: &Archive) -> bool {
+        let shelving = Shelving::new(&members.roster.scheme, members.roster.keeping, self.age_ms(archive));
+        let versions = archive.shelf(Shelf::Versions);
+        archive.holds_purged()
+            || shelving.expired(versions) > 0
+            || !versions.is_empty() && shelving.is_long_ago(archive.age_ms)
+    }
+
+    /// Reads the versions of as many of these entries as one commit should restore.
+    pub async fn fetch(&self, members: &Members, archive: &Archive, entries: BTreeSet<u64>) -> Fetched {
+        let (mut fetched, mut wanted) = (Fetched::new(), BTreeMap::<Digest, (&Volume, Vec<u64>)>::new());
+        for entry in entries {
+            match archive.holder_of(entry) {
+                None => _ = fetched.insert(entry, Err(no_such_version(entry))),
+                Some(volume) => wanted.entry(volume.coded.roots[0]).or_insert((volume, Vec::new())).1.push(entry),
+            }
+        }
+        let mut reads = Vec::new();
+        for (volume, entries) in wanted.into_values().take(VOLUMES_IN_A_COMMIT) {
+            reads.push(self.fetch_from(members, volume, entries));
+        }
+        fetched.extend(join_all(reads).await.into_iter().flatten());
+        fetched
+    }
+
+    async fn fetch_from(&self, members: &Members, volume: &Volume, entries: Vec<u64>) -> Fetched {
+        let (items, scheme) = (self.read(members, volume).await.unwrap_or_default(), members.roster.scheme);
+        let version = move |entry: u64| {
+            let item = items.iter().find(|item| item.entry == entry);
+            let put = item.and_then(|item| Put::of_version(&scheme, decode(&item.bytes).ok()?));
+            put.ok_or_else(|| Refusal::Unavailable("too few servers have that version".into()))
+        };
+        offload(move || entries.into_iter().map(|entry| (entry, version(entry))).collect()).await
+    }
+
+    /// The changes that the commit after `catalog` makes. With `housekeeping` it also goes on with earlier purges.
+    pub async fn write(
+        &mut self,
+        members: &Members,
+        catalog: &Catalog,
+        attempt: Attempt,
+        deeds: Deeds,
+        sources: &Sources,
+        housekeeping: bool,
+    ) -> Archived {
+        let Deeds { first_entry, entries, displaced, purged, .. } = deeds;
+        let (age_ms, count) = (self.age_ms(catalog.archive()), entries.len() as u32);
+        let page = LogPage { snapshot: catalog.snapshot() + 1, unix_seconds: (self.calendar)(), entries };
+        let page = (count > 0).then(|| Item { entry: first_entry, bytes: encode(&page).into() });
+        let hashed = page.as_ref().map(|page| (count, Digest::of(&page.bytes)));
+        let changes = ArchiveChanges { age_ms, page: hashed, purged, splices: Vec::new() };
+
+        let tags = displaced.iter().map(|(entry, put)| (*entry, put.tag())).collect();
+        let version = |(entry, put): (u64, Put)| {
+            let version = put.to_version(|occupant| sources.document_of(occupant));
+            Item { entry, bytes: encode(&version).into() }
+        };
+        let versions = displaced.into_iter().map(version).collect();
+
+        let mut draft = Draft {
+            archivist: self,
+            members,
+            attempt,
+            shelving: Shelving::new(&members.roster.scheme, members.roster.keeping, age_ms),
+            archive: catalog.archive().clone(),
+            archived: Archived { changes, pieces: Vec::new() },
+        };
+        draft.archive.apply(&draft.archived.changes);
+        draft.drop_expired();
+        draft.append(Shelf::Log, page.into_iter().collect(), &BTreeMap::new()).await;
+        draft.append(Shelf::Versions, versions, &tags).await;
+        if housekeeping || !draft.archived.changes.purged.is_empty() {
+            draft.erase_purged().await;
+        }
+        draft.archived
+    }
+
+    /// The library's age now.
+    fn age_ms(&mut self, archive: &Archive) -> u64 {
+        let (age_ms, at) = *self.anchor.get_or_insert((archive.age_ms, Instant::now()));
+        age_ms.saturating_add(at.elapsed().as_millis() as u64)
+    }
+
+    /// A volume's items, without those that are purged.
+    async fn read(&self, members: &Members, volume: &Volume) -> Result<Vec<Item>, Refusal> {
+        let cached = self.cache.lock().get(&volume.coded.roots[0]);
+        let items = match cached {
+            Some(items) => items,
+            None => self.remember(&volume.coded, read_volume(members, &volume.coded).await?),
+        };
+        Ok(items.iter().filter(|item| !volume.holds_purged || volume.has_version(item.entry)).cloned().collect())
+    }
+
+    fn remember(&self, coded: &Coded, items: Vec<Item>) -> Arc<[Item]> {
+        let items: Arc<[Item]> = items.into();
+        self.cache.lock().insert(coded.roots[0], items.clone(), coded.bytes as usize + 256);
+        items
+    }
+}
+
+impl Draft<'_> {
+    fn drop_expired(&mut self) {
+        let expired = self.shelving.expired(self.archive.shelf(Shelf::Versions));
+        if expired > 0 {
+            self.splice(Shelf::Versions, 0..expired, None, Vec::new());
+        }
+    }
+
+    /// Puts new items at the end of a shelf. Those that are versions have `tags`, by their entries.
+    async fn append(&mut self, shelf: Shelf, items: Vec<Item>, tags: &BTreeMap<u64, NameTag>) {
+        for run in self.shelving.cut(items) {
+            let (volumes, bytes) = (self.archive.shelf(shelf), run.iter().map(|item| item.bytes.len()).sum());
+            let (start, end) = (volumes.len() - self.shelving.absorbed(volumes, bytes), volumes.len());
+            let kept = |item: &Item| Some(KeptVersion { entry: item.entry, tag: *tags.get(&item.entry)? });
+            let added = run.iter().filter_map(kept).collect();
+            // Volumes that cannot be read stay as they are, and do not stop the commit.
+            let (replaced, earlier) = match self.read(shelf, start..end).await {
+                Ok(earlier) => (start..end, earlier),
+                Err(_) => (end..end, Vec::new()),
+            };
+            let coded = self.encode([earlier, run].concat()).await;
+            self.splice(shelf, replaced, Some(coded), added);
+        }
+    }
+
+    /// Drops the volumes that hold nothing but purged versions, and writes anew a few of those that hold others too.
+    async fn erase_purged(&mut self) {
+        let (mut dropped, mut read) = (0, 0);
+        for at in (0..self.archive.shelf(Shelf::Versions).len()).rev() {
+            let volume = &self.archive.shelf(Shelf::Versions)[at];
+            if !volume.holds_purged {
+                continue;
+            }
+            if volume.versions.is_empty() {
+                if dropped < DROPPED_IN_A_COMMIT {
+                    dropped += 1;
+                    self.splice(Shelf::Versions, at..at + 1, None, Vec::new());
+                }
+            } else if read < VOLUMES_IN_A_COMMIT {
+                read += 1;
+                let Ok(rest) = self.read(Shelf::Versions, at..at + 1).await else { continue };
+                let coded = self.encode(rest).await;
+                self.splice(Shelf::Versions, at..at + 1, Some(coded), Vec::new());
+            }
+        }
+    }
+
+    async fn read(&self, shelf: Shelf, positions: Range<usize>) -> Result<Vec<Item>, Refusal> {
+        let mut reads = Vec::new();
+        for volume in &self.archive.shelf(shelf)[positions] {
+            reads.push(self.archivist.read(self.members, volume));
+        }
+        Ok(try_join_all(reads).await?.concat())
+    }
+
+    async fn encode(&mut self, items: Vec<Item>) -> Coded {
+        let (scheme, attempt, nth) = (self.members.roster.scheme, self.attempt, self.archived.pieces.len() as u32);
+        let ((coded, pieces), items) = offload(move || (Coded::encode(&scheme, attempt, nth, &items), items)).await;
+        self.archivist.remember(&coded, items);
+        self.archived.pieces.push(pieces);
+        coded
+    }
+
+    fn splice(&mut self, shelf: Shelf, positions: Range<usize>, with: Option<Coded>, added: Vec<KeptVersion>) {
+        let splice = Splice { shelf, at: positions.start as u32, replaces: positions.len() as u32, with, added };
+        self.archive.splice(&splice);
+        self.archived.changes.splices.push(splice);
+    }
+}

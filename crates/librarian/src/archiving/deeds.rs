@@ -1,0 +1,99 @@
+//! Carrying out writes in a plan, and noting what the archive must then take in. No I/O.
+
+use std::collections::BTreeMap;
+
+use lanternfold_protocol::Refusal;
+use lanternfold_protocol::catalog::{Action, Archive, Keeping, LogEntry, Name, NameTag, Person};
+
+use crate::seating::{Edit, Plan, Put};
+
+/// The versions that were read for one commit, by their entries, or why they cannot be restored.
+pub type Fetched = BTreeMap<u64, Result<Put, Refusal>>;
+
+/// What the writes of one commit have done so far.
+pub struct Deeds {
+    /// The number of the first of `entries`.
+    pub first_entry: u64,
+    pub entries: Vec<LogEntry>,
+    /// The documents that were replaced or deleted, each with the number of the entry that did it.
+    pub displaced: Vec<(u64, Put)>,
+    pub purged: Vec<NameTag>,
+    fetched: Fetched,
+    keeps_versions: bool,
+    is_full: bool,
+}
+
+impl Deeds {
+    pub fn new(archive: &Archive, keeping: Keeping, fetched: Fetched) -> Self {
+        let keeps_versions = keeping.seconds > 0;
+        Self {
+            first_entry: archive.log.entries + 1,
+            entries: Vec::new(),
+            displaced: Vec::new(),
+            purged: Vec::new(),
+            fetched,
+            keeps_versions,
+            is_full: keeps_versions && archive.weight() >= keeping.bytes,
+        }
+    }
+
+    /// Whether this entry's version was looked for. If not, restoring it must wait for a later commit.
+    pub fn has_fetched(&self, entry: u64) -> bool {
+        self.fetched.contains_key(&entry)
+    }
+
+    /// Makes one edit in `plan`, and returns whether the name had a document. A refusal changes nothing.
+    pub fn write(&mut self, plan: &mut Plan, by: &Person, name: &Name, edit: &Edit) -> Result<bool, Refusal> {
+        let (new, action) = match edit {
+            Edit::Put(put) => (Some(put.clone()), Action::Put(put.length())),
+            Edit::Delete => (None, Action::Delete),
+            Edit::Describe(_) => (None, Action::Describe),
+            Edit::Restore(None) => (None, Action::Restore(None)),
+            Edit::Restore(Some(entry)) => (Some(self.version(plan, name, *entry)?), Action::Restore(Some(*entry))),
+            Edit::Purge => (None, Action::Purge),
+        };
+        if new.as_ref().is_some_and(|put| plan.clashes(put)) {
+            return Err(Refusal::Invalid("another name has too similar a hash; change this one".into()));
+        }
+        let old = plan.standing(name).filter(|_| self.keeps_versions);
+        // To make room instead would let a thief push out the very versions that undo the theft.
+        if self.is_full && old.is_some() && !matches!(action, Action::Restore(_) | Action::Purge) {
+            let why = "there is no room to keep the earlier version; the tenant must raise restore_gigabytes";
+            return Err(Refusal::Unavailable(why.into()));
+        }
+
+        let existed = match edit {
+            Edit::Describe(details) => plan.describe(name, details.clone()),
+            _ => plan.write(name, new),
+        };
+        // What changes nothing costs a writer nothing, so it must not lengthen the log.
+        if !existed && matches!(action, Action::Delete | Action::Describe) {
+            return Ok(false);
+        }
+        let entry = self.first_entry + self.entries.len() as u64;
+        self.entries.push(LogEntry { by: by.clone(), name: name.clone(), action, existed });
+        if action == Action::Purge {
+            let tag = NameTag::of(name);
+            self.displaced.retain(|(_, put)| put.tag() != tag);
+            self.purged.push(tag);
+        } else {
+            self.displaced.extend(old.map(|old| (entry, old)));
+        }
+        Ok(existed)
+    }
+
+    fn version(&self, plan: &Plan, name: &Name, entry: u64) -> Result<Put, Refusal> {
+        let put = self.fetched[&entry].clone()?;
+        if put.name() != name || self.purged.contains(&put.tag()) {
+            return Err(no_such_version(entry));
+        }
+        if plan.would_strand(&put) {
+            return Err(Refusal::Invalid("this is the text of a PDF that is gone; restore that first".into()));
+        }
+        Ok(put)
+    }
+}
+
+pub fn no_such_version(entry: u64) -> Refusal {
+    Refusal::Invalid(format!("no version of this name is kept from entry {entry}; it may have expired or been purged"))
+}

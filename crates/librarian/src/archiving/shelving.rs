@@ -1,0 +1,64 @@
+//! Which volumes a commit writes anew or drops. No I/O.
+//!
+//! Each commit ends a shelf with a new volume, which takes in the volumes before it that are not much larger. So a shelf
+//! is full volumes and a few of halving sizes, and an item is written a few times over before it rests.
+
+use std::sync::Arc;
+
+use lanternfold_protocol::catalog::{Item, Keeping, Volume};
+use lanternfold_scheme::Scheme;
+
+/// How finely expiry is timed: an hour in 30 days.
+const GRAINS: u64 = 720;
+
+#[derive(Clone, Copy)]
+pub struct Shelving {
+    /// A volume of this size is left alone. Few are over twice as large, which is a full stripe.
+    full_bytes: usize,
+    keep_ms: u64,
+    /// The library's age at this commit.
+    now_ms: u64,
+}
+
+impl Shelving {
+    pub fn new(scheme: &Scheme, keeping: Keeping, now_ms: u64) -> Self {
+        let full_bytes = scheme.seats * scheme.slot_bytes.max(1024) / 2;
+        Self { full_bytes, keep_ms: keeping.seconds.saturating_mul(1000), now_ms }
+    }
+
+    /// How many of the first volumes of versions have expired.
+    pub fn expired(self, shelf: &[Arc<Volume>]) -> usize {
+        shelf.iter().take_while(|volume| volume.last_ms.saturating_add(self.keep_ms) <= self.now_ms).count()
+    }
+
+    /// Whether something that happened at this age is more than a grain ago.
+    pub fn is_long_ago(self, age_ms: u64) -> bool {
+        self.now_ms.saturating_sub(age_ms) > self.keep_ms / GRAINS
+    }
+
+    /// How many of the last volumes a new one of `bytes` takes in. Versions go when the newest in their volume expires,
+    /// so a new one never joins those from long ago.
+    pub fn absorbed(self, shelf: &[Arc<Volume>], mut bytes: usize) -> usize {
+        let joins = |volume: &&Arc<Volume>| {
+            let size = volume.coded.bytes as usize;
+            let is_small = size < 2 * bytes && size.max(bytes) < self.full_bytes;
+            bytes += size;
+            is_small && (volume.versions.is_empty() || !self.is_long_ago(volume.first_ms))
+        };
+        shelf.iter().rev().take_while(joins).count()
+    }
+
+    /// Cuts new items into the runs that make a volume each.
+    pub fn cut(self, items: Vec<Item>) -> Vec<Vec<Item>> {
+        let (mut runs, mut bytes) = (Vec::<Vec<Item>>::new(), self.full_bytes);
+        for item in items {
+            if bytes >= self.full_bytes {
+                runs.push(Vec::new());
+                bytes = 0;
+            }
+            bytes += item.bytes.len();
+            runs.last_mut().expect("one was begun").push(item);
+        }
+        runs
+    }
+}

@@ -1,0 +1,85 @@
+//! Between a document in its seats and a version in the archive.
+
+use bytes::Bytes;
+use lanternfold_protocol::catalog::{Entry, MAX_PARTS, Name, NameTag, Seated, Version};
+use lanternfold_scheme::{Scheme, Slot};
+
+use super::{Occupant, Plan, Put};
+
+impl Plan<'_> {
+    /// The document that a write to `name` would displace, as the put that would bring it back.
+    pub fn standing(&self, name: &Name) -> Option<Put> {
+        let parts: Vec<_> = (0..MAX_PARTS).map_while(|number| self.occupant(name.part(number))).collect();
+        let text = name.of_text().and_then(|text| self.occupant(text)).filter(|text| text.entry.is_text);
+        (!parts.is_empty()).then(|| Put { parts, text, details: self.details_of(name), clears_details: true })
+    }
+
+    /// Whether `put` is the text of a long PDF that is not there.
+    pub fn would_strand(&self, put: &Put) -> bool {
+        put.parts[0].entry.is_text && self.entry(&put.owner()).is_none()
+    }
+
+    fn occupant(&self, name: Name) -> Option<Occupant> {
+        let entry = self.entry(&name)?;
+        let (stripe, seat) = self.seating.scheme.stripe_and_seat(entry.slot);
+        let planned = self.rows.get(&stripe).map(|row| row.seats[&seat].clone());
+        Some(planned.unwrap_or(Occupant { name, entry, document: None }))
+    }
+}
+
+impl Put {
+    /// The put that brings a version back. `None` if no honest librarian could have kept it.
+    pub fn of_version(scheme: &Scheme, version: Version) -> Option<Self> {
+        let Version { name, details, length, is_text, parts, text } = version;
+        let room = scheme.seat_bytes() - scheme.binding_bytes();
+        let occupant = |name: Name, length, is_text, bytes: Bytes| {
+            let document = Some((bytes.len() <= room).then(|| Seated::new(scheme, name.key(), bytes))?);
+            Some(Occupant { name, entry: Entry { slot: Slot(0), length, is_text }, document })
+        };
+        if !(1..=MAX_PARTS).contains(&parts.len()) {
+            return None;
+        }
+        let part = |(number, bytes)| occupant(name.part(number), if number == 0 { length } else { 0 }, is_text, bytes);
+        let parts = parts.into_iter().enumerate().map(part).collect::<Option<_>>()?;
+        let text = text.and_then(|(length, bytes)| occupant(name.of_text()?, length, true, bytes));
+        Some(Self { parts, text, details, clears_details: true })
+    }
+
+    /// What the archive keeps of it. `document_of` has the bytes of those occupants that are not new.
+    pub fn to_version(&self, document_of: impl Fn(&Occupant) -> Option<Seated>) -> Version {
+        let bytes = |occupant| document_of(occupant).map(|seated| seated.bytes).unwrap_or_default();
+        let Occupant { name, entry, .. } = &self.parts[0];
+        Version {
+            name: name.clone(),
+            details: self.details.clone(),
+            length: entry.length,
+            is_text: entry.is_text,
+            parts: self.parts.iter().map(bytes).collect(),
+            text: self.text.as_ref().map(|text| (text.entry.length, bytes(text))),
+        }
+    }
+
+    pub fn occupants(&self) -> impl Iterator<Item = &Occupant> {
+        self.parts.iter().chain(&self.text)
+    }
+
+    pub fn name(&self) -> &Name {
+        &self.parts[0].name
+    }
+
+    /// The document's length before compression.
+    pub fn length(&self) -> u32 {
+        self.parts[0].entry.length
+    }
+
+    /// The tag that its version is purged by.
+    pub fn tag(&self) -> NameTag {
+        NameTag::of(&self.owner())
+    }
+
+    /// The text of a long PDF belongs to that PDF, and any other document to itself.
+    fn owner(&self) -> Name {
+        let pdf = self.name().as_str().strip_suffix(".txt").filter(|_| self.parts[0].entry.is_text);
+        pdf.and_then(|pdf| Name::new(pdf).ok()).unwrap_or_else(|| self.name().clone())
+    }
+}

@@ -1,0 +1,110 @@
+//! What lies in the [archive](crate::catalog::Archive)'s volumes, and how they are coded.
+
+use bytes::Bytes;
+use lanternfold_scheme::Scheme;
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::{Attempt, Coded, Details, Name, Piece};
+use crate::trust::PublicKey;
+use crate::trust::encoding::{Malformed, decode, encode};
+
+/// A volume is a list of these.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Item {
+    /// The first entry of the page, or the entry that replaced or deleted the version.
+    pub entry: u64,
+    /// A [`LogPage`] or a [`Version`], encoded.
+    pub bytes: Bytes,
+}
+
+/// One commit's part of the log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogPage {
+    /// The snapshot that it made.
+    pub snapshot: u64,
+    /// By the librarian's clock. Nothing but people and their questions rests on it.
+    pub unix_seconds: u64,
+    /// In the order in which they took effect.
+    pub entries: Vec<LogEntry>,
+}
+
+/// One write.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEntry {
+    /// Who made it.
+    pub by: Person,
+    /// The document's name.
+    pub name: Name,
+    /// What was done.
+    pub action: Action,
+    /// Whether the name had a document just before.
+    pub existed: bool,
+}
+
+/// Somebody whom a librarian let in.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Person {
+    /// The key by which the tenant would revoke them.
+    pub key: PublicKey,
+    /// The holder that their credential names, or their subject at the sign-in provider.
+    pub holder: String,
+}
+
+/// What a write did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// Stored a document of so many bytes.
+    Put(u32),
+    /// Deleted the document.
+    Delete,
+    /// Replaced its details.
+    Describe,
+    /// Brought back what this entry had replaced or deleted, or without one took the document away.
+    Restore(Option<u64>),
+    /// Erased the document and all its versions.
+    Purge,
+}
+
+/// A document as it was when it was replaced or deleted.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Version {
+    /// Its name.
+    pub name: Name,
+    /// Its title, citations and so on.
+    pub details: Details,
+    /// Its length before compression.
+    pub length: u32,
+    /// Whether it was itself the text of a long PDF.
+    pub is_text: bool,
+    /// What its slots held.
+    pub parts: Vec<Bytes>,
+    /// For a long PDF, the length of its text and what that one's slot held.
+    pub text: Option<(u32, Bytes)>,
+}
+
+impl Coded {
+    /// Codes the volume that is the `nth` of its commit. Returns its pieces too, by slice and then share.
+    pub fn encode(scheme: &Scheme, attempt: Attempt, nth: u32, items: &[Item]) -> (Self, Vec<Vec<Piece>>) {
+        let mut plain = encode(&items);
+        let bytes = plain.len() as u32;
+        let width = (plain.len().div_ceil(scheme.seats * scheme.capacity(1))).next_multiple_of(64) as u32;
+        plain.resize(scheme.seats * scheme.capacity(width), 0);
+        let seats: Vec<_> = plain.chunks(scheme.capacity(width)).map(<[u8]>::to_vec).collect();
+        // No stripe has such a number, so no two labels of a commit are alike.
+        let of_slice = |slice| Piece::encode(scheme, attempt, u32::MAX - nth, slice, width, &seats);
+        let pieces: Vec<_> = (0..scheme.slices).map(of_slice).collect();
+        (Self { bytes, roots: pieces.iter().map(|of_slice| of_slice[0].label.root()).collect() }, pieces)
+    }
+
+    /// A volume's items, from checked pieces of as many shares as there are seats, in each slice.
+    pub fn decode(&self, scheme: &Scheme, slices: &[Vec<(usize, Piece)>]) -> Result<Vec<Item>, Malformed> {
+        let width = (self.bytes as usize).div_ceil(scheme.seats * scheme.capacity(1)).next_multiple_of(64);
+        let is_as_coded = |(_, piece): &(usize, Piece)| width > 0 && piece.data.len() == scheme.lanes * width;
+        if slices.len() != scheme.slices || !slices.iter().flatten().all(is_as_coded) {
+            return Err(Malformed);
+        }
+        let known = slices.iter().map(|pieces| pieces.iter().map(|(share, piece)| (*share, &piece.data[..])).collect());
+        let seats = scheme.extract(&known.collect::<Vec<_>>(), &vec![scheme.capacity(width as u32); scheme.seats]);
+        decode(&seats.concat()[..self.bytes as usize])
+    }
+}

@@ -1,0 +1,182 @@
+//! This server's pieces of the archive's volumes. Unlike the shard they stay on disk, since no query scans them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use lanternfold_protocol::catalog::{Archive, ArchiveChanges, Coded, Piece};
+use lanternfold_protocol::timing::RETENTION;
+use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::{Refusal, offload};
+use tokio::time::{Instant, sleep};
+
+use crate::Server;
+use crate::inventory::GRACE;
+use crate::repair::{AT_ONCE, BYTES_PER_SECOND};
+use crate::store::{File, parse_piece, piece_file};
+
+/// Which pieces the newest snapshot needs, and which are on disk, by their roots. No I/O.
+#[derive(Default)]
+pub struct Volumes {
+    slice: usize,
+    archive: Archive,
+    /// Needed, and on disk.
+    held: BTreeSet<Digest>,
+    /// Needed and not on disk, with when to fetch each.
+    missing: BTreeMap<Digest, Instant>,
+    /// On disk and not needed, with since when: staged, or replaced.
+    loose: BTreeMap<Digest, Instant>,
+    /// Not needed, and perhaps on disk: damaged, or from a write that failed. These are only ever removed or replaced.
+    doubtful: BTreeSet<Digest>,
+    /// Those of staged commits, so that siblings need not wait for our disk.
+    pub staged: BTreeMap<Digest, Piece>,
+}
+
+impl Volumes {
+    pub fn new(slice: usize, on_disk: impl Iterator<Item = Digest>) -> Self {
+        Self { slice, loose: on_disk.map(|root| (root, Instant::now())).collect(), ..Self::default() }
+    }
+
+    /// Starts again from a checkpoint.
+    pub fn reset(&mut self, archive: &Archive) {
+        let old = std::mem::replace(&mut self.archive, archive.clone());
+        old.volumes().for_each(|volume| self.release(&volume.coded));
+        archive.volumes().for_each(|volume| self.need(&volume.coded));
+    }
+
+    pub fn apply(&mut self, changes: &ArchiveChanges) {
+        changes.written().for_each(|coded| self.need(coded));
+        self.archive.apply(changes).iter().for_each(|volume| self.release(&volume.coded));
+    }
+
+    /// Whether a piece is staged, or is on disk as far as we know.
+    pub fn has(&self, root: &Digest) -> bool {
+        self.staged.contains_key(root) || self.held.contains(root) || self.loose.contains_key(root)
+    }
+
+    pub fn missing(&self) -> usize {
+        self.missing.len()
+    }
+
+    /// Notes that a sound piece has been written.
+    fn note_saved(&mut self, root: Digest) {
+        self.doubtful.remove(&root);
+        if self.missing.remove(&root).is_some() {
+            self.held.insert(root);
+        } else if !self.held.contains(&root) {
+            self.loose.insert(root, Instant::now());
+        }
+    }
+
+    /// Returns the files to remove. Like a snapshot, a piece stays a moment for whoever is reading it.
+    pub fn sweep(&mut self, staged: &BTreeSet<Digest>) -> impl Iterator<Item = File> {
+        self.staged.retain(|root, _| staged.contains(root));
+        let unwanted = self.loose.extract_if(.., |root, since| since.elapsed() > RETENTION && !staged.contains(root));
+        let doubtful = self.doubtful.extract_if(.., |root| !staged.contains(root));
+        unwanted.map(|(root, _)| root).chain(doubtful).map(File::Volume)
+    }
+
+    fn need(&mut self, coded: &Coded) {
+        let Some(&root) = coded.roots.get(self.slice) else { return };
+        if self.loose.remove(&root).is_some() {
+            self.held.insert(root);
+        } else if !self.held.contains(&root) {
+            self.doubtful.remove(&root);
+            self.missing.insert(root, Instant::now() + GRACE);
+        }
+    }
+
+    fn release(&mut self, coded: &Coded) {
+        let Some(&root) = coded.roots.get(self.slice) else { return };
+        if self.held.remove(&root) {
+            self.loose.insert(root, Instant::now());
+        } else if self.missing.remove(&root).is_some() {
+            self.doubtful.insert(root);
+        }
+    }
+
+    fn note_doubtful(&mut self, root: Digest) {
+        if !self.held.contains(&root) && !self.missing.contains_key(&root) && !self.loose.contains_key(&root) {
+            self.doubtful.insert(root);
+        }
+    }
+
+    fn note_damaged(&mut self, root: Digest) {
+        if self.held.remove(&root) {
+            tracing::warn!(file = %File::Volume(root), "mending a damaged file");
+            self.missing.insert(root, Instant::now());
+        }
+    }
+
+    /// A few of the missing, whose next turn is then put off in case this one fails.
+    fn take_due(&mut self) -> Vec<Digest> {
+        let now = Instant::now();
+        let mut due: Vec<_> = self.missing.iter_mut().filter(|(_, due)| **due <= now).collect();
+        due.sort_by_key(|(_, due)| **due);
+        let put_off = |(root, due): (&Digest, &mut Instant)| {
+            *due = now + GRACE;
+            *root
+        };
+        due.into_iter().take(AT_ONCE).map(put_off).collect()
+    }
+}
+
+impl Server {
+    /// Our piece of a volume, if we have it and it is intact. This is also how the scrub reads it.
+    pub(crate) async fn read_volume(&self, root: Digest) -> Option<Piece> {
+        {
+            let volumes = &self.inventory.lock().volumes;
+            if volumes.staged.contains_key(&root) || !volumes.has(&root) {
+                return volumes.staged.get(&root).cloned();
+            }
+        }
+        let (file, share) = (self.store.read_uncached(File::Volume(root)).await, self.share);
+        let piece = offload(move || parse_piece(&file?, &root, share)).await;
+        if piece.is_none() {
+            self.change(|inventory| inventory.volumes.note_damaged(root));
+        }
+        piece
+    }
+
+    /// The roots of the pieces for the scrub to read.
+    pub(crate) fn held_volumes(&self) -> Vec<Digest> {
+        self.inventory.lock().volumes.held.iter().copied().collect()
+    }
+
+    /// Fetches or rebuilds the missing pieces, for ever, at the pace of the shard's repair.
+    pub(crate) async fn repair_volumes(&self) {
+        for round in 0.. {
+            self.until(|inventory| (inventory.volumes.missing() > 0).then_some(())).await;
+            let due = self.inventory.lock().volumes.take_due();
+            if due.is_empty() {
+                sleep(GRACE / 4).await;
+            }
+            let fetched: usize = join_all(due.into_iter().map(|root| self.mend_volume(root, round))).await.iter().sum();
+            sleep(Duration::from_secs_f64(fetched as f64 / BYTES_PER_SECOND)).await;
+        }
+    }
+
+    /// Returns the bytes fetched.
+    async fn mend_volume(&self, root: Digest, round: usize) -> usize {
+        let Ok((piece, fetched_bytes)) = self.fetch_own(root, round).await else { return 0 };
+        _ = self.save_volumes(vec![piece], Vec::new()).await;
+        fetched_bytes
+    }
+
+    /// Writes checked pieces of volumes, together with some other files.
+    pub(crate) async fn save_volumes(&self, pieces: Vec<Piece>, mut files: Vec<(File, Bytes)>) -> Result<(), Refusal> {
+        let roots: Vec<_> = pieces.iter().map(|piece| piece.label.root()).collect();
+        files.extend(roots.iter().zip(&pieces).map(|(&root, piece)| (File::Volume(root), piece_file(piece))));
+        let outcome = self.store.write(files).await;
+        let volumes = &mut self.inventory.lock().volumes;
+        for root in roots {
+            match outcome {
+                Ok(()) => volumes.note_saved(root),
+                // The file may be there all the same, and must not be forgotten.
+                Err(_) => volumes.note_doubtful(root),
+            }
+        }
+        outcome
+    }
+}
