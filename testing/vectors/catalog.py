@@ -8,6 +8,7 @@ from scheme import ceiling, cut
 
 FORMAT = b"\2"
 NO_TEXT_INDEX = uint(0) + string(b"") + listed([])
+GENERATION = (2, 0xC0FFEE)
 WORD = re.compile(rb"[0-9A-Za-z\x80-\xff]+")
 
 
@@ -29,6 +30,10 @@ def part_name(name, part):
     return f"{name}\x01{part:x}" if part else name
 
 
+def block_name(number):
+    return "\x02{:016x}{:08x}{:08x}".format(*GENERATION, number)
+
+
 def pack(scheme, document):
     """What each of a document's slots stores."""
     compressed = len(zstd(document)) < len(document)
@@ -48,7 +53,8 @@ def climb(scheme, seat, padded):
 class Stripe:
     def __init__(self, scheme, number, rows, attempt):
         own = {row.slot % scheme.seats: (name, row) for name, row in rows.items() if row.slot // scheme.seats == number}
-        self.width = scheme.width(max(len(row.stored) for _, row in own.values()))
+        self.has_blocks = any(name.startswith("\x02") for name, _ in own.values())
+        self.width = scheme.block_width if self.has_blocks else scheme.width(max(len(row.stored) for _, row in own.values()))
         bodies = {seat: sha256(name.encode()) + le32(len(row.stored)) + row.stored for seat, (name, row) in own.items()}
         leaves = {seat: sha256(body.ljust(scheme.padded_bytes - 32 * scheme.levels, b"\0")) for seat, body in bodies.items()}
         tree = [[leaves.get(seat, bytes(32)) for seat in range(1 << scheme.levels)]]
@@ -103,6 +109,7 @@ class Library:
     def __init__(self, scheme):
         self.scheme, self.rows, self.documents, self.stripes = scheme, {}, {}, []
         self.manifests, self.changed, self.vacated = [], [], []
+        self.text_index = NO_TEXT_INDEX
 
     def delete(self, name):
         self.vacated.append(self.rows.pop(name).slot)
@@ -119,6 +126,10 @@ class Library:
             self.rows[part_name(name, part)] = row
             self.changed.append(part_name(name, part))
 
+    def put_block(self, number, block, stripe, seat):
+        self.rows[block_name(number)] = Row(stripe * self.scheme.seats + seat, block, 0, False, "")
+        self.changed.append(block_name(number))
+
     def id(self):
         return uint(len(self.manifests)) + (sha256(self.manifests[-1]) if self.manifests else bytes(32))
 
@@ -129,7 +140,7 @@ class Library:
         keys = {row.slot: sha256(name.encode())[:8] for name, row in self.rows.items()}
         keys = [bytes([keys[slot][0] | 1]) + keys[slot][1:] if slot in keys else bytes(8) for slot in range(max(keys) + 1)]
         widths, digests = le32(*(one.width for one in self.stripes)), b"".join(one.digest for one in self.stripes)
-        return self.header(len(self.stripes), len(keys)) + widths + digests + b"".join(keys) + NO_TEXT_INDEX
+        return self.header(len(self.stripes), len(keys)) + widths + digests + b"".join(keys) + self.text_index
 
     def sorted_rows(self):
         return sorted((name.encode(), row) for name, row in self.rows.items())
@@ -160,9 +171,10 @@ class Library:
         splices += [uint(1, 0, 0) + coded + listed(kept)] if kept else []
         return uint(1000 * number) + option(uint(len(writes)) + made_up) + listed([made_up[16:]]) + listed(splices)
 
-    def commit(self, roster, writes):
+    def commit(self, roster, writes, text_index=None):
         """Ends a later snapshot. `writes` are pairs of an id and whether the name existed."""
         number, names = len(self.manifests) + 1, sorted(set(self.changed))
+        self.text_index = text_index or self.text_index
         attempt = uint(0x0123456789ABCDEF, number)
         slots = self.vacated + [self.rows[name].slot for name in names if name in self.rows]
         stripes = sorted({slot // self.scheme.seats for slot in slots})
@@ -176,13 +188,13 @@ class Library:
             + uint(roster)
             + (uint(0) + sha256(self.contents))
             + uint(0, 0, 0)
-            + uint(len(self.stripes))
+            + uint(len(self.stripes), sum(stripe.has_blocks for stripe in self.stripes))
             + listed(string(name) + option(self.rows[name].entry() if name in self.rows else None) for name in names)
             + listed(string(self.rows[name].details if name in self.rows else "") for name in names)
             + listed(map(uint, self.vacated))
             + listed(uint(at) + option(self.stripes[at].encode()) for at in stripes)
             + listed(write + uint(existed) for write, existed in writes)
-            + option(None)
+            + option(text_index)
             + self.archive_changes(number, writes)
         )
         self.changed, self.vacated = [], []

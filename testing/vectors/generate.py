@@ -9,12 +9,13 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 
-from catalog import Library, climb, pack, part_name
+from catalog import GENERATION, Library, block_name, climb, pack, part_name
 from primitives import Identity, chosen, keystream, listed, option, seal, sealing_key, sha256, string, uint, zstd
-from scheme import Scheme, xor
+from scheme import Scheme, cut, xor
 
 ROSTER_VERSION, UNTIL = 3, 4_102_444_800
 GET_MANIFESTS, GET_BLOB, ASK, PIN, RETRIEVE, GET_OUTLINE = map(uint, (3, 4, 6, 12, 13, 18))
+DOCUMENTS, BLOCKS = uint(0), uint(1)
 LAFLER, REPLACED, DELETED = "rulings/Lafler-v-Cooper.txt", "rulings/Lindqvist-v-Marsh.txt", "briefs/withdrawn.txt"
 ADDED, LONG = "rulings/In-re-Müller.txt", "records/transcript.pdf"
 
@@ -36,7 +37,11 @@ def fill(scheme):
     library.delete(DELETED)
     library.commit(2, [(chosen("write 1", 16), True), (chosen("write 2", 16), True)])
     library.put(ADDED, "Asylum is granted to Müller.".encode(), 4, 4, "In re Müller\t\tA-17")
-    library.commit(ROSTER_VERSION, [(chosen("write 3", 16), False)])
+    library.put_block(0, chosen("block 0", scheme.block_width * scheme.runs - scheme.binding_bytes), 5, 0)
+    library.put_block(1, b"A short block.", 5, 3)
+    library.put_block(2, chosen("block 2", 100), 6, 1)
+    text_index = uint(3) + string(b"A header.") + listed([uint(*GENERATION, 3)])
+    library.commit(ROSTER_VERSION, [(chosen("write 3", 16), False)], text_index)
     return library
 
 
@@ -104,17 +109,26 @@ class World:
         ]
         return [{"request": request, "reply": reply} for request, reply in calls]
 
-    def fetch(self, label, name, steps):
-        """One slot, from the reader's randomness to the verified seat."""
-        scheme, library, row = self.scheme, self.library, self.library.rows.get(name)
-        slot, stripes = row.slot if row else len(library.stripes) * scheme.seats, len(library.stripes) + 1
-        rows = scheme.seats + scheme.lanes * (scheme.axes * scheme.colluders + scheme.axes - 1)
-        noise = chosen(f"{label} noise", rows * scheme.side(stripes))
+    def fetch(self, label, names, steps, span=DOCUMENTS):
+        """One set of queries, from the reader's randomness to the verified seats: one for a document, or four blocks."""
+        scheme, library, rows = self.scheme, self.library, [self.library.rows.get(name) for name in names]
+        covered = [stripe for stripe in library.stripes if stripe.has_blocks or span == DOCUMENTS]
+        columns, stripes = scheme.answer_bytes if span == DOCUMENTS else scheme.block_width, len(covered) + 1
+
+        def slot_of(row):
+            stripe, seat = divmod(row.slot, scheme.seats)
+            return covered.index(library.stripes[stripe]) * scheme.seats + seat
+
+        slots = [slot_of(row) if row else len(covered) * scheme.seats for row in rows]
+        length = (scheme.seats + scheme.lanes * (scheme.axes * scheme.colluders + scheme.axes - 1)) * scheme.side(stripes)
+        noises = cut(chosen(f"{label} noise", len(slots) * length), length)
         ephemerals = [chosen(f"{label} ephemeral {share}", 32) for share in self.shares]
         seeds = [chosen(f"{label} seed {share}", 16) for share in self.shares]
-        prepared, aim = [scheme.prepare(stripes, noise, share) for share in self.shares], scheme.aim(slot, stripes, noise)
-        queries = [scheme.finish(stripes, prepared[share], aim, share) for share in self.shares]
-        masks = [hmac.digest(seed, sha256(library.id() + aim), "sha256") for seed in seeds]
+        bundles = [[scheme.prepare(stripes, noise, share) for noise in noises] for share in self.shares]
+        aims = [scheme.aim(slot, stripes, noise) for slot, noise in zip(slots, noises)]
+        queries = [[scheme.finish(stripes, *pair, share) for pair in zip(bundles[share], aims)] for share in self.shares]
+        prepared, aim = [b"".join(bundle) for bundle in bundles], b"".join(aims)
+        masks = [hmac.digest(seed, sha256(library.id() + span + aim), "sha256") for seed in seeds]
 
         def sealed(share):
             info = b"lanternfold query 3" + self.tenant.public + uint(share)
@@ -127,8 +141,9 @@ class World:
             return keystream(masks[share], slice_, width, nonce(slice_, share, width), scheme.answer_bytes)
 
         def masked(slice_, share, width):
-            shard = [stripe.pieces[slice_][share] for stripe in library.stripes]
-            return xor(scheme.sum(queries[share], shard, width), mask(slice_, share, width))
+            shard = [stripe.pieces[slice_][share] for stripe in covered]
+            side_by_side = b"".join(scheme.sum(query, shard, width)[:columns] for query in queries[share])
+            return xor(side_by_side, mask(slice_, share, width))
 
         def each(of, slice_):
             return [[of(slice_, share, width) for share in step] for step, width in zip(steps, scheme.widths(steps))]
@@ -140,32 +155,34 @@ class World:
             folds.append(listed(whose) + string(fold))
             unmasked.append(xor(fold, scheme.fold(steps, each(mask, slice_))))
 
-        lanes = [scheme.unfold(steps, fold, slot) for fold in unmasked]
-        if row:
-            stripe = library.stripes[slot // scheme.seats]
-            padded = scheme.assemble(lanes, stripe.width)
-            assert climb(scheme, slot % scheme.seats, padded) == stripe.digest
-            assert padded[scheme.binding_bytes :].startswith(row.stored)
-        else:
-            assert not any(b"".join(lanes))
+        for position, (row, slot) in enumerate(zip(rows, slots)):
+            own = [[run[position * columns :][:columns] for run in cut(fold, scheme.answer_bytes)] for fold in unmasked]
+            lanes = [scheme.unfold(steps, b"".join(run.ljust(scheme.answer_bytes, b"\0") for run in fold), slot) for fold in own]
+            if row:
+                stripe = covered[slot // scheme.seats]
+                padded = scheme.assemble(lanes, stripe.width)
+                assert climb(scheme, slot % scheme.seats, padded) == stripe.digest
+                assert padded[scheme.binding_bytes :].startswith(row.stored)
+            else:
+                assert not any(b"".join(lanes))
 
         share, reply = steps[0][0], listed(folds)
         widths = [width for step, width in zip(steps, scheme.widths(steps)) if share in step]
-        ask = ASK + self.head + string(sealed(share)) + string(aim) + uint(77, sum(1 << width - 1 for width in widths)) + listed([])
+        ask = ASK + self.head + string(sealed(share)) + string(aim) + span + uint(77, sum(1 << width - 1 for width in widths)) + listed([])
         sums = listed(nonce(0, share, width) + string(masked(0, share, width)) for width in widths)
         enclosed = uint(0) + listed(string(sealed(share)) for share in self.shares)
         return {
             "slot": slot,
             "stripes": stripes,
             "steps": steps,
-            "noise": noise,
+            "noise": b"".join(noises),
             "ephemeral_secrets": ephemerals,
             "mask_seeds": seeds,
             "prepared": prepared,
             "aim": aim,
-            "queries": queries,
+            "queries": [b"".join(bundle) for bundle in queries],
             "sealed": [sealed(share) for share in self.shares],
-            "request": RETRIEVE + self.head + enclosed + string(aim) + uint(4400),
+            "request": RETRIEVE + self.head + enclosed + string(aim) + span + uint(4400),
             "ask": {"share": share, "request": ask, "reply": sums + chosen(f"{label} answer", 16) + uint(25, False)},
             "reply": reply,
             "unmasked": unmasked,
@@ -173,7 +190,7 @@ class World:
             "damaged_reply": reply[:-1] + bytes([reply[-1] ^ 1]),
         }
 
-    def retrieve(self, about, name, slots, most_servers):
+    def steps(self, about, most_servers):
         """Each step takes as many servers as it can use, up to `most_servers`, and other ones than the step before."""
         steps, left = [], self.scheme.lanes
         while left:
@@ -181,14 +198,27 @@ class World:
             order = sorted(self.shares, key=lambda share: chosen(f"{about} {left} {share}", 4))
             steps.append(sorted(order[: self.scheme.interference + lanes]))
             left -= lanes
-        document = self.library.documents.get(name)
+        return steps
+
+    def search(self, numbers):
+        """The first of a search's four sets."""
+        names, rows = [block_name(number) for number in numbers], self.library.rows
+        fetched = self.fetch("a search", names, self.steps("a search", self.scheme.servers - self.scheme.silent), BLOCKS)
+        return {
+            "numbers": numbers,
+            "blocks": [rows[name].stored if name in rows else b"" for name in names],
+            "set": {key: value for key, value in fetched.items() if key not in ("slot", "lanes", "damaged_reply")},
+        }
+
+    def retrieve(self, about, name, slots, most_servers):
+        document, steps = self.library.documents.get(name), self.steps(about, most_servers)
         outcome = "missing" if document is None else "long" if len(pack(self.scheme, document)) > slots else "found"
         return {
             "about": about,
             "name": name,
             "outcome": outcome,
             "document": document if outcome == "found" else None,
-            "slots": [self.fetch(f"{about} {part}", part_name(name, part), steps) for part in range(slots)],
+            "slots": [self.fetch(f"{about} {part}", [part_name(name, part)], steps) for part in range(slots)],
         }
 
     def vectors(self):
@@ -235,6 +265,7 @@ class World:
                 self.retrieve("a plain retrieval of a long document", LONG, 1, usual),
                 self.retrieve("a long retrieval", LONG, 4, usual),
             ],
+            "search": self.search([2, 0, 7, 1]),
         }
 
 

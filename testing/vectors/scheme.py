@@ -79,6 +79,8 @@ class Scheme:
         self.runs = self.lanes * self.slices
         self.answer_bytes = round_up(ceiling(self.binding_bytes + 8 + self.slot_bytes, self.runs), 64)
         self.padded_bytes = self.answer_bytes * self.runs
+        widest = self.answer_bytes // 4 // 64 * 64
+        self.block_width = widest if widest % 256 else widest - 64
 
     def alpha(self, share):
         return self.seats + share

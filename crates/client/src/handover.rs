@@ -14,7 +14,7 @@ use lanternfold_net::gather::Gathered;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Head, Index, Limits, TextIndex};
 use lanternfold_protocol::messages::Fold;
-use lanternfold_protocol::queries::Secrets;
+use lanternfold_protocol::queries::{Secrets, Span};
 use lanternfold_scheme::Scheme;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
@@ -43,12 +43,15 @@ pub enum Purpose {
 
 /// What the secret half needs to aim one set of queries.
 pub struct Order {
-    /// Which of the class's slots the queries are for.
+    /// Which of the retrieval's sets it is.
     pub part: usize,
     pub head: Head,
-    /// A copy of the index that covers `head`. It never changes, so reading it takes no lock.
+    /// A copy of the index that covers `head`, or for a search that of the blocks alone. It never changes, so reading
+    /// it takes no lock.
     pub index: Arc<Index>,
     pub scheme: Scheme,
+    /// The scheme as wide as each slot that is fetched.
+    pub narrow: Scheme,
     pub limits: Limits,
     pub secrets: Secrets,
 }
@@ -114,8 +117,12 @@ impl Purpose {
     pub fn sets(self) -> usize {
         match self {
             Self::Document(class) => class.slots(),
-            Self::Search { .. } => TextIndex::BLOCKS_IN_A_SEARCH,
+            Self::Search { .. } => TextIndex::BLOCKS_IN_A_SEARCH / Span::Blocks.slots(),
         }
+    }
+
+    pub fn span(self) -> Span {
+        if matches!(self, Self::Search { .. }) { Span::Blocks } else { Span::Documents }
     }
 }
 

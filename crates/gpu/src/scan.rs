@@ -138,6 +138,10 @@ impl<P: Scannable> Scan<P> for CardScan<P> {
         self.processor.largest_batch()
     }
 
+    fn processor_threads(&self) -> usize {
+        self.processor.processor_threads()
+    }
+
     fn totals(&self) -> Totals {
         let (card, processor) = (self.shared.state.lock().totals, self.processor.totals());
         Totals {

@@ -285,6 +285,11 @@ impl Plan<'_> {
         self.occupancies().filter(|occupancy| occupancy.taken > 0).last().map_or(0, |occupancy| occupancy.stripe + 1)
     }
 
+    pub fn block_stripe_count(&self) -> usize {
+        let width = self.seating.scheme.for_blocks().map(|narrow| narrow.answer_bytes());
+        self.occupancies().filter(|occupancy| occupancy.taken > 0 && Some(occupancy.width) == width).count()
+    }
+
     /// Every stripe touched costs a rewrite, so those already in the plan come first, and then the one with most room.
     fn seat(&mut self, occupant: Occupant, width: usize, not_in: Option<usize>) {
         let scheme = self.seating.scheme;

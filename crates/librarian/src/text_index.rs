@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Generation, GenerationId, Seated, TextIndex};
 use lanternfold_protocol::messages::IndexChange;
+use lanternfold_protocol::queries::Span;
 use lanternfold_scheme::Scheme;
 
 use crate::seating::Plan;
@@ -28,7 +29,7 @@ impl IndexWrite {
         let require = |holds: bool, why: &str| if holds { Ok(()) } else { Err(Refusal::Invalid(why.into())) };
         match change {
             IndexChange::Store { generation, first, blocks } => {
-                require(scheme.for_blocks().is_some(), "this library's slots are too small for an index")?;
+                Span::Blocks.narrowed(scheme)?;
                 require(blocks.iter().all(|block| block.len() <= scheme.block_bytes()), "a block is too long")?;
                 require(first.checked_add(blocks.len() as u32).is_some(), "a block's number is too high")?;
                 let seated = |(block, number)| Seated::new(scheme, generation.block(number).key(), block);

@@ -180,7 +180,10 @@ impl Relay {
 
     /// In milliseconds, and without end if it was refused.
     async fn retrieve(self: Arc<Self>, head: Head) -> f64 {
-        let (started, queries) = (Instant::now(), Aimed { head, sealed: vec![Bytes::new(); 40], aim: Bytes::new() });
+        let (started, queries) = (
+            Instant::now(),
+            Aimed { head, sealed: vec![Bytes::new(); 40], aim: Bytes::new(), span: Default::default() },
+        );
         let mut gathering = Gathering::new(&self.members, &[0], &self.records, Breadth::Fitted, &queries, 1);
         match timeout(Duration::from_secs(4), gathering.enough()).await {
             Ok(Ok(_)) => started.elapsed().as_secs_f64() * 1000.0,

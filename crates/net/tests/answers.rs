@@ -138,10 +138,16 @@ async fn last_of(retrievals: usize, script: Script) -> Result<Cost, Refusal> {
     for _ in 0..retrievals {
         let (scans, sums, started) = (take(|one| &one.scans), take(|one| &one.sums), Instant::now());
         let sealed = vec![Bytes::new(); 40];
-        let gathered =
-            Gathering::new(&members, &[0], &records, Breadth::Fitted, &Aimed { head, sealed, aim: Bytes::new() }, 7)
-                .enough()
-                .await?;
+        let gathered = Gathering::new(
+            &members,
+            &[0],
+            &records,
+            Breadth::Fitted,
+            &Aimed { head, sealed, aim: Bytes::new(), span: Default::default() },
+            7,
+        )
+        .enough()
+        .await?;
         assert!(scheme().are_steps(&gathered.fold(&scheme()).unwrap().shares()));
         let (scans, sums) = (take(|one| &one.scans) - scans, take(|one| &one.sums) - sums);
         last = Some(Cost { scans, sums, milliseconds: started.elapsed().as_millis() });

@@ -56,6 +56,7 @@ pub fn of_request(request: &Request, scheme: &Scheme) -> Cost {
     use Request::*;
     let cost = |retrievals, bytes| Cost { retrievals, bytes };
     match request {
+        // A query for blocks scans far less, but its sums are as many bytes to mask, send and fold. So a search costs 4.
         Ask(_) | Retrieve(_) => cost(1.0, Bytes::None),
         // Its signature and every key in it are checked.
         OfferRoster(_) => cost(1.0, Bytes::Like(1 << 20)),

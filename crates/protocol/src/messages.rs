@@ -9,6 +9,7 @@ use crate::catalog::{
     Change, CheckpointId, Generation, GenerationId, Head, MAX_STRIPES, Name, Person, Piece, Receipt, SnapshotId,
     TextIndex, WriteId,
 };
+use crate::queries::Span;
 use crate::refusal::printable_if_any;
 use crate::trust::encoding::{at_most, decode_sharing, decode_start, encode, shared, shared_list};
 use crate::trust::{Digest, Mask, MaskNonce, PublicKey, Role, Roster, Signature, Signed, Statement};
@@ -349,6 +350,8 @@ pub struct Ask {
     pub sealed: Bytes,
     /// What finishes the query. It is the same for all shares.
     pub aim: Bytes,
+    /// The stripes that it covers.
+    pub span: Span,
     /// Random, and the same for all servers of one retrieval. Overloaded servers all turn the highest tickets away, so
     /// they shed the same retrievals instead of each spoiling different ones.
     pub ticket: u32,
@@ -366,9 +369,9 @@ impl Ask {
     /// The most answers that one query may list as finished.
     pub const MOST_FINISHED: usize = 256;
 
-    /// A query that lists no earlier answers as finished.
+    /// A query for a document that lists no earlier answers as finished.
     pub fn new(head: Head, sealed: Bytes, aim: Bytes, ticket: u32, widths: Widths) -> Self {
-        Self { head, sealed, aim, ticket, widths, finished: Vec::new(), relay: None }
+        Self { head, sealed, aim, span: Span::Documents, ticket, widths, finished: Vec::new(), relay: None }
     }
 
     /// No sealed query is longer, however large the library grows.
@@ -626,6 +629,8 @@ pub struct Retrieve {
     pub queries: Queries,
     /// What finishes them.
     pub aim: Bytes,
+    /// The stripes that they cover.
+    pub span: Span,
     /// How much longer the reader will wait. A relay with a queue serves those with little left last. It is never passed
     /// on to the servers, which could tell readers from probes by it, and one reader's link from another's.
     pub time_left_ms: u16,

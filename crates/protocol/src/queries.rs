@@ -2,12 +2,24 @@
 
 use bytes::Bytes;
 use lanternfold_scheme::{Pads, Query, Scheme, Slot};
+use serde::{Deserialize, Serialize};
 
-use crate::Members;
-use crate::catalog::{Head, SnapshotId};
+use crate::catalog::{Head, Manifest, SnapshotId};
 use crate::messages::Ask;
 use crate::trust::encoding::{Malformed, encode};
 use crate::trust::{Digest, Mask, MaskSeed, OpeningKey, PublicKey};
+use crate::{Members, Refusal};
+
+/// The stripes that a set of queries covers. Every peer sees it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Span {
+    /// All of the snapshot's.
+    #[default]
+    Documents,
+    /// Only those that hold blocks of the index of the text, numbered from 0 in their order. They are narrow, so each
+    /// share's query is a bundle of several, whose answers lie side by side.
+    Blocks,
+}
 
 /// One query for each share, made from randomness alone. It may be sent long before a document is chosen.
 pub struct Prepared {
@@ -20,11 +32,12 @@ pub struct Prepared {
 /// What it takes to aim a set of queries, once, and to read the answers. Nothing else can be done with it.
 pub struct Secrets {
     scheme: Scheme,
-    pads: Pads,
+    span: Span,
+    pads: Vec<Pads>,
     seeds: Vec<MaskSeed>,
 }
 
-/// All that the servers are sent for one slot.
+/// All that the servers are sent for one answer.
 #[derive(Clone)]
 pub struct Aimed {
     /// The snapshot to answer from.
@@ -33,15 +46,38 @@ pub struct Aimed {
     pub sealed: Vec<Bytes>,
     /// The same for every share.
     pub aim: Bytes,
+    /// The stripes that they cover.
+    pub span: Span,
+}
+
+impl Span {
+    /// The slots that one set of queries fetches.
+    pub fn slots(self) -> usize {
+        match self {
+            Self::Documents => 1,
+            Self::Blocks => Scheme::BLOCKS_IN_AN_ANSWER,
+        }
+    }
+
+    /// The library's scheme, with answers as wide as one of those slots.
+    pub fn narrowed(self, scheme: &Scheme) -> Result<Scheme, Refusal> {
+        let narrow = if self == Self::Blocks { scheme.for_blocks() } else { Some(*scheme) };
+        narrow.ok_or_else(|| Refusal::Invalid("this library's slots are too small for an index".into()))
+    }
+
+    /// How many stripes it has at the snapshot that a manifest makes.
+    pub fn stripes(self, manifest: &Manifest) -> usize {
+        (if self == Self::Blocks { manifest.block_stripe_count } else { manifest.stripe_count }) as usize
+    }
 }
 
 impl Prepared {
-    /// For a snapshot with so many stripes, or any other with the same [`Self::side`].
-    pub fn new(members: &Members, stripes: usize) -> Self {
+    /// For a span of so many stripes, or any other number with the same [`Self::side`].
+    pub fn new(members: &Members, span: Span, stripes: usize) -> Self {
         let scheme = members.roster.scheme;
-        let (queries, pads) = scheme.prepare(Ask::stripes(stripes), &mut rand::rng());
+        let (queries, pads) = scheme.prepare_bundle(span.slots(), Ask::stripes(stripes), &mut rand::rng());
         let (sealed, seeds) = queries.iter().enumerate().map(|(share, query)| seal(members, share, query)).unzip();
-        Self { sealed, secrets: Secrets { scheme, pads, seeds } }
+        Self { sealed, secrets: Secrets { scheme, span, pads, seeds } }
     }
 
     /// The length of each factor of a query over a snapshot with so many stripes.
@@ -51,10 +87,10 @@ impl Prepared {
 }
 
 impl Secrets {
-    /// The aim at `slot`, and for each share the mask that its answers will wear.
-    pub fn aim(self, snapshot: SnapshotId, slot: Slot) -> (Bytes, Vec<Mask>) {
-        let aim = self.scheme.aim(self.pads, slot);
-        let aimed = digest_of_aim(snapshot, &aim);
+    /// The aim at these slots of the span, and for each share the mask that its answers will wear.
+    pub fn aim(self, snapshot: SnapshotId, slots: &[Slot]) -> (Bytes, Vec<Mask>) {
+        let aim = self.scheme.aim_bundle(self.pads, slots);
+        let aimed = digest_of_aim(snapshot, self.span, &aim);
         (aim.into(), self.seeds.iter().map(|seed| seed.mask(&aimed)).collect())
     }
 }
@@ -63,7 +99,7 @@ impl Ask {
     /// The prepared query, and the mask for its answer. Sent to another library or share, it does not open.
     pub fn open(&self, library: &PublicKey, share: usize, key: &OpeningKey) -> Result<(Query, Mask), Malformed> {
         let (prepared, seed) = key.open(&Self::context(library, share), &self.sealed)?;
-        Ok((prepared, seed.mask(&digest_of_aim(self.head.id, &self.aim))))
+        Ok((prepared, seed.mask(&digest_of_aim(self.head.id, self.span, &self.aim))))
     }
 
     /// What a query is sealed for.
@@ -78,6 +114,6 @@ pub fn seal(members: &Members, share: usize, query: &Query) -> (Bytes, MaskSeed)
 }
 
 /// What the masks of an aimed query depend on.
-pub fn digest_of_aim(snapshot: SnapshotId, aim: &[u8]) -> Digest {
-    Digest::of(&[&encode(&snapshot), aim].concat())
+pub fn digest_of_aim(snapshot: SnapshotId, span: Span, aim: &[u8]) -> Digest {
+    Digest::of(&[&encode(&(snapshot, span)), aim].concat())
 }

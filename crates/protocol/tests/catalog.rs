@@ -251,7 +251,7 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
         "01", &zeros,                          // number and parent
         "05 06 07",                            // attempt and roster
         "00", &zeros, "00 00 00",              // checkpoint, and those before it
-        "01",                                  // stripe count
+        "01 00",                               // stripes, and how many of them hold blocks
         "02 01 61 01 02 01 00",                // two names: "a" with its slot and length, not a text,
         "01 62 00",                            // and "b" deleted
         "01 06 782061 09 09 37",               // the details of "a"

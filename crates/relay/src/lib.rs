@@ -139,7 +139,7 @@ impl Relay {
     /// A reader's retrieval: checks its shape, gathers the servers' sums, and folds them. It reaches [`Self::gather`]
     /// by way of the `probes` module, which now and then sends a probe beside it.
     async fn retrieve(self: &Arc<Self>, account: &Account, retrieve: Retrieve) -> Result<Vec<Fold>, Refusal> {
-        let Retrieve { head, queries, aim, time_left_ms } = retrieve;
+        let Retrieve { head, queries, aim, span, time_left_ms } = retrieve;
         let members = self.membership.members();
         let scheme = members.roster.scheme;
         let sealed = match queries {
@@ -148,7 +148,7 @@ impl Relay {
         };
         check_shape(&scheme, &sealed, &aim)?;
         let claim = claim(account.id(), Duration::from_millis(time_left_ms.into()));
-        let slices = self.gather_for_reader(members, Aimed { head, sealed, aim }, claim).await;
+        let slices = self.gather_for_reader(members, Aimed { head, sealed, aim, span }, claim).await;
         // Only now. Servers can read this count, and would otherwise know a probe by its not rising.
         self.retrievals.fetch_add(1, Relaxed);
         Ok(slices?.iter().map(|sums| sums.fold(&scheme).expect("enough sums were gathered")).collect())

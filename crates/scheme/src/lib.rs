@@ -9,6 +9,7 @@
 
 #![warn(missing_docs)]
 
+mod bundle;
 mod code;
 mod correct;
 mod decode;

@@ -188,7 +188,7 @@ fn with_one_added(pad: &[u8], at: u32) -> Vec<u8> {
     (0u32..).zip(pad).map(|(position, byte)| byte ^ position.ct_eq(&at).unwrap_u8()).collect()
 }
 
-fn check_length(part: &'static str, bytes: &[u8], expected: usize) -> Result<(), QueryLengthError> {
+pub(crate) fn check_length(part: &'static str, bytes: &[u8], expected: usize) -> Result<(), QueryLengthError> {
     if bytes.len() == expected { Ok(()) } else { Err(QueryLengthError { part, got: bytes.len(), expected }) }
 }
 

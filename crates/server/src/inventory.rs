@@ -59,6 +59,8 @@ pub struct Inventory {
 struct Snapshot {
     id: SnapshotId,
     view: Arc<View<LocalPiece>>,
+    /// Of that view, the pieces that hold blocks, once a search has needed them.
+    blocks: OnceLock<Arc<View<LocalPiece>>>,
     applied_at: Instant,
 }
 
@@ -102,6 +104,11 @@ impl Inventory {
     /// The newest snapshot that has been applied since the start.
     pub fn applied(&self) -> Option<SnapshotId> {
         self.snapshots.back().map(|snapshot| snapshot.id)
+    }
+
+    /// How many stripes that snapshot has.
+    pub fn stripes(&self) -> usize {
+        self.snapshots.back().map_or(0, |snapshot| snapshot.view.stripes())
     }
 
     /// The manifest of the newest snapshot that may have been applied, and so acknowledged, before the start or since.
@@ -194,7 +201,12 @@ impl Inventory {
             self.last_applied = manifest.id();
             if update.manifests.len() - done <= RETAINED_OF_A_BACKLOG {
                 let view = Arc::new(view.clone());
-                self.snapshots.push_back(Snapshot { id: manifest.id(), view, applied_at: Instant::now() });
+                self.snapshots.push_back(Snapshot {
+                    id: manifest.id(),
+                    view,
+                    blocks: OnceLock::new(),
+                    applied_at: Instant::now(),
+                });
             }
         }
     }
@@ -222,6 +234,15 @@ impl Inventory {
             gap.due = gap.due.min(gap.noticed + GRACE_WHILE_A_QUERY_WAITS);
         }
         whole.then(|| Ok(view.clone()))
+    }
+
+    /// As [`Self::view`], of only the pieces that hold blocks. Their length is what tells them apart.
+    pub fn view_of_blocks(&mut self, id: SnapshotId, length: usize) -> Option<Result<Arc<View<LocalPiece>>, Refusal>> {
+        Some(self.view(id)?.map(|whole| {
+            let snapshot = self.snapshots.iter().find(|snapshot| snapshot.id == id).expect("it has a view");
+            let blocks = || whole.pieces().filter(|piece| piece.lanes().len() == length).cloned().collect();
+            snapshot.blocks.get_or_init(|| Arc::new(blocks())).clone()
+        }))
     }
 
     /// The shard at the newest snapshot, if it lacks nothing.

@@ -49,6 +49,8 @@ pub struct Server {
     /// Signals each change to the inventory that anyone waits for.
     changed: Notify,
     scanner: Arc<dyn Scan<LocalPiece>>,
+    /// Searches have a scan of their own, so that they never wait for a turn over all of the documents.
+    block_scanner: Scanner<LocalPiece>,
     /// Each relay has a line of its own, and readers without one share another.
     queue: Queue<Option<PublicKey>>,
     kept: Mutex<Kept>,
@@ -89,6 +91,7 @@ impl Server {
         let root_of_volume = |file| if let File::Volume(root) = file { Some(root) } else { None };
         let volumes = Volumes::new(cell.slice, store.list().await?.into_iter().filter_map(root_of_volume));
         let scheme = members.roster.scheme;
+        let block_width = scheme.for_blocks().unwrap_or(scheme).answer_bytes();
         Ok(Arc::new(Self {
             key,
             opening_key,
@@ -100,6 +103,7 @@ impl Server {
             inventory: Mutex::new(Inventory::new(cell.slice, head, manifests, volumes)),
             changed: Notify::new(),
             queue: Queue::new(Limits { round: SERVER_ROUND, first_places: 64, most_places: scanner.largest_batch() }),
+            block_scanner: Scanner::new(scanner.processor_threads(), scheme.lanes, block_width),
             scanner,
             kept: Mutex::default(),
             queries: AtomicU64::new(0),

@@ -5,13 +5,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use lanternfold_net::gather::history;
 use lanternfold_net::queue::{Claim, Counts};
 use lanternfold_protocol::catalog::{Manifest, Piece, SnapshotId};
 use lanternfold_protocol::messages::*;
+use lanternfold_protocol::queries::Span;
 use lanternfold_protocol::timing::{READER_DEADLINE, RELAY_ROUND};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Account, Peer, Refusal, Service, offload};
+use lanternfold_scheme::Query;
 use tokio::time::Instant;
 
 use crate::Server;
@@ -127,7 +130,7 @@ impl Server {
     /// Opens a sealed query, waits for its snapshot and for room on the scan, and replies with the masked sums that
     /// were asked for. The lanes are kept, in case sums of other widths are wanted.
     async fn answer(self: &Arc<Self>, ask: Ask) -> Result<Answer, Refusal> {
-        let Ask { head, ticket, widths, relay, .. } = ask;
+        let Ask { head, span, ticket, widths, relay, .. } = ask;
         self.queries.fetch_add(1, Relaxed);
         self.kept.lock().release(&ask.finished);
         if widths.iter().any(|width| width > self.scheme.lanes) {
@@ -139,19 +142,33 @@ impl Server {
         if self.inventory.lock().memory_is_damaged {
             return Err(Refusal::Unavailable("this server's memory is damaged".into()));
         }
-        let view = self.soon(|inventory| inventory.view(head.id)).await??;
+        let narrow = span.narrowed(&self.scheme)?;
+        let view = self.soon(|inventory| match span {
+            Span::Documents => inventory.view(head.id),
+            Span::Blocks => inventory.view_of_blocks(head.id, narrow.lanes * narrow.answer_bytes()),
+        });
+        let view = view.await??;
         // A query carries no deadline, which would tell one reader from another. Its sender cancels it when the time is up.
         let claim = Claim { line: relay, ticket, is_hedge: false, deadline: Instant::now() + READER_DEADLINE };
         let (place, stripes) = (self.queue.enter(claim).await?, view.stripes());
-        let query = self.scheme.finish(self.share, &prepared, &ask.aim, Ask::stripes(stripes));
-        let coefficients = query.and_then(|query| self.scheme.expand(&query, Ask::stripes(stripes)));
-        let coefficients = coefficients.map_err(|error| Refusal::Invalid(error.to_string()))?;
+        let queries = self.scheme.finish_bundle(span.slots(), self.share, &prepared, &ask.aim, Ask::stripes(stripes));
+        let expand = |query: &Query| self.scheme.expand(query, Ask::stripes(stripes));
+        let coefficients = queries.and_then(|queries| queries.iter().map(expand).collect::<Result<Vec<_>, _>>());
+        let mut coefficients = coefficients.map_err(|error| Refusal::Invalid(error.to_string()))?;
         let buffer = self.kept.lock().spare_buffer();
-        let lanes = self.scanner.answer_into(view, coefficients, buffer).await;
+        let lanes = match span {
+            Span::Documents => self.scanner.answer_into(view, coefficients.remove(0), buffer).await,
+            Span::Blocks => {
+                let answers =
+                    join_all(coefficients.into_iter().map(|one| self.block_scanner.answer(view.clone(), one)));
+                self.scheme.side_by_side(&narrow, &answers.await, buffer)
+            }
+        };
         place.finish();
         let (bytes, mut unsent) = (lanes.len(), Unsent::new(&self.scheme, self.slice, mask, lanes));
         let sums = unsent.take(widths)?;
-        let id = self.kept.lock().keep(relay, unsent, bytes, stripes);
+        let shard = self.inventory.lock().stripes();
+        let id = self.kept.lock().keep(relay, unsent, bytes, shard);
         Ok(Answer { sums, id, load: self.load() })
     }
 

@@ -198,7 +198,12 @@ fn a_relay_passes_on_no_query_that_is_longer_than_any_library_needs() {
         let (short, long) = (Bytes::from(vec![1; 100]), Bytes::from(vec![1; 100_000]));
         for (query, aim) in [(long.clone(), short.clone()), (short, long)] {
             let queries = Queries::Enclosed(vec![query; library.shape.scheme.servers]);
-            assert!(relay.call(Retrieve { head, queries, aim, time_left_ms: 4400 }).await.is_err());
+            assert!(
+                relay
+                    .call(Retrieve { head, queries, aim, span: Default::default(), time_left_ms: 4400 })
+                    .await
+                    .is_err()
+            );
         }
         sleep(SECOND).await;
         assert!(longest.load(Relaxed) < 100_000);

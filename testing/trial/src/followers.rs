@@ -95,7 +95,9 @@ impl Follow {
         let generated: Generated = profile.generated.as_deref().context("this is not a test library")?.parse()?;
         let client = Client::open(&profile, Options { follow: false, ..Options::default() })?;
         let (snapshot, members) = (client.refresh().await?, client.members());
-        let sealed = Arc::new(Prepared::new(&members, generated.documents.div_ceil(client.scheme().seats)).sealed);
+        let sealed = Arc::new(
+            Prepared::new(&members, Default::default(), generated.documents.div_ceil(client.scheme().seats)).sealed,
+        );
         let relays = members.roster.relays.iter().cycle().take(self.devices).enumerate();
         let follower = |(index, relay): (usize, &Node)| {
             let Profile { secret_key, credential, .. } = own_profile(&profile, &tenant, index)?;

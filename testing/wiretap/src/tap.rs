@@ -243,10 +243,10 @@ impl Tap {
 
     async fn take_every_sum(&self, caller: PublicKey, retrieve: Retrieve) -> Result<Bytes, Refusal> {
         let members = self.pool.members.get().expect("only a relay takes sums");
-        let Retrieve { head, queries: Queries::Enclosed(sealed), aim, .. } = retrieve else {
+        let Retrieve { head, queries: Queries::Enclosed(sealed), aim, span, .. } = retrieve else {
             return Err(Refusal::Missing);
         };
-        let sums = greedy::take_every_sum(members, Aimed { head, sealed, aim }).await;
+        let sums = greedy::take_every_sum(members, Aimed { head, sealed, aim, span }).await;
         let fold = greedy::fold_any_mix(&members.roster.scheme, &sums);
         self.note(caller, true, What::Took(sums));
         self.note(caller, true, What::Replied);

@@ -7,6 +7,8 @@ export type ErrorKind =
   | "throttled"
   | "deadline"
   | "unavailable"
+  /** The index of the text has been replaced since `textIndex` gave it. Ask for it again. */
+  | "superseded"
   /** Something did not verify, or the library shows another history than this device has seen. */
   | "verification"
   /** The sign-in has run out, and could not be renewed. Signing in again will help. */

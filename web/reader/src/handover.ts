@@ -8,7 +8,7 @@
 import type { Index } from "./catalog/index.ts";
 import type { Bytes } from "./protocol/bytes.ts";
 import type { Fold, SnapshotId } from "./protocol/messages.ts";
-import type { Scheme } from "./scheme/settings.ts";
+import type { Scheme, Span } from "./scheme/settings.ts";
 
 /** What a set of queries is made for. */
 export interface Need {
@@ -17,6 +17,7 @@ export interface Need {
   roster: number;
   scheme: Scheme;
   sealingKeys: Bytes[];
+  span: Span;
   side: number;
 }
 
@@ -29,10 +30,10 @@ export interface PreparedSet {
 /** What the secret half needs to aim one set of queries. */
 export interface Order extends Need {
   retrieval: number;
-  /** Which of the retrieval's slots the queries are for. */
+  /** Which of the retrieval's sets it is. */
   part: number;
   snapshot: SnapshotId;
-  /** The index at that snapshot. It is left out if the order before was for the same. */
+  /** The index of the span at that snapshot. It is left out if the order before was for the same. */
   index?: Index;
 }
 

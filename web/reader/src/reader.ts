@@ -1,6 +1,8 @@
 /** Where the caller meets the two halves. This file only carries messages between them, and decides nothing. */
 
+import { BLOCKS_IN_A_SEARCH, nameOfBlock } from "./catalog/blocks.ts";
 import type { ListingUpdate } from "./catalog/listing.ts";
+import type { TextIndex } from "./catalog/manifest.ts";
 import { checkName, lineOf, startOf } from "./catalog/names.ts";
 import { ReaderError } from "./error.ts";
 import type { Start } from "./halves.ts";
@@ -12,6 +14,7 @@ import type { Session } from "./session/session.ts";
 import { connect, type Remote } from "./threads.ts";
 import type {
   About,
+  BlockNumber,
   Config,
   Details,
   GetOptions,
@@ -128,7 +131,30 @@ export class Reader {
       this.#secret.want(number, { name, orText }),
     ]);
     if (opened!.outcome === "failed") throw new ReaderError("verification", opened!.why);
-    return opened!;
+    return opened as Retrieved;
+  }
+
+  /** The index of the documents' text that readers search. It is public. Its `switched` is 0 if the library has none. */
+  textIndex(): Promise<TextIndex> {
+    return this.#network.textIndex();
+  }
+
+  /**
+   * Fetches up to 16 of its blocks. Peers see that a search was made, and neither which blocks nor how many. A number
+   * that is out of range gives an empty block. The promise settles as that of `get` does, and the same rules apply.
+   *
+   * After the error `superseded`, which depends on no block, call `textIndex` and ask again.
+   */
+  async getBlocks(index: TextIndex, numbers: BlockNumber[]): Promise<Uint8Array<ArrayBuffer>[]> {
+    if (numbers.length > BLOCKS_IN_A_SEARCH) throw new ReaderError("input", "a search fetches at most 16 blocks");
+    const blocks = Array.from({ length: BLOCKS_IN_A_SEARCH }, (_, at) => nameOfBlock(index, numbers[at]));
+    const number = this.#retrievals++;
+    const [, { opened }] = await Promise.all([
+      this.#network.retrieveBlocks(number, index.switched),
+      this.#secret.want(number, { blocks }),
+    ]);
+    if (opened!.outcome === "failed") throw new ReaderError("verification", opened!.why);
+    return opened!.outcome === "blocks" ? opened!.blocks.slice(0, numbers.length) : [];
   }
 
   /** Brings the index, which is all that `get` needs, up to the newest snapshot. Call it early to speed the first `get`. */

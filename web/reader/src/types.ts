@@ -40,6 +40,13 @@ export type Retrieved = { snapshot: number } & (
   | { outcome: "long"; parts: number }
 );
 
+/** One block of the index of the text. Those that a reader asks for tell its words. */
+export interface BlockNumber {
+  /** A position in the index's `generations`. */
+  generation: number;
+  block: number;
+}
+
 /** What a lawyer knows a document by, apart from its name. */
 export interface Details {
   title?: string;

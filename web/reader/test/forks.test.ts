@@ -52,7 +52,7 @@ async function historiesWith(checkpointAt: number) {
     for (const name of names.split(" ")) {
       if (id.number === checkpointAt) checkpoint = await checkpointOf(id);
       const commit = encode(Commit, {
-        ...{ number: id.number + 1, parent: id.manifest, roster: 0, checkpoint, stripeCount: 0 },
+        ...{ number: id.number + 1, parent: id.manifest, roster: 0, checkpoint, stripeCount: 0, blockStripeCount: 0 },
         ...{ names: [], details: [], vacated: [], stripes: [], writes: [], textIndex: undefined },
         archive: { ageMs: 0, page: undefined, purged: [], splices: [] },
         attempt: { author: Number(name.endsWith("b")), count: 0 },

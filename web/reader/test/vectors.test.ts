@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { describe, test } from "node:test";
 import { AEAD_AES_128_GCM, CipherSuite, KDF_HKDF_SHA256, KEM_DHKEM_X25519_HKDF_SHA256 } from "hpke";
+import { indexOfBlocks, nameOfBlock } from "../src/catalog/blocks.ts";
 import { applyToIndex, parseIndex } from "../src/catalog/index.ts";
 import { changesOf, Listing } from "../src/catalog/listing.ts";
 import { Contents, openBlob, openChain } from "../src/catalog/manifest.ts";
@@ -14,8 +15,8 @@ import { encodeRequest, Head, Pin, Retrieve, Signed } from "../src/protocol/mess
 import { decode } from "../src/protocol/postcard.ts";
 import { openRoster, verifyPin } from "../src/protocol/roster.ts";
 import { loadZstd } from "../src/protocol/zstd.ts";
-import { aimAt, prepare, unfold } from "../src/scheme/retrieval.ts";
-import { sideOf } from "../src/scheme/settings.ts";
+import { aimAt, columnsOf, noiseBytes, prepare, unfold } from "../src/scheme/retrieval.ts";
+import { forBlocks, sideOf } from "../src/scheme/settings.ts";
 import { masksOf, seal, unmask } from "../src/secret/sealing.ts";
 import { emptyDigest, find, openSeat } from "../src/secret/seat.ts";
 
@@ -104,6 +105,37 @@ for (const file of ["standard", "sliced"]) {
       }
     });
 
+    test("a search's blocks are found, aimed at and opened", async () => {
+      const [{ numbers, blocks, set }, narrow, ofBlocks] = [
+        known.search,
+        forBlocks(scheme)!,
+        indexOfBlocks(scheme, index),
+      ];
+      const [side, empty] = [sideOf(scheme, ofBlocks.stripes), await emptyDigest(scheme)];
+      const names: string[] = numbers.map((block: number) => nameOfBlock(index.textIndex, { generation: 0, block }));
+      const places = names.map((name) => find(scheme, ofBlocks, nameKey(name), empty));
+      const noise = (at: number) =>
+        fromHex(set.noise)
+          .slice(at * noiseBytes(scheme, side))
+          .slice(0, noiseBytes(scheme, side));
+      const aim = concat(places.map(({ slot }, at) => aimAt(scheme, prepare(scheme, side, noise(at)).pads, slot)));
+      const queries = { kind: "enclosed" as const, sealed: set.sealed.map(fromHex) };
+      assert.equal(hex(encodeRequest(Retrieve, { head, queries, aim, span: "blocks", timeLeftMs: 4400 })), set.request);
+
+      const [masks, folds] = [
+        masksOf(set.mask_seeds.map(fromHex), head.id, "blocks", aim),
+        decode(Retrieve.reply, fromHex(set.reply)),
+      ];
+      const unmasked = await Promise.all(folds.map((fold, slice) => unmask(scheme, masks, slice, fold)));
+      for (const [at, place] of places.entries()) {
+        const seat = place.slot % scheme.seats;
+        const lanes = unmasked.map((fold) => unfold(narrow, set.steps, columnsOf(scheme, narrow, at, fold), seat));
+        assert.equal(hex((await openSeat(scheme, place, lanes, narrow)) ?? new Uint8Array()), blocks[at]);
+        const damaged = lanes.map((lane) => flipped(lane, lane.length - 1));
+        await assert.rejects(openSeat(scheme, place, damaged, narrow), Malformed);
+      }
+    });
+
     for (const retrieval of known.retrievals) {
       test(`a retrieval: ${retrieval.about}`, async () => {
         const seats = [];
@@ -121,8 +153,11 @@ for (const file of ["standard", "sliced"]) {
             return seal(library, share, roster.shares[share].sealingKey, seeds[share], query, suite);
           };
           const enclosed = { kind: "enclosed" as const, sealed: await Promise.all(queries.map(sealOne)) };
-          assert.equal(hex(encodeRequest(Retrieve, { head, queries: enclosed, aim, timeLeftMs: 4400 })), slot.request);
-          const masks = masksOf(seeds, head.id, aim);
+          assert.equal(
+            hex(encodeRequest(Retrieve, { head, queries: enclosed, aim, span: "documents", timeLeftMs: 4400 })),
+            slot.request,
+          );
+          const masks = masksOf(seeds, head.id, "documents", aim);
 
           const open = async (reply: string) => {
             const folds = decode(Retrieve.reply, fromHex(reply));

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::ParkingId;
-use lanternfold_protocol::queries::Prepared;
+use lanternfold_protocol::queries::{Prepared, Span};
 use lanternfold_protocol::timing::{ATTEMPT_LATE, PIN_LIFETIME};
 use lanternfold_protocol::trust::PublicKey;
 use lanternfold_protocol::{Members, Peer, offload};
@@ -125,12 +125,12 @@ impl Following {
         }
     }
 
-    /// The set that is at hand if it fits, and otherwise a new one.
-    pub async fn take_ready(&self, members: &Arc<Members>, stripes: usize) -> Ready {
-        let ready = self.ready.lock().take_if(|ready| ready.fits(members, stripes));
+    /// The set that is at hand if it fits, and otherwise a new one. Only queries for documents are made ahead.
+    pub async fn take_ready(&self, members: &Arc<Members>, span: Span, stripes: usize) -> Ready {
+        let ready = self.ready.lock().take_if(|ready| span == Span::Documents && ready.fits(members, stripes));
         match ready {
             Some(ready) => ready,
-            None => Ready::new(members.clone(), stripes).await,
+            None => Ready::new(members.clone(), span, stripes).await,
         }
     }
 }
@@ -142,9 +142,9 @@ impl RosterCheck {
 }
 
 impl Ready {
-    pub async fn new(members: Arc<Members>, stripes: usize) -> Self {
+    pub async fn new(members: Arc<Members>, span: Span, stripes: usize) -> Self {
         let made_for = Self::need(&members, stripes);
-        Self { prepared: offload(move || Prepared::new(&members, stripes)).await, made_for, parking: None }
+        Self { prepared: offload(move || Prepared::new(&members, span, stripes)).await, made_for, parking: None }
     }
 
     fn fits(&self, members: &Members, stripes: usize) -> bool {

@@ -12,6 +12,7 @@ use lanternfold_protocol::catalog::{Head, Index, Limits, ReadersPart};
 use lanternfold_protocol::queries::{Aimed, Prepared};
 use lanternfold_protocol::timing::{ATTEMPT_LATE, LONG_CATCH_UP};
 use lanternfold_protocol::{Peer, Refusal};
+use lanternfold_scheme::Scheme;
 use tokio::time::{Instant, timeout};
 
 use super::failover::{Attempt, AttemptError, Failover, LONGEST_DOWNLOAD};
@@ -37,6 +38,7 @@ struct Retrieval<'a> {
 }
 
 /// A snapshot that queries can be made for.
+#[derive(Clone)]
 struct Snapshot {
     head: Head,
     index: Arc<Index>,
@@ -199,15 +201,19 @@ impl Retrieval<'_> {
         Ok(Snapshot { head, index, stripes })
     }
 
-    /// A search's blocks were chosen for one index of the text, which must be this snapshot's. That is public.
-    fn check_text_index(&self, snapshot: &Snapshot) -> Result<(), AttemptError> {
-        match self.purpose {
-            Purpose::Search { switched } if switched > snapshot.head.number() => Err(AttemptError::Afresh),
-            Purpose::Search { switched } if switched != snapshot.index.text_index().switched => {
-                Err(AttemptError::Final(Error::Superseded))
-            }
-            _ => Ok(()),
+    /// As much of a snapshot as the queries cover.
+    fn spanned(&self, snapshot: &Snapshot, scheme: &Scheme) -> Result<Snapshot, AttemptError> {
+        let (Purpose::Search { switched }, head) = (self.purpose, snapshot.head) else { return Ok(snapshot.clone()) };
+        // The blocks were chosen for one index of the text, which must be this snapshot's. That is public.
+        if switched > head.number() {
+            return Err(AttemptError::Afresh);
         }
+        if switched != snapshot.index.text_index().switched {
+            return Err(AttemptError::Final(Error::Superseded));
+        }
+        let index = snapshot.index.of_blocks(scheme, head.id).ok().flatten().ok_or(AttemptError::Afresh)?;
+        let stripes = index.stripes_at(head.id).ok().flatten().expect("it was made for this head");
+        Ok(Snapshot { head, index: index.into(), stripes })
     }
 
     /// For each slot, has the secret half aim a set of queries, and sends it.
@@ -219,18 +225,19 @@ impl Retrieval<'_> {
     ) -> Result<Vec<Fetched>, AttemptError> {
         let (half, members, head) = (self.half, &self.half.members(), snapshot.head);
         let (scheme, limits) = (members.roster.scheme, Limits::of(&members.roster));
-        self.check_text_index(snapshot)?;
+        let (span, snapshot) = (self.purpose.span(), &self.spanned(snapshot, &scheme)?);
+        let narrow = span.narrowed(&scheme).map_err(|refusal| AttemptError::Final(refusal.into()))?;
         let fetch = |part| async move {
-            let Ready { prepared, parking, .. } = half.following.take_ready(members, snapshot.stripes).await;
+            let Ready { prepared, parking, .. } = half.following.take_ready(members, span, snapshot.stripes).await;
             let Prepared { sealed, secrets } = prepared;
-            let order = Order { part, head, index: snapshot.index.clone(), scheme, limits, secrets };
+            let order = Order { part, head, index: snapshot.index.clone(), scheme, narrow, limits, secrets };
             // Read before the aiming, or it would time that for the relay, with no noise from the line.
             let time_left = attempt.time_left();
             let Aim { number, bytes } = self.aimer.aim(order).await?;
 
             let is_there = |relay| attempt.route.relay().is_some_and(|own| own.node.key == relay);
             let parked = parking.filter(|parking| parking.is_kept && is_there(parking.relay)).map(|parking| parking.id);
-            let (queries, sent) = (Aimed { head, sealed, aim: bytes }, self.began.elapsed());
+            let (queries, sent) = (Aimed { head, sealed, aim: bytes, span }, self.began.elapsed());
             let answered = half.send(&attempt.route, members, queries, parked, time_left).await?;
             let course = Course { pinned_first, sent_ahead: parked.is_some(), sent, replied: self.began.elapsed() };
             Ok(Fetched { set: number, answered, course })

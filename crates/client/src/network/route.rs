@@ -45,9 +45,9 @@ impl NetworkHalf {
     ) -> Result<Answered, Refusal> {
         let scheme = members.roster.scheme;
         if let Route::Relay(relay) = route {
-            let Aimed { head, sealed, aim } = queries;
+            let Aimed { head, sealed, aim, span } = queries;
             let time_left_ms = time_left.as_millis().try_into().unwrap_or(u16::MAX);
-            let retrieve = |queries| relay.call(Retrieve { head, queries, aim: aim.clone(), time_left_ms });
+            let retrieve = |queries| relay.call(Retrieve { head, queries, aim: aim.clone(), span, time_left_ms });
             let Folds(folds) = match OptionFuture::from(parked.map(|id| retrieve(Queries::Parked(id)))).await {
                 // The same queries with the same aim show the relay nothing new.
                 None | Some(Err(Refusal::Missing)) => retrieve(Queries::Enclosed(sealed)).await?,

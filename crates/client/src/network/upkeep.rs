@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::Prepare;
+use lanternfold_protocol::queries::Span;
 use lanternfold_protocol::timing::{NEWS_PAUSE, PARKING_LIFETIME, PIN_LIFETIME, READER_DEADLINE};
 use lanternfold_protocol::trust::PublicKey;
 use lanternfold_protocol::{Peer, Refusal, offload};
@@ -76,7 +77,7 @@ impl NetworkHalf {
         if let Some(stripes) = stripes.filter(|_| self.options.prepare)
             && !self.following.is_ready_for(&members, stripes)
         {
-            self.following.keep_ready(Ready::new(members, stripes).await);
+            self.following.keep_ready(Ready::new(members, Span::Documents, stripes).await);
         }
         self.index.tidy().await;
         Ok(())

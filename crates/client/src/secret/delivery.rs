@@ -67,7 +67,7 @@ impl Delivery {
             Replies::Answers(slices) => opener.open_answers(slices),
         };
         // The empty slots past the document's end count too, or damage aimed at one would find out where that is.
-        let opened: Vec<_> = self.parts.iter().map(open).collect();
+        let opened: Vec<_> = self.parts.iter().flat_map(open).collect();
         opened.into_iter().collect()
     }
 

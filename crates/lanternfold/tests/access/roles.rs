@@ -31,7 +31,14 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (Ask::new(head, "".into(), "".into(), 0, [1].into_iter().collect()).into(), &[Reader, Writer, Admin, Relay]),
         (Pin([0; 16]).into(), &[Reader, Writer, Admin]),
         (
-            Retrieve { head, queries: Queries::Enclosed(Vec::new()), aim: "".into(), time_left_ms: 4400 }.into(),
+            Retrieve {
+                head,
+                queries: Queries::Enclosed(Vec::new()),
+                aim: "".into(),
+                span: Default::default(),
+                time_left_ms: 4400,
+            }
+            .into(),
             &[Reader, Writer, Admin],
         ),
         (GetPiece { root: digest, share: 0 }.into(), &[Server, Librarian, Admin]),
@@ -200,7 +207,13 @@ async fn a_credential_over_its_rate_is_held_to_it_and_starves_nobody() {
         loop {
             let asked = server.call(Ask::new(head, "".into(), "".into(), 0, [1].into_iter().collect())).await.err();
             let retrieved = relay
-                .call(Retrieve { head, queries: Queries::Enclosed(Vec::new()), aim: "".into(), time_left_ms: 4400 })
+                .call(Retrieve {
+                    head,
+                    queries: Queries::Enclosed(Vec::new()),
+                    aim: "".into(),
+                    span: Default::default(),
+                    time_left_ms: 4400,
+                })
                 .await
                 .err();
             for (taken, refusal) in taken.iter().zip([asked, retrieved]) {

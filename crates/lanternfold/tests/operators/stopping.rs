@@ -6,7 +6,7 @@ use lanternfold::deploy::generated::Sizes;
 use lanternfold::deploy::local::{Plan, Signal};
 use lanternfold_client::{Client, Options};
 use lanternfold_protocol::messages::{Ask, GetStatus};
-use lanternfold_protocol::queries::Prepared;
+use lanternfold_protocol::queries::{Prepared, Span};
 use lanternfold_protocol::trust::Role;
 use tokio::time::sleep;
 
@@ -26,8 +26,8 @@ fn at_sigterm_a_server_answers_every_query_that_it_has_taken() {
         let members = client.members();
         let (server, scheme) = (&members.cells[0][0], members.roster.scheme);
         let head = server.call(GetStatus).await.unwrap().head.unwrap();
-        let Prepared { sealed, secrets } = Prepared::new(&members, 40);
-        let (aim, _) = secrets.aim(head.id, scheme.slot(0, 0));
+        let Prepared { sealed, secrets } = Prepared::new(&members, Span::Documents, 40);
+        let (aim, _) = secrets.aim(head.id, &[scheme.slot(0, 0)]);
 
         // The signal has to find queries under way. A round in which nearly all were answered first shows nothing.
         for _ in 0..50 {

@@ -87,6 +87,7 @@ impl Committer {
             earlier_checkpoints: checkpoint
                 .map_or(parent.earlier_checkpoints, |_| [parent.checkpoint.number, first, second]),
             stripe_count,
+            block_stripe_count: plan.block_stripe_count() as u32,
             details: plan.details(),
             vacated: plan.vacated(),
             names: plan.names.into_iter().collect(),

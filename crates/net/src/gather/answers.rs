@@ -160,8 +160,12 @@ impl Gathering {
         let call = match request {
             Request::Ask { widths, is_urgent } => {
                 let (ticket, finished) = (if is_urgent { 0 } else { self.ticket }, record.lock().take_finished());
-                let Aimed { head, sealed, aim } = &self.queries;
-                let ask = Ask { finished, ..Ask::new(*head, sealed[*share].clone(), aim.clone(), ticket, widths) };
+                let Aimed { head, sealed, aim, span } = &self.queries;
+                let ask = Ask {
+                    span: *span,
+                    finished,
+                    ..Ask::new(*head, sealed[*share].clone(), aim.clone(), ticket, widths)
+                };
                 let outstanding = Outstanding::new(record.clone());
                 async move {
                     let Answer { sums, id, load } = peer.call(ask).await?;

@@ -116,6 +116,29 @@ impl Index {
         Ok(Some(Found { location: Location { slot, name: *name, width, digest }, stripes }))
     }
 
+    /// The index of the snapshot `pinned` as if it had only the stripes that hold blocks, which is how a search's queries
+    /// number them. `None` as for [`Self::find`]. Nothing here is secret.
+    pub fn of_blocks(&self, scheme: &Scheme, pinned: SnapshotId) -> Result<Option<Self>, Fork> {
+        let Some((first, count)) = self.way_back(pinned)? else { return Ok(None) };
+        let (mut keys, mut stripes) = (self.keys.clone(), self.stripes.clone());
+        stripes.resize(count, Bound::default());
+        keys.resize(count * scheme.seats, FREE);
+        for step in self.steps.range(first..).rev() {
+            for &(slot, before, _) in
+                step.slots.iter().rev().filter(|change| (change.0 as usize) < count * scheme.seats)
+            {
+                keys[slot as usize] = before;
+            }
+            for &(number, before) in step.stripes.iter().rev().filter(|change| (change.0 as usize) < count) {
+                stripes[number as usize] = before;
+            }
+        }
+        let width = scheme.for_blocks().map(|narrow| narrow.answer_bytes() as u32);
+        let all = stripes.into_iter().zip(keys.chunks(scheme.seats));
+        let (stripes, keys): (_, Vec<_>) = all.filter(|(stripe, _)| Some(stripe.width) == width).unzip();
+        Ok(Some(Self { id: pinned, keys: keys.concat(), stripes, empty: self.empty.clone(), ..Self::default() }))
+    }
+
     /// Returns the key that the slot had, or `None` if no stripe could have such a slot.
     fn set(&mut self, slot: Slot, key: u64) -> Option<u64> {
         let slot = Some(slot.0 as usize).filter(|slot| slot / 256 < self.stripes.len())?;

@@ -41,6 +41,8 @@ pub struct Commit {
     pub earlier_checkpoints: [u64; 3],
     /// The number of stripes afterwards.
     pub stripe_count: u32,
+    /// How many of those hold blocks of the index of the text. A relay needs it for its probes.
+    pub block_stripe_count: u32,
     /// `None` deletes.
     #[serde(deserialize_with = "stored_names")]
     pub names: Vec<(Name, Option<Entry>)>,
@@ -115,7 +117,8 @@ impl Manifest {
     pub fn parse(bytes: Bytes) -> Result<Self, Malformed> {
         let body = bytes.strip_prefix(&[FORMAT]).filter(|_| bytes.len() <= Self::MAX_BYTES);
         let commit: Commit = decode(body.ok_or(Malformed)?)?;
-        if commit.checkpoint.number >= commit.number || commit.stripe_count > MAX_STRIPES {
+        if commit.checkpoint.number >= commit.number || commit.stripe_count.max(commit.block_stripe_count) > MAX_STRIPES
+        {
             return Err(Malformed);
         }
         Ok(Self { commit, digest: Digest::of(&bytes), bytes })

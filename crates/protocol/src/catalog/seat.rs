@@ -87,7 +87,13 @@ impl Location {
     /// Every decoded byte is hashed, in the same time for any document or none: damage aimed at bytes that went
     /// unchecked would reveal the document's length or seat by passing.
     pub fn open(&self, scheme: &Scheme, slices: &[Vec<u8>]) -> Result<Option<Vec<u8>>, Forged> {
-        let mut padded = scheme.assemble(slices, scheme.capacity(self.width));
+        self.open_narrow(scheme, scheme, slices)
+    }
+
+    /// As [`Self::open`], where only as many columns were fetched as the `narrow` scheme has. The rest count as zeros.
+    pub fn open_narrow(&self, scheme: &Scheme, narrow: &Scheme, slices: &[Vec<u8>]) -> Result<Option<Vec<u8>>, Forged> {
+        let mut padded = narrow.assemble(slices, scheme.capacity(self.width));
+        padded.resize(scheme.padded_bytes(), 0);
         if climb(scheme, scheme.stripe_and_seat(self.slot).1, &padded) != self.digest {
             return Err(Forged);
         }

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use lanternfold_net::gather::Gathered;
 use lanternfold_protocol::messages::{Ask, Sum};
-use lanternfold_protocol::queries::Aimed;
+use lanternfold_protocol::queries::{Aimed, Span};
 use lanternfold_protocol::trust::{Mask, PublicKey};
 use lanternfold_protocol::{Members, Peer, offload};
 use lanternfold_scheme::{Fingerprint, Fingerprinter, Fingerprints};
@@ -91,7 +91,7 @@ impl Relay {
 
     async fn answers_rightly(&self, members: &Members, server: &Arc<Peer>) -> Option<bool> {
         let ((cell, share), head) = (members.roster.cell_and_share(&server.node.key)?, self.status.lock().head?);
-        let case = Case::new(self.prepare_probe(head).await.ok()?, cell.slice);
+        let case = Case::new(self.prepare_probe(head, Span::Documents).await.ok()?, cell.slice);
         let answer = case.ask(vec![(share, server)], 0).await.pop()?;
         Some(self.examine(&case, &[answer], 1).await?.is_empty())
     }
@@ -120,13 +120,13 @@ impl Case {
         let seal = move || {
             // The query is finished already, and an aim of zeros leaves it as it is.
             let (same, aim) = (repeat_n(&probe.first_queries[round], scheme.servers), vec![0; probe.queries.aim.len()]);
-            seal_all(&probe.members, probe.queries.head, same, aim.into())
+            seal_all(&probe.members, probe.queries.head, probe.queries.span, same, aim.into())
         };
-        let (Aimed { head, sealed, aim }, masks) = offload(seal).await;
+        let (Aimed { head, sealed, aim, span }, masks) = offload(seal).await;
         let call = async |(share, server): (usize, &Arc<Peer>)| {
             // The lowest ticket is the last that a full server turns away.
             let ask = Ask::new(head, sealed[share].clone(), aim.clone(), 0, [self.width].into_iter().collect());
-            let sums = server.call(ask).await.ok()?.sums.0;
+            let sums = server.call(Ask { span, ..ask }).await.ok()?.sums.0;
             let sum = sums.into_iter().find(|sum| sum.masked.len() == scheme.answer_bytes())?;
             Some((share, self.fingerprint(&masks[share], sum)))
         };

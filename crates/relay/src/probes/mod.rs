@@ -4,10 +4,10 @@
 //! empty slot, and checks those. A liar will spare every query that it can tell is one of these *probes*, so a probe
 //! takes the very path of a reader's retrieval, and comes in two kinds that between them look like any:
 //!
-//! - A *twin* leaves together with a reader's retrieval, with the same head and the same claim on the queue. A coin says
+//! - A *twin* leaves together with a reader's retrieval, with the same head and span, and the same claim on the queue. A coin says
 //!   which goes first.
 //! - *Lone* probes come at random times. With a pin of their own they replay what went with some reader's pin: as many
-//!   queries, as long after its start or its end, and as many snapshots behind.
+//!   queries of the same span, as long after its start or its end, and as many snapshots behind.
 //!
 //! [`pace`] says when to probe, [`examine`] finds out who lied, and [`exclusions`] says for how long they are left out.
 
@@ -25,7 +25,7 @@ use lanternfold_net::gather::Gathered;
 use lanternfold_net::queue::Claim;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Ask, GetStatus, PinRound};
-use lanternfold_protocol::queries::{Aimed, digest_of_aim, seal};
+use lanternfold_protocol::queries::{Aimed, Span, digest_of_aim, seal};
 use lanternfold_protocol::timing::READER_DEADLINE;
 use lanternfold_protocol::trust::{Mask, PublicKey};
 use lanternfold_protocol::{Account, AccountId, Members, Peer, Refusal, offload};
@@ -87,10 +87,10 @@ impl Relay {
         queries: Aimed,
         claim: Claim<AccountId>,
     ) -> Result<Vec<Gathered>, Refusal> {
-        let head = queries.head;
-        let (timing, twin_goes_first) = self.probes.pace.lock().note_reader(&head);
+        let (head, span) = (queries.head, queries.span);
+        let (timing, twin_goes_first) = self.probes.pace.lock().note_reader(&head, span);
         let twin = match twin_goes_first.filter(|_| !self.is_personal) {
-            Some(_) => timeout(TWIN_LIMIT, self.prepare_probe(head)).await.ok().and_then(Result::ok),
+            Some(_) => timeout(TWIN_LIMIT, self.prepare_probe(head, span)).await.ok().and_then(Result::ok),
             None => None,
         };
         let relay = self.clone();
@@ -139,7 +139,7 @@ impl Relay {
     async fn prepare_visit(&self, visit: &[Timing], pinned: Option<Head>) -> Result<Vec<Probe>, Refusal> {
         self.probes.pace.lock().forget_void_heads(&self.membership.members().roster);
         let heads = self.probes.pace.lock().heads_for(visit, pinned).ok_or(Refusal::Behind)?;
-        try_join_all(heads.into_iter().map(|head| self.prepare_probe(head))).await
+        try_join_all(heads.into_iter().zip(visit).map(|(head, timing)| self.prepare_probe(head, timing.span))).await
     }
 
     async fn send_visit(&self, visit: &[Timing], probes: Vec<Probe>, from: Instant) {
@@ -151,11 +151,11 @@ impl Relay {
     }
 
     /// To as few servers as can lie, these queries are like any others, and they touch every byte of a shard.
-    async fn prepare_probe(&self, head: Head) -> Result<Probe, Refusal> {
+    async fn prepare_probe(&self, head: Head, span: Span) -> Result<Probe, Refusal> {
         let members = self.membership.members();
         members.verify(&head)?;
-        let stripes = self.manifest(&Account::own(), head.id).await?.stripe_count as usize;
-        Ok(offload(move || Probe::new(members, head, stripes)).await)
+        let stripes = span.stripes(&*self.manifest(&Account::own(), head.id).await?);
+        Ok(offload(move || Probe::new(members, head, span, stripes)).await)
     }
 
     async fn send_probe(&self, probe: Probe, claim: Claim<AccountId>) -> Result<(), Refusal> {
@@ -186,15 +186,16 @@ impl Relay {
 
 impl Probe {
     /// Aimed at the empty stripe after the last.
-    fn new(members: Arc<Members>, head: Head, stripes: usize) -> Self {
+    fn new(members: Arc<Members>, head: Head, span: Span, stripes: usize) -> Self {
         let scheme = members.roster.scheme;
-        let (prepared, pads) = scheme.prepare(Ask::stripes(stripes), &mut rand::rng());
-        let aim = Bytes::from(scheme.aim(pads, scheme.slot(stripes, 0)));
+        let (prepared, pads) = scheme.prepare_bundle(span.slots(), Ask::stripes(stripes), &mut rand::rng());
+        let aim = Bytes::from(scheme.aim_bundle(pads, &vec![scheme.slot(stripes, 0); span.slots()]));
         let finish = |share| {
-            scheme.finish(share, &prepared[share], &aim, Ask::stripes(stripes)).expect("the aim fits its queries")
+            let finished = scheme.finish_bundle(span.slots(), share, &prepared[share], &aim, Ask::stripes(stripes));
+            Query::joined(&finished.expect("the aim fits its queries"))
         };
         let first_queries = (0..scheme.examination_rounds()).map(finish).collect();
-        let (queries, masks) = seal_all(&members, head, &prepared, aim);
+        let (queries, masks) = seal_all(&members, head, span, &prepared, aim);
         Self { members, queries, first_queries, masks }
     }
 }
@@ -203,11 +204,12 @@ impl Probe {
 fn seal_all<'a>(
     members: &Members,
     head: Head,
+    span: Span,
     prepared: impl IntoIterator<Item = &'a Query>,
     aim: Bytes,
 ) -> (Aimed, Vec<Mask>) {
-    let aimed = digest_of_aim(head.id, &aim);
+    let aimed = digest_of_aim(head.id, span, &aim);
     let sealed = prepared.into_iter().enumerate().map(|(share, query)| seal(members, share, query));
     let (sealed, masks) = sealed.map(|(sealed, seed)| (sealed, seed.mask(&aimed))).unzip();
-    (Aimed { head, sealed, aim }, masks)
+    (Aimed { head, sealed, aim, span }, masks)
 }

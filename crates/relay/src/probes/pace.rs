@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use lanternfold_protocol::catalog::Head;
+use lanternfold_protocol::queries::Span;
 use lanternfold_protocol::trust::{PublicKey, Roster};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -70,6 +71,7 @@ pub struct Timing {
     pub is_beside_pin: bool,
     pub delay: Duration,
     snapshots_behind: u64,
+    pub span: Span,
 }
 
 /// A count in which the past fades.
@@ -110,7 +112,7 @@ impl Pace {
     }
 
     /// A reader's retrieval has come. Returns its timing and, if it is to have a twin, whether that goes first.
-    pub fn note_reader(&mut self, head: &Head) -> (Timing, Option<bool>) {
+    pub fn note_reader(&mut self, head: &Head, span: Span) -> (Timing, Option<bool>) {
         self.last_reader = Some(Instant::now());
         let readers = self.readers.add(1.0) / MEMORY.as_secs_f64();
         let chance = self.twins_per_second(readers) / readers;
@@ -119,6 +121,7 @@ impl Pace {
             is_beside_pin: self.last_pin.is_some_and(|(_, began)| began),
             delay: self.last_pin.map_or(Duration::ZERO, |(at, _)| at.elapsed().min(LONGEST_DELAY)),
             snapshots_behind: self.heads.back().map_or(0, |newest| newest.number().saturating_sub(head.number())),
+            span,
         };
         (timing, self.rng.random_bool(chance).then(|| self.rng.random()))
     }
@@ -241,7 +244,7 @@ mod tests {
         pace.note_pin(head(8));
         for (pause, number) in [(90, 8), (0, 8), (5, 7)] {
             tokio::time::advance(Duration::from_millis(pause)).await;
-            let (timing, _) = pace.note_reader(&head(number));
+            let (timing, _) = pace.note_reader(&head(number), Span::Documents);
             pace.learn(timing);
         }
         let visit = pace.draw_visit();
@@ -251,6 +254,6 @@ mod tests {
         assert!(!visit[0].is_beside_pin);
 
         pace.note_pin_begun();
-        assert!(pace.note_reader(&head(9)).0.is_beside_pin);
+        assert!(pace.note_reader(&head(9), Span::Documents).0.is_beside_pin);
     }
 }

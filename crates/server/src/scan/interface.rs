@@ -20,6 +20,11 @@ pub trait Scan<P>: Send + Sync {
     /// The most queries that it should be given at once.
     fn largest_batch(&self) -> usize;
 
+    /// The threads that the processor may give to a second scan, of the few stripes that hold blocks.
+    fn processor_threads(&self) -> usize {
+        0
+    }
+
     /// The work done so far.
     fn totals(&self) -> Totals;
 }
@@ -36,6 +41,10 @@ impl<P: Scannable> Scan<P> for Scanner<P> {
 
     fn largest_batch(&self) -> usize {
         Scanner::largest_batch(self)
+    }
+
+    fn processor_threads(&self) -> usize {
+        self.threads
     }
 
     fn totals(&self) -> Totals {

@@ -20,7 +20,7 @@ const LARGEST_BATCH: usize = 256;
 /// A scan and its threads, which end when it is dropped.
 pub struct Scanner<P> {
     shared: Arc<Shared<P>>,
-    threads: usize,
+    pub(super) threads: usize,
 }
 
 /// Running totals, from which rates and the mean batch follow.

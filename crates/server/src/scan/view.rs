@@ -48,6 +48,15 @@ impl<P> View<P> {
     }
 }
 
+impl<P> FromIterator<Arc<P>> for View<P> {
+    fn from_iter<I: IntoIterator<Item = Arc<P>>>(pieces: I) -> Self {
+        let (pieces, mut view) = (Vec::from_iter(pieces), Self::default());
+        view.resize(pieces.len());
+        pieces.into_iter().enumerate().for_each(|(stripe, piece)| view.set(stripe, Some(piece)));
+        view
+    }
+}
+
 impl<P> Default for View<P> {
     fn default() -> Self {
         Self { blocks: Vec::new(), stripes: 0 }

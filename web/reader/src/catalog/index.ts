@@ -2,7 +2,7 @@
 
 import { type Bytes, discard, readU32 } from "../protocol/bytes.ts";
 import { Input } from "../protocol/postcard.ts";
-import { type Manifest, readHeader } from "./manifest.ts";
+import { type Manifest, readHeader, TextIndex } from "./manifest.ts";
 import { nameKey } from "./names.ts";
 
 /** It is plain data, so that it can be posted to the secret half. */
@@ -13,6 +13,7 @@ export interface Index {
   widths: Int32Array;
   /** Eight words for each stripe. */
   digests: Int32Array;
+  textIndex: TextIndex;
 }
 
 /** The two words that the index holds of a name's hash. The lowest bit is set so that they are never both 0. */
@@ -26,8 +27,9 @@ export function parseIndex(section: Bytes): Index {
   const input = new Input(section);
   const [stripes, slots] = readHeader(input, 2).counts;
   const [widths, digests, keys] = [4 * stripes, 32 * stripes, 8 * slots].map((bytes) => wordsOf(input.take(bytes)));
+  const textIndex = detached(TextIndex.read(input));
   discard(section);
-  return { stripes, keys, widths, digests };
+  return { stripes, keys, widths, digests, textIndex };
 }
 
 /** Moves the index on to the next snapshot, in place. */
@@ -47,9 +49,13 @@ export function applyToIndex(index: Index, manifest: Manifest) {
   for (const slot of manifest.vacated) set(slot, [0, 0]);
   for (const { name, entry } of manifest.names) if (entry) set(entry.slot, shortKey(nameKey(name)));
   index.stripes = manifest.stripeCount;
+  if (manifest.textIndex) index.textIndex = detached(manifest.textIndex);
   index.widths.fill(0, index.stripes, most);
   index.digests.fill(0, 8 * index.stripes, 8 * most);
 }
+
+/** Its header would otherwise keep, and be posted with, all of the bytes that it was read from. */
+const detached = (index: TextIndex) => ({ ...index, header: index.header.slice() });
 
 function withRoom(words: Int32Array, length: number): Int32Array {
   if (length <= words.length) return words;

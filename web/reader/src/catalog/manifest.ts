@@ -42,6 +42,7 @@ export const Commit = struct({
   /** Whoever knows the third of these snapshots, or a later one, can catch up from manifests alone. */
   earlierCheckpoints: struct({ first: uint, second: uint, third: uint }),
   stripeCount: uint,
+  blockStripeCount: uint,
   names: list(struct({ name: string, entry: option(struct({ slot: uint, length: uint, isText: bool })) })),
   details: list(string),
   vacated: list(uint),

@@ -12,7 +12,7 @@ import { type Bytes, check, equal, Malformed } from "../protocol/bytes.ts";
 import { GetNews, type Head, Prepare } from "../protocol/messages.ts";
 import { isOverload, Refused } from "../protocol/refusal.ts";
 import { isValidHead, type Roster } from "../protocol/roster.ts";
-import { sideOf } from "../scheme/settings.ts";
+import { sideOf, type Span } from "../scheme/settings.ts";
 import type { Front } from "./front.ts";
 import type { Membership } from "./membership.ts";
 import type { Relays } from "./relays.ts";
@@ -205,7 +205,7 @@ export class Following {
   }
 }
 
-export function needOf({ library, version, scheme, shares }: Roster, stripes: number): Need {
+export function needOf({ library, version, scheme, shares }: Roster, stripes: number, span: Span = "documents"): Need {
   const sealingKeys = shares.map(({ sealingKey }) => sealingKey);
-  return { library, roster: version, scheme, sealingKeys, side: sideOf(scheme, stripes) };
+  return { library, roster: version, scheme, sealingKeys, span, side: sideOf(scheme, stripes) };
 }

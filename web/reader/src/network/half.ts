@@ -5,9 +5,10 @@
  * This file has the steps of the protocol. `withFailover` tries them by one relay after another as its `Plan` says.
  */
 
+import { BLOCKS_IN_A_SEARCH, indexOfBlocks } from "../catalog/blocks.ts";
 import { applyToIndex, type Index, parseIndex } from "../catalog/index.ts";
 import { type Change, changesOf, type ListingUpdate } from "../catalog/listing.ts";
-import type { Manifest } from "../catalog/manifest.ts";
+import type { Manifest, TextIndex } from "../catalog/manifest.ts";
 import { MOST_PARTS, pack } from "../catalog/packing.ts";
 import { ReaderError } from "../error.ts";
 import type { Answered, Handover, Order } from "../handover.ts";
@@ -16,7 +17,7 @@ import { GetSurvey, type Head, isSame, Pin, Retrieve } from "../protocol/message
 import type { Fold, Packed, Queries, Change as Edit } from "../protocol/messages.ts";
 import { Refused, refused } from "../protocol/refusal.ts";
 import { admits, isVoid, type VerifiedPin, verifyPin } from "../protocol/roster.ts";
-import { answerBytes, areSteps, type Scheme } from "../scheme/settings.ts";
+import { answerBytes, areSteps, BLOCKS_IN_AN_ANSWER, forBlocks, type Scheme } from "../scheme/settings.ts";
 import type { Identity } from "../session/identity.ts";
 import { identityOf } from "../session/provider.ts";
 import { keepRenewed, type Renewable, type Renewed } from "../session/renewal.ts";
@@ -72,7 +73,10 @@ interface Snapshot {
 /** All that this half knows of what the caller wants. */
 interface Wanted {
   retrieval: number;
+  /** The sets of queries that it takes. */
   slots: number;
+  /** For a search, the snapshot that switched to the index of the text whose blocks it wants. */
+  switched?: number;
 }
 
 export class NetworkHalf {
@@ -199,7 +203,23 @@ export class NetworkHalf {
   }
 
   /** Fetches the replies to whatever queries the secret half supplies, a set for each slot, and has them opened. */
-  async retrieve(retrieval: number, slots: number): Promise<void> {
+  retrieve(retrieval: number, slots: number): Promise<void> {
+    return this.#fetch({ retrieval, slots });
+  }
+
+  /** Likewise for the blocks of a search. */
+  retrieveBlocks(retrieval: number, switched: number): Promise<void> {
+    return this.#fetch({ retrieval, slots: BLOCKS_IN_A_SEARCH / BLOCKS_IN_AN_ANSWER, switched });
+  }
+
+  /** One that is out of date costs a search only a pin, so it sends nothing if it has any. */
+  async textIndex(): Promise<TextIndex> {
+    if (!this.#following.isCurrent && !(this.#indexed && this.#index!.textIndex.switched)) await this.refresh();
+    return this.#index!.textIndex;
+  }
+
+  async #fetch(wanted: Wanted): Promise<void> {
+    const { retrieval } = wanted;
     const { quiet } = this.#membership;
     this.#latest = retrieval;
     quiet.end();
@@ -208,7 +228,7 @@ export class NetworkHalf {
     try {
       await this.#mirrors.index.load();
       const turn = this.#relays.takeTurn();
-      replies = await withFailover(this.#context, turn, (attempt) => this.#retrieveBy(attempt, { retrieval, slots }));
+      replies = await withFailover(this.#context, turn, (attempt) => this.#retrieveBy(attempt, wanted));
     } finally {
       this.#following.retrievals--;
       // After a refusal too, since the page then lays out the title.
@@ -350,23 +370,26 @@ export class NetworkHalf {
   }
 
   /** For each slot, has the secret half aim a set of queries, and sends it. */
-  async #query(attempt: Attempt, { head, index }: Snapshot, { retrieval, slots }: Wanted, outer: AbortSignal) {
+  async #query(attempt: Attempt, snapshot: Snapshot, { retrieval, slots, switched }: Wanted, outer: AbortSignal) {
     const [{ relay }, { roster, identity }] = [attempt, this.#membership];
-    const order = { ...needOf(roster, index.stripes), retrieval, snapshot: head.id };
+    const [{ head }, span] = [snapshot, switched === undefined ? "documents" : "blocks"] as const;
+    const index = switched === undefined ? snapshot.index : blocksAt(roster.scheme, snapshot, switched);
+    const order = { ...needOf(roster, index.stripes, span), retrieval, snapshot: head.id };
     const fetch = async (part: number, signal: AbortSignal): Promise<Answered> => {
       const { set, id, sealed, aim } = await this.#delay.aim((): Order => {
         if (signal.aborted) throw refused("unreachable");
+        if (span === "blocks") return { ...order, part, index };
         const isKnown = this.#handedOver === index;
         this.#handedOver = index;
         return { ...order, part, index: isKnown ? undefined : index };
       });
       const send = (queries: Queries) =>
-        relay.call(Retrieve, { head, queries, aim, timeLeftMs: attempt.timeLeftMs }, signal);
+        relay.call(Retrieve, { head, queries, aim, span, timeLeftMs: attempt.timeLeftMs }, signal);
       const enclose = () => send({ kind: "enclosed", sealed });
       // The same queries with the same aim show the relay nothing new.
       const encloseIfLost = (error: unknown) =>
         error instanceof Refused && error.reason.kind === "missing" ? enclose() : Promise.reject(error);
-      const isParked = this.#following.noteAimed(id, relay);
+      const isParked = span === "documents" && this.#following.noteAimed(id, relay);
       const folds = await (isParked ? send({ kind: "parked", id }).catch(encloseIfLost) : enclose());
       check(folds.length === roster.scheme.slices && folds.every((fold) => isWellFormed(roster.scheme, fold)));
       return { set, folds };
@@ -446,6 +469,14 @@ export class NetworkHalf {
     if ((this.#membership.identity?.role ?? this.#setup.config.role) !== "writer") return;
     await Promise.all(this.#membership.librarians.map((librarian) => this.#membership.learnFrom(librarian, patience)));
   }
+}
+
+/** A search's blocks were chosen for one index of the text, which must be this snapshot's. That is public. */
+function blocksAt(scheme: Scheme, { head, index }: Snapshot, switched: number): Index {
+  if (!forBlocks(scheme)) throw new ReaderError("input", "this library's slots are too small for an index");
+  if (switched > head.id.number) throw new Afresh();
+  if (switched === index.textIndex.switched) return indexOfBlocks(scheme, index);
+  throw new ReaderError("superseded", "the index of the documents' text has just been replaced; try again");
 }
 
 /** Anyone could check this, so a relay that fails it can be left without showing anything of the decoding. */

@@ -155,9 +155,10 @@ export const Write = call(
 export const Pin = call(12, fixed(16), PinRound);
 export type Queries = Of<typeof Queries>;
 const Queries = variants({ enclosed: struct({ sealed: list(bytes) }), parked: struct({ id: fixed(16) }) });
+export const Span = oneOf(["documents", "blocks"]);
 export const Retrieve = call(
   13,
-  struct({ head: Head, queries: Queries, aim: bytes, timeLeftMs: uint }),
+  struct({ head: Head, queries: Queries, aim: bytes, span: Span, timeLeftMs: uint }),
   list(Fold, 64),
 );
 export const GetSurvey = call(17, nothing, list(struct({ key, status: Status }), 16384));

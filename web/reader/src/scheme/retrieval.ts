@@ -71,6 +71,12 @@ export function unfold(scheme: Scheme, steps: number[][], fold: Bytes, seat: num
   return product(invert(system), cut(fold, answerBytes(scheme)));
 }
 
+/** The columns of a fold that answer the query in this position of a bundle, whose slots are as wide as `narrow`'s. */
+export function columnsOf(scheme: Scheme, narrow: Scheme, position: number, fold: Bytes): Bytes {
+  const width = answerBytes(narrow);
+  return concat(cut(fold, answerBytes(scheme)).map((row) => row.subarray(position * width, (position + 1) * width)));
+}
+
 /** Reorders the lanes of every slice so that the first `width` bytes of each come first, and all the rest follow. */
 export function assemble(scheme: Scheme, slices: Bytes[], width: number): Bytes {
   const length = answerBytes(scheme);

@@ -44,6 +44,26 @@ export function answerBytes(s: Scheme): number {
 /** What a retrieval decodes and verifies: a seat, and the filler that rounds its parts up. */
 export const paddedBytes = (s: Scheme) => answerBytes(s) * s.lanes * s.slices;
 
+/** The blocks of a search index are so narrow that this many fit side by side in an answer. */
+export const BLOCKS_IN_AN_ANSWER = 4;
+
+/** The same code with slots the size of those blocks, unless they would be empty. No document's stripe is as wide. */
+export function forBlocks(s: Scheme): Scheme | undefined {
+  const widest = 64 * Math.floor(answerBytes(s) / BLOCKS_IN_AN_ANSWER / 64);
+  const width = widest % 256 === 0 ? widest - 64 : widest;
+  const slotBytes = width * s.lanes * s.slices - bindingBytes(s) - HEADER_BYTES;
+  return slotBytes > 0 ? { ...s, slotBytes } : undefined;
+}
+
+/** The stripes that a set of queries covers: all, or only those that hold blocks. Every peer sees it. */
+export type Span = "documents" | "blocks";
+
+/** The slots that one set of queries fetches. */
+export const slotsOf = (span: Span) => (span === "blocks" ? BLOCKS_IN_AN_ANSWER : 1);
+
+/** The scheme with answers as wide as one of those slots. */
+export const narrowed = (s: Scheme, span: Span) => (span === "blocks" ? forBlocks(s)! : s);
+
 /**
  * The length of each factor of a query over a snapshot with so many stripes. It spans one more, which is empty, so that
  * a name that does not exist still has a slot to fetch and verify.

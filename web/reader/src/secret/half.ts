@@ -4,34 +4,39 @@ import type { Index } from "../catalog/index.ts";
 import { nameKey } from "../catalog/names.ts";
 import { unpack } from "../catalog/packing.ts";
 import type { Answered, Handover, Need, Order, PreparedSet } from "../handover.ts";
-import { type Bytes, equal, randomBytes } from "../protocol/bytes.ts";
+import { type Bytes, concat, equal, randomBytes } from "../protocol/bytes.ts";
 import { compress, decompress } from "../protocol/zstd.ts";
-import { aimAt, noiseBytes, type Pads, prepare, unfold } from "../scheme/retrieval.ts";
+import { aimAt, columnsOf, noiseBytes, type Pads, prepare, unfold } from "../scheme/retrieval.ts";
+import { narrowed, slotsOf } from "../scheme/settings.ts";
 import type { Retrieved } from "../types.ts";
 import { masksOf, seal, SEED_BYTES, unmask } from "./sealing.ts";
 import { choose, emptyDigest, find, openSeat, type Location } from "./seat.ts";
 
 /** A failure is a value here, so that nothing but the caller can learn of it. */
-export type Opened = Retrieved | { outcome: "failed"; why: string };
+export type Opened = Retrieved | { outcome: "blocks"; blocks: Bytes[] } | { outcome: "failed"; why: string };
 
 /** What only the reader knows of a set of queries. */
 interface Secrets {
-  pads: Pads;
+  /** For each slot that it fetches. */
+  pads: Pads[];
   seeds: Bytes[];
 }
 
-/** One set of queries, for one slot. */
+/** One set of queries, for one slot of a document or for several blocks. */
 interface QuerySet extends Secrets {
   order: Order & { index: Index };
   aim?: Bytes;
-  location?: Location;
+  locations?: Location[];
 }
 
 /** With `orText`, a name that is a long document at the pinned snapshot stands for its text, if it has one. */
-interface Wanted {
+interface WantedDocument {
   name: string;
   orText: boolean;
 }
+
+/** A search wants blocks, by their names in the catalog. */
+type Wanted = WantedDocument | { blocks: string[] };
 
 class Retrieval {
   sets: QuerySet[] = [];
@@ -70,6 +75,7 @@ export class SecretHalf implements Handover {
     this.#retrievals.delete(number);
     // The bytes are moved, since copying them would take longer for a longer document, and after the fixed moment.
     const { opened } = retrieval;
+    if (opened?.outcome === "blocks") return { opened, transfer: opened.blocks.map(({ buffer }) => buffer) };
     return { opened, transfer: [opened?.outcome === "found" ? opened.bytes.buffer : new ArrayBuffer(0)] };
   }
 
@@ -80,8 +86,10 @@ export class SecretHalf implements Handover {
   }
 
   async prepare(order: Order): Promise<PreparedSet & { set: number }> {
-    const [index, ahead] = [(this.#index = order.index ?? this.#index!), this.#ahead];
-    this.#ahead = undefined;
+    // Only queries for documents are made ahead, and a search leaves them waiting.
+    const isForDocuments = order.span === "documents";
+    const [index, ahead] = isForDocuments ? [order.index ?? this.#index!, this.#ahead] : [order.index!, undefined];
+    if (isForDocuments) [this.#index, this.#ahead] = [index, undefined];
     const fits = ahead?.need.roster === order.roster && ahead.need.side === order.side;
     const { prepared, secrets } = fits ? ahead : await makeSet(order);
     this.#empty ??= await emptyDigest(order.scheme);
@@ -92,16 +100,20 @@ export class SecretHalf implements Handover {
   async aim(number: number, at: number): Promise<Bytes> {
     const retrieval = this.#retrieval(number);
     const set = retrieval.sets[at];
-    const { scheme, index, part } = set.order;
-    set.location = find(scheme, index, keyOf(await retrieval.wanted, part, index), this.#empty!);
-    return (set.aim = aimAt(scheme, set.pads, set.location.slot));
+    const [{ scheme, index, part }, wanted, { length }] = [set.order, await retrieval.wanted, set.pads];
+    const keys =
+      "blocks" in wanted
+        ? wanted.blocks.slice(part * length, (part + 1) * length).map((name) => nameKey(name))
+        : [keyOf(wanted, part, index)];
+    set.locations = keys.map((key) => find(scheme, index, key, this.#empty!));
+    return (set.aim = concat(set.locations.map(({ slot }, at) => aimAt(scheme, set.pads[at], slot))));
   }
 
   async unmask(number: number, replies: Answered[]): Promise<void> {
     const retrieval = this.#retrieval(number);
     for (const { set: at, folds } of replies) {
       const set = retrieval.sets[at];
-      const masks = masksOf(set.seeds, set.order.snapshot, set.aim!);
+      const masks = masksOf(set.seeds, set.order.snapshot, set.order.span, set.aim!);
       const slices = folds.map(async (fold, slice) => ({
         steps: fold.steps.map((step) => step.map(({ share }) => share)),
         fold: await unmask(set.order.scheme, masks, slice, fold),
@@ -112,7 +124,7 @@ export class SecretHalf implements Handover {
 
   async open(number: number): Promise<void> {
     const retrieval = this.#retrieval(number);
-    retrieval.opened = await open(retrieval.replies, (await retrieval.wanted).name);
+    retrieval.opened = await open(retrieval.replies, await retrieval.wanted);
   }
 
   async release(number: number): Promise<void> {
@@ -125,34 +137,45 @@ export class SecretHalf implements Handover {
   }
 }
 
-async function makeSet({ library, scheme, sealingKeys, side }: Need) {
-  const { queries, pads } = prepare(scheme, side, randomBytes(noiseBytes(scheme, side)));
+async function makeSet({ library, scheme, sealingKeys, span, side }: Need) {
+  const bundle = Array.from({ length: slotsOf(span) }, () =>
+    prepare(scheme, side, randomBytes(noiseBytes(scheme, side))),
+  );
+  const queries = sealingKeys.map((_, share) => concat(bundle.map(({ queries }) => queries[share])));
+  const pads = bundle.map(({ pads }) => pads);
   const seeds = queries.map(() => randomBytes(SEED_BYTES));
   const sealed = queries.map((query, share) => seal(library, share, sealingKeys[share], seeds[share], query));
   return { prepared: { id: randomBytes(16), sealed: await Promise.all(sealed) }, secrets: { pads, seeds } };
 }
 
 /** The same work whether or not the text is wanted. */
-function keyOf({ name, orText }: Wanted, part: number, index: Index): Bytes {
+function keyOf({ name, orText }: WantedDocument, part: number, index: Index): Bytes {
   const text = nameKey(orText ? `${name}.txt` : name, part);
   return choose(index, text, nameKey(name, 1), nameKey(name, part));
 }
 
-async function open(replies: Retrieval["replies"], name: string): Promise<Opened> {
-  const { scheme, snapshot } = replies[0].set.order;
+async function open(replies: Retrieval["replies"], wanted: Wanted): Promise<Opened> {
+  const { scheme, span, snapshot } = replies[0].set.order;
+  const narrow = narrowed(scheme, span);
   // The empty slots past the document's end count too, or damage aimed at one would find out where that is.
   const seats = await Promise.allSettled(
-    replies.map(async ({ set, slices }) => {
-      const lanes = slices.map(({ steps, fold }) => unfold(scheme, steps, fold, set.location!.slot % scheme.seats));
-      return openSeat(scheme, set.location!, lanes);
-    }),
+    replies.flatMap(({ set, slices }) =>
+      set.locations!.map(async (location, position) => {
+        const seat = location.slot % scheme.seats;
+        const lanes = slices.map(({ steps, fold }) =>
+          unfold(narrow, steps, columnsOf(scheme, narrow, position, fold), seat),
+        );
+        return openSeat(scheme, location, lanes, narrow);
+      }),
+    ),
   );
   const slots = seats.flatMap((seat) => (seat.status === "fulfilled" ? [seat.value] : []));
   if (slots.length < seats.length) {
     return { outcome: "failed", why: "the answers do not add up to the document; a server or relay is at fault" };
   }
+  if ("blocks" in wanted) return { outcome: "blocks", blocks: slots.map((slot) => slot ?? new Uint8Array()) };
   if (!slots[0]) return { outcome: "missing", snapshot: snapshot.number };
-  const isText = !equal(replies[0].set.location!.name, nameKey(name));
+  const isText = !equal(replies[0].set.locations![0].name, nameKey(wanted.name));
   try {
     const unpacked = unpack(
       scheme.slotBytes,

@@ -4,8 +4,8 @@ import { hmac } from "@noble/hashes/hmac.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { AEAD_AES_128_GCM, CipherSuite, KDF_HKDF_SHA256, KEM_DHKEM_X25519_HKDF_SHA256 } from "hpke";
 import { type Bytes, concat, u32, utf8 } from "../protocol/bytes.ts";
-import { type Fold, SnapshotId } from "../protocol/messages.ts";
-import { encode, uint } from "../protocol/postcard.ts";
+import { type Fold, SnapshotId, Span } from "../protocol/messages.ts";
+import { encode, type Of, uint } from "../protocol/postcard.ts";
 import { foldStep } from "../scheme/retrieval.ts";
 import { answerBytes, interference, type Scheme } from "../scheme/settings.ts";
 
@@ -25,9 +25,9 @@ export async function seal(library: Bytes, share: number, key: Bytes, seed: Byte
   }
 }
 
-/** Each share's mask. A relay that alters the snapshot or the aim spoils them all, and so fails every target alike. */
-export function masksOf(seeds: Bytes[], snapshot: SnapshotId, aim: Bytes): Bytes[] {
-  const aimed = sha256(concat([encode(SnapshotId, snapshot), aim]));
+/** Each share's mask. A relay that alters the snapshot, span or aim spoils them all, and so fails every target alike. */
+export function masksOf(seeds: Bytes[], snapshot: SnapshotId, span: Of<typeof Span>, aim: Bytes): Bytes[] {
+  const aimed = sha256(concat([encode(SnapshotId, snapshot), encode(Span, span), aim]));
   return seeds.map((seed) => hmac(sha256, seed, aimed));
 }
 

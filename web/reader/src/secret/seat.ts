@@ -58,9 +58,11 @@ function search(keys: Int32Array, low: number, high: number): number {
 /**
  * What the seat holds under the place's name, if anything, from what each slice unfolded to. Throws `Malformed` unless
  * every decoded byte is right: damage aimed at bytes that went unchecked would reveal the length or the seat by passing.
+ * Columns beyond the `narrow` scheme's were not fetched, and count as zeros.
  */
-export async function openSeat(scheme: Scheme, location: Location, slices: Bytes[]): Promise<Bytes | undefined> {
-  const padded = assemble(scheme, slices, location.width);
+export async function openSeat(scheme: Scheme, location: Location, slices: Bytes[], narrow = scheme) {
+  const padded = new Uint8Array(paddedBytes(scheme));
+  padded.set(assemble(narrow, slices, location.width));
   check(equal(await climb(scheme, location.slot % scheme.seats, padded), location.digest));
   const [name, start] = [padded.subarray(pathBytes(scheme), pathBytes(scheme) + 32), bindingBytes(scheme)];
   const end = start + readU32(padded, start - 4);

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use lanternfold_net::gather::verify_pin;
 use lanternfold_protocol::catalog::*;
 use lanternfold_protocol::messages::*;
-use lanternfold_protocol::queries::Prepared;
+use lanternfold_protocol::queries::{Prepared, Span};
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::*;
 use lanternfold_protocol::{Link, Members, Membership, Network};
@@ -73,11 +73,17 @@ fn a_librarian_lays_out_and_labels_the_stripes_as_known() {
     for known in all() {
         let (scheme, catalog) = (known.members.roster.scheme, known.catch_up::<Catalog>());
         assert_eq!(catalog.stripes().len(), list(&known.json["stripes"]).len());
-        for (stripe, json) in catalog.stripes().iter().flatten().zip(list(&known.json["stripes"])) {
+        for (number, (stripe, json)) in catalog.stripes().iter().flatten().zip(list(&known.json["stripes"])).enumerate()
+        {
             let seats = (0..scheme.seats).map(|seat| json["seats"].get(seat.to_string()).map_or(Vec::new(), bytes));
             let seats = Seated::read_back(&scheme, stripe, seats.collect()).unwrap();
             let longest = seats.iter().flatten().map(|seated| seated.bytes.len()).max().unwrap();
-            assert_eq!(scheme.stripe_width(longest), stripe.width as usize);
+            let has_blocks = catalog.iter().any(|(name, entry)| {
+                GenerationId::of_block(name).is_some() && scheme.stripe_and_seat(entry.slot).0 == number
+            });
+            let width =
+                if has_blocks { scheme.for_blocks().unwrap().answer_bytes() } else { scheme.stripe_width(longest) };
+            assert_eq!(width, stripe.width as usize);
             let (_, seats) = Seated::lay_out(&scheme, stripe.width, &seats);
             for (label, root) in list(&json["labels"]).iter().zip(stripe.roots.iter()) {
                 let (attempt, number, slice, _): (Attempt, u32, usize, Vec<Digest>) = exactly(label);
@@ -112,6 +118,19 @@ fn one_damaged_bit_in_any_slot_fails_the_retrieval() {
                 assert!(matches!(known.retrieve(retrieval, Some(part)), Err(Error::Verification(_))));
             }
         }
+    }
+}
+
+#[test]
+fn the_known_search_gives_its_blocks() {
+    for known in all() {
+        let (scheme, index, search) = (known.members.roster.scheme, known.catch_up::<Index>(), &known.json["search"]);
+        let number = |block: &Value| BlockNumber { generation: 0, block: block.as_u64().unwrap() as u32 };
+        let wanted = Wanted::blocks(index.text_index(), &Vec::from_iter(list(&search["numbers"]).iter().map(number)));
+        let index = Arc::new(index.of_blocks(&scheme, known.head.id).unwrap().unwrap());
+        let (opener, Folds(folds)) = known.fetch(&wanted.unwrap(), 0, index, &search["set"]);
+        let blocks = opener.open_folds(&folds).into_iter().map(|block| block.unwrap().bytes.unwrap_or_default());
+        assert!(blocks.eq(list(&search["blocks"]).iter().map(bytes)));
     }
 }
 
@@ -152,26 +171,33 @@ impl Known {
         let name = Name::new(retrieval["name"].as_str().unwrap()).unwrap();
         let wanted = Wanted::new(&name, Class::long(slots.len()).unwrap_or_default());
         let fetch = |(part, known): (usize, &Value)| {
-            let (head, scheme, limits) = (self.head, self.members.roster.scheme, Limits::of(&self.members.roster));
-            let secrets = Prepared::new(&self.members, 1).secrets;
-            let Found { location, stripes } =
-                wanted.find(&Order { part, head, index: index.clone(), scheme, limits, secrets });
-            assert!(known["slot"] == location.slot.0 && known["stripes"] == Ask::stripes(stripes));
-
-            let sealed: Vec<Bytes> = list(&known["sealed"]).iter().map(|one| bytes(one).into()).collect();
-            let (share, aim) = (known["ask"]["share"].as_u64().unwrap() as usize, Bytes::from(bytes(&known["aim"])));
-            let Request::Ask(Ask { widths, .. }) = exactly(&known["ask"]["request"]) else { panic!("not an Ask") };
-            let ask = |share: usize| Ask::new(head, sealed[share].clone(), aim.clone(), 77, widths);
-            assert_eq!(reply_to(ask(share), &known["ask"]).sums.0.len(), widths.len());
-
-            let masks = (0..scheme.servers).map(|share| self.open_query(known, share, &ask(share))).collect();
-            let sound = reply_to(Retrieve { head, queries: Queries::Enclosed(sealed), aim, time_left_ms: 4400 }, known);
+            let (opener, sound) = self.fetch(&wanted, part, index.clone(), known);
+            assert!(known["slot"] == opener.locations[0].slot.0);
             let Folds(folds) = if damaged == Some(part) { exactly(&known["damaged_reply"]) } else { sound };
-            let opener = Opener { scheme, limits, head, location, masks };
             (opener, (part, Replies::Folds(folds)))
         };
         let (openers, replies) = slots.iter().enumerate().map(fetch).unzip();
         Delivery::new(openers, Received { replies, at: tokio::time::Instant::now(), course: Default::default() }).open()
+    }
+
+    /// Checks one set's calls against the known ones, and returns what opens the known reply, and that reply.
+    fn fetch(&self, wanted: &Wanted, part: usize, index: Arc<Index>, known: &Value) -> (Opener, Folds) {
+        let (head, scheme, limits) = (self.head, self.members.roster.scheme, Limits::of(&self.members.roster));
+        let span: Span = wanted.purpose.span();
+        let (narrow, secrets) = (span.narrowed(&scheme).unwrap(), Prepared::new(&self.members, span, 1).secrets);
+        assert!(known["stripes"] == Ask::stripes(index.stripes_at(head.id).unwrap().unwrap()));
+        let locations = wanted.find(&Order { part, head, index, scheme, narrow, limits, secrets });
+
+        let sealed: Vec<Bytes> = list(&known["sealed"]).iter().map(|one| bytes(one).into()).collect();
+        let (share, aim) = (known["ask"]["share"].as_u64().unwrap() as usize, Bytes::from(bytes(&known["aim"])));
+        let Request::Ask(Ask { widths, .. }) = exactly(&known["ask"]["request"]) else { panic!("not an Ask") };
+        let ask = |share: usize| Ask { span, ..Ask::new(head, sealed[share].clone(), aim.clone(), 77, widths) };
+        assert_eq!(reply_to(ask(share), &known["ask"]).sums.0.len(), widths.len());
+
+        let masks = (0..scheme.servers).map(|share| self.open_query(known, share, &ask(share))).collect();
+        let reply =
+            reply_to(Retrieve { head, queries: Queries::Enclosed(sealed), aim, span, time_left_ms: 4400 }, known);
+        (Opener { scheme, narrow, limits, head, locations, masks }, reply)
     }
 
     fn open_query(&self, known: &Value, share: usize, ask: &Ask) -> Mask {
