@@ -40,6 +40,7 @@ class Founded(Library):
         words = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=audit -addext subjectAltName=IP:127.0.0.1"
         subprocess.run([*words.split(), "-out", chain, "-keyout", secret], check=True, capture_output=True)
         os.environ["NODE_EXTRA_CA_CERTS"] = str(chain)
+        os.environ["LANTERNFOLD_PASSPHRASE"] = "only for the audit"
         key = self.run("tenant", "init", "Audit")
         self.set(test="true", long_documents="true", settling_ms=SETTLING_MS, slot_bytes=SLOT)
         for role, count, cards in ("server", 40, "cell-0"), ("relay", 2, "relays"), ("librarian", 2, "librarians"):

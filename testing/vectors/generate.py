@@ -9,6 +9,7 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 
+import roots
 from catalog import GENERATION, Library, block_name, climb, pack, part_name
 from primitives import Identity, chosen, keystream, listed, option, seal, sealing_key, sha256, string, uint, zstd
 from scheme import Scheme, cut, xor
@@ -57,27 +58,30 @@ class World:
         head = uint(number) + sha256(self.library.manifests[number - 1]) + uint(roster)
         return head + self.librarian.public + self.librarian.sign("lanternfold head 1", self.tenant.public + head)
 
-    def roster(self):
+    def roster(self, root=None, charters=listed([]), version=ROSTER_VERSION, is_draft=False):
         def cell(at, servers):
             nodes = (string(f"s{share}.example.org:{7000 + at}") + one.public for share, one in enumerate(servers))
             return uint(at, at, 1) + listed(nodes)
 
         roster = (
-            string("Known answers")
-            + uint(ROSTER_VERSION, False, *asdict(self.scheme).values(), True, 1000, 30 * 86_400, 240 * 10**9)
+            charters
+            + string("Known answers")
+            + uint(version, False, *asdict(self.scheme).values(), True, 1000, 30 * 86_400, 240 * 10**9)
             + listed(string(f"operator {share}") + sealing_key(key) for share, key in enumerate(self.opening_keys))
             + listed(cell(*pair) for pair in enumerate(self.cells))
             + listed([string("relay.example.org:7100") + self.relay.public])
             + listed([string("librarian.example.org:7200") + self.librarian.public])
             + listed([Identity("revoked").public])
             + option(None)
+            + listed([])
+            + uint(is_draft)
             + listed([self.relay.public + string("https://relay.example.org")])
             + option(None)
         )
-        return self.tenant.signed("lanternfold roster 2", roster)
+        return (root or self.tenant).signed("lanternfold roster 2", roster)
 
     def credential(self):
-        return self.tenant.signed("lanternfold credential 1", string("Ada") + self.reader.public + uint(0, UNTIL, 20))
+        return self.tenant.signed("lanternfold credential 2", listed([]) + string("Ada") + self.reader.public + uint(0, UNTIL, 20))
 
     def pass_(self):
         voucher = uint(0) + self.credential()
@@ -275,9 +279,12 @@ SETTINGS = {
 }
 
 if __name__ == "__main__":
-    for name, scheme in SETTINGS.items():
+    files = {name: World(scheme).vectors() for name, scheme in SETTINGS.items()}
+    small = World(SETTINGS["sliced"])
+    files["roots"] = {"library": small.tenant.public, "cases": roots.cases(small.tenant, small.roster)}
+    for name, vectors in files.items():
         path = Path(__file__).with_name(f"{name}.json")
-        text = json.dumps(World(scheme).vectors(), indent=1, default=bytes.hex) + "\n"
+        text = json.dumps(vectors, indent=1, default=bytes.hex) + "\n"
         if sys.argv[1:] != ["--check"]:
             path.write_text(text)
         elif path.read_text() != text:

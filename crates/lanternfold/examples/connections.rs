@@ -112,6 +112,7 @@ async fn main() -> Result<()> {
     for _ in 0..devices {
         let key = SigningKey::generate();
         let credential = Credential {
+            charters: Default::default(),
             holder: String::new(),
             key: key.public(),
             role: Role::Reader,

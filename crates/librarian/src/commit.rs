@@ -178,10 +178,14 @@ impl Committer {
     /// Signs and publishes the current snapshot unless we already have, and then acknowledges the writes that it holds.
     async fn publish(&mut self, members: &Members) -> Result<(), TurnError> {
         let Current { seating, manifest } = self.current.as_ref().expect("the register was followed");
-        if manifest.roster > members.roster.version {
+        // A thief's manifest may name a roster that will never come. The tenant's endorsement names a real one.
+        let endorsed = members.roster.endorsement.map(|it| it.head).filter(|head| head.id == manifest.id());
+        let roster = endorsed.map_or(manifest.roster, |head| head.roster);
+        if roster > members.roster.version {
             return Err(TurnError::LacksRoster);
         }
-        let head = self.published.unwrap_or_else(|| Head::sign(&members.library, manifest, &self.librarian.key));
+        let sign = || Head::sign_for(&members.library, manifest.id(), roster, &self.librarian.key);
+        let head = self.published.unwrap_or_else(sign);
         if self.published.is_none() {
             // From here on the head may be anywhere, which whoever recovers a register must be able to find out.
             self.librarian.status.lock().head = Some(head);

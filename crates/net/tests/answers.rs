@@ -125,6 +125,9 @@ async fn last_of(retrievals: usize, script: Script) -> Result<Cost, Refusal> {
         librarians: vec![node(40)],
         revoked: Default::default(),
         endorsement: None,
+        charters: Default::default(),
+        kept_credentials: Default::default(),
+        is_draft: false,
         web: Default::default(),
     };
     let scripted = |share| Arc::new(Scripted { script, share, scans: 0.into(), sums: 0.into() });

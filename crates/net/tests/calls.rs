@@ -91,6 +91,9 @@ impl Running {
             librarians: vec![node(CALLER)],
             revoked: Default::default(),
             endorsement: None,
+            charters: Default::default(),
+            kept_credentials: Default::default(),
+            is_draft: false,
             web: Default::default(),
         };
         let (tenant, network) = (key(200), Arc::new(Dialer::new(key(NODE), None)));

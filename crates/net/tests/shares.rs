@@ -61,6 +61,9 @@ fn server() -> (Arc<AccessControl>, Arc<Shelf>) {
         librarians: vec![node(41)],
         revoked: Default::default(),
         endorsement: None,
+        charters: Default::default(),
+        kept_credentials: Default::default(),
+        is_draft: false,
         settling_ms: 0,
         keeping: Default::default(),
         web: Default::default(),
@@ -73,6 +76,7 @@ fn server() -> (Arc<AccessControl>, Arc<Shelf>) {
 
 fn reader() -> Signed<Credential> {
     let credential = Credential {
+        charters: Default::default(),
         holder: String::new(),
         key: key(READER).public(),
         role: Role::Reader,

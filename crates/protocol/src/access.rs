@@ -232,7 +232,8 @@ impl Caller {
         match request {
             Request::GetRoster(GetRoster { newer_than }) => {
                 let members = membership.members();
-                GetRoster::reply(Ok((members.roster.version > newer_than).then(|| members.signed.clone())))
+                let is_news = members.roster.version > newer_than && !members.roster.is_draft;
+                GetRoster::reply(Ok(is_news.then(|| members.signed.clone())))
             }
             request @ Request::GetStatus(_) if let Some(process) = self.access.process.get() => {
                 let status = decode(&self.handle(request).await?)?;
@@ -269,6 +270,7 @@ impl Caller {
         let members = self.access.membership.members();
         let why = match &self.credential {
             _ if members.roster.revoked.contains(&self.key) => "this credential was revoked",
+            Some(credential) if !members.roster.honours(credential) => "this credential's root key was replaced",
             Some(credential) if credential.expires_unix_seconds <= unix_seconds() => "this credential has expired",
             None if members.role_of(&self.key) != Some(self.role) => "this node has left the roster",
             _ => return Ok(()),

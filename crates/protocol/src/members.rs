@@ -10,7 +10,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::catalog::Head;
 use crate::messages::GetRoster;
 use crate::timing::LINK_PATIENCE;
-use crate::trust::{Forged, PublicKey, Role, Roster, Signed};
+use crate::trust::{Forged, Node, PublicKey, Role, Roster, Signed};
 use crate::{Network, Peer, Refusal};
 
 /// A node looks for news outside its home cell at one turn in so many.
@@ -18,7 +18,7 @@ const TURNS_TO_AN_OUTING: usize = 7;
 
 /// One version of the roster, with a peer for each node. The lists run parallel to the roster's.
 pub struct Members {
-    /// The tenant's key, which names the library.
+    /// The key that names the library.
     pub library: PublicKey,
     /// The roster, with its signature checked.
     pub roster: Roster,
@@ -38,6 +38,7 @@ type KeepRoster = Box<dyn Fn(&Signed<Roster>) -> io::Result<()> + Send>;
 /// The newest roster that this process has seen.
 pub struct Membership {
     members: RwLock<Arc<Members>>,
+    given: Arc<Members>,
     network: Arc<dyn Network>,
     keep: Mutex<KeepRoster>,
 }
@@ -51,6 +52,8 @@ impl Members {
     ) -> Result<Self, Refusal> {
         let roster = signed.open(&library)?;
         roster.validate().map_err(|error| Refusal::Invalid(error.to_string()))?;
+        // Servers and devices fall back to this head without asking again.
+        roster.endorsement.map_or(Ok(()), |endorsement| endorsement.head.verify(&library, &roster))?;
         let mut by_key = BTreeMap::new();
         for (role, node) in roster.nodes() {
             let known = old.and_then(|old| old.by_key.get(&node.key)).filter(|(_, peer)| peer.node == *node);
@@ -58,7 +61,7 @@ impl Members {
                 known.map_or_else(|| Arc::new(Peer::new(node.clone(), network.clone())), |(_, peer)| peer.clone());
             by_key.insert(node.key, (role, peer));
         }
-        let peers = |nodes: &[crate::trust::Node]| nodes.iter().map(|node| by_key[&node.key].1.clone()).collect();
+        let peers = |nodes: &[Node]| nodes.iter().map(|node| by_key[&node.key].1.clone()).collect();
         let cells = roster.cells.iter().map(|cell| peers(&cell.servers)).collect();
         let (relays, librarians) = (peers(&roster.relays), peers(&roster.librarians));
         Ok(Self { library, roster, signed, cells, relays, librarians, by_key })
@@ -67,6 +70,16 @@ impl Members {
     /// The role of the node with this key, if the roster has one.
     pub fn role_of(&self, key: &PublicKey) -> Option<Role> {
         self.by_key.get(key).map(|&(role, _)| role)
+    }
+
+    /// Whether the roster has this key at this address.
+    pub fn lists(&self, node: &Node) -> bool {
+        self.by_key.get(&node.key).is_some_and(|(_, peer)| peer.node == *node)
+    }
+
+    /// The highest version that this roster makes needless. A draft gives way to the published roster of its own version.
+    fn covers(&self) -> u64 {
+        self.roster.version.saturating_sub(self.roster.is_draft.into())
     }
 
     /// The positions in `cells` of one slice's replicas.
@@ -113,15 +126,29 @@ impl Members {
 }
 
 impl Membership {
-    /// `keep` stores each newer roster durably before it takes effect, so that a restart never undoes a revocation.
+    /// `roster` is the one that the tenant gave to this person or node. `keep` stores each newer one durably before it
+    /// takes effect, so that a restart never undoes a revocation. Hand what it stored to [`Self::resume`].
     pub fn new(
         library: PublicKey,
         roster: Signed<Roster>,
         network: Arc<dyn Network>,
         keep: impl Fn(&Signed<Roster>) -> io::Result<()> + Send + 'static,
     ) -> Result<Arc<Self>, Refusal> {
-        let members = RwLock::new(Arc::new(Members::new(library, roster, &network, None)?));
-        Ok(Arc::new(Self { members, network, keep: Mutex::new(Box::new(keep)) }))
+        let given = Arc::new(Members::new(library, roster, &network, None)?);
+        Ok(Arc::new(Self { members: given.clone().into(), given, network, keep: Mutex::new(Box::new(keep)) }))
+    }
+
+    /// Goes on from a roster that an earlier process stored, if it is newer.
+    pub fn resume(&self, stored: Signed<Roster>) -> Result<(), Refusal> {
+        if let Some(new) = self.successor(stored)? {
+            *self.members.write() = Arc::new(new);
+        }
+        Ok(())
+    }
+
+    /// The roster that came from the tenant by hand. A thief of the root key can replace any other.
+    pub fn given(&self) -> &Members {
+        &self.given
     }
 
     /// The nodes of the newest roster. Keep the result for one operation, so that it sees one roster throughout.
@@ -129,27 +156,34 @@ impl Membership {
         self.members.read().clone()
     }
 
-    /// Adopts `roster` if the tenant signed it and it is newer. Returns the version held afterwards.
+    /// Adopts `roster` if the tenant published it and it is newer. Returns the version held afterwards.
     pub fn offer(&self, roster: Signed<Roster>) -> Result<u64, Refusal> {
         let keep = self.keep.lock();
-        let old = self.members();
-        let new = Members::new(old.library, roster, &self.network, Some(&old))?;
+        let Some(new) = self.successor(roster)? else { return Ok(self.members().roster.version) };
         let version = new.roster.version;
-        if version <= old.roster.version {
-            return Ok(old.roster.version);
-        }
-        if new.roster.scheme != old.roster.scheme {
-            return Err(Refusal::Invalid("a library's scheme cannot change".into()));
-        }
         keep(&new.signed).map_err(|error| Refusal::Unavailable(format!("cannot store the roster: {error}")))?;
         *self.members.write() = Arc::new(new);
         tracing::info!(version, "adopted a newer roster");
         Ok(version)
     }
 
+    /// `None` if the roster is no news.
+    fn successor(&self, roster: Signed<Roster>) -> Result<Option<Members>, Refusal> {
+        let old = self.members();
+        let new = Members::new(old.library, roster, &self.network, Some(&old))?;
+        let why = match &new.roster {
+            roster if roster.version <= old.covers() => return Ok(None),
+            roster if roster.is_draft => "this roster is a draft, which the tenant has not published",
+            roster if !roster.charters.follow(&old.roster.charters) => "this roster's root key is not the tenant's",
+            roster if roster.scheme != old.roster.scheme => "a library's scheme cannot change",
+            _ => return Ok(Some(new)),
+        };
+        Err(Refusal::Invalid(why.into()))
+    }
+
     /// Takes `peer`'s roster if that is newer.
     pub async fn learn_from(&self, peer: &Peer) -> Result<(), Refusal> {
-        let call = peer.call(GetRoster { newer_than: self.members().roster.version });
+        let call = peer.call(GetRoster { newer_than: self.members().covers() });
         let newer = tokio::time::timeout(LINK_PATIENCE, call).await.map_err(|_| Refusal::Broken)??;
         newer.map_or(Ok(()), |roster| self.offer(roster).map(drop))
     }
@@ -157,7 +191,13 @@ impl Membership {
     /// Asks one server after another for a newer roster, for ever, so that a node that missed one soon has it.
     pub async fn keep_current(&self, me: PublicKey) {
         for turn in usize::from(u16::from_le_bytes([me.0[0], me.0[1]])).. {
-            _ = self.learn_from(self.members().contact(&me, turn)).await;
+            let members = self.members();
+            let (contact, given) = (members.contact(&me, turn), self.given.contact(&me, turn));
+            _ = self.learn_from(contact).await;
+            // A thief's roster may list only machines that will never mention the new root key.
+            if turn % TURNS_TO_AN_OUTING == 1 && given.node != contact.node {
+                _ = self.learn_from(given).await;
+            }
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
     }

@@ -29,6 +29,9 @@ fn roster() -> Roster {
         librarians: vec![node(41)],
         revoked: Default::default(),
         endorsement: None,
+        charters: Default::default(),
+        kept_credentials: Default::default(),
+        is_draft: false,
         web: Default::default(),
     }
 }
@@ -39,7 +42,14 @@ fn opening_key(seed: u8) -> OpeningKey {
 
 fn credential() -> Credential {
     let key = key(100).public();
-    Credential { holder: "Ada".into(), key, role: Role::Writer, expires_unix_seconds: 300, retrievals_per_second: 2 }
+    Credential {
+        charters: Default::default(),
+        holder: "Ada".into(),
+        key,
+        role: Role::Writer,
+        expires_unix_seconds: 300,
+        retrievals_per_second: 2,
+    }
 }
 
 fn profile() -> Profile {
@@ -184,12 +194,12 @@ fn secret_keys_reach_neither_debug_strings_nor_errors() {
 
 #[test]
 fn the_format_of_a_credential_stays_as_it_is() {
-    let fields = [&[3][..], b"Ada", &key(100).public().0, &[1], &[0xac, 0x02], &[2]].concat();
+    let fields = [&[0, 3][..], b"Ada", &key(100).public().0, &[1], &[0xac, 0x02], &[2]].concat();
     let signed = encode(&Signed::new(&credential(), &tenant()));
     let (statement, signature) = signed[1..].split_at(signed[0].into());
     assert_eq!(statement, fields);
     let verifier = aws_lc_rs::signature::UnparsedPublicKey::new(&aws_lc_rs::signature::ED25519, tenant().public().0);
-    verifier.verify(&[&[24][..], b"lanternfold credential 1", &fields].concat(), signature).unwrap();
+    verifier.verify(&[&[24][..], b"lanternfold credential 2", &fields].concat(), signature).unwrap();
 }
 
 #[test]

@@ -81,7 +81,8 @@ impl Server {
         disk: Arc<dyn Disk>,
         scanner: Arc<dyn Scan<LocalPiece>>,
     ) -> io::Result<Arc<Self>> {
-        let members = membership.members();
+        // A key never moves to another share, and a later roster that says so is a thief's.
+        let members = membership.given();
         let position = members.roster.cell_and_share(&key.public());
         let (cell, share) = position.ok_or_else(|| io::Error::other("the roster has no server with this key"))?;
         if members.roster.shares[share].sealing_key != opening_key.public() {
@@ -90,17 +91,17 @@ impl Server {
         let (store, head, manifests) = Store::open(disk).await?;
         let root_of_volume = |file| if let File::Volume(root) = file { Some(root) } else { None };
         let volumes = Volumes::new(cell.slice, store.list().await?.into_iter().filter_map(root_of_volume));
-        let scheme = members.roster.scheme;
+        let (scheme, slice) = (members.roster.scheme, cell.slice);
         let block_width = scheme.for_blocks().unwrap_or(scheme).answer_bytes();
         Ok(Arc::new(Self {
             key,
             opening_key,
             membership,
             scheme,
-            slice: cell.slice,
+            slice,
             share,
             store,
-            inventory: Mutex::new(Inventory::new(cell.slice, head, manifests, volumes)),
+            inventory: Mutex::new(Inventory::new(slice, head, manifests, volumes)),
             changed: Notify::new(),
             queue: Queue::new(Limits { round: SERVER_ROUND, first_places: 64, most_places: scanner.largest_batch() }),
             block_scanner: Scanner::new(scanner.processor_threads(), scheme.lanes, block_width),

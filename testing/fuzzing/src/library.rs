@@ -62,9 +62,13 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         librarians: vec![node(LIBRARIAN)],
         revoked: Default::default(),
         endorsement: None,
+        charters: Default::default(),
+        kept_credentials: Default::default(),
+        is_draft: false,
         web: Default::default(),
     };
     let credential = Credential {
+        charters: Default::default(),
         holder: "Ada".into(),
         key: secret_key.public(),
         role: Role::Writer,

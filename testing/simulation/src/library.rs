@@ -80,6 +80,9 @@ impl Library {
             librarians: nodes(Role::Librarian, shape.librarians),
             revoked: Default::default(),
             endorsement: None,
+            charters: Default::default(),
+            kept_credentials: Default::default(),
+            is_draft: false,
             web: Default::default(),
         };
         library.install_genesis(&roster);
@@ -222,6 +225,7 @@ impl Library {
         let name = format!("{role}-{}", self.machines.lock().len());
         let machine = self.add_machine(name.clone(), role);
         let credential = Credential {
+            charters: Default::default(),
             holder: name,
             key: machine.key.public(),
             role,

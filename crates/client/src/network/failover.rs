@@ -85,7 +85,18 @@ impl<'a> Failover<'a> {
     where
         F: Future<Output = Result<T, AttemptError>>,
     {
-        let outcome = self.until_one_succeeds(&steps).await;
+        self.half.ask_given_servers_if_far_from_them().await;
+        let members = self.half.members();
+        let mut outcome = self.until_one_succeeds(&steps).await;
+        if outcome.is_err() {
+            let is_strange =
+                |attempt: &Progress| attempt.route.relay().is_none() && attempt.refusal() == Some(&Refusal::Malformed);
+            let were_strange = self.state.lock().attempts().any(is_strange);
+            if timeout_at(self.deadline(), self.half.finds_a_way_back(&members, were_strange)).await == Ok(true) {
+                self.state.lock().attempts.clear();
+                outcome = self.until_one_succeeds(&steps).await;
+            }
+        }
         let (state, relays) = (self.state.lock(), &self.half.relays);
         let losers = state.attempts().filter(|loser| loser.is_running());
         for (loser, relay) in losers.filter_map(|loser| Some((loser, loser.route.relay()?))) {

@@ -11,6 +11,7 @@ mod first_catch_up;
 mod following;
 #[cfg(test)]
 mod fork_cases;
+mod given_roster;
 mod history;
 mod long;
 mod mirror;
@@ -31,7 +32,7 @@ use std::sync::{Arc, OnceLock};
 use lanternfold_net::gather::ServerRecords;
 use lanternfold_net::transport::Traffic;
 use lanternfold_protocol::catalog::{Index, Listing};
-use lanternfold_protocol::trust::{Profile, Roster, Signed};
+use lanternfold_protocol::trust::Profile;
 use lanternfold_protocol::{Members, Membership, Network, Refusal};
 pub use newest::NewestHead;
 use parking_lot::Mutex;
@@ -67,6 +68,8 @@ pub struct NetworkHalf {
     informant: AtomicUsize,
     /// When the servers were last asked for the roster because no relay would pin.
     roster_checked: Mutex<Option<Instant>>,
+    /// When the servers of the profile's roster were last asked for a newer one. Held while they are.
+    given_servers_asked: tokio::sync::Mutex<Option<Instant>>,
     /// The librarian to try first.
     librarian: AtomicUsize,
     /// When a writer last asked for the roster. Held while it asks.
@@ -84,13 +87,11 @@ impl NetworkHalf {
         network: Arc<dyn Network>,
         traffic: Arc<Traffic>,
     ) -> Result<Self, Refusal> {
-        let version = |roster: &Signed<Roster>| roster.open(&profile.library).ok().map(|roster| roster.version);
-        let stored = state.as_ref().and_then(|state| state.roster());
-        let roster = stored.filter(|stored| version(stored) > version(&profile.roster));
         let keeper = state.clone();
         let keep = move |roster: &_| keeper.as_ref().map_or(Ok(()), |state| state.keep_roster(roster));
-        let membership =
-            Membership::new(profile.library, roster.unwrap_or(profile.roster.clone()), network.clone(), keep)?;
+        let membership = Membership::new(profile.library, profile.roster.clone(), network.clone(), keep)?;
+        // One that is damaged is fetched again.
+        _ = state.as_ref().and_then(|state| state.roster()).map(|stored| membership.resume(stored));
         Ok(Self {
             index: Mirror::new(state.clone()),
             listing: OnceLock::new(),
@@ -102,6 +103,7 @@ impl NetworkHalf {
             first_catch_up: Default::default(),
             informant: AtomicUsize::new(options.home),
             roster_checked: Mutex::default(),
+            given_servers_asked: Default::default(),
             librarian: AtomicUsize::new(0),
             librarians_checked: Default::default(),
             write_base: Mutex::default(),

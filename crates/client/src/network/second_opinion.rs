@@ -13,9 +13,9 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::NetworkHalf;
 use super::route::Route;
 
-const ROSTER_LIMIT: Duration = Duration::from_millis(500);
+pub(super) const ROSTER_LIMIT: Duration = Duration::from_millis(500);
 /// Under overload many readers find no relay that will pin, so each asks the servers for the roster only so often.
-const ROSTER_CHECK_SPACING: Duration = Duration::from_secs(10);
+pub(super) const ROSTER_CHECK_SPACING: Duration = Duration::from_secs(10);
 
 impl NetworkHalf {
     /// Whether someone besides `accuser` also finds too few servers: another relay, or if none replies we ourselves.

@@ -99,7 +99,8 @@ impl NetworkHalf {
             if outcome.is_ok() {
                 self.check_librarians(ROSTER_LIFETIME).await;
             }
-            if self.members().roster.revoked.contains(&librarian.node.key) {
+            let now = self.members();
+            if now.roster.revoked.contains(&librarian.node.key) || now.role_of(&librarian.node.key).is_none() {
                 // Whatever it says may be a thief's word.
                 tries.maybe_applied |= outcome.is_ok();
                 *self.write_base.lock() = None;
@@ -146,6 +147,7 @@ impl NetworkHalf {
         if checked.is_some_and(|at| at.elapsed() < spacing) {
             return;
         }
+        self.ask_given_servers_if_far_from_them().await;
         let members = self.members();
         let servers: Vec<_> = members.servers().collect();
         let learn = |at: usize| self.membership.learn_from(servers[(self.options.home + at) % servers.len()]);

@@ -13,7 +13,7 @@ use lanternfold_librarian::Librarian;
 use lanternfold_librarian::register::RegisterError;
 use lanternfold_net::transport::Dialer;
 use lanternfold_protocol::trust::encoding::encode;
-use lanternfold_protocol::trust::{Role, unix_seconds};
+use lanternfold_protocol::trust::{Role, Roster, Signed, unix_seconds};
 use lanternfold_protocol::{AccessControl, Membership, Service};
 use lanternfold_relay::Relay;
 use lanternfold_server::Server;
@@ -22,7 +22,7 @@ use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 
-use crate::deploy::settings::{NodeKeys, NodeSettings};
+use crate::deploy::settings::{NodeKeys, NodeSettings, read_binary};
 use crate::front::Front;
 use crate::monitor::{Gauges, Monitor, Scan};
 
@@ -34,7 +34,8 @@ const QUICK_READ_LIMIT: Duration = Duration::from_millis(500);
 pub fn run(settings: &NodeSettings) -> Result<()> {
     let keys = settings.load_keys()?;
     let membership = membership(settings, &keys)?;
-    let role = membership.members().role_of(&keys.signing.public());
+    // A later roster that leaves the node out may be a thief's. It runs on, as it would have without a restart.
+    let role = membership.given().role_of(&keys.signing.public());
     let role = role.context("the roster does not list this node's key; ask the tenant for the newest roster")?;
     ensure!(
         role != Role::Server || settings.web.is_none(),
@@ -105,7 +106,13 @@ pub fn membership(settings: &NodeSettings, keys: &NodeKeys) -> Result<Arc<Member
     let dialer = Dialer::new(keys.signing.clone(), None).with_source(source);
     let path = settings.roster.clone();
     let keep = move |roster: &_| lanternfold_disk::replace(&path, &encode(roster));
-    Ok(Membership::new(settings.library, signed, Arc::new(dialer), keep)?)
+    let given = read_binary(&settings.given_roster()).ok();
+    let given = given.filter(|given: &Signed<Roster>| given.open(&settings.library).is_ok());
+    let membership = Membership::new(settings.library, given.unwrap_or(signed.clone()), Arc::new(dialer), keep)?;
+    if !roster.is_draft {
+        membership.resume(signed)?;
+    }
+    Ok(membership)
 }
 
 async fn start(

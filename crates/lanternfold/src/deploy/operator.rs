@@ -99,10 +99,17 @@ pub async fn join(settings: &NodeSettings, roster: &Path, genesis: Option<&Path>
     let role = new.nodes().find(|(_, node)| node.key == key).map(|(role, _)| role);
     let role = role.ok_or_else(|| bad("does not list this node; ask the tenant for one that has its card"))?;
     // An older roster would let in again those whom a newer one revoked.
-    let is_older = settings.load_roster().is_ok_and(|(_, own)| own.version > new.version);
+    let rank = |roster: &Roster| (roster.version, !roster.is_draft);
+    let own = settings.load_roster().ok().map(|(_, own)| own);
+    let is_older = own.as_ref().is_some_and(|own| own.version > new.version);
+    let is_usurped = own.as_ref().is_some_and(|own| !is_older && !new.charters.follow(&own.charters));
+    ensure!(!is_usurped, bad("has a root key that this node's recovery keys did not appoint"));
     ensure!(!is_older, bad("is older than the roster that this node has"));
     create_private_folder(&settings.data).with_context(|| format!("cannot create {}", settings.data.display()))?;
-    write_binary(&settings.roster, &signed)?;
+    write_binary(&settings.given_roster(), &signed)?;
+    if own.is_none_or(|own| rank(&new) >= rank(&own)) {
+        write_binary(&settings.roster, &signed)?;
+    }
 
     let Some(genesis) = genesis else { return Ok(role) };
     let (genesis, members): (Genesis, _) = (read_binary(genesis)?, membership(settings, &keys)?.members());

@@ -95,6 +95,11 @@ impl NodeSettings {
         read_secret_toml(&self.keys)
     }
 
+    /// The copy of the roster that the node was last given by hand. It is the way back from a thief's.
+    pub(crate) fn given_roster(&self) -> PathBuf {
+        self.roster.with_added_extension("given")
+    }
+
     /// Reads the node's roster, both as it was signed and opened.
     pub(crate) fn load_roster(&self) -> Result<(Signed<Roster>, Roster)> {
         ensure!(self.roster.exists(), "{} is missing; run `lanternfold node join`", self.roster.display());

@@ -59,6 +59,9 @@ pub fn enlist(name: &str, scheme: Scheme, nodes: &[(Role, String)]) -> (Roster, 
         librarians: listed(Role::Librarian),
         revoked: Default::default(),
         endorsement: None,
+        charters: Default::default(),
+        kept_credentials: Default::default(),
+        is_draft: false,
         web: Default::default(),
     };
     (roster, keys)
@@ -72,6 +75,7 @@ pub fn hand_out(dir: &Path, tenant: &SigningKey, roster: &Roster, generated: Gen
         let secret_key = SigningKey::generate();
         // One profile stands in for a whole tenant's people here, so it is hardly limited.
         let credential = Credential {
+            charters: Default::default(),
             holder: format!("test {role}"),
             key: secret_key.public(),
             role,

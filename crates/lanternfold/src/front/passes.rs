@@ -61,13 +61,15 @@ impl Passes {
                 let sign_in = sign_in.ok_or(Rejection::forbidden("this library has no sign-in provider"))?;
                 let expected = Expected { sign_in, library: members.library, key: pass.key, now: unix_seconds() };
                 let verify = || expected.verify(&self.provider.keys(), id_token, renewal.as_deref());
-                match verify() {
+                let credential = match verify() {
                     // The provider may have begun to use a new key since we last looked.
                     Err(Fault::UnknownKey | Fault::KeyWithdrawn) => {
                         self.provider.look_again().await.map(|()| verify())?
                     }
                     verdict => verdict,
-                }?
+                }?;
+                // It is this roster that trusts the provider.
+                Credential { charters: members.roster.charters.clone(), ..credential }
             }
         };
         credential.expires_unix_seconds = credential.expires_unix_seconds.min(pass.until_unix_seconds);

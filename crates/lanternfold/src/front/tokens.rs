@@ -105,6 +105,7 @@ impl Expected<'_> {
         require(newest.sub == first.sub, Fault::Mismatched)?;
         require(self.now < last_moment, Fault::TooOld)?;
         Ok(Credential {
+            charters: Default::default(),
             holder: first.sub.clone(),
             key: self.sign_in.person(&first.sub),
             role: self.sign_in.role(&newest.values_of(&self.sign_in.roles_claim)).ok_or(Fault::NoRole)?,

@@ -79,8 +79,14 @@ impl Tenancy {
     fn person(&self, role: Role, amend: impl FnOnce(&mut Credential)) -> Caller {
         let key = SigningKey::generate();
         let (holder, expires_unix_seconds) = ("Ada".into(), u64::MAX);
-        let mut credential =
-            Credential { holder, key: key.public(), role, expires_unix_seconds, retrievals_per_second: 20 };
+        let mut credential = Credential {
+            charters: Default::default(),
+            holder,
+            key: key.public(),
+            role,
+            expires_unix_seconds,
+            retrievals_per_second: 20,
+        };
         amend(&mut credential);
         Caller { key, credential: Some(Signed::new(&credential, &self.tenant)) }
     }

@@ -14,22 +14,38 @@ pub async fn newest_held(members: &Members) -> Option<Held> {
         let calls = members.cells[at].iter().map(|server| timeout(2 * LINK_PATIENCE, server.call(GetHeld)));
         let replies = join_all(calls).await.into_iter().flatten().flatten();
         let replies: Vec<_> = replies.filter(|held| held.roster >= members.roster.version).collect();
+        let choose = if members.roster.has_a_new_root() { commonest } else { vouched };
         // A cell that was added later may not have been waited for.
-        vouched(&members.roster.scheme, &replies).filter(|held| held.committed_under >= members.roster.cells[at].since)
+        choose(&members.roster.scheme, &replies).filter(|held| held.committed_under >= members.roster.cells[at].since)
     };
     let cells = join_all((0..members.cells.len()).map(of_cell)).await;
-    cells.into_iter().flatten().max_by_key(|held| held.id.number)
+    let newest = cells.into_iter().flatten().max_by_key(|held| held.id.number)?;
+    // A thief's manifest may name any roster, and no librarian would follow it until that one came.
+    Some(Held { committed_under: newest.committed_under.min(members.roster.version), ..newest })
 }
 
 /// The newest snapshot that more servers name than can lie, unless a later one may have been acknowledged.
 fn vouched(scheme: &Scheme, replies: &[Held]) -> Option<Held> {
-    let is_same = |one: &Held, other: &Held| (one.id, one.committed_under) == (other.id, other.committed_under);
-    let is_vouched = |one: &&Held| replies.iter().filter(|other| is_same(one, other)).count() > scheme.colluders;
-    let newest = *replies.iter().filter(is_vouched).max_by_key(|held| held.id.number)?;
-    let ahead = replies.iter().filter(|held| held.id.number > newest.id.number).count();
-    let unheard = scheme.servers - replies.len();
-    let may_hold_more = ahead + unheard + scheme.colluders;
-    (replies.len() >= scheme.write_quorum() && may_hold_more < scheme.write_quorum()).then_some(newest)
+    candidates(scheme, replies).max_by_key(|held| held.id.number)
+}
+
+/// As [`vouched`], but the one that most servers name. A thief of the root key may have led a few into a history of its
+/// own while the rest went on. What an honest librarian signed stays valid, so an earlier choice takes nothing from it.
+fn commonest(scheme: &Scheme, replies: &[Held]) -> Option<Held> {
+    candidates(scheme, replies).max_by_key(|held| (votes(replies, held), held.id.number))
+}
+
+fn candidates(scheme: &Scheme, replies: &[Held]) -> impl Iterator<Item = Held> {
+    replies.iter().copied().filter(|one| {
+        let ahead = replies.iter().filter(|other| other.id.number > one.id.number).count();
+        let may_hold_more = ahead + (scheme.servers - replies.len()) + scheme.colluders;
+        let quorum = scheme.write_quorum();
+        votes(replies, one) > scheme.colluders && replies.len() >= quorum && may_hold_more < quorum
+    })
+}
+
+fn votes(replies: &[Held], one: &Held) -> usize {
+    replies.iter().filter(|other| (one.id, one.committed_under) == (other.id, other.committed_under)).count()
 }
 
 #[cfg(test)]

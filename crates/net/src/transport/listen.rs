@@ -28,7 +28,7 @@ use crate::transport::socket::{Observer, Socket, TLS_BUFFER_BYTES};
 use crate::transport::{Strangers, congestion, tls, version};
 
 const GREETING_LIMIT: Duration = Duration::from_secs(5);
-const HELLO_BYTES: usize = 4096;
+const HELLO_BYTES: usize = 4096 + lanternfold_protocol::trust::Charters::MOST_BYTES;
 /// A request up to this long is begun on its connection's own task. A longer one may be work for another thread.
 const SHORT_REQUEST_BYTES: usize = 256;
 /// After this long without a packet, the system asks whether the other end is still there. So the connections of

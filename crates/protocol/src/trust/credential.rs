@@ -8,8 +8,8 @@ use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
 
-use crate::trust::encoding::{OtherFormat, armored};
-use crate::trust::{PublicKey, Roster, Signed, SigningKey, Statement};
+use crate::trust::encoding::{OtherFormat, armored, decode_start, encode};
+use crate::trust::{Charters, Digest, Forged, PublicKey, Roster, Signed, SigningKey, Statement};
 
 /// People get the first four from a credential, and nodes the others from the roster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,6 +34,8 @@ pub enum Role {
 /// The tenant's word that the holder of a key has a role, for a time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Credential {
+    /// They lead to the root key that signs it. They come first, to be read before that signature is checked.
+    pub charters: Charters,
     /// Whom it is for, in the tenant's own words.
     pub holder: String,
     /// The key that its holder must prove.
@@ -50,7 +52,7 @@ pub struct Credential {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Profile {
-    /// The tenant's key.
+    /// The key that names the library.
     pub library: PublicKey,
     /// The key that the credential is for.
     pub secret_key: SigningKey,
@@ -79,7 +81,18 @@ pub enum ProfileError {
 }
 
 impl Statement for Credential {
-    const PURPOSE: &'static str = "lanternfold credential 1";
+    const PURPOSE: &'static str = "lanternfold credential 2";
+
+    fn signer(library: &PublicKey, encoded: &[u8]) -> Result<PublicKey, Forged> {
+        decode_start::<Charters>(encoded).map_err(|_| Forged)?.verify(library)
+    }
+}
+
+impl Credential {
+    /// By this a roster [keeps](Roster::kept_credentials) it.
+    pub fn digest(&self) -> Digest {
+        Digest::of(&encode(self))
+    }
 }
 
 impl Role {

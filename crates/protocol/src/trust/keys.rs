@@ -17,6 +17,11 @@ use crate::trust::encoding::{decode, encode, encode_after, hexadecimal, shown_as
 pub trait Statement: Serialize {
     /// Is signed together with it, so that a signature on one kind of statement cannot pass for another.
     const PURPOSE: &'static str;
+
+    /// Who must have signed these bytes for them to be `authority`'s word.
+    fn signer(authority: &PublicKey, _encoded: &[u8]) -> Result<PublicKey, Forged> {
+        Ok(*authority)
+    }
 }
 
 /// The secret half of an identity. It signs statements and TLS handshakes.
@@ -26,7 +31,7 @@ pub struct SigningKey {
     pair: Arc<Ed25519KeyPair>,
 }
 
-/// The public half of an identity. The tenant's also names its library.
+/// The public half of an identity. One that the tenant used once, at the start, names its library.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PublicKey(#[serde(with = "hexadecimal")] pub [u8; 32]);
 
@@ -103,13 +108,15 @@ impl<T: Statement + DeserializeOwned> Signed<T> {
         Self { encoded: encode(statement).into(), signature: key.sign(statement), statement: PhantomData }
     }
 
-    /// The statement, if `signer` signed it.
-    pub fn open(&self, signer: &PublicKey) -> Result<T, Forged> {
-        signer.verify_encoded(T::PURPOSE, &self.encoded, &self.signature)?;
+    /// The statement, if `authority` signed it. For a roster or a credential that is the library's key, and the signer is
+    /// a root key, which may since have been replaced: [`Membership`](crate::Membership) knows whether it still counts.
+    pub fn open(&self, authority: &PublicKey) -> Result<T, Forged> {
+        T::signer(authority, &self.encoded)?.verify_encoded(T::PURPOSE, &self.encoded, &self.signature)?;
         decode(&self.encoded).map_err(|_| Forged)
     }
 
-    pub(crate) fn is_signed_for(&self, purpose: &str, signer: &PublicKey) -> bool {
+    pub(crate) fn is_signed_for(&self, purpose: &str, authority: &PublicKey) -> bool {
+        let signer = T::signer(authority, &self.encoded).unwrap_or(*authority);
         signer.verify_encoded(purpose, &self.encoded, &self.signature).is_ok()
     }
 }

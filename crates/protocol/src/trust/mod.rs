@@ -1,6 +1,7 @@
-//! Who is who. Everything a party trusts traces back to the tenant's key, which signs the [`Roster`] of nodes and
-//! each person's [`Credential`].
+//! Who is who. Everything a party trusts traces back to the library's key. From that the [`Charters`] lead to the
+//! tenant's root key, which signs the [`Roster`] of nodes and each person's [`Credential`].
 
+mod charter;
 mod credential;
 mod digest;
 pub mod encoding;
@@ -9,6 +10,7 @@ mod roster;
 mod sealing;
 mod web;
 
+pub use charter::{Charter, CharterError, Charters, Recovery};
 pub use credential::{Credential, Profile, ProfileError, Role, unix_seconds};
 pub use digest::Digest;
 pub use keys::{Forged, PublicKey, Signature, Signed, SigningKey, Statement};

@@ -8,15 +8,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Head, Keeping};
 use crate::timing::{LONGEST_SETTLING, USUAL_SETTLING};
-use crate::trust::encoding::{FORMAT, OtherFormat};
-use crate::trust::{PublicKey, Role, SealingKey, Signed, Statement, Web};
+use crate::trust::encoding::{FORMAT, OtherFormat, decode_start};
+use crate::trust::{Charters, Credential, Digest, Forged, PublicKey, Role, SealingKey, Signed, Statement, Web};
 
 /// A library's settings and nodes. A higher version replaces a lower one everywhere, without a restart.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Roster {
+    /// They lead to the root key that signs it. They come first, to be read before that signature is checked.
+    pub charters: Charters,
     /// What people call the library.
     pub name: String,
-    /// Rises with every change. A node takes only a higher one.
+    /// Rises with every change, and stays within the [era](Charters::VERSIONS) of its root key. A node takes only a higher one.
     pub version: u64,
     /// Marks a library that makes no claim to privacy, such as one whose shares are all on one machine.
     pub test: bool,
@@ -39,8 +41,12 @@ pub struct Roster {
     pub librarians: Vec<Node>,
     /// The keys of credentials that no longer count.
     pub revoked: BTreeSet<PublicKey>,
-    /// Where the library stood when a librarian was last revoked.
+    /// Where the library stood when a librarian was last revoked, or the root key replaced.
     pub endorsement: Option<Endorsement>,
+    /// The [digests](Credential::digest) of the credentials that still count although an earlier root key signed them.
+    pub kept_credentials: BTreeSet<Digest>,
+    /// A draft lets new nodes start, and nobody takes it from another. The tenant signs it again when it publishes it.
+    pub is_draft: bool,
     /// How pages get in.
     pub web: Web,
 }
@@ -116,6 +122,10 @@ pub enum RosterError {
 impl Statement for Roster {
     /// Ends in the [`FORMAT`].
     const PURPOSE: &'static str = "lanternfold roster 2";
+
+    fn signer(library: &PublicKey, encoded: &[u8]) -> Result<PublicKey, Forged> {
+        decode_start::<Charters>(encoded).map_err(|_| Forged)?.verify(library)
+    }
 }
 
 impl Signed<Roster> {
@@ -135,6 +145,8 @@ impl Roster {
     pub fn validate(&self) -> Result<(), RosterError> {
         let require = |holds: bool, rule| if holds { Ok(()) } else { Err(RosterError::Incomplete(rule)) };
         let Self { scheme, cells, .. } = self;
+        require(Charters::era_of(self.version) == self.charters.era(), "its version is not one of its root key's")?;
+        require(self.endorsement.is_none_or(|it| it.since <= self.version), "its endorsement is a later roster's")?;
         require(self.shares.len() == scheme.servers, "it must list every share")?;
         require(cells.iter().all(|cell| cell.servers.len() == scheme.servers), "a cell has one server for each share")?;
         require(cells.iter().all(|cell| cell.slice < scheme.slices), "a cell holds a slice that the library lacks")?;
@@ -155,12 +167,23 @@ impl Roster {
         }
     }
 
-    /// Whether it lists a librarian that it has revoked. That is the first of a revocation's two rosters.
-    pub fn awaits_endorsement(&self) -> bool {
-        self.librarians.iter().any(|librarian| self.revoked.contains(&librarian.key))
+    /// Whether a credential that has been opened counts under this roster, if it is neither revoked nor expired. One from a
+    /// later root key does, which is how the tenant gets in at a node that holds a thief's roster.
+    pub fn honours(&self, credential: &Credential) -> bool {
+        credential.charters.follow(&self.charters) || self.kept_credentials.contains(&credential.digest())
     }
 
-    /// The second of those rosters, in which the tenant's `head` stands in for all that the revoked librarians signed.
+    /// Whether the root key has been replaced since the last endorsement.
+    pub fn has_a_new_root(&self) -> bool {
+        self.endorsement.map_or(0, |it| Charters::era_of(it.since)) < self.charters.era()
+    }
+
+    /// Whether it is the first of the two rosters that it takes to revoke a librarian or to replace the root key.
+    pub fn awaits_endorsement(&self) -> bool {
+        self.has_a_new_root() || self.librarians.iter().any(|librarian| self.revoked.contains(&librarian.key))
+    }
+
+    /// The second of those rosters, in which the tenant's `head` stands in for all that the keys which were shut out signed.
     pub fn endorsing(mut self, head: Head, version: u64) -> Self {
         self.librarians.retain(|librarian| !self.revoked.contains(&librarian.key));
         self.web.fronts.retain(|key, _| !self.revoked.contains(key));

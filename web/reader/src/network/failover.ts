@@ -77,7 +77,17 @@ export class Attempt extends Progress {
 type Steps<T> = (attempt: Attempt) => Promise<T>;
 
 /** Throws a `ReaderError` if no relay brings the operation to an end. */
-export function withFailover<T>(context: Context, turn: number, steps: Steps<T>): Promise<T> {
+export async function withFailover<T>(context: Context, turn: number, steps: Steps<T>): Promise<T> {
+  await context.membership.askGivenRelays();
+  try {
+    return await untilOneSucceeds(context, turn, steps);
+  } catch (error) {
+    context.membership.noteFailure();
+    throw error;
+  }
+}
+
+function untilOneSucceeds<T>(context: Context, turn: number, steps: Steps<T>): Promise<T> {
   const { relays, membership, deadlineMs } = context;
   const [plan, receivedBefore] = [new Plan(relays, turn), membership.traffic.received];
   let began = now();

@@ -4,16 +4,18 @@ import { ReaderError } from "../error.ts";
 import { type Bytes, check, concat, equal, fromBase64, fromHex, hex } from "../protocol/bytes.ts";
 import { GetRoster, Signed, statement } from "../protocol/messages.ts";
 import { decode, encode, uint } from "../protocol/postcard.ts";
-import { type Node, openRoster, type Roster } from "../protocol/roster.ts";
+import { mayFollow, type Node, openRoster, type Roster } from "../protocol/roster.ts";
 import type { Identity } from "../session/identity.ts";
 import type { Config } from "../types.ts";
 import { type CallOptions, Front, type Traffic } from "./front.ts";
 import type { Quiet } from "./quiet.ts";
 import type { Held, Store, Versioned } from "./store.ts";
-import { Queue, scoped, unlessRefused } from "./waiting.ts";
+import { now, Queue, scoped, unlessRefused } from "./waiting.ts";
 
 /** A page's clock may be wrong, and its voucher ends sooner anyway. */
 const PASS_SECONDS = 24 * 3600;
+/** How long the configuration's relays have to give a newer roster, and how long their answer holds. */
+const GIVEN_RELAYS = { limitMs: 500, spacingMs: 300_000 };
 
 /** As `Store.raise`, with a failure in the caller's terms. */
 export async function raise(store: Store, name: "head" | "roster", offered: Versioned): Promise<Held> {
@@ -34,6 +36,9 @@ export class Membership {
   readonly #store: Store;
   readonly #onChange: () => void;
   readonly #offers = new Queue();
+  /** The relays of the configuration's roster, and when they were last asked for a newer one. */
+  #given: Front[] = [];
+  #givenAsked?: { at: number; done: Promise<unknown> };
   #identity?: Identity;
   #passes = new Map<string, { madeAt: number; pass: Promise<Bytes> }>();
 
@@ -74,13 +79,36 @@ export class Membership {
     await unlessRefused(scoped(outer, patience, learn));
   }
 
+  /**
+   * Asks the configuration's relays for a newer roster, if ours has others. It may then be that of someone who stole the
+   * root key, whose relays would never mention the next.
+   */
+  async askGivenRelays() {
+    const urls = (relays: Front[]) => relays.map(({ url }) => url).join(" ");
+    if (urls(this.relays) === urls(this.#given)) return;
+    if (!this.#givenAsked || now() - this.#givenAsked.at >= GIVEN_RELAYS.spacingMs) {
+      const calls = this.#given.map((relay) => this.learnFrom(relay, GIVEN_RELAYS.limitMs));
+      this.#givenAsked = { at: now(), done: Promise.allSettled(calls) };
+    }
+    await this.#givenAsked.done;
+  }
+
+  /** No relay has served us, so the next operation asks again. */
+  noteFailure() {
+    this.#givenAsked = undefined;
+  }
+
   /** Stores a newer roster before it takes effect, so that a reload never undoes a revocation. */
   #offer(signed: Signed): Promise<void> {
     return this.#offers.run(async () => {
       const [library, old] = [fromHex(this.#config.library), this.roster as Roster | undefined];
       let roster = await openRoster(library, signed);
       if (old && roster.version <= old.version) return;
-      check(!old || JSON.stringify(roster.scheme) === JSON.stringify(old.scheme));
+      check(!old || mayFollow(roster, old));
+      if (!old) {
+        this.roster = roster;
+        this.#given = this.relays = this.#fronts(roster.relays);
+      }
       const held = await raise(this.#store, "roster", { version: roster.version, bytes: encode(Signed, signed) });
       if (held.version > roster.version) roster = await openRoster(library, decode(Signed, held.bytes));
       this.roster = roster;

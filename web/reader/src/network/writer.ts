@@ -129,13 +129,13 @@ export class Writer {
   #checkLibrarians(afterAFailure: boolean): Promise<unknown> {
     if (!this.#check || now() - this.#check.at >= (afterAFailure ? SEARCH_LIMIT_MS : ROSTER_LIFETIME_MS)) {
       const calls = this.#membership.relays.map((relay) => this.#membership.learnFrom(relay, SEARCH_LIMIT_MS));
-      this.#check = { at: now(), done: Promise.allSettled(calls) };
+      this.#check = { at: now(), done: Promise.allSettled([...calls, this.#membership.askGivenRelays()]) };
     }
     return this.#check.done;
   }
 
   #isRevoked(librarian: Front): boolean {
-    return this.#membership.roster.revoked.some((key) => equal(key, librarian.key));
+    return !this.#membership.librarians.some(({ key }) => equal(key, librarian.key));
   }
 
   /**

@@ -117,7 +117,14 @@ export const Voucher = variants({
   provider: struct({ idToken: string, renewal: option(string) }),
 });
 
+export const Recovery = struct({ keys: list(key, 5), threshold: uint });
+export const Charter = struct({ root: key, recovery: Recovery });
+const charterSignatures = list(struct({ signer: uint, signature: fixed(64) }), 5);
+export const Charters = list(struct({ charter: Charter, signatures: charterSignatures }), 32);
+export type Charters = Of<typeof Charters>;
+
 export const Credential = struct({
+  charters: Charters,
   holder: string,
   key,
   role: oneOf(["reader", "writer", "admin", "indexer", "relay", "librarian", "server"]),

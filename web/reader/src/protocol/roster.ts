@@ -2,8 +2,9 @@
 
 import { canSettle, pinQuorum } from "../scheme/settings.ts";
 import { type Bytes, check, concat, equal, hex, isSigned, sha256 } from "./bytes.ts";
-import { Head, isSame, key, Load, type PinRound, type Signed, SnapshotId, statement } from "./messages.ts";
-import { bool, decode, encode, list, type Of, option, string, struct, uint } from "./postcard.ts";
+import { era, eraOf, follow, rootOf } from "./charters.ts";
+import { Charters, Head, isSame, key, Load, type PinRound, type Signed, SnapshotId, statement } from "./messages.ts";
+import { bool, decode, encode, Input, list, type Of, option, string, struct, uint } from "./postcard.ts";
 import { forked, Refused } from "./refusal.ts";
 
 const Node = struct({ address: string, key });
@@ -31,6 +32,7 @@ const SignIn = struct({
 });
 
 const Roster = struct({
+  charters: Charters,
   name: string,
   version: uint,
   test: bool,
@@ -44,30 +46,39 @@ const Roster = struct({
   librarians: list(Node),
   revoked: list(key),
   endorsement: option(struct({ since: uint, head: Head })),
+  keptCredentials: list(key),
+  isDraft: bool,
   fronts: list(struct({ key, origin: string })),
   signIn: option(SignIn),
 });
 
-/** `library` is the tenant's key, under which the roster verified. */
-export type Roster = Of<typeof Roster> & { library: Bytes };
+/** `library` is the key that names the library, and `root` the one that signed the roster. */
+export type Roster = Of<typeof Roster> & { library: Bytes; root: Bytes };
 
-/** Throws `Malformed` unless the tenant signed the roster, and it keeps the rules that privacy rests on. */
+/** Throws `Malformed` unless the tenant published the roster, and it keeps the rules that privacy rests on. */
 export async function openRoster(library: Bytes, signed: Signed): Promise<Roster> {
-  check(await isSigned(library, statement("lanternfold roster 2", signed.encoded), signed.signature));
+  const root = await rootOf(library, Charters.read(new Input(signed.encoded)));
+  check(await isSigned(root, statement("lanternfold roster 2", signed.encoded), signed.signature));
   const roster = decode(Roster, signed.encoded);
-  const { scheme, shares, cells } = roster;
+  const { scheme, shares, cells, version } = roster;
+  check(!roster.isDraft && eraOf(version) === era(roster.charters) && (roster.endorsement?.since ?? 0) <= version);
   check(shares.length === scheme.servers && cells.every((cell) => cell.servers.length === scheme.servers));
   check(scheme.colluders > 0 && scheme.servers + scheme.seats <= 256 && (scheme.axes === 1 || scheme.axes === 2));
   const keys = [...cells.flatMap((cell) => cell.servers.map(({ key }) => key)), ...shares.map((it) => it.sealingKey)];
   check(new Set(keys.map(hex)).size === keys.length);
   const sharesOf = (operator: string) => shares.filter((share) => share.operator === operator).length;
   check(roster.test || shares.every(({ operator }) => sharesOf(operator) <= scheme.colluders));
-  return { ...roster, library };
+  return { ...roster, library, root };
 }
 
-/** Whether the tenant or a listed librarian is its signer, or the tenant endorses what it says. */
+/** Whether a device that holds `old` may take a roster of a higher version. */
+export function mayFollow(roster: Roster, old: Roster): boolean {
+  return follow(roster.charters, old.charters) && JSON.stringify(roster.scheme) === JSON.stringify(old.scheme);
+}
+
+/** Whether the root key or a listed librarian is its signer, or the tenant endorses what it says. */
 function hasStanding(roster: Roster, head: Head): boolean {
-  const signers = [roster.library, ...roster.librarians.map(({ key }) => key)];
+  const signers = [roster.root, ...roster.librarians.map(({ key }) => key)];
   const endorsed = roster.endorsement?.head;
   const isEndorsed = endorsed !== undefined && isSame(endorsed.id, head.id) && endorsed.roster === head.roster;
   return isEndorsed || signers.some((signer) => equal(signer, head.signer));
@@ -75,10 +86,13 @@ function hasStanding(roster: Roster, head: Head): boolean {
 
 /** Whether it once verified and never will again. */
 export function isVoid(roster: Roster, head: Head): boolean {
-  return roster.revoked.some((key) => equal(key, head.signer)) && !hasStanding(roster, head);
+  // Replacing the root key revokes that key, and every librarian that a thief may have appointed with it.
+  const isRevoked = eraOf(head.roster) < era(roster.charters) || roster.revoked.some((key) => equal(key, head.signer));
+  return isRevoked && !hasStanding(roster, head);
 }
 
 export async function isValidHead(roster: Roster, head: Head): Promise<boolean> {
+  if (eraOf(head.roster) > era(roster.charters)) return false;
   const committed = [roster.library, encode(SnapshotId, head.id), encode(uint, head.roster)];
   return (
     hasStanding(roster, head) && isSigned(head.signer, statement("lanternfold head 1", ...committed), head.signature)

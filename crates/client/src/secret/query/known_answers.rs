@@ -40,6 +40,7 @@ fn the_roster_the_credential_and_the_pass_are_signed_as_known() {
         let [tenant, reader] = ["tenant", "reader"].map(|who| SigningKey::from_seed(array(&json["secrets"][who])));
         assert_eq!(encode(&Signed::new(&members.roster, &tenant)), bytes(&json["roster"]));
         let credential = Credential {
+            charters: Default::default(),
             holder: "Ada".into(),
             key: reader.public(),
             role: Role::Reader,

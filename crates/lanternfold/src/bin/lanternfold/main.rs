@@ -8,6 +8,7 @@ mod export;
 mod get;
 mod node;
 mod open;
+mod passphrase;
 mod profile;
 mod put;
 mod recover;

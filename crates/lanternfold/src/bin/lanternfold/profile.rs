@@ -43,9 +43,14 @@ impl Profile {
             Self::Update { file, roster } => {
                 let (old, new): (_, Signed<Roster>) =
                     (lanternfold_protocol::trust::Profile::load(&file)?, read_binary(&roster)?);
-                let had = old.roster.open(&old.library)?.version;
-                let is_newer = new.open(&old.library).is_ok_and(|new| new.version >= had);
-                ensure!(is_newer, Failure::bad_input(format!("{} is older, or another library's", roster.display())));
+                let Roster { version: had, charters, .. } = old.roster.open(&old.library)?;
+                let is_newer = new
+                    .open(&old.library)
+                    .is_ok_and(|new| new.version >= had && !new.is_draft && new.charters.follow(&charters));
+                ensure!(
+                    is_newer,
+                    Failure::bad_input(format!("{} is older, a draft, or another library's", roster.display()))
+                );
                 write(&file, lanternfold_protocol::trust::Profile { roster: new, ..old }.to_toml().as_bytes())?;
             }
         }

@@ -1,13 +1,14 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use lanternfold::deploy::settings::{write, write_toml};
-use lanternfold::deploy::tenant::{Published, Tenant, Terms};
+use lanternfold::deploy::tenant::{Published, RecoveryPlan, Replaced, Tenant, Terms};
 use lanternfold_protocol::trust::{PublicKey, Role, SigningKey, Web};
 
 use crate::exit::Failure;
+use crate::passphrase;
 use crate::session::online;
 
 #[derive(clap::Args)]
@@ -21,13 +22,32 @@ pub struct TenantArgs {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Make the tenant's key and a description of the library, and print the key that names it
+    /// Make the root key, the recovery keys and a description of the library, and print the key that names it
     Init {
         /// The library's name, as readers will see it
         name: String,
         /// Split every piece over this many cells. It cannot be changed later
         #[arg(long, default_value_t = 1, value_name = "S")]
         slices: usize,
+        /// A new folder for the recovery keys, until you have handed them out [default: DIR-recovery]
+        #[arg(long, value_name = "DIR")]
+        recovery: Option<PathBuf>,
+        #[command(flatten)]
+        count: RecoveryCount,
+    },
+    /// Replace a root key that is lost or stolen. Nodes, and the credentials that this folder issued, go on working
+    ReplaceRoot {
+        /// The files of enough recovery keys
+        #[arg(required = true, value_name = "FILE")]
+        recovery: Vec<PathBuf>,
+        /// Any roster that this folder did not publish is a thief's: undo it
+        #[arg(long)]
+        stolen: bool,
+        /// Replace the recovery keys too, and write the new ones into this new folder
+        #[arg(long, value_name = "DIR")]
+        new_recovery: Option<PathBuf>,
+        #[command(flatten)]
+        count: RecoveryCount,
     },
     /// Let writers store documents of up to 16 slots, from the next roster on. It cannot be undone
     AllowLongDocuments,
@@ -61,6 +81,22 @@ enum Action {
 }
 
 #[derive(clap::Args)]
+struct RecoveryCount {
+    /// How many new recovery keys to make
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=5), value_name = "N")]
+    recovery_keys: u8,
+    /// How many of them it will take to replace the root key
+    #[arg(long, default_value_t = 2, value_name = "N")]
+    threshold: u8,
+}
+
+impl RecoveryCount {
+    fn in_folder(&self, folder: PathBuf) -> RecoveryPlan {
+        RecoveryPlan { folder, keys: self.recovery_keys.into(), threshold: self.threshold.into() }
+    }
+}
+
+#[derive(clap::Args)]
 struct Issue {
     holder: String,
     /// A writer may also put and delete, and an admin may also export
@@ -88,18 +124,32 @@ fn person() -> impl TypedValueParser<Value = Role> {
 
 impl TenantArgs {
     pub fn run(self) -> Result<()> {
-        let tenant = || Tenant::open(&self.dir);
+        let locked = || Tenant::open(&self.dir);
+        let tenant = || {
+            warn_of_recovery_keys(&usual_recovery_folder(&self.dir));
+            locked()?.unlock(passphrase::existing)
+        };
         match self.action {
-            Action::Init { name, slices } => {
-                println!("{}", Tenant::create(&self.dir, &name, slices)?.library());
+            Action::Init { name, slices, recovery, count } => {
+                let plan = count.in_folder(recovery.unwrap_or_else(|| usual_recovery_folder(&self.dir)));
+                println!("{}", Tenant::create(&self.dir, &name, slices, &plan, passphrase::new)?.library());
+                advise_on_recovery_keys(&plan);
                 eprintln!(
                     "Tell the operators this key, and put their cards under {}.",
                     self.dir.join("cards").display()
                 );
                 Ok(())
             }
+            Action::ReplaceRoot { recovery, stolen, new_recovery, count } => {
+                let plan = new_recovery.map(|folder| count.in_folder(folder));
+                let replacing = Tenant::replace_root(&self.dir, &recovery, plan.as_ref(), stolen, passphrase::new);
+                let (tenant, replaced) = online(replacing)??;
+                report(&replaced);
+                plan.inspect(advise_on_recovery_keys);
+                publish(&tenant, false)
+            }
             Action::AllowLongDocuments => {
-                tenant()?.allow_long_documents()?;
+                locked()?.allow_long_documents()?;
                 println!("The next roster will allow long documents: `lanternfold tenant sign`, and then `publish`.");
                 eprintln!("warning: servers can tell `get --long` from a plain `get`, though not what it was for");
                 Ok(())
@@ -113,7 +163,7 @@ impl TenantArgs {
                 publish(&tenant, false)
             }
             Action::Page { output, connect } => {
-                let mut site = tenant()?.site()?;
+                let mut site = locked()?.site()?;
                 site.connect.extend(connect);
                 site.write(&output)?;
                 println!(
@@ -126,7 +176,41 @@ impl TenantArgs {
     }
 }
 
-fn sign(tenant: &Tenant, dir: &std::path::Path) -> Result<()> {
+/// Beside the tenant's folder, so that no backup of that holds them.
+fn usual_recovery_folder(dir: &Path) -> PathBuf {
+    let dir: PathBuf = std::path::absolute(dir).unwrap_or_else(|_| dir.into()).components().collect();
+    format!("{}-recovery", dir.display()).into()
+}
+
+fn advise_on_recovery_keys(RecoveryPlan { folder, keys, threshold }: &RecoveryPlan) {
+    eprintln!(
+        "{} holds {keys} recovery keys, and any {threshold} can take the library over. \
+         Move each to a different safe place, away from this machine.",
+        folder.display()
+    );
+}
+
+fn warn_of_recovery_keys(folder: &Path) {
+    if folder.read_dir().is_ok_and(|mut files| files.next().is_some()) {
+        eprintln!("warning: {} still holds recovery keys; whoever steals them can put you out", folder.display());
+    }
+}
+
+fn report(Replaced { kept, dropped, undone }: &Replaced) {
+    if let Some(changes) = undone {
+        println!("This undoes a roster that this folder did not publish:");
+        changes.iter().for_each(|change| println!("  {change}"));
+    }
+    println!("The root key is replaced. {} credentials from this folder go on working, and no others.", kept.len());
+    for record in kept.iter().filter(|record| record.role != Role::Reader) {
+        println!("  {} {:?}", record.role, record.holder);
+    }
+    for record in dropped {
+        eprintln!("warning: the roster has no room to keep a credential of {:?}; issue it again", record.holder);
+    }
+}
+
+fn sign(tenant: &Tenant, dir: &Path) -> Result<()> {
     let (roster, changes) = tenant.sign()?;
     for (operator, shares) in roster.operators_of_several_shares() {
         let limit = roster.scheme.colluders;

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use lanternfold_protocol::trust::encoding::armored;
-use lanternfold_protocol::trust::{Credential, Profile, PublicKey, Role, Roster, Signed, SigningKey, unix_seconds};
+use lanternfold_protocol::trust::{
+    Credential, Digest, Profile, PublicKey, Role, Roster, Signed, SigningKey, unix_seconds,
+};
 use serde::{Deserialize, Serialize};
 
 use super::Tenant;
@@ -38,7 +40,21 @@ pub struct Grant {
 
 #[derive(Default, Serialize, Deserialize)]
 struct Issued {
-    credential: Vec<Credential>,
+    credential: Vec<Record>,
+}
+
+/// A credential that this folder issued.
+#[derive(Serialize, Deserialize)]
+pub struct Record {
+    /// Whom it is for.
+    pub holder: String,
+    key: PublicKey,
+    /// What its holder may do.
+    pub role: Role,
+    expires_unix_seconds: u64,
+    retrievals_per_second: u32,
+    /// By this a later root key keeps it in force.
+    pub(super) digest: Digest,
 }
 
 impl Tenant {
@@ -56,11 +72,19 @@ impl Tenant {
         );
         ensure!(roster.nodes().all(|(_, node)| node.key != key), BadInput("this key is a node's".into()));
         let expires_unix_seconds = unix_seconds().saturating_add(lifetime.as_secs()).min(i64::MAX as u64);
-        let credential = Credential { holder, key, role, expires_unix_seconds, retrievals_per_second };
+        let credential = Credential {
+            charters: roster.charters,
+            holder: holder.clone(),
+            key,
+            role,
+            expires_unix_seconds,
+            retrievals_per_second,
+        };
         let mut issued = self.issued()?;
-        issued.credential.push(credential.clone());
+        let digest = credential.digest();
+        issued.credential.push(Record { holder, key, role, expires_unix_seconds, retrievals_per_second, digest });
         write_toml(&self.dir.join(ISSUED), &issued)?;
-        Ok(Grant { library: self.library(), credential: Signed::new(&credential, &self.key), roster: signed })
+        Ok(Grant { library: self.library(), credential: Signed::new(&credential, self.key()), roster: signed })
     }
 
     /// Signs a roster that shuts out every key issued to `who`, or the one key that `who` is. It holds nothing else
@@ -85,15 +109,21 @@ impl Tenant {
         let mut roster = Roster { version: self.next_version()?, ..self.in_force()?.1 };
         // A revocation cannot be undone, and either of these would cut the library off from its own documents.
         ensure!(
-            !keys.contains(&self.library()),
-            BadInput("this is the library's own key; it cannot be revoked".into())
+            !keys.contains(&self.library()) && !keys.contains(&self.key().public()),
+            BadInput("this is the library's own key or its root key; see `lanternfold tenant replace-root`".into())
         );
         ensure!(
             keys.iter().all(|key| roster.cell_and_share(key).is_none()),
             BadInput("this is a server's key; see \"Replace a machine\" in the operators' guide".into())
         );
         roster.revoked.extend(keys);
-        self.seal(&roster).map(drop)
+        self.draft(&roster)
+    }
+
+    /// Those that are neither revoked nor expired, oldest first.
+    pub(super) fn live_credentials(&self, roster: &Roster) -> Result<Vec<Record>> {
+        let is_live = |it: &Record| it.expires_unix_seconds > unix_seconds() && !roster.revoked.contains(&it.key);
+        Ok(self.issued()?.credential.into_iter().filter(is_live).collect())
     }
 
     fn issued(&self) -> Result<Issued> {

@@ -139,6 +139,9 @@ impl Description {
             librarians,
             revoked,
             endorsement,
+            charters: Default::default(),
+            kept_credentials: Default::default(),
+            is_draft: false,
             web,
         };
         roster.validate()?;

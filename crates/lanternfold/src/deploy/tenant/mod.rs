@@ -1,10 +1,12 @@
 //! The tenant's folder: its key, the description that it edits, and a record of what it has signed.
 //!
-//! A roster is signed first and published later, because new nodes need it before they can start. Each new
+//! A roster is signed as a draft first and published later, because new nodes need it before they can start. Each new
 //! one is worked out from the last that was published, so one that was signed and then abandoned leaves no trace.
 
 mod credentials;
 mod description;
+mod key_file;
+mod new_root;
 mod publish;
 mod succession;
 
@@ -12,18 +14,22 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-pub use credentials::{Grant, Terms};
+pub use credentials::{Grant, Record, Terms};
 use indicatif::ProgressBar;
+pub use key_file::RecoveryPlan;
 use lanternfold_disk::{create_private_folder, take_turn};
+use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::trust::encoding::encode;
-use lanternfold_protocol::trust::{PublicKey, Roster, Signed, SigningKey};
+use lanternfold_protocol::trust::{Charter, Charters, PublicKey, Roster, Signed, SigningKey};
+pub use new_root::Replaced;
 pub use publish::Published;
 
 use self::description::Description;
+use self::key_file::KeyFile;
 use crate::deploy::BadInput;
 use crate::deploy::generated::{Generated, Sizes};
 use crate::deploy::genesis::Genesis;
-use crate::deploy::settings::{NodeKeys, open_roster, read_binary, read_secret_toml, write_binary, write_toml};
+use crate::deploy::settings::{open_roster, read_binary, read_toml, write_binary, write_toml};
 use crate::site::Site;
 
 const KEYS: &str = "tenant.toml";
@@ -35,45 +41,79 @@ const PUBLISHED: &str = "published";
 /// A tenant's folder, opened.
 pub struct Tenant {
     dir: PathBuf,
-    key: SigningKey,
+    library: PublicKey,
+    /// They lead to `key`.
+    charters: Charters,
+    /// The root key, unless the folder was opened for something that signs nothing.
+    key: Option<SigningKey>,
     /// Two commands at once could sign two rosters of one version.
     _turn: File,
 }
 
 impl Tenant {
-    /// Makes the tenant's key, and a description to fill in.
-    pub fn create(dir: &Path, name: &str, slices: usize) -> Result<Self> {
+    /// Makes the root key, the recovery keys, and a description to fill in.
+    pub fn create(
+        dir: &Path,
+        name: &str,
+        slices: usize,
+        recovery: &RecoveryPlan,
+        passphrase: impl FnOnce() -> Result<String>,
+    ) -> Result<Self> {
         ensure!(!dir.join(KEYS).exists(), BadInput(format!("{} already holds a tenant's key", dir.display())));
         refuse_if_key_is_missing(dir)?;
+        // The library's own key signs the first charter and is never stored, so nobody can sign another first one.
+        let (own, root) = (SigningKey::generate(), SigningKey::generate());
+        let (library, (keys, secrets)) = (own.public(), recovery.generate()?);
+        let charters = Charters::default().then(&library, Charter { root: root.public(), recovery: keys }, &[own]);
+        let charters = charters.map_err(|error| BadInput(error.to_string()))?;
+        let file = KeyFile::encrypt(library, charters, &root, &passphrase()?)?;
+
         create_private_folder(&dir.join(PUBLISHED)).with_context(|| format!("cannot create {}", dir.display()))?;
         Description::begin(dir, name, slices)?;
-        write_toml(&dir.join(KEYS), &NodeKeys { signing: SigningKey::generate(), opening: None })?;
-        Self::open(dir)
+        recovery.write(library, secrets)?;
+        write_toml(&dir.join(KEYS), &file)?;
+        Ok(Self { key: Some(root), ..Self::open(dir)? })
     }
 
-    /// Opens a folder that was set up earlier.
+    /// Opens a folder that was set up earlier. To sign anything, [unlock](Self::unlock) it.
     pub fn open(dir: &Path) -> Result<Self> {
         refuse_if_key_is_missing(dir)?;
         ensure!(
             dir.join(KEYS).exists(),
             BadInput(format!("{} is not a tenant's folder; make one with `lanternfold tenant init`", dir.display()))
         );
-        let keys: NodeKeys = read_secret_toml(&dir.join(KEYS))?;
-        Ok(Self { dir: dir.into(), key: keys.signing, _turn: take_turn(dir)? })
+        let _turn = take_turn(dir)?;
+        let (library, charters) = read_toml::<KeyFile>(&dir.join(KEYS))?.public();
+        Ok(Self { dir: dir.into(), library, charters, key: None, _turn })
+    }
+
+    /// Decrypts the root key.
+    pub fn unlock(self, passphrase: impl FnOnce() -> Result<String>) -> Result<Self> {
+        let key = read_toml::<KeyFile>(&self.dir.join(KEYS))?.decrypt(passphrase)?;
+        Ok(Self { key: Some(key), ..self })
     }
 
     /// The key that names the library.
     pub fn library(&self) -> PublicKey {
-        self.key.public()
+        self.library
+    }
+
+    fn key(&self) -> &SigningKey {
+        self.key.as_ref().expect("the folder was unlocked")
     }
 
     /// Signs the roster that the description and its cards now add up to. Returns it, and how it differs from the one
     /// in force. The first comes with the genesis, and is in force from the start.
     pub fn sign(&self) -> Result<(Roster, Vec<String>)> {
         let (published, described) = (self.published()?, Description::load(&self.dir)?.roster(&self.dir)?);
+        let described = Roster {
+            version: self.charters.era() * Charters::VERSIONS + 1,
+            charters: self.charters.clone(),
+            ..described
+        };
         let Some((_, in_force)) = published.last() else {
             ensure!(
-                !self.dir.join(ROSTER).exists(),
+                !self.dir.join(ROSTER).exists() && self.charters.era() == 0,
                 BadInput(format!(
                     "this folder has signed before, but {} is empty, and signing now would found a second library under \
                      the same key; restore it from your backup, or copy a node's `roster` file into it",
@@ -82,20 +122,25 @@ impl Tenant {
             );
             let nothing = Generated { documents: 0, sizes: Sizes::Mixed, seed: 0, case_names: false };
             let genesis =
-                Genesis::create(&self.key, &described.scheme, nothing, &|_, _| Ok(()), &ProgressBar::hidden());
-            write_binary(&self.dir.join("genesis"), &genesis?)?;
-            self.record(&self.seal(&described)?, described.version)?;
+                Genesis::create(self.key(), &described.scheme, nothing, &|_, _| Ok(()), &ProgressBar::hidden());
+            let mut genesis = genesis?;
+            genesis.head = Head::sign_for(&self.library, genesis.head.id, genesis.head.roster, self.key());
+            write_binary(&self.dir.join("genesis"), &genesis)?;
+            self.release(&described)?;
             return Ok((described, Vec::new()));
         };
         let earlier: Vec<_> = published.iter().map(|(_, roster)| roster).collect();
         let follow = |version| succession::follow(&earlier, described.clone(), version);
-        let signed = self.signed()?.1;
+        let signed = self.signed()?;
         let is_current = signed.version > in_force.version || encode(&signed) == encode(in_force);
         let roster = match follow(signed.version)? {
             same if encode(&same) == encode(&signed) && is_current => same,
             _ => follow(self.next_version()?)?,
         };
-        self.seal(&roster)?;
+        // The file stays the published one if nothing has changed, since that is also of use to people.
+        if roster.version > in_force.version {
+            self.draft(&roster)?;
+        }
         let changes = succession::changes(in_force, &roster);
         Ok((roster, changes))
     }
@@ -117,26 +162,37 @@ impl Tenant {
         Description::allow_long_documents(&self.dir)
     }
 
-    /// Signing is deterministic, so the same roster comes out the same again.
-    fn seal(&self, roster: &Roster) -> Result<Signed<Roster>> {
-        let signed = Signed::new(roster, &self.key);
+    /// Writes a draft for new nodes to start with. No running node takes it.
+    fn draft(&self, roster: &Roster) -> Result<()> {
+        write_binary(&self.dir.join(ROSTER), &Signed::new(&Roster { is_draft: true, ..roster.clone() }, self.key()))
+    }
+
+    /// Signs the roster that nodes take, and records that they may have it. The same roster comes out the same again.
+    fn release(&self, roster: &Roster) -> Result<Signed<Roster>> {
+        let signed = Signed::new(roster, self.key());
+        write_binary(&self.dir.join(PUBLISHED).join(format!("roster-{}", roster.version)), &signed)?;
         write_binary(&self.dir.join(ROSTER), &signed).map(|()| signed)
     }
 
-    fn record(&self, roster: &Signed<Roster>, version: u64) -> Result<()> {
-        write_binary(&self.dir.join(PUBLISHED).join(format!("roster-{version}")), roster)
-    }
-
     fn next_version(&self) -> Result<u64> {
-        Ok(self.signed()?.1.version.max(self.in_force()?.1.version) + 1)
+        Ok(self.signed()?.version.max(self.in_force()?.1.version) + 1)
     }
 
-    fn signed(&self) -> Result<(Signed<Roster>, Roster)> {
-        self.in_force()?;
-        self.read_roster(&self.dir.join(ROSTER))
+    /// The roster that was signed last, as it would be published.
+    fn signed(&self) -> Result<Roster> {
+        let (in_force, signed) = (self.in_force()?.1, self.read_roster(&self.dir.join(ROSTER))?.1);
+        Ok(if signed.charters == self.charters { Roster { is_draft: false, ..signed } } else { in_force })
     }
 
     fn in_force(&self) -> Result<(Signed<Roster>, Roster)> {
+        let (signed, roster) = self.last_published()?;
+        let why = "this folder's root key is not the one that signed its last roster; restore the newer tenant.toml, \
+                   or run `lanternfold tenant replace-root`";
+        ensure!(roster.charters == self.charters, BadInput(why.into()));
+        Ok((signed, roster))
+    }
+
+    fn last_published(&self) -> Result<(Signed<Roster>, Roster)> {
         Ok(self
             .published()?
             .pop()
@@ -147,6 +203,8 @@ impl Tenant {
     fn published(&self) -> Result<Vec<(Signed<Roster>, Roster)>> {
         let files = files_in(&self.dir.join(PUBLISHED))?;
         let mut rosters = files.iter().map(|file| self.read_roster(file)).collect::<Result<Vec<_>>>()?;
+        // A new node's file may be one, and may have been copied here.
+        rosters.retain(|(_, roster)| !roster.is_draft);
         rosters.sort_by_key(|(_, roster)| roster.version);
         Ok(rosters)
     }
@@ -158,14 +216,14 @@ impl Tenant {
     }
 }
 
-/// Another key would be another library, which no node or reader of this one accepts.
+/// A new first key would be another library, which no node or reader of this one accepts.
 fn refuse_if_key_is_missing(dir: &Path) -> Result<()> {
     let was_begun = [description::FILE, ROSTER].iter().any(|file| dir.join(file).exists());
     ensure!(
         !was_begun || dir.join(KEYS).exists(),
         BadInput(format!(
-            "{} is missing. That key is the library's identity, and no other can take its place: restore it from your \
-             backup. If it is lost, see \"If the tenant's key is lost\" in the operators' guide",
+            "{} is missing: restore it from your backup. If it is lost, see \"If the root key is lost\" in the \
+             tenant's guide",
             dir.join(KEYS).display()
         ))
     );

@@ -16,7 +16,9 @@ use lanternfold_net::transport::Dialer;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{GetRoster, GetStatus, OfferRoster, Status};
 use lanternfold_protocol::trust::encoding::encode;
-use lanternfold_protocol::trust::{Cell, Credential, Node, PublicKey, Role, Roster, Signed, SigningKey, unix_seconds};
+use lanternfold_protocol::trust::{
+    Cell, Charters, Credential, Node, PublicKey, Role, Roster, Signed, SigningKey, unix_seconds,
+};
 use lanternfold_protocol::{Membership, Network, Peer, Refusal};
 use lanternfold_scheme::Scheme;
 use tokio::time::{Instant, sleep, timeout};
@@ -54,23 +56,24 @@ impl Tenant {
         self.publish_over(network, gone).await
     }
 
-    /// Signs the roster that takes revoked librarians off the list. The servers have shut those out by now, so no write
-    /// of theirs can be acknowledged beyond the snapshot that it endorses.
+    /// Signs the second roster of a revocation or a change of root key. The servers have shut the old keys out by now, so
+    /// no write of theirs can be acknowledged beyond the snapshot that it endorses.
     async fn endorse(&self, network: Arc<dyn Network>) -> Result<()> {
         let (signed, roster) = self.in_force()?;
         let members = Membership::new(self.library(), signed, network, |_| Ok(()))?.members();
         let held = newest_held(&members).await.ok_or_else(|| {
             Error::unavailable(
-                "the librarian is shut out, but readers still accept what it signed, because too few servers say \
+                "the old key is shut out, but readers still accept what it signed, because too few servers say \
                  which snapshot they hold; run `lanternfold tenant publish` when more are up",
             )
         })?;
-        let head = Head::sign_for(&self.library(), held.id, held.committed_under, &self.key);
-        self.seal(&roster.endorsing(head, self.next_version()?)).map(drop)
+        let head = Head::sign_for(&self.library(), held.id, held.committed_under, self.key());
+        self.draft(&roster.endorsing(head, self.next_version()?))
     }
 
     async fn publish_over(&self, network: Arc<dyn Network>, gone: bool) -> Result<Published> {
-        let ((signed, new), published) = (self.signed()?, self.published()?);
+        let (new, published) = (self.signed()?, self.published()?);
+        let signed = Signed::new(&new, self.key());
         let old = published.iter().rfind(|(_, old)| old.version < new.version).map_or(&new, |(_, old)| old);
         let started = Instant::now();
         let statuses = loop {
@@ -91,7 +94,7 @@ impl Tenant {
         check_cells(old, &new, gone, &statuses)?;
         check_departures(old, &new, gone, |key| statuses.contains_key(key))?;
 
-        self.record(&signed, new.version)?;
+        self.release(&new)?;
         let offer = async |peer: &Peer| peer.call(OfferRoster(signed.clone())).await;
         // These first: they must stop attesting before a librarian stops waiting for them.
         let leaving = old.cells.iter().flat_map(|cell| departed(cell, cell_of(&new, cell.id)));
@@ -127,7 +130,9 @@ impl Tenant {
         let compare = async |peer: &Peer| {
             let held = peer.call(GetRoster { newer_than: version - 1 }).await?.ok_or(Refusal::Behind)?;
             let is_ours = encode(&held) == ours;
-            let is_rival = !is_ours && held.open(&self.library())?.version >= version;
+            // What an earlier root key signed is about to be replaced, whoever held that key.
+            let lowest = version.max(self.charters.era() * Charters::VERSIONS);
+            let is_rival = !is_ours && held.open(&self.library()).map(|it| it.version >= lowest && !it.is_draft)?;
             Ok((is_ours, is_rival.then(|| peer.node.address.clone())))
         };
         let replies = ask(network, nodes, compare).await;
@@ -143,16 +148,17 @@ impl Tenant {
     }
 
     /// Under a key and credential made for the occasion, so that the tenant's own key signs no handshake.
-    fn dialer(&self) -> Arc<dyn Network> {
+    pub(super) fn dialer(&self) -> Arc<dyn Network> {
         let key = SigningKey::generate();
         let credential = Credential {
+            charters: self.charters.clone(),
             holder: "the tenant".into(),
             key: key.public(),
             role: Role::Reader,
             expires_unix_seconds: unix_seconds() + 3600,
             retrievals_per_second: 10,
         };
-        Arc::new(Dialer::new(key, Some(Signed::new(&credential, &self.key))))
+        Arc::new(Dialer::new(key, Some(Signed::new(&credential, self.key()))))
     }
 }
 
@@ -228,7 +234,7 @@ fn check_departures(old: &Roster, new: &Roster, gone: bool, knows: impl Fn(&Publ
 }
 
 /// The replies of those nodes that give one.
-async fn ask<'a, T>(
+pub(super) async fn ask<'a, T>(
     network: &Arc<dyn Network>,
     nodes: impl Iterator<Item = &'a Node>,
     call: impl AsyncFn(&Peer) -> Result<T, Refusal>,

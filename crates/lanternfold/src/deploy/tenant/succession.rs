@@ -59,7 +59,8 @@ pub fn follow(published: &[&Roster], mut described: Roster, version: u64) -> Res
     let has_left = |key: &_| old.revoked.contains(key) && old.nodes().all(|(_, node)| node.key != *key);
     described.librarians.retain(|librarian| !has_left(&librarian.key));
     described.web.fronts.retain(|key, _| !has_left(key));
-    Ok(Roster { version, revoked: old.revoked.clone(), endorsement: old.endorsement, ..described })
+    let (revoked, kept_credentials) = (old.revoked.clone(), old.kept_credentials.clone());
+    Ok(Roster { version, revoked, kept_credentials, endorsement: old.endorsement, ..described })
 }
 
 pub fn cell_of(roster: &Roster, id: u32) -> Option<&Cell> {
@@ -94,6 +95,7 @@ fn lines(roster: &Roster, other: &Roster) -> BTreeSet<String> {
         let servers = servers.iter().enumerate().filter(|_| cell_of(other, *id).is_some());
         lines.extend(servers.map(|(share, server)| node(&format!("server of share {share} in cell {id}"), server)));
     }
+    lines.extend(roster.revoked.iter().map(|key| format!("revoked key {key:.12}")));
     lines.extend(roster.relays.iter().map(|relay| node("relay", relay)));
     lines.extend(roster.librarians.iter().map(|librarian| node("librarian", librarian)));
     lines.extend(roster.web.fronts.iter().map(|(key, front)| format!("front at {front}, for key {key:.12}")));

@@ -59,16 +59,24 @@ impl Link for Nodes {
     }
 }
 
+/// With the key of a test library, whose rosters need no charter.
+fn test_tenant(dir: &std::path::Path) -> Tenant {
+    let key = crate::deploy::tenant::KeyFile::Test { signing: SigningKey::generate() };
+    crate::deploy::settings::write_toml(&dir.join("tenant.toml"), &key).unwrap();
+    std::fs::create_dir(dir.join(PUBLISHED)).unwrap();
+    Tenant::open(dir).unwrap().unlock(|| unreachable!()).unwrap()
+}
+
 /// Publishes roster 3, which retires cell 0 in favour of the cell that roster 2 added. Also says if any node got it.
 async fn retire_when_the_commit_comes_after(wait: Duration) -> (Result<Published>, bool) {
     let dir = tempfile::tempdir().unwrap();
-    let tenant = Tenant::create(dir.path(), "Test", 1).unwrap();
+    let tenant = test_tenant(dir.path());
     let roles = std::iter::repeat_n(Role::Server, 80).chain([Role::Librarian]);
     let nodes: Vec<_> = roles.map(|role| (role, "host:1".into())).collect();
     let mut both = Roster { version: 2, ..crate::deploy::test_library::enlist("Test", Default::default(), &nodes).0 };
     both.cells[1].since = 2;
-    tenant.record(&tenant.seal(&both).unwrap(), 2).unwrap();
-    tenant.seal(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both }).unwrap();
+    tenant.release(&both).unwrap();
+    tenant.draft(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both }).unwrap();
 
     let nodes = Nodes::committing_at(Instant::now() + wait);
     (tenant.publish_over(Arc::new(nodes.clone()), false).await, nodes.offered.lock().is_some())
@@ -89,14 +97,14 @@ async fn a_cell_is_not_retired_for_a_successor_that_no_commit_lets_speak() {
 /// Publishes a roster that replaces the first 6 servers, while the last ones have yet to fetch their shards.
 async fn replace_six(rebuilding: usize, old_ones_run: bool, gone: bool) -> Result<(), String> {
     let dir = tempfile::tempdir().unwrap();
-    let tenant = Tenant::create(dir.path(), "Test", 1).unwrap();
+    let tenant = test_tenant(dir.path());
     let roles = std::iter::repeat_n(Role::Server, 40).chain([Role::Librarian]);
     let nodes: Vec<_> = roles.map(|role| (role, "host:1".into())).collect();
     let old = Roster { version: 2, ..crate::deploy::test_library::enlist("Test", Default::default(), &nodes).0 };
     let mut new = Roster { version: 3, ..old.clone() };
     new.cells[0].servers[..6].iter_mut().for_each(|server| server.key = SigningKey::generate().public());
-    tenant.record(&tenant.seal(&old).unwrap(), 2).unwrap();
-    tenant.seal(&new).unwrap();
+    tenant.release(&old).unwrap();
+    tenant.draft(&new).unwrap();
 
     let keys = |servers: &[Node]| servers.iter().map(|server| server.key).collect::<BTreeSet<_>>();
     let (old, new) = (&old.cells[0].servers, &new.cells[0].servers);

@@ -1,0 +1,45 @@
+//! Which rosters a node or a reader takes when the root key changes.
+
+use std::sync::Arc;
+
+use lanternfold_protocol::trust::encoding::{decode, encode};
+use lanternfold_protocol::trust::{Charter, CharterError, Charters, Node, Recovery, SigningKey};
+use lanternfold_protocol::{Link, Membership, Network};
+use serde_json::Value;
+
+struct Nowhere;
+
+impl Network for Nowhere {
+    fn link(&self, _: &Node) -> Arc<dyn Link> {
+        unreachable!("nothing is sent")
+    }
+}
+
+#[test]
+fn rosters_are_taken_or_refused_as_in_the_known_answers() {
+    let known: Value = serde_json::from_str(include_str!("../../../testing/vectors/roots.json")).unwrap();
+    let library = known["library"].as_str().unwrap().parse().unwrap();
+    for case in known["cases"].as_array().unwrap() {
+        let roster = |name: &str| decode(&hex::decode(case[name].as_str().unwrap()).unwrap()).unwrap();
+        let membership = Membership::new(library, roster("held"), Arc::new(Nowhere), |_| Ok(())).unwrap();
+        _ = membership.offer(roster("offered"));
+        let is_taken = encode(&membership.members().signed) == encode(&roster("offered"));
+        assert_eq!(is_taken, case["is_taken"], "{}", case["about"]);
+    }
+}
+
+#[test]
+fn the_longest_chain_is_as_long_as_a_greeting_allows_for() {
+    let (own, keys) = (SigningKey::generate(), [(); Recovery::MOST_KEYS].map(|()| SigningKey::generate()));
+    let recovery = Recovery { keys: keys.iter().map(SigningKey::public).collect(), threshold: keys.len() };
+    let (library, charter) = (own.public(), Charter { root: own.public(), recovery });
+    let mut charters = Charters::default().then(&library, charter.clone(), &[own]).unwrap();
+    let too_few = charters.then(&library, charter.clone(), &keys[1..]);
+    assert_eq!(too_few, Err(CharterError::TooFewKeys { needed: 5, given: 4 }));
+
+    while let Ok(longer) = charters.then(&library, charter.clone(), &keys) {
+        charters = longer;
+    }
+    assert_eq!((charters.era(), charters.verify(&library)), (31, Ok(library)));
+    assert!(encode(&charters).len() <= Charters::MOST_BYTES);
+}
