@@ -15,6 +15,7 @@ use lanternfold_net::gather::newest_held;
 use lanternfold_net::transport::Dialer;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{GetRoster, GetStatus, OfferRoster, Status};
+use lanternfold_protocol::timing::CONNECT_LIMIT;
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{
     Cell, Charters, Credential, Node, PublicKey, Role, Roster, Signed, SigningKey, unix_seconds,
@@ -241,9 +242,13 @@ pub(super) async fn ask<'a, T>(
 ) -> BTreeMap<PublicKey, T> {
     let one = async |node: &Node| {
         let peer = Peer::new(node.clone(), network.clone());
+        let began = Instant::now();
         for _ in 0..3 {
             match timeout(CALL_LIMIT, call(&peer)).await.ok()? {
-                Err(Refusal::Unreachable | Refusal::Broken) => sleep(Duration::from_millis(200)).await,
+                // One that hangs up may be restarting. One that kept us waiting would only do so again.
+                Err(Refusal::Unreachable | Refusal::Broken) if began.elapsed() < CONNECT_LIMIT => {
+                    sleep(Duration::from_millis(200)).await
+                }
                 reply => return Some((node.key, reply.ok()?)),
             }
         }

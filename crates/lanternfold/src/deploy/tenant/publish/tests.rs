@@ -1,6 +1,7 @@
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{Commit, Manifest};
 use lanternfold_protocol::messages::{Call, Request, State};
+use lanternfold_protocol::timing::LINK_PATIENCE;
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::{Health, Link};
 use parking_lot::Mutex;
@@ -14,6 +15,8 @@ struct Nodes {
     /// Those that run, but have yet to fetch their shards, and those that do not run.
     rebuilding: Arc<BTreeSet<PublicKey>>,
     stopped: Arc<BTreeSet<PublicKey>>,
+    /// Those whose packets vanish.
+    cut_off: Arc<BTreeSet<PublicKey>>,
     /// The one that a link leads to.
     key: Option<PublicKey>,
     offered: Arc<Mutex<Option<Signed<Roster>>>>,
@@ -21,7 +24,14 @@ struct Nodes {
 
 impl Nodes {
     fn committing_at(commit: Instant) -> Self {
-        Self { commit, rebuilding: Arc::default(), stopped: Arc::default(), key: None, offered: Arc::default() }
+        Self {
+            commit,
+            rebuilding: Arc::default(),
+            stopped: Arc::default(),
+            cut_off: Arc::default(),
+            key: None,
+            offered: Arc::default(),
+        }
     }
 }
 
@@ -37,6 +47,10 @@ impl Link for Nodes {
         let is_among = |keys: &BTreeSet<_>| self.key.is_some_and(|key| keys.contains(&key));
         match decode(&request)? {
             _ if is_among(&self.stopped) => Err(Refusal::Unreachable),
+            _ if is_among(&self.cut_off) => {
+                sleep(LINK_PATIENCE).await;
+                Err(Refusal::Broken)
+            }
             Request::GetStatus(_) if is_among(&self.rebuilding) => {
                 GetStatus::reply(Ok(Status { state: State::CatchingUp, roster: 2, ..Status::default() }))
             }
@@ -92,6 +106,22 @@ async fn a_cell_can_be_retired_right_after_its_successor_became_ready() {
 async fn a_cell_is_not_retired_for_a_successor_that_no_commit_lets_speak() {
     let (outcome, was_offered) = retire_when_the_commit_comes_after(Duration::from_secs(60)).await;
     assert!(outcome.is_err_and(|error| error.to_string().contains("cell 0 cannot retire")) && !was_offered);
+}
+
+#[tokio::test(start_paused = true)]
+async fn servers_that_are_cut_off_are_waited_for_once_in_each_of_three_rounds() {
+    let dir = tempfile::tempdir().unwrap();
+    let tenant = test_tenant(dir.path());
+    let roles = std::iter::repeat_n(Role::Server, 40).chain([Role::Librarian]);
+    let nodes: Vec<_> = roles.map(|role| (role, "host:1".into())).collect();
+    let old = Roster { version: 2, ..crate::deploy::test_library::enlist("Test", Default::default(), &nodes).0 };
+    tenant.release(&old).unwrap();
+    tenant.draft(&Roster { version: 3, ..old.clone() }).unwrap();
+
+    let (cut_off, began) = (old.cells[0].servers[..6].iter().map(|server| server.key), Instant::now());
+    let nodes = Nodes { cut_off: Arc::new(cut_off.collect()), ..Nodes::committing_at(began) };
+    assert_eq!(tenant.publish_over(Arc::new(nodes), false).await.unwrap().unreached.len(), 6);
+    assert_eq!(began.elapsed(), 3 * LINK_PATIENCE);
 }
 
 /// Publishes a roster that replaces the first 6 servers, while the last ones have yet to fetch their shards.
