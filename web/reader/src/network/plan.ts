@@ -122,7 +122,9 @@ export class Plan {
     if (refusals.length === 0) return { kind: "unavailable", why: "the library has no relay that a page can reach" };
     // Relays that could not be reached say nothing. Of the others' words, the most common counts.
     const words = refusals.filter(({ kind }) => kind !== "broken" && kind !== "unreachable");
-    const votes = ({ kind }: Reason) => words.filter((word) => word.kind === kind).length;
+    // A sign-in has not run out if as many relays took it. The others' clocks are ahead.
+    const votes = ({ kind }: Reason) =>
+      words.filter((word) => word.kind === kind).length - (kind === "signed-out" ? 0.5 : 0);
     return words.toSorted((a, b) => votes(b) - votes(a))[0] ?? { kind: "unreachable" };
   }
 

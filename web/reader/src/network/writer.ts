@@ -74,10 +74,12 @@ export class Writer {
       maybeApplied ||= wasSent && (kind === "broken" || kind === "undecided" || kind === "malformed");
       if (reason.kind === "expired" && !maybeApplied) write.after = reason.head.id.number;
       if (kind === "unavailable") turnedDown = reason;
-      if (!["expired", "busy", "throttled", "denied", "signed-out", "invalid"].includes(kind)) this.#turn = turn + 1;
+      if (!["expired", "busy", "throttled", "denied", "invalid"].includes(kind)) this.#turn = turn + 1;
 
       if (this.#membership.librarians !== librarians) continue;
-      if (now() - began < patienceAfter(kind, maybeApplied) || (isSilent && tries < librarians.length)) {
+      // A librarian whose clock is ahead takes every sign-in for expired.
+      const mayBeItsOwnFault = isSilent || kind === "signed-out";
+      if (now() - began < patienceAfter(kind, maybeApplied) || (mayBeItsOwnFault && tries < librarians.length)) {
         await sleep(PAUSE_MS);
         continue;
       }

@@ -20,6 +20,7 @@ interface Process {
   index: number;
   pid: number;
   front?: string;
+  command: string[];
 }
 
 export class Library {
