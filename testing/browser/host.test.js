@@ -13,7 +13,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { launch, linger, open, sees, settled, until, visit } from "./support/browser.js";
 import { RULINGS } from "./support/documents.js";
 import { Library } from "./support/library.js";
-import { startNginx } from "./support/nginx.js";
+import { OFFICE, startNginx } from "./support/nginx.js";
 import { TestProvider } from "./support/provider.js";
 import { HostileRelay, certify } from "./support/relay.js";
 
@@ -152,6 +152,40 @@ test("nginx sends nothing to a front whose certificate it does not trust", async
   const { status } = await get(wary.address, "alive").finally(wary.stop);
   assert.deepEqual([status, relay.exchanges.length], [502, seen]);
 });
+
+test("nginx keeps one address from taking all its connections to a front, even if it hangs up at once", async () => {
+  const [address, seen, { promise: released, resolve: release }] = [await HOSTS.nginx(), relay.exchanges.length, withResolvers()];
+  relay.meddle = ({ url }) => url.includes("flood") && released;
+  const flood = async (localAddress) => {
+    for (let call = 0; call < 100; call++) {
+      const request = begin(address, "alive?flood", { localAddress }).on("error", () => {});
+      await once(request.end(), "finish");
+      if (call % 2) setTimeout(() => request.destroy(), 20);
+    }
+    await linger();
+    return relay.exchanges.slice(seen).filter(({ url }) => url.includes("flood")).length;
+  };
+  try {
+    assert.equal(await flood("127.0.0.2"), 64);
+    assert.equal((await get(address, "alive", { localAddress: "127.0.0.3" })).status, 204);
+    assert.equal(await flood(OFFICE), 164);
+  } finally {
+    release();
+  }
+});
+
+test("nginx starts and serves the other fronts though the name of one is unknown", async () => {
+  const rename = (fronts) => fronts.replace(new RegExp(`127.0.0.1 (?!${relay.port})`), "gone.invalid ");
+  const other = await startNginx(library, certificate, certificate.chain, rename);
+  const { status } = await get(other.address, "alive").finally(other.stop);
+  assert.equal(status, 204);
+  assert.match(other.complaints, /gone.invalid is not known/);
+});
+
+function withResolvers() {
+  let resolve;
+  return { promise: new Promise((it) => (resolve = it)), resolve };
+}
 
 /** Zeros may come before any reply. These are more than a proxy's buffers usually hold. */
 async function drip(response) {

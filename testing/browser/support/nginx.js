@@ -12,8 +12,14 @@ import { freePort } from "./relay.js";
 
 const GUIDE = readFileSync(new URL("../../../docs/web.md", import.meta.url), "utf8");
 
-/** It shows `certificate`, and trusts the fronts' certificates only if they are in the file `trusted`. */
-export async function startNginx(library, certificate, trusted = certificate.chain) {
+/** The address that stands for the tenant's offices. */
+export const OFFICE = "127.0.0.9";
+
+/**
+ * It shows `certificate`, and trusts the fronts' certificates only if they are in the file `trusted`. The list of fronts
+ * is passed through `edit` before their names are looked up.
+ */
+export async function startNginx(library, certificate, trusted = certificate.chain, edit = (fronts) => fronts) {
   const [dir, port] = [mkdtempSync(join(tmpdir(), "lanternfold-nginx-")), await freePort()];
   // Under root, its workers run as nobody.
   chmodSync(dir, 0o755);
@@ -22,9 +28,14 @@ export async function startNginx(library, certificate, trusted = certificate.cha
   copyFileSync(join(library.home, "tenant.toml"), join(tenant, "tenant.toml"));
   copyFileSync(join(library.home, "nodes/relay-00/roster"), join(tenant, "published/roster"));
   await run(process.env.LANTERNFOLD, ["tenant", "--dir", tenant, "page", join(dir, "site")]);
+  const fronts = join(dir, "site/_nginx/fronts");
+  writeFileSync(fronts, edit(readFileSync(fronts, "utf8")));
+  rmSync(join(dir, "site/_nginx/upstreams.conf"));
+  const { stderr: complaints } = await run("sh", [join(dir, "site/_nginx/look-up.sh")]);
 
   const settings = GUIDE.match(/```nginx\n([^`]*)```/)[1]
     .replaceAll("/srv/lanternfold", dir)
+    .replace("192.0.2.0/24", OFFICE)
     .replace("listen 443", `listen 127.0.0.1:${port}`)
     .replace("/etc/lanternfold/chain.pem", certificate.chain)
     .replace("/etc/lanternfold/key.pem", certificate.key)
@@ -44,5 +55,5 @@ export async function startNginx(library, certificate, trusted = certificate.cha
     await sleep(50);
   }
   const stop = async () => (child.kill(), await once(child, "exit"), rmSync(dir, { recursive: true }));
-  return { address: `https://127.0.0.1:${port}/`, stop };
+  return { address: `https://127.0.0.1:${port}/`, complaints, stop };
 }

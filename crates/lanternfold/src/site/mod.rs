@@ -116,6 +116,8 @@ impl Site {
         for (name, text) in nginx::files(&self.fronts, &self.headers())? {
             std::fs::write(to.join("_nginx").join(name), text)?;
         }
+        let looked_up = std::process::Command::new("sh").arg(to.join("_nginx").join(nginx::LOOK_UP)).status()?;
+        ensure!(looked_up.success(), "cannot look up the fronts' names");
         Ok(())
     }
 }

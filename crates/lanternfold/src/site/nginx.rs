@@ -8,9 +8,12 @@ use reqwest::Url;
 
 use super::host::{REPLY_BYTES, REQUEST_BYTES};
 
+/// The script that makes `upstreams.conf` from the list of fronts.
+pub const LOOK_UP: &str = "look-up.sh";
+
 /// Each file's name and text.
-pub fn files(fronts: &BTreeMap<PublicKey, String>, headers: &[(&str, String)]) -> Result<[(&'static str, String); 3]> {
-    let mut upstreams = String::from("# For nginx's `http` block. `lanternfold tenant page` wrote this.\n");
+pub fn files(fronts: &BTreeMap<PublicKey, String>, headers: &[(&str, String)]) -> Result<[(&'static str, String); 4]> {
+    let mut list = String::new();
     let mut server = String::from("# For the page's `server` block. `lanternfold tenant page` wrote this.\n\n");
     for (name, value) in headers {
         server += &format!("add_header {name} \"{value}\" always;\n");
@@ -20,10 +23,15 @@ pub fn files(fronts: &BTreeMap<PublicKey, String>, headers: &[(&str, String)]) -
         let front = Url::parse(front)?;
         let host = front.host_str().context("a front's address names no host")?;
         let port = front.port_or_known_default().context("a front's address names no port")?;
-        upstreams += &upstream(key, host, port);
+        list += &format!("{key} {} {port}\n", host.trim_matches(['[', ']']));
         server += &location(key, front.scheme(), host, front.authority());
     }
-    Ok([("upstreams.conf", upstreams), ("server.conf", server), ("nodes.js", include_str!("nodes.js").into())])
+    Ok([
+        ("fronts", list),
+        (LOOK_UP, include_str!("look-up.sh").into()),
+        ("server.conf", server),
+        ("nodes.js", include_str!("nodes.js").into()),
+    ])
 }
 
 fn calls() -> String {
@@ -31,8 +39,10 @@ fn calls() -> String {
         r#"gzip_static on;
 
 js_import nodes from nodes.js;
-location ~ "^/nodes/[0-9a-f]{{64}}/v1/(call|alive|blob/[0-9a-f]{{64}})$" {{
+location ~ "^/nodes/(?<lanternfold_front>[0-9a-f]{{64}})/v1/(call|alive|blob/[0-9a-f]{{64}})$" {{
     js_content nodes.passOn;
+    # Anybody's calls are passed on, so one address gets a sixteenth of the connections to a front. A page needs 20.
+    limit_conn lanternfold_callers 64;
     client_max_body_size {REQUEST_BYTES};
     client_body_buffer_size 256k;
     add_header content-security-policy sandbox always;
@@ -58,21 +68,6 @@ proxy_ssl_server_name on;
 proxy_ssl_verify on;
 proxy_ssl_verify_depth 4;
 "#
-    )
-}
-
-fn upstream(key: &PublicKey, host: &str, port: u16) -> String {
-    format!(
-        "
-upstream front-{key} {{
-    zone lanternfold 1m;
-    # A node that never finishes its replies holds no more connections than this.
-    server {host}:{port} max_conns=1024 max_fails=0;
-    keepalive 64;
-    keepalive_requests 1000000;
-    keepalive_timeout 300s;
-}}
-"
     )
 }
 
