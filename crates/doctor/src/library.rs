@@ -22,7 +22,7 @@ pub fn findings(facts: &Facts, norm: &Norm) -> Vec<Finding> {
 fn slack(status: &LibraryStatus) -> Option<Finding> {
     let (subject, spare) = (Subject::Slack, status.spare_failures);
     if spare >= 0 {
-        let trouble = format!("The library can lose only {spare} more of its servers.");
+        let trouble = format!("Few servers can be spared: with {} more down, the library stops.", spare + 1);
         let advice = "Restart and upgrade nothing until more are back.";
         return (spare <= FEW_SPARE).then_some(Finding { severity: Warning, subject, trouble, nodes: vec![], advice });
     }
@@ -30,7 +30,7 @@ fn slack(status: &LibraryStatus) -> Option<Finding> {
     Some(Finding {
         severity: Outage,
         subject,
-        trouble: format!("{refused} refused until {} more of these servers are ready.", -spare),
+        trouble: format!("{refused} refused for want of servers. Of these, {} must return.", -spare),
         nodes: with_role(status, Role::Server).filter(|server| server.state != "ready").map(with_its_words).collect(),
         advice: "Call their operators, and delete no disk. If none replies, check this machine's network first.",
     })

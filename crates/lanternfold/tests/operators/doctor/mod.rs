@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use lanternfold::deploy::local::Plan;
 use lanternfold::deploy::settings::{NodeSettings, write_toml};
-use scene::{Scene, free_address, until};
+use scene::{ON_OWN_DISK, Scene, free_address, until};
 
 use crate::{PROGRAM, block_on, start, turn};
 
@@ -22,11 +22,16 @@ fn has(text: &str, words: &[&str]) {
 #[test]
 fn the_troubles_of_single_machines_are_named_with_their_remedies() {
     let mut scene = Scene::start();
+    scene.restart(ON_OWN_DISK, |node, _| {
+        let mount = r#"mount -t tmpfs -o size=32m small "$0" && exec "$@""#;
+        let wrapper = ["unshare", "--map-root-user", "--mount", "sh", "-c", mount].map(PathBuf::from);
+        node.command.splice(..0, wrapper.into_iter().chain([node.data.clone()]));
+    });
     for name in ["server 0", "relay 1", "librarian 0"] {
         scene.restart(name, |_, _| {});
         scene.until_metric(name, "lanternfold_ready 1");
     }
-    has(&scene.finds(&[], 0, &[]), &["Nothing is wrong", "It can take 6 more server failures."]);
+    has(&scene.finds(&[], 0, &[]), &["It can take 6 more server failures."]);
     scene.finds(&["relay-01"], 0, &[]);
     scene.until_metric("server 0", "lanternfold_spare_failures 6");
     scene.until_metric("relay 1", "lanternfold_spare_failures 6");
@@ -39,17 +44,14 @@ fn the_troubles_of_single_machines_are_named_with_their_remedies() {
         let variables = [("LD_PRELOAD", &*shim), ("FAKETIME", "+3d"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")];
         node.environment.extend(variables.map(|(name, value)| (name.into(), value.into())));
     });
-    scene.restart("server 2", |node, _| {
-        let mount = r#"mount -t tmpfs -o size=32m small "$0" && head -c 29M /dev/zero >"$0/other" && exec "$@""#;
-        let wrapper = ["unshare", "--map-root-user", "--mount", "sh", "-c", mount].map(PathBuf::from);
-        node.command.splice(..0, wrapper.into_iter().chain([node.data.clone()]));
-    });
+    let server = scene.node(ON_OWN_DISK);
+    std::fs::write(format!("/proc/{}/root{}/other", server.pid, server.data.display()), vec![1; 29 << 20]).unwrap();
     let other_build = scene.path("other-build");
     let renamed = Command::new("sed").env("LC_ALL", "C").args([r"s/[0-9]\.[0-9]\.[0-9] (/9.9.9 (/g", PROGRAM]).output();
     std::fs::write(&other_build, renamed.unwrap().stdout).unwrap();
     std::fs::set_permissions(&other_build, PermissionsExt::from_mode(0o700)).unwrap();
     scene.restart("server 3", |node, _| node.command[0] = other_build);
-    scene.restart("server 4", |_, settings| settings.congestion_control = Some("nonesuch".into()));
+    scene.restart("server 4", |node, _| node.environment[0].1 = "nonesuch".into());
     scene.restart("server 5", |_, settings| settings.listen = free_address());
     scene.certify(3);
 
@@ -155,7 +157,10 @@ fn the_slack_runs_out_and_the_outage_names_the_operators() {
         assert_eq!(ran.code, 4, "{ran:?}");
         has(
             &(ran.out + &ran.err),
-            &["Retrievals and writes are refused until 1 more", &format!("server 6 ({operator}, ")],
+            &[
+                "Retrievals and writes are refused for want of servers. Of these, 1 must return.",
+                &format!("server 6 ({operator}, "),
+            ],
         );
     }
 }

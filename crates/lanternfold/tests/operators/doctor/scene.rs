@@ -9,6 +9,7 @@ use std::sync::{Arc, MutexGuard};
 use std::time::{Duration, Instant};
 
 use axum::http::{StatusCode, Uri};
+use indicatif::ProgressBar;
 use lanternfold::deploy::local::{Library, Plan, Process, WebPlan};
 use lanternfold::deploy::settings::{NodeSettings, read_toml, write_toml};
 use lanternfold_protocol::trust::{Role, SignIn};
@@ -17,7 +18,10 @@ use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
 use super::alerts::{self, Scrape};
-use crate::{PROGRAM, start, turn};
+use crate::{PROGRAM, turn};
+
+/// The machine that runs the test may be short of disk itself, so only this node's disk counts.
+pub const ON_OWN_DISK: &str = "server 2";
 
 pub struct Scene {
     library: Library,
@@ -44,7 +48,12 @@ impl Scene {
         certify(folder.path(), 90);
         let certificate = Some((folder.path().join("chain.pem"), folder.path().join("key.pem")));
         let web = WebPlan { sign_in: Some(sign_in), certificate };
-        let library = runtime.block_on(start(Plan { relays: 2, web, ..Plan::new(folder.path().join("library"), 1) }));
+        let plan = Plan { relays: 2, web, ..Plan::new(folder.path().join("library"), 1) }.on_free_ports().unwrap();
+        // It may have no BBR either.
+        let prepare =
+            |node: &mut Process| node.environment.push(("LANTERNFOLD_CONGESTION_CONTROL".into(), "system".into()));
+        let library =
+            runtime.block_on(Library::start_with(plan, PROGRAM.as_ref(), &ProgressBar::hidden(), prepare)).unwrap();
         Self { library, monitors: BTreeMap::new(), provider_is_up, runtime, folder, _turn }
     }
 
@@ -91,7 +100,7 @@ impl Scene {
         until(|| {
             let ran = self.run(&[&["doctor", "--json"], folder].concat());
             let report: Value = serde_json::from_str(&ran.out).unwrap_or_else(|_| panic!("{ran:?}"));
-            let findings: Vec<_> = report["findings"].as_array().unwrap().iter().map(in_short).collect();
+            let findings: Vec<_> = report["findings"].as_array().unwrap().iter().filter_map(in_short).collect();
             if findings == expected && ran.code == code { Ok(()) } else { Err(format!("{findings:?} in {ran:?}")) }
         });
         self.run(&[&["doctor"], folder].concat()).out
@@ -118,7 +127,8 @@ impl Scene {
     pub fn alerts(&self, expected: &[(&str, &str)]) {
         let scrape = || -> Scrape {
             let of = |name: &String| alerts::scrape(name, self.page(name, "metrics").map(|page| page.1).as_deref());
-            self.monitors.keys().flat_map(of).collect()
+            let counts = |(series, _): &(String, f64)| !series.contains("_disk_") || series.contains(ON_OWN_DISK);
+            self.monitors.keys().flat_map(of).filter(counts).collect()
         };
         let before = scrape();
         // Longer than a relay pauses between its looks at the servers.
@@ -148,11 +158,13 @@ pub fn free_address() -> SocketAddr {
     ([127, 0, 0, 1], Plan::new("", 0).on_free_ports().unwrap().port.unwrap()).into()
 }
 
-fn in_short(finding: &Value) -> String {
+fn in_short(finding: &Value) -> Option<String> {
     let names = finding["nodes"].as_array().unwrap().iter().map(|node| node["name"].as_str().unwrap());
-    let names: Vec<_> = names.map(|name| name.split(" (").next().unwrap()).collect();
+    let mut names: Vec<_> = names.map(|name| name.split(" (").next().unwrap()).collect();
     let (severity, subject) = (finding["severity"].as_str().unwrap(), finding["subject"].as_str().unwrap());
-    format!("{severity} {subject}: {}", names.join(", ")).trim_end_matches(": ").into()
+    names.retain(|&name| subject != "disk" || name == ON_OWN_DISK);
+    let short = format!("{severity} {subject}: {}", names.join(", "));
+    (subject != "disk" || !names.is_empty()).then(|| short.trim_end_matches(": ").into())
 }
 
 fn certify(folder: &Path, days: i32) {
