@@ -41,6 +41,9 @@ pub struct Card {
     pub sealing_key: Option<SealingKey>,
     /// For a relay or librarian that pages reach: the address of its front, such as `https://relay.example.org`.
     pub web: Option<String>,
+    /// For a librarian, that it keeps its register in a file of its own, and so can have no colleague.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub own_register: bool,
 }
 
 /// What a new node is to be.
@@ -79,7 +82,9 @@ pub fn create(
     };
     let keys = NodeKeys { signing: SigningKey::generate(), opening };
     let (key, sealing_key) = (keys.signing.public(), keys.opening.as_ref().map(OpeningKey::public));
-    let card = Card { role, operator: operator.into(), address: address.into(), key, share, sealing_key, web };
+    let own_register = role == Role::Librarian && settings.etcd.is_none();
+    let card =
+        Card { role, operator: operator.into(), address: address.into(), key, share, sealing_key, web, own_register };
     create_private_folder(dir).with_context(|| format!("cannot create {}", dir.display()))?;
     write_toml(&dir.join(NodeSettings::FILE), settings)?;
     write_toml(&dir.join("card.toml"), &card)?;

@@ -131,3 +131,18 @@ fn importing_long_documents_into_a_library_without_them_says_what_to_do() {
     shell.run("lanternfold --profile clerk.toml put cases");
     shell.prints("lanternfold --profile registrar.toml export backup", "tenant allow-long-documents");
 }
+
+#[test]
+fn a_share_that_does_not_exist_and_librarians_that_share_no_register_are_refused() {
+    let mut shell = Shell::new();
+    let setting_up = Shell::commands("Set up across operators");
+    shell.run(setting_up.split("lanternfold tenant sign").next().unwrap());
+    let init = "node init --library $LIBRARY --operator Q --address localhost:1";
+    shell.refuses(&format!("{init} --share 40 server-40"), 2, "from 0 to 39");
+
+    let etcd = "--etcd http://localhost:2379";
+    shell.run(&format!("lanternfold {init} --librarian {etcd} b; cp b/card.toml tenant/cards/librarians/b.toml"));
+    shell.refuses("tenant sign", 2, "keeps its register in a file of its own");
+    shell.run(&format!("lanternfold {init}2 --librarian {etcd} a; cp a/card.toml tenant/cards/librarians/a.toml"));
+    shell.run("lanternfold tenant sign");
+}

@@ -38,7 +38,7 @@ fn every_operator_upgrades_in_turn_and_goes_back_with_no_failed_retrieval_or_wri
     shell.run(
         r#"lanternfold node init librarian-b --library $LIBRARY --librarian --operator Q --address localhost:$((PORT + 92))
         sed -i 's|^data = .*|data = "../librarian/data"|' librarian-b/node.toml
-        cp librarian-b/card.toml tenant/cards/librarians/b.toml; lanternfold tenant sign
+        cp librarian-b/card.toml tenant/cards/librarians/b.toml; sed -i /own_register/d tenant/cards/librarians/*; lanternfold tenant sign
         lanternfold node join librarian-b tenant/roster; start librarian-b; lanternfold tenant publish
         lanternfold node wait librarian-b; lanternfold tenant issue load --rate 100 -o load.toml"#,
     );

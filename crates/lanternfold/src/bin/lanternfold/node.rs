@@ -51,6 +51,9 @@ pub struct Init {
     /// Be a server of the share that the tenant gave you
     #[arg(long, group = "duty", value_name = "N")]
     share: Option<usize>,
+    /// How many shares the library has, if the tenant changed that
+    #[arg(long, default_value_t = lanternfold_scheme::Settings::default().servers, value_name = "N")]
+    shares: usize,
     /// Be a relay
     #[arg(long, group = "duty")]
     relay: bool,
@@ -122,6 +125,12 @@ impl Init {
             read_secret_toml::<NodeKeys>(&file)?.opening.ok_or_else(not_a_server)
         };
         let duty = match self.share {
+            Some(share) if share >= self.shares => {
+                let last = self.shares.saturating_sub(1);
+                return Err(Failure::bad_input(format!(
+                    "there is no share {share}: they are numbered from 0 to {last}"
+                )));
+            }
             Some(share) => Duty::Server { share, opening: self.sibling.map(opening_of).transpose()? },
             None if self.relay => Duty::Relay,
             None => Duty::Librarian,

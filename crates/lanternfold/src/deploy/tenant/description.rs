@@ -113,6 +113,13 @@ impl Description {
         }
         let relays = cards(&dir.join(self.relays), Role::Relay)?;
         let librarians = cards(&dir.join(self.librarians), Role::Librarian)?;
+        if let Some(card) = librarians.iter().find(|card| card.own_register && librarians.len() > 1) {
+            bail!(
+                "the librarian at {} keeps its register in a file of its own, so with another it would fork the \
+                 library's history; give each the same [etcd] in node.toml, and then remove own_register from its card",
+                card.address
+            );
+        }
         let fronts = relays.iter().chain(&librarians).filter_map(|card| Some((card.key, card.web.clone()?))).collect();
         let sign_in: Option<SignIn> = dir.join(SIGN_IN).exists().then(|| read_toml(&dir.join(SIGN_IN))).transpose()?;
         let web = Web { fronts, sign_in };
