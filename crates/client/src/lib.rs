@@ -20,6 +20,7 @@
 
 #![warn(missing_docs)]
 
+mod bulk;
 mod device;
 mod error;
 mod handover;
@@ -30,6 +31,7 @@ mod secret;
 #[doc(hidden)]
 pub mod state;
 mod text_index;
+mod text_search;
 mod threads;
 mod writes;
 
@@ -40,7 +42,6 @@ use std::time::Duration;
 pub use device::Device;
 pub use error::{Cause, Error};
 pub use handover::{Class, Course};
-use lanternfold_net::gather::history::{self, Peers};
 use lanternfold_net::transport::Dialer;
 pub use lanternfold_net::transport::Traffic;
 pub use lanternfold_protocol::catalog::{
@@ -54,6 +55,7 @@ use lanternfold_protocol::{Members, Network};
 use lanternfold_scheme::Scheme;
 pub use network::{LibraryStatus, NodeStatus};
 pub use secret::{Blocks, Delivery, FixedDelay, Retrieved, Wanted};
+pub use text_search::{About, TextDelivery};
 pub use writes::EarlierDetails;
 
 use crate::network::{NetworkHalf, NewestHead};
@@ -211,16 +213,6 @@ impl Client {
     /// nothing, but the first call reads the device's copy. [`Listing::changes_since`] compares two.
     pub fn listing(&self) -> Option<Arc<Listing>> {
         self.device.network.listing().view()
-    }
-
-    /// Downloads all that the servers know of the newest snapshot, and keeps none of it. It is for exports and audits.
-    pub async fn fetch_catalog(&self) -> Result<Catalog, Error> {
-        self.refresh().await?;
-        let fetch = |network: Arc<NetworkHalf>| async move {
-            let (members, newest) = (network.members(), network.index.id().expect("a refresh leaves an index"));
-            history::fetch_catalog(&Peers::new(members.servers(), newest.number as usize), newest).await
-        };
-        Ok(self.device.ask(fetch).await??)
     }
 
     /// Blobs done and blobs in all, while the whole index or listing is being downloaded.

@@ -9,6 +9,7 @@ mod query;
 mod segment;
 #[cfg(test)]
 mod tests;
+mod text;
 mod typed;
 mod typos;
 mod words;
@@ -18,6 +19,8 @@ use std::sync::Arc;
 
 pub use self::query::{Cursor, Hit, Near, Page, Query, QueryError, Years};
 use self::segment::{Match, Segment};
+pub use self::text::TextPage;
+pub(crate) use self::text::page_of;
 use self::typed::Typed;
 use crate::Listing;
 

@@ -58,6 +58,9 @@ pub struct Hit {
     /// Whether a typed citation, docket number or year is not among its details, and no other typed number singles it
     /// out. It may then be another case of the same name.
     pub unconfirmed: bool,
+    /// In a search of the text: whether it is the case of a typed citation, which only other documents' text says.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub inferred: bool,
     /// Those of its details that are known.
     #[serde(flatten)]
     pub details: Fields,
@@ -75,7 +78,7 @@ impl Hit {
         let is_text = |text: &Name| listed.parts > 1 && listing.get(text.as_str()).is_some_and(|it| it.is_text);
         let text = Name::new(name).ok().and_then(|name| name.of_text()).filter(is_text);
         let (details, bytes, slots) = (listed.details.fields(), listed.bytes, listed.parts);
-        Self { name: name.into(), near, unconfirmed, details, bytes, slots, text }
+        Self { name: name.into(), near, unconfirmed, inferred: false, details, bytes, slots, text }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Some documents in name order, each as a list of word numbers. A segment never changes once it is built.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use super::matcher::Matcher;
 use super::typed::Typed;
@@ -99,13 +99,19 @@ impl Segment {
     }
 
     pub fn scan(&self, typed: &Typed, court: Option<&Typed>, years: Option<Years>) -> Scan<'_> {
-        let courts = court.map(|court| {
-            let matcher = Matcher::new(court, &self.courts.vocabulary);
-            let passes = |words| matcher.judge(words, 0, false).is_some_and(|it| it.near <= Some(Near::Beginning));
-            self.courts.iter().map(passes).collect()
-        });
+        let courts = court.map(|court| self.courts.pass_as_court(court));
         Scan { segment: self, matcher: Matcher::new(typed, &self.documents.vocabulary), courts, years }
     }
+}
+
+/// Those of the courts that pass the filter.
+pub fn courts_matching<'a>(typed: &Typed, courts: impl Iterator<Item = &'a str>) -> HashSet<&'a str> {
+    let (distinct, mut texts) = (courts.collect::<HashSet<_>>(), Texts::default());
+    for court in &distinct {
+        texts.push_text(court);
+        texts.finish();
+    }
+    distinct.iter().zip(texts.pass_as_court(typed)).filter_map(|(&court, passes)| passes.then_some(court)).collect()
 }
 
 impl Scan<'_> {
@@ -127,6 +133,12 @@ impl Scan<'_> {
 }
 
 impl Texts {
+    fn pass_as_court(&self, typed: &Typed) -> Vec<bool> {
+        let matcher = Matcher::new(typed, &self.vocabulary);
+        let passes = |words| matcher.judge(words, 0, false).is_some_and(|it| it.near <= Some(Near::Beginning));
+        self.iter().map(passes).collect()
+    }
+
     /// Returns how many words its title has, or without one its name.
     fn push_document(&mut self, Listed { name, details, .. }: Listed, year: Option<u16>) -> usize {
         let title_words = details.title().map(|title| self.push_text(title));

@@ -35,6 +35,11 @@ impl FixedDelay {
         Self { from, length: deliveries.flat_map(Delivery::replies).map(opening).sum::<Duration>() + expanding }
     }
 
+    /// Beginning now.
+    pub(crate) fn of(length: Duration) -> Self {
+        Self { from: Instant::now(), length }
+    }
+
     /// For a batch in which a retrieval failed. A peer chose when, and so could have used up all of the pause but the
     /// part that it wants to measure.
     pub(crate) fn counted_from_now(self) -> Self {

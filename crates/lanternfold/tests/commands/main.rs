@@ -6,6 +6,7 @@ mod exit_codes;
 mod long;
 mod running;
 mod search;
+mod text;
 mod unplanted;
 mod version;
 

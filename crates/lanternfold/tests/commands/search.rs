@@ -9,7 +9,7 @@ use serde_json::json;
 use crate::{Running, User};
 
 /// A PDF of one page with these lines.
-fn pdf(title: &str, lines: &[&str]) -> String {
+pub fn pdf(title: &str, lines: &[&str]) -> String {
     let text: String = lines.iter().map(|line| format!("({line}) Tj 0 -20 Td ")).collect();
     let stream = format!("BT /F 12 Tf 90 700 Td {text}ET");
     format!(

@@ -45,6 +45,11 @@ impl Listing {
         self.id.number
     }
 
+    /// At least as many as it lists, and seldom many more.
+    pub fn most_documents(&self) -> usize {
+        self.base.len() + self.changes.len()
+    }
+
     /// It takes longer for some names than for others, so a retrieval must not wait for it.
     pub fn get(&self, name: &str) -> Option<Listed<'_>> {
         self.starting_at(name).next().filter(|listed| listed.name == name)

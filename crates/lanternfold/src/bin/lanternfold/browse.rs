@@ -1,12 +1,14 @@
-//! Listing and searching, which happen on this device: the servers see only that the catalog was brought up to date.
+//! Listing and searching, which happen on this device. The servers see that the catalog was brought up to date, and of a
+//! search of the text that it was made.
 
 use std::io::{BufWriter, Write};
 use std::sync::Arc;
 
 use anyhow::Result;
-use lanternfold_client::search::{Cursor, Index, Page, Query, Years};
-use lanternfold_client::{Error, Listed, Listing};
+use lanternfold_client::search::{Cursor, Index, Page, Query, TextPage, Years};
+use lanternfold_client::{About, Error, Listed, Listing, Name};
 
+use crate::exit::Failure;
 use crate::session::{Session, online};
 use crate::terminal::with_catalog_bar;
 
@@ -24,8 +26,14 @@ pub struct Ls {
 #[derive(clap::Args)]
 pub struct Search {
     /// A case's name, a citation, a docket number, or all of them as they are cited. Small typos are forgiven
-    #[arg(required_unless_present_any = ["court", "year"])]
+    #[arg(required_unless_present_any = ["court", "year", "citing"])]
     words: Vec<String>,
+    /// Search the documents' text privately, for words, '"quoted phrases"' and citations. `is:scan` lists those without any
+    #[arg(long, requires = "words")]
+    text: bool,
+    /// Search privately for the documents that cite this one
+    #[arg(long, value_name = "NAME", conflicts_with = "words")]
+    citing: Option<Name>,
     /// Only this court, such as "9th Cir." or "Supreme Court of Ohio"
     #[arg(long)]
     court: Option<String>,
@@ -63,8 +71,11 @@ impl Ls {
 
 impl Search {
     pub fn run(self, session: &Session) -> Result<()> {
-        let Self { words, court, year: years, near, limit, offset, after, json } = self;
+        let Self { words, text, citing, court, year: years, near, limit, offset, after, json } = self;
         let query = Query { text: words.join(" "), court, years, after, offset, limit: limit.unwrap_or(usize::MAX) };
+        if text || citing.is_some() {
+            return search_text(session, citing.map_or(About::Words, About::Citing), query, json);
+        }
         let index = Index::new(catalog(session)?);
         let page = index.search(&query);
         // The process is about to end, which frees it much sooner than dropping each word would.
@@ -72,8 +83,57 @@ impl Search {
         if json {
             return print([serde_json::to_string(&page)?.as_str()].into_iter());
         }
-        print_names(&page, offset, near || page.found == 0)
+        print_names(&page, offset, near || page.found == 0)?;
+        if page.found == 0 {
+            eprintln!("Only names, titles, citations and docket numbers were searched. Add --text to search the text.");
+        }
+        Ok(())
     }
+}
+
+fn search_text(session: &Session, about: About, query: Query, json: bool) -> Result<()> {
+    let (client, offset) = (session.reader(false)?, query.offset);
+    online(with_catalog_bar(&client, async { futures::try_join!(client.refresh(), client.refresh_listing()) }))??;
+    let traffic = || (client.traffic().sent_bytes(), client.traffic().received_bytes());
+    let before = traffic();
+    let delivery = online(client.fetch_text(about.clone(), query))??;
+    let (sent_bytes, received_bytes) = (traffic().0 - before.0, traffic().1 - before.1);
+    online(client.tidy())?;
+    client.disconnect();
+
+    // A script's next command would show when this one ended, so that is settled now.
+    let delay = delivery.delay();
+    let shown = delivery.open().map_err(Into::into).and_then(|found| match about {
+        About::Citing(name) if client.listing().is_some_and(|all| all.get(name.as_str()).is_none()) => {
+            Err(Failure::not_found())
+        }
+        _ if json => {
+            let mut line = serde_json::to_value(&found)?;
+            (line["sent_bytes"], line["received_bytes"]) = (sent_bytes.into(), received_bytes.into());
+            print([line.to_string().as_str()].into_iter())
+        }
+        _ => print_found(&found, offset),
+    });
+    std::thread::sleep(delay.rest());
+    shown
+}
+
+fn print_found(found: &TextPage, offset: usize) -> Result<()> {
+    if found.indexed.is_none() {
+        eprintln!("This library's text has not been indexed yet. Its tenant does that with `lanternfold index`.");
+        return Ok(());
+    }
+    print_names(&found.page, offset, false)?;
+    for hit in found.page.documents.iter().filter(|hit| hit.inferred) {
+        eprintln!("Inferred: {} is the case that other documents cite in that way.", hit.name);
+    }
+    if !found.left_out.is_empty() {
+        eprintln!("One search has no room for so many words. It left out: {}.", found.left_out.join(", "));
+    }
+    if found.page.total == 0 && found.without_text > 0 {
+        eprintln!("{} documents are scans or have no text. `search --text is:scan` lists them.", found.without_text);
+    }
+    Ok(())
 }
 
 /// Standard output gets names alone. What a person should know about them goes to standard error.

@@ -8,15 +8,11 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
 use futures::StreamExt;
-use indicatif::ProgressBar;
 use lanternfold_client::{Client, Error};
 use lanternfold_disk::create_private_folder;
-use lanternfold_net::gather::read_stripe;
-use lanternfold_protocol::catalog::{Catalog, Listed, Listing, MAX_PARTS, Name, NameKey, unpack};
+use lanternfold_protocol::catalog::{Catalog, Listed, Listing};
 use lanternfold_protocol::trust::{Digest, Role};
-use lanternfold_scheme::{Scheme, Slot};
 use serde_json::json;
 
 use crate::exit::{Code, Failure};
@@ -24,7 +20,6 @@ use crate::get::below;
 use crate::session::{Session, online};
 use crate::terminal::{bar, with_catalog_bar};
 
-const STRIPES_AT_ONCE: usize = 8;
 /// Rounds in a row that may bring no document before the export gives up.
 const FRUITLESS_ROUNDS: u32 = 3;
 
@@ -45,14 +40,6 @@ struct Saved {
     stripes: Vec<Digest>,
     /// Its length, and its file within the export's folder. `None` if its writer stored what does not expand.
     file: Option<(usize, PathBuf)>,
-}
-
-/// One part of a document that is yet to be saved.
-struct Part<'a> {
-    document: Listed<'a>,
-    number: usize,
-    key: NameKey,
-    seat: usize,
 }
 
 impl Export {
@@ -113,50 +100,32 @@ impl Copy<'_> {
     }
 
     fn drop_outdated(&mut self, client: &Client, catalog: &Catalog) -> Result<()> {
-        let scheme = client.scheme();
-        let is_outdated = |name: &String, old: &mut Saved| stripes_of(&scheme, catalog, name) != old.stripes;
+        let is_outdated = |name: &String, old: &mut Saved| client.stripes_of(catalog, name) != old.stripes;
         let mut files = self.saved.extract_if(.., is_outdated).filter_map(|(_, old)| old.file);
         Ok(files.try_for_each(|(_, file)| fs::remove_file(self.dir.join(file)))?)
     }
 
     /// Returns why a stripe could not be read, if any could not.
     async fn fetch_missing(&mut self, client: &Client, catalog: &Catalog) -> Result<Option<Error>> {
-        let (members, scheme) = (client.members(), client.scheme());
-        let mut by_stripe: BTreeMap<usize, Vec<Part>> = BTreeMap::new();
-        for document in catalog.listing().iter().filter(|document| !self.saved.contains_key(document.name)) {
-            for (number, (name, slot)) in parts_of(catalog, document.name).enumerate() {
-                let (stripe, seat) = scheme.stripe_and_seat(slot);
-                by_stripe.entry(stripe).or_default().push(Part { document, number, key: name.key(), seat });
-            }
-        }
-        let progress: ProgressBar = bar("Exporting", "{percent}%", by_stripe.len() as u64);
-        let read = async |(number, parts): (usize, Vec<_>)| {
-            let stripe = catalog.stripes()[number].as_ref().expect("a stripe with a document has a version");
-            read_stripe(&members, stripe).await.map(|seats| (parts, seats))
-        };
-        let (mut stripes, mut failure) =
-            (futures::stream::iter(by_stripe).map(read).buffer_unordered(STRIPES_AT_ONCE), None);
-        // Parts of long documents, until the stripes with the rest have come.
-        let mut gathered: BTreeMap<&str, BTreeMap<usize, Bytes>> = BTreeMap::new();
-        while let Some(outcome) = stripes.next().await {
-            progress.inc(1);
-            let Ok((parts, seats)) = outcome.map_err(|refusal| failure = Some(refusal.into())) else { continue };
-            for Part { document: Listed { name, is_text, parts, .. }, number, key, seat } in parts {
-                let Some(seated) = seats[seat].as_ref().filter(|seated| seated.name == key) else {
-                    return Err(Error::Verification(format!("{name:?} is not where the catalog has it")).into());
-                };
-                gathered.entry(name).or_default().insert(number, seated.bytes.clone());
-                if gathered[name].len() == parts {
-                    let slots: Vec<_> = gathered.remove(name).into_iter().flat_map(BTreeMap::into_values).collect();
-                    // Putting documents/ into a library makes the texts anew, and ties them to their PDFs again.
-                    let folder = if is_text { "texts" } else { "documents" };
-                    let file = match unpack(scheme.slot_bytes, &slots) {
-                        Ok(bytes) => Some((bytes.len(), save(self.dir, folder, name, &bytes)?)),
-                        Err(_) => None,
-                    };
-                    self.saved.insert(name.into(), Saved { stripes: stripes_of(&scheme, catalog, name), file });
+        let missing: Vec<_> = catalog.listing().iter().filter(|listed| !self.saved.contains_key(listed.name)).collect();
+        let progress = bar("Exporting", "{percent}%", missing.len() as u64);
+        let (mut documents, mut failure) = (std::pin::pin!(client.read_openly(catalog, missing.into_iter())), None);
+        while let Some(outcome) = documents.next().await {
+            let (Listed { name, is_text, .. }, bytes) = match outcome {
+                Ok(read) => read,
+                Err(error) => {
+                    failure = Some(error);
+                    continue;
                 }
-            }
+            };
+            // Putting documents/ into a library makes the texts anew, and ties them to their PDFs again.
+            let folder = if is_text { "texts" } else { "documents" };
+            let file = match bytes {
+                Some(bytes) => Some((bytes.len(), save(self.dir, folder, name, &bytes)?)),
+                None => None,
+            };
+            self.saved.insert(name.into(), Saved { stripes: client.stripes_of(catalog, name), file });
+            progress.inc(1);
         }
         Ok(failure)
     }
@@ -179,19 +148,6 @@ impl Copy<'_> {
         };
         lanternfold_disk::replace(&self.dir.join("index.jsonl"), self.files().map(line).collect::<String>().as_bytes())
     }
-}
-
-/// The name and slot of each part of a document.
-fn parts_of(catalog: &Catalog, name: &str) -> impl Iterator<Item = (Name, Slot)> {
-    let name = Name::new(name).expect("a committed name is valid");
-    (0..MAX_PARTS)
-        .map(move |number| name.part(number))
-        .map_while(|part| catalog.get(&part).map(|entry| (part, entry.slot)))
-}
-
-fn stripes_of(scheme: &Scheme, catalog: &Catalog, name: &str) -> Vec<Digest> {
-    let digest = |(_, slot)| Some(catalog.stripes()[scheme.stripe_and_seat(slot).0].as_ref()?.digest);
-    parts_of(catalog, name).filter_map(digest).collect()
 }
 
 /// Returns the file, within `dir`. A name goes under its hash if it would lead out of the folder, or if the file system

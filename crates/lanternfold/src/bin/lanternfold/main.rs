@@ -6,6 +6,7 @@ mod doctor;
 mod exit;
 mod export;
 mod get;
+mod index;
 mod node;
 mod open;
 mod passphrase;
@@ -49,7 +50,7 @@ enum Command {
     Rm(put::Rm),
     /// List names, from the catalog on this device
     Ls(browse::Ls),
-    /// Find documents by name, title, citation or docket number, in the catalog on this device
+    /// Find documents by name, title, citation or docket number, in the catalog on this device, or by their --text
     Search(browse::Search),
     /// Search, read and add documents in your browser
     Open(open::Open),
@@ -62,6 +63,8 @@ enum Command {
     Doctor(doctor::Doctor),
     /// Copy the whole library into a folder, with an admin's profile
     Export(export::Export),
+    /// Bring the index of the documents' text up to date, with an indexer's profile or an admin's
+    Index(index::Index),
     /// Make a profile whose secret key only you have seen
     #[command(subcommand)]
     Profile(profile::Profile),
@@ -101,6 +104,7 @@ fn main() -> ExitCode {
         Command::Serve(serve) => serve.run(),
         Command::Cluster(cluster) => cluster.run(),
         Command::Export(export) => export.run(&session),
+        Command::Index(index) => index.run(&session),
         Command::Profile(profile) => profile.run(),
         Command::Tenant(tenant) => tenant.run(),
         Command::Node(node) => node.run(),

@@ -13,13 +13,14 @@ pub struct Serve {
 
 impl Serve {
     pub fn run(self) -> Result<()> {
-        let filter = EnvFilter::try_from_env("LANTERNFOLD_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
-        let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-        if std::io::stderr().is_terminal() {
-            logs.init()
-        } else {
-            logs.json().flatten_event(true).init()
-        }
+        start_logging();
         lanternfold::deploy::node::run(&NodeSettings::load(&self.settings)?)
     }
+}
+
+/// To standard error, as JSON unless that is a terminal.
+pub fn start_logging() {
+    let filter = EnvFilter::try_from_env("LANTERNFOLD_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    if std::io::stderr().is_terminal() { logs.init() } else { logs.json().flatten_event(true).init() }
 }

@@ -35,10 +35,14 @@ impl Session {
         Ok(Profile::load(path)?)
     }
 
+    pub fn state(&self) -> Result<PathBuf> {
+        self.state.clone().map_or_else(|| data_folder().map(|folder| folder.join("state")), Ok)
+    }
+
     /// A reader, with its state on disk. It does not follow the library: commands end soon, and a page follows by itself.
     pub fn reader(&self, direct: bool) -> Result<Client> {
         let profile = self.profile()?;
-        let state = self.state.clone().map_or_else(|| data_folder().map(|folder| folder.join("state")), Ok)?;
+        let state = self.state()?;
         Ok(Client::open(&profile, Options { state: Some(state), direct, follow: false, ..Options::default() })?)
     }
 

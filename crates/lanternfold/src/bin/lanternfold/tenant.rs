@@ -99,7 +99,7 @@ impl RecoveryCount {
 #[derive(clap::Args)]
 struct Issue {
     holder: String,
-    /// A writer may also put and delete, and an admin may also export
+    /// A writer may also put and delete, and an admin may also export. An indexer is for `lanternfold index`
     #[arg(long, default_value = "reader", value_parser = person())]
     role: Role,
     /// The key that the holder made with `profile new`. Then a grant is written, which holds no secret
@@ -118,8 +118,10 @@ struct Issue {
 }
 
 fn person() -> impl TypedValueParser<Value = Role> {
-    let role = |name: String| [Role::Writer, Role::Admin].into_iter().find(|role| role.to_string() == name);
-    PossibleValuesParser::new(["reader", "writer", "admin"]).map(move |name| role(name).unwrap_or(Role::Reader))
+    let role =
+        |name: String| [Role::Writer, Role::Admin, Role::Indexer].into_iter().find(|role| role.to_string() == name);
+    PossibleValuesParser::new(["reader", "writer", "admin", "indexer"])
+        .map(move |name| role(name).unwrap_or(Role::Reader))
 }
 
 impl TenantArgs {

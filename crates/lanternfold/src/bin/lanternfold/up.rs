@@ -139,6 +139,7 @@ async fn run(plan: Plan) -> Result<()> {
     };
     progress.finish_and_clear();
     let page = serve_page(&library)?;
+    crate::index::follow_beside(&library.plan.dir)?;
     let (nodes, dir) = (&library.nodes, library.plan.dir.display());
     println!(
         "ready: {} nodes from {} upward; profiles and nodes.json are in {dir}; Ctrl-C stops them",

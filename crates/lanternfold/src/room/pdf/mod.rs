@@ -74,6 +74,13 @@ impl Sandbox {
     }
 }
 
+#[async_trait::async_trait]
+impl lanternfold_indexer::Pdfs for Sandbox {
+    async fn pages(&self, pdf: Bytes) -> Option<Vec<String>> {
+        Some(self.inspect(pdf, MAX_PAGES).await?.pages)
+    }
+}
+
 /// The whole work of the process that a [`Sandbox`] starts: a number of pages on a line, and a PDF, from standard input.
 pub fn run_job() -> io::Result<()> {
     // No core file: it would leave the document on disk. Not every system limits memory, so failure is no error.

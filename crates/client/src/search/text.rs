@@ -1,0 +1,70 @@
+//! Filters and orders what a search of the text has found.
+
+use std::cmp::Ordering;
+
+use lanternfold_text::{Found, Identity};
+use serde::Serialize;
+
+use super::segment::courts_matching;
+use super::typed::Typed;
+use super::{Cursor, Hit, Page, Query, Years};
+use crate::{Listed, Listing};
+
+/// Bounds the work that depends on the words. Nobody reads further.
+const MOST_RESULTS: usize = 1000;
+
+/// One page of the results of a search of the text.
+#[derive(Serialize)]
+pub struct TextPage {
+    /// As for any search. Its pages end after 1,000 results, whatever the total.
+    #[serde(flatten)]
+    pub page: Page,
+    /// The snapshot whose documents were searched, or `None` if the library has no index yet.
+    pub indexed: Option<u64>,
+    /// How many documents cannot be searched, as they are scans or have no text. `is:scan` lists them.
+    pub without_text: u32,
+    /// Typed words that were ignored, since a search has room for only so many.
+    pub left_out: Vec<String>,
+}
+
+impl TextPage {
+    pub(crate) fn without_index(listing: &Listing) -> Self {
+        let page = Page { snapshot: listing.snapshot(), total: 0, found: 0, next: None, documents: Vec::new() };
+        Self { page, indexed: None, without_text: 0, left_out: Vec::new() }
+    }
+}
+
+/// `documents` are all those of the listing.
+pub(crate) fn page_of(mut found: Vec<Found>, documents: &[Listed], listing: &Listing, query: &Query) -> Page {
+    let details = |found: &Found| documents[found.position as usize].details;
+    if let Some(years) = query.years.filter(|years| *years != Years::ANY) {
+        found.retain(|found| details(found).date().is_some_and(|date| years.contains(date.year())));
+    }
+    if let Some(court) = query.court.as_deref().filter(|court| !court.trim().is_empty()) {
+        let courts = courts_matching(&Typed::new(court), found.iter().filter_map(|found| details(found).court()));
+        found.retain(|found| details(found).court().is_some_and(|court| courts.contains(court)));
+    }
+
+    let total = found.len();
+    if total > MOST_RESULTS {
+        found.select_nth_unstable_by(MOST_RESULTS, best_first);
+        found.truncate(MOST_RESULTS);
+    }
+    found.sort_unstable_by(best_first);
+
+    let start = query.offset.saturating_add(query.after.as_ref().map_or(0, |after| after.rank as usize));
+    let hit = |found: &Found| Hit {
+        inferred: found.identity == Some(Identity::Inferred),
+        ..Hit::new(listing, documents[found.position as usize].name, None, false)
+    };
+    let hits: Vec<Hit> = found.iter().skip(start).take(query.limit).map(hit).collect();
+    let end = start.saturating_add(hits.len());
+    let next =
+        hits.last().filter(|_| end < found.len()).map(|last| Cursor { rank: end as u32, name: last.name.clone() });
+    Page { snapshot: listing.snapshot(), total, found: total, next, documents: hits }
+}
+
+/// The cited case itself, then by score, then by name.
+fn best_first(one: &Found, other: &Found) -> Ordering {
+    other.identity.cmp(&one.identity).then(other.score.total_cmp(&one.score)).then(one.position.cmp(&other.position))
+}

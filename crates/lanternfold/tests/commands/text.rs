@@ -1,0 +1,159 @@
+//! Indexing the documents' text, and searching it.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use lanternfold::deploy::local::{Library, Plan};
+use lanternfold::room::pdf::Sandbox;
+use lanternfold_client::search::Query;
+use lanternfold_client::{About, Client, Name, Options, Profile};
+use lanternfold_indexer::{Goal, Indexer, Settings};
+use lanternfold_scheme::Settings as Shape;
+
+use crate::search::pdf;
+use crate::{Running, User, eventually};
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_lanternfold");
+const CAPTION: &str = "SUPREME COURT OF THE UNITED STATES\nLAFLER v. COOPER\nNo. 10-209\nDecided March 21, 2012\n\n";
+
+#[test]
+fn up_indexes_what_is_put_and_a_search_finds_words_phrases_citations_and_scans() {
+    let user = User::with_library(30);
+    let search = |arguments: &[&str]| user.run(&[&["search"], arguments].concat());
+    assert_eq!(search(&["--text", "plea", "--json"]).json()["indexed"], serde_json::Value::Null);
+
+    let brief = "His plea was no bargain, as we have said before and now say again in a good many more words than \
+        are needed. See Lafler v. Cooper, 566 U. S. 156 (2012). He was de-";
+    user.write("cases/lafler.txt", format!("{CAPTION}A plea bargain calls for counsel. Plea bargaining is usual."));
+    user.write("cases/brief.pdf", pdf("", &[&brief.replace('(', "\\(").replace(')', "\\)"), "ported."]));
+    user.write("cases/scan.pdf", pdf("", &["FILED"]));
+    user.write("cases/torn.pdf", "%PDF-1.7 plea and no more");
+    user.run(&["put", "cases"]).succeeds();
+    let found = |words: &str| search(&["--text", words]).lines();
+    eventually("up's indexer has run", || found("plea").len() == 2 && found("is:scan").len() == 2);
+
+    assert_eq!(found("bargains pleas"), ["lafler.txt", "brief.pdf"]);
+    assert_eq!(found("\"plea bargain\""), ["lafler.txt"]);
+    assert_eq!(found("deportation"), ["brief.pdf"]);
+    assert_eq!(search(&["--text", "plea", "--year", "2012", "--court", "supreme"]).lines(), ["lafler.txt"]);
+    assert!(search(&["--text", "plea", "--court", "Ohio"]).lines().is_empty());
+    assert_eq!(search(&["--text", "plea", "--offset", "1"]).lines(), ["brief.pdf"]);
+    assert_eq!(search(&["--citing", "lafler.txt"]).lines(), ["brief.pdf"]);
+    search(&["--citing", "absent"]).fails(3, &[]);
+
+    let cited = search(&["--text", "566 U.S. 156", "--json"]).json();
+    let (first, second) = (&cited["documents"][0], &cited["documents"][1]);
+    assert!(first["name"] == "lafler.txt" && first["inferred"] == true, "{cited}");
+    assert!(second["name"] == "brief.pdf" && second["inferred"].is_null(), "{cited}");
+    assert!(cited["sent_bytes"].as_u64() > Some(0) && cited["received_bytes"].as_u64() > Some(1_000_000), "{cited}");
+
+    user.run(&["rm", "lafler.txt"]).succeeds();
+    assert_eq!(found("plea"), ["brief.pdf"], "a deleted document is dropped before the indexer has noticed");
+    user.run(&["index"]).fails(6, &["indexer's or an admin's"]);
+    let report = user.run(&["index", "--profile", &user.library("admin.toml")]).lines();
+    assert!(report[0].contains("the text of 2 documents") && report[2..] == ["scan.pdf", "torn.pdf"], "{report:?}");
+}
+
+/// A library without an indexer, whose blocks are so small that a few documents make a large index.
+struct Small {
+    library: Library,
+    writer: Client,
+    user: User,
+}
+
+impl Small {
+    async fn start() -> Self {
+        let user = User::new();
+        let scheme = Shape { slot_bytes: 8192, ..Shape::default() }.try_into().unwrap();
+        let plan = Plan { scheme, ..Plan::new(user.path("library"), 0) }.on_free_ports().unwrap();
+        let library = Library::start(plan, PROGRAM.as_ref()).await.unwrap();
+        let writer = Client::open(&library.writer().unwrap(), Options::default()).unwrap();
+        let small = Self { library, writer, user };
+        let texts: Vec<String> =
+            (0..50).map(|case| (0..1000).map(|word| format!("c{case}w{word} ")).collect()).collect();
+        futures::future::join_all(texts.iter().enumerate().map(|(case, text)| small.put(format!("case {case}"), text)))
+            .await;
+        small
+    }
+
+    fn admin(&self) -> String {
+        self.library.plan.dir.join("admin.toml").to_str().unwrap().into()
+    }
+
+    async fn put(&self, name: String, text: &str) {
+        self.writer.put(Name::new(&name).unwrap(), text.to_owned()).await.unwrap();
+    }
+
+    async fn found(&self, text: &str) -> Vec<String> {
+        let found = self.writer.search_text(About::Words, Query { text: text.into(), ..Query::default() }).await;
+        found.unwrap().page.documents.into_iter().map(|hit| hit.name).collect()
+    }
+
+    /// The blocks of each part, once those are all that the library holds. The librarian erases others after a switch.
+    async fn parts(&self) -> Vec<u32> {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        loop {
+            let catalog = self.writer.fetch_catalog().await.unwrap();
+            let parts: Vec<u32> = catalog.text_index().generations.iter().map(|part| part.blocks).collect();
+            if catalog.blocks().count() as u32 == parts.iter().sum::<u32>() {
+                return parts;
+            }
+            assert!(Instant::now() < deadline, "blocks that are out of use were not erased");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn changes_go_into_a_recent_part_and_removed_words_leave_the_library_when_they_are_due() {
+    let (small, purging) = (Small::start().await, Duration::from_secs(2));
+    let pdfs = Arc::new(Sandbox::new(Vec::new(), 1));
+    let admin = Client::open(&Profile::load(small.admin()).unwrap(), Options::default()).unwrap();
+    let cache = small.user.path("cache");
+    let settings = Settings { pdfs, at_once: 4, purging, ignores: Box::new(|_| false) };
+    let mut indexer = Indexer::new(admin, &cache, settings).unwrap();
+    indexer.update(Goal::Following).await.unwrap();
+    let [main] = small.parts().await[..] else { panic!("a new index has one part") };
+
+    small.put("case 1".into(), "replaced").await;
+    small.put("new".into(), "eviction").await;
+    small.writer.delete(Name::new("case 2").unwrap()).await.unwrap();
+    indexer.update(Goal::Following).await.unwrap();
+    assert_eq!(small.parts().await, [main, 2]);
+    assert_eq!(small.found("eviction").await, ["new"]);
+    assert_eq!(small.found("replaced").await, ["case 1"]);
+    assert_eq!(small.found("c1w5 c2w5 c3w5").await, ["case 3"]);
+
+    tokio::time::sleep(purging).await;
+    indexer.update(Goal::Following).await.unwrap();
+    assert!(matches!(small.parts().await[..], [purged] if purged < main - 5));
+    assert_eq!(small.found("eviction c1w5 c2w5").await, ["new"]);
+    assert_eq!(std::fs::read_dir(&cache).unwrap().count(), 50);
+
+    // A damaged cache costs a try, and no document.
+    let damaged = std::fs::read_dir(&cache).unwrap().next().unwrap().unwrap().path();
+    std::fs::write(damaged, "damaged").unwrap();
+    small.writer.delete(Name::new("case 4").unwrap()).await.unwrap();
+    _ = indexer.update(Goal::Exact).await;
+    assert_eq!(indexer.update(Goal::Exact).await.unwrap().unwrap().with_words, 49);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_indexer_that_is_killed_while_it_stores_leaves_readers_the_whole_of_the_old_index() {
+    let small = Small::start().await;
+    let index = ["index", "--profile", &small.admin()];
+    small.user.run(&index).succeeds();
+    let (old, before) = (small.writer.text_index().await.unwrap(), small.parts().await);
+    small.put("new".into(), "eviction").await;
+
+    let snapshot = small.writer.refresh().await.unwrap();
+    let running = Running(small.user.command(&index).spawn().unwrap());
+    while small.writer.refresh().await.unwrap() == snapshot {}
+    drop(running);
+    let catalog = small.writer.fetch_catalog().await.unwrap();
+    assert!(catalog.blocks().count() as u32 > before[0] && catalog.text_index() == &*old, "it was killed halfway");
+    assert_eq!(small.found("eviction c7w7 c49w999").await.len(), 2);
+
+    small.user.run(&index).succeeds();
+    assert_eq!(small.found("eviction c7w7 c49w999").await.len(), 3);
+    assert_eq!(small.parts().await.len(), 1);
+}

@@ -1,0 +1,69 @@
+//! The index holds hashes in place of words and names. They only spread things evenly, and hide nothing. They are
+//! built from 32-bit steps, which a browser does quickly.
+
+/// The 48-bit hash of something that has a list of documents.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Term(pub u64);
+
+impl Term {
+    pub const BYTES: usize = 6;
+
+    /// The documents that have a word with this stem.
+    pub fn stem(stem: &str) -> Self {
+        Self::of("", stem)
+    }
+
+    /// The documents that hold this citation.
+    pub fn citation(key: &str) -> Self {
+        Self::of("#", key)
+    }
+
+    /// The document that this citation stands for.
+    pub fn case(key: &str) -> Self {
+        Self::of("=", key)
+    }
+
+    /// The documents that cite the one of this name by its parties.
+    pub fn citing(name: &str) -> Self {
+        Self::of(">", name)
+    }
+
+    /// The documents in which no text was found.
+    pub fn without_text() -> Self {
+        Self::of("!", "")
+    }
+
+    fn of(kind: &str, text: &str) -> Self {
+        let bytes = || kind.bytes().chain(text.bytes());
+        Self(u64::from(hash(FNV_BASIS, bytes())) << 16 | u64::from(hash(!FNV_BASIS, bytes().rev()) >> 16))
+    }
+
+    /// All lists of one cell lie in one block.
+    pub fn cell(self) -> u32 {
+        (self.0 >> 24) as u32
+    }
+}
+
+const FNV_BASIS: u32 = 0x811c_9dc5;
+
+/// What stands for a document's name in the [`crate::Roll`] and the header.
+pub fn name_key(name: &str) -> u32 {
+    hash(FNV_BASIS, name.bytes())
+}
+
+/// The stems of two uncommon words, and of any common ones between them.
+pub fn pair<'a>(stems: impl Iterator<Item = &'a str>) -> u32 {
+    hash(FNV_BASIS, stems.flat_map(|stem| stem.bytes().chain(*b" ")))
+}
+
+/// FNV-1a, mixed.
+fn hash(basis: u32, bytes: impl Iterator<Item = u8>) -> u32 {
+    mix(bytes.fold(basis, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193)))
+}
+
+/// The last step of MurmurHash3.
+pub fn mix(mut value: u32) -> u32 {
+    value = (value ^ value >> 16).wrapping_mul(0x85eb_ca6b);
+    value = (value ^ value >> 13).wrapping_mul(0xc2b2_ae35);
+    value ^ value >> 16
+}

@@ -1,0 +1,120 @@
+//! Lists name documents by number, and a table from numbers to names would be larger than all that a search may receive.
+//! So a device works the numbers out from its own listing, and one block, the *roll*, lets it check them.
+//!
+//! Names are put into buckets by their keys, and numbered by bucket and then by key. The roll has each bucket's count
+//! and the XOR of its keys. That shows whether the bucket has changed since, and if one name came or went, which.
+//! The documents of a bucket with more changes are not found until the indexer has caught up.
+
+use itertools::Itertools;
+
+use crate::hashes::name_key;
+use crate::header::Header;
+
+/// Two for the count, and four for the XOR.
+const BUCKET_BYTES: usize = 6;
+/// A prime, so that the XOR of several keys of one bucket seldom belongs to that bucket too.
+pub(crate) const MOST_BUCKETS: u32 = 10_909;
+/// A roll that claims more documents than this beyond twice the listing's is cut short.
+const MOST_VANISHED: usize = 1 << 20;
+
+/// Numbers the documents of a main part.
+pub struct Roll {
+    buckets: u32,
+}
+
+impl Roll {
+    /// One that fills a block.
+    pub fn new(block_bytes: usize) -> Self {
+        let most = MOST_BUCKETS.min((block_bytes / BUCKET_BYTES) as u32);
+        let is_prime = |number: &u32| (2..=number.isqrt()).all(|factor| !number.is_multiple_of(factor));
+        Self { buckets: (1..=most).rfind(is_prime).expect("a block has room for a bucket") }
+    }
+
+    /// For the header.
+    pub fn buckets(&self) -> u32 {
+        self.buckets
+    }
+
+    /// Puts documents in the order of their numbers, and returns the block.
+    pub fn call<T>(&self, documents: &mut Vec<T>, name: impl Fn(&T) -> &str) -> Vec<u8> {
+        documents.sort_unstable_by(|one, other| name(one).cmp(name(other)));
+        documents.sort_by_cached_key(|document| place(name_key(name(document)), self.buckets));
+        let mut buckets = vec![(0_u16, 0_u32); self.buckets as usize];
+        // Only names that were made to share a bucket can overfill it. The rest of them go without a number.
+        documents.retain(|document| {
+            let key = name_key(name(document));
+            let (count, xor) = &mut buckets[(key % self.buckets) as usize];
+            count.checked_add(1).map(|more| (*count, *xor) = (more, *xor ^ key)).is_some()
+        });
+        buckets.iter().flat_map(|(count, xor)| count.to_le_bytes().into_iter().chain(xor.to_le_bytes())).collect()
+    }
+}
+
+fn place(key: u32, buckets: u32) -> (u32, u32) {
+    (key % buckets, key)
+}
+
+/// For each part of an index and each of its numbers, the position in the device's listing of the document that has it.
+pub struct Numbering(pub(crate) [Vec<Option<u32>>; 2]);
+
+/// A name's key, and its position in the listing unless the main part's account of it is outdated.
+type Member = (u32, Option<u32>);
+
+impl Numbering {
+    /// `names` are those of the listing, in its order. Nothing here depends on what was typed.
+    pub fn new<'a>(header: &Header, roll: &[u8], names: impl Iterator<Item = &'a str>) -> Self {
+        let listed = names.zip(0..).map(|(name, at)| (name_key(name), Some(at)));
+        let has = |keys: &[u32], key: &u32| keys.binary_search(key).is_ok();
+        let (mut recent, mut main): (Vec<Member>, Vec<Member>) = listed.partition(|(key, _)| has(&header.recent, key));
+        let most = 2 * main.len() + MOST_VANISHED;
+        main.retain(|(key, _)| !has(&header.outdated, key));
+        main.extend(header.outdated.iter().map(|&key| (key, None)));
+        main.sort_by_cached_key(|&(key, _)| place(key, header.buckets));
+        recent.sort_unstable();
+        Self([of_main(&main, roll, header.buckets, most), of_recent(&recent, &header.recent)])
+    }
+}
+
+fn of_main(mut members: &[Member], roll: &[u8], buckets: u32, most: usize) -> Vec<Option<u32>> {
+    let mut numbers = Vec::with_capacity(members.len());
+    for (bucket, &[low, high, xor @ ..]) in (0..buckets).zip(roll.as_chunks::<BUCKET_BYTES>().0) {
+        let (here, rest) = members.split_at(members.partition_point(|(key, _)| key % buckets == bucket));
+        let count = usize::from(u16::from_le_bytes([low, high]));
+        let end = most.min(numbers.len() + count);
+        let as_indexed = as_indexed(here, count, u32::from_le_bytes(xor), |key| key % buckets == bucket);
+        numbers.extend(as_indexed.into_iter().flatten().map(|(_, at)| at));
+        numbers.resize(end, None);
+        members = rest;
+    }
+    numbers
+}
+
+/// What a bucket held when the roll was made, if that can be told from what it holds now.
+fn as_indexed(now: &[Member], count: usize, xor: u32, belongs: impl Fn(u32) -> bool) -> Option<Vec<Member>> {
+    let odd = now.iter().fold(xor, |xor, (key, _)| xor ^ key);
+    let only = |wanted: u32| now.iter().positions(|&(key, _)| key == wanted).exactly_one().ok();
+    let mut then = now.to_vec();
+    if now.len() == count && odd == 0 {
+        // Nothing has changed.
+    } else if count == 1 {
+        then = vec![now[only(xor)?]];
+    } else if now.len() == count + 1 {
+        then.remove(only(odd)?);
+    } else if now.len() + 1 == count && belongs(odd) && now.iter().all(|&(key, _)| key != odd) {
+        then.insert(now.partition_point(|&(key, _)| key < odd), (odd, None));
+    } else {
+        return None;
+    }
+    Some(then)
+}
+
+/// Names that share a key are told apart by their order, so only while none of them has come or gone.
+fn of_recent(members: &[Member], keys: &[u32]) -> Vec<Option<u32>> {
+    let mut numbers = Vec::with_capacity(keys.len());
+    for (count, wanted) in keys.iter().dedup_with_count() {
+        let from = &members[members.partition_point(|(key, _)| key < wanted)..];
+        let here = &from[..from.partition_point(|(key, _)| key == wanted)];
+        numbers.extend((0..count).map(|at| here.get(at).filter(|_| here.len() == count).and_then(|member| member.1)));
+    }
+    numbers
+}

@@ -1,0 +1,128 @@
+//! Cuts text into words, mends those that a line's end broke, and stems them.
+
+use std::sync::LazyLock;
+
+use foldhash::HashSet;
+use rust_stemmers::{Algorithm, Stemmer};
+use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::char::is_combining_mark;
+
+const SOFT_HYPHEN: char = '\u{ad}';
+/// A longer run is cut short. Nobody types one.
+const MOST_CHARACTERS: usize = 40;
+
+/// A run of letters and digits in lower case and without accents, or `_` for the blank in `566 U. S. ___`.
+pub struct Word {
+    pub text: String,
+    /// What lies between it and the next word.
+    gap: String,
+    is_capitalised: bool,
+}
+
+impl Word {
+    pub fn is_blank(&self) -> bool {
+        self.text == "_"
+    }
+
+    pub fn number(&self) -> Option<u32> {
+        self.text.parse().ok()
+    }
+
+    pub fn ends_parenthesis(&self) -> bool {
+        self.gap.contains(')')
+    }
+
+    /// Whether `next` may be the rest of this word, and if so what stands at the end of the line.
+    fn break_before(&self, next: &Word) -> Option<Break> {
+        let are_letters = [self, next].iter().all(|word| word.text.chars().all(char::is_alphabetic));
+        if !are_letters || next.is_capitalised || !self.gap.contains('\n') {
+            return None;
+        }
+        match self.gap.trim() {
+            "-" | "\u{2010}" => Some(Break::Hyphen),
+            "\u{ad}" => Some(Break::SoftHyphen),
+            "" => Some(Break::Bare),
+            _ => None,
+        }
+    }
+}
+
+enum Break {
+    SoftHyphen,
+    Hyphen,
+    /// Some programs that extract text drop soft hyphens.
+    Bare,
+}
+
+/// The words as they stand. A soft hyphen within a word is ignored.
+pub fn split(text: &str) -> Vec<Word> {
+    let mut words: Vec<Word> = Vec::new();
+    for character in text.nfkd().filter(|&character| !is_combining_mark(character)) {
+        let is_blank = character == '_';
+        if !is_blank && !character.is_alphanumeric() {
+            words.last_mut().into_iter().for_each(|last| last.gap.push(character));
+            continue;
+        }
+        let goes_on = |last: &Word| last.is_blank() == is_blank && last.gap.chars().all(|gap| gap == SOFT_HYPHEN);
+        if !words.last().is_some_and(goes_on) {
+            words.push(Word { text: String::new(), gap: String::new(), is_capitalised: character.is_uppercase() });
+        }
+        let word = words.last_mut().expect("one was just added");
+        word.gap.clear();
+        if !word.is_blank() && word.text.chars().count() < MOST_CHARACTERS {
+            word.text.extend(character.to_lowercase());
+        }
+    }
+    words
+}
+
+/// The words of a document. Its other words decide whether a line's end broke one, as in `ob-` `tained`, or lies
+/// between two, as in `well-` `known`.
+pub fn of_document(text: &str) -> Vec<Word> {
+    let words = split(text);
+    let breaks: Vec<_> = words.array_windows().map(|[word, next]| word.break_before(next)).chain([None]).collect();
+    let is_whole = |at: usize| breaks[at].is_none() && at.checked_sub(1).is_none_or(|before| breaks[before].is_none());
+    let whole: HashSet<&str> = (0..words.len()).filter(|&at| is_whole(at)).map(|at| &*words[at].text).collect();
+
+    let is_broken = |at: usize| {
+        let Some(kind) = &breaks[at] else { return false };
+        let (start, rest) = (&*words[at].text, &*words[at + 1].text);
+        let are_two = whole.contains(start) && whole.contains(rest);
+        let is_one = whole.contains(&*[start, rest].concat());
+        match kind {
+            Break::SoftHyphen => true,
+            Break::Hyphen => is_one || !are_two,
+            Break::Bare => is_one && !are_two,
+        }
+    };
+    let broken: Vec<bool> = (0..words.len()).map(is_broken).collect();
+
+    let (mut mended, mut goes_on) = (Vec::<Word>::with_capacity(words.len()), false);
+    for (word, is_broken) in words.into_iter().zip(broken) {
+        match mended.last_mut().filter(|_| goes_on) {
+            Some(last) => {
+                last.text += &word.text;
+                last.gap = word.gap;
+            }
+            None => mended.push(word),
+        }
+        goes_on = is_broken;
+    }
+    mended
+}
+
+/// Snowball's English stem. Words with digits or other alphabets stay as they are.
+pub fn stem(word: &str) -> String {
+    if word.bytes().all(|byte| byte.is_ascii_lowercase()) {
+        Stemmer::create(Algorithm::English).stem(word).into()
+    } else {
+        word.into()
+    }
+}
+
+/// Common words are indexed like any other. But no pair begins or ends with one, and they are the last to
+/// get one of a search's blocks.
+pub fn is_common(word: &str) -> bool {
+    static COMMON: LazyLock<HashSet<&str>> = LazyLock::new(|| include_str!("common.txt").split_whitespace().collect());
+    COMMON.contains(word)
+}

@@ -1,0 +1,281 @@
+//! Builds small indexes and searches them. `cases.json` holds the answers that the TypeScript reader must give too.
+//! `UPDATE_CASES=1` writes them anew.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+
+use lanternfold_text::{
+    BLOCKS_PER_SEARCH, Built, Case, Document, Header, Identity, Layout, Library, Main, Numbering, Plan, Question, Text,
+    citations, stems,
+};
+use proptest::prelude::*;
+use serde_json::{Value, json};
+
+const SUPREME: Option<&str> = Some("Supreme Court of the United States");
+const LAYOUT: Layout = Layout { block_bytes: 96, score_bits: 8, bits_per_pair: 24, small_blocks: 0 };
+
+/// A library's documents by name.
+#[derive(Clone, Default)]
+struct Shelf(BTreeMap<String, (Case<'static>, String)>);
+
+/// A name and its score.
+type Hit<'a> = (&'a str, f64, Option<Identity>);
+
+struct Index {
+    header: Header,
+    parts: Vec<Vec<Vec<u8>>>,
+    main: Main,
+}
+
+impl Shelf {
+    fn put(&mut self, name: &str, text: &str) {
+        self.0.insert(name.into(), (Case::default(), text.into()));
+    }
+
+    fn put_case(&mut self, name: &str, title: &'static str, year: u16, citations: &[&'static str], text: &str) {
+        let case = Case { name: "", title: Some(title), court: SUPREME, year: Some(year), citations: citations.into() };
+        self.0.insert(name.into(), (case, text.into()));
+    }
+
+    fn with_library<T>(&self, work: impl FnOnce(&Library, &dyn Fn(&str) -> Result<Text, Infallible>) -> T) -> T {
+        let load = |name: &str| Ok(Text::new(&self.0[name].1, 0));
+        let texts: Vec<Text> = self.0.keys().map(|name| load(name).unwrap()).collect();
+        let documents = self.0.iter().zip(&texts).map(|((name, (case, words)), text)| Document {
+            case: Case { name, ..case.clone() },
+            version: name
+                .bytes()
+                .chain(words.bytes())
+                .fold(0, |hash: u64, byte| hash.wrapping_mul(131) ^ u64::from(byte)),
+            extent: Some(text.extent()),
+        });
+        work(&Library::new(1, documents.collect()), &load)
+    }
+
+    fn index(&self, layout: Layout) -> Index {
+        let (Built { header, blocks }, main) = self.with_library(|library, load| library.whole(layout, load)).unwrap();
+        assert!(blocks.iter().all(|block| block.len() <= layout.block_bytes));
+        Index { header: Header::parse(&header.to_bytes()).unwrap(), parts: vec![blocks], main }
+    }
+
+    fn add_recent(&self, index: &mut Index) {
+        let built = self.with_library(|library, load| library.recent(&index.main, LAYOUT, load)).unwrap().unwrap();
+        index.header = built.header;
+        index.parts.truncate(1);
+        index.parts.push(built.blocks);
+    }
+
+    /// As a device whose listing is this shelf.
+    fn ask(&self, index: &Index, question: &Question) -> (Vec<Hit<'_>>, Plan) {
+        let plan = Plan::new(&index.header, question);
+        assert!(plan.blocks.len() <= BLOCKS_PER_SEARCH);
+        let block = |part: usize, block: u32| {
+            index.parts.get(part).and_then(|part| part.get(block as usize)).cloned().unwrap_or_default()
+        };
+        let blocks: Vec<_> = plan.blocks.iter().map(|at| block(at.part, at.block)).collect();
+        let names: Vec<&str> = self.0.keys().map(String::as_str).collect();
+        let numbering = Numbering::new(&index.header, &blocks[0], names.iter().copied());
+        let found = plan.rank(&index.header, &blocks, &numbering).into_iter();
+        let mut found: Vec<_> = found.map(|it| (names[it.position as usize], it.score, it.identity)).collect();
+        found.sort_by(|one, other| other.2.cmp(&one.2).then(other.1.total_cmp(&one.1)).then(one.0.cmp(other.0)));
+        (found, plan)
+    }
+
+    fn search(&self, index: &Index, typed: &str) -> Vec<&str> {
+        self.ask(index, &Question::typed(typed)).0.into_iter().map(|found| found.0).collect()
+    }
+
+    fn case_of(&self, index: &Index, typed: &str) -> Option<(&str, Identity)> {
+        self.ask(index, &Question::typed(typed)).0.first().and_then(|found| Some((found.0, found.2?)))
+    }
+}
+
+fn opinions() -> Shelf {
+    let mut shelf = Shelf::default();
+    let lafler = "Cite as: 566 U. S. ____ (2012). A plea bargain, and the right to counsel in plea bargaining. \
+        Strickland v. Washington, 466 U. S. 668 (1984).";
+    shelf.put_case("lafler", "Lafler v. Cooper", 2012, &[], lafler);
+    shelf.put_case("strickland", "Strickland v. Washington", 1984, &["466 U.S. 668"], "The right of counsel to err.");
+    shelf.put_case("smith", "Smith v. United States", 2013, &[], "Cite as: 568 U. S. ____ (2013). A conspiracy.");
+    shelf.put(
+        "brief",
+        "His plea was no bargain, and he was deported despite his right to counsel. Lafler v. Cooper, 566 U. S. 156, \
+        163, 132 S. Ct. 1376 (2012); Smith v. United States, 508 U. S. 223 (1993); 466 U. S. 668.",
+    );
+    shelf.put("slip", "See Lafler v. Cooper, 566 U. S. ___, ___ (2012) (slip op., at 4).");
+    shelf.put("scan", "");
+    shelf.put("lease", "The notice of eviction.");
+    shelf
+}
+
+#[test]
+fn a_word_that_a_line_broke_is_mended_and_two_words_are_not_joined() {
+    assert_eq!(stems("ob\u{ad}\n  tained, de-\nported"), ["obtain", "deport"]);
+    assert_eq!(stems("a well-\nknown rule, known well")[1..3], ["well", "known"]);
+    assert_eq!(stems("it al\nleged what he alleged")[1], "alleg");
+    assert_eq!(stems("turn in\nto be in, to go into")[1..3], ["in", "to"]);
+}
+
+#[test]
+fn scores_are_those_of_bm25() {
+    let mut shelf = Shelf::default();
+    shelf.put("a", "plea plea court");
+    shelf.put("b", "pleas court court court court court");
+    shelf.put("c", "court court court");
+    let rarity = (1.0_f64 + 1.5 / 2.5).ln();
+    let expected = [("a", 2.0 / (2.0 + 1.2 * (0.25 + 0.75 * 0.75))), ("b", 1.0 / (1.0 + 1.2 * (0.25 + 0.75 * 1.5)))];
+    let (found, _) = shelf.ask(&shelf.index(LAYOUT), &Question::typed("Plea"));
+    assert_eq!(found.len(), 2);
+    for ((name, score, _), (expected_name, factor)) in found.into_iter().zip(expected) {
+        assert!(name == expected_name && (score - rarity * factor).abs() < 0.002, "{name} {score}");
+    }
+}
+
+#[test]
+fn a_phrase_needs_its_words_in_order() {
+    let shelf = opinions();
+    let index = shelf.index(LAYOUT);
+    assert_eq!(shelf.search(&index, "plea bargain"), ["lafler", "brief"]);
+    assert_eq!(shelf.search(&index, "\"plea bargains\""), ["lafler"]);
+    assert_eq!(shelf.search(&index, "\"right of counsel\""), ["strickland"]);
+    assert!(shelf.search(&index, "\"bargain plea\"").is_empty());
+}
+
+#[test]
+fn a_citation_finds_its_case_only_where_all_that_is_known_agrees() {
+    let mut shelf = opinions();
+    let index = shelf.index(LAYOUT);
+    assert_eq!(shelf.case_of(&index, "566 U.S. 156"), Some(("lafler", Identity::Inferred)));
+    assert_eq!(shelf.case_of(&index, "132 s ct 1376"), Some(("lafler", Identity::Inferred)));
+    assert_eq!(shelf.case_of(&index, "466 U.S. 668"), Some(("strickland", Identity::Given)));
+    assert_eq!(shelf.case_of(&index, "508 U.S. 223"), None, "the Smith of 1993 is not that of 2013");
+
+    shelf.put("other volume", "Smith v. United States, 569 U. S. 1 (2013).");
+    shelf.put("other court", "Smith v. United States, 700 F. 3d 1 (CA9 2013).");
+    shelf.put("a tie", "Lafler v. Cooper, 566 U. S. 999 (2012).");
+    let index = shelf.index(LAYOUT);
+    for typed in ["569 U.S. 1", "700 F.3d 1", "566 U.S. 999", "566 U.S. 156"] {
+        assert_eq!(shelf.case_of(&index, typed), None, "{typed}");
+    }
+}
+
+#[test]
+fn a_case_is_cited_by_its_parties_or_by_its_citation() {
+    let shelf = opinions();
+    let index = shelf.index(LAYOUT);
+    let citing = |name, citations: &[&str]| {
+        let (found, _) = shelf.ask(&index, &Question::citing(name, citations.iter().copied()));
+        found.into_iter().map(|found| found.0).collect::<std::collections::BTreeSet<_>>()
+    };
+    assert_eq!(citing("lafler", &[]), ["brief", "slip"].into());
+    assert_eq!(citing("strickland", &["466 U.S. 668"]), ["brief", "lafler"].into());
+    assert_eq!(citing("smith", &[]), [].into());
+}
+
+fn numbered(numbers: impl IntoIterator<Item = u32>) -> Shelf {
+    let mut shelf = Shelf::default();
+    numbers.into_iter().for_each(|number| shelf.put(&format!("case {number}"), &format!("word{number} law")));
+    shelf
+}
+
+#[test]
+fn a_listing_that_has_moved_on_never_gives_the_wrong_document_and_hides_few() {
+    let index = numbered(0..3000).index(Layout { block_bytes: 4096, ..LAYOUT });
+    for (changes, least_found) in [(0, 3000), (20, 2970), (1500, 0)] {
+        let later = numbered(changes..3000 + changes);
+        assert!((least_found..=3000 - changes as usize).contains(&later.search(&index, "law").len()));
+        for number in (0..3000).step_by(7) {
+            let found = later.search(&index, &format!("word{number}"));
+            assert!(found.iter().all(|name| *name == format!("case {number}")), "{number}: {found:?}");
+        }
+    }
+}
+
+#[test]
+fn the_recent_part_has_what_was_added_or_replaced_and_the_main_part_keeps_the_rest() {
+    let mut index = numbered(0..60).index(LAYOUT);
+    let mut later = numbered(20..90);
+    later.put("case 30", "replaced");
+    later.add_recent(&mut index);
+    for number in 0..90 {
+        let expected = Vec::from_iter((number >= 20 && number != 30).then(|| format!("case {number}")));
+        assert_eq!(later.search(&index, &format!("word{number}")), expected);
+    }
+    assert_eq!(later.search(&index, "replaced"), ["case 30"]);
+}
+
+proptest! {
+    #[test]
+    fn no_text_makes_the_indexer_or_a_question_panic(text in r#"(v\. |566 |U\. S\. |___ |\(2012\) |Cite as: |a-\n|"|\PC){0,40}"#) {
+        let mut shelf = opinions();
+        shelf.put("hostile", &text);
+        shelf.search(&shelf.index(LAYOUT), &text);
+    }
+
+    #[test]
+    fn no_damage_to_an_index_makes_a_search_panic(damage in prop::collection::vec(any::<(usize, usize, u8)>(), 1..200)) {
+        let shelf = opinions();
+        let mut index = shelf.index(LAYOUT);
+        let mut header = index.header.to_bytes();
+        let (_, at, byte) = damage[0];
+        let at = at % header.len();
+        header[at] = byte;
+        index.header = Header::parse(&header).unwrap_or(index.header);
+        for (block, at, byte) in damage {
+            let block = block % index.parts[0].len();
+            let block = &mut index.parts[0][block];
+            let at = at % block.len();
+            block[at] = byte;
+        }
+        shelf.search(&index, "\"plea bargain\" counsel 566 U.S. 156");
+    }
+}
+
+#[test]
+fn the_shared_cases_hold() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/cases.json");
+    let recorded: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+    let mut cases = recorded.clone();
+    for case in cases["words"].as_array_mut().unwrap() {
+        case["stems"] = json!(stems(case["text"].as_str().unwrap()).join(" "));
+    }
+    for case in cases["citations"].as_array_mut().unwrap() {
+        case["citations"] = json!(citations(case["text"].as_str().unwrap()));
+    }
+
+    // The list of `the` is cut short. There is a recent part, and the listing has moved on since that too.
+    let mut shelf = opinions();
+    (0..250).for_each(|number| {
+        shelf.put(&format!("filler {number}"), &("the ".repeat(1 + number % 5) + &number.to_string()))
+    });
+    let mut index = shelf.index(LAYOUT);
+    shelf.put("lease", "The tenant had the notice.");
+    shelf.put("motion", "A plea bargain after an eviction.");
+    shelf.0.remove("filler 3");
+    shelf.add_recent(&mut index);
+    shelf.0.remove("filler 4");
+    shelf.put("newer", "plea");
+    let parts: Vec<Vec<_>> = index.parts.iter().map(|part| part.iter().map(hex::encode).collect()).collect();
+    cases["index"] = json!({"header": hex::encode(index.header.to_bytes()), "parts": parts});
+    cases["listing"] = json!(shelf.0.keys().cloned().collect::<Vec<_>>().join(","));
+
+    for case in cases["searches"].as_array_mut().unwrap() {
+        let question = match case["citing"].as_str() {
+            Some(name) => {
+                Question::citing(name, case["citations"].as_array().into_iter().flatten().flat_map(Value::as_str))
+            }
+            None => Question::typed(case["text"].as_str().unwrap()),
+        };
+        let (found, plan) = shelf.ask(&index, &question);
+        let mark = |identity| if identity == Some(Identity::Inferred) { " inferred" } else { "" };
+        let first = found.iter().take(5).map(|(name, score, identity)| format!("{name} {score:.4}{}", mark(*identity)));
+        let blocks: Vec<_> = plan.blocks.iter().map(|at| format!("{}.{}", at.part, at.block)).collect();
+        case["answer"] = json!({
+            "blocks": blocks.join(" "), "leftOut": plan.left_out.join(" "), "total": found.len(),
+            "first": first.collect::<Vec<_>>().join(", "),
+        });
+    }
+    if std::env::var_os("UPDATE_CASES").is_some() {
+        return std::fs::write(path, serde_json::to_string_pretty(&cases).unwrap() + "\n").unwrap();
+    }
+    assert_eq!(cases, recorded);
+}
