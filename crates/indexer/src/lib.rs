@@ -19,7 +19,7 @@ use futures::StreamExt;
 use lanternfold_client::{Catalog, Client, Listed};
 use lanternfold_protocol::catalog::TextIndex;
 use lanternfold_protocol::trust::Digest;
-use lanternfold_text::{Built, Case, Document, Header, Library, Main, Text};
+use lanternfold_text::{Built, Case, Document, Header, Layout, Library, Main, Text};
 
 use self::cache::Cache;
 pub use self::reading::Pdfs;
@@ -97,7 +97,10 @@ pub enum Error {
     /// This document's file in the cache is missing or damaged. The next update reads the document again.
     #[error("the indexer's cache has lost {0:?}; try again")]
     Lost(String),
-    /// That takes more than a million long opinions.
+    /// Only test libraries have such slots.
+    #[error("this library's slots are too small for an index")]
+    SmallSlots,
+    /// That takes about a million long opinions.
     #[error("the index has outgrown its header, which would have {0} bytes")]
     TooLarge(usize),
 }
@@ -279,6 +282,9 @@ impl Indexer {
         }
 
         let layout = library.layout(self.client.block_bytes());
+        if layout.block_bytes < Layout::LEAST_BLOCK_BYTES {
+            return Err(Error::SmallSlots);
+        }
         let load = |name: &str| match &self.known[name].reading {
             reading if reading.extent.words == 0 => Ok(Text::new("", 0)),
             reading => self.cache.get(reading.content).ok_or_else(|| Error::Lost(name.into())),

@@ -59,6 +59,9 @@ pub struct Layout {
 }
 
 impl Layout {
+    /// A smaller block could not hold a list.
+    pub const LEAST_BLOCK_BYTES: usize = 64;
+
     /// Every search scans the whole index, so a large one is kept tight.
     pub(crate) fn new(block_bytes: usize, part: Totals) -> Self {
         let is_large = part.words > 100_000_000;

@@ -49,7 +49,7 @@ export class Library {
     for (let attempt = 0; attempt < 3; attempt += 1) {
       this.home = join(this.dir, `library-${attempt}`);
       const port = await claimPorts();
-      const up = await start(["up", "--dir", this.home, "--port", port, ...options], /^ready/);
+      const up = await start(["up", "--no-indexer", "--dir", this.home, "--port", port, ...options], /^ready/);
       if (up) return (this.#running = up.child);
     }
     throw new Error("the library did not start");
@@ -59,7 +59,7 @@ export class Library {
   async restart(meanwhile) {
     await stop(this.#running);
     await meanwhile(this.home);
-    this.#running = (await start(["up", "--dir", this.home], /^ready/)).child;
+    this.#running = (await start(["up", "--no-indexer", "--dir", this.home], /^ready/)).child;
   }
 
   /** The address of the page that `up` serves: one that signs in a test reader or writer, or without a role nobody. */

@@ -69,7 +69,7 @@ impl User {
     }
 
     fn up(&mut self, arguments: &[&str]) {
-        self.up = Some(Running::until_ready(self.command(&["up"]).args(arguments)));
+        self.up = Some(Running::until_ready(self.command(&["up", "--no-indexer"]).args(arguments)));
     }
 
     /// Signals `up`, which must then succeed.

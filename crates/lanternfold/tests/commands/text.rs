@@ -11,14 +11,15 @@ use lanternfold_indexer::{Goal, Indexer, Settings};
 use lanternfold_scheme::Settings as Shape;
 
 use crate::search::pdf;
-use crate::{Running, User, eventually};
+use crate::{Running, User, eventually, free_ports};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_lanternfold");
 const CAPTION: &str = "SUPREME COURT OF THE UNITED STATES\nLAFLER v. COOPER\nNo. 10-209\nDecided March 21, 2012\n\n";
 
 #[test]
 fn up_indexes_what_is_put_and_a_search_finds_words_phrases_citations_and_scans() {
-    let user = User::with_library(30);
+    let mut user = User::new();
+    user.up = Some(Running::until_ready(&mut user.command(&["up", "--documents", "30", "--port", &free_ports()])));
     let search = |arguments: &[&str]| user.run(&[&["search"], arguments].concat());
     assert_eq!(search(&["--text", "plea", "--json"]).json()["indexed"], serde_json::Value::Null);
 

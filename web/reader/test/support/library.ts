@@ -41,7 +41,7 @@ export class Library {
   }
 
   async resume(...more: string[]): Promise<boolean> {
-    const up = spawn(PROGRAM, ["up", "--dir", this.home, ...this.#options, ...more], {
+    const up = spawn(PROGRAM, ["up", "--no-indexer", "--dir", this.home, ...this.#options, ...more], {
       stdio: ["ignore", "pipe", "inherit"],
     });
     process.on("exit", () => up.kill());

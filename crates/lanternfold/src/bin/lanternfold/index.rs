@@ -40,7 +40,10 @@ impl Index {
             start_logging();
             // On a thread of its own, so that a signal need not wait for a build. Stopping halfway does no harm.
             std::thread::spawn(move || online(indexer.follow()));
-            return online(async { Ok(stop_signal()?.await) })?;
+            return online(async {
+                stop_signal()?.await;
+                Ok(())
+            })?;
         }
         let report = online(update(&mut indexer, if self.rebuild { Goal::Rebuilt } else { Goal::Exact }))??;
         let Report { snapshot, blocks, with_words, without_text } = report;

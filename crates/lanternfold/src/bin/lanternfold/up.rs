@@ -31,6 +31,9 @@ pub struct Up {
     librarians: u16,
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(0..=256), help_heading = "For tests")]
     relays: u16,
+    /// Leave the index of the text to `lanternfold index`, so that nothing is committed unasked
+    #[arg(long, help_heading = "For tests")]
+    no_indexer: bool,
     /// Also let pages sign in through an OpenID Connect provider: a file like sign-in.toml in docs/web.md
     #[arg(long, value_name = "FILE", help_heading = "For tests")]
     sign_in: Option<PathBuf>,
@@ -126,11 +129,11 @@ impl Up {
             web,
             scan: self.scan,
         };
-        online(run(plan))?
+        online(run(plan, !self.no_indexer))?
     }
 }
 
-async fn run(plan: Plan) -> Result<()> {
+async fn run(plan: Plan, has_indexer: bool) -> Result<()> {
     let (mut stop, program) = (std::pin::pin!(stop_signal()?), std::env::current_exe()?);
     let progress = generating();
     let mut library = tokio::select! {
@@ -139,7 +142,9 @@ async fn run(plan: Plan) -> Result<()> {
     };
     progress.finish_and_clear();
     let page = serve_page(&library)?;
-    crate::index::follow_beside(&library.plan.dir)?;
+    if has_indexer {
+        crate::index::follow_beside(&library.plan.dir)?;
+    }
     let (nodes, dir) = (&library.nodes, library.plan.dir.display());
     println!(
         "ready: {} nodes from {} upward; profiles and nodes.json are in {dir}; Ctrl-C stops them",
