@@ -18,6 +18,7 @@ If you read only five, read [scheme-and-layout](scheme-and-layout.md), [query-sh
 | [scheme-and-layout](scheme-and-layout.md) † | Why this retrieval scheme? How is padding kept off the disks, and what does a missing name fetch? |
 | [query-shape](query-shape.md) † | Why is a query sent as two short factors, and why through a relay? |
 | [one-round-trip](one-round-trip.md) | How can the pin, the catalog and nearly all of the query be taken off the path from a click to the document? |
+| [expiring-keys](expiring-keys.md) | How do sealing keys change every hour without a clock or a round trip, and should they withstand a quantum computer? |
 | [catalog](catalog.md) | How does a device find and verify one of 400,000 documents without asking about it, after a small download? |
 | [long-documents](long-documents.md) | How are documents compressed, and how is one of several slots fetched without showing its length? |
 | [search](search.md) | How is a case found by its name, citation or docket number, on the reader's own device? |

@@ -14,7 +14,7 @@ from catalog import GENERATION, Library, block_name, climb, pack, part_name
 from primitives import Identity, chosen, keystream, listed, option, seal, sealing_key, sha256, string, uint, zstd
 from scheme import Scheme, cut, xor
 
-ROSTER_VERSION, UNTIL = 3, 4_102_444_800
+ROSTER_VERSION, KEYS_SINCE, UNTIL = 3, 2, 4_102_444_800
 GET_MANIFESTS, GET_BLOB, ASK, PIN, RETRIEVE, GET_OUTLINE = map(uint, (3, 4, 6, 12, 13, 18))
 DOCUMENTS, BLOCKS = uint(0), uint(1)
 LAFLER, REPLACED, DELETED = "rulings/Lafler-v-Cooper.txt", "rulings/Lindqvist-v-Marsh.txt", "briefs/withdrawn.txt"
@@ -67,7 +67,7 @@ class World:
             charters
             + string("Known answers")
             + uint(version, False, *asdict(self.scheme).values(), True, 1000, 30 * 86_400, 240 * 10**9)
-            + listed(string(f"operator {share}") + sealing_key(key) for share, key in enumerate(self.opening_keys))
+            + listed(string(f"operator {share}") + uint(KEYS_SINCE * (share == 1)) for share in self.shares)
             + listed(cell(*pair) for pair in enumerate(self.cells))
             + listed([string("relay.example.org:7100") + self.relay.public])
             + listed([string("librarian.example.org:7200") + self.librarian.public])
@@ -88,6 +88,24 @@ class World:
         signature = self.reader.sign("lanternfold pass 1", self.tenant.public + self.relay.public + voucher + uint(UNTIL))
         return voucher + self.reader.public + uint(UNTIL) + signature
 
+    def offer(self, share, secret, roster=KEYS_SINCE, signer=None, signed_share=None):
+        """A share's number, and the offer of a sealing key by its server in the last cell."""
+        issue = sealing_key(secret) + chosen(f"series {share}", 8) + uint(roster)
+        offered = self.tenant.public + uint(signed_share or share) + issue
+        signature = (signer or self.cells[-1][share]).sign("lanternfold sealing key 1", offered)
+        return uint(share) + issue + uint(len(self.cells) - 1) + signature
+
+    def bad_offers(self):
+        secret = chosen("thief", 32)
+        offers = {
+            "signed by the relay": self.offer(1, secret, signer=self.relay),
+            "signed by another share's server": self.offer(1, secret, signer=self.cells[-1][2]),
+            "signed for another share": self.offer(1, secret, signed_share=2),
+            "made before a server of the share was replaced": self.offer(1, secret, roster=KEYS_SINCE - 1),
+            "for a share that does not exist": self.offer(self.scheme.servers, secret, signer=self.cells[-1][0]),
+        }
+        return [{"about": about, "offer": offer} for about, offer in offers.items()]
+
     def pin(self):
         """Exactly a quorum, of which the first two lag by one commit. Snapshot 2 is the newest that is settled."""
         nonces = [chosen(f"nonce {at}", 16) for at in range(3)]
@@ -100,8 +118,9 @@ class World:
             return uint(share) + head + rest + self.cells[0][share].sign("lanternfold attestation 2", attested)
 
         attestations = listed(attest(*pair) for pair in enumerate(self.shares[1 : 1 + self.scheme.pin_quorum]))
-        reply = listed(nonces) + uint(0) + attestations
-        return {"nonce": nonces[1], "request": PIN + nonces[1], "reply": reply, "challenge": challenge}
+        reply = listed(nonces) + uint(0) + attestations + listed(self.offer(*pair) for pair in enumerate(self.opening_keys))
+        request = PIN + nonces[1] + listed(bytes(4) for _ in self.shares)
+        return {"nonce": nonces[1], "request": request, "reply": reply, "challenge": challenge}
 
     def catching_up(self):
         """A newcomer's calls for the index."""
@@ -136,7 +155,8 @@ class World:
 
         def sealed(share):
             info = b"lanternfold query 3" + self.tenant.public + uint(share)
-            return seal(ephemerals[share], sealing_key(self.opening_keys[share]), info, seeds[share] + prepared[share])
+            key = sealing_key(self.opening_keys[share])
+            return key + seal(ephemerals[share], key, info, seeds[share] + prepared[share])
 
         def nonce(slice_, share, width):
             return chosen(f"{label} nonce {slice_} {share} {width}", 12)
@@ -236,6 +256,7 @@ class World:
             "credential": self.credential(),
             "pass": {"node": self.relay.public, "until_unix_seconds": UNTIL, "bytes": self.pass_()},
             "pin": self.pin(),
+            "bad_offers": self.bad_offers(),
             "head": self.head,
             "checkpoint": {
                 "blobs": [{"digest": sha256(b), "compressed": zstd(b)} for b in [*library.sections, library.contents]],

@@ -15,7 +15,7 @@ use lanternfold_net::gather::{Breadth, Gathering, ServerRecords};
 use lanternfold_protocol::catalog::{Commit, Head, Manifest};
 use lanternfold_protocol::messages::{Answer, Ask, Call, GetStatus, GetSums, Load, Request, Status, Sum, Sums};
 use lanternfold_protocol::queries::Aimed;
-use lanternfold_protocol::trust::{Cell, Node, OpeningKey, Role, Roster, Share, Signed, SigningKey};
+use lanternfold_protocol::trust::{Cell, Node, Role, Roster, Share, Signed, SigningKey};
 use lanternfold_protocol::{Health, Link, Members, Membership, Network, Refusal};
 use lanternfold_scheme::{Scheme, Settings, Widths};
 use parking_lot::Mutex;
@@ -198,7 +198,7 @@ fn scheme() -> Scheme {
 
 fn roster() -> Roster {
     let node = |at: usize| Node { address: at.to_string(), key: SigningKey::generate().public() };
-    let share = |_| Share { operator: "one".into(), sealing_key: OpeningKey::generate().public() };
+    let share = |_| Share { operator: "one".into(), keys_since: 0 };
     Roster {
         name: "Modelled".into(),
         version: 1,

@@ -9,7 +9,7 @@ use lanternfold_net::gather::{Breadth, Gathering, ServerRecords};
 use lanternfold_protocol::catalog::{Commit, Head, Manifest};
 use lanternfold_protocol::messages::{Answer, Ask, Call, GetSums, Load, Request, Sum, Sums};
 use lanternfold_protocol::queries::Aimed;
-use lanternfold_protocol::trust::{Cell, Node, OpeningKey, Role, Roster, Share, Signed, SigningKey};
+use lanternfold_protocol::trust::{Cell, Node, Role, Roster, Share, Signed, SigningKey};
 use lanternfold_protocol::{Health, Link, Membership, Network, Refusal};
 use lanternfold_scheme::{Scheme, Settings, Widths};
 use tokio::time::{Instant, sleep};
@@ -117,9 +117,7 @@ async fn last_of(retrievals: usize, script: Script) -> Result<Cost, Refusal> {
         settling_ms: 0,
         keeping: Default::default(),
         scheme: scheme(),
-        shares: (0..40)
-            .map(|_| Share { operator: "one".into(), sealing_key: OpeningKey::generate().public() })
-            .collect(),
+        shares: (0..40).map(|_| Share { operator: "one".into(), keys_since: 0 }).collect(),
         cells: vec![Cell { id: 0, slice: 0, since: 1, servers: (0..40).map(node).collect() }],
         relays: Vec::new(),
         librarians: vec![node(40)],

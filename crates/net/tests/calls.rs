@@ -13,7 +13,7 @@ use lanternfold_net::transport::{Dialer, bind, serve, tls};
 use lanternfold_protocol::messages::{Call, GetBlob, Request};
 use lanternfold_protocol::timing::{BEAT, LINK_PATIENCE};
 use lanternfold_protocol::trust::encoding::{decode, encode};
-use lanternfold_protocol::trust::{Cell, Digest, Node, OpeningKey, Roster, Share, Signed, SigningKey};
+use lanternfold_protocol::trust::{Cell, Digest, Node, Roster, Share, Signed, SigningKey};
 use lanternfold_protocol::{AccessControl, Account, Membership, Peer, Refusal, Service};
 use lanternfold_scheme::Scheme;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -76,7 +76,7 @@ fn own_address() -> SocketAddr {
 impl Running {
     fn on(address: SocketAddr) -> Self {
         let node = |seed| Node { address: String::new(), key: key(seed).public() };
-        let share = |_| Share { operator: String::new(), sealing_key: OpeningKey::generate().public() };
+        let share = |_| Share { operator: String::new(), keys_since: 0 };
         let roster = Roster {
             name: String::new(),
             version: 1,

@@ -10,9 +10,7 @@ use lanternfold_net::transport::frame::{Frame, Kind};
 use lanternfold_net::transport::{Dialer, bind, serve, tls};
 use lanternfold_protocol::messages::{Call, GetBlob, GetStatus, Request};
 use lanternfold_protocol::trust::encoding::encode;
-use lanternfold_protocol::trust::{
-    Cell, Credential, Digest, Node, OpeningKey, Role, Roster, Share, Signed, SigningKey,
-};
+use lanternfold_protocol::trust::{Cell, Credential, Digest, Node, Role, Roster, Share, Signed, SigningKey};
 use lanternfold_protocol::{AccessControl, Account, Caller, Membership, Network, Refusal, Service};
 use lanternfold_scheme::Scheme;
 use tokio::io::AsyncWriteExt;
@@ -48,7 +46,7 @@ impl Service for Shelf {
 
 fn server() -> (Arc<AccessControl>, Arc<Shelf>) {
     let node = |seed| Node { address: String::new(), key: key(seed).public() };
-    let share = |_| Share { operator: String::new(), sealing_key: OpeningKey::generate().public() };
+    let share = |_| Share { operator: String::new(), keys_since: 0 };
     let roster = Roster {
         name: String::new(),
         version: 1,

@@ -247,6 +247,9 @@ impl Caller {
             {
                 Err(Refusal::Invalid("nodes get history from servers alone".into()))
             }
+            Request::GetOpeningKeys(_) if !self.is_sibling() => {
+                Err(Refusal::Denied("a share's keys are for its own servers".into()))
+            }
             Request::Ask(ask) if self.role == Role::Relay => {
                 self.handle(Ask { relay: Some(self.key), ..ask }.into()).await
             }
@@ -259,6 +262,11 @@ impl Caller {
             }
             request => self.handle(request).await,
         }
+    }
+
+    fn is_sibling(&self) -> bool {
+        let share = self.access.membership.members().roster.cell_and_share(&self.key).map(|(_, share)| share);
+        share.is_some() && share == self.access.service.share()
     }
 
     async fn handle(&self, request: Request) -> Result<Bytes, Refusal> {

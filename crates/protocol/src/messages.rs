@@ -12,7 +12,9 @@ use crate::catalog::{
 use crate::queries::Span;
 use crate::refusal::printable_if_any;
 use crate::trust::encoding::{at_most, decode_sharing, decode_start, encode, shared, shared_list};
-use crate::trust::{Digest, Mask, MaskNonce, PublicKey, Role, Roster, Signature, Signed, Statement};
+use crate::trust::{
+    Digest, Issue, KeyOffer, KeyTag, Mask, MaskNonce, PublicKey, Role, Roster, SealingKey, Signature, Signed, Statement,
+};
 use crate::vitals::Vitals;
 use crate::{Refusal, Versions};
 
@@ -94,6 +96,7 @@ requests! {
     Settle -> (), from Writer | Admin,
     GetCatchUp -> CatchUp, from Reader | Writer | Admin | Indexer,
     WriteIndex -> Receipt, from Admin | Indexer,
+    GetOpeningKeys -> OpeningKeys, from Server,
 }
 
 /// To any node.
@@ -120,6 +123,10 @@ pub struct Status {
     pub liars: Vec<PublicKey>,
     /// Whether a librarian hears from enough servers of every cell to commit, or a relay from most of them.
     pub reaches_servers: bool,
+    /// The key that a server wants its share's queries sealed to.
+    pub sealing_key: Option<KeyOffer>,
+    /// The age of the oldest key that it holds, and so how far back a theft of its memory would reach.
+    pub oldest_key_seconds: u64,
     /// What an operator should know.
     #[serde(deserialize_with = "printable_if_any")]
     pub trouble: Option<String>,
@@ -575,9 +582,60 @@ pub enum IndexChange {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Settle(pub u64);
 
+/// To another server of the same share: the keys that open its queries.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetOpeningKeys {
+    /// Those that the caller has already.
+    #[serde(deserialize_with = "at_most::<{ OpeningKeys::MOST }, _, _>")]
+    pub held: Vec<SealingKey>,
+    /// A key that serves for this call alone.
+    pub wrap_to: SealingKey,
+    /// The version of the caller's roster.
+    pub roster: u64,
+}
+
+/// The reply to [`GetOpeningKeys`].
+#[derive(Serialize, Deserialize)]
+pub struct OpeningKeys {
+    /// The key that the server offers.
+    pub offered: SealingKey,
+    /// Those that the caller lacks.
+    #[serde(deserialize_with = "at_most::<{ OpeningKeys::MOST }, _, _>")]
+    pub keys: Vec<WrappedKey>,
+}
+
+impl OpeningKeys {
+    /// A server holds no more keys than this. It usually holds two.
+    pub const MOST: usize = 8;
+}
+
+/// A secret key on its way between two servers of a share.
+#[derive(Serialize, Deserialize)]
+pub struct WrappedKey {
+    /// Its public half.
+    pub issue: Issue,
+    /// So that all servers erase it together, whatever time their clocks show.
+    pub age_ms: u64,
+    /// Its secret half, sealed to [`GetOpeningKeys::wrap_to`].
+    pub wrapped: Bytes,
+}
+
 /// To a relay: have servers attest to a challenge that depends on this nonce.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Pin(pub [u8; 16]);
+pub struct Pin {
+    /// Fresh for each pin.
+    pub nonce: [u8; 16],
+    /// By share, the sealing key that the reader has.
+    #[serde(deserialize_with = "at_most::<256, _, _>")]
+    pub keys: Vec<KeyTag>,
+}
+
+impl Pin {
+    /// From a reader that has no keys yet.
+    pub fn new(nonce: [u8; 16]) -> Self {
+        Self { nonce, keys: Vec::new() }
+    }
+}
 
 /// One round of attestations serves every reader whose nonce came in time for it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -586,6 +644,9 @@ pub struct PinRound {
     pub nonces: Vec<[u8; 16]>,
     /// The servers' attestations to the [challenge](Self::challenge) of those nonces.
     pub pinned: Pinned,
+    /// For each share whose sealing key is not the one that this reader has, the share and the offer of that key.
+    #[serde(deserialize_with = "at_most::<256, _, _>")]
+    pub keys: Vec<(usize, KeyOffer)>,
 }
 
 impl PinRound {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::{Head, Manifest, SnapshotId};
 use crate::messages::Ask;
 use crate::trust::encoding::{Malformed, encode};
-use crate::trust::{Digest, Mask, MaskSeed, OpeningKey, PublicKey};
+use crate::trust::{Digest, Mask, MaskSeed, OpeningKey, PublicKey, SealingKey, SealingKeys};
 use crate::{Members, Refusal};
 
 /// The stripes that a set of queries covers. Every peer sees it.
@@ -73,10 +73,10 @@ impl Span {
 
 impl Prepared {
     /// For a span of so many stripes, or any other number with the same [`Self::side`].
-    pub fn new(members: &Members, span: Span, stripes: usize) -> Self {
+    pub fn new(members: &Members, keys: &SealingKeys, span: Span, stripes: usize) -> Self {
         let scheme = members.roster.scheme;
         let (queries, pads) = scheme.prepare_bundle(span.slots(), Ask::stripes(stripes), &mut rand::rng());
-        let (sealed, seeds) = queries.iter().enumerate().map(|(share, query)| seal(members, share, query)).unzip();
+        let (sealed, seeds) = seal(&members.library, &keys.by_share(members), &queries);
         Self { sealed, secrets: Secrets { scheme, span, pads, seeds } }
     }
 
@@ -108,9 +108,14 @@ impl Ask {
     }
 }
 
-/// Seals one share's prepared query.
-pub fn seal(members: &Members, share: usize, query: &Query) -> (Bytes, MaskSeed) {
-    members.roster.shares[share].sealing_key.seal(&Ask::context(&members.library, share), query)
+/// Seals each share's prepared query to its key.
+pub fn seal<'a>(
+    library: &PublicKey,
+    keys: &[SealingKey],
+    queries: impl IntoIterator<Item = &'a Query>,
+) -> (Vec<Bytes>, Vec<MaskSeed>) {
+    let shares = keys.iter().zip(queries).enumerate();
+    shares.map(|(share, (key, query))| key.seal(&Ask::context(library, share), query)).unzip()
 }
 
 /// What the masks of an aimed query depend on.

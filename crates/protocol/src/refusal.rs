@@ -61,6 +61,9 @@ pub enum Refusal {
     /// A librarian sends the writer on to the one that is committing. The write was certainly not applied.
     #[error("another librarian is committing")]
     OtherLibrarian,
+    /// A query is sealed to a key that its server has erased, or lost in a restart. Pin again, and seal afresh.
+    #[error("the servers' keys have changed; try again")]
+    UnknownKey,
 }
 
 impl Refusal {

@@ -96,6 +96,16 @@ pub const PARKING_LIFETIME: Duration = ms(20_000);
 fit!(RELAY_NEWS_PAUSE + NEWS_PAUSE + NEWS_IN_TRANSIT, within USUAL_SETTLING);
 fit!(LONGEST_SETTLING + PUBLISH_LIMIT, within WRITER_PATIENCE_IN_DOUBT);
 
+// Sealing keys.
+
+/// A share offers a new key this often, and erases each within twice this time of its making.
+pub const KEY_PERIOD: Duration = ms(3_600_000);
+/// A reader makes its prepared queries anew after this long.
+pub const PREPARED_LIFETIME: Duration = ms(3_000_000);
+
+// A key that was still offered at a reader's last pin outlasts the queries that it then seals to it.
+fit!(PIN_LIFETIME + PREPARED_LIFETIME + PARKING_LIFETIME, within KEY_PERIOD);
+
 // A retrieval, at a relay.
 
 /// A queue, at a relay or at a server, holds no more than can be done in this time. A burst of twice the capacity for 2 s

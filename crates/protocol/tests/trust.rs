@@ -14,7 +14,7 @@ fn tenant() -> SigningKey {
 
 fn roster() -> Roster {
     let node = |seed| Node { address: format!("node-{seed}:7400"), key: key(seed).public() };
-    let share = |seed| Share { operator: format!("operator {seed}"), sealing_key: opening_key(seed).public() };
+    let share = |seed| Share { operator: format!("operator {seed}"), keys_since: 0 };
     Roster {
         name: "Quillmarsh".into(),
         version: 1,
@@ -37,7 +37,7 @@ fn roster() -> Roster {
 }
 
 fn opening_key(seed: u8) -> OpeningKey {
-    OpeningKey::from_seed([seed; 32])
+    OpeningKey::from_seed(&[seed; 32])
 }
 
 fn credential() -> Credential {
@@ -112,15 +112,8 @@ fn a_query_opens_only_for_its_share_in_its_context_and_undamaged() {
 }
 
 #[test]
-fn every_made_key_is_sound_but_not_the_same_key_written_another_way() {
-    for seed in 0..50 {
-        let sealing = opening_key(seed).public();
-        assert!(key(seed).public().is_sound() && sealing.is_sound());
-        let mut alias = encode(&sealing);
-        alias[31] ^= 0x80;
-        assert!(!decode::<lanternfold_protocol::trust::SealingKey>(&alias).unwrap().is_sound());
-    }
-    assert!(!decode::<lanternfold_protocol::trust::SealingKey>(&[0; 32]).unwrap().is_sound());
+fn every_made_key_is_sound() {
+    assert!((0..50).all(|seed| key(seed).public().is_sound()));
 }
 
 #[test]
@@ -155,7 +148,7 @@ fn one_operator_may_have_more_than_four_shares_only_in_a_test() {
 
 #[test]
 fn an_incomplete_roster_or_one_with_a_key_twice_is_refused() {
-    let flaws: [fn(&mut Roster); 8] = [
+    let flaws: [fn(&mut Roster); 7] = [
         |roster| _ = roster.shares.pop(),
         |roster| _ = roster.cells[0].servers.pop(),
         |roster| roster.cells[0].slice = 1,
@@ -163,7 +156,6 @@ fn an_incomplete_roster_or_one_with_a_key_twice_is_refused() {
         |roster| roster.librarians.clear(),
         |roster| roster.librarians[0].key = roster.cells[0].servers[3].key,
         |roster| roster.relays[0].key = roster.librarians[0].key,
-        |roster| roster.shares[0].sealing_key = roster.shares[1].sealing_key,
     ];
     for (at, flaw) in flaws.iter().enumerate() {
         let mut roster = roster();

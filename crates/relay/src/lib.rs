@@ -22,14 +22,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::try_join_all;
-use lanternfold_net::gather::{Breadth, Gathered, Gathering, ServerRecords, until_enough_are_up};
+use lanternfold_net::gather::{Breadth, Gathered, Gathering, ServerRecords, learn_keys, until_enough_are_up};
 use lanternfold_net::queue::{Claim, Limits, Queue};
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::queries::Aimed;
 use lanternfold_protocol::timing::{
-    ATTEMPT_LATE, BEAT, READER_DEADLINE, RELAY_RETRIEVAL_LIMIT, RELAY_ROUND, SERVER_CATCH_UP_WAIT,
+    ATTEMPT_LATE, BEAT, READER_DEADLINE, RELAY_RETRIEVAL_LIMIT, RELAY_ROUND, RELAY_WATCH_PAUSE, SERVER_CATCH_UP_WAIT,
 };
-use lanternfold_protocol::trust::{Digest, PublicKey};
+use lanternfold_protocol::trust::{Digest, PublicKey, SealingKeys};
 use lanternfold_protocol::{Account, AccountId, Members, Membership, Peer, Refusal, Service};
 use lanternfold_scheme::Scheme;
 use parking_lot::Mutex;
@@ -57,6 +57,8 @@ pub struct Relay {
     /// Whether it serves only the person who runs it, and so sends no probes: they would use up that person's rate.
     is_personal: bool,
     records: ServerRecords,
+    /// As the servers last offered them. Readers get them with their pins.
+    keys: Mutex<SealingKeys>,
     /// What the last look at the servers showed.
     status: Mutex<Status>,
     retrievals: AtomicU64,
@@ -94,6 +96,7 @@ impl Relay {
             rounds: AtomicUsize::new(0),
             surveys,
             records,
+            keys: Mutex::default(),
             status,
             retrievals,
         })
@@ -115,7 +118,7 @@ impl Relay {
         match request {
             Request::GetStatus(_) => GetStatus::reply(Ok(self.status())),
             Request::GetSurvey(_) => GetSurvey::reply(self.survey().await),
-            Request::Pin(Pin(nonce)) => Pin::reply(self.pin_for_reader(nonce).await),
+            Request::Pin(pin) => Pin::reply(self.pin(pin).await),
             Request::Retrieve(retrieve) => Retrieve::reply(self.retrieve(account, retrieve).await.map(Folds)),
             Request::GetNews(wanted) => GetNews::reply(self.news(account, wanted).await),
             Request::GetCatchUp(wanted) => GetCatchUp::reply(self.catch_up(account, wanted).await),
@@ -127,6 +130,11 @@ impl Relay {
             Request::GetBlob(wanted) => GetBlob::reply(self.blob(account, wanted).await),
             other => Err(Refusal::Invalid(format!("a relay does not take {}", other.name()))),
         }
+    }
+
+    async fn pin(&self, Pin { nonce, keys }: Pin) -> Result<PinRound, Refusal> {
+        let round = self.pin_for_reader(nonce).await?;
+        Ok(PinRound { keys: self.keys.lock().other_than(&self.membership.members(), &keys), ..round })
     }
 
     fn prepare(&self, account: &Arc<Account>, Prepare { id, sealed, warm_up }: Prepare) -> Result<Bytes, Refusal> {
@@ -148,9 +156,13 @@ impl Relay {
         };
         check_shape(&scheme, &sealed, &aim)?;
         let claim = claim(account.id(), Duration::from_millis(time_left_ms.into()));
-        let slices = self.gather_for_reader(members, Aimed { head, sealed, aim, span }, claim).await;
+        let slices = self.gather_for_reader(members.clone(), Aimed { head, sealed, aim, span }, claim).await;
         // Only now. Servers can read this count, and would otherwise know a probe by its not rising.
         self.retrievals.fetch_add(1, Relaxed);
+        if let Err(Refusal::UnknownKey) = slices {
+            // The reader is about to pin again, and our last look at the servers may have been before the change.
+            _ = timeout(RELAY_WATCH_PAUSE, learn_keys(&members, &self.all_cells(&members), &self.keys)).await;
+        }
         Ok(slices?.iter().map(|sums| sums.fold(&scheme).expect("enough sums were gathered")).collect())
     }
 

@@ -95,7 +95,8 @@ impl Relay {
         let pinned =
             timeout(2 * LINK_PATIENCE, attestations(&members, &cells, &self.records, PinRound::challenge(&nonces)))
                 .await;
-        let round = pinned.unwrap_or(Err(Refusal::TimedOut)).map(|pinned| PinRound { nonces, pinned });
+        let round =
+            pinned.unwrap_or(Err(Refusal::TimedOut)).map(|pinned| PinRound { nonces, pinned, keys: Vec::new() });
         senders.into_iter().for_each(|sender| _ = sender.send(round.clone()));
 
         // These readers are about to ask for the newer roster, and will not go on without it.

@@ -1,4 +1,4 @@
-//! Keeping an eye on the servers: which are ready, and how many queries they get.
+//! Keeping an eye on the servers: which are ready, which keys they offer, and how many queries they get.
 //!
 //! A relay needs only one ready replica of each share. So it looks at one of a slice's cells at a time, and its work is
 //! the same however many it uses.
@@ -54,7 +54,7 @@ impl Relay {
         let due = turn % cells.len();
         let look_at_share = |share: usize| {
             let replicas = cells.iter().map(|&cell| &*members.cells[cell][share]).collect();
-            self.look_at_share(replicas, due, known_ready)
+            self.look_at_share(share, replicas, due, known_ready)
         };
         let shares = join_all((0..members.roster.scheme.servers).map(look_at_share)).await;
         // Every retrieval goes to every slice, so one of them tells how many there are.
@@ -70,9 +70,15 @@ impl Relay {
 
     /// The status of each replica that was asked and is ready. It asks the one that is `due`, and those not known to be
     /// ready. The others are asked too unless the first soon says that it is ready.
-    async fn look_at_share(&self, replicas: Vec<&Peer>, due: usize, known_ready: &Ready) -> Vec<Option<Status>> {
+    async fn look_at_share(
+        &self,
+        share: usize,
+        replicas: Vec<&Peer>,
+        due: usize,
+        known_ready: &Ready,
+    ) -> Vec<Option<Status>> {
         let deadline = Instant::now() + RELAY_WATCH_PAUSE;
-        let first = self.look_at(replicas[due], deadline, known_ready).shared();
+        let first = self.look_at(share, replicas[due], deadline, known_ready).shared();
         let look = async |(at, peer): (usize, &Peer)| {
             if at == due {
                 return first.clone().await;
@@ -81,15 +87,18 @@ impl Relay {
             if was_ready && matches!(timeout(BEAT, first.clone()).await, Ok(Some(_))) {
                 return None;
             }
-            self.look_at(peer, deadline, known_ready).await
+            self.look_at(share, peer, deadline, known_ready).await
         };
         join_all(replicas.iter().copied().enumerate().map(look).collect::<Vec<_>>()).await
     }
 
     /// A server's status, if it is ready.
-    async fn look_at(&self, peer: &Peer, deadline: Instant, known_ready: &Ready) -> Option<Status> {
+    async fn look_at(&self, share: usize, peer: &Peer, deadline: Instant, known_ready: &Ready) -> Option<Status> {
         let status = timeout_at(deadline, peer.call(GetStatus)).await.ok().and_then(Result::ok);
         self.records.note_state(peer, status.as_ref().map(|status| status.state));
+        if let Some(offer) = status.as_ref().and_then(|status| status.sealing_key) {
+            _ = self.keys.lock().take(&self.membership.members(), share, offer);
+        }
         let status = status.filter(|status| status.state == State::Ready);
         match status {
             Some(_) => known_ready.lock().insert(peer.node.key),

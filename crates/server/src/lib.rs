@@ -8,6 +8,7 @@
 mod catch_up;
 mod inventory;
 mod kept;
+mod keys;
 mod repair;
 mod requests;
 pub mod scan;
@@ -23,7 +24,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use lanternfold_disk::Disk;
 use lanternfold_net::queue::{Limits, Queue};
 use lanternfold_protocol::timing::{SERVER_CATCH_UP_WAIT, SERVER_ROUND};
-use lanternfold_protocol::trust::{OpeningKey, PublicKey, SigningKey};
+use lanternfold_protocol::trust::{PublicKey, SigningKey};
 use lanternfold_protocol::{Members, Membership, Refusal};
 use lanternfold_scheme::Scheme;
 use parking_lot::Mutex;
@@ -32,6 +33,8 @@ use tokio::sync::Notify;
 use crate::inventory::Inventory;
 pub use crate::inventory::LocalPiece;
 use crate::kept::Kept;
+pub use crate::keys::KeySchedule;
+use crate::keys::Keys;
 use crate::scan::{Scan, Scanner};
 use crate::store::{File, Store};
 use crate::volumes::Volumes;
@@ -39,9 +42,11 @@ use crate::volumes::Volumes;
 /// One server: its shard in memory and on disk, and the scan that answers queries from it.
 pub struct Server {
     key: SigningKey,
-    opening_key: OpeningKey,
+    keys: Mutex<Keys>,
     membership: Arc<Membership>,
     scheme: Scheme,
+    /// The id of its cell.
+    cell: u32,
     slice: usize,
     share: usize,
     store: Store,
@@ -63,20 +68,19 @@ impl Server {
     /// Reads the head and manifests from `disk`, which is enough to serve peers. [`Self::run`] does the rest.
     pub async fn open(
         key: SigningKey,
-        opening_key: OpeningKey,
         membership: Arc<Membership>,
         disk: Arc<dyn Disk>,
         scan_threads: usize,
     ) -> io::Result<Arc<Self>> {
         let scheme = membership.members().roster.scheme;
         let scanner = Arc::new(Scanner::new(scan_threads, scheme.lanes, scheme.answer_bytes()));
-        Self::open_with(key, opening_key, membership, disk, scanner).await
+        Self::open_with(key, KeySchedule::default(), membership, disk, scanner).await
     }
 
-    /// As [`Self::open`], with any scan that was made for the roster's scheme.
+    /// As [`Self::open`], with any schedule of keys, and any scan that was made for the roster's scheme.
     pub async fn open_with(
         key: SigningKey,
-        opening_key: OpeningKey,
+        key_schedule: KeySchedule,
         membership: Arc<Membership>,
         disk: Arc<dyn Disk>,
         scanner: Arc<dyn Scan<LocalPiece>>,
@@ -85,19 +89,17 @@ impl Server {
         let members = membership.given();
         let position = members.roster.cell_and_share(&key.public());
         let (cell, share) = position.ok_or_else(|| io::Error::other("the roster has no server with this key"))?;
-        if members.roster.shares[share].sealing_key != opening_key.public() {
-            return Err(io::Error::other(format!("the roster has another sealing key for share {share}")));
-        }
         let (store, head, manifests) = Store::open(disk).await?;
         let root_of_volume = |file| if let File::Volume(root) = file { Some(root) } else { None };
         let volumes = Volumes::new(cell.slice, store.list().await?.into_iter().filter_map(root_of_volume));
-        let (scheme, slice) = (members.roster.scheme, cell.slice);
+        let (scheme, slice, cell) = (members.roster.scheme, cell.slice, cell.id);
         let block_width = scheme.for_blocks().unwrap_or(scheme).answer_bytes();
         Ok(Arc::new(Self {
             key,
-            opening_key,
+            keys: Mutex::new(Keys::new(key_schedule, &membership.members().roster, share)),
             membership,
             scheme,
+            cell,
             slice,
             share,
             store,
@@ -118,7 +120,7 @@ impl Server {
             self.load_pieces().await;
             tokio::join!(biased; self.follow_head(), self.repair(), self.repair_volumes(), self.keep_disk(), self.scrub());
         };
-        tokio::join!(biased; self.track_peers(), healing, self.membership.keep_current(self.key.public()));
+        tokio::join!(biased; self.track_peers(), self.change_keys(), healing, self.membership.keep_current(self.key.public()));
     }
 
     /// What the scan has done since the start.

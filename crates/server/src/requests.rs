@@ -12,7 +12,7 @@ use lanternfold_protocol::catalog::{Manifest, Piece, SnapshotId};
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::queries::Span;
 use lanternfold_protocol::timing::{READER_DEADLINE, RELAY_ROUND};
-use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::trust::{Digest, SealingKey};
 use lanternfold_protocol::{Account, Peer, Refusal, Service, offload};
 use lanternfold_scheme::Query;
 use tokio::time::Instant;
@@ -51,6 +51,9 @@ impl Service for Server {
             }
             Request::Publish(publish) => Publish::reply(self.publish(publish).await),
             Request::Compact(compact) => Compact::reply(self.compact(compact).await),
+            Request::GetOpeningKeys(wanted) => {
+                GetOpeningKeys::reply(self.ring().hand_over(&wanted).ok_or(Refusal::Behind))
+            }
             Request::GetHeld(_) => GetHeld::reply(self.held()),
             other => Err(Refusal::Invalid(format!("a server does not take {}", other.name()))),
         }
@@ -64,6 +67,8 @@ impl Service for Server {
 impl Server {
     /// What it replies to `GetStatus`.
     pub fn status(&self) -> Status {
+        let sealing_key = self.key_offer();
+        let oldest_key_seconds = self.ring().oldest().as_secs();
         let inventory = self.inventory.lock();
         let (head, applied) = (inventory.head, inventory.applied().unwrap_or_default().number);
         let unsaved = inventory.unsaved.iter().filter(|file| matches!(file, File::Piece(_))).count();
@@ -83,7 +88,7 @@ impl Server {
         let trouble = damaged.or(forked).or_else(|| self.store.trouble()).or(stuck);
         let state = match head {
             _ if trouble.is_some() => State::Blocked,
-            _ if !inventory.informed || applied == 0 => State::Starting,
+            _ if !inventory.informed || applied == 0 || sealing_key.is_none() => State::Starting,
             Some(head) if head.number() <= applied + USUAL_LAG && missing_pieces <= USUAL_LAG && !lagging => {
                 State::Ready
             }
@@ -93,7 +98,18 @@ impl Server {
         let (roster, retrievals) = (self.members().roster.version, self.queries.load(Relaxed));
         // Queries do not wait for the archive, but whoever is about to retire other servers must.
         let missing_pieces = missing_pieces + inventory.volumes.missing() as u64;
-        Status { state, roster, head, applied, missing_pieces, retrievals, trouble, ..Status::default() }
+        Status {
+            state,
+            roster,
+            head,
+            applied,
+            missing_pieces,
+            retrievals,
+            sealing_key,
+            oldest_key_seconds,
+            trouble,
+            ..Status::default()
+        }
     }
 
     fn why_uninformed(&self) -> String {
@@ -136,7 +152,10 @@ impl Server {
         if widths.iter().any(|width| width > self.scheme.lanes) {
             return Err(Refusal::Invalid(format!("no sum is wider than the {} lanes", self.scheme.lanes)));
         }
-        let (prepared, mask) = ask.open(&self.members().library, self.share, &self.opening_key)?;
+        let (prepared, mask) = {
+            let key = self.ring().secret_of(&SealingKey::named_in(&ask.sealed)).ok_or(Refusal::UnknownKey)?;
+            ask.open(&self.members().library, self.share, &key)?
+        };
         // Once enough servers have answered from a snapshot, no later pin may fall below it.
         self.learn(head).await?;
         if self.inventory.lock().memory_is_damaged {

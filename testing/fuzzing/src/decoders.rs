@@ -83,7 +83,7 @@ pub fn file(input: &[u8]) {
     let bytes = Bytes::copy_from_slice(input);
     black_box((parse_head(input), parse_piece(input, &Digest::default(), 0), split_record(input)));
     _ = Blob { digest: Digest::default(), compressed: bytes.clone() }.open();
-    _ = OpeningKey::from_seed([0; 32]).open(b"", input);
+    _ = OpeningKey::from_seed(&[0; 32]).open(b"", input);
     _ = lanternfold_protocol::catalog::unpack(4096, &[input]);
     round_trip::<Head>(input);
     round_trip::<Genesis>(input);
@@ -107,7 +107,7 @@ pub fn file(input: &[u8]) {
 pub fn texts() -> Vec<Vec<u8>> {
     let Profile { library, secret_key, .. } = FOUNDING.profile.clone();
     let settings = format!("library = '{library}'\nlisten = '[::1]:1'\nkeys = 'k'\nroster = 'r'\ndata = 'd'");
-    let keys = toml::to_string(&NodeKeys { signing: secret_key, opening: Some(OpeningKey::from_seed([0; 32])) });
+    let keys = toml::to_string(&NodeKeys { signing: secret_key });
     let value = format!("lanternfold-register-2 7 {}", Digest::default());
     let register = format!("{value} {:.16}\n", Digest::of(value.as_bytes()));
     let texts = [FOUNDING.profile.to_toml(), settings, keys.unwrap(), register, DOCUMENTS.to_string()];

@@ -47,7 +47,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
     let small = Settings { servers: SERVERS.into(), seats: 2, colluders: 1, silent: 1, ..Settings::default() };
     let scheme = Settings { lanes: 2, axes: 2, slot_bytes: 100, ..small }.try_into().unwrap();
     let node = |party: u8| Node { address: party.to_string(), key: keys[usize::from(party)].public() };
-    let share = |party| Share { operator: String::new(), sealing_key: OpeningKey::from_seed([party; 32]).public() };
+    let share = |_| Share { operator: String::new(), keys_since: 0 };
     let roster = Roster {
         name: "Fuzzed".into(),
         version: 1,
@@ -151,7 +151,7 @@ impl Library {
             }
             _ => {
                 let disk = Arc::new(InMemory(Mutex::new(disks[usize::from(party)].clone())));
-                let server = Server::open(key, OpeningKey::from_seed([party; 32]), membership.clone(), disk, 0);
+                let server = Server::open(key, membership.clone(), disk, 0);
                 let server = server.await.unwrap();
                 tokio::spawn(server.clone().run());
                 server

@@ -58,6 +58,12 @@ pub const UNCHECKED_NEWS: &str = "unchecked-news";
 pub const STALE_PIN: &str = "stale-pin";
 /// Servers answer from their oldest snapshot, and the reader does not verify.
 pub const WRONG_SNAPSHOT: &str = "wrong-snapshot";
+/// A server makes new sealing keys, and keeps the old ones.
+pub const KEPT_KEYS: &str = "kept-keys";
+/// A server's keys age by its wall clock alone, which may stand still.
+pub const KEYS_BY_THE_WALL_CLOCK: &str = "keys-by-the-wall-clock";
+/// A server stops using its old keys, but leaves them in its memory.
+pub const UNERASED_KEYS: &str = "unerased-keys";
 /// A server damages every answer it gives.
 pub const LYING_SERVER: &str = "lying-server";
 /// A server gives the sums of all widths one mask, which a relay can cancel between them.

@@ -194,7 +194,7 @@ fn a_relay_passes_on_no_query_that_is_longer_than_any_library_needs() {
             honest.handle(request)
         });
         let relay = Peer::new(library.machine("relay-0").node(), library.network_of(Role::Writer).1);
-        let head = relay.call(Pin([0; 16])).await.unwrap().pinned.newest().unwrap();
+        let head = relay.call(Pin::new([0; 16])).await.unwrap().pinned.newest().unwrap();
         let (short, long) = (Bytes::from(vec![1; 100]), Bytes::from(vec![1; 100_000]));
         for (query, aim) in [(long.clone(), short.clone()), (short, long)] {
             let queries = Queries::Enclosed(vec![query; library.shape.scheme.servers]);

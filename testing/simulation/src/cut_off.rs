@@ -64,7 +64,7 @@ async fn refusal_after(load: &Load, script: &[Links]) -> Refusal {
         }
         links.send_replace(Links::Failing);
     };
-    let (reply, ()) = tokio::join!(biased; relay.handle(Request::Pin(Pin([0; 16]))), play);
+    let (reply, ()) = tokio::join!(biased; relay.handle(Request::Pin(Pin::new([0; 16]))), play);
     running.abort();
     reply.unwrap_err()
 }

@@ -27,8 +27,8 @@ use crate::shape::Shape;
 
 const SECOND: Duration = Duration::from_secs(1);
 
-struct Reader {
-    person: Person,
+pub struct Reader {
+    pub person: Person,
     calls: Arc<Mutex<Vec<Request>>>,
 }
 
@@ -46,7 +46,7 @@ impl Reader {
         Self { person: Person { number: 100, client }, calls }
     }
 
-    async fn honest(load: &Load) -> Self {
+    pub async fn honest(load: &Load) -> Self {
         Self::open(load, |_, reply| reply).await
     }
 
@@ -58,13 +58,13 @@ impl Reader {
         (course, kinds.into_iter().filter(|&kind| kind != "GetNews").collect())
     }
 
-    async fn assert_one_round_trip(&self, load: &Load) {
+    pub async fn assert_one_round_trip(&self, load: &Load) {
         let (course, kinds) = self.get(load).await;
         assert!(!course.pinned_first && course.sent_ahead && course.sent.is_zero(), "{course:?}");
         assert_eq!(kinds, ["Pin", "Retrieve"]);
     }
 
-    fn count(&self, kind: &str) -> usize {
+    pub fn count(&self, kind: &str) -> usize {
         self.calls.lock().iter().filter(|request| request.name() == kind).count()
     }
 }

@@ -13,6 +13,7 @@
 //! - a retrieval or a write fails with no outage to excuse it, or a retrieval takes over 5 s ([outages]);
 //! - after the last fault a node does not heal, a document does not read back, or a disk holds anything but the
 //!   live library ([ending]);
+//! - a server holds a sealing key beyond its time ([keys]), in the seeds that have keys change every few seconds;
 //! - anything panics.
 //!
 //! The seeds of `seeds_with_hostile_nodes` also draw [hostile] servers and a hostile relay, and have further checks.
@@ -29,6 +30,7 @@ mod following;
 mod formats;
 mod growth;
 mod hostile;
+mod keys;
 mod liars;
 mod librarians;
 mod library;

@@ -13,14 +13,12 @@ use lanternfold_librarian::Librarian;
 use lanternfold_protocol::catalog::{Head, Manifest, Piece};
 use lanternfold_protocol::messages::{Held, Request};
 use lanternfold_protocol::trust::encoding::decode;
-use lanternfold_protocol::trust::{
-    Cell, Credential, Node, OpeningKey, PublicKey, Role, Roster, Share, Signed, SigningKey,
-};
+use lanternfold_protocol::trust::{Cell, Credential, Node, PublicKey, Role, Roster, Share, Signed, SigningKey};
 use lanternfold_protocol::{AccessControl, Account, Membership, Network, Refusal, Service};
 use lanternfold_relay::Relay;
-use lanternfold_server::Server;
 use lanternfold_server::scan::Scanner;
 use lanternfold_server::store::{File, piece_file};
+use lanternfold_server::{KeySchedule, Server};
 use parking_lot::Mutex;
 
 use crate::hostile::{Fronted, Lies};
@@ -43,7 +41,6 @@ pub struct Library {
     /// Every version, oldest first.
     pub rosters: Mutex<Vec<Arc<Roster>>>,
     tenant: SigningKey,
-    opening_keys: Vec<OpeningKey>,
     machines: Mutex<BTreeMap<String, Arc<Machine>>>,
 }
 
@@ -60,12 +57,12 @@ impl Library {
             lies: Arc::default(),
             rosters: Mutex::default(),
             tenant: SigningKey::from_seed(dice::array()),
-            opening_keys: (0..scheme.servers).map(|_| OpeningKey::from_seed(dice::array())).collect(),
             machines: Mutex::default(),
         });
+        // These draws were once the shares' keys. Without them every seed would tell another story than it has.
+        (0..scheme.servers).for_each(|_| _ = dice::array::<32>());
         let nodes =
             |role, count| (0..count).map(|at| library.add_machine(format!("{role}-{at}"), role).node()).collect();
-        let share = |key: &OpeningKey| Share { operator: "everyone".into(), sealing_key: key.public() };
         let roster = Roster {
             name: "simulated".into(),
             version: 1,
@@ -74,7 +71,7 @@ impl Library {
             settling_ms: shape.settling_ms,
             keeping: shape.keeping,
             scheme,
-            shares: library.opening_keys.iter().map(share).collect(),
+            shares: vec![Share { operator: "everyone".into(), keys_since: 0 }; scheme.servers],
             cells: (0..scheme.slices * shape.replicas).map(|id| library.new_cell(id, id % scheme.slices, 1)).collect(),
             relays: nodes(Role::Relay, shape.relays),
             librarians: nodes(Role::Librarian, shape.librarians),
@@ -183,14 +180,15 @@ impl Library {
         };
         match machine.role {
             Role::Server => {
-                let Some(share) = membership.members().roster.cell_and_share(&key.public()).map(|(_, share)| share)
-                else {
+                if membership.members().roster.cell_and_share(&key.public()).is_none() {
                     return;
-                };
-                let (opening_key, disk) = (self.opening_keys[share].clone(), machine.drive.mount(process));
+                }
+                let (owner, disk) = (machine.clone(), machine.drive.mount(process));
+                let wall_clock = Arc::new(move || owner.clock.lock().now());
+                let schedule = KeySchedule { period: self.shape.key_period, wall_clock };
                 let scanner = Scanner::new(0, self.shape.scheme.lanes, self.shape.scheme.answer_bytes());
                 let scan = Arc::new(Timed { machine: machine.clone(), scanner, batch: Arc::default() });
-                let server = match Server::open_with(key, opening_key, membership.clone(), disk, scan).await {
+                let server = match Server::open_with(key, schedule, membership.clone(), disk, scan).await {
                     Ok(server) => server,
                     Err(error) => return machine.state.lock().last_words = Some(error.to_string()),
                 };

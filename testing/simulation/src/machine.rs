@@ -8,7 +8,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use lanternfold_protocol::trust::{Node, PublicKey, Role, Roster, Signed, SigningKey};
 use lanternfold_protocol::{AccessControl, Service};
@@ -16,6 +16,7 @@ use lanternfold_server::Server;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
+use tokio::time::Instant;
 use tracing::Instrument;
 
 use crate::dice;
@@ -28,6 +29,7 @@ pub struct Machine {
     pub key: SigningKey,
     pub drive: Arc<Drive>,
     pub state: Mutex<State>,
+    pub clock: Mutex<WallClock>,
     /// Signals a change to the cable.
     pub replugged: Notify,
     /// Signals that the trap has sprung.
@@ -61,6 +63,25 @@ pub struct State {
     pub recovering: bool,
     /// Pauses the process when it has passed this step so many more times.
     pub trap: Option<(Step, usize)>,
+}
+
+/// What it showed when it was last set, when that was, and how many times too fast it runs.
+pub struct WallClock(SystemTime, Instant, u32);
+
+impl WallClock {
+    pub fn showing(time: SystemTime, speed: u32) -> Self {
+        Self(time, Instant::now(), speed)
+    }
+
+    pub fn now(&self) -> SystemTime {
+        self.0 + self.1.elapsed() * self.2
+    }
+}
+
+impl Default for WallClock {
+    fn default() -> Self {
+        Self::showing(SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_000), 1)
+    }
 }
 
 /// The calls that a machine has made or received, and the machines that it has called.
@@ -102,7 +123,7 @@ impl Machine {
     pub fn new(name: String, role: Role) -> Arc<Self> {
         let (key, drive) = (SigningKey::from_seed(dice::array()), Arc::default());
         let (replugged, trapped) = (Notify::new(), Notify::new());
-        Arc::new(Self { name, role, key, drive, state: Mutex::default(), replugged, trapped })
+        Arc::new(Self { name, role, key, drive, state: Mutex::default(), clock: Mutex::default(), replugged, trapped })
     }
 
     pub fn node(&self) -> Node {

@@ -11,7 +11,7 @@ use crate::load::Load;
 use crate::outages::observe;
 use crate::report::{self, Report};
 use crate::shape::Shape;
-use crate::{dice, ending};
+use crate::{dice, ending, keys};
 
 /// A library, its load and its faults, all drawn from `seed`.
 pub fn at_random(seed: u64) -> Report {
@@ -35,15 +35,30 @@ pub fn with_open_readers(seed: u64) -> Report {
     })
 }
 
-fn shaped_at_random(seed: u64, shape: fn() -> Shape) -> Report {
+/// As [`at_random`], with sealing keys that change every few seconds, and servers whose clocks are wrong.
+pub fn with_changing_keys(seed: u64) -> Report {
+    let shape = || {
+        let shape = Shape { key_period: dice::millis(4000..=12_000), ..Shape::draw() };
+        if shape.relays > 0 && dice::one_in(2) { shape.followed_at_random() } else { shape }
+    };
     run(seed, shape, async |load| {
-        let end = Instant::now() + dice::millis(12_000..=30_000);
-        tokio::join!(biased; load.run(end), Faults::run(load.library.clone(), end));
-        ending::heal(load).await;
-        if dice::one_in(6) {
-            ending::roll_back(load).await;
-        }
+        let clocks = keys::upset_clocks(&load.library, Instant::now() + dice::millis(0..=24_000));
+        let story = async { tokio::join!(biased; under_faults(load), clocks) };
+        tokio::select! { biased; _ = story => {} () = keys::see_keys_erased(&load.library) => {} }
     })
+}
+
+fn shaped_at_random(seed: u64, shape: fn() -> Shape) -> Report {
+    run(seed, shape, under_faults)
+}
+
+async fn under_faults(load: &Load) {
+    let end = Instant::now() + dice::millis(12_000..=30_000);
+    tokio::join!(biased; load.run(end), Faults::run(load.library.clone(), end));
+    ending::heal(load).await;
+    if dice::one_in(6) {
+        ending::roll_back(load).await;
+    }
 }
 
 /// Founds a library, lets `story` happen to it, and judges what its clients saw.

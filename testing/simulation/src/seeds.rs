@@ -11,13 +11,14 @@ use tracing_subscriber::fmt::format::Writer;
 
 use crate::hostile;
 use crate::report::{self, Report};
-use crate::run::{at_random, with_long_documents, with_many_relays, with_open_readers};
+use crate::run::{at_random, with_changing_keys, with_long_documents, with_many_relays, with_open_readers};
 
 const USUAL_SEEDS: Range<u64> = 0..1000;
 const SEEDS_WITH_LONG_DOCUMENTS: Range<u64> = 0..150;
 const SEEDS_WITH_MANY_RELAYS: Range<u64> = 0..100;
 const SEEDS_WITH_OPEN_READERS: Range<u64> = 0..200;
 const SEEDS_WITH_A_TEXT_INDEX: Range<u64> = 0..60;
+const SEEDS_WITH_CHANGING_KEYS: Range<u64> = 0..100;
 const HOSTILE_SEEDS_WITH_OPEN_READERS: Range<u64> = 0..100;
 const HOSTILE_SEEDS: Range<u64> = 0..300;
 
@@ -128,6 +129,17 @@ fn seeds_with_a_text_index_keep_the_promises() {
 }
 
 #[test]
+fn seeds_with_changing_keys_keep_the_promises() {
+    let seeds = chosen_or(SEEDS_WITH_CHANGING_KEYS);
+    let counts = search(seeds.clone(), with_changing_keys, "seeds_with_changing_keys");
+    if seeds == SEEDS_WITH_CHANGING_KEYS {
+        for what in ["clocks set wrongly", "outages within the limit", "retrievals sent ahead", "sealing keys made"] {
+            assert!(counts.get(what) >= Some(&10), "the runs hardly reach {what:?} any more");
+        }
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let fingerprints = || on_all_cores(0..24, at_random).values().map(Report::fingerprint).collect::<Vec<_>>();
     let first = fingerprints();
@@ -139,6 +151,9 @@ fn a_seed_replays_exactly() {
 
     let open = || on_all_cores(0..8, with_open_readers).values().map(Report::fingerprint).collect::<Vec<_>>();
     assert_eq!(open(), open());
+
+    let keys = || on_all_cores(0..4, with_changing_keys).values().map(Report::fingerprint).collect::<Vec<_>>();
+    assert_eq!(keys(), keys());
 }
 
 #[test]
@@ -168,6 +183,16 @@ fn planted_bugs_in_settling_are_caught() {
         let _bug = planted::plant(bug);
         let is_stale = |violation: &String| violation.starts_with("Visibility");
         assert!((0..40).any(|seed| with_open_readers(seed).violations.iter().any(is_stale)), "{bug} went unnoticed");
+    }
+}
+
+#[test]
+#[ignore = "needs the planted build"]
+fn planted_bugs_in_erasing_keys_are_caught() {
+    for bug in [planted::KEPT_KEYS, planted::KEYS_BY_THE_WALL_CLOCK] {
+        let _bug = planted::plant(bug);
+        let is_kept = |violation: &String| violation.starts_with("Erasure");
+        assert!((0..20).any(|seed| with_changing_keys(seed).violations.iter().any(is_kept)), "{bug} went unnoticed");
     }
 }
 

@@ -1,6 +1,9 @@
 //! The kind of library that a seed gets.
 
+use std::time::Duration;
+
 use lanternfold_protocol::catalog::Keeping;
+use lanternfold_protocol::timing::KEY_PERIOD;
 use lanternfold_protocol::trust::Roster;
 use lanternfold_scheme::{Scheme, Settings};
 
@@ -19,6 +22,8 @@ pub struct Shape {
     pub keeping: Keeping,
     /// Whether its readers follow the library and send queries ahead, or pin each time as a command does.
     pub open_readers: bool,
+    /// How often its servers change their sealing keys.
+    pub key_period: Duration,
 }
 
 impl Shape {
@@ -47,6 +52,7 @@ impl Shape {
             settling_ms: 0,
             keeping: Keeping::default(),
             open_readers: false,
+            key_period: KEY_PERIOD,
         }
     }
 
@@ -65,6 +71,7 @@ impl Shape {
             settling_ms: 0,
             keeping: Keeping::default(),
             open_readers: false,
+            key_period: KEY_PERIOD,
         }
     }
 

@@ -5,14 +5,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use lanternfold_client::{Name, Options};
 use lanternfold_history::Outcome;
 use lanternfold_net::gather::history::{Peers, Source};
 use lanternfold_protocol::catalog::{Change, SnapshotId, WriteId};
-use lanternfold_protocol::messages::{Answer, Ask, Call, GetManifests, GetPiece, GetStatus, Request, State, Write};
+use lanternfold_protocol::messages::{
+    Answer, Ask, Call, GetManifests, GetPiece, GetStatus, Request, State, Status, Write,
+};
 use lanternfold_protocol::trust::encoding::decode;
-use lanternfold_protocol::trust::{Digest, Role, Roster};
+use lanternfold_protocol::trust::{Digest, Issue, KeyOffer, Role};
 use lanternfold_protocol::{Network, Peer, Refusal, Service};
 use lanternfold_scheme::Settings;
 use lanternfold_server::store::File;
@@ -21,7 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::dice;
 use crate::disk::Ailment;
 use crate::ending::heal;
-use crate::faults::{MachineFault, inject, publish, restore};
+use crate::faults::{MachineFault, inject, restore};
 use crate::hostile::{Reply, garble};
 use crate::load::{Load, Person};
 use crate::machine::Machine;
@@ -229,10 +232,15 @@ fn a_server_that_never_answers_does_not_cost_a_direct_reader_the_spare_answers_t
 fn a_sealing_key_of_low_order_counts_as_one_silent_share() {
     holds(Shape { relays: 1, ..Shape::small() }, async |load| {
         let library = &load.library;
-        let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
-        roster.shares[3].sealing_key =
-            "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800".parse().unwrap();
-        publish(library, roster).await;
+        let key = "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800".parse().unwrap();
+        let (server, tenant) = (library.machine("server-0.3"), library.network_of(Role::Reader).0.library);
+        let sealing_key = Some(KeyOffer::new(tenant, 0, 3, Issue { key, series: [0; 8], roster: 1 }, &server.key));
+        server.misbehave(move |honest, request| {
+            let with_offer = move |reply: Reply| GetStatus::reply(Ok(Status { sealing_key, ..decode(&reply?)? }));
+            let is_status = matches!(request, Request::GetStatus(_));
+            honest.handle(request).map(move |reply| if is_status { with_offer(reply) } else { reply }).boxed()
+        });
+        sleep(SECOND).await;
         inject(library, &library.machine("server-0.0"), MachineFault::Kill);
         let relayed = Person { number: 200, client: library.client(Role::Reader, Options::default()) };
         for reader in [relayed, direct_reader(load, 0)] {

@@ -20,7 +20,7 @@ use lanternfold_net::transport::Dialer;
 use lanternfold_protocol::messages::{GetNews, ParkingId, Pin, Prepare};
 use lanternfold_protocol::queries::Prepared;
 use lanternfold_protocol::timing::{NEWS_PAUSE, PIN_LIFETIME};
-use lanternfold_protocol::trust::Node;
+use lanternfold_protocol::trust::{KeyTag, Node, SealingKeys};
 use lanternfold_protocol::{Peer, Refusal};
 use serde_json::json;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -52,6 +52,7 @@ struct Follower {
     relay: Node,
     dialer: Dialer,
     sealed: Arc<Vec<Bytes>>,
+    tags: Vec<KeyTag>,
     snapshot: u64,
     next_pin: Instant,
     parked: Option<ParkingId>,
@@ -95,14 +96,29 @@ impl Follow {
         let generated: Generated = profile.generated.as_deref().context("this is not a test library")?.parse()?;
         let client = Client::open(&profile, Options { follow: false, ..Options::default() })?;
         let (snapshot, members) = (client.refresh().await?, client.members());
+        let mut keys = SealingKeys::default();
+        let relay = members.relays.first().context("the library has no relay")?;
+        for (share, offer) in relay.call(Pin::new(rand::random())).await?.keys {
+            keys.take(&members, share, offer)?;
+        }
+        let tags = keys.tags(&members);
         let sealed = Arc::new(
-            Prepared::new(&members, Default::default(), generated.documents.div_ceil(client.scheme().seats)).sealed,
+            Prepared::new(&members, &keys, Default::default(), generated.documents.div_ceil(client.scheme().seats))
+                .sealed,
         );
         let relays = members.roster.relays.iter().cycle().take(self.devices).enumerate();
         let follower = |(index, relay): (usize, &Node)| {
             let Profile { secret_key, credential, .. } = own_profile(&profile, &tenant, index)?;
             let (dialer, sealed) = (Dialer::new(secret_key, Some(credential)), sealed.clone());
-            Ok(Follower { relay: relay.clone(), dialer, sealed, snapshot, next_pin: Instant::now(), parked: None })
+            Ok(Follower {
+                relay: relay.clone(),
+                dialer,
+                sealed,
+                tags: tags.clone(),
+                snapshot,
+                next_pin: Instant::now(),
+                parked: None,
+            })
         };
         relays.map(follower).collect()
     }
@@ -144,7 +160,7 @@ impl Follower {
 
     async fn tick(&mut self, relay: &Peer, is_new: bool) -> Result<(), Refusal> {
         if self.next_pin <= Instant::now() {
-            relay.call(Pin(rand::random())).await?;
+            relay.call(Pin { nonce: rand::random(), keys: self.tags.clone() }).await?;
             // Devices that have been open for long pin at unrelated moments.
             let share = if is_new { rand::random() } else { 1.0 };
             self.next_pin = Instant::now() + (PIN_LIFETIME * 4 / 5).mul_f64(share);

@@ -12,6 +12,7 @@ mod report;
 mod signs;
 mod stage;
 mod tap;
+pub mod theft;
 mod view;
 
 pub use bench::{Bench, Route, Visit};

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::num::NonZero;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use indicatif::ProgressBar;
 use itertools::Itertools;
@@ -14,13 +15,15 @@ use lanternfold::deploy::local::{Library, Plan, Process};
 use lanternfold::deploy::settings::{NodeKeys, NodeSettings, read_secret_toml, read_toml, write_toml};
 use lanternfold_client::{Class, Client, Error, Name, Options, Profile, Retrieved};
 use lanternfold_protocol::catalog::MAX_EXPANSION;
-use lanternfold_protocol::messages::{Ask, OfferRoster, Queries, Request, Retrieve};
-use lanternfold_protocol::trust::{Role, Roster, Signed, SigningKey};
+use lanternfold_protocol::messages::{Ask, GetStatus, OfferRoster, Queries, Request, Retrieve};
+use lanternfold_protocol::timing::KEY_PERIOD;
+use lanternfold_protocol::trust::{OpeningKey, Role, Roster, Signed, SigningKey};
 use lanternfold_scheme::{Scheme, Settings};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
 use crate::tap::{Event, Post};
+use crate::theft::{files_in, keys_in, memory_of};
 
 /// The shares whose servers pool their views.
 pub const COALITION: [usize; 4] = [3, 11, 20, 31];
@@ -38,11 +41,12 @@ pub struct Stage {
     pub(crate) tenant: SigningKey,
     /// In the order of [`COALITION`].
     pub(crate) servers: Vec<NodeKeys>,
+    opening_keys: Vec<OpeningKey>,
     pub(crate) relay: SigningKey,
     writer: Client,
     documents: BTreeMap<Name, Vec<u8>>,
     pub(crate) runtime: Runtime,
-    _library: Library,
+    library: Library,
     folder: TempDir,
 }
 
@@ -70,6 +74,15 @@ impl Stage {
 
     /// As [`Self::start`], with long and compressed documents if `long_documents`.
     pub fn start_with(program: &Path, slot_bytes: usize, long_documents: bool) -> Result<Self> {
+        Self::start_as(program, slot_bytes, long_documents, KEY_PERIOD)
+    }
+
+    /// With servers that change their keys this often. Only the coalition's first keys are known.
+    pub fn start_with_keys_for(program: &Path, period: Duration) -> Result<Self> {
+        Self::start_as(program, Self::SMALL_SLOT_BYTES, false, period)
+    }
+
+    fn start_as(program: &Path, slot_bytes: usize, long_documents: bool, key_period: Duration) -> Result<Self> {
         lanternfold::deploy::node::allow_many_connections();
         let (runtime, folder) = (Runtime::new()?, tempfile::tempdir()?);
         let mut plan = Plan::new(folder.path().join("library"), DOCUMENTS);
@@ -78,7 +91,8 @@ impl Stage {
         plan.long_documents = long_documents;
         let (scheme, generated) = (plan.scheme, plan.generated);
         let (plan, progress) = (plan.on_free_ports()?, ProgressBar::hidden());
-        let mut library = runtime.block_on(Library::start_with(plan, program, &progress, make_talkative))?;
+        let mut library =
+            runtime.block_on(Library::start_with(plan, program, &progress, |node| adjust(node, key_period)))?;
 
         let writer = Client::open(&library.writer()?, Options::default())?;
         let catalog = runtime.block_on(patiently(|| writer.fetch_catalog()))?;
@@ -104,15 +118,25 @@ impl Stage {
         }
         documents.extend(uploads.iter().cloned());
 
+        let mut steal = |share: usize| {
+            let offer = runtime.block_on(writer.members().cells[0][share].call(GetStatus))?.sealing_key;
+            let wanted = [offer.context("a server offers a key")?.issue.key];
+            let memory = memory_of(library.node(Role::Server, share)?.pid)?;
+            // The shard, which takes longest to search, is in the larger parts.
+            let mut parts = memory.iter().sorted_by_key(|part| part.len());
+            parts.find_map(|part| keys_in(part, 16, &wanted).next()).context("its key is in its memory")
+        };
+        let opening_keys = COALITION.into_iter().map(&mut steal).collect::<Result<_>>()?;
         let mut keys = |role, index| NodeSettings::load(&library.node(role, index)?.settings)?.load_keys();
         let stage = Self {
             servers: COALITION.into_iter().map(|share| keys(Role::Server, share)).collect::<Result<_>>()?,
+            opening_keys,
             relay: keys(Role::Relay, 0)?.signing,
             tenant: read_secret_toml::<NodeKeys>(&library.plan.dir.join("tenant.toml"))?.signing,
             monitor: monitor_of(library.node(Role::Server, COALITION[0])?),
             reader: library.reader()?,
             roster: writer.members().roster.clone(),
-            _library: library,
+            library,
             scheme,
             names,
             writer,
@@ -142,13 +166,12 @@ impl Stage {
 
     /// For each share of the coalition, its distinct queries among `events`, opened and finished.
     pub fn opened_queries(&self, events: &[Event]) -> BTreeMap<usize, Vec<Vec<u8>>> {
-        let open = |(share, keys): (usize, &NodeKeys)| {
+        let open = |(share, key): (usize, &OpeningKey)| {
             let sent = events.iter().filter_map(|event| match event.request()? {
                 Request::Ask(ask) if event.post == Post::Server(share) => Some((&ask.sealed, &ask.aim)),
                 Request::Retrieve(Retrieve { queries, aim, .. }) => Some((&sealed_of(queries, events)?[share], aim)),
                 _ => None,
             });
-            let key = keys.opening.as_ref().expect("a server has an opening key");
             let opened = sent.unique_by(|&(sealed, _)| sealed).map(|(sealed, aim)| {
                 let opened = key.open(&Ask::context(&self.reader.library, share), sealed);
                 let (prepared, _) = opened.expect("a reader's query opens");
@@ -158,7 +181,23 @@ impl Stage {
             });
             (share, opened.collect())
         };
-        COALITION.into_iter().zip(&self.servers).map(open).collect()
+        COALITION.into_iter().zip(&self.opening_keys).map(open).collect()
+    }
+
+    /// All that a server has in its memory.
+    pub fn rob_memory(&self, share: usize) -> Result<Vec<Vec<u8>>> {
+        Ok(memory_of(self.server(share)?.pid)?)
+    }
+
+    /// All that it has on disk: its settings, keys and data.
+    pub fn rob_folder(&self, share: usize) -> Result<Vec<Vec<u8>>> {
+        let server = self.server(share)?;
+        Ok([files_in(&server.settings.with_file_name(""))?, files_in(&server.data)?].concat())
+    }
+
+    fn server(&self, share: usize) -> Result<&Process> {
+        let mut nodes = self.library.nodes.iter();
+        nodes.find(|node| (node.role, node.index) == (Role::Server, share)).context("there is no such server")
     }
 
     /// Holds all that the nodes and the readers write, with the nodes' logs at their most verbose.
@@ -199,11 +238,13 @@ fn words(length: usize) -> Vec<u8> {
     rand::random_iter::<u8>().flat_map(|draw| vocabulary[usize::from(draw % 16)]).take(length).collect()
 }
 
-fn make_talkative(node: &mut Process) {
+fn adjust(node: &mut Process, key_period: Duration) {
     node.environment.push(("LANTERNFOLD_LOG".into(), "trace".into()));
-    if (node.role, node.index) == (Role::Server, COALITION[0]) {
-        let with_monitor = |settings| NodeSettings { monitor: Some(monitor_of(node)), ..settings };
-        let rewritten = read_toml(&node.settings).and_then(|old| write_toml(&node.settings, &with_monitor(old)));
+    if node.role == Role::Server {
+        let monitor = (node.index == COALITION[0]).then(|| monitor_of(node));
+        let sealing_key_seconds = NonZero::new(key_period.as_secs());
+        let adjusted = |settings| NodeSettings { monitor, sealing_key_seconds, ..settings };
+        let rewritten = read_toml(&node.settings).and_then(|old| write_toml(&node.settings, &adjusted(old)));
         rewritten.expect("the settings were just written");
     }
 }

@@ -13,7 +13,7 @@ import type { Scheme, Span } from "./scheme/settings.ts";
 /** What a set of queries is made for. */
 export interface Need {
   library: Bytes;
-  /** The version of the roster that has the sealing keys. */
+  /** The version of the roster under which the sealing keys are valid. */
   roster: number;
   scheme: Scheme;
   sealingKeys: Bytes[];
@@ -33,6 +33,8 @@ export interface Order extends Need {
   /** Which of the retrieval's sets it is. */
   part: number;
   snapshot: SnapshotId;
+  /** Whether the set that is waiting is sealed to keys that the servers may no longer have. */
+  isWaitingSetStale?: boolean;
   /** The index of the span at that snapshot. It is left out if the order before was for the same. */
   index?: Index;
 }

@@ -78,7 +78,7 @@ test("a document that was just read is fetched again, with a new aim and a new k
     .filter(({ kind }) => kind === "Retrieve")
     .map((it) => decode(Retrieve.request, it.request));
   const keys = sets.flatMap(({ queries }) =>
-    (queries.kind === "enclosed" ? queries.sealed : []).map((query) => hex(query.subarray(0, 32))),
+    (queries.kind === "enclosed" ? queries.sealed : []).map((query) => hex(query.subarray(32, 64))),
   );
   assert.deepEqual([sets.length, new Set(sets.map(({ aim }) => hex(aim))).size, new Set(keys).size], [3, 3, 3 * 40]);
 });

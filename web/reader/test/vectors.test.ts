@@ -11,6 +11,7 @@ import { Contents, openBlob, openChain } from "../src/catalog/manifest.ts";
 import { lineOf, nameKey } from "../src/catalog/names.ts";
 import { unpack } from "../src/catalog/packing.ts";
 import { type Bytes, concat, fromHex, hex, Malformed } from "../src/protocol/bytes.ts";
+import { SealingKeys } from "../src/protocol/keys.ts";
 import { encodeRequest, Head, Pin, Retrieve, Signed } from "../src/protocol/messages.ts";
 import { decode } from "../src/protocol/postcard.ts";
 import { openRoster, verifyPin } from "../src/protocol/roster.ts";
@@ -41,6 +42,7 @@ for (const file of ["standard", "sliced"]) {
   const roster = await openRoster(library, decode(Signed, fromHex(known.roster)));
   const [{ scheme }, head, nonce] = [roster, decode(Head, fromHex(known.head)), fromHex(known.pin.nonce)];
   const round = () => decode(Pin.reply, fromHex(known.pin.reply));
+  const keys = await new SealingKeys().with(roster, round().keys);
   const manifests = (await openChain(head.id, known.manifests.map(fromHex).reverse())).reverse();
   const index = parseIndex(fromHex(known.checkpoint.index));
   for (const manifest of manifests) applyToIndex(index, manifest);
@@ -54,7 +56,7 @@ for (const file of ["standard", "sliced"]) {
     });
 
     test("the pin is made and verified", async () => {
-      assert.equal(hex(encodeRequest(Pin, nonce)), known.pin.request);
+      assert.equal(hex(encodeRequest(Pin, { nonce, keys: new SealingKeys().tags(roster) })), known.pin.request);
       assert.deepEqual((await verifyPin(roster, round(), nonce)).head, head);
     });
 
@@ -72,6 +74,14 @@ for (const file of ["standard", "sliced"]) {
       ]) {
         const forged = { ...round(), attestations: [...fake, second, ...rest] };
         await assert.rejects(verifyPin(roster, forged, nonce), Malformed);
+      }
+    });
+
+    test("no bad offer replaces a sealing key", async () => {
+      for (const { about, offer } of known.bad_offers) {
+        // A pin's reply with no nonces, no attestations and this one offer.
+        const after = await keys.with(roster, decode(Pin.reply, fromHex(`00000001${offer}`)).keys);
+        assert.deepEqual(after.byShare(roster), keys.byShare(roster), about);
       }
     });
 
@@ -150,7 +160,7 @@ for (const file of ["standard", "sliced"]) {
           const seeds: Bytes[] = slot.mask_seeds.map(fromHex);
           const sealOne = async (query: Bytes, share: number) => {
             const suite = suiteWith(await x25519(slot.ephemeral_secrets[share]));
-            return seal(library, share, roster.shares[share].sealingKey, seeds[share], query, suite);
+            return seal(library, share, keys.byShare(roster)[share], seeds[share], query, suite);
           };
           const enclosed = { kind: "enclosed" as const, sealed: await Promise.all(queries.map(sealOne)) };
           assert.equal(

@@ -318,7 +318,7 @@ impl Attempt<'_> {
                     return None;
                 }
                 Err(AttemptError::Final(error)) => return Some(Err(error)),
-                Err(AttemptError::Afresh | AttemptError::Refused(Refusal::Expired(_))) => {
+                Err(AttemptError::Afresh | AttemptError::Refused(Refusal::Expired(_) | Refusal::UnknownKey)) => {
                     if relay.is_some() && tries > 0 && self.elapsed() > AFRESH_LIMIT {
                         break Refusal::Broken;
                     }

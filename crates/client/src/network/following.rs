@@ -7,8 +7,8 @@ use bytes::Bytes;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::ParkingId;
 use lanternfold_protocol::queries::{Prepared, Span};
-use lanternfold_protocol::timing::{ATTEMPT_LATE, PIN_LIFETIME};
-use lanternfold_protocol::trust::PublicKey;
+use lanternfold_protocol::timing::{ATTEMPT_LATE, PIN_LIFETIME, PREPARED_LIFETIME};
+use lanternfold_protocol::trust::{PublicKey, SealingKeys};
 use lanternfold_protocol::{Members, Peer, offload};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -20,6 +20,8 @@ pub struct Following {
     roster_checked: Mutex<Option<RosterCheck>>,
     /// When the first pin began of those that have come to nothing since the last valid one.
     unanswered_pin: Mutex<Option<Instant>>,
+    /// As the last pin left them.
+    keys: Mutex<Arc<SealingKeys>>,
     /// Whoever takes it out may aim it, so it is aimed once.
     ready: Mutex<Option<Ready>>,
     /// Each retrieval that is under way holds a clone.
@@ -30,15 +32,20 @@ pub struct Following {
 #[derive(Clone, Copy)]
 pub struct RosterCheck {
     roster: u64,
-    /// By both clocks. One stands still while a laptop sleeps, and the other can be set back.
-    at: (Instant, SystemTime),
+    at: Moment,
 }
+
+/// By both clocks. One stands still while a laptop sleeps, and the other can be set back.
+#[derive(Clone, Copy)]
+struct Moment(Instant, SystemTime);
 
 /// A set of queries that has yet to be aimed.
 pub struct Ready {
     pub prepared: Prepared,
-    /// The version of the roster whose keys it is sealed to, and the side that it was made for.
+    /// The version of the roster and the side that it was made for.
     made_for: (u64, usize),
+    keys: Arc<SealingKeys>,
+    made: Moment,
     pub parking: Option<Parking>,
 }
 
@@ -66,6 +73,14 @@ impl Following {
         *self.roster_checked.lock() = Some(check);
     }
 
+    pub fn keys(&self) -> Arc<SealingKeys> {
+        self.keys.lock().clone()
+    }
+
+    pub fn note_keys(&self, keys: Arc<SealingKeys>) {
+        *self.keys.lock() = keys;
+    }
+
     pub fn has_pinned(&self) -> bool {
         self.roster_checked.lock().is_some()
     }
@@ -86,8 +101,7 @@ impl Following {
             return Duration::MAX;
         }
         let check = self.roster_checked.lock().filter(|check| check.roster == members.roster.version);
-        let age = |RosterCheck { at, .. }| at.0.elapsed().max(at.1.elapsed().unwrap_or(Duration::MAX));
-        check.map_or(Duration::MAX, age)
+        check.map_or(Duration::MAX, |check| check.at.age())
     }
 
     /// The head to query at without waiting for a pin, if the pin is likely to admit it and the keys are not in doubt.
@@ -97,7 +111,9 @@ impl Following {
     }
 
     pub fn is_ready_for(&self, members: &Members, stripes: usize) -> bool {
-        self.ready.lock().as_ref().is_some_and(|ready| ready.fits(members, stripes))
+        let keys = self.keys();
+        let is_good = |ready: &Ready| ready.fits(members, stripes) && keys.lost_since(members, &ready.keys) == 0;
+        self.ready.lock().as_ref().is_some_and(is_good)
     }
 
     pub fn keep_ready(&self, ready: Ready) {
@@ -126,29 +142,51 @@ impl Following {
     }
 
     /// The set that is at hand if it fits, and otherwise a new one. Only queries for documents are made ahead.
-    pub async fn take_ready(&self, members: &Arc<Members>, span: Span, stripes: usize) -> Ready {
-        let ready = self.ready.lock().take_if(|ready| span == Span::Documents && ready.fits(members, stripes));
+    pub async fn take_ready(
+        &self,
+        members: &Arc<Members>,
+        keys: &Arc<SealingKeys>,
+        span: Span,
+        stripes: usize,
+    ) -> Ready {
+        // Liars could otherwise spoil every set, by changing their keys.
+        let is_good = |ready: &Ready| keys.lost_since(members, &ready.keys) <= members.roster.scheme.colluders;
+        let ready = self
+            .ready
+            .lock()
+            .take_if(|ready| span == Span::Documents && ready.fits(members, stripes) && is_good(ready));
         match ready {
             Some(ready) => ready,
-            None => Ready::new(members.clone(), span, stripes).await,
+            None => Ready::new(members.clone(), keys.clone(), span, stripes).await,
         }
     }
 }
 
 impl RosterCheck {
     pub fn now(members: &Members) -> Self {
-        Self { roster: members.roster.version, at: (Instant::now(), SystemTime::now()) }
+        Self { roster: members.roster.version, at: Moment::now() }
+    }
+}
+
+impl Moment {
+    fn now() -> Self {
+        Self(Instant::now(), SystemTime::now())
+    }
+
+    fn age(&self) -> Duration {
+        self.0.elapsed().max(self.1.elapsed().unwrap_or(Duration::MAX))
     }
 }
 
 impl Ready {
-    pub async fn new(members: Arc<Members>, span: Span, stripes: usize) -> Self {
-        let made_for = Self::need(&members, stripes);
-        Self { prepared: offload(move || Prepared::new(&members, span, stripes)).await, made_for, parking: None }
+    pub async fn new(members: Arc<Members>, keys: Arc<SealingKeys>, span: Span, stripes: usize) -> Self {
+        let (made_for, sealed_to) = (Self::need(&members, stripes), keys.clone());
+        let prepared = offload(move || Prepared::new(&members, &sealed_to, span, stripes)).await;
+        Self { prepared, made_for, keys, made: Moment::now(), parking: None }
     }
 
     fn fits(&self, members: &Members, stripes: usize) -> bool {
-        self.made_for == Self::need(members, stripes)
+        self.made_for == Self::need(members, stripes) && self.made.age() < PREPARED_LIFETIME
     }
 
     fn need(members: &Members, stripes: usize) -> (u64, usize) {

@@ -1,13 +1,15 @@
-//! Learning the newest head, and with it whether our roster is the newest.
+//! Learning the newest head, and with it the keys to seal to, and whether our roster is the newest.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use lanternfold_net::gather::{VerifiedPin, attestations, verify_pin};
+use lanternfold_net::gather::{VerifiedPin, attestations, learn_keys, verify_pin};
 use lanternfold_protocol::messages::{Pin, PinRound, Pinned};
 use lanternfold_protocol::timing::RELAY_SILENCE;
-use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::trust::SealingKeys;
 use lanternfold_protocol::{Members, Refusal};
+use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use super::NetworkHalf;
@@ -19,18 +21,19 @@ use super::route::Route;
 const UNCONFIRMED_ROSTER_PATIENCE: Duration = Duration::from_millis(100);
 
 impl NetworkHalf {
-    /// What a quorum of servers attest to now, under the roster that we hold.
-    pub(super) async fn pin(&self, route: &Route) -> Result<VerifiedPin, AttemptError> {
+    /// What a quorum of servers attest to now, under the roster that we hold, and the keys as this route has them.
+    pub(super) async fn pin(&self, route: &Route) -> Result<(VerifiedPin, Arc<SealingKeys>), AttemptError> {
         let (members, started) = (self.members(), Instant::now());
         let check = RosterCheck::now(&members);
         self.following.note_pin_begun();
-        let (pinned, challenge) = self.attestations(route, &members).await?;
+        let mut keys = self.following.keys();
+        let PinRound { nonces, pinned, keys: offers } = self.pin_round(route, &members, &keys).await?;
         if self.is_overtaken_by_a_roster(route, &members, &pinned).await {
             return Err(AttemptError::Afresh);
         }
         // A relay that is itself about to learn of our roster may have asked servers that it has replaced.
         let is_dated = pinned.attestations.iter().any(|(_, attestation)| attestation.roster < members.roster.version);
-        let pin = match verify_pin(&members, &pinned, challenge) {
+        let pin = match verify_pin(&members, &pinned, PinRound::challenge(&nonces)) {
             Err(Refusal::Malformed) if is_dated => return Err(AttemptError::Afresh),
             verified => verified?,
         };
@@ -39,21 +42,37 @@ impl NetworkHalf {
             self.relays.note_servers_are_busy();
         }
         self.following.note_roster_checked(check);
-        Ok(pin)
+        for (share, offer) in offers.into_iter().take(members.roster.scheme.servers) {
+            // An honest relay with another roster may send one that is not valid under ours.
+            _ = Arc::make_mut(&mut keys).take(&members, share, offer);
+        }
+        if route.relay().is_some() {
+            self.following.note_keys(keys.clone());
+        }
+        Ok((pin, keys))
     }
 
-    /// Attestations, unchecked, and a challenge that cannot have been known before now.
-    async fn attestations(&self, route: &Route, members: &Members) -> Result<(Pinned, Digest), Refusal> {
+    /// For a reader without a relay, whose pin brings no keys.
+    pub(super) async fn keys_from_the_servers(&self) -> Result<Arc<SealingKeys>, Refusal> {
+        let (members, keys) = (self.members(), Mutex::new(SealingKeys::clone(&self.following.keys())));
+        learn_keys(&members, &self.home_first((0..members.cells.len()).collect()), &keys).await?;
+        let keys = Arc::new(keys.into_inner());
+        self.following.note_keys(keys.clone());
+        Ok(keys)
+    }
+
+    /// Attestations, unchecked, to a challenge that cannot have been known before now.
+    async fn pin_round(&self, route: &Route, members: &Members, keys: &SealingKeys) -> Result<PinRound, Refusal> {
         let nonce = rand::random();
-        let PinRound { nonces, pinned } = match route {
-            Route::Relay(relay) => relay.call(Pin(nonce)).await?,
+        let round = match route {
+            Route::Relay(relay) => relay.call(Pin { nonce, keys: keys.tags(members) }).await?,
             Route::Direct => {
                 let cells = self.home_first((0..members.cells.len()).collect());
                 let pinned = attestations(members, &cells, &self.records, PinRound::challenge(&[nonce])).await?;
-                PinRound { nonces: vec![nonce], pinned }
+                PinRound { nonces: vec![nonce], pinned, keys: Vec::new() }
             }
         };
-        if nonces.contains(&nonce) { Ok((pinned, PinRound::challenge(&nonces))) } else { Err(Refusal::Malformed) }
+        if round.nonces.contains(&nonce) { Ok(round) } else { Err(Refusal::Malformed) }
     }
 
     /// Asks for a newer roster if any server attests to one. Returns whether the pin is then no longer to be used.

@@ -6,11 +6,12 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use lanternfold_net::gather::VerifiedPin;
 use lanternfold_protocol::catalog::{Head, Index, Limits, ReadersPart};
 use lanternfold_protocol::queries::{Aimed, Prepared};
 use lanternfold_protocol::timing::{ATTEMPT_LATE, LONG_CATCH_UP};
+use lanternfold_protocol::trust::SealingKeys;
 use lanternfold_protocol::{Peer, Refusal};
 use lanternfold_scheme::Scheme;
 use tokio::time::{Instant, timeout};
@@ -43,6 +44,8 @@ struct Snapshot {
     head: Head,
     index: Arc<Index>,
     stripes: usize,
+    /// Each attempt has its own, so that one relay's old keys do not spoil an attempt through another.
+    keys: Arc<SealingKeys>,
 }
 
 /// The replies for one slot.
@@ -80,13 +83,13 @@ impl NetworkHalf {
         mirror: &Mirror<impl ReadersPart>,
         newest: &NewestHead,
     ) -> Result<u64, AttemptError> {
-        let pin = self.pin_for(&attempt).await?;
+        let (pin, _) = self.pin_for(&attempt).await?;
         let head = self.raise(newest, pin.head).await?;
         self.catch_up(&attempt, mirror, head, AtHand::default()).await?;
         Ok(head.number())
     }
 
-    async fn pin_for(&self, attempt: &Attempt<'_>) -> Result<VerifiedPin, AttemptError> {
+    async fn pin_for(&self, attempt: &Attempt<'_>) -> Result<(VerifiedPin, Arc<SealingKeys>), AttemptError> {
         let pin = self.pin(&attempt.route).await?;
         attempt.note_pinned()?;
         Ok(pin)
@@ -150,7 +153,7 @@ impl Retrieval<'_> {
             return None;
         }
         let index = self.half.index.view()?;
-        Some(Snapshot { head, stripes: index.stripes_at(head.id).ok()??, index })
+        Some(Snapshot { head, stripes: index.stripes_at(head.id).ok()??, index, keys: self.half.following.keys() })
     }
 
     /// The replies are used only if the pin admits their snapshot. Whether it does depends on no name.
@@ -158,7 +161,7 @@ impl Retrieval<'_> {
         // Another attempt would cost a second scan, so a late pin is no reason for one.
         attempt.reach(Stage::Working);
         let admitted = async {
-            let (pin, head) = (self.half.pin_for(attempt).await?, snapshot.head);
+            let ((pin, _), head) = (self.half.pin_for(attempt).await?, snapshot.head);
             let is_admitted = pin.admits(&head)? && self.half.raise(self.newest, head).await?.id == head.id;
             if is_admitted { Ok(()) } else { Err(AttemptError::Afresh) }
         };
@@ -179,13 +182,16 @@ impl Retrieval<'_> {
             }
         };
         let pin = async {
-            let pin = half.pin_for(attempt).await?;
+            let (pin, keys) = half.pin_for(attempt).await?;
             if is_far_behind(&half.index, &pin.head) {
                 attempt.reach(Stage::Downloading);
             }
-            Ok::<_, AttemptError>((pin, Instant::now()))
+            Ok::<_, AttemptError>((pin, keys, Instant::now()))
         };
-        let ((pin, pinned_at), short_cut) = tokio::try_join!(biased; pin, short_cut.map(Ok))?;
+        let own_keys = OptionFuture::from(attempt.route.relay().is_none().then(|| half.keys_from_the_servers()));
+        let ((pin, keys, pinned_at), short_cut, own_keys) =
+            tokio::try_join!(biased; pin, short_cut.map(Ok), own_keys.map(Ok))?;
+        let keys = own_keys.transpose()?.unwrap_or(keys);
         let (heard, at_hand) = short_cut.unzip();
         let head =
             half.raise(self.newest, heard.filter(|heard| pin.admits(heard) == Ok(true)).unwrap_or(pin.head)).await?;
@@ -198,7 +204,7 @@ impl Retrieval<'_> {
         // If that took so long that servers may have dropped the snapshot, pin again.
         let stripes = index.stripes_at(head.id).map_err(Refusal::from)?;
         let stripes = stripes.filter(|_| pinned_at.elapsed() <= LONG_CATCH_UP).ok_or(AttemptError::Afresh)?;
-        Ok(Snapshot { head, index, stripes })
+        Ok(Snapshot { head, index, stripes, keys })
     }
 
     /// As much of a snapshot as the queries cover.
@@ -213,7 +219,7 @@ impl Retrieval<'_> {
         }
         let index = snapshot.index.of_blocks(scheme, head.id).ok().flatten().ok_or(AttemptError::Afresh)?;
         let stripes = index.stripes_at(head.id).ok().flatten().expect("it was made for this head");
-        Ok(Snapshot { head, index: index.into(), stripes })
+        Ok(Snapshot { head, index: index.into(), stripes, keys: snapshot.keys.clone() })
     }
 
     /// For each slot, has the secret half aim a set of queries, and sends it.
@@ -228,7 +234,8 @@ impl Retrieval<'_> {
         let (span, snapshot) = (self.purpose.span(), &self.spanned(snapshot, &scheme)?);
         let narrow = span.narrowed(&scheme).map_err(|refusal| AttemptError::Final(refusal.into()))?;
         let fetch = |part| async move {
-            let Ready { prepared, parking, .. } = half.following.take_ready(members, span, snapshot.stripes).await;
+            let Ready { prepared, parking, .. } =
+                half.following.take_ready(members, &snapshot.keys, span, snapshot.stripes).await;
             let Prepared { sealed, secrets } = prepared;
             let order = Order { part, head, index: snapshot.index.clone(), scheme, narrow, limits, secrets };
             // Read before the aiming, or it would time that for the relay, with no noise from the line.

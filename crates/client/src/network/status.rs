@@ -135,7 +135,6 @@ impl LibraryStatus {
                 operator: position.map(|(_, share)| roster.shares[share].operator.clone()),
                 state: match status.map(|status| status.state) {
                     None => "down",
-                    _ if position.is_some_and(|(_, share)| !roster.shares[share].sealing_key.is_sound()) => "blocked",
                     _ if 2 * accusers.len() > relays.len() => "lying",
                     Some(State::Starting) => "starting",
                     Some(State::CatchingUp) => "catching-up",

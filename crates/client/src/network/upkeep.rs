@@ -77,7 +77,7 @@ impl NetworkHalf {
         if let Some(stripes) = stripes.filter(|_| self.options.prepare)
             && !self.following.is_ready_for(&members, stripes)
         {
-            self.following.keep_ready(Ready::new(members, Span::Documents, stripes).await);
+            self.following.keep_ready(Ready::new(members, self.following.keys(), Span::Documents, stripes).await);
         }
         self.index.tidy().await;
         Ok(())

@@ -12,11 +12,12 @@ use lanternfold_disk::Folder;
 use lanternfold_librarian::Librarian;
 use lanternfold_librarian::register::RegisterError;
 use lanternfold_net::transport::Dialer;
+use lanternfold_protocol::timing::KEY_PERIOD;
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Role, Roster, Signed, unix_seconds};
 use lanternfold_protocol::{AccessControl, Membership, Service};
 use lanternfold_relay::Relay;
-use lanternfold_server::Server;
+use lanternfold_server::{KeySchedule, Server};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
@@ -124,11 +125,12 @@ async fn start(
     let (key, membership) = (keys.signing.clone(), membership.clone());
     Ok(match role {
         Role::Server => {
-            let opening = keys.opening.clone().context("a server's keys must include its share's opening key")?;
+            let period = settings.sealing_key_seconds.map_or(KEY_PERIOD, |seconds| Duration::from_secs(seconds.get()));
+            let schedule = KeySchedule { period: period.min(KEY_PERIOD), ..KeySchedule::default() };
             let disk =
                 Folder::open(&settings.data).with_context(|| format!("cannot use {}", settings.data.display()))?;
             let scan = super::scan::open(settings, &membership.members().roster.scheme)?;
-            let server = Server::open_with(key, opening, membership, Arc::new(disk), scan)
+            let server = Server::open_with(key, schedule, membership, Arc::new(disk), scan)
                 .await
                 .with_context(|| format!("cannot use {}", settings.data.display()))?;
             (server.clone(), tokio::spawn(server.clone().run()), Some(Box::new(move || server.scan_totals())))

@@ -11,7 +11,7 @@ use futures::future::join_all;
 use lanternfold_client::Error;
 use lanternfold_disk::{claim, create_private_folder};
 use lanternfold_protocol::messages::{GetStatus, State, Status};
-use lanternfold_protocol::trust::{Node, OpeningKey, PublicKey, Role, Roster, SealingKey, Signed, SigningKey};
+use lanternfold_protocol::trust::{Node, PublicKey, Role, Roster, Signed, SigningKey};
 use lanternfold_protocol::{Members, Peer, Refusal};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -37,8 +37,6 @@ pub struct Card {
     pub key: PublicKey,
     /// For a server.
     pub share: Option<usize>,
-    /// For a server, the key to which its share's queries are sealed.
-    pub sealing_key: Option<SealingKey>,
     /// For a relay or librarian that pages reach: the address of its front, such as `https://relay.example.org`.
     pub web: Option<String>,
     /// For a librarian, that it keeps its register in a file of its own, and so can have no colleague.
@@ -48,13 +46,8 @@ pub struct Card {
 
 /// What a new node is to be.
 pub enum Duty {
-    /// A share's first server makes the key that opens its queries. Its other servers are given that key.
-    Server {
-        /// The share's number.
-        share: usize,
-        /// The key that opens the share's queries, if another server of that share has made it already.
-        opening: Option<OpeningKey>,
-    },
+    /// Holding the share with this number.
+    Server(usize),
     /// Relaying retrievals.
     Relay,
     /// Committing writes.
@@ -73,18 +66,15 @@ pub fn create(
     let keys_file = dir.join(&settings.keys);
     let is_used = keys_file.exists() || dir.join(NodeSettings::FILE).exists();
     ensure!(!is_used, BadInput(format!("{} already holds a node; name a new folder", dir.display())));
-    let (role, share, opening) = match duty {
-        Duty::Server { share, opening } => {
-            (Role::Server, Some(share), opening.or_else(|| Some(OpeningKey::generate())))
-        }
-        Duty::Relay => (Role::Relay, None, None),
-        Duty::Librarian => (Role::Librarian, None, None),
+    let (role, share) = match duty {
+        Duty::Server(share) => (Role::Server, Some(share)),
+        Duty::Relay => (Role::Relay, None),
+        Duty::Librarian => (Role::Librarian, None),
     };
-    let keys = NodeKeys { signing: SigningKey::generate(), opening };
-    let (key, sealing_key) = (keys.signing.public(), keys.opening.as_ref().map(OpeningKey::public));
+    let keys = NodeKeys { signing: SigningKey::generate() };
+    let key = keys.signing.public();
     let own_register = role == Role::Librarian && settings.etcd.is_none();
-    let card =
-        Card { role, operator: operator.into(), address: address.into(), key, share, sealing_key, web, own_register };
+    let card = Card { role, operator: operator.into(), address: address.into(), key, share, web, own_register };
     create_private_folder(dir).with_context(|| format!("cannot create {}", dir.display()))?;
     write_toml(&dir.join(NodeSettings::FILE), settings)?;
     write_toml(&dir.join("card.toml"), &card)?;
@@ -148,7 +138,11 @@ pub async fn until_ready(settings: &NodeSettings, patience: Duration) -> Result<
 /// Deletes a stopped server's data, or the `copy` of it that has this name, if the library can do without it.
 pub async fn discard(settings: &NodeSettings, copy: Option<&str>) -> Result<()> {
     let keys = settings.load_keys()?;
-    ensure!(keys.opening.is_some(), BadInput("this is not a server; a librarian's data is the register".into()));
+    // A server that was retired is in the roster no more, and nor is a librarian that was revoked.
+    let (key, roster) = (keys.signing.public(), settings.load_roster()?.1);
+    let is_other =
+        roster.revoked.contains(&key) || roster.librarians.iter().chain(&roster.relays).any(|n| n.key == key);
+    ensure!(!is_other, BadInput("this is not a server; a librarian's data is the register".into()));
     let folder = copy.map_or(settings.data.clone(), |name| settings.data.with_file_name(name));
     let own_name = settings.data.file_name().unwrap_or_default().to_string_lossy();
     ensure!(

@@ -1,6 +1,7 @@
 //! The files that tell a node who it is. They lie apart from its data, which can be wiped without harm.
 
 use std::net::SocketAddr;
+use std::num::NonZero;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, ensure};
 use lanternfold_librarian::register::{EtcdRegister, EtcdSettings, FileRegister, Register};
 use lanternfold_protocol::trust::encoding::{decode, encode};
-use lanternfold_protocol::trust::{OpeningKey, PublicKey, Roster, Signed, SigningKey};
+use lanternfold_protocol::trust::{PublicKey, Roster, Signed, SigningKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +41,9 @@ pub struct NodeSettings {
     pub message_threads: Option<usize>,
     /// TCP's congestion control, by Linux's name for it, or `system` to ask for none. By default `bbr`.
     pub congestion_control: Option<String>,
+    /// How often a server makes a new sealing key, at most and by default every 3,600. It is for tests: open readers
+    /// count on the default, and with less their retrievals often take a second try.
+    pub sealing_key_seconds: Option<NonZero<u64>>,
     /// For a librarian whose register is in etcd, as it must be for librarians on several machines.
     pub etcd: Option<EtcdSettings>,
     /// For a relay or librarian that pages reach.
@@ -48,12 +52,9 @@ pub struct NodeSettings {
 
 /// A node's secrets.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct NodeKeys {
     /// The key by which it signs and is known.
     pub signing: SigningKey,
-    /// For a server. All the servers of one share have the same.
-    pub opening: Option<OpeningKey>,
 }
 
 impl NodeSettings {
@@ -73,6 +74,7 @@ impl NodeSettings {
             scan_threads: None,
             message_threads: None,
             congestion_control: None,
+            sealing_key_seconds: None,
             etcd: None,
             web: None,
         }

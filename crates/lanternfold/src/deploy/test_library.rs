@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use lanternfold_protocol::trust::{
-    Cell, Credential, Node, OpeningKey, Profile, PublicKey, Role, Roster, Share, Signed, SigningKey,
+    Cell, Credential, Node, Profile, PublicKey, Role, Roster, Share, Signed, SigningKey,
 };
 use lanternfold_scheme::Scheme;
 
@@ -26,15 +26,7 @@ pub fn data_folder(role: Role, index: usize) -> PathBuf {
 
 /// Makes keys for nodes at these addresses, and their roster. The servers come cell after cell.
 pub fn enlist(name: &str, scheme: Scheme, nodes: &[(Role, String)]) -> (Roster, Vec<NodeKeys>) {
-    let opening: Vec<OpeningKey> = (0..scheme.servers).map(|_| OpeningKey::generate()).collect();
-    let mut shares = opening.iter().cycle().cloned();
-    let keys: Vec<NodeKeys> = nodes
-        .iter()
-        .map(|(role, _)| NodeKeys {
-            signing: SigningKey::generate(),
-            opening: if *role == Role::Server { shares.next() } else { None },
-        })
-        .collect();
+    let keys: Vec<NodeKeys> = nodes.iter().map(|_| NodeKeys { signing: SigningKey::generate() }).collect();
     let listed = |wanted: Role| -> Vec<Node> {
         let of_role = nodes.iter().zip(&keys).filter(|((role, _), _)| *role == wanted);
         of_role.map(|((_, address), keys)| Node { address: address.clone(), key: keys.signing.public() }).collect()
@@ -53,7 +45,7 @@ pub fn enlist(name: &str, scheme: Scheme, nodes: &[(Role, String)]) -> (Roster, 
         settling_ms: 0,
         keeping: Default::default(),
         scheme,
-        shares: opening.iter().map(|key| Share { operator: "the tester".into(), sealing_key: key.public() }).collect(),
+        shares: vec![Share { operator: "the tester".into(), keys_since: 0 }; scheme.servers],
         cells: listed(Role::Server).chunks(scheme.servers).enumerate().map(cell).collect(),
         relays: listed(Role::Relay),
         librarians: listed(Role::Librarian),

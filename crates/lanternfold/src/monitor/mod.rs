@@ -109,6 +109,7 @@ impl Monitor {
         gauge("roster_version", "The roster in force here", status.roster as i64);
         gauge("snapshot", "The newest snapshot applied here", status.applied as i64);
         gauge("missing_pieces", "Pieces that a server has yet to rebuild", status.missing_pieces as i64);
+        gauge("sealing_key_age_seconds", "The age of the oldest that a server holds", status.oldest_key_seconds as i64);
         gauge("lying_servers", "Servers that a relay has caught answering wrongly", status.liars.len() as i64);
         let vitals = self.gauges.read();
         gauge(

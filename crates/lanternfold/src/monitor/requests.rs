@@ -43,6 +43,7 @@ impl Observer for Requests {
             Refusal::Behind => "behind",
             Refusal::TimedOut => "timed_out",
             Refusal::OtherLibrarian => "other_librarian",
+            Refusal::UnknownKey => "unknown_key",
             Refusal::Expired(_) => "expired",
             Refusal::Missing => "missing",
             Refusal::Retired => "retired",

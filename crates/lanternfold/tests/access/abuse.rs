@@ -17,7 +17,7 @@ use tokio::net::TcpStream;
 use tokio::time::sleep;
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
-use crate::{Caller, KINDS_OF_NODE, Tenancy, exchange};
+use crate::{Caller, KINDS_OF_NODE, Tenancy, exchange, sealing_key_of};
 
 impl Caller {
     async fn greet(&self, node: &Node) -> TlsStream<TcpStream> {
@@ -133,7 +133,7 @@ async fn a_query_of_the_wrong_length_is_refused_with_the_right_one() {
     let (head, server) = (tenancy.head().await, tenancy.caller(Role::Reader).peer(tenancy.node(Role::Server)));
     let context = Ask::context(&tenancy.tenant.public(), 0);
     for length in [0, 7, 1_000_000] {
-        let sealed = tenancy.roster.shares[0].sealing_key.seal(&context, &vec![1; length].into()).0;
+        let sealed = sealing_key_of(&server).await.seal(&context, &vec![1; length].into()).0;
         let refusal =
             server.call(Ask::new(head, sealed, vec![0; 60].into(), 0, [1].into_iter().collect())).await.err().unwrap();
         assert_eq!(

@@ -140,7 +140,7 @@ async fn a_busy_relay_shows_signs_of_life_before_its_outcome() {
     let relay = tenancy.node(Role::Relay);
     let call = plain().post(format!("http://{}/v1/call", tenancy.front(relay)));
     let mut response =
-        call.body(tenancy.body(&tenancy.caller(Role::Reader), relay, Pin([0; 16]))).send().await.unwrap();
+        call.body(tenancy.body(&tenancy.caller(Role::Reader), relay, Pin::new([0; 16]))).send().await.unwrap();
     assert_eq!(response.chunk().await.unwrap().unwrap()[0], 0);
     assert_eq!(response.bytes().await.unwrap().iter().find(|&&byte| byte != 0), Some(&2));
 }
@@ -196,7 +196,7 @@ async fn both_versions_of_http_work_through_a_proxy_and_a_renewed_certificate_is
     };
     let version =
         async |http: &Client| http.get("https://relay.test/v1/alive").send().await.ok().map(|ok| ok.version());
-    let pin = tenancy.body(&tenancy.caller(Role::Reader), relay, Pin([0; 16]));
+    let pin = tenancy.body(&tenancy.caller(Role::Reader), relay, Pin::new([0; 16]));
     let old_proxy = trusting(&old.cert).http1_only().tls_version_max(reqwest::tls::Version::TLS_1_2);
     for (http, expected) in [(trusting(&old.cert), Version::HTTP_2), (old_proxy, Version::HTTP_11)] {
         let http = http.build().unwrap();
@@ -340,7 +340,7 @@ async fn open_forwards_a_pages_calls_and_with_direct_needs_no_relay() {
         let get = async |path: &str| plain().get(format!("{address}{path}")).send().await.unwrap();
         let (page, config) = (get("").await.text().await.unwrap(), get("config.json").await.text().await.unwrap());
         let (escape, api) = (get("%2e%2e%2freader.toml").await.status(), get("v1/overview").await.status());
-        let pin = [sized(&[]), sized(&encode(&Request::from(Pin([0; 16]))))].concat();
+        let pin = [sized(&[]), sized(&encode(&Request::from(Pin::new([0; 16]))))].concat();
         let pinned = post(&plain(), &format!("{address}nodes/{relay}"), pin).await.1;
         tenancy.library.node(Role::Relay, 0).unwrap().kill();
         let is_alive = get(&format!("nodes/{relay}/v1/alive")).await.status() == 204;

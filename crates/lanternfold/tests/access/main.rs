@@ -17,7 +17,7 @@ use lanternfold_net::transport::Dialer;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{GetStatus, Request};
 use lanternfold_protocol::trust::encoding::encode;
-use lanternfold_protocol::trust::{Credential, Node, Profile, Role, Roster, Signed, SigningKey};
+use lanternfold_protocol::trust::{Credential, Node, Profile, Role, Roster, SealingKey, Signed, SigningKey};
 use lanternfold_protocol::{Link, Network, Peer, Refusal};
 use lanternfold_scheme::Settings;
 use tempfile::TempDir;
@@ -140,4 +140,8 @@ async fn is_denied(link: &Arc<dyn Link>, request: impl Into<Request>) -> bool {
         Err(refusal @ (Refusal::Unreachable | Refusal::Broken)) => panic!("no reply: {refusal}"),
         outcome => matches!(outcome, Err(Refusal::Denied(_))),
     }
+}
+
+async fn sealing_key_of(server: &Peer) -> SealingKey {
+    server.call(GetStatus).await.unwrap().sealing_key.unwrap().issue.key
 }

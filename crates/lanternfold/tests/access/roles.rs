@@ -9,7 +9,7 @@ use lanternfold_protocol::trust::Role::{self, *};
 use lanternfold_protocol::trust::{Credential, Digest, Roster, Signed, SigningKey, unix_seconds};
 use tokio::time::{Instant, sleep};
 
-use crate::{Caller, KINDS_OF_NODE, Tenancy, is_denied};
+use crate::{Caller, KINDS_OF_NODE, Tenancy, is_denied, sealing_key_of};
 
 /// One harmless request of each kind, and who should be able to send it.
 fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role])> {
@@ -29,7 +29,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (GetHeld.into(), EVERYONE),
         (Attest(digest).into(), &[Reader, Writer, Admin, Relay]),
         (Ask::new(head, "".into(), "".into(), 0, [1].into_iter().collect()).into(), &[Reader, Writer, Admin, Relay]),
-        (Pin([0; 16]).into(), &[Reader, Writer, Admin]),
+        (Pin::new([0; 16]).into(), &[Reader, Writer, Admin]),
         (
             Retrieve {
                 head,
@@ -114,7 +114,7 @@ async fn no_server_relay_or_person_can_forge_a_snapshot_or_a_roster() {
         // A query carries a head, which is the one way in that needs no librarian's role.
         let forged = Head::sign(&library, &next, &forger);
         let context = Ask::context(&library, 0);
-        let sealed = tenancy.roster.shares[0].sealing_key.seal(&context, &vec![0; 8].into()).0;
+        let sealed = sealing_key_of(&reader.peer(target)).await.seal(&context, &vec![0; 8].into()).0;
         let asked = reader.peer(target).call(Ask::new(forged, sealed, "".into(), 0, [1].into_iter().collect())).await;
         assert_eq!(asked.err(), Some(Refusal::Malformed));
         assert_eq!(
@@ -142,7 +142,7 @@ async fn a_revoked_librarians_key_moves_no_server_to_a_new_head() {
     let forged =
         Head::sign(&library, &Manifest::new(Commit { number: head.number() + 9, ..Commit::default() }), &stolen);
     let context = Ask::context(&library, 0);
-    let sealed = tenancy.roster.shares[0].sealing_key.seal(&context, &vec![0; 8].into()).0;
+    let sealed = sealing_key_of(&server).await.seal(&context, &vec![0; 8].into()).0;
     assert!(server.call(Ask::new(forged, sealed, "".into(), 0, [1].into_iter().collect())).await.is_err());
     assert!(server.call(GetStatus).await.unwrap().head.unwrap().number() < forged.number());
 }

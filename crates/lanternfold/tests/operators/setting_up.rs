@@ -11,10 +11,7 @@ use crate::guide::Shell;
 fn an_operator_of_several_shares_draws_a_warning_and_of_five_is_refused_unless_it_is_a_test() {
     let (mut shell, commands) = (Shell::new(), Shell::commands("Set up across operators"));
     shell.run(commands.split_once("lanternfold tenant sign").unwrap().0);
-    assert_eq!(
-        shell.run("grep -hE '^(signing|opening)' */keys.toml | cut -d'\"' -f2 | grep -rlFf - tenant || true"),
-        ""
-    );
+    assert_eq!(shell.run("grep -hE '^signing' */keys.toml | cut -d'\"' -f2 | grep -rlFf - tenant || true"), "");
 
     let rename = |shares, to| format!("sed -i 's/^operator.*/operator = \"{to}\"/' tenant/cards/cell-0/{shares}.toml");
     shell.run(&rename("[0-3]", "Acme"));
@@ -24,7 +21,7 @@ fn an_operator_of_several_shares_draws_a_warning_and_of_five_is_refused_unless_i
     shell.prints("lanternfold tenant sign", "warning: acme runs 5 shares");
     shell.run("sed -i 's/^test = true/test = false/' tenant/library.toml");
     shell.run(&rename("4", "Other"));
-    shell.refuses("tenant sign", 2, "the sealing key of share 4 has been another's");
+    shell.refuses("tenant sign", 2, "has served elsewhere; make it new keys");
     shell.run("lanternfold node init other --library $LIBRARY --share 4 --operator Other --address other:1");
     shell.run("cp other/card.toml tenant/cards/cell-0/4.toml");
     shell.prints("lanternfold tenant sign", "warning: acme runs 4 shares");
@@ -45,7 +42,6 @@ fn a_card_with_a_key_that_no_secret_key_has_is_refused_by_name() {
     let card = "tenant/cards/cell-0/17.toml";
     shell.run(&format!("cp {card} sound"));
     for (field, key) in [
-        ("sealing_key", "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800"),
         ("key", "0100000000000000000000000000000000000000000000000000000000000000"),
         ("key", "0200000000000000000000000000000000000000000000000000000000000000"),
     ] {

@@ -7,7 +7,7 @@ use lanternfold::deploy::local::{Plan, Signal};
 use lanternfold_client::{Client, Options};
 use lanternfold_protocol::messages::{Ask, GetStatus};
 use lanternfold_protocol::queries::{Prepared, Span};
-use lanternfold_protocol::trust::Role;
+use lanternfold_protocol::trust::{Role, SealingKeys};
 use tokio::time::sleep;
 
 use crate::{block_on, start, turn};
@@ -26,12 +26,12 @@ fn at_sigterm_a_server_answers_every_query_that_it_has_taken() {
         let members = client.members();
         let (server, scheme) = (&members.cells[0][0], members.roster.scheme);
         let head = server.call(GetStatus).await.unwrap().head.unwrap();
-        let Prepared { sealed, secrets } = Prepared::new(&members, Span::Documents, 40);
-        let (aim, _) = secrets.aim(head.id, &[scheme.slot(0, 0)]);
-
         // The signal has to find queries under way. A round in which nearly all were answered first shows nothing.
         for _ in 0..50 {
-            let before = server.call(GetStatus).await.unwrap().retrievals;
+            let (status, mut keys) = (server.call(GetStatus).await.unwrap(), SealingKeys::default());
+            keys.take(&members, 0, status.sealing_key.unwrap()).unwrap();
+            let Prepared { sealed, secrets } = Prepared::new(&members, &keys, Span::Documents, 40);
+            let ((aim, _), before) = (secrets.aim(head.id, &[scheme.slot(0, 0)]), status.retrievals);
             let ask = |_| {
                 let (server, ask) =
                     (server.clone(), Ask::new(head, sealed[0].clone(), aim.clone(), 0, [1].into_iter().collect()));

@@ -25,6 +25,7 @@ fn heard(reply: Result<Status, Refusal>) -> Option<Status> {
         Err(Refusal::Incompatible(why)) => {
             Some(Status { state: State::Blocked, trouble: Some(why.to_string()), wire: why.node, ..Status::default() })
         }
-        reply => reply.ok(),
+        // Readers get keys with their pins. Here they would double the size.
+        reply => reply.ok().map(|status| Status { sealing_key: None, ..status }),
     }
 }

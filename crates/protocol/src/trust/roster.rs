@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::{Head, Keeping};
 use crate::timing::{LONGEST_SETTLING, USUAL_SETTLING};
 use crate::trust::encoding::{FORMAT, OtherFormat, decode_start};
-use crate::trust::{Charters, Credential, Digest, Forged, PublicKey, Role, SealingKey, Signed, Statement, Web};
+use crate::trust::{Charters, Credential, Digest, Forged, PublicKey, Role, Signed, Statement, Web};
 
 /// A library's settings and nodes. A higher version replaces a lower one everywhere, without a restart.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,8 +66,9 @@ pub struct Endorsement {
 pub struct Share {
     /// Who runs this share's servers.
     pub operator: String,
-    /// The key to which its queries are sealed.
-    pub sealing_key: SealingKey,
+    /// The version of the roster that last replaced one of its servers, or 0. That server may have been stolen, so
+    /// nothing is sealed to a key that was made under an earlier one.
+    pub keys_since: u64,
 }
 
 /// One server for each share, holding one replica of one slice.
@@ -99,7 +100,7 @@ pub enum RosterError {
     #[error("the roster is incomplete: {0}")]
     Incomplete(&'static str),
     /// It uses one key twice.
-    #[error("two nodes or shares have the same key; each must make its own")]
+    #[error("two nodes have the same key; each must make its own")]
     SharedKey,
     /// What it says of pages and signing in is wrong in this way.
     #[error("{0}")]
@@ -156,7 +157,7 @@ impl Roster {
         require(self.settling() <= LONGEST_SETTLING, "settling_ms is at most 5000")?;
         require(self.settling_ms == 0 || scheme.can_settle(), "settling_ms must be 0 with so few servers")?;
         self.web.check(self.test).map_err(RosterError::Web)?;
-        if !distinct(self.nodes().map(|(_, node)| node.key)) || !distinct(self.shares.iter().map(|s| s.sealing_key)) {
+        if !distinct(self.nodes().map(|(_, node)| node.key)) {
             return Err(RosterError::SharedKey);
         }
         match self.operators_of_several_shares().find(|&(_, shares)| shares > scheme.colluders && !self.test) {

@@ -9,14 +9,15 @@ use bytes::Bytes;
 use curve25519_dalek::MontgomeryPoint;
 use lanternfold_scheme::Query;
 use rustls::crypto::aws_lc_rs::hpke::DH_KEM_X25519_HKDF_SHA256_AES_128 as HPKE;
-use rustls::crypto::hpke::{EncapsulatedSecret, Hpke, HpkePublicKey};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use rustls::crypto::hpke::{EncapsulatedSecret, Hpke, HpkePrivateKey, HpkePublicKey};
+use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::trust::Digest;
 use crate::trust::encoding::{Malformed, hexadecimal, shown_as_hexadecimal};
+use crate::trust::{Digest, KeyTag};
 
-const PURPOSE: &[u8] = b"lanternfold query 3";
+const FOR_A_QUERY: &[u8] = b"lanternfold query 3";
+const FOR_A_KEY: &[u8] = b"lanternfold opening key 1";
 
 /// A share's public X25519 key.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -24,9 +25,11 @@ pub struct SealingKey(#[serde(with = "hexadecimal")] [u8; 32]);
 
 shown_as_hexadecimal!(SealingKey);
 
-/// A share's secret X25519 key.
-#[derive(Clone)]
-pub struct OpeningKey(Zeroizing<[u8; 32]>);
+/// A share's secret X25519 key. It cannot be cloned or stored, and dropping it erases it.
+pub struct OpeningKey {
+    public: SealingKey,
+    secret: HpkePrivateKey,
+}
 
 /// A secret that travels inside one sealed query. With the query's aim, it gives the [`Mask`].
 pub struct MaskSeed(Zeroizing<[u8; 16]>);
@@ -38,11 +41,17 @@ pub struct Mask(hmac::Key);
 pub type MaskNonce = [u8; 12];
 
 impl SealingKey {
-    /// Whether some secret key has this public half. Nothing can be sealed to a point of low order, and any other that
-    /// fails here may be a sound key in disguise.
-    pub fn is_sound(&self) -> bool {
-        let point = MontgomeryPoint(self.0).to_edwards(0);
-        point.is_some_and(|point| point.to_montgomery().0 == self.0 && point.is_torsion_free())
+    /// Stands for a key that is not known. Nothing can be sealed to it.
+    pub const NONE: Self = Self([0; 32]);
+
+    /// The key that a query says it is sealed to.
+    pub fn named_in(sealed: &[u8]) -> Self {
+        sealed.first_chunk().map_or(Self::NONE, |&key| Self(key))
+    }
+
+    /// Its first bytes.
+    pub fn tag(&self) -> KeyTag {
+        *self.0.first_chunk().expect("a tag is shorter than a key")
     }
 
     /// Seals `query` so that it opens only with the same `context`. For a key of low order the result is empty: that
@@ -50,35 +59,54 @@ impl SealingKey {
     pub fn seal(&self, context: &[u8], query: &Query) -> (Bytes, MaskSeed) {
         let seed = MaskSeed(Zeroizing::new(rand::random()));
         let plain = Zeroizing::new([&seed.0[..], query.as_bytes()].concat());
-        let sealed = HPKE.seal(&[PURPOSE, context].concat(), b"", &plain, &HpkePublicKey(self.0.into()));
-        (sealed.map_or(Bytes::new(), |(sender, sealed)| [sender.0, sealed].concat().into()), seed)
+        (self.encrypt(&[FOR_A_QUERY, context].concat(), &plain), seed)
+    }
+
+    /// Seals a secret key for another server. TLS would hide it too, but would leave copies in buffers that nobody erases.
+    pub fn wrap(&self, secret: &OpeningKey) -> Bytes {
+        self.encrypt(FOR_A_KEY, secret.secret.secret_bytes())
+    }
+
+    fn encrypt(&self, info: &[u8], plain: &[u8]) -> Bytes {
+        let sealed = HPKE.seal(info, b"", plain, &HpkePublicKey(self.0.into()));
+        sealed.map_or(Bytes::new(), |(sender, sealed)| [&self.0[..], &sender.0, &sealed].concat().into())
     }
 }
 
 impl OpeningKey {
-    /// A new random key.
+    /// A new random key. It is not drawn from `rand`, whose generator's state gives away what it has lately drawn.
     pub fn generate() -> Self {
-        Self::from_seed(rand::random())
+        let (public, secret) = HPKE.generate_key_pair().expect("the system has randomness");
+        Self { public: SealingKey::named_in(&public.0), secret }
     }
 
     /// The key that follows from these secret bytes.
-    pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(Zeroizing::new(seed))
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        Self { public: SealingKey(MontgomeryPoint::mul_base_clamped(*seed).0), secret: seed.to_vec().into() }
     }
 
     /// The key that queries are sealed to.
     pub fn public(&self) -> SealingKey {
-        SealingKey(MontgomeryPoint::mul_base_clamped(*self.0).0)
+        self.public
     }
 
     /// Opens a query that was sealed for this `context`.
     pub fn open(&self, context: &[u8], sealed: &[u8]) -> Result<(Query, MaskSeed), Malformed> {
-        let (sender, sealed) = sealed.split_at_checked(32).ok_or(Malformed)?;
-        let (sender, info) = (EncapsulatedSecret(sender.into()), [PURPOSE, context].concat());
-        let plain = HPKE.open(&sender, &info, b"", sealed, &self.0.to_vec().into());
-        let plain = Zeroizing::new(plain.map_err(|_| Malformed)?);
+        let plain = self.decrypt(&[FOR_A_QUERY, context].concat(), sealed)?;
         let (seed, query) = plain.split_first_chunk().ok_or(Malformed)?;
         Ok((query.to_vec().into(), MaskSeed(Zeroizing::new(*seed))))
+    }
+
+    /// Opens what [`SealingKey::wrap`] made.
+    pub fn unwrap(&self, wrapped: &[u8]) -> Result<Self, Malformed> {
+        Ok(Self::from_seed(self.decrypt(FOR_A_KEY, wrapped)?[..].try_into().map_err(|_| Malformed)?))
+    }
+
+    fn decrypt(&self, info: &[u8], sealed: &[u8]) -> Result<Zeroizing<Vec<u8>>, Malformed> {
+        let sealed = sealed.strip_prefix(&self.public.0).ok_or(Malformed)?;
+        let (sender, sealed) = sealed.split_at_checked(32).ok_or(Malformed)?;
+        let plain = HPKE.open(&EncapsulatedSecret(sender.into()), info, b"", sealed, &self.secret);
+        plain.map(Zeroizing::new).map_err(|_| Malformed)
     }
 }
 
@@ -125,18 +153,6 @@ fn add_keystream_of_gcm(key: &[u8], bytes: &mut [u8]) {
     _ = tag.expect("AES-GCM takes 64 GiB");
 }
 
-impl Serialize for OpeningKey {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        hexadecimal::serialize(&self.0, serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for OpeningKey {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        hexadecimal::deserialize(deserializer).map(Self::from_seed)
-    }
-}
-
 impl fmt::Debug for OpeningKey {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str("OpeningKey(..)")
@@ -151,7 +167,7 @@ mod tests {
     fn no_two_queries_have_one_ephemeral_key() {
         let key = OpeningKey::generate().public();
         let [one, other] = [b"0", b"0"].map(|share| key.seal(share, &vec![0; 16].into()).0);
-        assert!(one[..32] != other[..32] && one[48..64] != other[48..64]);
+        assert!(one[32..64] != other[32..64] && one[80..96] != other[80..96]);
     }
 
     #[test]

@@ -15,7 +15,7 @@ use lanternfold_protocol::{Members, Peer, offload};
 use lanternfold_scheme::{Fingerprint, Fingerprinter, Fingerprints};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Probe, seal_all};
+use super::{Keys, Probe, seal_all};
 use crate::Relay;
 
 /// An examination does without the servers that take longer than this. It is the wait of a full queue, and a little.
@@ -91,8 +91,8 @@ impl Relay {
 
     async fn answers_rightly(&self, members: &Members, server: &Arc<Peer>) -> Option<bool> {
         let ((cell, share), head) = (members.roster.cell_and_share(&server.node.key)?, self.status.lock().head?);
-        let case = Case::new(self.prepare_probe(head, Span::Documents).await.ok()?, cell.slice);
-        let answer = case.ask(vec![(share, server)], 0).await.pop()?;
+        let case = Case::new(self.prepare_probe(head, Span::Documents, self.own_keys()).await.ok()?, cell.slice);
+        let answer = case.ask(vec![(share, server)], self.own_keys(), 0).await.pop()?;
         Some(self.examine(&case, &[answer], 1).await?.is_empty())
     }
 
@@ -101,7 +101,9 @@ impl Relay {
         let members = &case.probe.members;
         let doubtful = |&cell: &usize| members.cells[cell].iter().filter(|peer| peer.health().is_doubtful()).count();
         let cell = &members.cells[self.cells(members, case.slice).into_iter().min_by_key(doubtful)?];
-        let rounds = join_all((0..rounds).map(|round| case.ask(cell.iter().enumerate().collect(), round))).await;
+        let rounds =
+            join_all((0..rounds).map(|round| case.ask(cell.iter().enumerate().collect(), self.own_keys(), round)))
+                .await;
         members.roster.scheme.wrong_answers(answers, &rounds)
     }
 }
@@ -115,12 +117,12 @@ impl Case {
     }
 
     /// Sends each of these shares' servers the query that share number `round` had in the probe.
-    async fn ask(&self, servers: Vec<(usize, &Arc<Peer>)>, round: usize) -> Fingerprints {
+    async fn ask(&self, servers: Vec<(usize, &Arc<Peer>)>, keys: Keys, round: usize) -> Fingerprints {
         let (scheme, probe) = (self.probe.members.roster.scheme, self.probe.clone());
         let seal = move || {
             // The query is finished already, and an aim of zeros leaves it as it is.
             let (same, aim) = (repeat_n(&probe.first_queries[round], scheme.servers), vec![0; probe.queries.aim.len()]);
-            seal_all(&probe.members, probe.queries.head, probe.queries.span, same, aim.into())
+            seal_all(&probe.members, &keys, probe.queries.head, probe.queries.span, same, aim.into())
         };
         let (Aimed { head, sealed, aim, span }, masks) = offload(seal).await;
         let call = async |(share, server): (usize, &Arc<Peer>)| {

@@ -4,10 +4,11 @@
 //! empty slot, and checks those. A liar will spare every query that it can tell is one of these *probes*, so a probe
 //! takes the very path of a reader's retrieval, and comes in two kinds that between them look like any:
 //!
-//! - A *twin* leaves together with a reader's retrieval, with the same head and span, and the same claim on the queue. A coin says
+//! - A *twin* leaves together with a reader's retrieval, with the same head, span, keys and claim on the queue. A coin says
 //!   which goes first.
 //! - *Lone* probes come at random times. With a pin of their own they replay what went with some reader's pin: as many
-//!   queries of the same span, as long after its start or its end, and as many snapshots behind.
+//!   queries of the same span, as long after its start or its end, and as many snapshots behind. A server sees which key a query is
+//!   sealed to, and could give this relay one that readers do not use. So every other visit takes the last reader's keys.
 //!
 //! [`pace`] says when to probe, [`examine`] finds out who lied, and [`exclusions`] says for how long they are left out.
 
@@ -16,6 +17,7 @@ mod exclusions;
 mod pace;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,7 +29,7 @@ use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Ask, GetStatus, PinRound};
 use lanternfold_protocol::queries::{Aimed, Span, digest_of_aim, seal};
 use lanternfold_protocol::timing::READER_DEADLINE;
-use lanternfold_protocol::trust::{Mask, PublicKey};
+use lanternfold_protocol::trust::{Mask, PublicKey, SealingKey};
 use lanternfold_protocol::{Account, AccountId, Members, Peer, Refusal, offload};
 use lanternfold_scheme::Query;
 use parking_lot::Mutex;
@@ -45,9 +47,15 @@ const HINT_PAUSE: Duration = Duration::from_secs(1);
 pub(crate) struct Probes {
     pub pace: Mutex<Pace>,
     exclusions: Mutex<Exclusions>,
+    /// What the last retrieval that was answered was sealed to.
+    readers_keys: Mutex<Option<Keys>>,
+    is_readers_turn: AtomicBool,
     /// Held during an examination, so that a cell in which everyone answers wrongly is not flooded with them.
     examining: tokio::sync::Mutex<()>,
 }
+
+/// One for each share.
+type Keys = Arc<[SealingKey]>;
 
 /// One probe's queries, ready to send.
 struct Probe {
@@ -60,7 +68,13 @@ struct Probe {
 
 impl Probes {
     pub fn new(seed: [u8; 32]) -> Self {
-        Self { pace: Mutex::new(Pace::new(seed)), exclusions: Mutex::default(), examining: Default::default() }
+        Self {
+            pace: Mutex::new(Pace::new(seed)),
+            exclusions: Mutex::default(),
+            readers_keys: Mutex::default(),
+            is_readers_turn: AtomicBool::default(),
+            examining: Default::default(),
+        }
     }
 }
 
@@ -88,9 +102,12 @@ impl Relay {
         claim: Claim<AccountId>,
     ) -> Result<Vec<Gathered>, Refusal> {
         let (head, span) = (queries.head, queries.span);
+        let keys: Keys = queries.sealed.iter().map(|sealed| SealingKey::named_in(sealed)).collect();
         let (timing, twin_goes_first) = self.probes.pace.lock().note_reader(&head, span);
         let twin = match twin_goes_first.filter(|_| !self.is_personal) {
-            Some(_) => timeout(TWIN_LIMIT, self.prepare_probe(head, span)).await.ok().and_then(Result::ok),
+            Some(_) => {
+                timeout(TWIN_LIMIT, self.prepare_probe(head, span, keys.clone())).await.ok().and_then(Result::ok)
+            }
             None => None,
         };
         let relay = self.clone();
@@ -106,7 +123,10 @@ impl Relay {
                 gathered.await
             }
         };
-        gathered.inspect(|_| self.probes.pace.lock().learn(timing))
+        gathered.inspect(|_| {
+            self.probes.pace.lock().learn(timing);
+            *self.probes.readers_keys.lock() = Some(keys);
+        })
     }
 
     async fn send_lone_probes(&self) {
@@ -139,7 +159,16 @@ impl Relay {
     async fn prepare_visit(&self, visit: &[Timing], pinned: Option<Head>) -> Result<Vec<Probe>, Refusal> {
         self.probes.pace.lock().forget_void_heads(&self.membership.members().roster);
         let heads = self.probes.pace.lock().heads_for(visit, pinned).ok_or(Refusal::Behind)?;
-        try_join_all(heads.into_iter().zip(visit).map(|(head, timing)| self.prepare_probe(head, timing.span))).await
+        let keys = self.probes.readers_keys.lock().clone().filter(|_| self.probes.is_readers_turn.fetch_not(Relaxed));
+        let keys = keys.unwrap_or_else(|| self.own_keys());
+        try_join_all(
+            heads.into_iter().zip(visit).map(|(head, timing)| self.prepare_probe(head, timing.span, keys.clone())),
+        )
+        .await
+    }
+
+    fn own_keys(&self) -> Keys {
+        self.keys.lock().by_share(&self.membership.members()).into()
     }
 
     async fn send_visit(&self, visit: &[Timing], probes: Vec<Probe>, from: Instant) {
@@ -151,11 +180,11 @@ impl Relay {
     }
 
     /// To as few servers as can lie, these queries are like any others, and they touch every byte of a shard.
-    async fn prepare_probe(&self, head: Head, span: Span) -> Result<Probe, Refusal> {
+    async fn prepare_probe(&self, head: Head, span: Span, keys: Keys) -> Result<Probe, Refusal> {
         let members = self.membership.members();
         members.verify(&head)?;
         let stripes = span.stripes(&*self.manifest(&Account::own(), head.id).await?);
-        Ok(offload(move || Probe::new(members, head, span, stripes)).await)
+        Ok(offload(move || Probe::new(members, &keys, head, span, stripes)).await)
     }
 
     async fn send_probe(&self, probe: Probe, claim: Claim<AccountId>) -> Result<(), Refusal> {
@@ -186,7 +215,7 @@ impl Relay {
 
 impl Probe {
     /// Aimed at the empty stripe after the last.
-    fn new(members: Arc<Members>, head: Head, span: Span, stripes: usize) -> Self {
+    fn new(members: Arc<Members>, keys: &[SealingKey], head: Head, span: Span, stripes: usize) -> Self {
         let scheme = members.roster.scheme;
         let (prepared, pads) = scheme.prepare_bundle(span.slots(), Ask::stripes(stripes), &mut rand::rng());
         let aim = Bytes::from(scheme.aim_bundle(pads, &vec![scheme.slot(stripes, 0); span.slots()]));
@@ -195,7 +224,7 @@ impl Probe {
             Query::joined(&finished.expect("the aim fits its queries"))
         };
         let first_queries = (0..scheme.examination_rounds()).map(finish).collect();
-        let (queries, masks) = seal_all(&members, head, span, &prepared, aim);
+        let (queries, masks) = seal_all(&members, keys, head, span, &prepared, aim);
         Self { members, queries, first_queries, masks }
     }
 }
@@ -203,13 +232,13 @@ impl Probe {
 /// Seals one prepared query to each share, and returns the masks that the answers will wear.
 fn seal_all<'a>(
     members: &Members,
+    keys: &[SealingKey],
     head: Head,
     span: Span,
     prepared: impl IntoIterator<Item = &'a Query>,
     aim: Bytes,
 ) -> (Aimed, Vec<Mask>) {
     let aimed = digest_of_aim(head.id, span, &aim);
-    let sealed = prepared.into_iter().enumerate().map(|(share, query)| seal(members, share, query));
-    let (sealed, masks) = sealed.map(|(sealed, seed)| (sealed, seed.mask(&aimed))).unzip();
-    (Aimed { head, sealed, aim, span }, masks)
+    let (sealed, seeds) = seal(&members.library, keys, prepared);
+    (Aimed { head, sealed, aim, span }, seeds.iter().map(|seed| seed.mask(&aimed)).collect())
 }

@@ -85,7 +85,7 @@ impl HostileRelay {
                 let head = *self.first_news.lock().get_or_insert(news.head);
                 GetNews::reply(Ok(News { head, manifests: Page(Vec::new()), is_parked: dice::one_in(2), ..news }))
             }
-            Request::Pin(Pin(nonce)) => {
+            Request::Pin(Pin { nonce, .. }) => {
                 let mut rounds = self.rounds.lock();
                 rounds.push(decode(&truth)?);
                 if !has(Trick::Equivocate) {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::{Answer, Ask};
-use lanternfold_protocol::queries::{digest_of_aim, seal};
+use lanternfold_protocol::queries::digest_of_aim;
 use lanternfold_protocol::trust::Mask;
 use lanternfold_scheme::{Query, Widths};
 use rand_distr::{Distribution, Exp};
@@ -128,7 +128,7 @@ fn make(stage: &Stage) -> (Ask, Key) {
 
     let slot = scheme.slot(rand::random_range(0..stripes), 0);
     let (prepared, pads) = scheme.prepare(Ask::stripes(stripes), &mut rand::rng());
-    let (sealed, seed) = seal(&stage.relay, 0, &prepared[0]);
+    let (sealed, seed) = stage.sealing_key.seal(&Ask::context(&stage.relay.library, 0), &prepared[0]);
     let aim = scheme.aim(pads, slot);
     let mask = seed.mask(&digest_of_aim(head.id, Default::default(), &aim));
     let query = scheme.finish(0, &prepared[0], &aim, Ask::stripes(stripes)).expect("the lengths are the scheme's own");

@@ -15,7 +15,7 @@ use lanternfold_net::transport::{Dialer, bind, serve};
 use lanternfold_protocol::catalog::{Attempt, Catalog, Commit, Head, Manifest};
 use lanternfold_protocol::messages::{Call, GetStatus, Publish, Request, Stage as StageCommit, State, Status};
 use lanternfold_protocol::trust::encoding::encode;
-use lanternfold_protocol::trust::{Role, Signed, SigningKey};
+use lanternfold_protocol::trust::{Role, SealingKey, Signed, SigningKey};
 use lanternfold_protocol::{AccessControl, Account, Members, Membership, Refusal, Service};
 use lanternfold_scheme::Scheme;
 use lanternfold_server::store::{File, head_file, piece_file};
@@ -30,6 +30,8 @@ use crate::shard::{Summaries, Summariser};
 pub struct Stage {
     /// The library as the relay sees it. The real server is share 0 of cell 0.
     pub relay: Arc<Members>,
+    /// A run is shorter than the key lasts.
+    pub sealing_key: SealingKey,
     pub summariser: Summariser,
     pub server: ServerProcess,
     librarian: Arc<Members>,
@@ -91,6 +93,7 @@ impl Stage {
         let [.., relay, librarian] = &keys[..] else { unreachable!("both were enlisted") };
         let mut stage = Self {
             relay: membership(relay)?.members(),
+            sealing_key: SealingKey::NONE,
             summariser,
             server: ServerProcess { child, monitor },
             librarian: membership(librarian)?.members(),
@@ -102,6 +105,8 @@ impl Stage {
             ensure!(stage.server.child.try_wait()?.is_none(), "the server did not start");
             sleep(Duration::from_millis(50)).await;
         }
+        let offer = stage.relay.cells[0][0].call(GetStatus).await?.sealing_key;
+        stage.sealing_key = offer.expect("a server that is ready offers a key").issue.key;
         crate::load::ask_once(&stage).await?;
         eprintln!("the server first answered after {:.1?}", started.elapsed());
         Ok(stage)

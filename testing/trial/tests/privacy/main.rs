@@ -3,6 +3,7 @@
 mod long;
 mod planted;
 mod relay;
+mod theft;
 
 use std::path::Path;
 use std::process::Command;

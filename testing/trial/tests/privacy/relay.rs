@@ -31,8 +31,9 @@ fn behind_a_relay_servers_do_not_learn_which_reader_asked() {
             let (mut queries, mut recognised) = (0, 0);
             for _ in 0..20 {
                 let (events, _) = visit(stage, &bench, Move::pass);
-                let nonce =
-                    |event: &Event| if let Request::Pin(Pin(nonce)) = event.request()? { Some(*nonce) } else { None };
+                let nonce = |event: &Event| {
+                    if let Request::Pin(Pin { nonce, .. }) = event.request()? { Some(*nonce) } else { None }
+                };
                 let nonces: Vec<_> = events.iter().filter_map(nonce).collect();
                 for event in events.iter().filter(|event| event.post != Post::Relay) {
                     let fell_back = event.caller == key && event.at - events[0].at > LEAST_SILENCE;

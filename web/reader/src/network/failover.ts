@@ -176,7 +176,7 @@ async function persist<T>(context: Context, attempt: Attempt, steps: Steps<T>): 
       if (signal.aborted) return undefined;
       if (error instanceof Overtaken) return void attempt.reach("overtaken");
       const reason = error instanceof Afresh ? undefined : reasonOf(error);
-      if (!reason || reason.kind === "expired") {
+      if (!reason || reason.kind === "expired" || reason.kind === "unknown-key") {
         if (tries > 0 && attempt.elapsed > AFRESH_LIMIT_MS) refusal = { kind: "broken" };
         else await sleep(10 * tries);
       } else if (reason.kind === "throttled" && tries < 4) {

@@ -9,6 +9,7 @@
 import { type Manifest, openChain } from "../catalog/manifest.ts";
 import type { Need, PreparedSet } from "../handover.ts";
 import { type Bytes, check, equal, Malformed } from "../protocol/bytes.ts";
+import { SealingKeys } from "../protocol/keys.ts";
 import { GetNews, type Head, Prepare } from "../protocol/messages.ts";
 import { isOverload, Refused } from "../protocol/refusal.ts";
 import { isValidHead, type Roster } from "../protocol/roster.ts";
@@ -24,6 +25,8 @@ const LONGEST_BACK_OFF = 16;
 const CALL_LIMIT_MS = 4400;
 /** For so long after a pin has shown our roster to be the newest, an aim may leave before the next pin has come. */
 const PIN_LIFETIME_MS = 300_000;
+/** A key that was still offered at the last pin outlasts a set that is sealed to it by this much. */
+const PREPARED_LIFETIME_MS = 3_000_000;
 const LONGEST_UNANSWERED_MS = 1500;
 /** A relay that refuses or loses every set must not be able to keep us uploading. */
 const BETWEEN_PARKINGS_MS = 5000;
@@ -54,6 +57,8 @@ class Moment {
 interface Ready extends PreparedSet {
   roster: Roster;
   side: number;
+  keys: SealingKeys;
+  made: Moment;
   /** The last try at leaving it with a relay, and what that relay said last. */
   parking?: { relay: Front; triedAt: number; isKept: boolean };
 }
@@ -61,6 +66,8 @@ interface Ready extends PreparedSet {
 export class Following {
   /** Retrievals that are under way. They need the line more than the next set does. */
   retrievals = 0;
+  /** As the last pin left them. */
+  keys = new SealingKeys();
   readonly #membership: Membership;
   readonly #relays: Relays;
   readonly #follower: Follower;
@@ -116,6 +123,13 @@ export class Following {
   /** A pin that was begun `at` has shown `roster` to be the newest. */
   notePinned(roster: Roster, at: Moment) {
     [this.#pinned, this.#unanswered] = [{ roster, at }, undefined];
+  }
+
+  /** Whether the set at hand is too old, or more than `tolerated` shares have lost the keys that it is sealed to. */
+  isSetStale(keys: SealingKeys, tolerated: number): boolean {
+    const ready = this.#ready;
+    if (!ready) return false;
+    return ready.made.age >= PREPARED_LIFETIME_MS || keys.lostSince(this.#membership.roster, ready.keys) > tolerated;
   }
 
   /** The secret half has aimed the set with this id, and has no other waiting. Returns whether `relay` has it. */
@@ -200,12 +214,19 @@ export class Following {
     const [{ roster, quiet }, index] = [this.#membership, this.#follower.index()];
     if (!index || this.retrievals > 0 || quiet.until > now()) return;
     const side = sideOf(roster.scheme, index.stripes);
-    if (this.#ready?.roster === roster && this.#ready.side === side) return;
-    this.#ready = { ...(await this.#follower.prepareAhead(needOf(roster, index.stripes))), roster, side };
+    if (this.#ready?.roster === roster && this.#ready.side === side && !this.isSetStale(this.keys, 0)) return;
+    const [keys, made] = [this.keys, new Moment()];
+    this.#ready = {
+      ...(await this.#follower.prepareAhead(needOf(roster, keys, index.stripes))),
+      roster,
+      side,
+      keys,
+      made,
+    };
   }
 }
 
-export function needOf({ library, version, scheme, shares }: Roster, stripes: number, span: Span = "documents"): Need {
-  const sealingKeys = shares.map(({ sealingKey }) => sealingKey);
+export function needOf(roster: Roster, keys: SealingKeys, stripes: number, span: Span = "documents"): Need {
+  const [{ library, version, scheme }, sealingKeys] = [roster, keys.byShare(roster)];
   return { library, roster: version, scheme, sealingKeys, span, side: sideOf(scheme, stripes) };
 }

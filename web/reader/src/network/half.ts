@@ -13,6 +13,7 @@ import { MOST_PARTS, pack } from "../catalog/packing.ts";
 import { ReaderError } from "../error.ts";
 import type { Answered, Handover, Order } from "../handover.ts";
 import { type Bytes, check, Malformed, randomBytes } from "../protocol/bytes.ts";
+import type { SealingKeys } from "../protocol/keys.ts";
 import { GetSurvey, type Head, isSame, Pin, Retrieve } from "../protocol/messages.ts";
 import type { Fold, Packed, Queries, Change as Edit } from "../protocol/messages.ts";
 import { Refused, refused } from "../protocol/refusal.ts";
@@ -68,6 +69,8 @@ export type News = { about: About } | { progress: Progress } | { renewed: Renewe
 interface Snapshot {
   head: Head;
   index: Index;
+  /** Each attempt has its own, so that one relay's old keys do not spoil an attempt through another. */
+  keys: SealingKeys;
 }
 
 /** All that this half knows of what the caller wants. */
@@ -324,7 +327,7 @@ export class NetworkHalf {
 
   /** One try, by one relay. */
   async #retrieveBy(attempt: Attempt, wanted: Wanted): Promise<Answered[]> {
-    const followed = attempt.isFirst && this.#following.isCurrent ? this.#snapshot() : undefined;
+    const followed = attempt.isFirst && this.#following.isCurrent ? this.#snapshot(this.#following.keys) : undefined;
     if (!followed) return this.#query(attempt, await this.#pinFirst(attempt), wanted, attempt.signal);
 
     // The replies are used only if the pin admits their snapshot. Whether it does depends on no name.
@@ -350,7 +353,7 @@ export class NetworkHalf {
     const head = await this.#raise(admitted);
     await this.#catchUp(attempt, "index", head);
     // Another operation may have moved the index on, and then its head serves as well as ours.
-    const snapshot = this.#snapshot();
+    const snapshot = this.#snapshot(pin.keys);
     if (!snapshot || now() - pinnedAt > LONG_CATCH_UP_MS) throw new Afresh();
     if (!isSame(snapshot.head.id, head.id)) await this.#raise(snapshot.head);
     return snapshot;
@@ -363,25 +366,27 @@ export class NetworkHalf {
   }
 
   /** The index as it is now, if its head is known. It changes in place, and all slots must be found in the same one. */
-  #snapshot(): Snapshot | undefined {
+  #snapshot(keys: SealingKeys): Snapshot | undefined {
     const head = this.#indexed;
     if (!head || !isSame(head.id, this.#mirrors.index.id!)) return undefined;
-    return { head, index: (this.#frozen ??= structuredClone(this.#index!)) };
+    return { head, keys, index: (this.#frozen ??= structuredClone(this.#index!)) };
   }
 
   /** For each slot, has the secret half aim a set of queries, and sends it. */
   async #query(attempt: Attempt, snapshot: Snapshot, { retrieval, slots, switched }: Wanted, outer: AbortSignal) {
     const [{ relay }, { roster, identity }] = [attempt, this.#membership];
-    const [{ head }, span] = [snapshot, switched === undefined ? "documents" : "blocks"] as const;
+    const [{ head, keys }, span] = [snapshot, switched === undefined ? "documents" : "blocks"] as const;
     const index = switched === undefined ? snapshot.index : blocksAt(roster.scheme, snapshot, switched);
-    const order = { ...needOf(roster, index.stripes, span), retrieval, snapshot: head.id };
+    const order = { ...needOf(roster, keys, index.stripes, span), retrieval, snapshot: head.id };
     const fetch = async (part: number, signal: AbortSignal): Promise<Answered> => {
       const { set, id, sealed, aim } = await this.#delay.aim((): Order => {
         if (signal.aborted) throw refused("unreachable");
         if (span === "blocks") return { ...order, part, index };
         const isKnown = this.#handedOver === index;
         this.#handedOver = index;
-        return { ...order, part, index: isKnown ? undefined : index };
+        // Liars could otherwise spoil every set, by changing their keys.
+        const isWaitingSetStale = this.#following.isSetStale(keys, roster.scheme.colluders);
+        return { ...order, part, isWaitingSetStale, index: isKnown ? undefined : index };
       });
       const send = (queries: Queries) =>
         relay.call(Retrieve, { head, queries, aim, span, timeLeftMs: attempt.timeLeftMs }, signal);
@@ -412,11 +417,12 @@ export class NetworkHalf {
     return mirror.id.number >= head.id.number;
   }
 
-  /** What a quorum of servers attest to now, under the roster that we hold. */
-  async #pin(attempt: Attempt): Promise<VerifiedPin> {
+  /** What a quorum of servers attest to now, under the roster that we hold, and the keys as this relay has them. */
+  async #pin(attempt: Attempt): Promise<VerifiedPin & { keys: SealingKeys }> {
     const [{ relay, signal }, { roster }, nonce] = [attempt, this.#membership, randomBytes(16)];
     const began = this.#following.beginPin();
-    const round = await relay.call(Pin, nonce, signal);
+    const known = this.#following.keys;
+    const round = await relay.call(Pin, { nonce, keys: known.tags(roster) }, signal);
 
     // If more than can lie say that there is a newer roster, it is so. It may replace stolen keys, so a relay that
     // withholds it must get no query sealed to the old ones.
@@ -432,10 +438,11 @@ export class NetworkHalf {
       throw error instanceof Malformed && isDated ? new Afresh() : error;
     });
     this.#relays.notePin(began.age);
+    const keys = (this.#following.keys = await known.with(roster, round.keys));
     this.#following.notePinned(roster, began);
     attempt.notePinned();
     if (isVoid(this.#membership.roster, pin.head)) throw new Afresh();
-    return pin;
+    return { ...pin, keys };
   }
 
   /** Brings a part of the catalog up to `head`, or finds it there or beyond. */

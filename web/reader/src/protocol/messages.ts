@@ -40,7 +40,15 @@ export type Head = Of<typeof Head>;
 
 export const Load = struct({ waitMs: uint, crowded: bool });
 const Attestation = struct({ share: uint, head: Head, settled: uint, roster: uint, load: Load, signature });
-export const PinRound = struct({ nonces: list(fixed(16)), cell: uint, attestations: list(Attestation, 256) });
+export const Issue = struct({ key, series: fixed(8), roster: uint });
+const KeyOffer = struct({ issue: Issue, cell: uint, signature });
+export type KeyOffer = Of<typeof KeyOffer>;
+export const PinRound = struct({
+  nonces: list(fixed(16)),
+  cell: uint,
+  attestations: list(Attestation, 256),
+  keys: list(struct({ share: uint, offer: KeyOffer }), 256),
+});
 export type PinRound = Of<typeof PinRound>;
 
 /** A relay's fold of masked sums, and step by step whose they were. */
@@ -67,6 +75,8 @@ export const Status = struct({
   retrievals: uint,
   liars: list(key, 256),
   reachesServers: bool,
+  sealingKey: option(KeyOffer),
+  oldestKeySeconds: uint,
   trouble: option(string),
   build: string,
   wire: Versions,
@@ -110,6 +120,7 @@ export const Refusal = variants({
   incompatible: struct({ node: Versions, caller: Versions }),
   "timed-out": nothing,
   "other-librarian": nothing,
+  "unknown-key": nothing,
 });
 
 export const Voucher = variants({
@@ -159,7 +170,7 @@ export const Write = call(
   struct({ id: fixed(16), after: uint, name: string, change: Change, isProvisional: bool }),
   struct({ snapshot: uint, existed: bool }),
 );
-export const Pin = call(12, fixed(16), PinRound);
+export const Pin = call(12, struct({ nonce: fixed(16), keys: list(fixed(4)) }), PinRound);
 export type Queries = Of<typeof Queries>;
 const Queries = variants({ enclosed: struct({ sealed: list(bytes) }), parked: struct({ id: fixed(16) }) });
 export const Span = oneOf(["documents", "blocks"]);

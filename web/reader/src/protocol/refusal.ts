@@ -41,6 +41,8 @@ export function errorOf(reason: Reason): ReaderError {
       return unavailable("the servers have lost a snapshot that was committed; tell the library's tenant");
     case "expired":
       return unavailable("the snapshot has expired");
+    case "unknown-key":
+      return unavailable("the servers' keys have changed; try again");
     case "retired":
       return unavailable("the servers that this device knows of have been retired; ask for the newest roster");
     case "stalling":

@@ -40,7 +40,7 @@ const Roster = struct({
   longDocuments: bool,
   settlingMs: uint,
   keeping: struct({ seconds: uint, bytes: uint }),
-  shares: list(struct({ operator: string, sealingKey: key })),
+  shares: list(struct({ operator: string, keysSince: uint })),
   cells: list(struct({ id: uint, slice: uint, since: uint, servers: list(Node) })),
   relays: list(Node),
   librarians: list(Node),
@@ -64,7 +64,7 @@ export async function openRoster(library: Bytes, signed: Signed): Promise<Roster
   check(!roster.isDraft && eraOf(version) === era(roster.charters) && (roster.endorsement?.since ?? 0) <= version);
   check(shares.length === scheme.servers && cells.every((cell) => cell.servers.length === scheme.servers));
   check(scheme.colluders > 0 && scheme.servers + scheme.seats <= 256 && (scheme.axes === 1 || scheme.axes === 2));
-  const keys = [...cells.flatMap((cell) => cell.servers.map(({ key }) => key)), ...shares.map((it) => it.sealingKey)];
+  const keys = cells.flatMap((cell) => cell.servers.map(({ key }) => key));
   check(new Set(keys.map(hex)).size === keys.length);
   const sharesOf = (operator: string) => shares.filter((share) => share.operator === operator).length;
   check(roster.test || shares.every(({ operator }) => sharesOf(operator) <= scheme.colluders));

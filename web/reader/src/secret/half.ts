@@ -90,7 +90,7 @@ export class SecretHalf implements Handover {
     const isForDocuments = order.span === "documents";
     const [index, ahead] = isForDocuments ? [order.index ?? this.#index!, this.#ahead] : [order.index!, undefined];
     if (isForDocuments) [this.#index, this.#ahead] = [index, undefined];
-    const fits = ahead?.need.roster === order.roster && ahead.need.side === order.side;
+    const fits = ahead?.need.roster === order.roster && ahead.need.side === order.side && !order.isWaitingSetStale;
     const { prepared, secrets } = fits ? ahead : await makeSet(order);
     this.#empty ??= await emptyDigest(order.scheme);
     const set = this.#retrieval(order.retrieval).sets.push({ order: { ...order, index }, ...secrets }) - 1;

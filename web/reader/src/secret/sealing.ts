@@ -11,14 +11,14 @@ import { answerBytes, interference, type Scheme } from "../scheme/settings.ts";
 
 export const SEED_BYTES = 16;
 
-const SUITE = new CipherSuite<CryptoKey>(KEM_DHKEM_X25519_HKDF_SHA256, KDF_HKDF_SHA256, AEAD_AES_128_GCM);
+export const SUITE = new CipherSuite<CryptoKey>(KEM_DHKEM_X25519_HKDF_SHA256, KDF_HKDF_SHA256, AEAD_AES_128_GCM);
 
 /** Seals one share's prepared query, with the seed of its answers' masks. None of the work involves the name. */
 export async function seal(library: Bytes, share: number, key: Bytes, seed: Bytes, query: Bytes, suite = SUITE) {
   const info = concat([utf8("lanternfold query 3"), library, encode(uint, share)]);
   try {
     const sealed = await suite.Seal(await suite.DeserializePublicKey(key), concat([seed, query]), { info });
-    return concat([sealed.encapsulatedSecret, sealed.ciphertext]);
+    return concat([key, sealed.encapsulatedSecret, sealed.ciphertext]);
   } catch {
     // Nothing can be sealed to a key of low order. That share counts as silent, and the others are still asked.
     return new Uint8Array();

@@ -27,6 +27,7 @@ struct Known {
     json: Value,
     members: Arc<Members>,
     head: Head,
+    keys: SealingKeys,
 }
 
 fn all() -> [Known; 2] {
@@ -52,6 +53,16 @@ fn the_roster_the_credential_and_the_pass_are_signed_as_known() {
         let (relay, until) = (members.roster.relays[0].key, json["pass"]["until_unix_seconds"].as_u64().unwrap());
         let pass = Pass::new(Voucher::Credential(credential), &reader, members.library, relay, until);
         assert_eq!(encode(&pass), bytes(&json["pass"]["bytes"]));
+    }
+}
+
+#[test]
+fn no_known_bad_offer_replaces_a_sealing_key() {
+    for Known { json, members, mut keys, .. } in all() {
+        for bad in list(&json["bad_offers"]) {
+            let (share, offer) = exactly(&bad["offer"]);
+            assert!(keys.take(&members, share, offer).is_err(), "{}", bad["about"]);
+        }
     }
 }
 
@@ -140,10 +151,13 @@ impl Known {
         let json: Value = serde_json::from_str(text).unwrap();
         let (library, roster) = (PublicKey(array(&json["library"])), exactly(&json["roster"]));
         let members = Membership::new(library, roster, Arc::new(NoNetwork), |_| Ok(())).unwrap().members();
-        let PinRound { nonces, pinned } = reply_to(Pin(array(&json["pin"]["nonce"])), &json["pin"]);
+        let mut keys = SealingKeys::default();
+        let pin = Pin { nonce: array(&json["pin"]["nonce"]), keys: keys.tags(&members) };
+        let PinRound { nonces, pinned, keys: offers } = reply_to(pin, &json["pin"]);
+        offers.into_iter().for_each(|(share, offer)| keys.take(&members, share, offer).unwrap());
         let head = verify_pin(&members, &pinned, PinRound::challenge(&nonces)).unwrap().head;
         assert_eq!(head, exactly(&json["head"]));
-        Self { json, members, head }
+        Self { json, members, head, keys }
     }
 
     fn catch_up<P: Part>(&self) -> P {
@@ -185,7 +199,8 @@ impl Known {
     fn fetch(&self, wanted: &Wanted, part: usize, index: Arc<Index>, known: &Value) -> (Opener, Folds) {
         let (head, scheme, limits) = (self.head, self.members.roster.scheme, Limits::of(&self.members.roster));
         let span: Span = wanted.purpose.span();
-        let (narrow, secrets) = (span.narrowed(&scheme).unwrap(), Prepared::new(&self.members, span, 1).secrets);
+        let (narrow, secrets) =
+            (span.narrowed(&scheme).unwrap(), Prepared::new(&self.members, &self.keys, span, 1).secrets);
         assert!(known["stripes"] == Ask::stripes(index.stripes_at(head.id).unwrap().unwrap()));
         let locations = wanted.find(&Order { part, head, index, scheme, narrow, limits, secrets });
 
@@ -202,8 +217,8 @@ impl Known {
     }
 
     fn open_query(&self, known: &Value, share: usize, ask: &Ask) -> Mask {
-        let key = OpeningKey::from_seed(array(&self.json["secrets"]["opening_keys"][share]));
-        assert_eq!(key.public(), self.members.roster.shares[share].sealing_key);
+        let key = OpeningKey::from_seed(&array(&self.json["secrets"]["opening_keys"][share]));
+        assert_eq!(key.public(), self.keys.by_share(&self.members)[share]);
         let (query, mask) = ask.open(&self.members.library, share, &key).unwrap();
         assert_eq!(query.as_bytes(), bytes(&known["prepared"][share]));
         mask

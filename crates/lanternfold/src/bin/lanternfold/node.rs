@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use lanternfold::deploy::local::EtcdSettings;
 use lanternfold::deploy::operator::{self, Duty};
-use lanternfold::deploy::settings::{NodeKeys, NodeSettings, port_of, read_secret_toml};
+use lanternfold::deploy::settings::{NodeSettings, port_of};
 use lanternfold::front::FrontSettings;
 use lanternfold_protocol::trust::{PublicKey, Web};
 
@@ -75,9 +75,6 @@ pub struct Init {
     /// Serve /metrics, /health and /ready here, to anyone who can reach it
     #[arg(long, value_name = "IP:PORT")]
     monitor: Option<SocketAddr>,
-    /// For a share's second or later server: the keys.toml of another of its servers
-    #[arg(long, conflicts_with_all = ["relay", "librarian"], value_name = "FILE")]
-    sibling: Option<PathBuf>,
     /// Keep a librarian's register in etcd, at these members' client URLs [default: in a file]
     #[arg(long, conflicts_with_all = ["relay", "share"], value_delimiter = ',', value_name = "URL,...")]
     etcd: Option<Vec<String>>,
@@ -120,10 +117,6 @@ impl Node {
 impl Init {
     fn run(self) -> Result<()> {
         let port = port_of(&self.address).ok_or_else(|| Failure::bad_input("--address takes HOST:PORT"))?;
-        let opening_of = |file: PathBuf| {
-            let not_a_server = || Failure::bad_input(format!("{} is not a server's keys", file.display()));
-            read_secret_toml::<NodeKeys>(&file)?.opening.ok_or_else(not_a_server)
-        };
         let duty = match self.share {
             Some(share) if share >= self.shares => {
                 let last = self.shares.saturating_sub(1);
@@ -131,7 +124,7 @@ impl Init {
                     "there is no share {share}: they are numbered from 0 to {last}"
                 )));
             }
-            Some(share) => Duty::Server { share, opening: self.sibling.map(opening_of).transpose()? },
+            Some(share) => Duty::Server(share),
             None if self.relay => Duty::Relay,
             None => Duty::Librarian,
         };

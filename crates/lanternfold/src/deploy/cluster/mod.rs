@@ -73,7 +73,7 @@ impl Plan {
         let (tenant, (mut roster, keys)) = (SigningKey::generate(), enlist("Test cluster", self.scheme, &addresses));
         (roster.long_documents, roster.settling_ms) = (self.long_documents, self.settling_ms);
         create_private_folder(dir)?;
-        write_toml(&dir.join("tenant.toml"), &NodeKeys { signing: tenant.clone(), opening: None })?;
+        write_toml(&dir.join("tenant.toml"), &NodeKeys { signing: tenant.clone() })?;
         write_binary(&dir.join("roster"), &hand_out(dir, &tenant, &roster, self.generated)?)?;
 
         let mut parts: BTreeMap<&str, Part> = BTreeMap::new();

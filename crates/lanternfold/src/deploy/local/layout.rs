@@ -124,7 +124,7 @@ async fn create(plan: &Plan, nodes: &[Process], progress: &ProgressBar) -> Resul
     }
     write(&plan.dir.join(UNFINISHED), b"")?;
     let tenant = SigningKey::generate();
-    write_toml(&plan.dir.join(TENANT_KEYS), &NodeKeys { signing: tenant.clone(), opening: None })?;
+    write_toml(&plan.dir.join(TENANT_KEYS), &NodeKeys { signing: tenant.clone() })?;
 
     let (scheme, servers) = (plan.scheme, nodes.iter().filter(|node| node.role == Role::Server).count());
     let addresses: Vec<_> = nodes.iter().map(|node| (node.role, node.address.to_string())).collect();

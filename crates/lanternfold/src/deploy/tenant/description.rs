@@ -103,10 +103,7 @@ impl Description {
         for (id, CellDescription { slice, servers }) in self.cells {
             let (of_cell, servers) = cell(&dir.join(servers), self.scheme.servers)?;
             if let Some(share) = shares.iter().zip(&of_cell).position(|(one, other)| one != other) {
-                bail!(
-                    "share {share} has another operator or sealing key in cell {id}; \
-                     its operator makes a share's further servers with `node init --sibling`"
-                );
+                bail!("share {share} has another operator in cell {id}; one operator runs all the servers of a share");
             }
             shares = of_cell;
             cells.push(Cell { id, slice, since: 1, servers });
@@ -161,12 +158,12 @@ fn cell(folder: &Path, shares: usize) -> Result<(Vec<Share>, Vec<Node>)> {
     let (cards, shown) = (cards(folder, Role::Server)?, folder.display());
     let mut by_share = BTreeMap::new();
     for card in &cards {
-        let (Some(share), Some(sealing_key)) = (card.share.filter(|&share| share < shares), card.sealing_key) else {
-            bail!("in {shown}, the card of {} needs a share below {shares} and a sealing key", card.address);
+        let Some(share) = card.share.filter(|&share| share < shares) else {
+            bail!("in {shown}, the card of {} needs a share below {shares}", card.address);
         };
         // One operator must not pass for two by a capital letter or a space.
         let operator = card.operator.split_whitespace().collect::<Vec<_>>().join(" ").to_lowercase();
-        let is_first = by_share.insert(share, (Share { operator, sealing_key }, node(card))).is_none();
+        let is_first = by_share.insert(share, (Share { operator, keys_since: 0 }, node(card))).is_none();
         ensure!(is_first, "{shown} has two cards for share {share}; remove the old one");
     }
     let missing: Vec<_> = (0..shares).filter(|share| !by_share.contains_key(share)).collect();
@@ -183,8 +180,6 @@ fn cards(folder: &Path, role: Role) -> Result<Vec<Card>> {
         ensure!(is_plain(&card.operator), "{shown} lacks a plain name for its operator");
         ensure!(is_plain(&card.address) && port_of(&card.address).is_some(), "{shown} lacks an address, as HOST:PORT");
         ensure!(card.key.is_sound(), "{shown} has a key that `node init` did not make");
-        let can_be_sealed_to = card.sealing_key.is_none_or(|key| key.is_sound());
-        ensure!(can_be_sealed_to, "{shown} has a sealing key that `node init` did not make");
         Ok(card)
     };
     files_in(folder)?.iter().map(read).collect()

@@ -76,12 +76,16 @@ impl Tenant {
 
         let mut kept = tenant.live_credentials(&old)?;
         let dropped = kept.drain(..kept.len().saturating_sub(MOST_KEPT)).collect();
-        let roster = Roster {
+        let mut roster = Roster {
             charters: tenant.charters.clone(),
             version: tenant.charters.era() * Charters::VERSIONS + 1,
             kept_credentials: kept.iter().map(|record| record.digest).collect(),
             ..old
         };
+        if is_stolen {
+            // The thief's roster may have listed servers of its own, and ours would have given those their keys.
+            roster.shares.iter_mut().for_each(|share| share.keys_since = roster.version);
+        }
 
         // In this order, so that no charter can reach a node before all of its keys are on disk.
         let file = KeyFile::encrypt(tenant.library, tenant.charters.clone(), tenant.key(), &passphrase()?)?;

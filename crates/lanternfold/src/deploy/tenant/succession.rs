@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternfold_protocol::trust::{Cell, Node, Roster, Share};
+use lanternfold_protocol::trust::{Cell, Node, Roster};
 
 use crate::deploy::{BadInput, require};
 
@@ -30,14 +30,13 @@ pub fn follow(published: &[&Roster], mut described: Roster, version: u64) -> Res
         let is_kept = described.cells.iter().any(|cell| cell.slice == slice && cell_of(old, cell.id).is_some());
         require(is_kept, format!("no cell would hold slice {slice}; add the new one first, and retire the old later"))?;
     }
-    // Whoever has held a secret key may have kept it. With a share's, they could open its queries for ever.
-    let (mut sealers, mut servers) = (BTreeMap::new(), BTreeMap::new());
+    for (at, share) in described.shares.iter_mut().enumerate() {
+        let is_new = |cell: &Cell| cell_of(old, cell.id).is_some_and(|was| was.servers[at].key != cell.servers[at].key);
+        share.keys_since = if described.cells.iter().any(is_new) { version } else { old.shares[at].keys_since };
+    }
+    // Whoever has held a server's key may have kept it, and could offer sealing keys of their own with it.
+    let mut servers = BTreeMap::new();
     for roster in published.iter().copied().chain([&described]) {
-        for (share, Share { operator, sealing_key }) in roster.shares.iter().enumerate() {
-            let stays = *sealers.entry(sealing_key).or_insert((share, operator)) == (share, operator);
-            let why = format!("the sealing key of share {share} has been another's; {operator} must make a new one");
-            require(stays, why)?;
-        }
         for cell in &roster.cells {
             for (share, Node { key, address }) in cell.servers.iter().enumerate() {
                 let post = (cell.id, share, &roster.shares[share].operator);
@@ -88,7 +87,7 @@ fn lines(roster: &Roster, other: &Roster) -> BTreeSet<String> {
     lines.insert(format!("restore_days = {}", roster.keeping.days()));
     lines.insert(format!("restore_gigabytes = {}", roster.keeping.gigabytes()));
     for (index, share) in roster.shares.iter().enumerate() {
-        lines.insert(format!("share {index} run by {}, sealing key {:.12}", share.operator, share.sealing_key));
+        lines.insert(format!("share {index} run by {}", share.operator));
     }
     for Cell { id, slice, servers, .. } in &roster.cells {
         lines.insert(format!("cell {id}, holding slice {slice}"));
@@ -105,7 +104,7 @@ fn lines(roster: &Roster, other: &Roster) -> BTreeSet<String> {
 
 #[cfg(test)]
 mod tests {
-    use lanternfold_protocol::trust::{OpeningKey, Role, SigningKey};
+    use lanternfold_protocol::trust::{Role, SigningKey};
 
     use super::*;
 
@@ -177,16 +176,13 @@ mod tests {
         let roster = with_cells();
         let (first, mut new) = (roster(&[0]), roster(&[0]));
         new.shares[3].operator = "heir".into();
-        assert!(refusal(&[&first], new.clone()).contains("sealing key of share 3"));
-        new.shares[3].sealing_key = OpeningKey::generate().public();
         assert!(refusal(&[&first], new.clone()).contains("has served elsewhere"));
         new.cells[0].servers[3].key = SigningKey::generate().public();
-        let mut third = follow(&[&first], new, 2).unwrap();
+        let second = follow(&[&first], new.clone(), 2).unwrap();
 
-        // Nor may the old key come back later, whether to this share or to another.
-        let second = third.clone();
-        third.shares[4].sealing_key = first.shares[3].sealing_key;
-        assert!(refusal(&[&first, &second], third).contains("sealing key of share 4"));
+        // Nor may the old sealing keys come back later.
+        let third = follow(&[&first, &second], new, 3).unwrap();
+        assert_eq!([2, 3, 4].map(|share| third.shares[share].keys_since), [0, 2, 0]);
     }
 
     #[test]

@@ -186,6 +186,15 @@ impl Hedge {
             State::Free(_, Some(Refusal::Behind)) if now - self.started >= SERVER_CATCH_UP_WAIT => false,
             _ => !is_lost(health),
         };
+        // If new keys would make the difference, the reader need not wait to see whether doubtful servers are lost.
+        let is_at_hand = |server: &Server, health: &Health| may_answer(server, health) && !health.is_doubtful();
+        let lacks_the_key = |server: &Server| matches!(server.state, State::Refused(Refusal::UnknownKey));
+        let suffice = |test: &dyn Fn(&Server, &Health) -> bool| {
+            count(&self.shares_where(health, test)) >= scheme.fewest_answers()
+        };
+        if !suffice(&is_at_hand) && suffice(&|server, health| is_at_hand(server, health) || lacks_the_key(server)) {
+            return Some(Refusal::UnknownKey);
+        }
         let possible = count(&self.shares_where(health, may_answer));
         if possible >= scheme.fewest_answers() {
             return None;

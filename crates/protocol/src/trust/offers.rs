@@ -1,0 +1,113 @@
+//! How readers and relays come to know the key that each share's queries are sealed to at present.
+//!
+//! An offer has no date, and nobody checks a clock. It is the server that makes a key expire, by erasing it. So a relay
+//! that hands out an old offer gets queries that nobody can open, which it could as well have dropped.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Members;
+use crate::trust::{Forged, PublicKey, Roster, SealingKey, Signature, SigningKey, Statement};
+
+/// A sealing key, and where it comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Issue {
+    /// The public key.
+    pub key: SealingKey,
+    /// The same for all keys that one process makes. When it changes, the earlier keys may have been lost in a restart.
+    pub series: [u8; 8],
+    /// The version of the roster under which it was made. Only servers of that roster or a later one have held it.
+    pub roster: u64,
+}
+
+/// A server's word that its share's queries should be sealed to a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyOffer {
+    /// The key.
+    pub issue: Issue,
+    /// The id of the server's cell.
+    pub cell: u32,
+    /// By that server.
+    pub signature: Signature,
+}
+
+/// What the signature in a [`KeyOffer`] covers.
+#[derive(Serialize)]
+struct Offered {
+    library: PublicKey,
+    share: usize,
+    issue: Issue,
+}
+
+impl Statement for Offered {
+    const PURPOSE: &'static str = "lanternfold sealing key 1";
+}
+
+/// The start of a sealing key. It is enough to tell it from its share's others.
+pub type KeyTag = [u8; 4];
+
+/// By share, the last valid offer that was heard, and who signed it. A later roster can void any of them.
+#[derive(Clone, Default)]
+pub struct SealingKeys(BTreeMap<usize, (KeyOffer, PublicKey)>);
+
+impl Issue {
+    /// Not if a server that has since been replaced could have had the key.
+    pub fn is_valid(&self, roster: &Roster, share: usize) -> bool {
+        self.roster >= roster.shares[share].keys_since
+    }
+}
+
+impl KeyOffer {
+    /// By the `server` of this cell and share.
+    pub fn new(library: PublicKey, cell: u32, share: usize, issue: Issue, server: &SigningKey) -> Self {
+        Self { issue, cell, signature: server.sign(&Offered { library, share, issue }) }
+    }
+
+    /// Who must have signed it, if its key is valid.
+    fn signer(&self, roster: &Roster, share: usize) -> Option<PublicKey> {
+        let server = roster.cells.iter().find(|cell| cell.id == self.cell)?.servers.get(share)?;
+        self.issue.is_valid(roster, share).then_some(server.key)
+    }
+}
+
+impl SealingKeys {
+    /// Takes `offer` in place of the share's last, if it is valid.
+    pub fn take(&mut self, members: &Members, share: usize, offer: KeyOffer) -> Result<(), Forged> {
+        if self.offer(members, share).is_some_and(|held| held.issue == offer.issue) {
+            return Ok(());
+        }
+        let signer = offer.signer(&members.roster, share).ok_or(Forged)?;
+        signer.verify(&Offered { library: members.library, share, issue: offer.issue }, &offer.signature)?;
+        self.0.insert(share, (offer, signer));
+        Ok(())
+    }
+
+    /// The key of each share. One that has none gets [`SealingKey::NONE`].
+    pub fn by_share(&self, members: &Members) -> Vec<SealingKey> {
+        let key = |share| self.offer(members, share).map_or(SealingKey::NONE, |offer| offer.issue.key);
+        (0..members.roster.scheme.servers).map(key).collect()
+    }
+
+    /// What a reader tells a relay of these keys.
+    pub fn tags(&self, members: &Members) -> Vec<KeyTag> {
+        self.by_share(members).iter().map(SealingKey::tag).collect()
+    }
+
+    /// The offers that a reader with these `tags` lacks.
+    pub fn other_than(&self, members: &Members, tags: &[KeyTag]) -> Vec<(usize, KeyOffer)> {
+        let offers = self.0.keys().filter_map(|&share| Some((share, self.offer(members, share)?)));
+        offers.filter(|(share, offer)| tags.get(*share) != Some(&offer.issue.key.tag())).collect()
+    }
+
+    /// How many shares could open what is sealed to these keys, and perhaps not what was sealed to `earlier` ones.
+    pub fn lost_since(&self, members: &Members, earlier: &Self) -> usize {
+        let series = |keys: &Self, share| keys.offer(members, share).map(|offer| offer.issue.series);
+        self.0.keys().filter(|&&share| series(self, share) != series(earlier, share)).count()
+    }
+
+    fn offer(&self, members: &Members, share: usize) -> Option<KeyOffer> {
+        let &(offer, signer) = self.0.get(&share)?;
+        (offer.signer(&members.roster, share) == Some(signer)).then_some(offer)
+    }
+}

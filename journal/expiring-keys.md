@@ -1,0 +1,1 @@
+# Sealing keys that expire

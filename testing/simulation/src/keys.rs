@@ -1,0 +1,316 @@
+//! Sealing keys change and are erased, and whatever goes wrong with that costs only time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use futures::FutureExt;
+use lanternfold_client::Options;
+use lanternfold_history::Outcome;
+use lanternfold_protocol::messages::*;
+use lanternfold_protocol::timing::{KEY_PERIOD, PIN_LIFETIME};
+use lanternfold_protocol::trust::encoding::decode;
+use lanternfold_protocol::trust::{Issue, KeyOffer, OpeningKey, Role, Roster, SealingKey};
+use lanternfold_protocol::{Peer, Refusal};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::attacks::{holds_once, real_code};
+use crate::faults::{MachineFault, inject, publish, restore};
+use crate::following::Reader;
+use crate::library::Library;
+use crate::load::{Load, Person};
+use crate::machine::{Machine, WallClock};
+use crate::readers::tapped_with;
+use crate::regressions::holds;
+use crate::shape::Shape;
+use crate::spoilers::network_of_node;
+use crate::{dice, report};
+
+const SECOND: Duration = Duration::from_secs(1);
+const HOUR: Duration = Duration::from_secs(3600);
+const GLANCE: Duration = Duration::from_millis(250);
+
+/// Fails the run if any server holds a key two periods after it was first seen anywhere. It never returns.
+pub async fn see_keys_erased(library: &Library) {
+    let mut first_seen = BTreeMap::new();
+    loop {
+        for machine in library.cells().concat().iter().filter(|machine| machine.is_running()) {
+            for key in keys_of(machine) {
+                let since = first_seen.entry(key).or_insert_with(|| {
+                    report::count("sealing keys made");
+                    Instant::now()
+                });
+                if since.elapsed() > 2 * library.shape.key_period {
+                    report::violation(format!("Erasure: {} holds a key after {:?}", machine.name, since.elapsed()));
+                    std::future::pending::<()>().await;
+                }
+            }
+        }
+        sleep(GLANCE).await;
+    }
+}
+
+/// What a thief would find there.
+fn keys_of(machine: &Machine) -> Vec<SealingKey> {
+    let server = machine.state.lock().server.clone();
+    server.map_or(Vec::new(), |server| server.held_keys())
+}
+
+/// Sets the clocks of some servers, or of all, again and again until `end`. That excuses nothing.
+pub async fn upset_clocks(library: &Library, end: Instant) {
+    while Instant::now() < end {
+        sleep(dice::millis(2000..=8000)).await;
+        let servers = library.cells().concat();
+        for machine in dice::some(dice::pick(&[1, 3, servers.len()]), servers) {
+            report::count("clocks set wrongly");
+            let now = machine.clock.lock().now();
+            let time = dice::pick(&[now + SECOND, now + 3 * HOUR, now - HOUR, SystemTime::UNIX_EPOCH + 24 * HOUR]);
+            *machine.clock.lock() = WallClock::showing(time, dice::pick(&[0, 1, 1, 2]));
+        }
+    }
+}
+
+fn offer_of(machine: &Machine) -> KeyOffer {
+    let server = machine.state.lock().server.clone();
+    server.unwrap().status().sealing_key.unwrap()
+}
+
+fn reader(load: &Load, direct: bool) -> Person {
+    let options = Options { direct, follow: false, ..Options::default() };
+    Person { number: 200 + u32::from(direct), client: load.library.client(Role::Reader, options) }
+}
+
+async fn assert_reads(load: &Load, reader: &Person) {
+    let outcome = load.get(reader, load.name(0)).await;
+    assert!(matches!(outcome, Outcome::Read { .. }), "{outcome:?}");
+}
+
+async fn restart(load: &Load, servers: &[Arc<Machine>]) {
+    servers.iter().for_each(|server| inject(&load.library, server, MachineFault::Kill));
+    servers.iter().for_each(|server| restore(&load.library, server));
+    while !servers.iter().all(|server| crate::outages::is_sound(server)) {
+        sleep(SECOND / 100).await;
+    }
+}
+
+#[test]
+fn an_open_reader_needs_one_round_trip_and_one_more_set_an_hour_however_long_it_has_been_idle() {
+    holds_once(Shape { relays: 1, librarians: 1, ..Shape::small() }.followed(), async |load| {
+        let reader = Reader::honest(load).await;
+        let first = offer_of(&load.library.machine("server-0.0"));
+        // Just after the first keys have been erased.
+        sleep(2 * KEY_PERIOD + 10 * SECOND).await;
+        assert!(!keys_of(&load.library.machine("server-0.0")).contains(&first.issue.key));
+        assert_eq!(reader.count("Prepare"), 3);
+        reader.assert_one_round_trip(load).await;
+    });
+}
+
+#[test]
+fn an_open_reader_prepares_anew_at_its_next_pin_after_a_restart() {
+    holds_once(Shape { relays: 1, ..Shape::small() }.followed(), async |load| {
+        let reader = Reader::honest(load).await;
+        restart(load, &load.library.cells()[0]).await;
+        sleep(PIN_LIFETIME).await;
+        reader.assert_one_round_trip(load).await;
+    });
+}
+
+#[test]
+fn six_servers_down_and_all_other_keys_lost_cost_one_more_try() {
+    for fault in [MachineFault::Kill, MachineFault::Pause] {
+        holds_once(real_code(100, 1).followed(), async |load| {
+            let (open, others) = (Reader::honest(load).await, [reader(load, false), reader(load, true)]);
+            for reader in &others {
+                assert_reads(load, reader).await;
+            }
+            let servers = &load.library.cells()[0];
+            servers[..6].iter().for_each(|server| inject(&load.library, server, fault));
+            // Three are one too many for the spare answers, and then the rest.
+            for restarted in [&servers[6..9], &servers[9..]] {
+                restart(load, restarted).await;
+                let before = open.count("Retrieve");
+                for reader in [&open.person].into_iter().chain(&others) {
+                    let began = Instant::now();
+                    assert_reads(load, reader).await;
+                    assert!(began.elapsed() < SECOND, "{:?} with {fault:?}", began.elapsed());
+                }
+                assert!(open.count("Retrieve") <= before + 2);
+                sleep(2 * SECOND).await;
+            }
+        });
+    }
+}
+
+/// With no answer to spare, a key that one sibling lacked for a moment would cost a second try.
+#[test]
+fn slices_and_replicas_change_keys_together_and_no_retrieval_notices() {
+    let settings = lanternfold_scheme::Settings { slices: 2, silent: 2, lanes: 1, seats: 6, ..*Shape::small().scheme };
+    let shape = Shape { scheme: settings.try_into().unwrap(), replicas: 3, relays: 2, ..Shape::small() };
+    holds_once(Shape { key_period: 8 * SECOND, ..shape }, async |load| {
+        let (library, tries) = (&load.library, Arc::new(Mutex::new(0)));
+        library.cells().iter().flat_map(|cell| &cell[..2]).for_each(|it| inject(library, it, MachineFault::Kill));
+        let counted = tries.clone();
+        let client = tapped_with(load, Options { follow: false, ..Options::default() }, move |_, request, reply| {
+            *counted.lock() += usize::from(matches!(request, Request::Retrieve(_)));
+            reply
+        });
+        let (reader, first) = (Person { number: 100, client }, offer_of(&library.cells()[5][9]));
+        for _ in 0..300 {
+            assert_reads(load, &reader).await;
+            sleep(SECOND / 10).await;
+        }
+        assert_eq!(*tries.lock(), 300);
+        assert!(!keys_of(&library.cells()[5][9]).contains(&first.issue.key));
+    });
+}
+
+#[test]
+fn a_server_with_siblings_loses_no_key_in_a_restart_and_they_carry_on_without_it() {
+    holds(Shape { replicas: 3, key_period: 8 * SECOND, ..Shape::small() }, async |load| {
+        let [first, second, third] = [0, 1, 2].map(|cell| load.library.cells()[cell][4].clone());
+        let before = offer_of(&second).issue;
+        restart(load, std::slice::from_ref(&first)).await;
+        assert_eq!(offer_of(&first).issue, before);
+
+        inject(&load.library, &first, MachineFault::Cut);
+        sleep(20 * SECOND).await;
+        assert!(offer_of(&second).issue != before && keys_of(&third).contains(&offer_of(&second).issue.key));
+        assert_eq!(keys_of(&first), [], "one that is cut off makes no key of its own");
+    });
+}
+
+#[test]
+fn a_clock_that_is_set_back_or_stands_still_keeps_no_key_and_a_suspended_machine_erases_on_waking() {
+    holds(Shape { relays: 1, key_period: 4 * SECOND, ..Shape::small() }, async |load| {
+        let [stopped, suspended] = [0, 1].map(|share| load.library.cells()[0][share].clone());
+        let [early, earlier] = [&suspended, &stopped].map(|server| offer_of(server).issue.key);
+        *stopped.clock.lock() = WallClock::showing(SystemTime::UNIX_EPOCH, 0);
+        let later = suspended.clock.lock().now() + 3 * HOUR;
+        *suspended.clock.lock() = WallClock::showing(later, 1);
+        sleep(SECOND / 4).await;
+        assert!(!keys_of(&suspended).contains(&early));
+        assert_reads(load, &reader(load, false)).await;
+        sleep(7 * SECOND).await;
+        assert!(!keys_of(&stopped).contains(&earlier));
+    });
+}
+
+#[test]
+fn a_relay_that_withholds_replays_or_forges_keys_is_left_and_gets_nothing_that_it_can_open() {
+    for trick in ["withholds", "replays", "forges"] {
+        holds(Shape { relays: 2, key_period: 4 * SECOND, ..Shape::small() }, async |load| {
+            let (library, own, relay) =
+                (&load.library, OpeningKey::generate().public(), load.library.machine("relay-0"));
+            let old = library.cells().remove(0).into_iter().map(|server| offer_of(&server)).enumerate();
+            let (tenant, signer) = (library.network_of(Role::Reader).0.library, relay.key.clone());
+            let forge = |(share, old): (usize, KeyOffer)| {
+                (share, KeyOffer::new(tenant, 0, share, Issue { key: own, ..old.issue }, &signer))
+            };
+            let keys: Vec<_> = match trick {
+                "withholds" => Vec::new(),
+                "replays" => old.collect(),
+                _ => old.map(forge).collect(),
+            };
+            relay.misbehave(move |honest, request| {
+                if let Request::Retrieve(Retrieve { queries: Queries::Enclosed(sealed), .. }) = &request {
+                    assert!(sealed.iter().all(|query| SealingKey::named_in(query) != own));
+                }
+                let (is_pin, keys) = (matches!(request, Request::Pin(_)), keys.clone());
+                let with_keys = move |reply: bytes::Bytes| Pin::reply(Ok(PinRound { keys, ..decode(&reply)? }));
+                honest.handle(request).map(move |reply| if is_pin { with_keys(reply?) } else { reply })
+            });
+            sleep(8 * SECOND).await;
+            let client = tapped_with(load, Options { home: 0, follow: false, ..Options::default() }, |_, _, it| it);
+            assert_reads(load, &Person { number: 100, client }).await;
+        });
+    }
+}
+
+/// The old key bears the signature of a sibling that is still in the roster, and the thief has its secret half.
+#[test]
+fn once_a_stolen_server_is_replaced_nothing_is_sealed_to_a_key_that_it_had() {
+    holds(Shape { replicas: 2, relays: 1, ..Shape::small() }, async |load| {
+        let library = &load.library;
+        let (stolen, thief) = (offer_of(&library.cells()[0][3]), network_of_node(load, "server-1.3"));
+        let was_used = Arc::new(Mutex::new(false));
+        let noted = was_used.clone();
+        let client = tapped_with(load, Options { follow: false, ..Options::default() }, move |_, request, reply| {
+            match request {
+                Request::Pin(_) => {
+                    let replay = async move { Pin::reply(Ok(with_offer(decode(&reply.await?)?, 3, stolen))) };
+                    return replay.boxed();
+                }
+                Request::Retrieve(Retrieve { queries: Queries::Enclosed(sealed), .. }) => {
+                    *noted.lock() = SealingKey::named_in(&sealed[3]) == stolen.issue.key;
+                }
+                _ => {}
+            }
+            reply
+        });
+        let (reader, sibling) = (Person { number: 100, client }, Peer::new(library.cells()[0][3].node(), thief));
+        let fetch = GetOpeningKeys { held: Vec::new(), wrap_to: OpeningKey::generate().public(), roster: u64::MAX };
+        assert_reads(load, &reader).await;
+        assert!(*was_used.lock() && sibling.call(fetch.clone()).await.is_ok());
+
+        let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
+        roster.cells[1].servers[3] = library.add_machine("heir".into(), Role::Server).node();
+        roster.shares[3].keys_since = 2;
+        publish(library, roster).await;
+        sleep(3 * SECOND).await;
+        assert_reads(load, &reader).await;
+        assert!(!*was_used.lock() && matches!(sibling.call(fetch).await, Err(Refusal::Denied(_))));
+        assert!([0, 1].iter().all(|&cell| offer_of(&library.cells()[cell][3]).issue.roster == 2));
+    });
+}
+
+fn with_offer(mut round: PinRound, share: usize, offer: KeyOffer) -> PinRound {
+    round.keys.retain(|&(other, _)| other != share);
+    round.keys.push((share, offer));
+    round
+}
+
+#[test]
+fn a_shares_keys_go_to_its_own_servers_alone() {
+    holds_once(Shape { replicas: 2, relays: 1, ..Shape::small() }, async |load| {
+        let fetch = GetOpeningKeys { held: Vec::new(), wrap_to: OpeningKey::generate().public(), roster: 1 };
+        for caller in ["server-1.3", "server-0.4", "server-1.4", "relay-0", "librarian-0"] {
+            let reply =
+                Peer::new(load.library.cells()[0][3].node(), network_of_node(load, caller)).call(fetch.clone()).await;
+            assert_eq!(matches!(reply, Err(Refusal::Denied(_))), caller != "server-1.3", "{caller}");
+        }
+    });
+}
+
+/// Every query under the key that it gave the relay could be a probe, so it answers those rightly.
+#[test]
+fn a_liar_that_gives_the_relay_a_key_of_its_own_is_caught() {
+    holds_once(Shape { relays: 1, key_period: 300 * SECOND, ..Shape::small() }, async |load| {
+        let (liar, relay) = (load.library.machine("server-0.3"), load.library.machine("relay-0"));
+        let old = offer_of(&liar);
+        let client = tapped_with(load, Options { follow: false, ..Options::default() }, move |_, request, reply| {
+            let Request::Pin(_) = request else { return reply };
+            async move { Pin::reply(Ok(with_offer(decode(&reply.await?)?, 3, old))) }.boxed()
+        });
+        sleep(320 * SECOND).await;
+        assert!(offer_of(&liar) != old);
+        liar.misbehave(move |honest, request| async move {
+            let lies = matches!(&request, Request::Ask(ask) if SealingKey::named_in(&ask.sealed) == old.issue.key);
+            let reply = honest.handle(request).await?;
+            if !lies {
+                return Ok(reply);
+            }
+            let mut answer: Answer = decode(&reply)?;
+            answer.sums.0.iter_mut().for_each(|sum| sum.masked = crate::hostile::garble(&sum.masked));
+            Ask::reply(Ok(answer))
+        });
+        let (relay, mut is_caught) = (Peer::new(relay.node(), load.library.network_of(Role::Reader).1), false);
+        for _ in 0..300 {
+            _ = client.get(&load.name(0)).await;
+            is_caught |= relay.call(GetStatus).await.unwrap().liars == [liar.key.public()];
+            sleep(SECOND / 10).await;
+        }
+        assert!(is_caught);
+    });
+}

@@ -1,0 +1,73 @@
+// Sealing keys change under an open reader, and a relay meddles with them. That costs only time.
+
+import assert from "node:assert/strict";
+import { after, afterEach, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { hex } from "../src/protocol/bytes.ts";
+import { Pin, Prepare } from "../src/protocol/messages.ts";
+import { decode } from "../src/protocol/postcard.ts";
+import { noise } from "./support/documents.ts";
+import { Library } from "./support/library.ts";
+import type { Tap } from "./support/tap.ts";
+
+const library = await Library.start(["--documents", "24", "--relays", "2", "--settling-ms", "3000"]);
+await library.put("brief", noise(100));
+afterEach(() => library.closeReaders());
+after(() => library.stop());
+
+async function until(condition: () => unknown) {
+  for (const began = Date.now(); !condition(); await sleep(10)) assert.ok(Date.now() < began + 30_000, `${condition}`);
+}
+
+async function restartEverything() {
+  await library.pause();
+  assert.ok(await library.resume());
+}
+
+/** For each set that was sent ahead, the key that its first query is sealed to. */
+const keysParkedAt = (relays: Tap[]) =>
+  relays
+    .flatMap(({ seen }) => seen.filter(({ kind }) => kind === "Prepare"))
+    .map(({ request }) => hex(decode(Prepare.request, request).sealed[0].subarray(0, 32)));
+
+test("a pin brings only the keys that the reader lacks", async () => {
+  const { reader, relays } = await library.reader();
+  const counts: number[] = [];
+  for (const relay of relays) {
+    relay.conduct.Pin = async (it) => {
+      const round = await it.honest(Pin);
+      counts.push(round.keys.length);
+      it.reply(Pin, round);
+    };
+  }
+  for (let pins = 0; pins < 2; pins++) await reader.refresh();
+  assert.deepEqual([counts[0], counts.at(-1)], [40, 0]);
+});
+
+test("after all servers have lost their keys, an open reader's next pin has it prepare anew", async () => {
+  const { reader, relays } = await library.reader();
+  await reader.follow();
+  await reader.refresh();
+  await until(() => keysParkedAt(relays).length > 0);
+  await restartEverything();
+  await reader.refresh();
+  await until(() => new Set(keysParkedAt(relays)).size === 2);
+  assert.equal((await reader.get("brief")).outcome, "found");
+});
+
+test("a relay that replays old keys is told so by the servers, and the reader seals afresh", async () => {
+  const before = await library.reader();
+  let old: Awaited<ReturnType<typeof Pin.reply.read>> | undefined;
+  for (const relay of before.relays) relay.conduct.Pin = async (it) => it.reply(Pin, (old = await it.honest(Pin)));
+  await before.reader.refresh();
+  await restartEverything();
+
+  const { reader, relays } = await library.reader();
+  relays[0].conduct.Pin = async (it) => {
+    const round = await it.honest(Pin);
+    it.reply(Pin, relays[0].count("Retrieve") === 0 ? { ...round, keys: old!.keys } : round);
+  };
+  relays[1].conduct.Pin = (it) => it.hold();
+  assert.equal((await reader.get("brief")).outcome, "found");
+  assert.equal(relays[0].count("Retrieve"), 2);
+});
