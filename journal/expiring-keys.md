@@ -1,1 +1,51 @@
 # Sealing keys that expire
+
+## The problem, and how we knew
+
+A relay recorded 1,000 retrievals, and the `keys.toml` of five servers then named all 1,000. A share's key lasted as long as its machine, so break-ins added up
+over years, and a backup was as good as a break-in. [The protocol](../docs/protocol.md#sealing-keys) has the design that came of this, and
+[the threat model](../docs/threat-model.md#what-rests-on-encryption) what it leaves open.
+
+## Where the keys lie
+
+| Option | Why not |
+| --- | --- |
+| Random keys on disk, deleted after two hours | A backup keeps them, and so may the disk. |
+| Each key a hash of the one before | A share's servers would need no messages, and a restart would lose nothing. But one old backup gives every later key. |
+| **Random keys in memory alone** | Chosen. A server that restarts with no sibling loses its keys, and readers have to cope with that. |
+
+## One key for a share, or one for each server
+
+A reader does not know which replica a relay will ask, so with a key for each server it would seal once for every cell: 1,000 key agreements at 25 cells in place of 40.
+So a share's servers pass keys among themselves, and now have to reach one another. They need no election, because two makers cost only refused queries.
+
+- We first had all of them ask the first. That would have broken the rule that [an idle node's work does not grow](idle-work.md) with the cells, so they form a binary tree.
+- Fetching a key when a query names it would have let any reader set servers calling one another. In its place a new key is offered 8 s late, when all have it.
+- A server that was cut off would have taken its siblings for dead, and offered a key that they lacked. Six such in one cell, and six down in another, would have stopped a
+  library with slices. So a server changes keys only if it hears from most of its own cell.
+
+## How readers learn the keys
+
+| Option | Cost (calculated, for 40 shares) |
+| --- | --- |
+| In the roster | The tenant would have to sign every hour. |
+| In the news, twice a second | More steady traffic, and a command would need another call. |
+| In attestations | A pin has only 21 of them. |
+| **With the pin** | 161 bytes more in each pin, and 107 in its reply for each key that has changed: 4.3 KB an hour. No call and no round trip. |
+
+Every retrieval pins, and an open reader pins every 4 minutes. A key opens queries for nearly an hour after its successor appears, so that is often enough. An idle
+reader uploads one more set every 50 minutes. A reader without a relay asks the 40 servers beside each pin. It needs its spare answers to correct liars, so it cannot afford an old key.
+
+**We expected to need dates in the offers,** against a relay that replays old ones, and with them an answer for wrong clocks. We need neither. An old key has been erased, so sealing to it
+gives nothing away, unless it was stolen while it lived. Whoever did that has the server's signing key too, and could sign any date. What does need stopping is the replay of a stolen key after the server
+has been replaced, under the signature of a sibling that stays. That is `keys_since` in the roster. When it moves, the share is silent for a second or two in all cells.
+
+**What a restart costs.** Nothing, if the server has a sibling. Otherwise queries that were prepared before it do without that share, until their reader's next pin. With 6 servers down that can
+go on for 2 shares. Beyond that the retrieval is refused, pins again and seals afresh: two more round trips and an upload.
+
+**Probes had to follow again.** A liar sees which key a query names, and could have given the relay a key of its own. So a sealed query starts with the whole public key, and probes are sealed to what readers use.
+
+## What failed
+
+- A reader without a relay did not wait for the key of a server whose last connection had failed. That is just how a restarted server looks. It also did not ask again after a reset. Three older stories of the simulation caught the two.
+- Keys first aged once a second. A process that had been paused would then have handed a sibling an old key as a young one. They now age at every use.
