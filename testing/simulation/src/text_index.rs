@@ -6,10 +6,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use lanternfold_client::{BlockNumber, Client, Error, Generation, Options, TextIndex};
-use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Change, WriteId};
-use lanternfold_protocol::messages::{IndexChange, Write, WriteIndex};
+use lanternfold_protocol::messages::{Answer, Ask, Call, IndexChange, Request, Write, WriteIndex};
+use lanternfold_protocol::queries::Span;
+use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Digest, Role};
+use lanternfold_protocol::{Refusal, Service};
 use lanternfold_scheme::Settings;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -140,6 +142,33 @@ fn blocks_come_back_relayed_and_direct_with_as_many_servers_down_as_may_be() {
             let reader = load.library.client(Role::Reader, Options { direct, ..Options::default() });
             assert_eq!(search(&reader).await.unwrap(), index.switched);
         }
+    });
+}
+
+#[test]
+fn a_server_that_lies_only_to_searches_is_corrected_without_a_relay_and_left_out_by_one() {
+    let usual = Settings::default().try_into().expect("the usual settings are valid");
+    holds(with_room(Shape { scheme: usual, ..small() }), async |load| {
+        publish(&load.person(Role::Indexer).client, 60, false).await.unwrap();
+        load.library.cells()[0][3].misbehave(async |honest, request| {
+            let is_search = matches!(request, Request::Ask(Ask { span: Span::Blocks, .. }));
+            let reply = honest.handle(request).await?;
+            if !is_search {
+                return Ok(reply);
+            }
+            let mut answer: Answer = decode(&reply)?;
+            answer.sums.0.iter_mut().for_each(|sum| sum.masked = sum.masked.iter().map(|byte| byte ^ 1).collect());
+            Ask::reply(Ok(answer))
+        });
+        let reader = |direct| load.library.client(Role::Reader, Options { direct, ..Options::default() });
+        search(&reader(true)).await.unwrap();
+
+        let (relayed, mut spoiled) = (reader(false), Vec::new());
+        for _ in 0..40 {
+            spoiled.push(matches!(search(&relayed).await, Err(Error::Verification(_))));
+            sleep(Duration::from_millis(500)).await;
+        }
+        assert!(spoiled[..20].contains(&true) && !spoiled[20..].contains(&true), "{spoiled:?}");
     });
 }
 
