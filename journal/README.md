@@ -21,6 +21,7 @@ If you read only five, read [scheme-and-layout](scheme-and-layout.md), [query-sh
 | [expiring-keys](expiring-keys.md) | How do sealing keys change every hour without a clock or a round trip, and should they withstand a quantum computer? |
 | [catalog](catalog.md) | How does a device find and verify one of 400,000 documents without asking about it, after a small download? |
 | [long-documents](long-documents.md) | How are documents compressed, and how is one of several slots fetched without showing its length? |
+| [index-blocks](index-blocks.md) | Where does the index of the text lie, and how are 16 of its blocks fetched for less than one document costs? |
 | [search](search.md) | How is a case found by its name, citation or docket number, on the reader's own device? |
 
 ## Writing, storing and operating
