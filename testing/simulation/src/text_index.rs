@@ -6,12 +6,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use lanternfold_client::{BlockNumber, Client, Error, Generation, Options, TextIndex};
+use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Change, WriteId};
 use lanternfold_protocol::messages::{Answer, Ask, Call, IndexChange, Request, Write, WriteIndex};
 use lanternfold_protocol::queries::Span;
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Digest, Role};
-use lanternfold_protocol::{Refusal, Service};
 use lanternfold_scheme::Settings;
 use tokio::time::{Instant, sleep, timeout};
 
