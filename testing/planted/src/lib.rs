@@ -96,6 +96,12 @@ pub const DECODING_ON_THE_NETWORK_THREAD: &str = "decoding-on-the-network-thread
 pub const RETURN_WHEN_DECODED: &str = "return-when-decoded";
 /// The thread that decodes sleeps for the rest of the pause, and so frees its core when it is done.
 pub const SLEEP_IN_THE_PAUSE: &str = "sleep-in-the-pause";
+/// A search sends no set of queries all of whose blocks only make up the number.
+pub const ONLY_NEEDED_BLOCKS: &str = "only-needed-blocks";
+/// A search does not verify the blocks that only make up the number.
+pub const UNCHECKED_EMPTY_BLOCKS: &str = "unchecked-empty-blocks";
+/// Ranking takes 4 ms for each result, which is far more than its pause allows for.
+pub const SLOW_RANKING: &str = "slow-ranking";
 
 /// No bug: the program acts as a later release might. It adds wire version 3 and folder format 3, which differ from 2.
 pub const NEXT_RELEASE: &str = "next-release";

@@ -24,7 +24,11 @@ impl Privacy {
     /// Whether the targets could not be told apart.
     pub fn run(self) -> Result<bool> {
         let is_long = self.long_documents || self.experiment.pairs.iter().any(|pair| pair.needs_long_documents());
-        let stage = Stage::start_with(&self.program.map_or_else(std::env::current_exe, Ok)?, self.slot_bytes, is_long)?;
+        let program = self.program.map_or_else(std::env::current_exe, Ok)?;
+        let stage = match self.experiment.pairs.iter().any(|pair| pair.is_of_words()) {
+            true => Stage::start_with_text(&program)?,
+            false => Stage::start_with(&program, self.slot_bytes, is_long)?,
+        };
         let report = self.experiment.run(&stage, |comparison| eprintln!("{comparison}"))?;
         println!("{report}");
         let is_private = report.alarms().is_empty();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use itertools::Itertools;
-use lanternfold_client::{Class, Client, Delivery, Error, Name, Options, Profile};
+use lanternfold_client::{About, Class, Client, Delivery, Error, Name, Options, Profile};
 use lanternfold_net::transport::Dialer;
 use lanternfold_protocol::messages::Request;
 use lanternfold_protocol::timing::NEWS_PAUSE;
@@ -18,8 +18,10 @@ use tempfile::TempDir;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::conditions::Condition;
 use crate::stage::{COALITION, Stage};
 use crate::tap::{Event, Move, Node, Notes, Pool, Post, Script, Tap};
+use crate::words::Words;
 
 /// Nothing listens here.
 const NOWHERE: &str = "127.0.0.1:1";
@@ -46,12 +48,18 @@ pub struct Visit {
     pub deliveries: Vec<Result<Delivery, Error>>,
 }
 
+/// What the coalition saw of a search, and the rest of the reader's work, which says whether it failed.
+pub(crate) type Search = (Vec<Event>, Box<dyn FnOnce() -> Result<bool>>);
+
 impl<'a> Bench<'a> {
     /// The servers of the last `down` shares cannot be reached from here.
     pub fn new(stage: &'a Stage, route: Route, down: usize) -> Result<Self> {
         let bench = stage.runtime.block_on(async { Self::set_up(stage, route, down) })?;
         // So that the first visit that counts is like the others, with a catalog at hand.
         bench.visit(std::slice::from_ref(&stage.names.first), Arc::new(|_, request, _| Move::pass(request)))?;
+        if stage.has_text {
+            drop(bench.search(Words::Absent, Condition::Healthy, Arc::new(|_, request, _| Move::pass(request)))?);
+        }
         Ok(bench)
     }
 
@@ -97,14 +105,37 @@ impl<'a> Bench<'a> {
 
     /// As [`Self::visit`], with retrievals of this class.
     pub fn visit_as(&self, names: &[Name], class: Class, script: Script) -> Result<Visit> {
+        self.fetch_and_leave(self.start_reader(script)?, names, class)
+    }
+
+    fn start_reader(&self, script: Script) -> Result<Client> {
         *self.pool.notes.lock() = Notes::starting_with(script);
         let (state, direct) = (Some(self.state.path().into()), self.route == Route::Direct);
-        let client = Client::open(&self.profile, Options { state, direct, follow: false, ..Options::default() })?;
-        self.fetch_and_leave(client, names, class)
+        Ok(Client::open(&self.profile, Options { state, direct, follow: false, ..Options::default() })?)
+    }
+
+    /// Searches the text as the command does, which ranks once it has disconnected. A hasty reader ranks first.
+    pub(crate) fn search(&self, words: Words, condition: Condition, script: Script) -> Result<Search> {
+        let start = if condition == Condition::OpenReader { Self::start_open_reader } else { Self::start_reader };
+        let (client, runtime) =
+            (start(self, script)?, tokio::runtime::Builder::new_current_thread().enable_all().build()?);
+        let has_failed: Box<dyn FnOnce() -> _> = if condition == Condition::HastyReader {
+            let found = runtime.block_on(client.search_text(About::Words, words.query()));
+            Box::new(move || words.has_failed(found))
+        } else {
+            let delivery = runtime.block_on(client.fetch_text(About::Words, words.query()));
+            Box::new(move || words.has_failed(delivery.and_then(|delivery| delivery.open())))
+        };
+        client.disconnect();
+        Ok((self.events()?, has_failed))
     }
 
     /// As [`Self::visit_as`], by a reader that has been open for long enough to send its queries ahead.
     pub fn follow(&self, names: &[Name], class: Class, script: Script) -> Result<Visit> {
+        self.fetch_and_leave(self.start_open_reader(script)?, names, class)
+    }
+
+    fn start_open_reader(&self, script: Script) -> Result<Client> {
         *self.pool.notes.lock() = Notes::starting_with(script);
         // Only the reader is told that writes settle. The librarian settles each at once, which is as safe.
         let roster =
@@ -121,7 +152,7 @@ impl<'a> Bench<'a> {
         };
         let limited = async { timeout(CLOSING_LIMIT, settle_in).await };
         self.stage.runtime.block_on(limited).context("an open reader sent no queries ahead")?;
-        self.fetch_and_leave(client, names, class)
+        Ok(client)
     }
 
     fn fetch_and_leave(&self, client: Client, names: &[Name], class: Class) -> Result<Visit> {

@@ -48,7 +48,8 @@ pub enum Condition {
     RelayAimsAtSeat,
     /// The relay alters the aim, in a way that would spare the retrievals of one row if the masks stayed the same.
     RelayAltersTheAim,
-    /// The relay spoils the fourth slot of a long retrieval, which is empty for a short document.
+    /// The relay spoils the fourth slot of a long retrieval, which is empty for a short document, or the fourth
+    /// set of a search, whose blocks are empty for few words.
     RelaySpoilsOneSlot,
     /// The reader disconnects as soon as `get` returns, so the time that it took to expand the document could show.
     HastyReader,
@@ -76,11 +77,11 @@ impl Condition {
 
     pub(crate) fn suits(self, pair: Pair) -> bool {
         match self {
-            Self::RelaySpoilsOneSlot => pair.class() != Class::Plain,
-            Self::HastyReader => pair.needs_long_documents(),
+            Self::RelaySpoilsOneSlot => pair.class() != Class::Plain || pair.is_of_words(),
+            Self::HastyReader => pair.needs_long_documents() || pair.is_of_words(),
             Self::HangUpAfterLastByte => pair == Pair::CompressedAndMissing,
             // The answer that is held back and the cue are for one query a visit.
-            Self::ServersTimeAHangUp => pair.class() == Class::Plain,
+            Self::ServersTimeAHangUp => pair.class() == Class::Plain && !pair.is_of_words(),
             _ => true,
         }
     }

@@ -13,11 +13,12 @@ use lanternfold::deploy::node::cores;
 use lanternfold_client::{Class, Name};
 use rustix::thread::{CpuSet, gettid, sched_getcpu, sched_setaffinity};
 
-use crate::bench::{Bench, Route, Visit};
+use crate::bench::{Bench, Route, Search, Visit};
 use crate::conditions::Condition;
 use crate::report::{Comparison, Report};
 use crate::stage::{Names, Stage};
 use crate::view::View;
+use crate::words::Words;
 
 const REPLACEMENT_PAUSE: Duration = Duration::from_millis(50);
 
@@ -54,6 +55,10 @@ pub enum Pair {
     ReplacedAndQuiet,
     /// The coalition is not told of failures here: that the wire does not tell is the point.
     SpoiledAndSound,
+    /// These three are searches of the text.
+    RareAndCommonWord,
+    CommonAndAbsentWord,
+    OneAndManyWords,
     /// This and those below need a library with long documents. The first three are plain retrievals.
     ShortAndLong,
     CompressedAndMissing,
@@ -68,6 +73,23 @@ pub enum Pair {
 impl Pair {
     pub fn needs_long_documents(self) -> bool {
         self >= Self::ShortAndLong
+    }
+
+    pub fn is_of_words(self) -> bool {
+        self.words().is_some()
+    }
+
+    fn words(self) -> Option<[Words; 2]> {
+        match self {
+            Self::RareAndCommonWord => Some([Words::Rare, Words::Common]),
+            Self::CommonAndAbsentWord => Some([Words::Common, Words::Absent]),
+            Self::OneAndManyWords => Some([Words::Rare, Words::Many]),
+            _ => None,
+        }
+    }
+
+    fn is_meant_for(self, stage: &Stage) -> bool {
+        (self.needs_long_documents(), self.is_of_words()) == (stage.roster.long_documents, stage.has_text)
     }
 
     pub fn class(self) -> Class {
@@ -92,6 +114,7 @@ impl Pair {
             Self::LongAndMissing | Self::SixteenForLongAndMissing => [&[sixteen_slots], &[missing]],
             Self::FourForLongAndTooLong => [&[four_slots], &[sixteen_slots]],
             Self::SixteenForCompressedAndLong => [&[compressed], &[sixteen_slots]],
+            Self::RareAndCommonWord | Self::CommonAndAbsentWord | Self::OneAndManyWords => [&[], &[]],
         };
         names.map(|names| names.iter().copied().cloned().collect())
     }
@@ -103,8 +126,7 @@ impl Experiment {
         let mut comparisons = Vec::new();
         let scenes = or_all(&self.routes).iter().cartesian_product(or_all(&self.conditions));
         for (&route, &condition) in scenes.filter(|(route, condition)| condition.applies_to(**route)) {
-            let is_chosen =
-                |pair: &&Pair| !self.pairs.is_empty() || pair.needs_long_documents() == stage.roster.long_documents;
+            let is_chosen = |pair: &&Pair| !self.pairs.is_empty() || pair.is_meant_for(stage);
             let pairs =
                 or_all(&self.pairs).iter().filter(is_chosen).filter(|&&pair| condition.suits(pair)).collect_vec();
             if pairs.is_empty() {
@@ -139,6 +161,13 @@ impl Experiment {
         let &Comparison { route, condition, pair, .. } = comparison;
         let (targets, class) = (pair.targets(&stage.names), pair.class());
         let script = |at| condition.script(stage.scheme, route, (pair == Pair::SpoiledAndSound) & (at == 0));
+        if let Some(words) = pair.words() {
+            let visits = in_random_order(|at| bench.search(words[at], condition, script(at)))?;
+            // Only now, as below.
+            let view = |(events, has_failed): Search| anyhow::Ok(View::new(stage, events, has_failed()?.into()));
+            let [first, second] = visits.map(view);
+            return Ok([first?, second?]);
+        }
         if let Some(program) = &self.get_with {
             let visits =
                 in_random_order(|at| bench.run_get_as(Command::new(program), &targets[at], class, script(at)))?;

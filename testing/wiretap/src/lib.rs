@@ -14,6 +14,7 @@ mod stage;
 mod tap;
 pub mod theft;
 mod view;
+mod words;
 
 pub use bench::{Bench, Route, Visit};
 pub use conditions::Condition;

@@ -37,6 +37,8 @@ pub struct Stage {
     /// Where one server of the coalition serves its metrics.
     pub monitor: SocketAddr,
     pub(crate) roster: Roster,
+    /// Whether it has texts, and an index of them.
+    pub(crate) has_text: bool,
     /// Signs rosters whose addresses lead through the taps.
     pub(crate) tenant: SigningKey,
     /// In the order of [`COALITION`].
@@ -70,6 +72,13 @@ impl Stage {
     /// `program` runs the nodes.
     pub fn start(program: &Path, slot_bytes: usize) -> Result<Self> {
         Self::start_with(program, slot_bytes, false)
+    }
+
+    /// As [`Self::start`], with texts to search. Their index has a few hundred blocks.
+    pub fn start_with_text(program: &Path) -> Result<Self> {
+        let stage = Self::start(program, 8192)?;
+        stage.runtime.block_on(crate::words::put_and_index(&stage.writer, &stage.folder().join("library")))?;
+        Ok(Self { has_text: true, ..stage })
     }
 
     /// As [`Self::start`], with long and compressed documents if `long_documents`.
@@ -136,6 +145,7 @@ impl Stage {
             monitor: monitor_of(library.node(Role::Server, COALITION[0])?),
             reader: library.reader()?,
             roster: writer.members().roster.clone(),
+            has_text: false,
             library,
             scheme,
             names,
@@ -168,16 +178,19 @@ impl Stage {
     pub fn opened_queries(&self, events: &[Event]) -> BTreeMap<usize, Vec<Vec<u8>>> {
         let open = |(share, key): (usize, &OpeningKey)| {
             let sent = events.iter().filter_map(|event| match event.request()? {
-                Request::Ask(ask) if event.post == Post::Server(share) => Some((&ask.sealed, &ask.aim)),
-                Request::Retrieve(Retrieve { queries, aim, .. }) => Some((&sealed_of(queries, events)?[share], aim)),
+                Request::Ask(ask) if event.post == Post::Server(share) => Some((&ask.sealed, &ask.aim, ask.span)),
+                Request::Retrieve(Retrieve { queries, aim, span, .. }) => {
+                    Some((&sealed_of(queries, events)?[share], aim, *span))
+                }
                 _ => None,
             });
-            let opened = sent.unique_by(|&(sealed, _)| sealed).map(|(sealed, aim)| {
+            let opened = sent.unique_by(|&(sealed, ..)| sealed).flat_map(|(sealed, aim, span)| {
                 let opened = key.open(&Ask::context(&self.reader.library, share), sealed);
                 let (prepared, _) = opened.expect("a reader's query opens");
-                let side = prepared.as_bytes().len() / (self.scheme.lanes * self.scheme.axes);
-                let query = self.scheme.finish(share, &prepared, aim, side.pow(self.scheme.axes as u32));
-                query.expect("a reader's aim fits its queries").as_bytes().to_vec()
+                let side = prepared.as_bytes().len() / (span.slots() * self.scheme.lanes * self.scheme.axes);
+                let stripes = side.pow(self.scheme.axes as u32);
+                let queries = self.scheme.finish_bundle(span.slots(), share, &prepared, aim, stripes);
+                queries.expect("a reader's aim fits its queries").into_iter().map(|query| query.as_bytes().to_vec())
             });
             (share, opened.collect())
         };

@@ -69,7 +69,7 @@ impl View {
         Self { scheme: stage.scheme, events, opened, failures, saw_further_sums }
     }
 
-    /// The most queries, each sealed apart, that any one share received.
+    /// The most distinct queries that any one share received.
     pub fn attempts(&self) -> usize {
         self.opened.values().map(Vec::len).max().unwrap_or(0)
     }
@@ -87,11 +87,12 @@ impl View {
     }
 
     fn aims(&self) -> impl Iterator<Item = &[u8]> {
-        self.queries().filter_map(|event| match event.request()? {
-            Request::Ask(ask) => Some(&ask.aim[..]),
-            Request::Retrieve(retrieve) => Some(&retrieve.aim[..]),
+        let bundles = self.queries().filter_map(|event| match event.request()? {
+            Request::Ask(ask) => Some((&ask.aim, ask.span)),
+            Request::Retrieve(retrieve) => Some((&retrieve.aim, retrieve.span)),
             _ => None,
-        })
+        });
+        bundles.flat_map(|(aims, span)| aims.chunks(aims.len() / span.slots()))
     }
 
     fn times(&self, is_wanted: fn(&What) -> bool) -> impl Iterator<Item = Instant> {

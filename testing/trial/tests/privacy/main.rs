@@ -3,6 +3,7 @@
 mod long;
 mod planted;
 mod relay;
+mod text;
 mod theft;
 
 use std::path::Path;

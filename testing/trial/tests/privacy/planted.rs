@@ -44,7 +44,7 @@ fn uneven_decoding_shows_only_on_a_shared_thread_or_with_an_early_return() {
     });
 }
 
-fn assert_caught(stage: &Stage, bug: &'static str, route: Route, pair: Pair, condition: Condition, feature: &str) {
+pub fn assert_caught(stage: &Stage, bug: &'static str, route: Route, pair: Pair, condition: Condition, feature: &str) {
     let _bug = plant(bug);
     let (pairs, conditions, routes) = (vec![pair], vec![condition], vec![route]);
     let report = Experiment { rounds: 64, pairs, conditions, routes, ..Experiment::default() }.run(stage, |_| {});

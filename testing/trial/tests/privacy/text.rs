@@ -1,0 +1,40 @@
+//! Searches of the text for rare, common, absent and many words.
+
+use lanternfold_planted::*;
+use lanternfold_wiretap::Condition::*;
+
+use super::*;
+
+fn with_text(test: impl FnOnce(&Stage)) {
+    let _turn = turn();
+    test(&Stage::start_with_text(Path::new(TRIAL)).unwrap());
+}
+
+#[test]
+fn no_search_of_the_text_can_be_told_from_another() {
+    with_text(|stage| {
+        let conditions = vec![Healthy, OpenReader, RelayAimsAtSeat, RelaySpoilsOneSlot, HastyReader];
+        let experiment = Experiment { rounds: 48, conditions, ..Experiment::default() };
+        let report = experiment.run(stage, |comparison| println!("{comparison}")).unwrap();
+        println!("{report}");
+        assert!(report.is_conclusive() && report.alarms().is_empty());
+        for comparison @ &Comparison { condition, rounds, attempts, failures, .. } in &report.comparisons {
+            let is_spoiled = matches!(condition, RelayAimsAtSeat | RelaySpoilsOneSlot);
+            assert!(attempts > 16 * rounds && (failures > rounds) == is_spoiled, "{comparison}");
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs the planted build"]
+fn every_planted_leak_of_a_search_is_caught() {
+    with_text(|stage| {
+        let caught = |bug, pair, condition, feature| {
+            crate::planted::assert_caught(stage, bug, Route::Relayed, pair, condition, feature)
+        };
+        caught(ONLY_NEEDED_BLOCKS, Pair::OneAndManyWords, Healthy, "queries");
+        caught(UNCHECKED_EMPTY_BLOCKS, Pair::OneAndManyWords, RelaySpoilsOneSlot, "failures");
+        caught(SLOW_RANKING, Pair::RareAndCommonWord, HastyReader, "time from the last reply to closing");
+        caught(REUSED_PADS, Pair::CommonAndAbsentWord, Healthy, "reused randomness");
+    });
+}
