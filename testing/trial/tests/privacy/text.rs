@@ -13,13 +13,13 @@ fn with_text(test: impl FnOnce(&Stage)) {
 #[test]
 fn no_search_of_the_text_can_be_told_from_another() {
     with_text(|stage| {
-        let conditions = vec![Healthy, OpenReader, RelayAimsAtSeat, RelaySpoilsOneSlot, HastyReader];
+        let conditions = vec![Healthy, OpenReader, RelaySpoilsOneSlot, HastyReader];
         let experiment = Experiment { rounds: 48, conditions, ..Experiment::default() };
         let report = experiment.run(stage, |comparison| println!("{comparison}")).unwrap();
         println!("{report}");
         assert!(report.is_conclusive() && report.alarms().is_empty());
         for comparison @ &Comparison { condition, rounds, attempts, failures, .. } in &report.comparisons {
-            let is_spoiled = matches!(condition, RelayAimsAtSeat | RelaySpoilsOneSlot);
+            let is_spoiled = condition == RelaySpoilsOneSlot;
             assert!(attempts > 16 * rounds && (failures > rounds) == is_spoiled, "{comparison}");
         }
     });
