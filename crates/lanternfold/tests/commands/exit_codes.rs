@@ -3,7 +3,6 @@
 use std::process::Stdio;
 
 use lanternfold::deploy::settings::{NodeKeys, read_toml};
-use lanternfold_planted::{LYING_SERVER, stops};
 use lanternfold_protocol::trust::{Credential, Profile, Signed};
 
 use crate::{Ran, Running, User, eventually, free_ports};
@@ -14,7 +13,7 @@ fn wrong_answers_exit_5_and_leave_the_output_file_as_it_was() {
     let user = User::new();
     // Without a relay, whose probes would find the liars and refuse instead.
     let mut up = user.command(&["up", "--documents", "1", "--relays", "0", "--port", &free_ports()]);
-    let _up = Running::until_ready(up.env("LANTERNFOLD_PLANT", LYING_SERVER));
+    let _up = Running::until_ready(up.env("LANTERNFOLD_PLANT", "lying-server"));
     user.write("out", "as it was");
     user.run(&["get", "doc-000000", "-o", "out"]).fails(5, &["verification failed"]);
     user.run(&["get", "absent"]).fails(5, &["verification failed"]);
@@ -46,9 +45,9 @@ fn a_reader_who_writes_or_an_expired_credential_exits_6() {
 fn a_write_exits_7_if_its_librarian_dies_with_it_and_4_if_it_was_never_sent() {
     let user = User::new();
     let mut up = user.command(&["up", "--documents", "1", "--port", &free_ports()]);
-    let _up = Running::until_ready(up.env("LANTERNFOLD_PLANT", stops::PLANT));
+    let _up = Running::until_ready(up.env("LANTERNFOLD_PLANT", "stops"));
     user.write("file", "text");
-    let put = user.command(&["put", "file", "--name", stops::SWAPPED]).stderr(Stdio::piped()).spawn().unwrap();
+    let put = user.command(&["put", "file", "--name", "stop/swapped"]).stderr(Stdio::piped()).spawn().unwrap();
     let librarian = user.nodes().into_iter().find(|node| node.role == "librarian").unwrap();
     let state = || std::fs::read_to_string(format!("/proc/{}/status", librarian.pid)).unwrap();
     eventually("the librarian freezes in its commit", || state().contains("(stopped)"));

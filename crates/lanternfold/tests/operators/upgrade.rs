@@ -6,7 +6,6 @@ use std::time::Instant;
 
 use futures::future::try_join_all;
 use lanternfold_client::Options;
-use lanternfold_planted::{NEXT_RELEASE, RELEASE_AFTER_NEXT, VARIABLE};
 use tokio::runtime::Runtime;
 
 use crate::PROGRAM;
@@ -14,6 +13,11 @@ use crate::changes::{DOCUMENTS, Load, document, name};
 use crate::guide::Shell;
 
 const READERS: usize = 16;
+
+/// The planted build's switch, and two of its settings.
+const VARIABLE: &str = "LANTERNFOLD_PLANT";
+const NEXT_RELEASE: &str = "next-release";
+const RELEASE_AFTER_NEXT: &str = "release-after-next";
 
 /// Makes a folder with that release's `lanternfold`, and names it as the guide's `NEW`.
 fn install(shell: &mut Shell, release: &str) {

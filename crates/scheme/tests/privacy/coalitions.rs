@@ -43,7 +43,7 @@ fn five_servers_recover_the_target() {
 #[test]
 #[ignore = "needs the planted build"]
 fn noise_of_too_low_a_degree_is_caught() {
-    let _bug = lanternfold_planted::plant(lanternfold_planted::LOW_DEGREE);
+    // In the planted build, an edit switches the bug on here.
     for scheme in schemes() {
         let slot = scheme.slot(3, 17);
         assert!(sharings(&scheme, slot).iter().all(|sharing| coalitions_with_uniform_views(sharing) == 0));
