@@ -9,7 +9,7 @@ needed a broken cipher. Each rested on something that we had believed and never 
 ## What we had believed
 
 **"Two implementations of one protocol refuse the same forks."** They shared known answers for what must be *accepted*, and each had its own
-tests for what must be refused. We expected to copy the Rust rule into TypeScript. Instead we first wrote [15 cases](../testing/vectors/forks.json) for both:
+tests for what must be refused. We expected to copy the Rust rule into TypeScript. Instead we first wrote [15 cases](../docs/vectors/forks.json) for both:
 TypeScript failed 6, and Rust, the supposed model, failed 4. Both had the same flaw in different measure. Storing a new head destroyed the only record of the old one, before anything
 had shown that the new history includes it. So a relay could withhold the manifests, wait for a restart, and have the fork accepted. Both also compared manifests, and forgot that
 a manifest names its parent. The replaced head now stays on disk until it has been checked. Storing a head only *after* catching up would be simpler, but would let a

@@ -155,7 +155,7 @@ impl State {
     }
 
     /// Fails if `manifests`, oldest first, or the snapshot that they follow, stand in the place of a head that the device
-    /// has seen. Later processes then fail too. `testing/vectors/forks.json` has the cases.
+    /// has seen. Later processes then fail too. `docs/vectors/forks.json` has the cases.
     pub fn check_history(&self, manifests: &[Arc<Manifest>]) -> Result<(), Fork> {
         let Some(oldest) = manifests.first() else { return Ok(()) };
         let history = || manifests.iter().map(|manifest| manifest.id()).chain([oldest.parent_id()]);

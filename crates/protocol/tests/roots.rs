@@ -17,7 +17,7 @@ impl Network for Nowhere {
 
 #[test]
 fn rosters_are_taken_or_refused_as_in_the_known_answers() {
-    let known: Value = serde_json::from_str(include_str!("../../../testing/vectors/roots.json")).unwrap();
+    let known: Value = serde_json::from_str(include_str!("../../../docs/vectors/roots.json")).unwrap();
     let library = known["library"].as_str().unwrap().parse().unwrap();
     for case in known["cases"].as_array().unwrap() {
         let roster = |name: &str| decode(&hex::decode(case[name].as_str().unwrap()).unwrap()).unwrap();

@@ -1,4 +1,4 @@
-// Holds this reader to testing/vectors/forks.json, as the Rust reader is held.
+// Holds this reader to docs/vectors/forks.json, as the Rust reader is held.
 
 import assert from "node:assert/strict";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
@@ -29,7 +29,7 @@ interface Step {
 await loadZstd();
 const FORMAT = Uint8Array.of(2);
 const cases: { name: string; checkpoint: number; steps: Step[] }[] = JSON.parse(
-  readFileSync("../../testing/vectors/forks.json", "utf8"),
+  readFileSync("../../docs/vectors/forks.json", "utf8"),
 );
 
 /** The snapshots of both histories by their names in the cases, and a relay that serves them. */

@@ -11,7 +11,7 @@ import { fromHex } from "../src/protocol/bytes.ts";
 import { Signed } from "../src/protocol/messages.ts";
 import { decode } from "../src/protocol/postcard.ts";
 
-const known = JSON.parse(readFileSync(new URL("../../../testing/vectors/roots.json", import.meta.url), "utf8"));
+const known = JSON.parse(readFileSync(new URL("../../../docs/vectors/roots.json", import.meta.url), "utf8"));
 
 for (const { about, held, offered, is_taken } of known.cases) {
   test(`${about} is ${is_taken ? "taken" : "refused"}`, async () => {

@@ -1,4 +1,4 @@
-// Holds each step of a retrieval to the known answers of testing/vectors, which another implementation made.
+// Holds each step of a retrieval to the known answers of docs/vectors, which another implementation made.
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
@@ -37,7 +37,7 @@ function suiteWith(ephemeral: CryptoKeyPair) {
 const flipped = (bytes: Bytes, at: number) => bytes.map((byte, other) => byte ^ Number(other === at));
 
 for (const file of ["standard", "sliced"]) {
-  const known = JSON.parse(readFileSync(new URL(`../../../testing/vectors/${file}.json`, import.meta.url), "utf8"));
+  const known = JSON.parse(readFileSync(new URL(`../../../docs/vectors/${file}.json`, import.meta.url), "utf8"));
   const library = fromHex(known.library);
   const roster = await openRoster(library, decode(Signed, fromHex(known.roster)));
   const [{ scheme }, head, nonce] = [roster, decode(Head, fromHex(known.head)), fromHex(known.pin.nonce)];

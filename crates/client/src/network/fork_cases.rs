@@ -1,4 +1,4 @@
-//! Holds this reader to `testing/vectors/forks.json`, as the TypeScript reader is held.
+//! Holds this reader to `docs/vectors/forks.json`, as the TypeScript reader is held.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -103,7 +103,7 @@ impl Process {
 
 #[tokio::test]
 async fn the_reader_refuses_the_forks_that_every_reader_must() {
-    let cases: Vec<Case> = serde_json::from_str(include_str!("../../../../testing/vectors/forks.json")).unwrap();
+    let cases: Vec<Case> = serde_json::from_str(include_str!("../../../../docs/vectors/forks.json")).unwrap();
     let (key, nothing) = (SigningKey::generate(), Histories::default());
     let mut failures = Vec::new();
     for case in cases {

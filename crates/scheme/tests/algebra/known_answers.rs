@@ -1,4 +1,4 @@
-//! The algebra of a retrieval, byte for byte as the independent implementation in `testing/vectors` has it.
+//! The algebra of a retrieval, byte for byte as the independent implementation in `docs/vectors` has it.
 //! The client's known answers cover what lies around it.
 
 use std::collections::BTreeMap;
@@ -42,12 +42,12 @@ struct Fetch {
 
 #[test]
 fn a_plain_query_vector_over_two_slices_gives_the_known_answers() {
-    check(include_str!("../../../../testing/vectors/sliced.json"));
+    check(include_str!("../../../../docs/vectors/sliced.json"));
 }
 
 #[test]
 fn a_factored_query_gives_the_known_answers() {
-    check(include_str!("../../../../testing/vectors/standard.json"));
+    check(include_str!("../../../../docs/vectors/standard.json"));
 }
 
 fn check(json: &str) {

@@ -1,6 +1,6 @@
 /**
  * The newest head that a device has seen, which never goes down, and the earlier ones that every later history must
- * include. testing/vectors/forks.json has the cases.
+ * include. docs/vectors/forks.json has the cases.
  */
 
 import type { Manifest } from "../catalog/manifest.ts";

@@ -1,4 +1,4 @@
-//! A relayed retrieval from roster to verified bytes, as the independent implementation in `testing/vectors` has it.
+//! A relayed retrieval from roster to verified bytes, as the independent implementation in `docs/vectors` has it.
 //!
 //! A reader cannot be handed its randomness. So the queries are checked from their noise in the scheme's own known
 //! answers, and here they are opened as a server would open them, which also yields their masks.
@@ -31,8 +31,8 @@ struct Known {
 }
 
 fn all() -> [Known; 2] {
-    let standard = include_str!("../../../../../testing/vectors/standard.json");
-    [standard, include_str!("../../../../../testing/vectors/sliced.json")].map(Known::new)
+    let standard = include_str!("../../../../../docs/vectors/standard.json");
+    [standard, include_str!("../../../../../docs/vectors/sliced.json")].map(Known::new)
 }
 
 #[test]
@@ -233,7 +233,7 @@ fn reply_to<C: Call>(call: C, known: &Value) -> C::Reply {
 
 /// Decodes a value that must encode to the same bytes again.
 fn exactly<T: Serialize + DeserializeOwned>(known: &Value) -> T {
-    let value = decode(&bytes(known)).expect("the format has changed; see testing/vectors/README.md");
+    let value = decode(&bytes(known)).expect("the format has changed; see docs/vectors/README.md");
     assert_eq!(encode(&value), bytes(known));
     value
 }
