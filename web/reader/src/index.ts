@@ -11,7 +11,7 @@
 import { ReaderError } from "./error.ts";
 import type { Config } from "./types.ts";
 
-export { BLOCKS_IN_A_SEARCH } from "./catalog/blocks.ts";
+export { BLOCKS_IN_A_SEARCH } from "./limits.ts";
 export type { TextIndex } from "./catalog/manifest.ts";
 export { Listing, type ListingUpdate } from "./catalog/listing.ts";
 export { Table } from "./catalog/table.ts";

@@ -1,11 +1,12 @@
 /** Where the caller meets the two halves. This file only carries messages between them, and decides nothing. */
 
-import { BLOCKS_IN_A_SEARCH, nameOfBlock } from "./catalog/blocks.ts";
+import { nameOfBlock } from "./catalog/blocks.ts";
 import type { ListingUpdate } from "./catalog/listing.ts";
 import type { TextIndex } from "./catalog/manifest.ts";
 import { checkName, lineOf, startOf } from "./catalog/names.ts";
 import { ReaderError } from "./error.ts";
 import type { Start } from "./halves.ts";
+import { BLOCKS_IN_A_SEARCH, READER_DEADLINE_MS } from "./limits.ts";
 import type { NetworkHalf, News } from "./network/half.ts";
 import type { Check } from "./network/upkeep.ts";
 import { type Bytes, utf8 } from "./protocol/bytes.ts";
@@ -73,7 +74,7 @@ export class Reader {
       thread.postMessage(message, [message.caller, message.other, ...ports]);
       signal.addEventListener("abort", () => thread.terminate());
     };
-    const { home = Math.floor(Math.random() * 2 ** 16), deadlineMs = 4400, quietMs = 0 } = options;
+    const { home = Math.floor(Math.random() * 2 ** 16), deadlineMs = READER_DEADLINE_MS, quietMs = 0 } = options;
     const { identity, renewable } = session;
     const setup = { config, identity, renewable, state: state ?? undefined, home, deadlineMs, quietMs };
     start({ half: "network", caller: toNetwork.port2, other: between.port1, news: news.port2, setup }, news.port2);

@@ -5,9 +5,6 @@ import type { BlockNumber } from "../types.ts";
 import type { Index } from "./index.ts";
 import type { TextIndex } from "./manifest.ts";
 
-/** A search fetches this many blocks, however few it needs. */
-export const BLOCKS_IN_A_SEARCH = 16;
-
 const digits = (number: number, length: number) => number.toString(16).padStart(length, "0");
 
 /** A number that is out of range, or none, gets a name that is not in the catalog. All names are of one length. */

@@ -2,6 +2,7 @@
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { ReaderError } from "../error.ts";
+import { HEADING_BYTES, MOST_CITATIONS } from "../limits.ts";
 import { type Bytes, utf8 } from "../protocol/bytes.ts";
 import type { Details } from "../types.ts";
 
@@ -9,8 +10,6 @@ import type { Details } from "../types.ts";
 export const PART_MARK = "\x01";
 
 const CONTROL = /\p{Cc}/u;
-const MOST_CITATIONS = 6;
-const HEADING_BYTES = 16 << 10;
 
 function demand(holds: boolean, rule: string) {
   if (!holds) throw new ReaderError("input", rule);

@@ -4,15 +4,11 @@
  *     the document's length (u32) | parts (u8) | 1 if Zstandard, else 0 | two zeros | one part
  */
 
+import { HEADER_BYTES, MOST_EXPANSION, MOST_PARTS } from "../limits.ts";
 import { type Bytes, check, concat, equal, readU32 } from "../protocol/bytes.ts";
 import type { Packed } from "../protocol/messages.ts";
 import { compress, decompress } from "../protocol/zstd.ts";
-import { HEADER_BYTES } from "../scheme/settings.ts";
 
-/** The most slots that one document may lie in. */
-export const MOST_PARTS = 16;
-/** One slot expands to at most this many slots' worth. It bounds the time that a reader must allow for expanding. */
-const MOST_EXPANSION = 4;
 const LEVEL = 9;
 
 /** Compresses the document if that makes it shorter, and cuts it into parts of one length. */

@@ -1,5 +1,6 @@
 /** The listing of a checkpoint, read from its columns (docs/catalog-formats.md) into one run of text. */
 
+import { MOST_DETAILS_BYTES } from "../limits.ts";
 import { type Bytes, check, fromUtf8, hex, readU32, utf8 } from "../protocol/bytes.ts";
 import { Input } from "../protocol/postcard.ts";
 import type { Listed } from "../types.ts";
@@ -18,7 +19,6 @@ const PART_MARK = 1;
 /** A name with its part's number, a line of details, and the word that overran that line. */
 const MOST_ROW_BYTES = 4096;
 const MOST_NAME_BYTES = 1026;
-const MOST_DETAILS_BYTES = 1024;
 const IN_WORD = new Uint8Array(256).map((_, byte) => Number(byte > 127 || /[a-z\d]/i.test(String.fromCharCode(byte))));
 
 /** Documents in name order, without an object for each. Blocks and the further parts of long documents have no rows. */

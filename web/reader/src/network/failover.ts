@@ -1,5 +1,13 @@
 /** Runs the attempts that a `Plan` calls for, side by side, until one succeeds or the deadline passes. */
 
+import {
+  AFRESH_LIMIT_MS,
+  AGE_OF_A_STATUS_MS,
+  LONGEST_DOWNLOAD_MS,
+  LONGEST_OVERRUN_MS,
+  OUTAGE_CHECK_LIMIT_MS,
+  ROSTER_LIMIT_MS,
+} from "../limits.ts";
 import { GetStatus } from "../protocol/messages.ts";
 import { errorOf, type Reason, reasonOf } from "../protocol/refusal.ts";
 import type { Front } from "./front.ts";
@@ -8,21 +16,11 @@ import { Plan, Progress } from "./plan.ts";
 import type { Relays } from "./relays.ts";
 import { now, scoped, sleep, unlessRefused, within } from "./waiting.ts";
 
-/** Downloading the catalog does not count against the deadline while its bytes keep coming, up to this long. */
-export const LONGEST_DOWNLOAD_MS = 600_000;
 const SLOWEST_BYTES_PER_MS = 8;
-/** How long a relay may go on sending an attempt back to its start. */
-const AFRESH_LIMIT_MS = 1000;
 /** A long retrieval may pass the deadline while its slots keep coming at most this far apart, but not the second limit. */
 export const BETWEEN_SLOTS_MS = 1500;
-const LONGEST_OVERRUN_MS = 15_000;
 /** How often the plan is consulted while a pin is out, and otherwise. */
 const [PIN_TICK_MS, TICK_MS] = [10, 50];
-/** A relay needs about 1.4 s to find an outage, and the reader should hear of it within 2 s. */
-const OUTAGE_CHECK_MS = 400;
-/** A relay's status may be this old, and so speak of an outage that ended before the retrieval began. */
-const AGE_OF_A_STATUS_MS = 1200;
-const ROSTER_LIMIT_MS = 500;
 const USUAL_AIMING_MS = 500;
 /** A relay is told the time that is left in multiples of this. */
 const TIME_LEFT_STEP_MS = 200;
@@ -205,7 +203,7 @@ async function persist<T>(context: Context, attempt: Attempt, steps: Steps<T>): 
 
 /** Whether another relay also finds too few servers, which is quicker to ask than a second attempt is to make. */
 function confirmsOutage(relays: Relays, { relay, signal }: Attempt): Promise<boolean> {
-  return scoped(signal, OUTAGE_CHECK_MS, async (signal) => {
+  return scoped(signal, OUTAGE_CHECK_LIMIT_MS, async (signal) => {
     const confirms = async (other: Front) => {
       const status = await unlessRefused(other.call(GetStatus, {}, signal));
       // A relay that is cut off finds too few servers whatever the truth is.

@@ -8,6 +8,7 @@
 
 import { type Manifest, openChain } from "../catalog/manifest.ts";
 import type { Need, PreparedSet } from "../handover.ts";
+import { LONGEST_BACK_OFF, NEWS_PAUSE_MS, PIN_LIFETIME_MS, READER_DEADLINE_MS } from "../limits.ts";
 import { type Bytes, check, equal, Malformed } from "../protocol/bytes.ts";
 import { SealingKeys } from "../protocol/keys.ts";
 import { GetNews, type Head, Prepare } from "../protocol/messages.ts";
@@ -19,12 +20,6 @@ import type { Membership } from "./membership.ts";
 import type { Relays } from "./relays.ts";
 import { now, roughly, scoped, sleep, unlessRefused } from "./waiting.ts";
 
-const TICK_MS = 500;
-/** After each failure in a row twice as many ticks go by, up to this many. A library that is down is not hammered. */
-const LONGEST_BACK_OFF = 16;
-const CALL_LIMIT_MS = 4400;
-/** For so long after a pin has shown our roster to be the newest, an aim may leave before the next pin has come. */
-const PIN_LIFETIME_MS = 300_000;
 /** A key that was still offered at the last pin outlasts a set that is sealed to it by this much. */
 const PREPARED_LIFETIME_MS = 3_000_000;
 const LONGEST_UNANSWERED_MS = 1500;
@@ -99,7 +94,7 @@ export class Following {
     if (this.#isOn) return;
     this.#isOn = true;
     for (;;) {
-      await sleep(roughly(TICK_MS));
+      await sleep(roughly(NEWS_PAUSE_MS));
       if (this.#ticksToSkip-- > 0 || this.#membership.quiet.until > now()) continue;
       const [relay] = this.#relays.inOrder(this.#relays.turn);
       if (relay && this.#pinned && this.#canFollow) void this.#tick(relay);
@@ -173,12 +168,12 @@ export class Following {
       await this.#follower.refresh();
       return true;
     }
-    await scoped(undefined, CALL_LIMIT_MS, (signal) => {
+    await scoped(undefined, READER_DEADLINE_MS, (signal) => {
       const isRosterDue = this.#rumouredRoster > this.#membership.roster.version;
       return Promise.all([
         this.#hear(relay, signal),
         this.#park(relay, signal),
-        isRosterDue && this.#membership.learnFrom(relay, CALL_LIMIT_MS, signal, BACKGROUND),
+        isRosterDue && this.#membership.learnFrom(relay, READER_DEADLINE_MS, signal, BACKGROUND),
       ]);
     });
     await this.#prepare();

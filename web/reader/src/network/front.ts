@@ -1,5 +1,6 @@
 /** Calls to one relay or librarian over HTTP (docs/web-api.md), and what they show of its health. */
 
+import { BEAT_MS, LINK_PATIENCE_MS, LONGEST_REPLY_BYTES } from "../limits.ts";
 import { type Bytes, check, concat, hex, Malformed, readU32, u32 } from "../protocol/bytes.ts";
 import { type Call, encodeRequest, Refusal } from "../protocol/messages.ts";
 import { decode } from "../protocol/postcard.ts";
@@ -7,14 +8,10 @@ import { Refused, refused } from "../protocol/refusal.ts";
 import type { Quiet } from "./quiet.ts";
 import { now, roughly, scoped } from "./waiting.ts";
 
-/** A front that owes a reply shows a sign of life this often. */
-const BEAT_MS = 100;
 const DOUBTFUL_MS = 3 * BEAT_MS;
-/** A call is given up when its front has been silent for this long, and for as long as the slowest upload would take. */
-const PATIENCE_MS = 2000;
 const SLOWEST_BYTES_PER_MS = 32;
 /** The longest reply that the protocol allows, and the five bytes before it. */
-const MOST_REPLY_BYTES = (4 << 20) + 5;
+const MOST_REPLY_BYTES = LONGEST_REPLY_BYTES + 5;
 const [BEAT, REPLY, REFUSAL] = [0, 1, 2];
 const OUR_STATUSES = [200, 400, 401, 403, 408, 413, 426, 503];
 const PLAIN: RequestInit = { credentials: "omit", redirect: "error", referrerPolicy: "no-referrer" };
@@ -96,7 +93,7 @@ export class Front {
     this.#isProbing = true;
     await this.#quiet.pass();
     const alive = (signal: AbortSignal) => fetch(`${this.url}/v1/alive`, { ...PLAIN, cache: "no-store", signal });
-    const response = await scoped(undefined, PATIENCE_MS, alive).catch(() => undefined);
+    const response = await scoped(undefined, LINK_PATIENCE_MS, alive).catch(() => undefined);
     if (response?.status === 204) this.#hear();
     this.#isProbing = false;
   }
@@ -105,7 +102,7 @@ export class Front {
   async #fetch(path: string, body: Bytes | undefined, most: number, outer: AbortSignal, options?: CallOptions) {
     await this.#quiet.pass();
     if (outer.aborted) throw refused("unreachable");
-    const [began, patience] = [now(), PATIENCE_MS + (body?.length ?? 0) / SLOWEST_BYTES_PER_MS];
+    const [began, patience] = [now(), LINK_PATIENCE_MS + (body?.length ?? 0) / SLOWEST_BYTES_PER_MS];
     const request = new AbortController();
     const abort = () => request.abort();
     let lookedAt = began;

@@ -5,20 +5,31 @@
  * This file has the steps of the protocol. `withFailover` tries them by one relay after another as its `Plan` says.
  */
 
-import { BLOCKS_IN_A_SEARCH, indexOfBlocks } from "../catalog/blocks.ts";
+import { indexOfBlocks } from "../catalog/blocks.ts";
 import { applyToIndex, type Index, parseIndex } from "../catalog/index.ts";
 import { type Change, changesOf, type ListingUpdate } from "../catalog/listing.ts";
 import type { Manifest, TextIndex } from "../catalog/manifest.ts";
-import { MOST_PARTS, pack } from "../catalog/packing.ts";
+import { pack } from "../catalog/packing.ts";
 import { ReaderError } from "../error.ts";
 import type { Answered, Handover, Order } from "../handover.ts";
+import {
+  BLOCKS_IN_AN_ANSWER,
+  BLOCKS_IN_A_SEARCH,
+  IN_TURN,
+  LONGEST_DOWNLOAD_MS,
+  LONG_CATCH_UP_MS,
+  MOST_PARTS,
+  RELAY_SILENCE_MS,
+  SHORT_CATCH_UP,
+  UNCONFIRMED_ROSTER_PATIENCE_MS,
+} from "../limits.ts";
 import { type Bytes, check, Malformed, randomBytes } from "../protocol/bytes.ts";
 import type { SealingKeys } from "../protocol/keys.ts";
 import { GetSurvey, type Head, isSame, Pin, Retrieve } from "../protocol/messages.ts";
 import type { Fold, Packed, Queries, Change as Edit } from "../protocol/messages.ts";
 import { Refused, refused } from "../protocol/refusal.ts";
 import { admits, isVoid, type VerifiedPin, verifyPin } from "../protocol/roster.ts";
-import { answerBytes, areSteps, BLOCKS_IN_AN_ANSWER, forBlocks, type Scheme } from "../scheme/settings.ts";
+import { answerBytes, areSteps, forBlocks, type Scheme } from "../scheme/settings.ts";
 import type { Identity } from "../session/identity.ts";
 import { identityOf } from "../session/provider.ts";
 import { keepRenewed, type Renewable, type Renewed } from "../session/renewal.ts";
@@ -30,23 +41,17 @@ import { fetchAll } from "./long.ts";
 import { Membership } from "./membership.ts";
 import { Mirror, type Part } from "./mirror.ts";
 import { NewestHead } from "./newest.ts";
-import { Afresh, type Attempt, type Context, LONGEST_DOWNLOAD_MS, withFailover } from "./failover.ts";
+import { Afresh, type Attempt, type Context, withFailover } from "./failover.ts";
 import { Quiet } from "./quiet.ts";
-import { IN_TURN, Relays, SILENCE_MS } from "./relays.ts";
+import { Relays } from "./relays.ts";
 import { describe } from "./status.ts";
 import { type Store, storeSince } from "./store.ts";
 import { type Check, Upkeep } from "./upkeep.ts";
 import { now, scoped, within } from "./waiting.ts";
 import { Writer } from "./writer.ts";
 
-/** The wait for a newer roster that only so few servers speak of that they may all be lying. */
-const UNCONFIRMED_ROSTER_PATIENCE_MS = 100;
 /** Under overload many readers find no relay that will pin, so each asks for the roster only so often. */
 const ROSTER_CHECK = { limitMs: 500, spacingMs: 10_000 };
-/** Fetching up to this many commits is part of any retrieval. More is a download, which the deadline waits for. */
-const SHORT_CATCH_UP = 32;
-/** After catching up for longer than this, the pin is worth making again. Servers keep a snapshot for twice as long. */
-const LONG_CATCH_UP_MS = 4000;
 /** For someone whose rate we are not told. */
 const USUAL_RATE = 10;
 
@@ -282,7 +287,7 @@ export class NetworkHalf {
       const [{ relay, signal }, { roster }] = [attempt, this.#membership];
       const survey = await relay.call(GetSurvey, {}, signal);
       if (survey.some(({ status }) => status.roster > roster.version)) {
-        await this.#membership.learnFrom(relay, SILENCE_MS, signal);
+        await this.#membership.learnFrom(relay, RELAY_SILENCE_MS, signal);
       }
       if (this.#membership.roster !== roster) throw new Afresh();
       return describe(roster, survey);
@@ -429,7 +434,7 @@ export class NetworkHalf {
     const ahead = round.attestations.filter((attestation) => attestation.roster > roster.version).length;
     const isCertain = ahead > roster.scheme.colluders;
     if (ahead > 0)
-      await this.#membership.learnFrom(relay, isCertain ? SILENCE_MS : UNCONFIRMED_ROSTER_PATIENCE_MS, signal);
+      await this.#membership.learnFrom(relay, isCertain ? RELAY_SILENCE_MS : UNCONFIRMED_ROSTER_PATIENCE_MS, signal);
     if (isCertain || this.#membership.roster !== roster) throw new Afresh();
 
     const pin = await verifyPin(roster, round, nonce).catch((error) => {

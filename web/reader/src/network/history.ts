@@ -1,8 +1,9 @@
 /** Getting from one snapshot to a later one. Every byte is checked against the later one's hash, so any relay will do. */
 
 import { Contents, type Manifest, MOST_COMPRESSED_BYTES, openBlob, openChain } from "../catalog/manifest.ts";
+import { PAGE_BYTES, SHORT_PAGES_LIMIT_MS } from "../limits.ts";
 import { type Bytes, check } from "../protocol/bytes.ts";
-import { GetBlob, GetManifests, GetOutline, PAGE_BYTES, type SnapshotId } from "../protocol/messages.ts";
+import { GetBlob, GetManifests, GetOutline, type SnapshotId } from "../protocol/messages.ts";
 import { decode } from "../protocol/postcard.ts";
 import { refused } from "../protocol/refusal.ts";
 import type { Front, Traffic } from "./front.ts";
@@ -12,8 +13,6 @@ import { firstOf, now, scoped, unlessRefused } from "./waiting.ts";
 const CALL_LIMIT_MS = 120_000;
 /** How long a relay has to itself, for each reply of up to a megabyte that is sharing our link. */
 const PATIENCE_PER_REPLY_MS = 500;
-/** The time that relays may spend on pages of history that are neither full nor the last. */
-const SHORT_PAGES_LIMIT_MS = 1000;
 /** A download has stalled if so long brings fewer bytes than the slowest link that we expect would carry. */
 const STALL = { ms: 2000, bytes: 32 << 10 };
 

@@ -3,21 +3,13 @@
  * All of it follows from the number of slots, from refusals and from the clock. This half never learns which are empty.
  */
 
+import { BENEFIT_OF_THE_DOUBT_MS, SHORTEST_GAP_MS, STANDSTILL_MS } from "../limits.ts";
 import { Refused } from "../protocol/refusal.ts";
 import { type Attempt, BETWEEN_SLOTS_MS } from "./failover.ts";
 import { now, scoped, sleep } from "./waiting.ts";
 
 /** Slots asked for at a time. Over HTTP/1.1 a browser has six connections, and asking for signs of life needs some. */
 const AT_ONCE = 4;
-/**
- * A slot that is turned away is asked for again with fresh queries, so that the others' scans are not wasted. From then
- * on slots are asked for at the person's rate, and no closer together than this.
- */
-const SHORTEST_GAP_MS = 100;
-/** A slot that is turned away when none has come for this long ends the attempt. The lowest rate is one a second. */
-const STANDSTILL_MS = 1300;
-/** For so long each slot that comes keeps the attempt from being late. A relay that dawdles gains no more. */
-const BENEFIT_OF_THE_DOUBT_MS = 4000;
 
 /** Has `fetch` bring each slot, and returns them in order. `rate` is in retrievals a second. */
 export function fetchAll<T>(

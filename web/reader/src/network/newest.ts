@@ -4,6 +4,7 @@
  */
 
 import type { Manifest } from "../catalog/manifest.ts";
+import { HEADS_REMEMBERED } from "../limits.ts";
 import { Head, isSame, SnapshotId } from "../protocol/messages.ts";
 import { decode, encode } from "../protocol/postcard.ts";
 import { errorOf, forked } from "../protocol/refusal.ts";
@@ -14,7 +15,6 @@ import type { Store } from "./store.ts";
 const REPLACED = "replaced";
 /** A snapshot that the device had seen, and that a longer history left out. */
 const CONTRADICTED = "contradicted";
-const HEADS_REMEMBERED = 256;
 
 export class NewestHead {
   readonly #store: Store;

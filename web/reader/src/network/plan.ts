@@ -7,17 +7,13 @@
  * - Once two relays are full or at work on it, the trouble is the library's, and a third would only add to it.
  */
 
+import { ATTEMPT_LATE_MS, MOST_RELAYS, RELAY_SILENCE_MS, SECOND_PIN_LATE_MS } from "../limits.ts";
 import { isOverload, type Reason } from "../protocol/refusal.ts";
 import type { Front } from "./front.ts";
-import { type Relays, SILENCE_MS } from "./relays.ts";
+import { type Relays } from "./relays.ts";
 import { now } from "./waiting.ts";
 
-/** An attempt that has pinned is late after this long. A second one doubles the scans, so it must stay rare. */
-const LATE_MS = 1500;
-/** A pin is cheap, so a second relay is asked early. A third is not asked before this. */
-const SECOND_PIN_LATE_MS = 400;
 const MOST_BUSY_RELAYS = 2;
-const MOST_RELAYS = 5;
 
 /** An attempt is `overtaken` if another pinned first and carries on. Its relay may then be tried again. */
 export type Stage = "pinning" | "downloading" | "working" | "overtaken" | "refused" | "done";
@@ -59,7 +55,7 @@ export class Progress {
   }
 
   get isHeard(): boolean {
-    return this.relay.silence < SILENCE_MS;
+    return this.relay.silence < RELAY_SILENCE_MS;
   }
 
   get isAtWork(): boolean {
@@ -68,7 +64,7 @@ export class Progress {
 
   /** Whether it has gone on for as long as any stage may. */
   get isOverdue(): boolean {
-    return this.stage !== "downloading" && this.elapsed >= LATE_MS;
+    return this.stage !== "downloading" && this.elapsed >= ATTEMPT_LATE_MS;
   }
 
   isLate(forAPin: number): boolean {
@@ -104,13 +100,13 @@ export class Plan {
     const busy = attempts.filter((it) => (it.isFull || it.isAtWork) && !relays.isStonewalling(it.relay));
     if (untried && attempts.length < MOST_RELAYS && busy.length < MOST_BUSY_RELAYS) return { try: untried };
     // No relay will pin, and they may no longer be on the roster.
-    if (!this.knowsRoster && running.every((attempt) => attempt.isLate(LATE_MS))) return "check-roster";
+    if (!this.knowsRoster && running.every((attempt) => attempt.isLate(ATTEMPT_LATE_MS))) return "check-roster";
     return running.length > 0 ? "wait" : { giveUp: this.reason() };
   }
 
   /** Whether an attempt that has just pinned should leave the rest to another. */
   get hasALeader(): boolean {
-    return this.attempts.some((attempt) => attempt.hasPinned && !attempt.isLate(LATE_MS));
+    return this.attempts.some((attempt) => attempt.hasPinned && !attempt.isLate(ATTEMPT_LATE_MS));
   }
 
   /** What to tell the caller, when every relay has refused or the deadline has come. */

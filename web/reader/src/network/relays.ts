@@ -6,24 +6,12 @@
  * tries again gets another.
  */
 
+import { FIRST_PATIENCE_MS, IN_TURN, LATENESS_MS, SLOW_MS } from "../limits.ts";
 import type { Front } from "./front.ts";
 import { now } from "./waiting.ts";
 
-/** A relay that owes a reply and sends nothing at all for this long is taken to be in trouble. */
-export const SILENCE_MS = 800;
-/** So many are taken in turn. With more, a reader would seldom find a connection open. */
-export const IN_TURN = 3;
-/** A pin is late after twice as long as quick ones take, and this more. */
-const LATENESS_MS = 25;
-/** The first pin has a connection to open, over a link that we know nothing of. */
-const FIRST_PATIENCE_MS = 250;
 /** A relay that fails is passed over for the first of these, and each further time in a row for the next. */
 const PASSED_OVER_MS = [2000, 8000, 30_000, 120_000];
-/**
- * A relay is slow if it takes this long, and three times as long as every other. Were a shorter wait enough, a relay
- * that answers at once with rubbish could make the honest ones look slow.
- */
-const SLOW_MS = 1000;
 /** An overloaded relay still serves some. One that has served none of so many, for so long, is not taken for overloaded. */
 const STONEWALLING = { count: 5, ms: 10_000 };
 

@@ -1,6 +1,13 @@
 /** Putting and deleting. Each write carries an id, so it can be retried with any librarian and applies at most once. */
 
 import { ReaderError } from "../error.ts";
+import {
+  ROSTER_LIFETIME_MS,
+  SEARCH_LIMIT_MS,
+  WRITER_PATIENCE_IN_DOUBT_MS,
+  WRITER_PATIENCE_MS,
+  WRITER_SHORT_PATIENCE_MS,
+} from "../limits.ts";
 import { equal, randomBytes } from "../protocol/bytes.ts";
 import { type Change, GetStatus, Settle, Write } from "../protocol/messages.ts";
 import { errorOf, type Reason, reasonOf, refused } from "../protocol/refusal.ts";
@@ -9,17 +16,8 @@ import type { Front } from "./front.ts";
 import type { Membership } from "./membership.ts";
 import { firstOf, now, Queue, scoped, sleep } from "./waiting.ts";
 
-/** No new try begins after this long, unless an earlier one may have been applied: that is worth finding out. */
-const PATIENCE_MS = 2000;
-const PATIENCE_WHEN_IN_DOUBT_MS = 12_000;
-/** For a librarian that is silent. */
-const STATUS_LIMIT_MS = 1500;
 /** For a librarian that shows signs of life but does not finish. It allows for 4 MB over a slow link too. */
 const CALL_LIMIT_MS = 120_000;
-/** For asking the other librarians whether they could do better. */
-const SEARCH_LIMIT_MS = 1000;
-/** For so long after a revocation a writer may still believe the librarian. */
-const ROSTER_LIFETIME_MS = 10_000;
 const PAUSE_MS = 100;
 
 export class Writer {
@@ -57,7 +55,9 @@ export class Writer {
       const checking = this.#checkLibrarians(tries > 1);
       try {
         // Asking for a recent snapshot also finds out that a librarian is gone before a write is put in doubt by that.
-        const { applied } = await scoped(undefined, STATUS_LIMIT_MS, (signal) => librarian.call(GetStatus, {}, signal));
+        const { applied } = await scoped(undefined, WRITER_SHORT_PATIENCE_MS, (signal) =>
+          librarian.call(GetStatus, {}, signal),
+        );
         if (!maybeApplied) write.after = Math.max(write.after, applied);
         wasSent = true;
         const receipt = await scoped(undefined, CALL_LIMIT_MS, (signal) => librarian.call(Write, write, signal));
@@ -110,13 +110,13 @@ export class Writer {
   async #settleUpTo(snapshot: number) {
     const { librarians, roster } = this.#membership;
     const inOrder = librarians.map((_, at) => librarians[(this.#turn + at) % librarians.length]);
-    const isLate = (_: Front, waited: number) => waited > roster.settlingMs + PATIENCE_MS;
+    const isLate = (_: Front, waited: number) => waited > roster.settlingMs + WRITER_PATIENCE_MS;
     const ask = async (librarian: Front, signal: AbortSignal) => {
       await Promise.all([librarian.call(Settle, snapshot, signal), this.#checkLibrarians(false)]);
       // That may be a thief's word.
       if (this.#isRevoked(librarian)) throw refused("broken");
     };
-    await scoped(undefined, PATIENCE_WHEN_IN_DOUBT_MS, (signal) => firstOf(inOrder, signal, isLate, ask)).catch(
+    await scoped(undefined, WRITER_PATIENCE_IN_DOUBT_MS, (signal) => firstOf(inOrder, signal, isLate, ask)).catch(
       (error) => {
         const why = errorOf(reasonOf(error)).message;
         throw new ReaderError("unknown-outcome", `it is stored, but may not be visible yet (${why})`);
@@ -172,18 +172,18 @@ function patienceAfter(kind: Reason["kind"], maybeApplied: boolean): number {
     case "stalling":
       return 0;
     case "expired":
-      return maybeApplied ? 0 : PATIENCE_MS;
+      return maybeApplied ? 0 : WRITER_PATIENCE_MS;
     case "busy":
     case "throttled":
-      return 2 * PATIENCE_MS;
+      return 2 * WRITER_PATIENCE_MS;
     // The second is a front that cannot yet get the provider's keys.
     case "other-librarian":
     case "behind":
-      return PATIENCE_WHEN_IN_DOUBT_MS;
+      return WRITER_PATIENCE_IN_DOUBT_MS;
     case "broken":
     case "unreachable":
-      return maybeApplied ? PATIENCE_WHEN_IN_DOUBT_MS : PATIENCE_MS;
+      return maybeApplied ? WRITER_PATIENCE_IN_DOUBT_MS : WRITER_PATIENCE_MS;
     default:
-      return PATIENCE_MS;
+      return WRITER_PATIENCE_MS;
   }
 }

@@ -1,10 +1,9 @@
 /** Which key speaks for the tenant: the chain that leads from the library's key to the root key in force. */
 
+import { VERSIONS_OF_AN_ERA } from "../limits.ts";
 import { type Bytes, check, equal, hex, isSigned } from "./bytes.ts";
 import { Charter, type Charters, Recovery, statement } from "./messages.ts";
 import { encode, uint } from "./postcard.ts";
-
-const VERSIONS_OF_AN_ERA = 1_000_000;
 
 /** How often the root key has been replaced. */
 export const era = (charters: Charters) => Math.max(0, charters.length - 1);

@@ -1,5 +1,6 @@
 /** The structures that a reader sends and receives, as docs/protocol.md gives them. */
 
+import { PAGE_BYTES } from "../limits.ts";
 import { type Bytes, concat, equal } from "./bytes.ts";
 import {
   bool,
@@ -157,9 +158,6 @@ function call<Request, Reply>(tag: number, request: Codec<Request>, reply: Codec
 export function encodeRequest<Request>(call: Call<Request, unknown>, request: Request): Bytes {
   return encode(struct({ tag: uint, request: call.request }), { tag: call.tag, request });
 }
-
-/** A page of manifests ends with the first that takes it past this. None is shorter than 64 bytes. */
-export const PAGE_BYTES = 1 << 20;
 
 export const GetStatus = call(0, nothing, Status);
 export const GetRoster = call(1, struct({ newerThan: uint }), option(Signed));

@@ -1,5 +1,7 @@
 /** A library's parameters, and the quorums and sizes that follow from them. */
 
+import { BLOCKS_IN_AN_ANSWER, HEADER_BYTES } from "../limits.ts";
+
 export interface Scheme {
   /** Servers in a cell, one for each share (n). */
   servers: number;
@@ -17,9 +19,6 @@ export interface Scheme {
   slices: number;
   slotBytes: number;
 }
-
-/** A seat has this much room beyond the largest document, for saying how the document is stored. */
-export const HEADER_BYTES = 8;
 
 /** The dimension of the polynomial that hides the wanted pieces in the answers. */
 export const interference = (s: Scheme) => s.seats + s.axes * s.colluders - 1;
@@ -43,9 +42,6 @@ export function answerBytes(s: Scheme): number {
 
 /** What a retrieval decodes and verifies: a seat, and the filler that rounds its parts up. */
 export const paddedBytes = (s: Scheme) => answerBytes(s) * s.lanes * s.slices;
-
-/** The blocks of a search index are so narrow that this many fit side by side in an answer. */
-export const BLOCKS_IN_AN_ANSWER = 4;
 
 /** The same code with slots the size of those blocks, unless they would be empty. No document's stripe is as wide. */
 export function forBlocks(s: Scheme): Scheme | undefined {
