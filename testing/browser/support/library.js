@@ -77,6 +77,11 @@ export class Library {
     return (await run(PROGRAM, [...args, ...this.#as("writer", "command-line")], { encoding: "buffer", maxBuffer: 1 << 26 })).stdout;
   }
 
+  /** Brings the index of the text up to date. */
+  async index() {
+    await run(PROGRAM, ["index", ...this.#as("admin", "indexer")]);
+  }
+
   async put(name, contents) {
     writeFileSync(join(this.dir, name), contents);
     await this.command("put", join(this.dir, name));

@@ -1,7 +1,7 @@
 /** Where the caller meets the two halves. This file only carries messages between them, and decides nothing. */
 
 import { nameOfBlock } from "./catalog/blocks.ts";
-import type { ListingUpdate } from "./catalog/listing.ts";
+import type { Listing, ListingUpdate } from "./catalog/listing.ts";
 import type { TextIndex } from "./catalog/manifest.ts";
 import { checkName, lineOf, startOf } from "./catalog/names.ts";
 import { ReaderError } from "./error.ts";
@@ -12,6 +12,10 @@ import type { Check } from "./network/upkeep.ts";
 import { type Bytes, utf8 } from "./protocol/bytes.ts";
 import type { SecretHalf } from "./secret/half.ts";
 import type { Session } from "./session/session.ts";
+import { parseHeader } from "./text/header.ts";
+import { withinPause } from "./text/pause.ts";
+import { plan } from "./text/plan.ts";
+import { rankText, type TextDelivery } from "./text/results.ts";
 import { connect, type Remote } from "./threads.ts";
 import type {
   About,
@@ -20,11 +24,21 @@ import type {
   Details,
   GetOptions,
   LibraryStatus,
+  Listed,
   Progress,
   PutOptions,
   Receipt,
   Retrieved,
+  Subject,
+  TextResults,
 } from "./types.ts";
+
+/** The pauses that hide a search's choosing of blocks, and its ranking. journal/text-index.md has what they take. */
+const CHOOSING_MS = 10;
+const RANKING_MS = 25;
+const RANKING_A_DOCUMENT_MS = 0.001;
+/** An indexer switches at most once a minute, so more than this would not be chance. */
+const MOST_SEARCH_TRIES = 3;
 
 /** What a reader needs of a worker. */
 export interface Thread {
@@ -133,6 +147,31 @@ export class Reader {
     ]);
     if (opened!.outcome === "failed") throw new ReaderError("verification", opened!.why);
     return opened as Retrieved;
+  }
+
+  /**
+   * Searches the documents' text privately: peers see that a search was made, and nothing of its subject. Documents that
+   * `listing` lacks are left out, so keep it current. The promise settles at a moment that was set before ranking began.
+   */
+  async searchText(subject: Subject, listing: Listing, filter?: (listed: Listed) => boolean): Promise<TextResults> {
+    const delivery = await this.fetchText(subject);
+    return withinPause(RANKING_MS + RANKING_A_DOCUMENT_MS * listing.size, () => rankText(delivery, listing, filter));
+  }
+
+  /** All of `searchText` that the network sees, for a page that calls `rankText` in a worker and has set `quietMs`. */
+  async fetchText(subject: Subject): Promise<TextDelivery> {
+    for (let tries = 1; ; tries++) {
+      const index = await this.textIndex();
+      if (index.switched === 0) return { subject, switched: 0 };
+      const header = parseHeader(index.header);
+      const made = await withinPause(CHOOSING_MS, () => plan(header, subject));
+      try {
+        const blocks = await this.getBlocks(index, made.blocks);
+        return { subject, switched: index.switched, fetched: { header, plan: made, blocks } };
+      } catch (error) {
+        if (!(error instanceof ReaderError && error.kind === "superseded") || tries === MOST_SEARCH_TRIES) throw error;
+      }
+    }
   }
 
   /** The index of the documents' text that readers search. It is public. Its `switched` is 0 if the library has none. */

@@ -69,6 +69,26 @@ export interface Listed {
   details: Details;
 }
 
+/** What a search of the text looks for. */
+export type Subject =
+  /** Words, `"quoted phrases"` and citations. `is:scan` alone finds the documents that have no text. */
+  | { text: string }
+  /** The documents that cite the one of this name, by its parties or by any of these citations. */
+  | { citing: string; citations?: string[] };
+
+export interface TextResults {
+  /** How many documents were found. */
+  total: number;
+  /** The best 1,000 of them, best first. `inferred` marks the case of a typed citation, if only other documents say so. */
+  documents: (Listed & { score: number; inferred: boolean })[];
+  /** The snapshot whose documents were searched. It is absent if the library has no index yet. */
+  indexed?: number;
+  /** How many documents cannot be searched, as they are scans or have no text. */
+  withoutText: number;
+  /** Typed words that were ignored, since a search has room for only so many. */
+  leftOut: string[];
+}
+
 export interface GetOptions {
   slots?: Slots;
   /**

@@ -1,11 +1,13 @@
-/** The finder: search as you type, and choosing a result by mouse or keyboard. */
+/** The finder: search as you type, a search of the text when asked, and choosing a result by mouse or keyboard. */
 
+import { ReaderError, type TextDelivery } from "@lanternfold/reader";
 import { byId, counted, input, make, number, onClick, setText, size } from "./dom.ts";
 import type { Library } from "./library.ts";
 import { parseLink } from "./links.ts";
 import { describe } from "./names.ts";
 import type { Openings } from "./opening.ts";
 import type { Hit, Page } from "./search/index.ts";
+import type { TextPage } from "./search/text.ts";
 import { parseYears } from "./search/years.ts";
 
 const PAGE_SIZE = 30;
@@ -16,16 +18,32 @@ const NEAR_MISSES = {
   words: "Near miss: lacks some of your words",
 };
 const UNCONFIRMED = "Citation not confirmed: this may be another case of that name";
+const INFERRED = "Inferred: other documents cite this case in that way";
+
+/** A search of the text. It stands until other words are typed. */
+interface TextSearch {
+  /** Tells one from the next. */
+  serial: number;
+  outcome?: TextDelivery | ReaderError;
+}
 
 export function summary(isSearch: boolean, { total, found, documents }: Page): string {
   if (!isSearch) return total === 0 ? "The library is empty." : `${counted(total, "document")} in the library`;
-  if (total === 0) return "Nothing matches. Try fewer words, or the docket number.";
+  if (total === 0) return "Nothing matches by name, citation or docket number. Try searching the text.";
   const near = `${number(total - found)} near ${total - found === 1 ? "miss" : "misses"}`;
   if (found > 0 && documents[0].unconfirmed)
     return `No document is known by that citation. ${counted(total, "document")} may match`;
   if (found > 0) return `${counted(found, "document")} found${total > found ? `, and ${near}` : ""}`;
   // While a word is half typed, nothing can match it yet.
   return documents[0].near === "beginning" ? `${counted(total, "document")} may match` : `No exact match. ${near}`;
+}
+
+function textSummary({ hasIndex, total, leftOut, withoutText }: TextPage): string {
+  if (!hasIndex) return "This library’s text has not been indexed yet.";
+  const found = total === 0 ? "No document’s text matches." : `Found in the text of ${counted(total, "document")}.`;
+  const ignored = leftOut.length > 0 && `One search has no room for so many words. Left out: ${leftOut.join(", ")}.`;
+  const scans = withoutText > 0 && `Not searched: ${counted(withoutText, "scan")} without text (search for is:scan).`;
+  return [found, ignored, scans].filter(Boolean).join(" ");
 }
 
 export function startFinder(library: Library, openings: Openings) {
@@ -35,7 +53,20 @@ export function startFinder(library: Library, openings: Openings) {
   let chosen = 0;
   let wanted = PAGE_SIZE;
   let searching: Promise<void> | undefined;
-  const asked = () => JSON.stringify([query.value, court.value, years.value]);
+  let inText: TextSearch | undefined;
+  let textSearches = 0;
+  const asked = () => JSON.stringify([query.value, court.value, years.value, inText?.serial, Boolean(inText?.outcome)]);
+
+  /** The one thing here that sends anything. Filters and further pages are worked out from the same blocks. */
+  async function searchText() {
+    if (!query.value.trim() || (inText && !inText.outcome)) return;
+    const own: TextSearch = (inText = { serial: ++textSearches });
+    const fetching = library.searchText({ text: query.value });
+    // Laying anything out could be timed against the search's leaving, so this does not show the words.
+    setText("count", "Searching the text privately…");
+    own.outcome = await fetching;
+    search();
+  }
 
   /** Brings the results up to what is typed. One search runs at a time, and keys pressed meanwhile share the next. */
   function search() {
@@ -46,7 +77,7 @@ export function startFinder(library: Library, openings: Openings) {
 
   function nextStep() {
     const now = { asked: asked(), snapshot: library.overview.catalog?.snapshot };
-    if (now.snapshot === undefined) return;
+    if (now.snapshot === undefined || (inText && !inText.outcome)) return;
     if (now.asked !== shown.asked) wanted = PAGE_SIZE;
     const isSame = now.asked === shown.asked && now.snapshot === shown.snapshot;
     const after = isSame ? shown.page?.next : undefined;
@@ -54,13 +85,9 @@ export function startFinder(library: Library, openings: Openings) {
     return async () => {
       const span = parseYears(years.value);
       const limit = after ? wanted - documents.length : wanted;
-      const page = await library.search({
-        text: query.value,
-        court: court.value,
-        years: span ?? undefined,
-        after,
-        limit,
-      });
+      const rest = { court: court.value, years: span ?? undefined, after, limit };
+      const delivery = inText?.outcome instanceof ReaderError ? undefined : inText?.outcome;
+      const page = await (delivery ? library.rank(delivery, rest) : library.search({ text: query.value, ...rest }));
       // When only the catalog has changed, the choice stays on its document.
       const kept = now.asked === shown.asked ? documents[chosen]?.name : undefined;
       if (now.asked !== shown.asked) byId("listed").scrollTop = 0;
@@ -78,7 +105,7 @@ export function startFinder(library: Library, openings: Openings) {
     };
   }
 
-  function report(page: Page, hasBadYears: boolean) {
+  function report(page: Page | TextPage, hasBadYears: boolean) {
     query.ariaExpanded = `${documents.length > 0}`;
     years.ariaInvalid = `${hasBadYears}`;
     list.hidden = documents.length === 0;
@@ -86,8 +113,15 @@ export function startFinder(library: Library, openings: Openings) {
     byId("more").hidden = !page.next;
     setText("more", `Show more (${number(page.total - documents.length)} left)`);
     const isSearch = [query, court, years].some(({ value }) => value.trim());
-    if (parseLink(query.value.trim())) setText("count", "This is a link to a document. Press Enter to open it.");
-    else setText("count", hasBadYears ? "Write a year as 2012, or years as 2010-2014." : summary(isSearch, page));
+    const isLink = Boolean(parseLink(query.value.trim()));
+    const offer = byId<HTMLButtonElement>("in-text");
+    offer.disabled = isLink || !query.value.trim();
+    offer.classList.toggle("primary", !offer.disabled && page.found === 0 && !("hasIndex" in page));
+    if (isLink) setText("count", "This is a link to a document. Press Enter to open it.");
+    else if (hasBadYears) setText("count", "Write a year as 2012, or years as 2010-2014.");
+    else if (inText?.outcome instanceof ReaderError)
+      setText("count", `The text was not searched: ${inText.outcome.message}.`);
+    else setText("count", "hasIndex" in page ? textSummary(page) : summary(isSearch, page));
   }
 
   function row(hit: Hit, position: number) {
@@ -102,6 +136,7 @@ export function startFinder(library: Library, openings: Openings) {
       make("span", { class: "details" }, [...facts, size(hit.bytes), ...(hit.parts > 1 ? ["long"] : [])].join(" · ")),
       near && make("span", { class: "near" }, near),
       isUnconfirmed && make("span", { class: "near" }, UNCONFIRMED),
+      hit.inferred && make("span", { class: "near" }, INFERRED),
     );
     // A double click is one opening.
     element.addEventListener("click", (event) => event.detail <= 1 && open(position));
@@ -120,7 +155,9 @@ export function startFinder(library: Library, openings: Openings) {
   function open(position: number) {
     if (!documents[position]) return;
     chosen = position;
-    openings.open(documents[position]);
+    // A document opens at the first phrase that was quoted.
+    const find = inText && query.value.match(/["“]([^"”]+)/)?.[1];
+    openings.open(documents[position], { find });
   }
 
   function showMore() {
@@ -128,6 +165,7 @@ export function startFinder(library: Library, openings: Openings) {
     search();
   }
 
+  query.addEventListener("input", () => (inText = undefined));
   for (const field of [query, court, years]) field.addEventListener("input", search);
   query.addEventListener("keydown", async (event) => {
     const step = { ArrowDown: 1, ArrowUp: -1, PageDown: 10, PageUp: -10 }[event.key];
@@ -139,7 +177,11 @@ export function startFinder(library: Library, openings: Openings) {
       choose(Math.max(0, Math.min(chosen + step, documents.length - 1)));
       list.children[chosen]?.scrollIntoView({ block: "nearest" });
       if (chosen === documents.length - 1) showMore();
+    } else if (event.key === "Enter" && event.shiftKey) {
+      if (!event.repeat) searchText();
     } else if (event.key === "Enter" && !event.repeat) {
+      // The list is about to be replaced.
+      if (inText && !inText.outcome) return;
       const link = parseLink(query.value.trim());
       await searching;
       if (!link) return open(chosen);
@@ -149,8 +191,14 @@ export function startFinder(library: Library, openings: Openings) {
     } else if (event.key === "Escape") {
       if (!query.value) court.value = years.value = "";
       query.value = "";
+      inText = undefined;
       search();
     }
+  });
+  onClick("in-text", () => {
+    searchText();
+    // A keyboard can go on to the results. On a phone, focus would bring one up over them.
+    if (matchMedia("(pointer: fine)").matches) query.focus();
   });
   onClick("more", showMore);
   openings.onChange = () => choose(chosen);

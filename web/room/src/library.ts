@@ -1,8 +1,8 @@
 /**
  * Everything that the page sends to the library starts here.
  *
- * There are three causes: the clock, a person's request for a status or a write, and an opening, which is one
- * retrieval and nothing else. None looks at a name that is read, or at how a retrieval ended. This thread also draws,
+ * There are three causes: the clock, a person's request for a status, a write or a search of the text, and an opening,
+ * which is one retrieval and nothing else. None looks at a name that is read, or at how a retrieval ended. This thread also draws,
  * so the clock's work is done in the reader's worker, and only its results come here.
  */
 
@@ -17,10 +17,13 @@ import {
   type Retrieved,
   type Session,
   type Slots,
+  type Subject,
+  type TextDelivery,
   Reader,
   ReaderError,
 } from "@lanternfold/reader";
 import { transfer, wrap } from "comlink";
+import type { Hit } from "./search/index.ts";
 import type { Catalog } from "./search/worker.ts";
 import { startWorker } from "./workers.ts";
 
@@ -48,6 +51,8 @@ export interface Overview {
 
 export class Library {
   readonly search = catalog.search;
+  /** Sends nothing, so a search's blocks can be ranked again for other filters or a further page. */
+  readonly rank = catalog.rank;
   readonly lookUp = catalog.get;
   overview: Overview = {};
   #key!: string;
@@ -95,6 +100,41 @@ export class Library {
     this.#note({ wasRefused: outcome instanceof ReaderError && isRefusal(outcome) });
     if (outcome instanceof ReaderError || outcome.snapshot >= snapshot) return outcome;
     return new ReaderError("verification", "the library shows an older snapshot than this computer has seen");
+  }
+
+  /** One private search of the text, whatever its subject. Its results come from `rank`. */
+  async searchText(subject: Subject): Promise<TextDelivery | ReaderError> {
+    const { objection } = this.overview.command ?? {};
+    if (objection) return new ReaderError("verification", objection);
+    // The listing must have the documents that the index has. Whether it does is public.
+    const keepUp = async ({ switched }: { switched: number }) => {
+      if ((this.overview.catalog?.snapshot ?? 0) < switched) await this.refresh();
+    };
+    const search = async () => {
+      const index = await this.#reader.textIndex();
+      const [delivery] = await Promise.all([this.#reader.fetchText(subject), keepUp(index)]);
+      if (delivery.switched !== index.switched) await keepUp(delivery);
+      return delivery;
+    };
+    return this.#attempt(search());
+  }
+
+  /** The documents that cite this one, those that do so most first. It takes one search of the text. */
+  citedBy({ name, details }: Pick<Hit, "name" | "details">): Promise<Hit[] | ReaderError> {
+    return this.#found({ citing: name, citations: details.citations });
+  }
+
+  /** The case that other documents cite in this way, if the library has it. It takes one search of the text. */
+  async inferCitation(citation: string): Promise<Hit[] | ReaderError> {
+    const found = await this.#found({ text: citation });
+    return found instanceof ReaderError ? found : found.filter(({ inferred }) => inferred);
+  }
+
+  async #found(subject: Subject): Promise<Hit[] | ReaderError> {
+    const delivery = await this.searchText(subject);
+    if (delivery instanceof ReaderError) return delivery;
+    const { hasIndex, documents } = await this.rank(delivery, { limit: Infinity });
+    return hasIndex ? documents : new ReaderError("unavailable", "this library’s text has not been indexed yet");
   }
 
   put(name: string, bytes: Uint8Array, options: PutOptions) {

@@ -20,7 +20,7 @@ export interface List {
 
 export function findList(block: Bytes, wanted: number): List | undefined {
   try {
-    for (const input = new Input(block); input.left > 0; ) {
+    for (const input = new Input(block); input.left > 0;) {
       const { term, bytes, ...heading } = Heading.read(input);
       const bits = input.take(bytes);
       if (heading.documents === 0) return;

@@ -45,6 +45,7 @@ export function blockOfTerm({ steps }: Part, term: number): number {
   return block;
 }
 
-export const blockOfPair = ({ steps, pairBlocks }: Part, pair: number): number => steps.length + 1 + (pair % pairBlocks);
+export const blockOfPair = ({ steps, pairBlocks }: Part, pair: number): number =>
+  steps.length + 1 + (pair % pairBlocks);
 
 export const blockOfRoll = ({ parts: [main] }: Header): number => main.steps.length + 1 + main.pairBlocks;

@@ -38,7 +38,8 @@ export function rank(header: Header, plan: Plan, blocks: Bytes[], keys: Uint32Ar
       const rest = list.scoreOfRest / 256;
       ofAll += weight * rest;
       readList(list, length, (document, score) => {
-        if (kind === "case") return (identities[document] = Math.max(identities[document], score > 0.5 ? GIVEN : INFERRED));
+        if (kind === "case")
+          return (identities[document] = Math.max(identities[document], score > 0.5 ? GIVEN : INFERRED));
         scores[document] += weight * (score - rest);
         met[document] += isRequired;
         isListed[document] = 1;
@@ -65,7 +66,12 @@ function rarity({ withWords }: Header, lists: (List | undefined)[]): number {
 
 /** The best `most` in order: the cited case itself, then by score, then by name. Few of the others are ever compared. */
 export function best(found: Found[], most: number): Found[] {
-  const least = found.length > most ? Float64Array.from(found, ({ score }) => score).sort().at(-most)! : -Infinity;
+  const least =
+    found.length > most
+      ? Float64Array.from(found, ({ score }) => score)
+          .sort()
+          .at(-most)!
+      : -Infinity;
   return found
     .filter(({ score, identity }) => score >= least || identity !== NOT_THE_CASE)
     .sort((one, other) => other.identity - one.identity || other.score - one.score || one.position - other.position)

@@ -58,7 +58,8 @@ function inOrder({ table, changes }: Listing): { keys: Uint32Array; at: (positio
     if (listed) add(keyOf(bytes), ~at);
   });
   for (; row < table.size; row++) add(ofTable[row], row);
-  const at = (position: number) => (sources[position] < 0 ? changed[~sources[position]].listed! : table.at(sources[position]));
+  const at = (position: number) =>
+    sources[position] < 0 ? changed[~sources[position]].listed! : table.at(sources[position]);
   return { keys: keys.subarray(0, size), at };
 }
 
@@ -67,6 +68,9 @@ const tableKeys = new WeakMap<Table, Uint32Array>();
 function keysOf(table: Table): Uint32Array {
   const { text, bounds, size } = table;
   if (!tableKeys.has(table))
-    tableKeys.set(table, new Uint32Array(size).map((_, row) => keyOf(text, bounds[2 * row], bounds[2 * row + 1])));
+    tableKeys.set(
+      table,
+      new Uint32Array(size).map((_, row) => keyOf(text, bounds[2 * row], bounds[2 * row + 1])),
+    );
   return tableKeys.get(table)!;
 }

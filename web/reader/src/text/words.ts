@@ -25,7 +25,9 @@ export interface Cited {
 export function split(text: string): string[] {
   const plain = text.normalize("NFKD").replace(/[\p{M}\u00ad]/gu, "");
   const lower = (run: string) => Array.from(run, (letter) => letter.toLowerCase()).slice(0, MOST_CHARACTERS);
-  return (plain.match(/[\p{Alphabetic}\p{N}]+|_+/gu) ?? []).map((run) => (run[0] === BLANK ? BLANK : lower(run).join("")));
+  return (plain.match(/[\p{Alphabetic}\p{N}]+|_+/gu) ?? []).map((run) =>
+    run[0] === BLANK ? BLANK : lower(run).join(""),
+  );
 }
 
 export const stem = (word: string): string => (/^[a-z]+$/.test(word) ? snowball(word) : word);

@@ -75,6 +75,12 @@ export class Library {
     return (await promisify(execFile)(PROGRAM, [...args, ...as], { encoding: "buffer", maxBuffer: 1 << 28 })).stdout;
   }
 
+  /** Brings the index of the text up to date. */
+  async index() {
+    const as = ["--profile", join(this.home, "admin.toml"), "--state", join(this.dir, "indexer")];
+    await promisify(execFile)(PROGRAM, ["index", ...as]);
+  }
+
   /** Uploads with the Rust command. */
   async put(name: string, bytes: Uint8Array) {
     writeFileSync(join(this.dir, name), bytes);

@@ -37,6 +37,8 @@ export interface Hit extends Listed {
   near: Near;
   /** Whether a typed citation, docket number or year is not among its details, and no other typed number singles it out. */
   unconfirmed: boolean;
+  /** In a search of the text: whether it is the case of a typed citation, which only other documents' text says. */
+  inferred?: boolean;
   /** For a long PDF, the name of the document that holds its text. */
   text?: string;
 }
@@ -75,6 +77,15 @@ export class Index {
 
   get courts(): string[] {
     return [...new Set(this.#segments.flatMap(({ cut }) => cut.courtNames))].sort();
+  }
+
+  /** Those that pass the court filter. */
+  courtsLike(court: string): Set<string> {
+    const passing = (segment: Segment) => {
+      const passes = segment.courtsThatPass(understand(court));
+      return segment.cut.courtNames.filter((_, at) => passes[at]);
+    };
+    return new Set(this.#segments.flatMap(passing));
   }
 
   get(name: string): Hit | undefined {

@@ -46,7 +46,7 @@ export class Segment {
   /** Readies a pass over every row but the `hidden` ones, which are marked with 1. A lenient pass follows a strict one. */
   scan(typed: Typed, { court, years }: Filters, hidden: Uint8Array, wanted: Wanted): (isLenient: boolean) => Matches {
     const matcher = new Matcher(typed, this.#vocabulary);
-    const courts = court && this.#courtsThatPass(court);
+    const courts = court && this.courtsThatPass(court);
     return (isLenient) => this.#pass(matcher, courts, years, hidden, wanted, isLenient);
   }
 
@@ -83,7 +83,8 @@ export class Segment {
     return keepBest(matches, wanted.most);
   }
 
-  #courtsThatPass(court: Typed): boolean[] {
+  /** For each of `cut.courtNames`. */
+  courtsThatPass(court: Typed): boolean[] {
     const { words, ends, vocabulary } = this.cut.courts;
     const matcher = new Matcher(court, new Vocabulary(vocabulary));
     return this.cut.courtNames.map((_, at) => {

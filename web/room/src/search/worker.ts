@@ -1,10 +1,11 @@
 /** Holds the listing and its index, so that neither building nor searching holds up the page. It sends nothing. */
 
-import { Listing, type ListingUpdate } from "@lanternfold/reader";
+import { Listing, type ListingUpdate, type TextDelivery } from "@lanternfold/reader";
 import { expose } from "comlink";
 import { openDB } from "idb";
 import { type Cut, cut } from "./cutting.ts";
 import { Index, type Query } from "./index.ts";
+import { textPage } from "./text.ts";
 
 /** A hash of the code that cuts, which build.js fills in, so that a new page never uses an old page's cut. */
 declare const SEARCH_VERSION: string;
@@ -41,6 +42,7 @@ const catalog = {
     return { snapshot: listing.snapshot, documents: index.size, courts: index.courts };
   },
   search: (query: Query) => index.search(query),
+  rank: (delivery: TextDelivery, query: Omit<Query, "text">) => textPage(delivery, query, listing, index),
   get: (name: string) => index.get(name),
 };
 

@@ -1,0 +1,92 @@
+// Searching the text from the page. Writes do not settle here, so the page sends nothing by the clock.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { assertAccessible, click, fill, linger, sees, settled, until } from "./support/browser.js";
+import { RULINGS, scannedPdf } from "./support/documents.js";
+import { shape } from "./support/openings.js";
+import { spoilAnswers } from "./support/proxy.js";
+import { suite } from "./support/suite.js";
+
+const CAPTION = "SUPREME COURT OF THE UNITED STATES\nLAFLER v. COOPER\nNo. 10-209\nDecided March 21, 2012\n\n";
+const DOCUMENTS = {
+  ...RULINGS,
+  "lafler.txt": `${CAPTION}A plea bargain calls for counsel. Plea bargaining is usual.`,
+  "brief.txt": "His plea was no bargain, as we say again. See Lafler v. Cooper, 566 U. S. 156 (2012). He was deported.",
+  "stamp.pdf": scannedPdf(),
+};
+const { library, enter, proxy } = await suite(DOCUMENTS, ["--settling-ms", "0"]);
+await library.index();
+
+async function searchText(page, typed, outcome) {
+  await fill(page, "#query", typed);
+  await until(() => page.$("#in-text:enabled"));
+  await click(page, "Search the text");
+  await sees(page, "#count", outcome);
+}
+const listed = (page) => page.$$eval("[role=option]", (options) => options.map(({ title }) => title));
+
+test("the traffic is the same for rare, common and absent words, phrases, citations, and a failed verification", async () => {
+  const records = [];
+  for (const [typed, outcome] of [
+    ["deportation", "text of 1 document"],
+    ["the court", "text of 1"],
+    ["quagga", "No document’s text matches"],
+    ['"plea bargain"', "text of 1 document"],
+    ["566 U.S. 156", "text of 2 documents"],
+    [Array.from({ length: 40 }, (_, at) => `w${at}`).join(" "), "No document’s text matches"],
+    ["plea", "The text was not searched"],
+  ]) {
+    const page = await enter(library.page("reader"), { isNew: true });
+    await settled(page);
+    proxy.meddle = outcome.includes("not searched") ? spoilAnswers : undefined;
+    const closings = proxy.closings.length;
+    const sent = await proxy.during(async () => (await searchText(page, typed, outcome), linger()));
+    assert.ok(sent.some(({ isRetrieval }) => isRetrieval));
+    records.push({ sent: sent.map(shape), closings: proxy.closings.length - closings });
+    assert.deepEqual(records.at(-1), records[0], typed);
+    await page.close();
+  }
+});
+
+test("a search by name offers the text, whose results are filtered without sending and open at the phrase", async () => {
+  const page = await enter();
+  await settled(page);
+  await fill(page, "#query", "pleas bargaining");
+  await sees(page, "#count", "Try searching the text");
+  await page.keyboard.down("Shift");
+  await page.keyboard.press("Enter");
+  await page.keyboard.up("Shift");
+  await sees(page, "#count", "Found in the text of 2 documents. Not searched: 1 scan");
+  assert.deepEqual(await listed(page), ["lafler.txt", "brief.txt"]);
+  await assertAccessible(page);
+
+  const sent = await proxy.during(async () => {
+    await fill(page, "#years", "2012");
+    await fill(page, "#court", "supreme");
+    await sees(page, "#count", "text of 1 document");
+    await fill(page, "#court", "ohio");
+    await sees(page, "#count", "No document’s text matches");
+    await linger();
+  });
+  assert.deepEqual(sent, []);
+  await page.reload();
+  await settled(page);
+
+  await searchText(page, "is:scan", "text of 1 document");
+  assert.deepEqual(await listed(page), ["stamp.pdf"]);
+  await searchText(page, "566 U.S. 156", "text of 2 documents");
+  await sees(page, "[role=option]", /Lafler v. Cooper.*Inferred/s);
+  await searchText(page, '"plea bargain"', "text of 1 document");
+  await click(page, "Lafler", "[role=option]");
+  await sees(page, "#find-count", "1 of 2");
+});
+
+test("a document that was indexed after the page had its catalog is found", async () => {
+  const page = await enter();
+  await settled(page);
+  await library.put("lease.txt", "A notice of foreclosure.");
+  await library.index();
+  await searchText(page, "foreclosures", "text of 1 document");
+  assert.deepEqual(await listed(page), ["lease.txt"]);
+});
