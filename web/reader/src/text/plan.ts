@@ -1,6 +1,6 @@
 /** From what was typed to the blocks that answer it. */
 
-import { BLOCKS_IN_A_SEARCH } from "../catalog/blocks.ts";
+import { BLOCKS_IN_A_SEARCH } from "../limits.ts";
 import { utf8 } from "../protocol/bytes.ts";
 import type { BlockNumber, Subject } from "../types.ts";
 import { pairOf, termOf } from "./hashes.ts";
