@@ -20,10 +20,12 @@
 
 #![warn(missing_docs)]
 
+mod admin;
 mod bulk;
 mod device;
 mod error;
 mod handover;
+mod log;
 mod network;
 pub mod search;
 mod secret;
@@ -45,14 +47,15 @@ pub use handover::{Class, Course};
 use lanternfold_net::transport::Dialer;
 pub use lanternfold_net::transport::Traffic;
 pub use lanternfold_protocol::catalog::{
-    BlockNumber, Catalog, Date, Details, DetailsError, Entry, Fields, Generation, GenerationId, Heading, Limits,
-    Listed, Listing, MAX_PARTS, Name, NameError, NameKey, Receipt, TextIndex,
+    BlockNumber, Catalog, Change, Date, Details, DetailsError, Entry, Fields, Generation, GenerationId, Heading,
+    Limits, Listed, Listing, MAX_PARTS, Name, NameError, NameKey, Receipt, TextIndex,
 };
 use lanternfold_protocol::timing::READER_DEADLINE;
 use lanternfold_protocol::trust::Role;
 pub use lanternfold_protocol::trust::{Profile, ProfileError};
 use lanternfold_protocol::{Members, Network};
 use lanternfold_scheme::Scheme;
+pub use log::{Log, Logged, Rewritten, Since, Undo};
 pub use network::{LibraryStatus, NodeStatus};
 pub use secret::{Blocks, Delivery, FixedDelay, Retrieved, Wanted};
 pub use text_search::{About, TextDelivery};

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternfold_disk::{create_private_folder, replace, replace_with, take_turn};
-use lanternfold_protocol::catalog::{Fork, Head, Index, Listing, Manifest, ReadersPart, SnapshotId};
+use lanternfold_protocol::catalog::{Fork, Head, Index, Listing, LogEnd, Manifest, ReadersPart, SnapshotId};
 use lanternfold_protocol::messages::GetBlob;
 use lanternfold_protocol::trust::encoding::{FORMAT, OtherFormat, decode, encode};
 use lanternfold_protocol::trust::{Digest, Endorsement, PublicKey, Roster, Signed};
@@ -30,6 +30,8 @@ const CONTRADICTED: &str = "contradicted";
 const REPLACED: &str = "replaced";
 /// The version of the roster whose endorsement the catalog is later than.
 const CATALOG_SINCE: &str = "catalog-since";
+/// Where the library's log of writes ended when an admin last read it here.
+const LOG_END: &str = "log-end";
 const HEADS_REMEMBERED: usize = 256;
 
 pub(crate) struct State {
@@ -121,6 +123,21 @@ impl State {
     /// The version of the roster whose endorsement the stored catalog is later than, or 0.
     pub fn catalog_since(&self) -> u64 {
         fs::read(self.folder.join(CATALOG_SINCE)).ok().and_then(|file| decode(split_record(&file)?.0).ok()).unwrap_or(0)
+    }
+
+    /// Where the log of writes ended when it was last read.
+    pub fn log_end(&self) -> LogEnd {
+        let stored = fs::read(self.folder.join(LOG_END)).ok();
+        stored.and_then(|file| decode(split_record(&file)?.0).ok()).unwrap_or_default()
+    }
+
+    /// Stores `end` unless a later one is there.
+    pub fn note_log_end(&self, end: LogEnd) -> Result<(), Error> {
+        let _turn = take_turn(&self.folder).map_err(|error| self.error(error))?;
+        if end.entries > self.log_end().entries {
+            replace(&self.folder.join(LOG_END), &record(&encode(&end))).map_err(|error| self.error(error))?;
+        }
+        Ok(())
     }
 
     /// Forgets the catalog and every snapshot that was seen, for the endorsement of this version of the roster.

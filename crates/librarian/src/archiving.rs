@@ -10,8 +10,8 @@ use std::sync::Arc;
 use futures::future::{join_all, try_join_all};
 use lanternfold_net::gather::read_volume;
 use lanternfold_protocol::catalog::{
-    Archive, ArchiveChanges, Attempt, Catalog, Coded, Commit, Item, KeptVersion, LogPage, NameTag, Piece, Shelf,
-    Splice, Volume,
+    Archive, ArchiveChanges, Attempt, Catalog, Coded, Commit, Item, Keeping, KeptVersion, LogPage, NameTag, Piece,
+    Shelf, Splice, Volume,
 };
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::trust::encoding::{decode, encode};
@@ -176,6 +176,14 @@ impl Archivist {
         self.cache.lock().insert(coded.roots[0], items.clone(), coded.bytes as usize + 256);
         items
     }
+}
+
+/// What the tenant should know before writes are refused for want of room.
+pub fn warning(archive: &Archive, keeping: Keeping) -> Option<String> {
+    let percent = archive.weight().saturating_mul(100) / keeping.bytes.max(1);
+    (percent >= 80).then(|| {
+        format!("earlier versions take {percent}% of restore_gigabytes; at 100% deleting and replacing are refused")
+    })
 }
 
 impl Draft<'_> {

@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::stage::Staged;
-use crate::archiving::Archivist;
+use crate::archiving::{self, Archivist};
 use crate::checkpoints::Checkpoints;
 use crate::register::{Register, RegisterError};
 use crate::seating::Seating;
@@ -195,8 +195,9 @@ impl Committer {
             self.published = Some(head);
         }
         acknowledge(&mut self.pending, &seating.catalog, head);
+        let warning = archiving::warning(seating.catalog.archive(), members.roster.keeping);
         let mut status = self.librarian.status.lock();
-        (status.state, status.applied, status.trouble) = (State::Ready, head.number(), None);
+        (status.state, status.applied, status.trouble) = (State::Ready, head.number(), warning);
         Ok(())
     }
 

@@ -110,6 +110,32 @@ pub enum Action {
     /// A put of a document that does not fit one slot.
     PutLong(Digest),
     Delete,
+    /// Brings back what the client had read at snapshot `seen_at`. The library promises to keep that until `kept_until`.
+    Restore {
+        value: Digest,
+        seen_at: u64,
+        kept_until: Micros,
+    },
+    /// Deletes the document and all its earlier versions.
+    Purge,
+}
+
+/// One entry of the library's own log of writes.
+#[derive(Clone, Debug, PartialEq)]
+pub struct LogLine {
+    pub client: u32,
+    pub name: String,
+    pub deed: Deed,
+    pub snapshot: u64,
+}
+
+/// A kind of write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Deed {
+    Put,
+    Delete,
+    Restore,
+    Purge,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -123,6 +149,8 @@ pub enum Outcome {
     Acknowledged { snapshot: u64, existed: bool },
     /// Turned down: a write that ends so must never show.
     Refused { why: Refusal, message: String },
+    /// A restore found no such version, and changed nothing.
+    NotKept,
     /// Any other error that says a write did not happen.
     Failed { message: String },
     /// A write that may or may not apply, now or later.
@@ -157,6 +185,16 @@ impl Operation {
         matches!(self.action, Action::Get | Action::GetLong)
     }
 
+    pub(crate) fn deed(&self) -> Option<Deed> {
+        match self.action {
+            Action::Get | Action::GetLong => None,
+            Action::Put(_) | Action::PutLong(_) => Some(Deed::Put),
+            Action::Delete => Some(Deed::Delete),
+            Action::Restore { .. } => Some(Deed::Restore),
+            Action::Purge => Some(Deed::Purge),
+        }
+    }
+
     /// Whether it brought a result: a read, found or not, or an acknowledgment.
     pub fn is_answered(&self) -> bool {
         self.snapshot().is_some()
@@ -174,7 +212,7 @@ impl Operation {
     /// What it read or tried to write. `None` is an absent document.
     pub(crate) fn value(&self) -> Option<Digest> {
         match (self.action, &self.outcome) {
-            (Action::Put(digest) | Action::PutLong(digest), _) => Some(digest),
+            (Action::Put(digest) | Action::PutLong(digest) | Action::Restore { value: digest, .. }, _) => Some(digest),
             (_, Outcome::Read { value, .. }) => *value,
             _ => None,
         }

@@ -52,6 +52,14 @@ pub fn fill_the_same_each_time(bytes: &mut [u8], seed: usize) {
 pub const EARLY_ACKNOWLEDGMENT: &str = "early-acknowledgment";
 /// The librarian acknowledges a write once it is published, without settling it.
 pub const UNSETTLED_ACKNOWLEDGMENT: &str = "unsettled-acknowledgment";
+/// A purge deletes the document, and leaves its earlier versions to be restored.
+pub const SHALLOW_PURGE: &str = "shallow-purge";
+/// A purge strikes the earlier versions off the list, and their bytes are copied on with their neighbours'.
+pub const UNERASED_PURGE: &str = "unerased-purge";
+/// Versions expire by the date on the librarian's clock.
+pub const EXPIRY_BY_THE_CALENDAR: &str = "expiry-by-the-calendar";
+/// The librarian leaves deletions out of the log.
+pub const UNLOGGED_DELETION: &str = "unlogged-deletion";
 /// A reader that follows takes its relay's news for the newest, whatever the pin says.
 pub const UNCHECKED_NEWS: &str = "unchecked-news";
 /// The reader keeps the first head it pinned.

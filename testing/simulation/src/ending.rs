@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lanternfold_client::{Name, Options};
 use lanternfold_history::{Digest, Outcome};
-use lanternfold_protocol::catalog::{Blob, Catalog, Contents, MAX_PARTS, Manifest, Seated, Section, unpack};
+use lanternfold_protocol::catalog::{Blob, Catalog, Contents, MAX_PARTS, Manifest, Seated, Section, Shelf, unpack};
 use lanternfold_protocol::messages::State;
 use lanternfold_protocol::trust::Role;
 use lanternfold_server::store::{File, parse_head, parse_piece};
@@ -54,6 +54,10 @@ fn check_servers(library: &Library, catalog: &Catalog) -> Result<(), String> {
                 .and_then(|()| check_disk(&machine.drive.files(), catalog, &committed, cell.slice, share));
             checked.map_err(|flaw| format!("{} {flaw}", machine.name))?;
         }
+    }
+    // Until they have gone, the librarian makes commits of its own.
+    if roster.keeping.seconds < HEALING.as_secs() / 2 && !catalog.archive().shelf(Shelf::Versions).is_empty() {
+        return Err("versions stay beyond their time".into());
     }
     // One row of seats and a half for each of the two widths, or a sixth of them all.
     let (seats, documents) = (roster.scheme.seats, catalog.iter().count());

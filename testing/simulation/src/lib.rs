@@ -17,6 +17,7 @@
 //! - anything panics.
 //!
 //! The seeds of `seeds_with_hostile_nodes` also draw [hostile] servers and a hostile relay, and have further checks.
+//! Those of `seeds_with_admins` also restore and purge, and check the log and the archive ([undoing]).
 #![cfg(test)]
 
 mod attacks;
@@ -58,4 +59,5 @@ mod shape;
 mod spoilers;
 mod text_index;
 mod truth;
+mod undoing;
 mod writers;

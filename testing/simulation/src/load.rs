@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lanternfold_client::{Class, Client, Error, Name, Options};
-use lanternfold_history::{Action, Digest, Header, History, Micros, Operation, Outcome, Refusal};
+use lanternfold_history::{Action, Digest, Header, History, LogLine, Micros, Operation, Outcome, Refusal};
 use lanternfold_protocol::catalog::WriteId;
 use lanternfold_protocol::trust::{PublicKey, Role};
 use parking_lot::Mutex;
@@ -199,6 +199,24 @@ impl Load {
 
     /// Has the history's checkers judge all that was recorded.
     pub fn judge(&self) {
+        for violation in lanternfold_history::check(&[self.history()], Default::default()).violations {
+            report::violation(violation.to_string());
+        }
+        self.library.truth.lock().check_that_refused_writes_vanished();
+    }
+
+    /// Has them compare the library's log with that.
+    pub fn judge_log(&self, log: &[LogLine]) {
+        for violation in lanternfold_history::check_log(&self.history(), log) {
+            report::violation(violation.to_string());
+        }
+    }
+
+    pub fn number_of(&self, key: &PublicKey) -> Option<u32> {
+        self.people.lock().iter().position(|other| other == key).map(|number| number as u32)
+    }
+
+    fn history(&self) -> History {
         let (library, scheme) = (&self.library, self.library.shape.scheme);
         let generated =
             |index| (self.name(index).as_str().into(), Digest::of(&library.generated.document(&scheme, index)));
@@ -214,22 +232,18 @@ impl Load {
             parts: 1,
             shared: "nothing".into(),
         };
-        let history = History {
+        History {
             header,
             generated: (0..library.generated.documents).map(generated).collect(),
-            operations: std::mem::take(&mut self.operations.lock()),
+            operations: self.operations.lock().clone(),
             faults: library.outages.lock().faults(),
             costs: Default::default(),
-        };
-        for violation in lanternfold_history::check(&[history], Default::default()).violations {
-            report::violation(violation.to_string());
         }
-        library.truth.lock().check_that_refused_writes_vanished();
     }
 }
 
 /// Nothing here is overloaded, and what lies excuse is settled before this, so no failure gets those excuses.
-fn failure(error: Error) -> Outcome {
+pub fn failure(error: Error) -> Outcome {
     if let Error::Refused(cause) = error {
         return Outcome::Refused { why: Refusal::Unavailable, message: cause.to_string() };
     }

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternfold_history::{Fault, FaultKind, Layout, Micros, Node, Operation, SECOND};
+use lanternfold_history::{Fault, FaultKind, Layout, Micros, Node, Operation, Outcome, SECOND};
 use lanternfold_protocol::messages::State;
 use lanternfold_protocol::trust::Roster;
 
@@ -145,7 +145,7 @@ impl Outages {
             }
             false => self.excuse_write(operation),
         };
-        if !is_excused && !operation.is_answered() {
+        if !is_excused && !operation.is_answered() && *outcome != Outcome::NotKept {
             report::violation(format!("Completion: {} failed with no outage to excuse it: {outcome:?}", what()));
         }
     }

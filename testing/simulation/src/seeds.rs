@@ -9,9 +9,9 @@ use parking_lot::Mutex;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 
-use crate::hostile;
 use crate::report::{self, Report};
 use crate::run::{at_random, with_changing_keys, with_long_documents, with_many_relays, with_open_readers};
+use crate::{hostile, undoing};
 
 const USUAL_SEEDS: Range<u64> = 0..1000;
 const SEEDS_WITH_LONG_DOCUMENTS: Range<u64> = 0..150;
@@ -20,6 +20,7 @@ const SEEDS_WITH_OPEN_READERS: Range<u64> = 0..200;
 const SEEDS_WITH_A_TEXT_INDEX: Range<u64> = 0..60;
 const SEEDS_WITH_CHANGING_KEYS: Range<u64> = 0..100;
 const HOSTILE_SEEDS_WITH_OPEN_READERS: Range<u64> = 0..100;
+const SEEDS_WITH_ADMINS: Range<u64> = 0..100;
 const HOSTILE_SEEDS: Range<u64> = 0..300;
 
 type Run = fn(u64) -> Report;
@@ -140,6 +141,25 @@ fn seeds_with_changing_keys_keep_the_promises() {
 }
 
 #[test]
+fn seeds_with_admins_keep_the_promises() {
+    let seeds = chosen_or(SEEDS_WITH_ADMINS);
+    let counts = search(seeds.clone(), undoing::at_random, "seeds_with_admins");
+    if seeds == SEEDS_WITH_ADMINS {
+        for what in [
+            "checkpoints",
+            "purges acknowledged",
+            "restores acknowledged",
+            "restores and purges of unknown outcome",
+            "versions expired",
+            "versions no longer kept",
+            "versions purged",
+        ] {
+            assert!(counts.get(what) >= Some(&10), "the runs hardly reach {what:?} any more");
+        }
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let fingerprints = || on_all_cores(0..24, at_random).values().map(Report::fingerprint).collect::<Vec<_>>();
     let first = fingerprints();
@@ -193,6 +213,21 @@ fn planted_bugs_in_erasing_keys_are_caught() {
         let _bug = planted::plant(bug);
         let is_kept = |violation: &String| violation.starts_with("Erasure");
         assert!((0..20).any(|seed| with_changing_keys(seed).violations.iter().any(is_kept)), "{bug} went unnoticed");
+    }
+}
+
+#[test]
+#[ignore = "needs the planted build"]
+fn planted_bugs_in_undoing_are_caught() {
+    for (bug, evidence) in [
+        (planted::SHALLOW_PURGE, "brought back what"),
+        (planted::UNERASED_PURGE, "Purged: the disks still hold"),
+        (planted::EXPIRY_BY_THE_CALENDAR, "was no longer kept"),
+        (planted::UNLOGGED_DELETION, "is not in the log"),
+    ] {
+        let _bug = planted::plant(bug);
+        let shows = |violation: &String| violation.contains(evidence);
+        assert!((0..40).any(|seed| undoing::at_random(seed).violations.iter().any(shows)), "{bug} went unnoticed");
     }
 }
 

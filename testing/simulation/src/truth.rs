@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternfold_protocol::catalog::{Manifest, Receipt, SnapshotId, WriteId};
+use lanternfold_history::Micros;
+use lanternfold_protocol::catalog::{Archive, Coded, Manifest, Receipt, SnapshotId, WriteId};
 use lanternfold_server::store::File;
 
 use crate::library::Library;
@@ -16,6 +17,10 @@ pub struct Truth {
     staged: BTreeMap<Bytes, Arc<Manifest>>,
     /// Snapshot 1 first.
     pub committed: Vec<Arc<Manifest>>,
+    /// When each of those went into the register.
+    pub committed_at: Vec<Micros>,
+    /// At the newest of them.
+    archive: Archive,
     applied: BTreeMap<WriteId, Receipt>,
     refused: BTreeSet<WriteId>,
     /// The snapshots whose writes were found durable when they were first acknowledged.
@@ -46,6 +51,8 @@ impl Truth {
         if manifest.writes.is_empty() && !manifest.names.is_empty() {
             report::count("sparse stripes emptied");
         }
+        self.archive.apply(&manifest.archive);
+        self.committed_at.push(now());
         self.committed.push(manifest);
     }
 
@@ -87,6 +94,8 @@ pub fn check_acknowledgment(library: &Library, write: WriteId, receipt: Receipt)
     };
     let live = manifest.stripes.iter().filter(|&&(stripe, _)| !is_replaced(stripe));
     let live: Vec<_> = live.filter_map(|(_, stripe)| stripe.as_ref()).collect();
+    let is_live = |coded: &&Coded| truth.archive.volumes().any(|volume| volume.coded == **coded);
+    let volumes: Vec<_> = manifest.archive.written().filter(is_live).collect();
     let is_logged = truth.newest().checkpoint.number < number;
 
     // A commit answers to the roster that it was made under, and a later librarian's acknowledgment to a later one.
@@ -102,6 +111,7 @@ pub fn check_acknowledgment(library: &Library, write: WriteId, receipt: Receipt)
             (0..cell.servers.len()).filter(has_it).count()
         };
         let pieces = live.iter().map(|stripe| File::Piece(stripe.roots[cell.slice]));
+        let pieces = pieces.chain(volumes.iter().map(|coded| File::Volume(coded.roots[cell.slice])));
         let files: Vec<_> = pieces.chain(is_logged.then_some(File::Manifest(manifest.id()))).collect();
         let data = holders(&|machine| files.iter().all(|&file| machine.drive.has_durably(file)));
         let heads = holders(&|machine| machine.drive.durable_head() >= number);

@@ -64,7 +64,7 @@ export function startWriter(library: Library, viewer: Promise<Viewer>) {
   }
 
   async function remove(name: string) {
-    const detail = `${name} will be gone for every reader. This cannot be undone.`;
+    const detail = `${name} will be gone for every reader. Only the library's admin can bring it back.`;
     if (await confirm("Delete this document?", detail, "Delete")) batch.submit([{ name }]);
   }
 

@@ -53,7 +53,7 @@ pub struct NetworkHalf {
     listing: OnceLock<Mirror<Listing>>,
     /// The version of the roster whose endorsement those two are later than, or 0.
     catalog_since: tokio::sync::Mutex<u64>,
-    state: Option<Arc<State>>,
+    pub(crate) state: Option<Arc<State>>,
     membership: Arc<Membership>,
     network: Arc<dyn Network>,
     pub options: Options,

@@ -7,6 +7,7 @@ mod long;
 mod running;
 mod search;
 mod text;
+mod undoing;
 mod unplanted;
 mod version;
 

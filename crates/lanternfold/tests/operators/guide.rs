@@ -15,6 +15,7 @@ use crate::{PROGRAM, turn};
 
 const GUIDE: &str = include_str!("../../../../docs/tenants.md");
 const WEB_GUIDE: &str = include_str!("../../../../docs/web.md");
+const UNDOING: &str = include_str!("../../../../docs/undoing.md");
 const MONITORING: &str = include_str!("../../../../docs/monitoring.md");
 const ALERTS: &str = include_str!("../../../../docs/samples/operators/alerts.yml");
 const DONE: &str = "-- done --";
@@ -151,6 +152,33 @@ fn the_guide_works_from_an_empty_folder() {
     assert_eq!(shell.run("jobs -r"), "");
     assert_eq!(shell.run("grep -rlE '^(signing|secret_key) =' . | xargs stat -c %a | sort -u"), "600\n");
     shell.run("lanternfold completions bash >completions && source completions && complete -p lanternfold");
+}
+
+#[test]
+fn the_guide_to_undoing_writes_works() {
+    let mut shell = Shell::with_library();
+    let blocks = UNDOING.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
+    let printed: Vec<_> = blocks.map(|commands| shell.run(commands)).collect();
+    for (block, words) in [
+        (0, "delete\tiqbal.txt\trestorable"),
+        (0, "Dismissed."),
+        (2, "remove\tforged\nrestore\tiqbal.txt"),
+        (2, "Put back 2 of the 2 names that clerk wrote."),
+        (2, "Dismissed."),
+        (3, "gone, with exit code 3"),
+        (3, "1 documents, in after-the-order"),
+        (4, "Verified the whole log."),
+    ] {
+        assert!(printed[block].contains(words), "nothing said {words:?} in\n{}", printed[block]);
+    }
+    shell.prints("lanternfold restore --writer clerk --since $FIRST", "Put back 0 of the 2");
+    shell.prints(
+        "sed -i 's/^restore_days = 30/restore_days = 0/' tenant/library.toml; lanternfold tenant sign",
+        "+ restore_days = 0",
+    );
+    shell.prints("lanternfold log", "restorable");
+    shell.run("lanternfold tenant publish; for _ in $(seq 300); do lanternfold log >log; grep -q restorable log || break; sleep 0.1; done");
+    assert!(!shell.run("cat log").contains("restorable"));
 }
 
 #[test]

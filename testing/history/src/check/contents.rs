@@ -94,8 +94,9 @@ impl<'a> Replay<'a> {
         if read.action == Action::GetLong {
             return Err("though a long retrieval has room for any");
         }
-        let is_long = |write: &&&Operation| matches!(write.action, Action::PutLong(_));
-        let long: Vec<Value> = self.writes.iter().filter(is_long).map(|write| write.value()).collect();
+        let long = self.writes.iter().filter(|write| matches!(write.action, Action::PutLong(_)));
+        let long: Vec<Value> = long.map(|write| write.value()).collect();
+        let is_long = |write: &&&Operation| long.contains(&write.value());
         let may_be_long = |value: &Value| long.contains(value) || self.is_foreign(*value);
         if self.settled.is_some_and(|(at, value)| at == snapshot && !may_be_long(&value)) {
             return Err("where another read found something else");
@@ -105,7 +106,8 @@ impl<'a> Replay<'a> {
             let began = |write: &&&Operation| write.called <= read.returned + self.case.clock_error;
             possible = self.in_doubt.iter().filter(is_long).filter(began).map(|write| write.value()).collect();
             if let [only] = possible[..] {
-                self.in_doubt.retain(|write| write.value() != only);
+                // A restore that began later may bring the same bytes once more.
+                self.in_doubt.retain(|write| write.value() != only || !began(&write));
             }
         }
         if possible.is_empty() {

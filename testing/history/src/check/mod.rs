@@ -8,12 +8,14 @@ mod contents;
 mod linearizable;
 mod order;
 mod outages;
+mod undoing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::Serialize;
 
+pub use self::undoing::check_log;
 use crate::{Action, Digest, History, Micros, Operation, SECOND};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -35,6 +37,12 @@ pub enum Promise {
     RefusedWritesVanish,
     /// Each name behaves like a single register.
     Linearizable,
+    /// What was deleted or replaced can be restored for the time that the tenant set.
+    Restorable,
+    /// What was purged never comes back.
+    Purged,
+    /// The log has every write, under its writer, and no others.
+    Logged,
 }
 
 #[derive(Clone, Debug)]
@@ -77,6 +85,7 @@ pub fn check(histories: &[History], given: Given) -> Verdict {
         contents::check(&case, &mut verdict);
         order::check(&case, &mut verdict);
         availability::check(&case, &mut verdict);
+        undoing::check(&case, &mut verdict);
         linearizable::check(&case, &mut verdict);
     }
     verdict
@@ -128,6 +137,8 @@ impl<'a> Case<'a> {
             Action::GetLong => "long get",
             Action::Put(_) | Action::PutLong(_) => "put",
             Action::Delete => "delete",
+            Action::Restore { .. } => "restore",
+            Action::Purge => "purge",
         };
         let [from, until] = [called, returned].map(|time| (time - self.start) as f64 / SECOND as f64);
         format!("client {client}'s {verb} of {name:?} from {from:.4} s to {until:.4} s")

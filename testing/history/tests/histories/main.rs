@@ -5,6 +5,7 @@ mod availability;
 mod figures;
 mod long;
 mod safety;
+mod undoing;
 
 use std::collections::BTreeSet;
 use std::ops::Range;

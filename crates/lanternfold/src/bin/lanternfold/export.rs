@@ -13,6 +13,7 @@ use lanternfold_client::{Client, Error};
 use lanternfold_disk::create_private_folder;
 use lanternfold_protocol::catalog::{Catalog, Listed, Listing};
 use lanternfold_protocol::trust::{Digest, Role};
+use serde::Deserialize;
 use serde_json::json;
 
 use crate::exit::{Code, Failure};
@@ -27,6 +28,9 @@ const FRUITLESS_ROUNDS: u32 = 3;
 pub struct Export {
     /// A new folder. It gets documents/, texts/ for the texts of long PDFs, other/ for names that are no paths, and last of all index.jsonl
     dir: PathBuf,
+    /// An earlier export. What has not changed since is checked there and linked or copied, and only the rest is fetched
+    #[arg(long, value_name = "EARLIER")]
+    from: Option<PathBuf>,
 }
 
 /// The export so far.
@@ -35,11 +39,27 @@ struct Copy<'a> {
     saved: BTreeMap<String, Saved>,
 }
 
+/// What the next export needs of a line of the index.
+#[derive(Deserialize)]
+struct Earlier {
+    name: String,
+    file: PathBuf,
+    sha256: Digest,
+    stripes: Vec<Digest>,
+}
+
 struct Saved {
     /// The digests of the stripes that its parts were read from. While those stay, so does the document.
     stripes: Vec<Digest>,
-    /// Its length, and its file within the export's folder. `None` if its writer stored what does not expand.
-    file: Option<(usize, PathBuf)>,
+    /// `None` if its writer stored what does not expand.
+    file: Option<Written>,
+}
+
+struct Written {
+    /// Within the export's folder.
+    path: PathBuf,
+    bytes: usize,
+    sha256: Digest,
 }
 
 impl Export {
@@ -53,19 +73,27 @@ impl Export {
         // Nothing that was there before, such as a link, can then lead a name elsewhere.
         let is_used = self.dir.read_dir().is_ok_and(|mut entries| entries.next().is_some());
         ensure!(!is_used, Failure::bad_input(format!("{shown} is not empty; name a new folder")));
+        let earlier = self.from.as_deref().map(read_index).transpose()?;
         create_private_folder(&self.dir).with_context(|| format!("cannot create {shown}"))?;
 
         let mut copy = Copy { dir: &self.dir, saved: BTreeMap::new() };
         let client = session.reader(true)?;
-        let catalog = online(copy.fill(&client))??;
+        let catalog = online(async {
+            if let Some((from, earlier)) = self.from.as_deref().zip(earlier) {
+                let catalog = with_catalog_bar(&client, client.fetch_catalog()).await?;
+                copy.take_over(&client, &catalog, from, earlier)?;
+                println!("{} documents are as they were in {}.", copy.saved.len(), from.display());
+            }
+            copy.fill(&client).await
+        })??;
         let snapshot = catalog.snapshot();
         copy.write_index(catalog.listing()).with_context(|| format!("cannot write the index in {shown}"))?;
         println!("Exported and verified snapshot {snapshot}: {} documents, in {shown}.", copy.files().count());
-        match copy.files().filter(|(.., file)| file.starts_with("other")).count() {
+        match copy.files().filter(|(_, file)| file.path.starts_with("other")).count() {
             0 => {}
             odd => println!("{odd} have names that cannot be paths. They are in other/, and index.jsonl names them."),
         }
-        match copy.files().filter(|&(_, bytes, _)| bytes > client.scheme().slot_bytes).count() {
+        match copy.files().filter(|(_, file)| file.bytes > client.scheme().slot_bytes).count() {
             0 => {}
             long => {
                 println!("{long} are longer than a slot. A library needs `tenant allow-long-documents` to import them.")
@@ -99,10 +127,25 @@ impl Copy<'_> {
         }
     }
 
+    /// Takes from an earlier export the documents whose stripes are unchanged, and whose files there are still sound.
+    fn take_over(&mut self, client: &Client, catalog: &Catalog, from: &Path, earlier: Vec<Earlier>) -> Result<()> {
+        for Earlier { name, file, sha256, stripes } in earlier {
+            let (Some(listed), source) = (catalog.listing().get(&name), from.join(file)) else { continue };
+            if stripes == client.stripes_of(catalog, &name)
+                && !self.saved.contains_key(&name)
+                && let Some(bytes) = fs::read(&source).ok().filter(|bytes| Digest::of(bytes) == sha256)
+            {
+                let file = Some(save(self.dir, listed.is_text, &name, &bytes, Some(&source))?);
+                self.saved.insert(name, Saved { stripes, file });
+            }
+        }
+        Ok(())
+    }
+
     fn drop_outdated(&mut self, client: &Client, catalog: &Catalog) -> Result<()> {
         let is_outdated = |name: &String, old: &mut Saved| client.stripes_of(catalog, name) != old.stripes;
         let mut files = self.saved.extract_if(.., is_outdated).filter_map(|(_, old)| old.file);
-        Ok(files.try_for_each(|(_, file)| fs::remove_file(self.dir.join(file)))?)
+        Ok(files.try_for_each(|file| fs::remove_file(self.dir.join(file.path)))?)
     }
 
     /// Returns why a stripe could not be read, if any could not.
@@ -118,31 +161,25 @@ impl Copy<'_> {
                     continue;
                 }
             };
-            // Putting documents/ into a library makes the texts anew, and ties them to their PDFs again.
-            let folder = if is_text { "texts" } else { "documents" };
-            let file = match bytes {
-                Some(bytes) => Some((bytes.len(), save(self.dir, folder, name, &bytes)?)),
-                None => None,
-            };
+            let file = bytes.map(|bytes| save(self.dir, is_text, name, &bytes, None)).transpose()?;
             self.saved.insert(name.into(), Saved { stripes: client.stripes_of(catalog, name), file });
             progress.inc(1);
         }
         Ok(failure)
     }
 
-    /// Each document's name, length and file.
-    fn files(&self) -> impl Iterator<Item = (&str, usize, &Path)> {
-        self.saved
-            .iter()
-            .filter_map(|(name, saved)| saved.file.as_ref().map(|(bytes, file)| (&**name, *bytes, &**file)))
+    /// Each document's name and file.
+    fn files(&self) -> impl Iterator<Item = (&str, &Written)> {
+        self.saved.iter().filter_map(|(name, saved)| Some((&**name, saved.file.as_ref()?)))
     }
 
     /// Written once everything else is durable, so a folder with an index is a whole export.
     fn write_index(&self, listing: &Listing) -> std::io::Result<()> {
         rustix::fs::syncfs(File::open(self.dir)?)?;
-        let line = |(name, bytes, file)| {
+        let line = |(name, Written { path, bytes, sha256 }): (&str, &Written)| {
             let mut line = json!(listing.get(name).map(|listed| listed.details.fields()).unwrap_or_default());
-            (line["name"], line["file"], line["bytes"]) = (json!(name), json!(file), json!(bytes));
+            (line["name"], line["file"], line["bytes"]) = (json!(name), json!(path), json!(bytes));
+            (line["sha256"], line["stripes"]) = (json!(sha256), json!(self.saved[name].stripes));
             line["snapshot"] = listing.snapshot().into();
             format!("{line}\n")
         };
@@ -150,15 +187,31 @@ impl Copy<'_> {
     }
 }
 
-/// Returns the file, within `dir`. A name goes under its hash if it would lead out of the folder, or if the file system
-/// will not have it: too long, the same as another but for case, or both a file and a folder.
-fn save(dir: &Path, folder: &str, name: &str, document: &[u8]) -> Result<PathBuf> {
+/// The lines of a whole export's index.
+fn read_index(dir: &Path) -> Result<Vec<Earlier>> {
+    let read = || -> Result<_> {
+        let index = fs::read_to_string(dir.join("index.jsonl"))?;
+        Ok(index.lines().map(serde_json::from_str).collect::<Result<_, _>>()?)
+    };
+    read().map_err(|why| Failure::bad_input(format!("{} is not a whole export: {why}", dir.display())))
+}
+
+/// Makes the file, as a link to `same` if there is such a file and the file system allows. A name goes under its hash if
+/// it would lead out of the folder, or if the file system will not have it: too long, the same as another but for case, or
+/// both a file and a folder.
+fn save(dir: &Path, is_text: bool, name: &str, document: &[u8], same: Option<&Path>) -> Result<Written> {
     let create = |file: PathBuf| {
         fs::create_dir_all(dir.join(file.with_file_name("")))?;
-        Ok::<_, anyhow::Error>((File::create_new(dir.join(&file))?, file))
+        let is_linked = same.is_some_and(|same| !same.is_symlink() && fs::hard_link(same, dir.join(&file)).is_ok());
+        Ok::<_, anyhow::Error>(((!is_linked).then(|| File::create_new(dir.join(&file))).transpose()?, file))
     };
+    // Putting documents/ into a library makes the texts anew, and ties them to their PDFs again.
+    let folder = if is_text { "texts" } else { "documents" };
     let by_hash = |_| create(Path::new("other").join(Digest::of(name.as_bytes()).to_string()));
-    let written = below(Path::new(folder), name).and_then(create).or_else(by_hash);
-    let written = written.and_then(|(mut handle, file)| Ok(handle.write_all(document).map(|()| file)?));
-    written.with_context(|| format!("cannot write into {}", dir.display()))
+    let path = below(Path::new(folder), name).and_then(create).or_else(by_hash).and_then(|(handle, file)| {
+        handle.map(|mut handle| handle.write_all(document)).transpose()?;
+        Ok(file)
+    });
+    let path = path.with_context(|| format!("cannot write into {}", dir.display()))?;
+    Ok(Written { path, bytes: document.len(), sha256: Digest::of(document) })
 }

@@ -18,6 +18,7 @@ mod session;
 mod status;
 mod tenant;
 mod terminal;
+mod undo;
 mod up;
 
 use std::io::Write;
@@ -46,7 +47,7 @@ enum Command {
     Get(get::Get),
     /// Upload files or folders, replacing documents of the same names
     Put(put::Put),
-    /// Delete a document
+    /// Delete a document. An admin can restore it, for 30 days unless the tenant chooses otherwise
     Rm(put::Rm),
     /// List names, from the catalog on this device
     Ls(browse::Ls),
@@ -61,6 +62,12 @@ enum Command {
     Status(status::Status),
     /// Say what is wrong with the library or with one node, and what to do
     Doctor(doctor::Doctor),
+    /// Show who wrote or deleted what, and when, with an admin's profile
+    Log(undo::Log),
+    /// Undo a deletion or a replacement, or all that one writer did, with an admin's profile
+    Restore(undo::Restore),
+    /// Erase a document and all its earlier versions for good, with an admin's profile
+    Purge(undo::Purge),
     /// Copy the whole library into a folder, with an admin's profile
     Export(export::Export),
     /// Bring the index of the documents' text up to date, with an indexer's profile or an admin's
@@ -103,6 +110,9 @@ fn main() -> ExitCode {
         Command::Doctor(doctor) => doctor.run(&session),
         Command::Serve(serve) => serve.run(),
         Command::Cluster(cluster) => cluster.run(),
+        Command::Log(log) => log.run(&session),
+        Command::Restore(restore) => restore.run(&session),
+        Command::Purge(purge) => purge.run(&session),
         Command::Export(export) => export.run(&session),
         Command::Index(index) => index.run(&session),
         Command::Profile(profile) => profile.run(),

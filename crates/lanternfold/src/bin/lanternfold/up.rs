@@ -10,6 +10,7 @@ use lanternfold::deploy::node::stop_signal;
 use lanternfold::deploy::scan::ScanWith;
 use lanternfold::deploy::settings::{read_toml, write};
 use lanternfold::site::{Site, host, sign_in_fragment};
+use lanternfold_protocol::catalog::Keeping;
 use lanternfold_protocol::trust::Roster;
 use lanternfold_scheme::{Scheme, Settings};
 
@@ -27,6 +28,12 @@ pub struct Up {
     /// What the servers scan with [default: as last time, or the processor]
     #[arg(long, value_name = "WITH")]
     scan: Option<ScanWith>,
+    /// How long a new library keeps what is deleted or replaced
+    #[arg(long, default_value_t = Keeping::default().days(), value_name = "DAYS")]
+    restore_days: f64,
+    /// How much of that it keeps before it refuses to delete or replace
+    #[arg(long, default_value_t = Keeping::default().gigabytes(), value_name = "GB")]
+    restore_gigabytes: f64,
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=16), help_heading = "For tests")]
     librarians: u16,
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(0..=256), help_heading = "For tests")]
@@ -120,7 +127,7 @@ impl Up {
             scheme: self.shape.scheme()?,
             long_documents: self.shape.long_documents,
             settling_ms: self.shape.settling_ms,
-            keeping: Default::default(),
+            keeping: Keeping::new(self.restore_days, self.restore_gigabytes),
             replicas: self.shape.replicas.into(),
             relays: self.relays.into(),
             librarians: self.librarians.into(),

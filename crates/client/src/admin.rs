@@ -1,0 +1,99 @@
+//! An admin's calls: reading the log, restoring and purging. None of them is private.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use lanternfold_net::gather::history::{self, Peers, Progress};
+use lanternfold_net::gather::read_volume;
+use lanternfold_protocol::catalog::{Archive, Change, Coded, Item, Name, Part, Receipt, Shelf, Summary, WriteId};
+use lanternfold_protocol::trust::{Digest, Role};
+use lanternfold_protocol::{Members, Refusal};
+
+use crate::network::NetworkHalf;
+use crate::{Client, Error, Log};
+
+const VOLUMES_AT_ONCE: usize = 8;
+/// Rounds in a row that may leave as much unread as the one before.
+const FRUITLESS_ROUNDS: u32 = 3;
+
+impl Client {
+    /// Brings back the version of `name` that this entry of the log displaced, or without one takes the document away.
+    /// What it displaces is kept in turn.
+    pub async fn restore(&self, name: Name, entry: Option<u64>) -> Result<Receipt, Error> {
+        self.change(WriteId(rand::random()), name, Change::Restore(entry)).await
+    }
+
+    /// Erases a document and all its versions. Once this returns none can be retrieved or restored. The servers remove
+    /// the last of its bytes a few seconds after the [archive](Self::archive) no longer [holds them](Archive::holds_purged).
+    pub async fn purge(&self, name: Name) -> Result<Receipt, Error> {
+        self.change(WriteId(rand::random()), name, Change::Purge).await
+    }
+
+    /// The newest snapshot's number, and its list of volumes.
+    pub async fn archive(&self) -> Result<(u64, Archive), Error> {
+        self.refresh().await?;
+        let fetch = |network: Arc<NetworkHalf>| async move {
+            let (members, newest) = (network.members(), network.index.id().expect("a refresh leaves an index"));
+            let peers = Peers::new(members.servers(), newest.number as usize);
+            let update = history::fetch::<Summary>(&peers, None, newest, &Progress::default()).await?;
+            let mut summary = update.checkpoint.expect("who has nothing gets a checkpoint");
+            update.manifests.iter().try_for_each(|manifest| summary.apply(manifest))?;
+            Ok::<_, Refusal>((newest.number, summary.archive().clone()))
+        };
+        Ok(self.device.ask(fetch).await??)
+    }
+
+    /// The whole log at the newest snapshot, and that one's archive. The log must continue the last that this device read.
+    pub async fn log(&self) -> Result<(Log, Archive), Error> {
+        self.require(Role::Admin, "reading the log")?;
+        // Before the snapshot is chosen, since another process may read a later one meanwhile.
+        let state = self.device.network.state.as_deref();
+        let seen = state.map(|state| state.log_end()).unwrap_or_default();
+        let (pages, archive) = self.read_pages().await?;
+
+        let log = Log::verify(&archive, pages.into_iter()).and_then(|log| log.continues(seen).map(|()| log));
+        let log = log.map_err(|rewritten| Error::Verification(rewritten.to_string()))?;
+        state.map(|state| state.note_log_end(log.end())).transpose()?;
+        Ok((log, archive))
+    }
+
+    /// Writes replace the last few volumes as we read, so if any is gone this moves on to the newest snapshot.
+    async fn read_pages(&self) -> Result<(Vec<Item>, Archive), Error> {
+        let (mut read, mut fewest_unread, mut fruitless) = (BTreeMap::new(), usize::MAX, 0);
+        loop {
+            let (_, archive) = self.archive().await?;
+            let volumes = || archive.shelf(Shelf::Log).iter().map(|volume| &volume.coded);
+            let unread: Vec<_> = volumes().filter(|coded| !read.contains_key(&coded.roots)).cloned().collect();
+            let outcomes = self.device.ask(|network| read_all(network.members(), unread)).await?;
+
+            let mut failures = Vec::new();
+            for (roots, outcome) in outcomes {
+                match outcome {
+                    Ok(items) => _ = read.insert(roots, items),
+                    Err(refusal) => failures.push(refusal),
+                }
+            }
+            let Some(failure) = failures.first() else {
+                let pages = volumes().filter_map(|coded| read.remove(&coded.roots)).flatten().collect();
+                return Ok((pages, archive));
+            };
+            fruitless = if failures.len() < fewest_unread { 0 } else { fruitless + 1 };
+            fewest_unread = fewest_unread.min(failures.len());
+            if fruitless == FRUITLESS_ROUNDS {
+                return Err(Error::unavailable(format!("part of the log cannot be read: {failure}")));
+            }
+            tokio::time::sleep(Duration::from_millis(500) * fruitless).await;
+        }
+    }
+}
+
+/// Each volume's roots, and its items.
+async fn read_all(members: Arc<Members>, volumes: Vec<Coded>) -> Vec<(Arc<[Digest]>, Result<Vec<Item>, Refusal>)> {
+    let read = |coded: Coded| {
+        let members = members.clone();
+        async move { (coded.roots.clone(), read_volume(&members, &coded).await) }
+    };
+    futures::stream::iter(volumes).map(read).buffered(VOLUMES_AT_ONCE).collect().await
+}

@@ -1,0 +1,136 @@
+//! The log of writes, and working out from it what to restore. No I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternfold_protocol::catalog::{Action, Archive, Item, LogEnd, LogEntry, LogPage, Name, Person};
+use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::trust::encoding::decode;
+
+/// Every write since the library began, checked against one snapshot.
+pub struct Log {
+    /// The first is number 1.
+    pub entries: Vec<Logged>,
+    /// Where the log ended after each commit.
+    ends: Vec<LogEnd>,
+}
+
+/// One entry of the [`Log`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Logged {
+    /// Its place in the log.
+    pub number: u64,
+    /// The snapshot that applied it.
+    pub snapshot: u64,
+    /// By the librarian's clock.
+    pub unix_seconds: u64,
+    /// Who did what.
+    pub write: LogEntry,
+    /// Whether the version that it displaced can be restored.
+    pub is_kept: bool,
+}
+
+/// Where in the log to begin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Since {
+    /// At this entry.
+    Entry(u64),
+    /// At the first that bears this time or a later one. All after it count, in case a clock was then set back.
+    UnixSeconds(u64),
+}
+
+/// What undoing some writes comes to, for one name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Undo {
+    /// Send [`Change::Restore`](crate::Change::Restore) with this.
+    Restore(Option<u64>),
+    /// The name is as it should be.
+    Done,
+    /// There is no version to go back to.
+    NotKept,
+    /// Somebody else has written since. What the first of the writes displaced goes by this entry.
+    Overwritten(u64),
+}
+
+/// The log is not what the library's snapshots say that it was.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the log has been rewritten: {0}")]
+pub struct Rewritten(pub(crate) String);
+
+impl Log {
+    /// From the items of all the log's volumes, in order. They must lead to the hash that the manifests lead to.
+    pub fn verify(archive: &Archive, pages: impl Iterator<Item = Item>) -> Result<Self, Rewritten> {
+        let rewritten = || Rewritten("its pages are not those that were committed".into());
+        let kept: BTreeSet<_> = archive.volumes().flat_map(|volume| &volume.versions).map(|kept| kept.entry).collect();
+        let mut log = Self { entries: Vec::new(), ends: Vec::new() };
+        for Item { bytes, .. } in pages {
+            let LogPage { snapshot, unix_seconds, entries } = decode(&bytes).map_err(|_| rewritten())?;
+            let before = log.end();
+            log.ends.push(before.after(entries.len() as u32, Digest::of(&bytes)));
+            let logged =
+                |(number, write)| Logged { number, snapshot, unix_seconds, write, is_kept: kept.contains(&number) };
+            log.entries.extend((before.entries + 1..).zip(entries).map(logged));
+        }
+        if log.end() == archive.log { Ok(log) } else { Err(rewritten()) }
+    }
+
+    /// Where it ends. Whoever notes this down can later tell whether the log has only grown.
+    pub fn end(&self) -> LogEnd {
+        self.ends.last().copied().unwrap_or_default()
+    }
+
+    /// Checks that it begins with the log that once ended at `earlier`.
+    pub fn continues(&self, earlier: LogEnd) -> Result<(), Rewritten> {
+        match earlier == LogEnd::default() || self.ends.contains(&earlier) {
+            true => Ok(()),
+            false => Err(Rewritten(format!("its first {} entries are not what they were", earlier.entries))),
+        }
+    }
+
+    /// The entries of those whom `is_chosen` picks, from some moment on.
+    pub fn by(&self, is_chosen: impl Fn(&Person) -> bool, since: Since) -> impl Iterator<Item = &Logged> {
+        self.entries.iter().filter(move |one| is_chosen(&one.write.by)).skip_while(move |one| match since {
+            Since::Entry(number) => one.number < number,
+            Since::UnixSeconds(seconds) => one.unix_seconds < seconds,
+        })
+    }
+
+    /// The way back from the last deletion or replacement of `name`. Asking again once that is done changes nothing.
+    pub fn undo_last(&self, name: &Name) -> Undo {
+        let mut earlier = self.entries.iter().rev().filter(|one| one.write.name == *name).peekable();
+        if earlier.peek().is_some_and(|last| matches!(last.write.action, Action::Restore(Some(_)))) {
+            return Undo::Done;
+        }
+        earlier.find(|one| one.is_kept).map_or(Undo::NotKept, |one| Undo::Restore(Some(one.number)))
+    }
+
+    /// The way back from these entries, for each name that they touch. Nobody else's write is undone with them.
+    pub fn undo_all<'a>(&'a self, entries: impl Iterator<Item = &'a Logged>) -> BTreeMap<&'a Name, Undo> {
+        let (unwanted, names): (BTreeSet<_>, BTreeSet<_>) = entries.map(|one| (one.number, &one.write.name)).unzip();
+        let mut histories = BTreeMap::<_, Vec<_>>::new();
+        for one in self.entries.iter().filter(|one| names.contains(&one.write.name)) {
+            histories.entry(&one.write.name).or_default().push(one);
+        }
+        let is_unwanted = |one: &Logged| unwanted.contains(&one.number);
+        histories.into_iter().map(|(name, history)| (name, undo(&history, is_unwanted))).collect()
+    }
+}
+
+/// `history` is all the entries of one name, and some are unwanted.
+fn undo(history: &[&Logged], is_unwanted: impl Fn(&Logged) -> bool) -> Undo {
+    let last = history.last().expect("the name has an unwanted entry");
+    let Some(first) = history.iter().rev().take_while(|one| is_unwanted(one)).last() else {
+        return match last.write.action {
+            Action::Restore(_) | Action::Purge => Undo::Done,
+            _ => Undo::Overwritten(history.iter().find(|one| is_unwanted(one)).map_or(0, |first| first.number)),
+        };
+    };
+    match (first.write.existed, first.is_kept) {
+        (true, true) => Undo::Restore(Some(first.number)),
+        (true, false) => Undo::NotKept,
+        (false, _) if last.write.action == Action::Delete => Undo::Done,
+        (false, _) => Undo::Restore(None),
+    }
+}
+
+#[cfg(test)]
+mod tests;

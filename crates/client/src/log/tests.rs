@@ -1,0 +1,90 @@
+use lanternfold_protocol::catalog::ArchiveChanges;
+use lanternfold_protocol::trust::PublicKey;
+use lanternfold_protocol::trust::encoding::encode;
+
+use super::*;
+
+fn write(holder: &str, action: Action, existed: bool) -> LogEntry {
+    let by = Person { key: PublicKey([holder.as_bytes()[0]; 32]), holder: holder.into() };
+    LogEntry { by, name: Name::new("a").unwrap(), action, existed }
+}
+
+/// A word for each write to one name: the writer's letter, and then `+` for a new document, `=` for a replacement, `-` for
+/// a deletion, `<` for a restoring or `!` for a purge. A closing `?` says that its version is no longer kept.
+fn log_of(words: &str) -> Log {
+    let logged = |(number, word): (u64, &str)| {
+        let (action, existed) = match &word[1..2] {
+            "+" => (Action::Put(1), false),
+            "=" => (Action::Put(1), true),
+            "-" => (Action::Delete, true),
+            "<" => (Action::Restore(Some(1)), true),
+            _ => (Action::Purge, true),
+        };
+        let is_kept = existed && !word.ends_with(['?', '!']);
+        Logged { number, snapshot: number, unix_seconds: 0, write: write(&word[..1], action, existed), is_kept }
+    };
+    Log { entries: (1..).zip(words.split(' ')).map(logged).collect(), ends: Vec::new() }
+}
+
+#[test]
+fn undoing_a_thief_goes_back_to_the_last_that_anyone_else_wrote() {
+    for (words, since, expected) in [
+        ("h+ t-", 1, Undo::Restore(Some(2))),
+        ("h+ t= t= t- t+", 1, Undo::Restore(Some(2))),
+        ("t+ t= t=", 3, Undo::Restore(Some(3))),
+        ("t+ t=", 1, Undo::Restore(None)),
+        ("t+ t-", 1, Undo::Done),
+        ("h+ t= h= t=", 1, Undo::Restore(Some(4))),
+        ("h+ t= h=", 1, Undo::Overwritten(2)),
+        ("h+ t= a<", 1, Undo::Done),
+        ("h+ t= a< t-", 1, Undo::Restore(Some(4))),
+        ("h+ t=? a!", 1, Undo::Done),
+        ("h+ t=? t=", 1, Undo::NotKept),
+    ] {
+        let log = log_of(words);
+        let undone = log.undo_all(log.by(|person| person.holder == "t", Since::Entry(since)));
+        assert_eq!(Vec::from_iter(undone.into_values()), [expected], "{words}");
+    }
+}
+
+#[test]
+fn restoring_a_name_undoes_its_last_loss_once() {
+    for (words, expected) in [
+        ("h+", Undo::NotKept),
+        ("h+ h= h-", Undo::Restore(Some(3))),
+        ("h+ h- h+", Undo::Restore(Some(2))),
+        ("h+ h= a<", Undo::Done),
+        ("h+ h=? a!", Undo::NotKept),
+    ] {
+        assert_eq!(log_of(words).undo_last(&Name::new("a").unwrap()), expected, "{words}");
+    }
+}
+
+#[test]
+fn a_clock_that_is_set_back_hides_no_later_write() {
+    let mut log = log_of("t+ t= t= t=");
+    log.entries.iter_mut().zip([10, 20, 5, 6]).for_each(|(one, seconds)| one.unix_seconds = seconds);
+    assert_eq!(Vec::from_iter(log.by(|_| true, Since::UnixSeconds(15)).map(|one| one.number)), [2, 3, 4]);
+}
+
+#[test]
+fn a_log_that_is_altered_cut_or_reordered_is_noticed() {
+    let page = |holder: &str| {
+        let page = LogPage { snapshot: 2, unix_seconds: 0, entries: vec![write(holder, Action::Delete, true)] };
+        Item { entry: 0, bytes: encode(&page).into() }
+    };
+    let verify = |committed: &str, read: &str| {
+        let mut archive = Archive::default();
+        for item in committed.split(' ').map(page) {
+            archive.apply(&ArchiveChanges { page: Some((1, Digest::of(&item.bytes))), ..ArchiveChanges::default() });
+        }
+        Log::verify(&archive, read.split(' ').map(page))
+    };
+    let honest = verify("h t h", "h t h").unwrap();
+    for forged in ["h h h", "h h", "h t", "t h h", "h t h h"] {
+        assert!(verify("h t h", forged).is_err(), "{forged}");
+    }
+    // Whoever can also replace the servers' history is still found out by a reader of the earlier log.
+    assert!(verify("h t h t", "h t h t").unwrap().continues(honest.end()).is_ok());
+    assert!(verify("h h h t", "h h h t").unwrap().continues(honest.end()).is_err());
+}

@@ -1,0 +1,149 @@
+//! `log`, `restore`, `purge`, and exports that build on an earlier one.
+
+use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
+
+use lanternfold_protocol::catalog::Piece;
+use lanternfold_protocol::trust::encoding::decode;
+use lanternfold_scheme::Scheme;
+
+use super::*;
+
+impl User {
+    fn admin(&self, arguments: &[&str]) -> Ran {
+        self.run(&[&["--profile", &self.library("admin.toml")], arguments].concat())
+    }
+
+    fn put(&self, name: &str, bytes: impl AsRef<[u8]>) {
+        self.write("upload", bytes);
+        self.run(&["put", "upload", "--name", name]).succeeds();
+    }
+
+    fn log(&self, arguments: &[&str]) -> Vec<Value> {
+        let lines = self.admin(&[&["log", "--json"], arguments].concat()).lines();
+        lines.iter().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+
+    /// Whether the files of these servers decode to anything with `marker` in it. It goes by no catalog, and tries
+    /// every stripe and volume of which enough of them have a piece.
+    fn disks_hold(&self, servers: &[Node], marker: &[u8]) -> bool {
+        let (scheme, mut files) = (Scheme::default(), BTreeMap::<_, Vec<_>>::new());
+        for node in servers {
+            for (name, path) in coded_files(node) {
+                let piece = fs::read(path).ok().and_then(|file| decode::<Piece>(&file[1..]).ok());
+                files.entry(name).or_default().extend(piece.map(|piece| (node.index, piece.data)));
+            }
+        }
+        files.values().filter(|pieces| pieces.len() >= scheme.seats).any(|pieces| {
+            let known: Vec<_> = pieces[..scheme.seats].iter().map(|(share, data)| (*share, &data[..])).collect();
+            let seats = scheme.extract(&[known], &vec![pieces[0].1.len(); scheme.seats]).concat();
+            seats.windows(marker.len()).any(|window| window == marker)
+        })
+    }
+}
+
+fn coded_files(node: &Node) -> BTreeMap<String, PathBuf> {
+    let files = fs::read_dir(&node.data).unwrap().map(|entry| entry.unwrap());
+    let files = files.map(|entry| (entry.file_name().into_string().unwrap(), entry.path()));
+    files.filter(|(name, _)| name.starts_with("piece-") || name.starts_with("volume-")).collect()
+}
+
+fn user_with(arguments: &[&str]) -> User {
+    let mut user = User::new();
+    user.up(&[&["--port", &free_ports(), "--settling-ms", "0"], arguments].concat());
+    user
+}
+
+#[test]
+fn a_deletion_and_a_replacement_are_logged_and_undone_after_a_restart() {
+    let mut user = user_with(&["--long-documents"]);
+    let long = random_bytes(3 * SLOT_BYTES);
+    user.write("list.csv", "name,title\nlong,Marsh v. Lindqvist\n");
+    user.write("long", &long);
+    user.run(&["put", "long", "--details", "list.csv"]).succeeds();
+    user.put("brief", "first");
+    user.put("brief", "second");
+    user.run(&["rm", "long"]).succeeds();
+    user.stop(Signal::TERM);
+    user.up(&[]);
+
+    let lines = user.admin(&["log"]).lines();
+    let fields: Vec<Vec<_>> = lines.iter().map(|line| line.split('\t').collect()).collect();
+    let deeds: Vec<_> = fields.iter().map(|fields| fields[4..].join(" ")).collect();
+    assert_eq!(deeds, ["put long", "put brief", "replace brief restorable", "delete long restorable"]);
+    let age = humantime::parse_rfc3339(fields[3][1]).unwrap().elapsed().unwrap();
+    assert!(age < Duration::from_secs(600) && fields[3][2].contains("writer"), "{lines:?}");
+
+    user.run(&["log"]).fails(6, &["admin"]);
+    user.run(&["restore", "brief"]).fails(6, &["admin"]);
+    user.run(&["restore", "brief", "--before", "3"]).fails(6, &["admin"]);
+    user.run(&["purge", "brief"]).fails(6, &["admin"]);
+    user.admin(&["restore", "never there"]).fails(3, &["no earlier version"]);
+    user.admin(&["restore", "brief", "--before", "4"]).fails(2, &["no version"]);
+
+    for _ in 0..2 {
+        user.admin(&["restore", "long"]).succeeds();
+        user.admin(&["restore", "brief"]).succeeds();
+        assert_eq!(user.run(&["get", "brief"]).bytes(), b"first");
+    }
+    assert_eq!(user.run(&["get", "long", "--long"]).bytes(), long);
+    assert_eq!(user.run(&["search", "lindqvist"]).lines(), ["long"]);
+
+    // Restoring can be undone too.
+    let last = user.log(&["brief"]).pop().unwrap();
+    assert_eq!((&last["action"], &last["entry"]), (&"restore".into(), &6.into()));
+    user.admin(&["restore", "brief", "--before", "6"]).succeeds();
+    assert_eq!(user.run(&["get", "brief"]).bytes(), b"second");
+    user.admin(&["log", "--continues", &format!("4:{}", "0".repeat(64))]).fails(5, &["rewritten"]);
+}
+
+#[test]
+fn a_purge_takes_every_version_off_every_disk_even_of_servers_that_were_down() {
+    let user = user_with(&["--documents", "30"]);
+    let servers: Vec<_> = user.nodes().into_iter().filter(|node| node.role == "server").collect();
+    let [first, second, third, other] = [(); 4].map(|()| random_bytes(4000));
+    let is_held = |document: &[u8]| user.disks_hold(&servers, &document[2000..2032]);
+    user.put("other", &other);
+    user.put("sealed", &first);
+    user.put("sealed", &second);
+    user.run(&["rm", "other"]).succeeds();
+    user.put("sealed", &third);
+    assert!([&first, &second, &third, &other].into_iter().all(|document| is_held(document)));
+
+    servers[..3].iter().for_each(Node::kill);
+    let Ran(purged) = user.admin(&["purge", "sealed"]);
+    let said = String::from_utf8(purged.stderr).unwrap();
+    assert!(purged.status.success() && said.contains("37 servers") && said.contains(&servers[0].address), "{said}");
+    assert!(![&first, &second, &third].into_iter().any(|document| is_held(document)));
+    assert!(is_held(&other));
+    user.run(&["get", "sealed"]).fails(3, &[]);
+    user.admin(&["restore", "sealed"]).fails(3, &[]);
+    user.admin(&["restore", "sealed", "--before", "3"]).fails(2, &[]);
+
+    // Three pieces decode to nothing, so these are judged by having just the files that the others have.
+    let names = |node| Vec::from_iter(coded_files(node).into_keys());
+    assert_ne!(names(&servers[0]), names(&servers[39]));
+    let _back: Vec<_> = servers[..3].iter().map(Node::start_again).collect();
+    eventually("all disks are alike", || servers.iter().all(|node| names(node) == names(&servers[39])));
+    user.admin(&["restore", "other"]).succeeds();
+    assert_eq!(user.run(&["get", "other"]).bytes(), other);
+}
+
+#[test]
+fn an_export_takes_what_is_unchanged_and_sound_from_an_earlier_one() {
+    let user = user_with(&["--documents", "120"]);
+    user.admin(&["export", "monday"]).succeeds();
+    user.put("doc-000001", "changed");
+    user.run(&["rm", "doc-000002"]).succeeds();
+    user.admin(&["export", "whole"]).succeeds();
+    (100..110).for_each(|number| user.write(&format!("monday/documents/doc-000{number}"), "rotted"));
+
+    user.admin(&["export", "tuesday", "--from", "monday"]).succeeds();
+    let mut diff = Command::new("diff");
+    assert!(diff.arg("-r").args([user.path("whole"), user.path("tuesday")]).status().unwrap().success());
+    let files = fs::read_dir(user.path("tuesday/documents")).unwrap();
+    let linked = files.filter(|file| file.as_ref().unwrap().metadata().unwrap().nlink() == 2).count();
+    // The writes change three stripes at most.
+    assert!((120 - 10 - 3 * 24..=108).contains(&linked), "{linked}");
+    user.admin(&["export", "wednesday", "--from", "nowhere"]).fails(2, &["not a whole export"]);
+}
