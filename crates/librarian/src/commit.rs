@@ -23,7 +23,7 @@ use crate::stripes::{STRIPE_CACHE_BYTES, StripeCache};
 use crate::{Calendar, Librarian, Pending, delivery, watch};
 
 /// How often an idle librarian looks at the register and sees to housekeeping.
-const TICK: Duration = Duration::from_secs(1);
+pub const TICK: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const MOST_FRUITLESS_TURNS: usize = 3;
 

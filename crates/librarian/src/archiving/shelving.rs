@@ -8,8 +8,13 @@ use std::sync::Arc;
 use lanternfold_protocol::catalog::{Item, Keeping, Volume};
 use lanternfold_scheme::Scheme;
 
+use crate::commit::TICK;
+
 /// How finely expiry is timed: an hour in 30 days.
 const GRAINS: u64 = 720;
+/// The time that a librarian takes to notice another's commit is lost to the library's age. Were a grain shorter than
+/// that, two of them could take turns at marking the time, and it would all but stand still.
+const SHORTEST_GRAIN_MS: u64 = 2 * TICK.as_millis() as u64;
 
 #[derive(Clone, Copy)]
 pub struct Shelving {
@@ -33,7 +38,7 @@ impl Shelving {
 
     /// Whether something that happened at this age is more than a grain ago.
     pub fn is_long_ago(self, age_ms: u64) -> bool {
-        self.now_ms.saturating_sub(age_ms) > self.keep_ms / GRAINS
+        self.now_ms.saturating_sub(age_ms) > SHORTEST_GRAIN_MS.max(self.keep_ms / GRAINS)
     }
 
     /// How many of the last volumes a new one of `bytes` takes in. Versions go when the newest in their volume expires,
