@@ -13,7 +13,7 @@ import type { Config } from "./types.ts";
 
 export { BLOCKS_IN_A_SEARCH } from "./limits.ts";
 export type { TextIndex } from "./catalog/manifest.ts";
-export { Listing, type ListingUpdate } from "./catalog/listing.ts";
+export { Listing, type ListingData, type ListingUpdate } from "./catalog/listing.ts";
 export { Table } from "./catalog/table.ts";
 export * from "./error.ts";
 export type { Check } from "./network/upkeep.ts";

@@ -55,28 +55,32 @@ export class Library {
   readonly rank = catalog.rank;
   readonly lookUp = catalog.get;
   overview: Overview = {};
-  #key!: string;
+  /** Until then only names can be searched. */
+  readonly connected: Promise<void>;
   #reader!: Reader;
   #watchers: (() => void)[] = [];
   #listingUpdates: Promise<unknown> = Promise.resolve();
   #nextRefresh?: Promise<ReaderError | undefined>;
 
-  static async open(config: Config & { refreshSeconds?: number }, session: Session): Promise<Library> {
-    const library = new Library();
-    library.#key = config.library;
-    const onProgress = (download: Progress) => download.of === "listing" && library.#note({ download });
-    const worker = () => startWorker("network.js");
-    library.#reader = await Reader.open({ config, session, onProgress, worker, quietMs: QUIET_MS });
+  constructor(config: Config & { refreshSeconds?: number }, session: Session) {
+    // `lanternfold open` has a new address each time, where nothing that was kept would be found again.
+    if (!config.via) this.#inTurn(async () => this.#note({ catalog: await catalog.restore(config.library) }));
+    this.connected = this.#connect(config, session);
     // A catalog kept from last time can be searched while the library is out of reach.
-    library.#inTurn(() => library.#indexKept());
+    this.#inTurn(() => this.connected.then(() => this.#indexKept())).catch(() => {});
+  }
+
+  async #connect(config: Config & { refreshSeconds?: number }, session: Session) {
+    const onProgress = (download: Progress) => download.of === "listing" && this.#note({ download });
+    const worker = () => startWorker("network.js");
+    this.#reader = await Reader.open({ config, session, onProgress, worker, quietMs: QUIET_MS });
     const everyMs = 1000 * (config.refreshSeconds ?? REFRESH_SECONDS);
-    await library.#reader.keepCurrent(everyMs, (check) => library.#noteCheck(check));
-    await library.#reader.follow();
+    await this.#reader.keepCurrent(everyMs, (check) => this.#noteCheck(check));
+    await this.#reader.follow();
     if (config.via) {
-      await library.#askCommand();
-      setInterval(() => library.#askCommand(), COMMAND_POLL_MS);
+      await this.#askCommand();
+      setInterval(() => this.#askCommand(), COMMAND_POLL_MS);
     }
-    return library;
   }
 
   get about() {
@@ -211,7 +215,7 @@ export class Library {
   }
 
   async #index(update: ListingUpdate | undefined) {
-    if (update) this.#note({ catalog: await catalog.update(this.#key, transfer(update, update.transfer)) });
+    if (update) this.#note({ catalog: await catalog.update(transfer(update, update.transfer)) });
   }
 
   /** Each update of the listing builds on the one before. */

@@ -30,11 +30,16 @@ async function start() {
 }
 
 async function enter(config: Config, session: Session) {
-  const viewer = loadViewer();
-  const library = await Library.open(config, session);
+  const library = new Library(config, session);
+  // The viewer is 2 MB, so it leaves the line and the processor to the catalog first.
+  const hasTried = new Promise<void>((done) =>
+    library.watch(() => (library.overview.catalog ?? library.overview.refreshProblem) && done()),
+  );
+  const viewer = Promise.all([library.connected, hasTried]).then(loadViewer);
   const openings = new Openings(library, viewer);
   startFinder(library, openings);
   startCiting(library, openings);
+  await library.connected;
   startStatus(library);
   startWriter(library, viewer);
   if (!config.via) startAccount(config, session, library);

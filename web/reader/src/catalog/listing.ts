@@ -4,7 +4,7 @@ import { type Bytes, discard, utf8 } from "../protocol/bytes.ts";
 import type { Listed } from "../types.ts";
 import type { Manifest } from "./manifest.ts";
 import { detailsOf, PART_MARK } from "./names.ts";
-import { compareBytes, Table } from "./table.ts";
+import { compareBytes, Table, type TableData } from "./table.ts";
 
 /** What leads from one listing to the next. It is plain data, fit for `postMessage(update, update.transfer)`. */
 export interface ListingUpdate {
@@ -14,6 +14,14 @@ export interface ListingUpdate {
   section?: Bytes;
   /** @internal */
   changes: Change[];
+}
+
+/** A listing as plain data, which a program may keep for its next start with the same version of this package. */
+export interface ListingData {
+  snapshot: number;
+  table: TableData;
+  changes: ReadonlyMap<string, Listed | undefined>;
+  size: number;
 }
 
 /** A name as a manifest has it, which may be that of a part. Without an entry it is gone. */
@@ -52,9 +60,18 @@ export class Listing implements Iterable<Listed> {
     this.size = size;
   }
 
+  /** A listing from its `data`. It is quicker than the first update, which must still be applied when it comes. */
+  static from({ snapshot, table, changes, size }: ListingData): Listing {
+    return new Listing(snapshot, new Table(table), changes, size);
+  }
+
+  get data(): ListingData {
+    return { snapshot: this.snapshot, table: this.table.data, changes: this.changes, size: this.size };
+  }
+
   /** An update can be used once. If it is a whole listing, this takes a few tenths of a second at 400,000 names. */
   updated(update: ListingUpdate): Listing {
-    const table = update.section ? new Table(update.section) : this.table;
+    const table = update.section ? this.table.replacedBy(update.section) : this.table;
     if (update.section) discard(update.section);
     const changes = new Map(update.section ? [] : this.changes);
     let size = update.section ? table.size : this.size;

@@ -21,6 +21,16 @@ const MOST_ROW_BYTES = 4096;
 const MOST_NAME_BYTES = 1026;
 const IN_WORD = new Uint8Array(256).map((_, byte) => Number(byte > 127 || /[a-z\d]/i.test(String.fromCharCode(byte))));
 
+/** A table as plain data. Its layout may change with any version of this package. */
+export interface TableData {
+  checkpoint: string;
+  size: number;
+  text: Uint8Array;
+  bounds: Uint32Array;
+  lengths: Uint32Array;
+  parts: Uint8Array;
+}
+
 /** Documents in name order, without an object for each. Blocks and the further parts of long documents have no rows. */
 export class Table {
   readonly size: number;
@@ -34,13 +44,23 @@ export class Table {
   readonly #lengths: Uint32Array;
   readonly #parts: Uint8Array;
 
-  /** @internal Without a section it is empty. */
-  constructor(section?: Bytes) {
-    const rows = section ? readRows(section) : newRows(0, 0);
-    const id = section && readHeader(new Input(section), 0).id;
-    this.checkpoint = id ? `${id.number} ${hex(id.manifest)}` : "";
-    [this.size, this.text, this.bounds] = [rows.size, rows.text, rows.bounds];
-    [this.#lengths, this.#parts] = [rows.lengths, rows.parts];
+  /** @internal Without any data it is empty. */
+  constructor(data: TableData = { checkpoint: "", ...newRows(0, 0) }) {
+    [this.checkpoint, this.size, this.text, this.bounds] = [data.checkpoint, data.size, data.text, data.bounds];
+    [this.#lengths, this.#parts] = [data.lengths, data.parts];
+  }
+
+  /** @internal The table of a checkpoint's section, which is this one if it has been read already. */
+  replacedBy(section: Bytes): Table {
+    const { id } = readHeader(new Input(section), 0);
+    const checkpoint = `${id.number} ${hex(id.manifest)}`;
+    return checkpoint === this.checkpoint ? this : new Table({ checkpoint, ...readRows(section) });
+  }
+
+  /** @internal */
+  get data(): TableData {
+    const { checkpoint, size, text, bounds } = this;
+    return { checkpoint, size, text, bounds, lengths: this.#lengths, parts: this.#parts };
   }
 
   name(row: number): string {

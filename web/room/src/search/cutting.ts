@@ -70,10 +70,13 @@ class Cutter {
     const court = fieldEnd(text, docket, end) + 1;
     const citations = fieldEnd(text, court, end) + 1;
 
-    const titleWords = date > title + 1 ? texts.pushText(text, title, date - 1) : -1;
-    const nameWords = texts.pushText(text, bounds[2 * row], title);
-    if (titleWords >= 0) texts.dropIfRepeated(titleWords, nameWords);
-    this.#titleWords[row] = titleWords < 0 ? nameWords : titleWords;
+    // A name often begins with its title. No search can tell if the title is then left out.
+    const name = bounds[2 * row];
+    const repeated = date > title + 1 ? endOfRepeat(text, name, title, date - 1) : title;
+    const titleWords = repeated < 0 ? texts.pushText(text, title, date - 1) : texts.pushWords(text, name, repeated);
+    const nameWords =
+      repeated < 0 ? texts.pushText(text, name, title) : titleWords + texts.pushText(text, repeated, title);
+    this.#titleWords[row] = titleWords;
     if (court > docket + 1) {
       texts.push(DOCKET);
       texts.pushText(text, docket, court - 1);
@@ -109,14 +112,36 @@ class Cutter {
   }
 }
 
+/** What parts two words, and is no word itself. */
+const IS_GAP = new Uint8Array(256).map((_, byte) =>
+  Number(byte < 128 && !/[a-z\d'&]/i.test(String.fromCharCode(byte))),
+);
+
+/** Where the title ends in the name, if the name begins with it but for its gaps. Otherwise -1. The title follows the name. */
+function endOfRepeat(text: Uint8Array, name: number, title: number, end: number): number {
+  const nameEnd = title;
+  while (title < end && name < nameEnd) {
+    if (IS_GAP[text[title]] === 0) {
+      if (text[title++] !== text[name++]) return -1;
+      continue;
+    }
+    if (IS_GAP[text[name]] === 0) return -1;
+    while (title < end && IS_GAP[text[title]] === 1) title++;
+    while (name < nameEnd && IS_GAP[text[name]] === 1) name++;
+  }
+  const isBetweenWords = name === nameEnd || IS_GAP[text[name]] === 1 || IS_GAP[text[name - 1]] === 1;
+  return title === end && isBetweenWords ? name : -1;
+}
+
 function fieldEnd(text: Uint8Array, at: number, end: number): number {
   while (at < end && text[at] !== TAB) at++;
   return at;
 }
 
-/** The markers are the first words of every vocabulary. */
 const QUESTION_MARK = 0x3f;
+/** The markers are the first words of every vocabulary. */
 const [END, DOCKET, YEAR] = [0, 1, 2];
+export const FIRST_WORD = 3;
 
 class Texts {
   readonly vocabulary = new Vocabulary();
@@ -139,6 +164,12 @@ class Texts {
 
   /** Adds the words of one field and its end, and returns how many words there were. */
   pushText(bytes: Uint8Array, start: number, end: number): number {
+    const count = this.pushWords(bytes, start, end);
+    this.push(END);
+    return count;
+  }
+
+  pushWords(bytes: Uint8Array, start: number, end: number): number {
     const { vocabulary } = this;
     const before = this.#length;
     let word = vocabulary.next(bytes, start, end);
@@ -146,10 +177,9 @@ class Texts {
     if (word === -2) {
       this.#length = before;
       const ascii = encoder.encode(toAscii(decoder.decode(bytes.subarray(start, end))));
-      return this.pushText(ascii, 0, ascii.length);
+      return this.pushWords(ascii, 0, ascii.length);
     }
-    this.push(END);
-    return this.#length - 1 - before;
+    return this.#length - before;
   }
 
   /** As its volume, its reporter's marker and its page. What does not have that shape is kept as plain words. */
@@ -181,16 +211,6 @@ class Texts {
     );
     if (!Number.isNaN(key)) this.#reporters.set(key, id);
     return id;
-  }
-
-  /** Drops the last field but one if the last begins with it, as a name often does with its title. No search can tell. */
-  dropIfRepeated(earlierWords: number, laterWords: number) {
-    const { words } = this;
-    const later = this.#length - 1 - laterWords;
-    const earlier = later - 1 - earlierWords;
-    for (let at = 0; at < earlierWords; at++) if (words[earlier + at] !== words[later + at]) return;
-    for (let at = earlierWords; at <= laterWords; at++) words[earlier + at] = words[later + at];
-    this.#length -= earlierWords + 1;
   }
 
   hasTwoNumbersInARow(lastWords: number): boolean {

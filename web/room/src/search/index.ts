@@ -4,7 +4,7 @@
  */
 
 import type { Listed } from "@lanternfold/reader";
-import { type Cut, type Rows, cut } from "./cutting.ts";
+import { type Rows, cut } from "./cutting.ts";
 import { NEAR, type Near } from "./matcher.ts";
 import { Segment } from "./segment.ts";
 import { understand } from "./typed.ts";
@@ -58,11 +58,11 @@ export class Index {
   /** For each segment, a 1 in the rows that are outdated. */
   #hidden: Uint8Array[];
 
-  /** `ofTable` is the listing's table, cut. It lasts from one index to the next, and from one visit to the next. */
-  constructor(listing: Source, ofTable: Cut = cut(listing.table)) {
+  /** `base` is of the listing's table. It lasts from one index to the next. */
+  constructor(listing: Source, base = new Segment(listing.table, cut(listing.table))) {
     const { table, changes } = listing;
     const written = rowsOf([...changes.values()].filter((listed) => listed !== undefined));
-    const [base, recent] = [new Segment(table, ofTable), new Segment(written, cut(written))];
+    const recent = new Segment(written, cut(written));
     this.#listing = listing;
     this.#segments = [base, recent];
     this.#hidden = this.#segments.map(({ rows }) => new Uint8Array(rows.size));

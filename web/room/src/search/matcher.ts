@@ -1,6 +1,7 @@
 /** Judges a document by its word numbers: whether it is listed, whether as a near miss, and at what cost. */
 
 import { Grade, type Phrase, countBits, phrasesOf } from "./phrases.ts";
+import type { Postings } from "./postings.ts";
 import { MAX_REFERENCES, MAX_TERMS, type Reference, type Typed } from "./typed.ts";
 import { type Vocabulary, marker } from "./words.ts";
 
@@ -28,9 +29,7 @@ export class Matcher {
   unconfirmed = false;
   /** In the order of their first words. */
   #phrases: Phrase[];
-  /** For each word, the parts of all phrases that start with it. It is all that most documents need. */
-  #touches: Int32Array;
-  /** For each word that starts any phrase, where the first of them is. */
+  /** For each word, one more than the place of the first phrase that starts with it, or 0. */
   #starts: Int32Array;
   #required: number;
   #optional: number;
@@ -47,12 +46,8 @@ export class Matcher {
 
   constructor(typed: Typed, vocabulary: Vocabulary) {
     this.#phrases = phrasesOf(typed, vocabulary).sort((one, other) => one.first - other.first);
-    this.#touches = new Int32Array(vocabulary.data.size);
     this.#starts = new Int32Array(vocabulary.data.size);
-    for (let at = this.#phrases.length - 1; at >= 0; at--) {
-      this.#touches[this.#phrases[at].first] |= this.#phrases[at].parts;
-      this.#starts[this.#phrases[at].first] = at;
-    }
+    for (let at = this.#phrases.length - 1; at >= 0; at--) this.#starts[this.#phrases[at].first] = at + 1;
     const references = (isIn: (one: Reference) => boolean) => set(typed.references, isIn) << MAX_TERMS;
     this.#required = set(typed.terms, (term) => !term.isOptional);
     this.#optional = set(typed.terms, (term) => term.isOptional);
@@ -69,30 +64,44 @@ export class Matcher {
     if (this.#required & before && this.#required & ~before) this.#firstParty = before;
   }
 
-  /** The parts that `words[start..end]` might satisfy. */
-  touched(words: Int32Array, start: number, end: number): number {
-    if ((this.#required | this.#numbers) === 0) return 0;
-    const touches = this.#touches;
-    let touched = 0;
-    for (let at = start; at < end; at++) touched |= touches[words[at]];
-    return touched;
+  /** Whether nothing was typed that a document could lack. */
+  get listsAll(): boolean {
+    return (this.#required | this.#numbers) === 0;
   }
 
-  /** Their cost, or -1 if they are not to be listed. With `isLenient` they may lack some terms. */
-  judge(
-    words: Int32Array,
-    start: number,
-    end: number,
-    touched: number,
-    titleWords: number,
-    isLenient: boolean,
-  ): number {
+  /**
+   * Notes for each row the parts that it might satisfy. In `plain` it notes the terms that one word satisfies well,
+   * and above those the terms that several words in a row might.
+   */
+  mark(postings: Postings, touched: Int32Array, plain: Int32Array) {
+    for (const { first, rest, parts, grade } of this.#phrases) {
+      const needed = parts & (this.#required | this.#numbers);
+      if (needed === 0) continue;
+      const [word, terms] = [postings.rarest(first, rest), parts & this.#required];
+      postings.mark(word, touched, needed);
+      if (terms && rest.length > 0) postings.mark(word, plain, terms << MAX_TERMS);
+      else if (terms && grade <= Grade.equivalent) postings.mark(word, plain, terms);
+    }
+  }
+
+  /**
+   * If its marks alone show that a row is listed, and whether as a near miss, the least that its words can cost. That is
+   * 0 for a match, and more for a near miss. Otherwise -1. It spares a close look at most rows that have a common word.
+   */
+  leastCost(touched: number, plain: number): number {
+    if ((this.#numbers | this.#year) !== 0 || touched !== this.#required) return -1;
+    const loose = this.#required & ~plain;
+    return (loose & (plain >>> MAX_TERMS)) === 0 ? countBits(loose) * GRADE_COSTS[Grade.beginning] : -1;
+  }
+
+  /** The cost of `words[start..end]`, or -1 if they are not to be listed. With `isLenient` they may lack some terms. */
+  judge(words: Int32Array, start: number, end: number, titleWords: number, isLenient: boolean): number {
     this.unconfirmed = false;
-    if ((this.#required | this.#numbers) === 0) return (this.near = 0);
-    return this.#isEnough(touched, isLenient) ? this.#lookClosely(words, start, end, titleWords, isLenient) : -1;
+    return this.listsAll ? (this.near = 0) : this.#lookClosely(words, start, end, titleWords, isLenient);
   }
 
-  #isEnough(had: number, isLenient: boolean): boolean {
+  /** Whether a document with these parts is listed. */
+  isEnough(had: number, isLenient: boolean): boolean {
     const terms = had & this.#required;
     if (this.#required === 0) return (had & this.#numbers) !== 0;
     if (terms === this.#required || (had & this.#identifying) !== 0) return true;
@@ -115,7 +124,7 @@ export class Matcher {
       if (fresh & this.#required) worst = grade;
       had |= fresh;
     }
-    if (!this.#isEnough(had, isLenient)) return -1;
+    if (!this.isEnough(had, isLenient)) return -1;
 
     // A document without a citation in the typed reporter, a docket number or a date is not held to the typed one.
     const isContradicted = ((had >>> MAX_REFERENCES) & ~had & (this.#numbers | this.#year)) !== 0;
@@ -140,13 +149,13 @@ export class Matcher {
   /** Notes the parts that the words satisfy at each grade. Returns the terms that follow the one typed before them. */
   #satisfy(words: Int32Array, start: number, end: number): number {
     const phrases = this.#phrases;
-    const touches = this.#touches;
+    const starts = this.#starts;
     let inOrder = 1;
     for (let at = start; at < end; at++) {
       const word = words[at];
-      if (touches[word] === 0) continue;
+      if (starts[word] === 0) continue;
       const dueHere = this.#dueAt(at);
-      for (let next = this.#starts[word]; next < phrases.length && phrases[next].first === word; next++) {
+      for (let next = starts[word] - 1; next < phrases.length && phrases[next].first === word; next++) {
         const { rest, parts, grade } = phrases[next];
         const after = at + 1 + rest.length;
         let same = 0;

@@ -2,6 +2,7 @@
 
 import type { Cut, Rows } from "./cutting.ts";
 import { Matcher } from "./matcher.ts";
+import { Postings } from "./postings.ts";
 import type { Typed } from "./typed.ts";
 import { Vocabulary } from "./words.ts";
 
@@ -33,20 +34,29 @@ export class Segment {
   readonly rows: Rows;
   readonly cut: Cut;
   #vocabulary: Vocabulary;
-  /** For each row, what the strict pass of the last search found that it might satisfy. */
+  #postings?: Postings;
+  /** For each row, the last search's marks. See `Matcher.mark`. */
   #touched: Int32Array;
+  #plain: Int32Array;
 
   constructor(rows: Rows, cut: Cut) {
     this.rows = rows;
     this.cut = cut;
     this.#vocabulary = new Vocabulary(cut.documents.vocabulary);
     this.#touched = new Int32Array(rows.size);
+    this.#plain = new Int32Array(rows.size);
+  }
+
+  /** Does now what the first search for a word would have to. */
+  prepare(): Postings {
+    return (this.#postings ??= new Postings(this.cut.documents));
   }
 
   /** Readies a pass over every row but the `hidden` ones, which are marked with 1. A lenient pass follows a strict one. */
   scan(typed: Typed, { court, years }: Filters, hidden: Uint8Array, wanted: Wanted): (isLenient: boolean) => Matches {
     const matcher = new Matcher(typed, this.#vocabulary);
     const courts = court && this.courtsThatPass(court);
+    if (!matcher.listsAll) matcher.mark(this.prepare(), this.#touched.fill(0), this.#plain.fill(0));
     return (isLenient) => this.#pass(matcher, courts, years, hidden, wanted, isLenient);
   }
 
@@ -60,15 +70,22 @@ export class Segment {
   ): Matches {
     const { documents, court, year, titleWords } = this.cut;
     const { words, ends } = documents;
-    const touched = this.#touched;
+    const [touched, plain, { listsAll }] = [this.#touched, this.#plain, matcher];
     const matches: Matches = { total: 0, found: 0, left: 0, best: [] };
     let worstKept = 2 * NEAR_RANK;
     for (let row = 0; row < year.length; row++) {
+      if (!listsAll && (touched[row] === 0 || !matcher.isEnough(touched[row], isLenient))) continue;
       if (hidden[row] === 1 || ends[row] === ends[row + 1]) continue;
       if (years && (year[row] < years[0] || year[row] > years[1])) continue;
       if (courts && (court[row] < 0 || !courts[court[row]])) continue;
-      if (!isLenient) touched[row] = matcher.touched(words, ends[row], ends[row + 1]);
-      const cost = matcher.judge(words, ends[row], ends[row + 1], touched[row], titleWords[row], isLenient);
+      const least = listsAll ? -1 : matcher.leastCost(touched[row], plain[row]);
+      if (least >= 0 && least + titleWords[row] + (least > 0 ? NEAR_RANK : 0) > worstKept) {
+        matches.total++;
+        matches.left++;
+        if (least === 0) matches.found++;
+        continue;
+      }
+      const cost = matcher.judge(words, ends[row], ends[row + 1], titleWords[row], isLenient);
       if (cost < 0) continue;
       const rank = matcher.near === 0 ? cost : cost + NEAR_RANK;
       matches.total++;
@@ -87,10 +104,9 @@ export class Segment {
   courtsThatPass(court: Typed): boolean[] {
     const { words, ends, vocabulary } = this.cut.courts;
     const matcher = new Matcher(court, new Vocabulary(vocabulary));
-    return this.cut.courtNames.map((_, at) => {
-      const touched = matcher.touched(words, ends[at], ends[at + 1]);
-      return matcher.judge(words, ends[at], ends[at + 1], touched, 0, false) >= 0 && matcher.near <= 1;
-    });
+    return this.cut.courtNames.map(
+      (_, at) => matcher.judge(words, ends[at], ends[at + 1], 0, false) >= 0 && matcher.near <= 1,
+    );
   }
 }
 

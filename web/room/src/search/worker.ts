@@ -2,44 +2,50 @@
 
 import { Listing, type ListingUpdate, type TextDelivery } from "@lanternfold/reader";
 import { expose } from "comlink";
-import { openDB } from "idb";
-import { type Cut, cut } from "./cutting.ts";
+import { cut } from "./cutting.ts";
 import { Index, type Query } from "./index.ts";
 import { textPage } from "./text.ts";
+import { keepChanges, keepTable, readKept } from "./keeping.ts";
+import { Segment } from "./segment.ts";
 
-/** A hash of the code that cuts, which build.js fills in, so that a new page never uses an old page's cut. */
-declare const SEARCH_VERSION: string;
 /** A smaller table is cut about as quickly as it is read back. */
 const FEWEST_ROWS_KEPT = 5000;
+/** What can wait is done so long after the first results, which it would hold up. */
+const AFTER_RESULTS_MS = 50;
 
+let kept: ReturnType<typeof readKept> | undefined = readKept();
+/** The library whose listing the device keeps, if it keeps any. */
+let keptFor: string | undefined;
 let listing = Listing.empty;
-let ofTable = cut(listing.table);
-let index = new Index(listing, ofTable);
+let base = new Segment(listing.table, cut(listing.table));
+let index = new Index(listing, base);
 
-/** The device keeps one cut table, which every reader of that checkpoint has alike. Losing it costs a second. */
-type Kept = { of: string; cut: Cut };
-const withCuts = <T>(work: (cuts: Awaited<ReturnType<typeof openDB>>) => Promise<T>) =>
-  openDB("lanternfold search", 1, { upgrade: (database) => database.createObjectStore("cuts") })
-    .then((database) => work(database).finally(() => database.close()))
-    .catch(() => undefined);
-let kept: Promise<Kept | undefined> | undefined = withCuts((database) => database.get("cuts", "table"));
+function reindex() {
+  index = new Index(listing, base);
+  setTimeout(() => base.prepare(), AFTER_RESULTS_MS);
+  return { snapshot: listing.snapshot, documents: index.size, courts: index.courts };
+}
 
+/** The caller waits for `restore` or `update` before it calls either again. */
 const catalog = {
-  /** The caller waits for one update before it gives the next. */
-  async update(library: string, update: ListingUpdate) {
-    const earlier = await kept;
-    kept = undefined;
-    const { table } = listing;
-    listing = listing.updated(update);
-    if (listing.table !== table) {
-      const of = [SEARCH_VERSION, library, listing.table.checkpoint, listing.table.text.length].join();
-      const fresh = (ofTable = earlier?.of === of ? earlier.cut : cut(listing.table));
-      const keep = () => withCuts((database) => database.put("cuts", { of, cut: fresh }, "table"));
-      // After the first results, which it would hold up.
-      if (earlier?.of !== of && fresh.size >= FEWEST_ROWS_KEPT) setTimeout(keep, 300);
+  /** Takes up the listing of the last visit, if that was kept, and has this visit's kept in turn. */
+  async restore(library: string) {
+    const earlier = await kept?.(library);
+    [kept, keptFor] = [undefined, library];
+    if (!earlier) return;
+    [listing, base] = [earlier.listing, new Segment(earlier.listing.table, earlier.cut)];
+    return reindex();
+  },
+  update(update: ListingUpdate) {
+    const before = listing;
+    const now = (listing = listing.updated(update));
+    const isNewTable = now.table !== before.table;
+    const { cut: ofTable } = isNewTable ? (base = new Segment(now.table, cut(now.table))) : base;
+    if (keptFor && now.table.size >= FEWEST_ROWS_KEPT) {
+      if (isNewTable) setTimeout(keepTable, 6 * AFTER_RESULTS_MS, keptFor, now, ofTable);
+      if (isNewTable || now.snapshot !== before.snapshot) keepChanges(keptFor, now);
     }
-    index = new Index(listing, ofTable);
-    return { snapshot: listing.snapshot, documents: index.size, courts: index.courts };
+    return reindex();
   },
   search: (query: Query) => index.search(query),
   rank: (delivery: TextDelivery, query: Omit<Query, "text">) => textPage(delivery, query, listing, index),
