@@ -42,6 +42,7 @@ async function visits() {
         const page = await visit(browser, library.page("reader"));
         await sees(page, "#count", "in the library");
         note(`${kind} visit to a working search, ms`, await page.evaluate(() => performance.getEntriesByName("listed")[0].startTime));
+        note(`${kind} visit, processor ms of the page's process until then`, (await largestProcess(browser)).processorMs);
         await settled(page);
         await sleep(3000 * times);
         note(`${kind} visit, MB received`, (line.down.bytes - before) / 1e6);
@@ -49,9 +50,9 @@ async function visits() {
         await hasten();
         await open(page, "state");
         await sees(page, "#seal", "Verified");
-        note(`${kind} visit, MB of memory in the page's process`, await largestProcessMb(browser));
+        note(`${kind} visit, MB of memory in the page's process`, (await largestProcess(browser)).mb);
         await sleep(20_000 * (times === 1 && turn === 0));
-        if (times === 1 && turn === 0) note(`${kind} visit, the same after 20 s`, await largestProcessMb(browser));
+        if (times === 1 && turn === 0) note(`${kind} visit, the same after 20 s`, (await largestProcess(browser)).mb);
         await browser.close();
       }
     }
@@ -79,11 +80,13 @@ async function keystrokes(page) {
   return took;
 }
 
-/** What only that process holds, without the program's own code. */
-async function largestProcessMb(browser) {
+/** What only that process holds, without the program's own code, and the time that all its threads have run. */
+async function largestProcess(browser) {
   const { stdout } = await run("pgrep", ["-g", browser.process().pid]);
   const own = (pid) => Number(readFileSync(`/proc/${pid}/smaps_rollup`, "utf8").match(/Private_Dirty: +(\d+)/)?.[1] ?? 0);
-  return (Math.max(...stdout.trim().split("\n").map(own)) * 1024) / 1e6;
+  const [[kb, pid]] = stdout.trim().split("\n").map((pid) => [own(pid), pid]).sort(([one], [other]) => other - one);
+  const [user, system] = readFileSync(`/proc/${pid}/stat`, "utf8").split(") ")[1].split(" ").slice(11, 13).map(Number);
+  return { mb: (kb * 1024) / 1e6, processorMs: 10 * (user + system) };
 }
 
 /**

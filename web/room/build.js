@@ -115,13 +115,8 @@ function licences() {
 }
 
 const SEARCH_VERSION = JSON.stringify(sha256((await bundle({ search: "src/search/worker.ts" }))[0][1]));
-const scripts = await bundle({ room: "src/main.ts" }, { splitting: true, chunkNames: "[name]-[hash]" });
-// What the page shares with the viewer would otherwise be asked for a round trip later.
-const preloads = scripts
-  .filter(([name]) => name.startsWith("chunk-"))
-  .map(([name]) => `  <link rel="modulepreload" href="${name}">\n`);
 const files = [
-  ...scripts,
+  ...(await bundle({ room: "src/main.ts" }, { splitting: true, chunkNames: "[name]-[hash]" })),
   ...(await bundle({ room: "src/style/room.css" })),
   ...(await bundle(
     { search: "src/search/worker.ts", network: "@lanternfold/reader/worker" },
@@ -129,7 +124,7 @@ const files = [
   )),
   ["viewer.bin", pack(await bundle({ worker: "src/viewer/pdf-worker.ts" }))],
   ["zstd.wasm", readFileSync(join(here, "../node_modules/@bokuweb/zstd-wasm/dist/web/zstd.wasm"))],
-  ["index.html", readFileSync(join(here, "src/index.html"), "utf8").replace("</head>", `${preloads.join("")}</head>`)],
+  ["index.html", readFileSync(join(here, "src/index.html"))],
   ["csp.txt", readFileSync(join(here, "csp.txt"))],
   ["licences.txt", licences()],
 ].sort(([one], [other]) => (one < other ? -1 : 1));
