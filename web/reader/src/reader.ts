@@ -223,11 +223,14 @@ export class Reader {
    * The way to the newest listing. The first update of a reader holds the whole listing, and later ones only what has
    * changed, so every one must be given to `Listing.updated`, in order. With `stored`, it sends nothing and gives what
    * the device has kept, or `undefined`. Peers see that this device lists, so never let the call depend on what was read.
+   * `held` is the `table.checkpoint` of the listing that will be updated, if that came from `Listing.from`.
    */
-  updateListing(options?: { stored?: false }): Promise<ListingUpdate>;
-  updateListing(options: { stored?: boolean }): Promise<ListingUpdate | undefined>;
-  updateListing({ stored = false } = {}): Promise<ListingUpdate | undefined> {
-    return this.#network.updateListing(stored);
+  updateListing(options?: { stored?: false; held?: string }): Promise<ListingUpdate>;
+  updateListing(options: { stored?: boolean; held?: string }): Promise<ListingUpdate | undefined>;
+  updateListing({ stored = false, held }: { stored?: boolean; held?: string } = {}): Promise<
+    ListingUpdate | undefined
+  > {
+    return this.#network.updateListing(stored, held);
   }
 
   /** Every node's state, as a relay reports it. */

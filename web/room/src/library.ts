@@ -170,7 +170,7 @@ export class Library {
   refresh(): Promise<ReaderError | undefined> {
     return (this.#nextRefresh ??= this.#inTurn(async () => {
       this.#nextRefresh = undefined;
-      const update = await this.#attempt(this.#reader.updateListing());
+      const update = await this.#attempt(this.#reader.updateListing({ held: this.overview.catalog?.checkpoint }));
       const refreshProblem = update instanceof ReaderError ? update : undefined;
       if (!(update instanceof ReaderError)) await this.#index(update);
       this.#note({ refreshProblem, download: undefined });
@@ -211,7 +211,8 @@ export class Library {
 
   /** Sends nothing. */
   async #indexKept() {
-    await this.#index(await this.#reader.updateListing({ stored: true }).catch(() => undefined));
+    const held = this.overview.catalog?.checkpoint;
+    await this.#index(await this.#reader.updateListing({ stored: true, held }).catch(() => undefined));
   }
 
   async #index(update: ListingUpdate | undefined) {

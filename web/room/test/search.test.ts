@@ -88,3 +88,22 @@ test("a long PDF is listed once, and names its text", () => {
 test("years that are no years or run backwards are refused", () => {
   for (const text of ["12", "soon", "2014-2010", "2010-2012-2014"]) assert.equal(parseYears(text), null, text);
 });
+
+test("a word is found in rows that lie far apart, and a common one is counted in all", () => {
+  const rare = [0, 65_535, 131_070, 131_071, 199_999];
+  const name = (at: number) => `${`${at}`.padStart(6, "0")} common ${rare.includes(at) ? "quagga" : "zebra"}`;
+  const many = index(Array.from({ length: 200_000 }, (_, at) => listed(name(at))));
+  const { documents } = many.search({ text: "quagga", limit: 9 });
+  assert.deepEqual(
+    documents.map((one) => one.name),
+    rare.map(name),
+  );
+  const counts = (text: string) => (({ total, found }) => [total, found])(many.search({ text, limit: 3 }));
+  assert.deepEqual(
+    [counts("common"), counts("common zeb")],
+    [
+      [200_000, 200_000],
+      [199_995, 0],
+    ],
+  );
+});

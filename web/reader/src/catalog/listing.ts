@@ -1,6 +1,6 @@
 /** Every document's name and details: what listing and searching need, and a retrieval does not. */
 
-import { type Bytes, discard, utf8 } from "../protocol/bytes.ts";
+import { type Bytes, discardPosted, utf8 } from "../protocol/bytes.ts";
 import type { Listed } from "../types.ts";
 import type { Manifest } from "./manifest.ts";
 import { detailsOf, PART_MARK } from "./names.ts";
@@ -72,7 +72,7 @@ export class Listing implements Iterable<Listed> {
   /** An update can be used once. If it is a whole listing, this takes a few tenths of a second at 400,000 names. */
   updated(update: ListingUpdate): Listing {
     const table = update.section ? this.table.replacedBy(update.section) : this.table;
-    if (update.section) discard(update.section);
+    if (update.section) discardPosted(update.section);
     const changes = new Map(update.section ? [] : this.changes);
     let size = update.section ? table.size : this.size;
     for (const { name: stored, entry, details } of update.changes) {

@@ -1,7 +1,7 @@
 /** The listing of a checkpoint, read from its columns (docs/catalog-formats.md) into one run of text. */
 
 import { MOST_DETAILS_BYTES } from "../limits.ts";
-import { type Bytes, check, fromUtf8, hex, readU32, utf8 } from "../protocol/bytes.ts";
+import { type Bytes, check, discard, fromUtf8, hex, readU32, utf8 } from "../protocol/bytes.ts";
 import { Input } from "../protocol/postcard.ts";
 import type { Listed } from "../types.ts";
 import { readHeader } from "./manifest.ts";
@@ -9,10 +9,13 @@ import { detailsOf } from "./names.ts";
 
 /** Names, titles, dates, docket numbers, courts, citations. */
 const COLUMNS = 6;
+const COURTS = 4;
 /** Ends each cell. UTF-8 never has it. */
 const END = 0xff;
 /** `POINTER + n` stands for the word of the name that comes after skipping `n`, from the word last pointed at. */
 const POINTER = 0x10;
+/** The format, and the snapshot's number and hash. */
+const HEADER_BYTES = 41;
 const TAB = 9;
 const SPACE = 32;
 const PART_MARK = 1;
@@ -29,6 +32,8 @@ export interface TableData {
   bounds: Uint32Array;
   lengths: Uint32Array;
   parts: Uint8Array;
+  court: Int32Array;
+  courts: string[];
 }
 
 /** Documents in name order, without an object for each. Blocks and the further parts of long documents have no rows. */
@@ -36,10 +41,13 @@ export class Table {
   readonly size: number;
   /** Names the snapshot that it lists, for a program that keeps something made from it. */
   readonly checkpoint: string;
-  /** UTF-8: each row's name, and then its details as `title ⇥ date ⇥ docket ⇥ court ⇥ citation ⇥ citation…`. */
+  /** UTF-8: each row's name, and then its details as `title ⇥ date ⇥ docket ⇥ ⇥ citation ⇥ citation…`. */
   readonly text: Uint8Array;
   /** Row r's name is `text[bounds[2r]..bounds[2r+1]]`, and its details run on to `bounds[2r+2]`. */
   readonly bounds: Uint32Array;
+  /** Courts are few and their names long, so each row has only a place in `courts`, or -1. */
+  readonly court: Int32Array;
+  readonly courts: string[];
   /** The highest bit says whether the row is a long PDF's text. */
   readonly #lengths: Uint32Array;
   readonly #parts: Uint8Array;
@@ -48,19 +56,19 @@ export class Table {
   constructor(data: TableData = { checkpoint: "", ...newRows(0, 0) }) {
     [this.checkpoint, this.size, this.text, this.bounds] = [data.checkpoint, data.size, data.text, data.bounds];
     [this.#lengths, this.#parts] = [data.lengths, data.parts];
+    [this.court, this.courts] = [data.court, data.courts];
   }
 
   /** @internal The table of a checkpoint's section, which is this one if it has been read already. */
   replacedBy(section: Bytes): Table {
-    const { id } = readHeader(new Input(section), 0);
-    const checkpoint = `${id.number} ${hex(id.manifest)}`;
+    const checkpoint = checkpointOf(section);
     return checkpoint === this.checkpoint ? this : new Table({ checkpoint, ...readRows(section) });
   }
 
   /** @internal */
   get data(): TableData {
-    const { checkpoint, size, text, bounds } = this;
-    return { checkpoint, size, text, bounds, lengths: this.#lengths, parts: this.#parts };
+    const { checkpoint, size, text, bounds, court, courts } = this;
+    return { checkpoint, size, text, bounds, court, courts, lengths: this.#lengths, parts: this.#parts };
   }
 
   name(row: number): string {
@@ -73,6 +81,7 @@ export class Table {
 
   at(row: number): Listed {
     const [bytes, details] = [this.#lengths[row] & 0x7fffffff, detailsOf(fromUtf8(this.#span(2 * row + 1)))];
+    if (this.court[row] >= 0) details.court = this.courts[this.court[row]];
     return { name: this.name(row), bytes, parts: this.#parts[row], isText: this.isText(row), details };
   }
 
@@ -93,6 +102,19 @@ export class Table {
   }
 }
 
+function checkpointOf(section: Bytes): string {
+  const { id } = readHeader(new Input(section), 0);
+  return `${id.number} ${hex(id.manifest)}`;
+}
+
+/** Only its header, for whoever has its table already. A thread that is sent 46 MB frees them late. The caller gives it up. */
+export function unlessHeld(section: Bytes, held: string | undefined): Bytes {
+  if (checkpointOf(section) !== held) return section;
+  const header = section.slice(0, HEADER_BYTES);
+  discard(section);
+  return header;
+}
+
 export function compareBytes(one: Uint8Array, other: Uint8Array): number {
   const shorter = Math.min(one.length, other.length);
   for (let at = 0; at < shorter; at++) if (one[at] !== other[at]) return one[at] - other[at];
@@ -101,7 +123,8 @@ export function compareBytes(one: Uint8Array, other: Uint8Array): number {
 
 function newRows(count: number, textBytes: number) {
   const [text, bounds] = [new Uint8Array(textBytes), new Uint32Array(2 * count + 1)];
-  return { size: 0, text, bounds, lengths: new Uint32Array(count), parts: new Uint8Array(count) };
+  const [court, courts] = [new Int32Array(count), [] as string[]];
+  return { size: 0, text, bounds, court, courts, lengths: new Uint32Array(count), parts: new Uint8Array(count) };
 }
 
 function readRows(section: Bytes) {
@@ -133,11 +156,12 @@ function readRows(section: Bytes) {
     rows.bounds[2 * row + 1] = middle;
     rows.bounds[2 * row + 2] = end = next;
     rows.parts[row] = 1;
+    rows.court[row] = columns.court;
     rows.lengths[row] =
       planes[at] | (planes[count + at] << 8) | (planes[2 * count + at] << 16) | (planes[3 * count + at] << 24);
   }
   const bounds = rows.bounds.subarray(0, 2 * rows.size + 1);
-  return { ...rows, bounds, text: rows.text.subarray(0, bounds.at(-1)) };
+  return { ...rows, bounds, courts: columns.courts, text: rows.text.subarray(0, bounds.at(-1)) };
 }
 
 /**
@@ -145,6 +169,11 @@ function readRows(section: Bytes) {
  * can, and may write a few bytes past what it returns.
  */
 class Columns {
+  /** Of the row that was last read, as a place in `courts`. */
+  court = -1;
+  readonly courts: string[] = [];
+  /** By a hash of the name. One that collides takes the other's place here, so a court may be in `courts` twice. */
+  readonly #known = new Map<number, { name: DataView; court: number }>();
   readonly #section: Bytes;
   readonly #wide: DataView;
   /** Where the next cell of each column begins. */
@@ -192,6 +221,7 @@ class Columns {
     let end = start;
     for (let column = 1; column < COLUMNS; column++) {
       const first = this.#next[column];
+      const cell = to;
       let at = first;
       for (;;) {
         check(to - start <= MOST_DETAILS_BYTES + COLUMNS && at < section.length);
@@ -209,11 +239,30 @@ class Columns {
         copy(text, to, this.#wideName, words[2 * word++], length);
         to += length;
       }
-      if (at > first + 1) end = to;
+      if (column === COURTS) {
+        this.court = to > cell ? this.#courtOf(text, cell, to) : -1;
+        to = cell;
+      } else if (at > first + 1) end = to;
       this.#next[column] = at;
       text.setUint8(to++, TAB);
     }
     return end;
+  }
+
+  #courtOf(text: DataView, start: number, end: number): number {
+    // Zeros after it, so that it can be read four bytes at a time.
+    text.setInt32(end, 0);
+    const length = (end - start + 3) & ~3;
+    let hash = 0;
+    for (let at = 0; at < length; at += 4)
+      hash = Math.imul(hash ^ (hash >>> 13) ^ text.getInt32(start + at), 0x01000193);
+    const known = this.#known.get(hash >> 2);
+    let same = known?.name.byteLength === length ? 0 : -1;
+    while (same >= 0 && same < length && known!.name.getInt32(same) === text.getInt32(start + same)) same += 4;
+    if (same === length) return known!.court;
+    const name = text.buffer.slice(start, start + length) as ArrayBuffer;
+    this.#known.set(hash >> 2, { name: new DataView(name), court: this.courts.length });
+    return this.courts.push(fromUtf8(new Uint8Array(name, 0, end - start))) - 1;
   }
 
   #findWords(): number {

@@ -10,6 +10,7 @@ import { applyToIndex, type Index, parseIndex } from "../catalog/index.ts";
 import { type Change, changesOf, type ListingUpdate } from "../catalog/listing.ts";
 import type { Manifest, TextIndex } from "../catalog/manifest.ts";
 import { pack } from "../catalog/packing.ts";
+import { unlessHeld } from "../catalog/table.ts";
 import { ReaderError } from "../error.ts";
 import type { Answered, Handover, Order } from "../handover.ts";
 import {
@@ -271,11 +272,12 @@ export class NetworkHalf {
     void this.#upkeep.run(everyMs);
   }
 
-  async updateListing(stored: boolean): Promise<ListingUpdate | undefined> {
+  async updateListing(stored: boolean, held?: string): Promise<ListingUpdate | undefined> {
     await (stored ? this.#mirrors.listing.load() : this.#refresh("listing"));
     const mirror = this.#mirrors.listing;
     if (!mirror.id) return undefined;
-    const { section, changes } = this.#unlisted;
+    const { changes } = this.#unlisted;
+    const section = this.#unlisted.section && unlessHeld(this.#unlisted.section, held);
     this.#unlisted = { changes: [] };
     return { snapshot: mirror.id.number, section, changes, transfer: section ? [section.buffer] : [] };
   }

@@ -44,6 +44,14 @@ export function discard({ buffer }: Bytes) {
   buffer.transfer?.(0);
 }
 
+/** The same for bytes that came in a message. Chromium keeps those until a collection, unless they leave in another. */
+export function discardPosted({ buffer }: Bytes) {
+  const { port1, port2 } = new MessageChannel();
+  port2.close();
+  port1.postMessage(null, [buffer]);
+  port1.close();
+}
+
 /** It reads every byte, wherever the first difference is. */
 export function equal(one: Uint8Array, other: Uint8Array): boolean {
   let difference = one.length ^ other.length;

@@ -3,7 +3,7 @@
 import type { Table } from "@lanternfold/reader";
 import { Vocabulary, type Words, doubled, marker, toAscii } from "./words.ts";
 
-export type Rows = Pick<Table, "size" | "text" | "bounds" | "name" | "isText" | "at" | "position">;
+export type Rows = Pick<Table, "size" | "text" | "bounds" | "court" | "courts" | "name" | "isText" | "at" | "position">;
 
 /** Texts as word numbers, end to end, so that a search reads memory in order. Text t runs from `ends[t]`. */
 export interface Numbered {
@@ -20,8 +20,7 @@ export interface Cut {
   /** Each distinct court. */
   courts: Numbered;
   courtNames: string[];
-  /** For each row: its court or -1, its year or 0, and the words of its title or else of its name. */
-  court: Int32Array;
+  /** For each row: its year or 0, and the words of its title or else of its name. */
   year: Uint16Array;
   titleWords: Uint16Array;
 }
@@ -33,18 +32,13 @@ export const cut = (rows: Rows): Cut => new Cutter(rows).run();
 
 class Cutter {
   readonly rows: Rows;
-  readonly courts: string[] = [];
   #documents: Texts;
-  #courts = new Texts(0);
-  #courtNumbers = new Map<number, { bytes: Uint8Array; number: number }[]>();
-  #court: Int32Array;
   #year: Uint16Array;
   #titleWords: Uint16Array;
 
   constructor(rows: Rows) {
     this.rows = rows;
     this.#documents = new Texts(rows.text.length >> 2);
-    this.#court = new Int32Array(rows.size).fill(-1);
     this.#year = new Uint16Array(rows.size);
     this.#titleWords = new Uint16Array(rows.size);
   }
@@ -55,8 +49,13 @@ class Cutter {
       if (!this.rows.isText(row)) (this.#add(row), size++);
       this.#documents.finish();
     }
-    const facts = { court: this.#court, year: this.#year, titleWords: this.#titleWords };
-    return { size, documents: this.#documents.done(), courts: this.#courts.done(), courtNames: this.courts, ...facts };
+    const [courts, courtNames] = [new Texts(0), this.rows.courts];
+    for (const name of courtNames.map((name) => encoder.encode(name))) {
+      courts.pushText(name, 0, name.length);
+      courts.finish();
+    }
+    const facts = { year: this.#year, titleWords: this.#titleWords };
+    return { size, documents: this.#documents.done(), courts: courts.done(), courtNames, ...facts };
   }
 
   #add(row: number) {
@@ -92,23 +91,6 @@ class Cutter {
       texts.push(texts.vocabulary.next(text, date, date + 4));
       for (let at = date; at < date + 4; at++) this.#year[row] = 10 * this.#year[row] + text[at] - 48;
     }
-    if (citations > court + 1) this.#court[row] = this.#courtNumber(text, court, citations - 1);
-  }
-
-  #courtNumber(text: Uint8Array, start: number, end: number): number {
-    let hash = end - start;
-    for (let at = start; at < end; at += 2) hash = (31 * hash + text[at]) & 0xffffff;
-    const alike = this.#courtNumbers.get(hash) ?? [];
-    for (const { bytes, number } of alike) {
-      let same = 0;
-      while (same < bytes.length && bytes[same] === text[start + same]) same++;
-      if (same === end - start && same === bytes.length) return number;
-    }
-    const bytes = text.subarray(start, end);
-    this.#courtNumbers.set(hash, [...alike, { bytes, number: this.courts.length }]);
-    this.#courts.pushText(text, start, end);
-    this.#courts.finish();
-    return this.courts.push(decoder.decode(bytes)) - 1;
   }
 }
 

@@ -147,17 +147,21 @@ function compareNames(one: string, other: string): number {
 export function rowsOf(documents: Listed[]): Rows {
   const sorted = documents.toSorted((one, other) => compareNames(one.name, other.name));
   const encoder = new TextEncoder();
-  const pieces = sorted.flatMap(({ name, details: { title, date, docket, court, citations = [] } }) =>
-    [name, [title, date, docket, court, ...citations].join("\t")].map((piece) => encoder.encode(piece)),
+  const pieces = sorted.flatMap(({ name, details: { title, date, docket, citations = [] } }) =>
+    [name, [title, date, docket, "", ...citations].join("\t")].map((piece) => encoder.encode(piece)),
   );
   const bounds = new Uint32Array(pieces.length + 1);
   pieces.forEach((piece, at) => (bounds[at + 1] = bounds[at] + piece.length));
   const text = new Uint8Array(bounds[pieces.length]);
   pieces.forEach((piece, at) => text.set(piece, bounds[at]));
+  const courts = [...new Set(sorted.flatMap(({ details }) => details.court ?? []))];
+  const places = new Map(courts.map((court, at) => [court, at]));
   return {
     size: sorted.length,
     text,
     bounds,
+    court: Int32Array.from(sorted, ({ details }) => places.get(details.court!) ?? -1),
+    courts,
     name: (row) => sorted[row].name,
     isText: (row) => sorted[row].isText,
     at: (row) => sorted[row],

@@ -68,7 +68,7 @@ export class Segment {
     wanted: Wanted,
     isLenient: boolean,
   ): Matches {
-    const { documents, court, year, titleWords } = this.cut;
+    const [{ documents, year, titleWords }, { court }] = [this.cut, this.rows];
     const { words, ends } = documents;
     const [touched, plain, { listsAll }] = [this.#touched, this.#plain, matcher];
     const matches: Matches = { total: 0, found: 0, left: 0, best: [] };

@@ -23,7 +23,12 @@ let index = new Index(listing, base);
 function reindex() {
   index = new Index(listing, base);
   setTimeout(() => base.prepare(), AFTER_RESULTS_MS);
-  return { snapshot: listing.snapshot, documents: index.size, courts: index.courts };
+  return {
+    snapshot: listing.snapshot,
+    documents: index.size,
+    courts: index.courts,
+    checkpoint: listing.table.checkpoint,
+  };
 }
 
 /** The caller waits for `restore` or `update` before it calls either again. */
