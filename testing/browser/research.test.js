@@ -8,8 +8,9 @@ import { assertAccessible, click, fill, linger, open, sees, settled, texts, unti
 import { PDF, RULINGS, citingPdf, lengthened, scannedPdf } from "./support/documents.js";
 import { suite } from "./support/suite.js";
 
+const MEMO = "The duty to repair is settled. 12 F. 3d 7.";
 // Writes do not settle here, so the page sends nothing by the clock.
-const documents = { ...RULINGS, "23-5.pdf": citingPdf(), "exhibit.pdf": lengthened(scannedPdf()) };
+const documents = { ...RULINGS, "23-5.pdf": citingPdf(), "memo.txt": MEMO, "exhibit.pdf": lengthened(scannedPdf()) };
 const { library, browser, proxy, enter, retrievalsDuring } = await suite(documents, ["--long-documents", "--settling-ms", "0"]);
 const dated = Object.keys(RULINGS).map((name) => `${name},${name === PDF ? "310 F.3d 41" : ""},${name.match(/_(\d{4})_/)[1]}`);
 writeFileSync(join(library.dir, "details.csv"), ["name,citations,date", ...dated].join("\n"));
@@ -68,6 +69,24 @@ for (const isReflowed of [false, true]) {
     await sees(page, "#welcome", "No server learns");
   });
 }
+
+test("what cites a case, and the case behind a bare citation, take a search that only a button starts", async () => {
+  await library.index();
+  const page = await enter();
+  await settled(page);
+  await open(page, "memo");
+  await isOpen(page, "memo");
+  await sendsNothing(async () => (await click(page, "12 F. 3d 7", ".citation"), sees(page, "#cases", "does not list a case")));
+  await click(page, "Look in the library’s text");
+  await click(page, "Vance v. Old Mill");
+  await isOpen(page, "Vance");
+  await sees(page, "#inferred", "Citation inferred");
+  await click(page, "Cited by");
+  await sees(page, "#cases-list", "Ibarra v. Holt");
+  await assertAccessible(page);
+  await click(page, "Ibarra v. Holt");
+  await isOpen(page, "Ibarra");
+});
 
 test("reopening keeps the page, and neither a closed document nor a reload leaves anything to go back to", async () => {
   const page = await enter();

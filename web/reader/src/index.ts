@@ -20,6 +20,7 @@ export type { Check } from "./network/upkeep.ts";
 export { type Options, Reader, type Thread } from "./reader.ts";
 export { beginSignIn, finishSignIn, type PendingSignIn, type SignedIn } from "./session/provider.ts";
 export { type RenewalOptions, Session } from "./session/session.ts";
+export { reporterOf } from "./text/words.ts";
 export { rankText, type TextDelivery } from "./text/results.ts";
 export type * from "./types.ts";
 

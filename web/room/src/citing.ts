@@ -5,7 +5,8 @@
  * the library's text. So nothing is sent, and no lookup is made, because of what a document contains.
  */
 
-import { type Child, byId, fill, make, onClick, setText } from "./dom.ts";
+import { ReaderError } from "@lanternfold/reader";
+import { type Child, button, byId, counted, fill, make, onClick, setText } from "./dom.ts";
 import type { Library } from "./library.ts";
 import { describe } from "./names.ts";
 import type { Openings } from "./opening.ts";
@@ -39,6 +40,25 @@ export function startCiting(library: Library, openings: Openings) {
     return make("li", {}, choice);
   }
 
+  /** One private search of the text. Resolves to `undefined` if it failed or the person has moved on. */
+  async function search(title: string, ask: () => Promise<Hit[] | ReaderError>) {
+    // Not under its title, since some take longer to lay out, which could show in when the search leaves.
+    const waiting = make("progress", { "aria-label": "Searching" });
+    show("Searching privately", "The servers see a search, and not what it is for.", [], waiting);
+    const mine = turn;
+    const outcome = await ask();
+    if (mine !== turn) return;
+    if (!(outcome instanceof ReaderError)) return outcome;
+    show(title, `The search did not succeed: ${outcome.message}.`);
+  }
+
+  async function infer(title: string, reported: string) {
+    const hits = await search(title, () => library.inferCitation(reported));
+    if (!hits) return;
+    const found = "Inferred: other documents in the library give this citation to a case of this name and year.";
+    show(title, hits.length > 0 ? found : "Nothing in the library shows that it holds this case.", hits);
+  }
+
   openings.onCitation = async (citation) => {
     const from = openings.choice;
     const { sure, possible } = await resolve(library, citation);
@@ -50,8 +70,17 @@ export function startCiting(library: Library, openings: Openings) {
       possible.length > 0
         ? "The library does not know this citation. A case of the same name may be another case, so check its year."
         : "The library does not list a case under this citation or name. Nothing was sent to find that out.";
-    show(title, detail, possible);
+    show(title, detail, possible, reported && button("Look in the library’s text", () => infer(title, reported)));
   };
+
+  onClick("cited-by", async () => {
+    const { name, details = {} } = openings.choice!;
+    const title = `What cites ${describe(name, details).title}`;
+    const hits = await search(title, () => library.citedBy({ name, details }));
+    if (!hits) return;
+    const some = `${counted(hits.length, "document")} in the library. This does not say whether the case is still good law.`;
+    show(title, hits.length > 0 ? some : "No document in the library was found to cite it.", hits);
+  });
 }
 
 /** A case is `sure` if it is listed under the citation, or is the only one of that name and year. */

@@ -115,6 +115,7 @@ export class Library {
       if ((this.overview.catalog?.snapshot ?? 0) < switched) await this.refresh();
     };
     const search = async () => {
+      await this.connected;
       const index = await this.#reader.textIndex();
       const [delivery] = await Promise.all([this.#reader.fetchText(subject), keepUp(index)]);
       if (delivery.switched !== index.switched) await keepUp(delivery);

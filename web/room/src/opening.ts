@@ -42,7 +42,7 @@ const WHAT_THE_ORIGINAL_SHOWS =
 const MOST_OPEN = 12;
 
 /** What is known of a document before it is retrieved. */
-type Choice = Pick<Hit, "name"> & Partial<Hit> & { inferred?: boolean };
+type Choice = Pick<Hit, "name"> & Partial<Hit>;
 
 /** Where to begin reading. Without either, it is where the person last left this document. */
 interface Start {
@@ -186,7 +186,7 @@ export class Openings {
     const { title, facts } = describe(choice.name, choice.details);
     showFacts([...facts, name, size(bytes.length)]);
     setText("verified", `Verified at snapshot ${number(snapshot)}.`);
-    byId("seal").hidden = false;
+    byId("seal").hidden = byId("cited-by").hidden = false;
     byId("as-text").hidden = name === choice.name;
     byId("seal-long").hidden = slots === 1;
     const kind = isPdf(bytes) ? "pdf" : "text";

@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { reporterOf } from "@lanternfold/reader";
+import shared from "../../../crates/text/cases.json" with { type: "json" };
 import { citationOf, fileName } from "../src/names.ts";
 import { findCitations } from "../src/viewer/citations.ts";
 import { reflow } from "../src/viewer/reflow.ts";
@@ -97,6 +99,19 @@ test("a citation is found with its case's name and year", () => {
   for (const [text, expected] of cases) {
     const found = findCitations(text).map(({ parties, reported, year }) => [parties, reported, year].join("|"));
     assert.deepEqual(found, expected);
+  }
+});
+
+test("the page links the citations that the indexer finds", () => {
+  const key = (reported: string) => {
+    const [, volume, reporter, page] = reported.match(/^(\d+) (.*) (\d+)$/)!;
+    return `${volume} ${reporterOf(reporter.toLowerCase().replace(/\W/g, ""))} ${page}`;
+  };
+  for (const { text, citations } of shared.citations) {
+    assert.deepEqual(
+      findCitations(text).flatMap(({ reported }) => (reported ? [key(reported)] : [])),
+      citations,
+    );
   }
 });
 

@@ -52,7 +52,8 @@ export function citationsIn(words: string[]): Cited[] {
   return found;
 }
 
-function reporterOf(joined: string): string | undefined {
+/** One spelling for a reporter whose words are run together in lower case, or `undefined` if it is not a known one. */
+export function reporterOf(joined: string): string | undefined {
   const [long, short] = SHORTER.find(([long]) => joined.startsWith(long)) ?? ["", ""];
   const reporter = short + joined.slice(long.length);
   return REPORTERS.has(reporter.replace(/(2d|3d|4th|5th)$/, "")) ? reporter : undefined;

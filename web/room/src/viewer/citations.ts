@@ -1,5 +1,7 @@
 /** Finds the citations of cases in a text. It does no I/O, and looks nothing up. */
 
+import { reporterOf } from "@lanternfold/reader";
+
 export interface Citation {
   /** Where it stands in the text, from the name of the case if it has one. */
   start: number;
@@ -11,11 +13,9 @@ export interface Citation {
   year?: string;
 }
 
-const REPORTER = String.raw`[A-Z][A-Za-z]{0,5}\.(?:\s?(?:[A-Z][A-Za-z'’]{0,5}\.?|\d(?:d|th))){0,4}`;
-const REPORTED = new RegExp(String.raw`(?<![\w§.,–-])(\d{1,4})\s+(${REPORTER})\s+(\d{1,5}(?!\w)|_{2,})`, "g");
-/** Statutes, regulations, journals and papers in the case have the same shape. */
-const NOT_A_REPORTER =
-  /^(?:USC|CFR|Stat|FedReg|App$|Record|Tr|Cong|Ann|Am|Pet)|L(?:Rev|J)|^(?:Jan|Feb|Mar|Apr|Aug|Sept?|Oct|Nov|Dec)$/;
+/** A volume, up to five words that may name a reporter, and a page or the blank that stands for one. */
+const REPORTED =
+  /(?<!\w)(\d{1,4})(?=(\s+((?:(?:[A-Za-z'’]{1,8}|\d(?:d|th))(?:\.\s*|\s+)){1,5})(\d{1,8}(?!\w)|_{2,})))/g;
 /** After the page: pages that are pointed at, parallel citations, and a parenthesis that ends in the year. */
 const YEAR = /^(?:,\s+(?:\d+\s+[A-Z][\w.\s]{1,14}\s)?(?:and\s+)?(?:nn?\.\s*)?[\d_–-]+){0,5}\s+\([^()]{0,40}?(\d{4})\)/;
 const CONNECTIVES = new Set("of the and for de ex rel. & v. re parte".split(" "));
@@ -24,9 +24,10 @@ const SIGNALS =
 
 export function findCitations(text: string): Citation[] {
   const found: Citation[] = [];
-  for (const { 0: whole, 1: volume, 2: reporter, 3: page, index } of text.matchAll(REPORTED)) {
-    if (NOT_A_REPORTER.test(reporter.replace(/[\s.]/g, ""))) continue;
-    const end = index + whole.length;
+  for (const { 1: volume, 2: rest, 3: reporter, 4: page, index } of text.matchAll(REPORTED)) {
+    // Statutes and journals have the same shape. The indexer knows the same reporters.
+    if (index < (found.at(-1)?.end ?? 0) || !reporterOf(reporter.toLowerCase().replace(/\W/g, ""))) continue;
+    const end = index + volume.length + rest.length;
     const before = text.slice(Math.max(found.at(-1)?.end ?? 0, index - 200), index);
     const named = partiesEnding(before);
     const reported = page.startsWith("_") ? undefined : tidy(`${volume} ${reporter} ${page}`);
