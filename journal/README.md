@@ -35,6 +35,7 @@ If you read only five, read [scheme-and-layout](scheme-and-layout.md), [query-sh
 | [roster-and-credentials](roster-and-credentials.md) † | How do 40 operators set up a library, and change it while it runs, without sharing keys? |
 | [revoking-a-librarian](revoking-a-librarian.md) | How can a stolen key lose its force, when the newest head bears its signature? |
 | [operators-mistakes](operators-mistakes.md) | Can a step that is left out, or done twice, lose documents? |
+| [doctor](doctor.md) | How does trouble show, when any node may lie about it? |
 | [versions](versions.md) | How do they upgrade one at a time, and go back? |
 
 ## Parties that lie

@@ -93,6 +93,8 @@ pub enum Subject {
     Provider,
     Version,
     CongestionControl,
+    SealingKey,
+    TextIndex,
 }
 
 /// Everything that is wrong, the worst first.

@@ -13,6 +13,10 @@ const FRONT_CLOCK_SECONDS: u64 = 600;
 const CERTIFICATE_SECONDS: u64 = 14 * 86_400;
 /// A disk is nearly full with less than a tenth free, unless that is still this much.
 const AMPLE_MIB: u64 = 10 << 10;
+/// A server erases a key within two hours of making it.
+const KEY_SECONDS: u64 = 7300;
+/// An indexer that follows the library takes a minute or two, and far longer only for a large import.
+const UNINDEXED_SECONDS: u64 = 3600;
 
 /// One node, and what it is measured against.
 pub struct Case<'a> {
@@ -134,6 +138,25 @@ pub const RULES: &[Rule] = &[
         advice: "Run `modprobe tcp_bbr`, add bbr to the sysctl net.ipv4.tcp_allowed_congestion_control, and restart the \
                  node. Or set congestion_control = \"system\" in node.toml.",
         check: |case| case.node.vitals?.lacks_congestion_control.then(String::new),
+    },
+    Rule {
+        subject: Subject::SealingKey,
+        trouble: "A server holds a sealing key that it should have erased, so a theft would open older recordings.",
+        advice: "Restart it, which erases every key, and report this as a fault of the program.",
+        check: |case| {
+            let age = case.node.oldest_key_seconds;
+            (age > KEY_SECONDS).then(|| format!("{} old", roughly(age)))
+        },
+    },
+    Rule {
+        subject: Subject::TextIndex,
+        trouble: "The index of the text is behind the documents, so searches miss new ones and keep removed words.",
+        advice: "See that `lanternfold index --follow` runs, and read its log. If the writes changed nothing, it has nothing \
+                 to do, and `lanternfold index --rebuild` ends this warning.",
+        check: |Case { node, .. }| {
+            let lag = node.vitals?.clock_unix_seconds.saturating_sub(node.unindexed_since_unix_seconds?);
+            (lag > UNINDEXED_SECONDS).then(|| format!("a write has waited {}", roughly(lag)))
+        },
     },
 ];
 

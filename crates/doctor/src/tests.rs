@@ -33,6 +33,8 @@ fn healthy() -> Facts {
         trouble: None,
         build: Some("1.0".into()),
         wire: None,
+        oldest_key_seconds: 7300,
+        unindexed_since_unix_seconds: (role == Role::Librarian).then_some(NOW - 3600),
         vitals: Some(Vitals {
             clock_unix_seconds: NOW,
             disk: Some(DiskSpace { free_mib: 1000, size_mib: 10_000 }),
@@ -129,6 +131,8 @@ fn each_trouble_is_found_at_its_limit_and_no_sooner() {
         ("Version 5", |it| it.node(5).build = Some("0.9".into())),
         ("Version 5", |it| it.node(5).roster = Some(2)),
         ("CongestionControl 5", |it| it.vitals(5).lacks_congestion_control = true),
+        ("SealingKey 5", |it| it.node(5).oldest_key_seconds += 1),
+        ("TextIndex 42", |it| it.node(42).unindexed_since_unix_seconds = Some(NOW - 3601)),
     ];
     check(cases, diagnose);
 }

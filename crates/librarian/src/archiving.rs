@@ -33,7 +33,7 @@ const DROPPED_IN_A_COMMIT: usize = 1024;
 const CACHE_BYTES: usize = 64 << 20;
 
 pub struct Archivist {
-    calendar: Calendar,
+    pub calendar: Calendar,
     /// The library's age at some moment since which all commits were ours, and none was refused. Counting from there,
     /// we can only fall behind the true age, so a version is never dropped early.
     anchor: Option<(u64, Instant)>,

@@ -45,6 +45,8 @@ pub struct Committer {
     trying_since: Instant,
     stripe_cache: StripeCache,
     archivist: Archivist,
+    /// The snapshot that brought the index of the text, as of the last commit that we published.
+    index_switched: u64,
     checkpoints: Checkpoints,
 }
 
@@ -85,6 +87,7 @@ impl Committer {
             trying_since: Instant::now(),
             stripe_cache: StripeCache::new(STRIPE_CACHE_BYTES),
             archivist: Archivist::new(calendar),
+            index_switched: 0,
             checkpoints: Checkpoints::default(),
         }
     }
@@ -198,6 +201,15 @@ impl Committer {
         let warning = archiving::warning(seating.catalog.archive(), members.roster.keeping);
         let mut status = self.librarian.status.lock();
         (status.state, status.applied, status.trouble) = (State::Ready, head.number(), warning);
+
+        let switched = seating.catalog.text_index().switched;
+        if std::mem::replace(&mut self.index_switched, switched) != switched {
+            status.unindexed_since_unix_seconds = None;
+        }
+        // Only writes of documents are logged.
+        if (1..head.number()).contains(&switched) && manifest.archive.page.is_some() {
+            status.unindexed_since_unix_seconds.get_or_insert_with(&self.archivist.calendar);
+        }
         Ok(())
     }
 

@@ -127,6 +127,8 @@ pub struct Status {
     pub sealing_key: Option<KeyOffer>,
     /// The age of the oldest key that it holds, and so how far back a theft of its memory would reach.
     pub oldest_key_seconds: u64,
+    /// If the library has an index of its text, when a librarian first published a write that came after that.
+    pub unindexed_since_unix_seconds: Option<u64>,
     /// What an operator should know.
     #[serde(deserialize_with = "printable_if_any")]
     pub trouble: Option<String>,

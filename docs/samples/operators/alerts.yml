@@ -63,6 +63,14 @@ groups:
         expr: lanternfold_congestion_control_refused == 1
         labels: { severity: ticket }
         annotations: { summary: "Distant readers wait longer for {{ $labels.instance }}. `lanternfold doctor` says what to set." }
+      - alert: SealingKeyTooOld
+        expr: lanternfold_sealing_key_age_seconds > 7300
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} holds a key that it should have erased. Restart it." }
+      - alert: TextIndexBehind
+        expr: lanternfold_text_index_lag_seconds > 3600
+        labels: { severity: ticket }
+        annotations: { summary: "A write has waited {{ $value | humanizeDuration }} to be indexed. Is `lanternfold index --follow` running?" }
       - alert: ServerLies
         expr: lanternfold_lying_servers > 0
         labels: { severity: page }

@@ -74,6 +74,10 @@ pub struct NodeStatus {
     pub build: Option<String>,
     /// The wire versions that it speaks.
     pub wire: Option<Versions>,
+    /// The age of the oldest sealing key that a server holds.
+    pub oldest_key_seconds: u64,
+    /// By a librarian's clock, since when a write has waited for the index of the text.
+    pub unindexed_since_unix_seconds: Option<u64>,
     /// The machine under it.
     pub vitals: Option<Vitals>,
 }
@@ -117,8 +121,17 @@ impl LibraryStatus {
         let mut nodes: Vec<NodeStatus> = Vec::new();
         for (role, node) in roster.nodes() {
             let (position, status) = (roster.cell_and_share(&node.key), statuses.get(&node.key));
-            let Status { applied, missing_pieces, retrievals, trouble, build, vitals, .. } =
-                status.cloned().unwrap_or_default();
+            let Status {
+                applied,
+                missing_pieces,
+                retrievals,
+                trouble,
+                build,
+                vitals,
+                oldest_key_seconds,
+                unindexed_since_unix_seconds,
+                ..
+            } = status.cloned().unwrap_or_default();
             let front_trouble = vitals.as_ref().and_then(Vitals::front_trouble).map(String::from);
             let accusers = relays.iter().filter(|(_, relay)| role == Role::Server && relay.liars.contains(&node.key));
             let accusers: Vec<String> = accusers.map(|(at, _)| format!("relay {at}")).collect();
@@ -154,6 +167,8 @@ impl LibraryStatus {
                     .reduce(|first, second| format!("{first}; {second}")),
                 build: Some(build).filter(|build| !build.is_empty()),
                 wire: status.map(|status| status.wire),
+                oldest_key_seconds,
+                unindexed_since_unix_seconds,
                 vitals,
             });
         }

@@ -112,6 +112,9 @@ impl Monitor {
         gauge("sealing_key_age_seconds", "The age of the oldest that a server holds", status.oldest_key_seconds as i64);
         gauge("lying_servers", "Servers that a relay has caught answering wrongly", status.liars.len() as i64);
         let vitals = self.gauges.read();
+        let unindexed =
+            status.unindexed_since_unix_seconds.map_or(0, |since| vitals.clock_unix_seconds.saturating_sub(since));
+        gauge("text_index_lag_seconds", "How long a librarian has seen a write wait to be indexed", unindexed as i64);
         gauge(
             "provider_unreachable",
             "Whether the front failed to fetch the provider's keys",

@@ -78,6 +78,7 @@ export const Status = struct({
   reachesServers: bool,
   sealingKey: option(KeyOffer),
   oldestKeySeconds: uint,
+  unindexedSinceUnixSeconds: option(uint),
   trouble: option(string),
   build: string,
   wire: Versions,

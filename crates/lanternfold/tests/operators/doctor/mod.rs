@@ -38,12 +38,8 @@ fn the_troubles_of_single_machines_are_named_with_their_remedies() {
     scene.until_metric("librarian 0", "lanternfold_spare_failures 6");
     scene.alerts(&[]);
 
-    let shim = Command::new("faketime").args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"]).output().unwrap().stdout;
-    scene.restart("relay 0", |node, _| {
-        let shim = String::from_utf8_lossy(shim.trim_ascii());
-        let variables = [("LD_PRELOAD", &*shim), ("FAKETIME", "+3d"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")];
-        node.environment.extend(variables.map(|(name, value)| (name.into(), value.into())));
-    });
+    let clock = scene.restart_with_clock("relay 0");
+    std::fs::write(clock, "+3d").unwrap();
     let server = scene.node(ON_OWN_DISK);
     std::fs::write(format!("/proc/{}/root{}/other", server.pid, server.data.display()), vec![1; 29 << 20]).unwrap();
     let other_build = scene.path("other-build");
@@ -162,6 +158,41 @@ fn the_slack_runs_out_and_the_outage_names_the_operators() {
                 &format!("server 6 ({operator}, "),
             ],
         );
+    }
+}
+
+#[test]
+fn an_index_that_nobody_brings_up_to_date_is_noticed() {
+    let mut scene = Scene::start();
+    let clock = scene.restart_with_clock("librarian 0");
+    scene.until_metric("librarian 0", "lanternfold_ready 1");
+    let succeeds = |arguments: &[&str]| assert_eq!(scene.run(arguments).code, 0, "{arguments:?}");
+    let put = |name: &str| {
+        std::fs::write(scene.path(name), "The judgment is reversed.").unwrap();
+        succeeds(&["put", scene.path(name).to_str().unwrap(), "--profile", "../writer.toml"]);
+    };
+    let index = || succeeds(&["index", "--profile", "../admin.toml"]);
+    put("first.txt");
+    index();
+    put("second.txt");
+
+    // Two hours pass, for the librarian alone.
+    std::fs::write(clock, "+2h").unwrap();
+    let report = scene.finds(&[], 0, &["warning clock: librarian 0", "warning text-index: librarian 0"]);
+    has(&report, &["a write has waited 2 hours", "index --follow"]);
+    scene.until_metric("librarian 0", "lanternfold_clock_offset_seconds 7");
+    scene.alerts(&[("ClockWrong", "librarian 0"), ("TextIndexBehind", "librarian 0")]);
+
+    index();
+    scene.finds(&[], 0, &["warning clock: librarian 0"]);
+}
+
+/// No sound server keeps a key for so long, so this one figure is made up.
+#[test]
+fn a_sealing_key_that_outlives_its_time_raises_an_alert() {
+    for (age, expected) in [(7200, &[][..]), (7400, &[("SealingKeyTooOld", "server")])] {
+        let scrape = alerts::scrape("server", Some(&format!("lanternfold_sealing_key_age_seconds {age}")));
+        alerts::fire(&scrape, &scrape, expected);
     }
 }
 

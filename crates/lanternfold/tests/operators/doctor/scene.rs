@@ -79,6 +79,23 @@ impl Scene {
         until(|| self.page(name, "health").ok_or("it has not started"));
     }
 
+    /// Starts a node again. From then on its clock is out by what the returned file says, such as `+2h`.
+    pub fn restart_with_clock(&mut self, name: &str) -> PathBuf {
+        let clock = self.path(&format!("clock of {name}"));
+        std::fs::write(&clock, "+0").unwrap();
+        let shim = Command::new("faketime").args(["-m", "-f", "+0", "printenv", "LD_PRELOAD"]).output().unwrap().stdout;
+        let variables = [
+            ("LD_PRELOAD", std::str::from_utf8(shim.trim_ascii()).unwrap()),
+            ("FAKETIME_TIMESTAMP_FILE", clock.to_str().unwrap()),
+            ("FAKETIME_CACHE_DURATION", "1"),
+            ("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
+        ];
+        self.restart(name, |node, _| {
+            node.environment.extend(variables.map(|(name, value)| (name.into(), value.into())))
+        });
+        clock
+    }
+
     /// Replaces the fronts' certificate with one that ends so many days from now.
     pub fn certify(&self, days: i32) {
         certify(self.folder.path(), days);
