@@ -117,7 +117,9 @@ impl Server {
         let is_heard = |peer: &&Arc<Peer>| peer.node.key != self.key.public() && peer.health().is_up();
         let heard = members.cells.iter().map(|cell| cell.iter().filter(is_heard).count()).max().unwrap_or(0);
         let needed = self.scheme.pin_quorum();
-        format!("it must learn the newest snapshot from {needed} other servers that know it, and hears from {heard}")
+        format!(
+            "it is waiting for enough servers that know the newest snapshot: it needs {needed}, and reaches {heard}"
+        )
     }
 
     fn held(&self) -> Result<Held, Refusal> {

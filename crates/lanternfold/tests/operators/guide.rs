@@ -236,6 +236,7 @@ fn the_metrics_that_the_guide_and_the_alerts_name_exist_and_follow_what_happens(
     // Alone, a server cannot learn the newest head.
     shell.run("for pid in server-*/pid; do stop ${pid%/pid}; done; start server-0; lanternfold node wait server-0 --for 1s || true");
     shell.run("until curl -s localhost:$((PORT + 99))/health; do sleep 0.1; done");
-    let alone = "starting: it must learn the newest snapshot from 21 other servers that know it, and hears from 0\n503";
+    let alone =
+        "starting: it is waiting for enough servers that know the newest snapshot: it needs 21, and reaches 0\n503";
     assert_eq!(shell.run("page ready"), alone);
 }
