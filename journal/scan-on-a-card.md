@@ -21,7 +21,7 @@ every measurement below, in about 15 minutes.
 **What a caseworker would wait (extrapolated).** On a line of 100/20 Mbit/s and 30 ms, with servers 40 ms from the relay, the messages of a prepared query alone took a median
 of 94 ms. A retrieval waits for nearly the slowest of its servers, so add the prototype's worst wait at 600 a second, 6 ms, and about 10 ms for folding and decoding. That is
 about 110 ms, which leaves 50 ms of the goal of 160 for the tails of the network and the relay. We have no figure for those, so the p99 is a hope. On a line of 25/3 Mbit/s the
-messages alone take 161 ms.
+messages alone take 161 ms. [The real reader](caseworkers-line.md#where-each-millisecond-goes) has since borne out the parts: 58 ms for the line, 40 to the servers, and 9 to decode, or 24 with 6 down.
 
 ## The kernel, and those that lost
 

@@ -15,6 +15,8 @@ use lanternfold_protocol::trust::{Credential, Signed, SigningKey};
 
 /// So many devices open at a time.
 const AT_ONCE: usize = 48;
+/// And so many behind slow lines. TCP remembers a line's rate from its first use, which a busy machine would lower.
+const AT_ONCE_ON_LINES: usize = 6;
 /// All generators open their devices together, which may be more than the library can take.
 const TRIES: usize = 5;
 /// Time for a reader to get ready for its next retrieval, as it has between a person's.
@@ -41,18 +43,19 @@ pub fn tenant_in(folder: &Path) -> Option<SigningKey> {
 impl Devices {
     /// Opens one for each of `options`, and brings it up to date. The catalog is downloaded once, and copied to each.
     pub async fn open(&self, options: Vec<Options>) -> Result<Vec<(Client, Arc<Traffic>)>> {
+        let at_once = if self.first_address.is_some() { AT_ONCE_ON_LINES } else { AT_ONCE };
         let original = self.folder.join("original");
         let first = Client::open(&self.profile, Options { state: Some(original.clone()), ..Options::default() })?;
         persist(async || first.refresh().await).await.context("cannot fetch the catalog")?;
         first.disconnect();
         let opening = options.into_iter().enumerate().map(|(index, options)| self.open_one(index, options, &original));
-        let opened: Vec<_> = stream::iter(opening).buffer_unordered(AT_ONCE).try_collect().await?;
+        let opened: Vec<_> = stream::iter(opening).buffer_unordered(at_once).try_collect().await?;
 
         let name = &Name::new("warm-up")?;
         for _ in 0..self.warm_reads {
             tokio::time::sleep(BETWEEN_WARM_READS).await;
             let reads = opened.iter().map(|(client, _)| persist(async || client.get(name).await.map(drop)));
-            let reads = stream::iter(reads).buffer_unordered(AT_ONCE);
+            let reads = stream::iter(reads).buffer_unordered(at_once);
             reads.try_collect::<()>().await.context("a device cannot make its first retrievals")?;
         }
         Ok(opened)
