@@ -187,6 +187,27 @@ fn blocks_are_not_listed_and_those_of_a_replaced_index_are_erased() {
 }
 
 #[test]
+fn an_import_that_fills_every_commit_does_not_put_off_the_erasing() {
+    holds(small(), async |load| {
+        let indexer = load.person(Role::Indexer).client;
+        let writers = [(); 3].map(|()| load.person(Role::Writer).client.provisional());
+        publish(&indexer, 30, false).await.unwrap();
+        load.library.cells()[0].iter().for_each(|server| server.drive.slow_down(150));
+        let keep_putting = async |lane: usize| {
+            for number in 0.. {
+                writers[lane % 3].put(format!("{lane} {number}").parse().unwrap(), dice::bytes(8)).await.unwrap();
+            }
+        };
+        let replace = async {
+            publish(&indexer, 7, false).await.unwrap();
+            sleep(ERASING).await;
+            assert_eq!(stored_blocks(&indexer).await, 7);
+        };
+        tokio::select! { biased; _ = join_all((0..600).map(keep_putting)) => {} () = replace => {} }
+    });
+}
+
+#[test]
 fn an_indexer_that_crashes_again_and_again_leaves_little_and_the_next_switch_leaves_nothing() {
     holds(small(), async |load| {
         let indexer = load.person(Role::Indexer).client;
