@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use lanternfold_client::{BlockNumber, Client, Error, Generation, Options, TextIndex};
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Change, WriteId};
+use lanternfold_protocol::catalog::{Change, Packed, WriteId};
 use lanternfold_protocol::messages::{Answer, Ask, Call, IndexChange, Request, Write, WriteIndex};
 use lanternfold_protocol::queries::Span;
 use lanternfold_protocol::trust::encoding::decode;
@@ -190,14 +190,20 @@ fn blocks_are_not_listed_and_those_of_a_replaced_index_are_erased() {
 fn an_import_that_fills_every_commit_does_not_put_off_the_erasing() {
     holds(small(), async |load| {
         let indexer = load.person(Role::Indexer).client;
-        let writers = [(); 3].map(|()| load.person(Role::Writer).client.provisional());
+        let librarians = [(); 3].map(|()| load.person(Role::Writer).client.members().librarians[0].clone());
         publish(&indexer, 30, false).await.unwrap();
-        load.library.cells()[0].iter().for_each(|server| server.drive.slow_down(150));
+        // Straight to the librarian, since a client's own checks leave gaps between its writes.
         let keep_putting = async |lane: usize| {
             for number in 0.. {
-                writers[lane % 3].put(format!("{lane} {number}").parse().unwrap(), dice::bytes(8)).await.unwrap();
+                let (id, name) = (WriteId(dice::array()), format!("{lane} {number}").parse().unwrap());
+                let (after, change) = (u64::MAX, Change::Put(Packed::verbatim(dice::bytes(8).into()).into()));
+                librarians[lane % 3]
+                    .call(Write { id, after, name, change, is_provisional: true, by: Default::default() })
+                    .await
+                    .unwrap();
             }
         };
+        load.library.cells()[0].iter().for_each(|server| server.drive.slow_down(150));
         let replace = async {
             publish(&indexer, 7, false).await.unwrap();
             sleep(ERASING).await;

@@ -34,6 +34,8 @@ impl Committer {
         let fetched = self.archivist.fetch(members, archive, wanted).await;
 
         let (mut plan, mut deeds) = (seating.plan(), Deeds::new(archive, members.roster.keeping, fetched));
+        // Before the writes, or an import that fills every commit would keep removed words in the library while it lasts.
+        let has_erased = housekeeping && text_index::erase_unused(&mut plan, is_half_full);
         let mut writes = Vec::new();
         for one in std::mem::take(&mut self.pending) {
             let must_wait = is_full(&plan)
@@ -55,7 +57,7 @@ impl Committer {
             }
             self.pending.push(one);
         }
-        let tidied = housekeeping && (text_index::erase_unused(&mut plan, is_full) || plan.tidy());
+        let tidied = has_erased || housekeeping && plan.tidy();
         let checkpoint = self.checkpoints.ready();
         // A commit under a new roster is what lets its new cells speak for the library.
         let is_needed = !writes.is_empty() || tidied || checkpoint.is_some() || parent.roster != members.roster.version;
@@ -112,6 +114,10 @@ impl Committer {
 
 fn is_full(plan: &Plan) -> bool {
     plan.rows.len() >= STRIPES_IN_A_COMMIT || plan.names.len() >= WRITES_IN_A_COMMIT
+}
+
+fn is_half_full(plan: &Plan) -> bool {
+    2 * plan.rows.len() >= STRIPES_IN_A_COMMIT || 2 * plan.names.len() >= WRITES_IN_A_COMMIT
 }
 
 /// Puts each writer's first write before anyone's second, and so on. So however many writes one has queued, another's
