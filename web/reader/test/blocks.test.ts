@@ -1,0 +1,84 @@
+// Fetching the blocks of the index of the text: what a relay sees of it, and what a relay can do to it.
+
+import assert from "node:assert/strict";
+import { after, afterEach, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { BlockNumber } from "../src/node/index.ts";
+import { utf8 } from "../src/protocol/bytes.ts";
+import { Retrieve } from "../src/protocol/messages.ts";
+import { decode } from "../src/protocol/postcard.ts";
+import { Library } from "./support/library.ts";
+import { spoiling, type Tap } from "./support/tap.ts";
+
+// Slots so small that the index has several stripes, and so wide that four blocks leave no column of a fold unused.
+const library = await Library.start(["--documents", "100", "--relays", "1", "--slot-bytes", "7400"]);
+const textOf = (text: number) =>
+  Array.from({ length: 900 }, (_, word) => `t${text}w${word}`)
+    .join(" ")
+    .slice(0, 7000);
+const { reader: writer } = await library.reader("writer");
+await Promise.all(Array.from({ length: 20 }, (_, text) => writer.put(`text ${text}`, utf8(textOf(text)))));
+await library.index();
+afterEach(() => library.closeReaders());
+after(() => library.stop());
+
+const numbered = (...blocks: number[]): BlockNumber[] => blocks.map((block) => ({ generation: 0, block }));
+const setsOf = (relay: Tap) => relay.seen.filter(({ kind }) => kind === "Retrieve");
+
+test("none, one or sixteen blocks, in range or not, take the same four calls, and a block is the same in any position", async () => {
+  const { reader, relays } = await library.reader();
+  const index = await reader.textIndex();
+  const last = index.generations[0].blocks - 1;
+  assert.ok(last > 48);
+  const [[first], [final]] = [
+    await reader.getBlocks(index, numbered(0)),
+    await reader.getBlocks(index, numbered(last)),
+  ];
+  assert.ok(first.length > 0 && final.length > 0);
+  assert.deepEqual(await reader.getBlocks(index, []), []);
+  const mixed = await reader.getBlocks(
+    index,
+    numbered(
+      ...Array(4)
+        .fill([last, last + 1, 0, last])
+        .flat(),
+    ),
+  );
+  assert.deepEqual(mixed, Array(4).fill([final, new Uint8Array(), first, final]).flat());
+
+  const lengths = setsOf(relays[0]).map(({ body }) => body.length);
+  assert.deepEqual(lengths, Array(4 * 4).fill(lengths[0]));
+});
+
+test("damage to any of the four replies fails a search, even to one whose blocks only make up the number", async () => {
+  const { reader, relays } = await library.reader();
+  const index = await reader.textIndex();
+  for (let spoiled = 0; spoiled < 4; spoiled++) {
+    let count = 0;
+    relays[0].conduct = { Retrieve: (it) => (count++ === spoiled ? spoiling(0)(it) : it.pass()) };
+    await assert.rejects(reader.getBlocks(index, numbered(0)), { kind: "verification" });
+    assert.equal(count, 4);
+  }
+});
+
+test("a search leaves the queries that an open reader has sent ahead for its next document", async () => {
+  const { reader, relays } = await library.reader();
+  await reader.follow();
+  const index = await reader.textIndex();
+  while (relays[0].count("Prepare") === 0) await sleep(50);
+  await sleep(1200);
+  await reader.getBlocks(index, numbered(1));
+  assert.equal((await reader.get("text 3")).outcome, "found");
+  const kinds = setsOf(relays[0]).map(({ request }) => decode(Retrieve.request, request).queries.kind);
+  assert.deepEqual(kinds, [...Array(4).fill("enclosed"), "parked"]);
+});
+
+test("an index that has been replaced is refused before any query is sent", async () => {
+  const { reader, relays } = await library.reader();
+  const old = await reader.textIndex();
+  await library.put("another", utf8("Another text."));
+  await library.index();
+  await assert.rejects(reader.getBlocks(old, numbered(0)), { kind: "superseded" });
+  assert.equal(setsOf(relays[0]).length, 0);
+  assert.ok((await reader.textIndex()).switched > old.switched);
+});
