@@ -188,7 +188,8 @@ fn blocks_are_not_listed_and_those_of_a_replaced_index_are_erased() {
 
 #[test]
 fn an_import_that_fills_every_commit_does_not_put_off_the_erasing() {
-    holds(small(), async |load| {
+    // A second librarian would be idle, and might do it.
+    holds(Shape { librarians: 1, ..small() }, async |load| {
         let indexer = load.person(Role::Indexer).client;
         let librarians = [(); 3].map(|()| load.person(Role::Writer).client.members().librarians[0].clone());
         publish(&indexer, 30, false).await.unwrap();
