@@ -27,7 +27,7 @@ use self::reading::Reading;
 
 /// How often a following indexer looks for changes.
 const LOOKING: Duration = Duration::from_secs(5);
-/// Every open reader is sent each new header, so switches are this far apart. It is also how long an update reads
+/// Every open reader is sent each new header, so updates that switch begin this far apart. It is also how long an update reads
 /// before it publishes what it has, so that a flood of slow PDFs cannot keep the index from being brought up to date.
 const SWITCHING: Duration = Duration::from_secs(60);
 /// The usual [`Settings::purging`]. Removed words must be gone within an hour, and this leaves half of it for the work.
@@ -128,7 +128,7 @@ impl Indexer {
     /// Updates the index whenever the library changes, for ever. Failures are logged, and tried again.
     pub async fn follow(&mut self) -> ! {
         loop {
-            let mut pause = LOOKING;
+            let (began, mut pause) = (tokio::time::Instant::now(), LOOKING);
             match self.update(Goal::Following).await {
                 Ok(Some(Report { snapshot, blocks: blocks @ 1.., with_words, without_text })) => {
                     tracing::info!(snapshot, blocks, with_words, without_text = without_text.len(), "indexed");
@@ -140,7 +140,7 @@ impl Indexer {
                     pause = SWITCHING;
                 }
             }
-            tokio::time::sleep(pause).await;
+            tokio::time::sleep_until(began + pause).await;
         }
     }
 

@@ -15,6 +15,7 @@ use itertools::Itertools;
 use lanternfold_text::{Built, Case, Document, Layout, Library, Numbering, Plan, Question, Text, stems};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use rayon::prelude::*;
 use serde_json::json;
 
 const RARE_WORDS: f64 = 20e6;
@@ -86,6 +87,7 @@ fn made_up(templates: &[Bag], number: usize) -> Bag {
             }
         }
     }
+    bag.pairs.sort_unstable();
     bag.stems.sort_by_key(|stem| stem.0);
     bag.stems.dedup_by_key(|stem| stem.0);
     bag
@@ -105,16 +107,17 @@ fn main() {
     // The exact lists of the questions' words, which are the reference.
     let mut exact: HashMap<u64, Vec<(usize, u32)>, foldhash::fast::RandomState> =
         questions.iter().flat_map(|question| terms_of(question)).map(|(term, _)| (term, Vec::new())).collect();
-    let (mut extents, mut postings, began) = (Vec::new(), 0, Instant::now());
-    for number in 0..count {
-        let bag = made_up(&templates, number);
-        for (term, count) in &bag.stems {
-            exact.get_mut(term).into_iter().for_each(|list| list.push((number, *count)));
+    let (mut extents, mut postings) = (Vec::new(), 0);
+    for numbers in &(0..count).chunks(4096) {
+        let make = |number| (number, made_up(&templates, number));
+        for (number, bag) in numbers.collect_vec().into_par_iter().map(make).collect::<Vec<_>>() {
+            for (term, count) in &bag.stems {
+                exact.get_mut(term).into_iter().for_each(|list| list.push((number, *count)));
+            }
+            postings += bag.stems.len();
+            extents.push(bag.to_text().extent().clone());
         }
-        postings += bag.stems.len();
-        extents.push(bag.to_text().extent().clone());
     }
-    let making = began.elapsed();
 
     let names = (0..count).map(|number| format!("Some-Party-v-Another-Party_2012_No-{number:07}")).collect_vec();
     let documents = names.iter().zip(&extents);
@@ -129,7 +132,7 @@ fn main() {
     let load = |name: &str| Ok::<_, Infallible>(made_up(&templates, name[name.len() - 7..].parse().unwrap()).to_text());
     let began = Instant::now();
     let (Built { header, blocks }, _) = library.whole(layout, load).unwrap();
-    let building = began.elapsed().saturating_sub(making);
+    let building = began.elapsed();
 
     let search = |question: &str| {
         let began = Instant::now();

@@ -1,9 +1,10 @@
 //! Makes one part of an index from its documents.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use itertools::Itertools;
+use rayon::prelude::*;
 
 use crate::cases::Cases;
 use crate::citations::Citation;
@@ -16,6 +17,9 @@ use crate::text::{Extent, Text};
 /// BM25's usual parameters, as Lucene and Tantivy have them.
 const K1: f64 = 1.2;
 const B: f64 = 0.75;
+
+/// The work is cut into this many ranges of terms, and of pairs, for the processors to share.
+const SHARDS: usize = 64;
 
 /// Scores in a list of [`Term::case`].
 const GIVEN: u8 = u8::MAX;
@@ -76,11 +80,15 @@ pub struct Builder<'a> {
     cases: &'a Cases<'a>,
     mean_words: f64,
     numbers: HashMap<&'a str, u32>,
-    lists: HashMap<Term, Growing>,
+    /// The lists, by ranges of terms.
+    shards: Vec<HashMap<Term, Growing>>,
     pair_blocks: Vec<Vec<u8>>,
     /// How many documents cite each case in each way.
-    votes: BTreeMap<(&'a str, Citation), u32>,
+    votes: BTreeMap<Vote<'a>, u32>,
 }
+
+/// A document's name, and a citation that another gives it.
+type Vote<'a> = (&'a str, Citation);
 
 /// A list while it is gathered: for each document its gap as a varint, and its score. That is a third of what
 /// [`Posting`]s would take, of which a large library has half a billion.
@@ -99,61 +107,84 @@ impl<'a> Builder<'a> {
             cases,
             mean_words: library.words.max(1) as f64 / f64::from(library.with_words.max(1)),
             numbers: HashMap::default(),
-            lists: HashMap::default(),
+            shards: (0..SHARDS).map(|_| HashMap::default()).collect(),
             pair_blocks: vec![vec![0; layout.block_bytes]; pair_blocks as usize],
             votes: BTreeMap::new(),
         }
     }
 
-    /// Gives a document the next number. Without a text it can be found only by the citations among its details.
-    pub fn add(&mut self, name: &'a str, text: Option<&Text>) {
-        let document = self.numbers.len() as u32;
-        self.numbers.insert(name, document);
-        for key in self.cases.given(name).unique() {
-            self.lists.entry(Term::case(&key)).or_default().push(Posting { document, score: GIVEN });
-        }
-        let Some(text) = text else { return };
-
-        let mut cited = Vec::new();
-        let mut votes = Vec::new();
-        for mention in &text.mentions {
-            // A running head can come between a case's name and its citation, and names the document itself.
-            let case = self.cases.meant_by(mention).filter(|&case| case != name);
-            cited.extend(mention.citation.key().map(|key| Term::citation(&key)));
-            cited.extend(case.map(Term::citing));
-            votes.extend(case.filter(|_| mention.citation.page.is_some()).map(|case| (case, &mention.citation)));
-        }
-        for (case, citation) in votes.into_iter().sorted().dedup() {
-            *self.votes.entry((case, citation.clone())).or_default() += 1;
+    /// Gives documents the next numbers. One without a text can be found only by the citations among its details.
+    pub fn add(&mut self, batch: &[(&'a str, Option<Text>)]) {
+        let first = self.numbers.len() as u32;
+        self.numbers.extend(batch.iter().map(|(name, _)| *name).zip(first..));
+        let (entries, votes): (Vec<_>, Vec<_>) =
+            batch.par_iter().map(|(name, text)| self.entries(name, text.as_ref())).unzip();
+        for vote in votes.into_iter().flatten() {
+            *self.votes.entry(vote).or_default() += 1;
         }
 
-        let cited = cited.into_iter().sorted().dedup_with_count().map(|(count, term)| (term, count as u32));
-        let lacking = text.extent().lacks_text.then(|| (Term::without_text(), 1));
-        let half_score_at = K1 * (1.0 - B + B * f64::from(text.extent().words) / self.mean_words);
-        for (term, count) in text.stems().chain(cited).chain(lacking) {
-            let score = (256.0 * f64::from(count) / (f64::from(count) + half_score_at)) as u8;
-            self.lists.entry(term).or_default().push(Posting { document, score });
-        }
+        // A document's terms and pairs ascend, so each thread finds its own share of them quickly.
+        self.shards.par_iter_mut().enumerate().for_each(|(shard, lists)| {
+            for (document, entries) in (first..).zip(&entries) {
+                let from = entries.partition_point(|(term, _)| shard_of(*term) < shard);
+                for &(term, score) in entries[from..].iter().take_while(|(term, _)| shard_of(*term) == shard) {
+                    lists.entry(term).or_default().push(Posting { document, score });
+                }
+            }
+        });
+        let count = self.pair_blocks.len();
+        let each = count.div_ceil(SHARDS);
+        self.pair_blocks.par_chunks_mut(each).enumerate().for_each(|(shard, blocks)| {
+            let block_of = |pair| pairs::block(pair, count as u32) as usize;
+            for (document, (_, text)) in (first..).zip(batch) {
+                for pair in text.iter().flat_map(|text| text.pairs_from(|pair| block_of(pair) < shard * each)) {
+                    let Some(block) = blocks.get_mut(block_of(pair) - shard * each) else { break };
+                    pairs::insert(block, pair, document);
+                }
+            }
+        });
+    }
 
-        let blocks = self.pair_blocks.len() as u32;
-        for pair in text.pairs() {
-            pairs::insert(&mut self.pair_blocks[(pair % blocks) as usize], pair, document);
+    /// The terms whose lists a document goes into, ascending and with its scores, and the citations that it gives cases.
+    fn entries(&self, name: &str, text: Option<&Text>) -> (Vec<(Term, u8)>, Vec<Vote<'a>>) {
+        let mut entries = self.cases.given(name).map(|key| (Term::case(&key), GIVEN)).collect_vec();
+        let (mut cited, mut votes) = (Vec::new(), BTreeSet::new());
+        if let Some(text) = text {
+            for mention in &text.mentions {
+                // A running head can come between a case's name and its citation, and names the document itself.
+                let case = self.cases.meant_by(mention).filter(|&case| case != name);
+                cited.extend(mention.citation.key().map(|key| Term::citation(&key)));
+                cited.extend(case.map(Term::citing));
+                let vote = case.filter(|_| mention.citation.page.is_some());
+                votes.extend(vote.map(|case| (case, mention.citation.clone())));
+            }
+            let cited = cited.into_iter().sorted().dedup_with_count().map(|(count, term)| (term, count as u32));
+            let lacking = text.extent().lacks_text.then(|| (Term::without_text(), 1));
+            let half_score_at = K1 * (1.0 - B + B * f64::from(text.extent().words) / self.mean_words);
+            let score = |count: u32| (256.0 * f64::from(count) / (f64::from(count) + half_score_at)) as u8;
+            entries.extend(text.stems().chain(cited).chain(lacking).map(|(term, count)| (term, score(count))));
         }
+        entries.sort();
+        (entries, votes.into_iter().collect())
     }
 
     /// What the header must say of the part, and its blocks.
     pub fn finish(mut self) -> (Part, Vec<Vec<u8>>) {
         self.infer_citations();
-        let Self { layout, lists, pair_blocks, numbers, .. } = self;
+        let Self { layout, shards, pair_blocks, numbers, .. } = self;
         let documents = numbers.len() as u32;
+        let encode_shard = |lists: HashMap<Term, Growing>| {
+            let in_order = lists.into_iter().sorted_unstable_by_key(|(term, _)| *term);
+            let cells = in_order.chunk_by(|(term, _)| term.cell());
+            cells.into_iter().map(|(cell, lists)| (cell, encode_cell(lists, documents, layout))).collect_vec()
+        };
+        let cells: Vec<_> = shards.into_par_iter().map(encode_shard).collect();
+
         let (mut blocks, mut steps, mut start) = (vec![Vec::new()], Vec::new(), 0);
-        let in_order = lists.into_iter().sorted_unstable_by_key(|(term, _)| *term);
-        for (cell, lists) in &in_order.chunk_by(|(term, _)| term.cell()) {
-            let lists: Vec<_> = lists.map(|(term, list)| (term, list.postings())).collect();
-            let bytes = encode_cell(&lists, documents, layout);
+        for (cell, bytes) in cells.into_iter().flatten() {
             if blocks[steps.len()].len() + bytes.len() > layout.block_bytes {
                 steps.push(cell - std::mem::replace(&mut start, cell));
-                blocks.push(Vec::new());
+                blocks.push(Vec::with_capacity(layout.block_bytes));
             }
             blocks[steps.len()].extend(bytes);
         }
@@ -175,16 +206,20 @@ impl<'a> Builder<'a> {
         for (key, documents) in inferred {
             // What a writer gave comes first, and a citation that two cases claim is left to neither.
             if let [document] = documents[..] {
-                self.lists
-                    .entry(Term::case(&key))
-                    .or_insert_with(|| Growing::of(Posting { document, score: INFERRED }));
+                let (term, posting) = (Term::case(&key), Posting { document, score: INFERRED });
+                self.shards[shard_of(term)].entry(term).or_insert_with(|| Growing::of(posting));
             }
         }
     }
 }
 
+fn shard_of(term: Term) -> usize {
+    ((term.0 * SHARDS as u64) >> (8 * Term::BYTES)) as usize
+}
+
 /// Nearly every cell has one list. Where several overfill a block, the longest are cut until they fit.
-fn encode_cell(lists: &[(Term, Vec<Posting>)], documents: u32, layout: Layout) -> Vec<u8> {
+fn encode_cell(lists: impl Iterator<Item = (Term, Growing)>, documents: u32, layout: Layout) -> Vec<u8> {
+    let lists = lists.map(|(term, list)| (term, list.postings())).collect_vec();
     let mut room = layout.block_bytes;
     loop {
         let encode =
@@ -205,7 +240,7 @@ impl Growing {
     }
 
     fn push(&mut self, Posting { document, score }: Posting) {
-        // Two terms of one document may, very rarely, have one hash.
+        // A citation may be given twice, and very rarely two terms have one hash.
         let Some(gap) = document.checked_sub(self.next) else { return };
         self.bytes = postcard::to_extend(&(gap, score), std::mem::take(&mut self.bytes)).expect("a vector grows");
         self.next = document + 1;

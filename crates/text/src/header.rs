@@ -81,6 +81,6 @@ impl Part {
     }
 
     pub(crate) fn block_of_pair(&self, pair: u32) -> u32 {
-        self.list_blocks().saturating_add(pair % self.pair_blocks)
+        self.list_blocks().saturating_add(crate::pairs::block(pair, self.pair_blocks))
     }
 }

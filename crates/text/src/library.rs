@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use rayon::prelude::*;
 
 use crate::build::{Builder, Layout, Totals};
 use crate::cases::{Case, Cases};
@@ -11,6 +12,8 @@ use crate::header::{Header, Part};
 use crate::roll::Roll;
 use crate::text::{Extent, Text};
 
+/// Documents whose texts are in memory together.
+const BATCH: usize = 4096;
 /// Bounds the recent part, and the header's lists of keys.
 const MOST_CHANGES: usize = 1000;
 
@@ -69,7 +72,11 @@ impl<'a> Library<'a> {
     }
 
     /// An index with a main part alone. `load` is asked once for each document that has an extent.
-    pub fn whole<E>(&self, layout: Layout, load: impl FnMut(&str) -> Result<Text, E>) -> Result<(Built, Main), E> {
+    pub fn whole<E: Send>(
+        &self,
+        layout: Layout,
+        load: impl Fn(&str) -> Result<Text, E> + Sync,
+    ) -> Result<(Built, Main), E> {
         let (roll, mut documents) = (Roll::new(layout.block_bytes), self.documents.iter().collect_vec());
         let roll_block = roll.call(&mut documents, |document| document.case.name);
         let (part, mut blocks) = self.part(layout, &documents, load)?;
@@ -79,11 +86,11 @@ impl<'a> Library<'a> {
     }
 
     /// The recent part that goes with `main`, or `None` if the whole index is better made anew.
-    pub fn recent<E>(
+    pub fn recent<E: Send>(
         &self,
         main: &Main,
         layout: Layout,
-        load: impl FnMut(&str) -> Result<Text, E>,
+        load: impl Fn(&str) -> Result<Text, E> + Sync,
     ) -> Result<Option<Built>, E> {
         let (now, then) = (self.versions(), &main.versions);
         let outdated = then.iter().filter(|(key, versions)| now.get(key) != Some(versions));
@@ -99,15 +106,18 @@ impl<'a> Library<'a> {
         Ok(Some(Built { header, blocks }))
     }
 
-    fn part<E>(
+    fn part<E: Send>(
         &self,
         layout: Layout,
         documents: &[&Document<'a>],
-        mut load: impl FnMut(&str) -> Result<Text, E>,
+        load: impl Fn(&str) -> Result<Text, E> + Sync,
     ) -> Result<(Part, Vec<Vec<u8>>), E> {
         let mut builder = Builder::new(layout, &self.cases, totals(&self.documents), totals(documents.iter().copied()));
-        for Document { case, extent, .. } in documents {
-            builder.add(case.name, extent.map(|_| load(case.name)).transpose()?.as_ref());
+        let load = |&&Document { ref case, extent, .. }: &&Document<'a>| {
+            Ok((case.name, extent.map(|_| load(case.name)).transpose()?))
+        };
+        for batch in documents.chunks(BATCH) {
+            builder.add(&batch.par_iter().map(load).collect::<Result<Vec<_>, E>>()?);
         }
         Ok(builder.finish())
     }

@@ -5,6 +5,11 @@ use crate::hashes::mix;
 
 const BITS_SET: u32 = 3;
 
+/// Which of so many blocks has this pair.
+pub fn block(pair: u32, blocks: u32) -> u32 {
+    ((u64::from(pair) * u64::from(blocks)) >> 32) as u32
+}
+
 pub fn insert(block: &mut [u8], pair: u32, document: u32) {
     for bit in bits(block.len(), pair, document) {
         block[bit / 8] |= 1 << (bit % 8);

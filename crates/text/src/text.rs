@@ -77,7 +77,10 @@ impl Text {
         packed.map(|packed| (Term(packed >> 16), packed as u16 as u32))
     }
 
-    pub(crate) fn pairs(&self) -> impl Iterator<Item = u32> {
-        self.pairs.as_chunks().0.iter().map(|&bytes| u32::from_le_bytes(bytes))
+    /// Its pairs in ascending order, from the first that is not too low.
+    pub(crate) fn pairs_from(&self, is_too_low: impl Fn(u32) -> bool) -> impl Iterator<Item = u32> {
+        let pairs = self.pairs.as_chunks().0;
+        let from = pairs.partition_point(|&bytes| is_too_low(u32::from_le_bytes(bytes)));
+        pairs[from..].iter().map(|&bytes| u32::from_le_bytes(bytes))
     }
 }

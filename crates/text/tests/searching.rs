@@ -18,6 +18,8 @@ const LAYOUT: Layout = Layout { block_bytes: 96, score_bits: 8, bits_per_pair: 2
 #[derive(Clone, Default)]
 struct Shelf(BTreeMap<String, (Case<'static>, String)>);
 
+type Load<'a> = dyn Fn(&str) -> Result<Text, Infallible> + Sync + 'a;
+
 /// A name and its score.
 type Hit<'a> = (&'a str, f64, Option<Identity>);
 
@@ -37,7 +39,7 @@ impl Shelf {
         self.0.insert(name.into(), (case, text.into()));
     }
 
-    fn with_library<T>(&self, work: impl FnOnce(&Library, &dyn Fn(&str) -> Result<Text, Infallible>) -> T) -> T {
+    fn with_library<T>(&self, work: impl FnOnce(&Library, &Load) -> T) -> T {
         let load = |name: &str| Ok(Text::new(&self.0[name].1, 0));
         let texts: Vec<Text> = self.0.keys().map(|name| load(name).unwrap()).collect();
         let documents = self.0.iter().zip(&texts).map(|((name, (case, words)), text)| Document {

@@ -46,6 +46,6 @@ export function blockOfTerm({ steps }: Part, term: number): number {
 }
 
 export const blockOfPair = ({ steps, pairBlocks }: Part, pair: number): number =>
-  steps.length + 1 + (pair % pairBlocks);
+  steps.length + 1 + Math.floor((pair * pairBlocks) / 2 ** 32);
 
 export const blockOfRoll = ({ parts: [main] }: Header): number => main.steps.length + 1 + main.pairBlocks;
