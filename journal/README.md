@@ -22,6 +22,7 @@ If you read only five, read [scheme-and-layout](scheme-and-layout.md), [query-sh
 | [catalog](catalog.md) | How does a device find and verify one of 400,000 documents without asking about it, after a small download? |
 | [long-documents](long-documents.md) | How are documents compressed, and how is one of several slots fetched without showing its length? |
 | [index-blocks](index-blocks.md) | Where does the index of the text lie, and how are 16 of its blocks fetched for less than one document costs? |
+| [text-index](text-index.md) | What is in the index's blocks, how well does it rank, and how does a device know which document a number means? |
 | [search](search.md) | How is a case found by its name, citation or docket number, on the reader's own device? |
 
 ## Writing, storing and operating

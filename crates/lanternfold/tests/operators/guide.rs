@@ -140,6 +140,7 @@ fn the_guide_works_from_an_empty_folder() {
     let printed: String = sections().map(|(_, commands)| shell.run(&commands)).collect();
     for words in [
         "Judgment for the tenant.",
+        "The index has the text of 2 documents",
         "refused, with exit code 6",
         "It can take 6 more server failures.",
         "+ cell 1, holding slice 0",
