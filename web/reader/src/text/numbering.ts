@@ -17,30 +17,77 @@ interface Member {
 }
 
 /** For each part of the index and each of its numbers, a position among `keys`, which are those of the listing's names. */
-export function numbering(header: Header, roll: Bytes, keys: Uint32Array): [number[], number[]] {
+export function numbering(header: Header, roll: Bytes, keys: Uint32Array): [Int32Array, Int32Array] {
   const { buckets } = header;
   const [outdated, recent] = [new Set(header.outdated), new Map(header.recent.map((key) => [key, [] as number[]]))];
-  const members = Array.from({ length: buckets }, (): Member[] => []);
-  keys.forEach((key, position) => {
-    if (recent.has(key)) recent.get(key)!.push(position);
-    else if (!outdated.has(key)) members[key % buckets].push({ key, position });
-  });
-  for (const key of header.outdated) members[key % buckets].push({ key, position: GONE });
+  const [members, starts] = [new Int32Array(keys.length), new Int32Array(buckets + 1)];
+  let size = 0;
+  for (let position = 0; position < keys.length; position++) {
+    const key = keys[position];
+    if (recent.size > 0 && recent.has(key)) recent.get(key)!.push(position);
+    else if (outdated.size === 0 || !outdated.has(key)) members[size++] = position;
+  }
+  const sorted = byBucket(members.subarray(0, size), keys, starts);
+  const gone = header.outdated.map((key) => ({ key, position: GONE }));
+  const withGone = new Set(header.outdated.map((key) => key % buckets));
 
-  const ofMain: number[] = [];
-  for (let bucket = 0, at = 0; bucket < buckets && at + BUCKET_BYTES <= roll.length; bucket++, at += BUCKET_BYTES) {
-    const count = Math.min(roll[at] | (roll[at + 1] << 8), 2 * keys.length + MOST_VANISHED - ofMain.length);
-    const now = members[bucket].sort((one, other) => one.key - other.key);
-    const then = asIndexed(now, count, readU32(roll, at + 2), (key) => key % buckets === bucket);
-    for (let rank = 0; rank < count; rank++) ofMain.push(then?.[rank].position ?? GONE);
+  const inRoll = Math.min(buckets, Math.floor(roll.length / BUCKET_BYTES));
+  const counts = Array.from(
+    { length: inRoll },
+    (_, at) => roll[BUCKET_BYTES * at] | (roll[BUCKET_BYTES * at + 1] << 8),
+  );
+  const claimed = counts.reduce((sum, count) => sum + count, 0);
+  const ofMain = new Int32Array(Math.min(claimed, 2 * keys.length + MOST_VANISHED)).fill(GONE);
+  for (let bucket = 0, at = 0; bucket < inRoll && at + counts[bucket] <= ofMain.length; at += counts[bucket++]) {
+    const [here, xor] = [sorted.subarray(starts[bucket], starts[bucket + 1]), readU32(roll, BUCKET_BYTES * bucket + 2)];
+    const isIntact =
+      here.length === counts[bucket] && here.reduce((odd, position) => odd ^ keys[position], xor | 0) === 0;
+    if (isIntact && !withGone.has(bucket)) {
+      ofMain.set(here, at);
+      continue;
+    }
+    const belongs = (key: number) => key % buckets === bucket;
+    const now = Array.from(here, (position) => ({ key: keys[position], position }));
+    if (withGone.has(bucket)) now.push(...gone.filter(({ key }) => belongs(key)));
+    const then = asIndexed(now.sort(byKey), counts[bucket], xor, belongs) ?? [];
+    ofMain.set(
+      then.map(({ position }) => position),
+      at,
+    );
   }
 
   // Names that share a key are told apart by their order, so only while none of them has come or gone.
-  const ofRecent = header.recent.map((key, at) => {
+  const ofRecent = Int32Array.from(header.recent, (key, at) => {
     const [first, last, now] = [header.recent.indexOf(key), header.recent.lastIndexOf(key), recent.get(key)!];
     return now.length === last + 1 - first ? now[at - first] : GONE;
   });
   return [ofMain, ofRecent];
+}
+
+const byKey = (one: Member, other: Member) => one.key - other.key;
+
+/** Sorts positions by bucket and then by key, with no object for each, and notes in `starts` where each bucket begins. */
+function byBucket(positions: Int32Array, keys: Uint32Array, starts: Int32Array): Int32Array {
+  const buckets = starts.length - 1;
+  for (let at = 0; at < positions.length; at++) starts[(keys[positions[at]] % buckets) + 1]++;
+  for (let bucket = 0; bucket < buckets; bucket++) starts[bucket + 1] += starts[bucket];
+  const [sorted, sortedKeys, ends] = [
+    new Int32Array(positions.length),
+    new Uint32Array(positions.length),
+    starts.slice(),
+  ];
+  for (let next = 0; next < positions.length; next++) {
+    const key = keys[positions[next]];
+    const start = starts[key % buckets];
+    let at = ends[key % buckets]++;
+    for (; at > start && sortedKeys[at - 1] > key; at--) {
+      sorted[at] = sorted[at - 1];
+      sortedKeys[at] = sortedKeys[at - 1];
+    }
+    sorted[at] = positions[next];
+    sortedKeys[at] = key;
+  }
+  return sorted;
 }
 
 /** What a bucket held when the roll was made, if that can be told from what it holds now. */
@@ -51,5 +98,5 @@ function asIndexed(now: Member[], count: number, xor: number, belongs: (key: num
   if (count === 1) return having(xor).length === 1 ? having(xor) : undefined;
   if (now.length === count + 1 && having(odd).length === 1) return now.filter(({ key }) => key !== odd);
   if (now.length + 1 === count && belongs(odd) && having(odd).length === 0)
-    return [...now, { key: odd, position: GONE }].sort((one, other) => one.key - other.key);
+    return [...now, { key: odd, position: GONE }].sort(byKey);
 }

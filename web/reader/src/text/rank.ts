@@ -66,12 +66,8 @@ function rarity({ withWords }: Header, lists: (List | undefined)[]): number {
 
 /** The best `most` in order: the cited case itself, then by score, then by name. Few of the others are ever compared. */
 export function best(found: Found[], most: number): Found[] {
-  const least =
-    found.length > most
-      ? Float64Array.from(found, ({ score }) => score)
-          .sort()
-          .at(-most)!
-      : -Infinity;
+  const scores = new Float64Array(found.length).map((_, at) => found[at].score);
+  const least = scores.sort().at(-most) ?? -Infinity;
   return found
     .filter(({ score, identity }) => score >= least || identity !== NOT_THE_CASE)
     .sort((one, other) => other.identity - one.identity || other.score - one.score || one.position - other.position)
