@@ -67,10 +67,9 @@ impl Layout {
     pub const LEAST_BLOCK_BYTES: usize = 64;
 
     /// Every search scans the whole index, so a large one is kept tight.
-    pub(crate) fn new(block_bytes: usize, part: Totals) -> Self {
-        let is_large = part.words > 100_000_000;
-        let (score_bits, bits_per_pair) = if is_large { (6, 5) } else { (8, 12) };
-        Self { block_bytes, score_bits, bits_per_pair, small_blocks: 256 }
+    pub(crate) fn new(block_bytes: usize, library: Totals) -> Self {
+        let bits_per_pair = if library.words > 100_000_000 { 5 } else { 12 };
+        Self { block_bytes, score_bits: 8, bits_per_pair, small_blocks: 256 }
     }
 }
 

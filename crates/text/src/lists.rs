@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::hashes::Term;
 
 /// A list that is too long for its room has its scores cut to this, before it loses any document.
-const LEAST_SCORE_BITS: u8 = 3;
+const LEAST_SCORE_BITS: u8 = 6;
 /// The most that a term and a heading take.
 const HEADING_BYTES: usize = Term::BYTES + 16;
 
@@ -40,7 +40,8 @@ pub struct List<'a> {
 /// Encodes postings, which ascend, in at most `room` bytes. It is empty if not even a heading fits.
 pub fn encode(term: Term, postings: &[Posting], all_documents: u32, score_bits: u8, room: usize) -> Vec<u8> {
     let mut listed = postings.to_vec();
-    for bits in (LEAST_SCORE_BITS.min(score_bits)..=score_bits).rev() {
+    let least_bits = LEAST_SCORE_BITS.min(score_bits);
+    for bits in (least_bits..=score_bits).rev() {
         let list = write(term, postings, &listed, all_documents, bits);
         if list.len() <= room {
             return list;
@@ -49,7 +50,7 @@ pub fn encode(term: Term, postings: &[Posting], all_documents: u32, score_bits: 
     let mut best_first = postings.to_vec();
     best_first.sort_by_key(|posting| std::cmp::Reverse(posting.score));
     loop {
-        let list = write(term, postings, &listed, all_documents, LEAST_SCORE_BITS);
+        let list = write(term, postings, &listed, all_documents, least_bits);
         if list.len() <= room {
             return list;
         } else if room <= HEADING_BYTES {
