@@ -34,6 +34,7 @@ If you read only five, read [scheme-and-layout](scheme-and-layout.md), [query-sh
 | [shard-format](shard-format.md) | Why does a server keep a file for each piece, and copy them all into huge pages? |
 | [healing](healing.md) † | How does a server that is late, empty or damaged catch up, and why does its disk not fill? |
 | [roster-and-credentials](roster-and-credentials.md) † | How do 40 operators set up a library, and change it while it runs, without sharing keys? |
+| [replacing-the-root-key](replacing-the-root-key.md) | How does a tenant get its library back from a thief of its key, and enrol 40 operators? |
 | [revoking-a-librarian](revoking-a-librarian.md) | How can a stolen key lose its force, when the newest head bears its signature? |
 | [operators-mistakes](operators-mistakes.md) | Can a step that is left out, or done twice, lose documents? |
 | [doctor](doctor.md) | How does trouble show, when any node may lie about it? |

@@ -1,7 +1,8 @@
 # The roster and credentials
 
 > **Since extended.** People in a browser can now [sign in with the tenant's provider](front-and-sign-in.md)
-> and need no credential. The tenant's command also [checks the operators' keys](one-hostile-party.md).
+> and need no credential. The tenant's command also [checks the operators' keys](one-hostile-party.md),
+> and its own key [can be replaced](replacing-the-root-key.md).
 
 ## The problem
 

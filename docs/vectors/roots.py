@@ -11,7 +11,7 @@ def cases(library, roster):
     old, new = ([Identity(f"{age} recovery key {at}") for at in range(3)] for age in ["old", "new"])
 
     def then(chain, root, recovery, signers, at=None):
-        charter = root.public + listed(key.public for key in recovery) + uint(2)
+        charter = root.public + uint(3 if chain else 0) + listed(key.public for key in recovery) + uint(2)
         statement = library.public + uint(len(chain) if at is None else at) + charter
         return [*chain, charter + listed(uint(i) + key.sign("lanternfold charter 1", statement) for i, key in signers)]
 

@@ -61,6 +61,11 @@ enum TurnError {
     /// Another librarian commits under a newer roster, so our writers are sent on to it.
     #[error("this librarian has yet to learn the newest roster")]
     LacksRoster,
+    #[error(
+        "writes are stopped: the register's snapshot was made under a thief's roster; \
+         once the new root key is published, an operator must run `lanternfold recover-register`"
+    )]
+    Disowned,
     #[error("too few servers are available")]
     TooFewServers,
     #[error("{0}")]
@@ -181,9 +186,10 @@ impl Committer {
     /// Signs and publishes the current snapshot unless we already have, and then acknowledges the writes that it holds.
     async fn publish(&mut self, members: &Members) -> Result<(), TurnError> {
         let Current { seating, manifest } = self.current.as_ref().expect("the register was followed");
-        // A thief's manifest may name a roster that will never come. The tenant's endorsement names a real one.
-        let endorsed = members.roster.endorsement.map(|it| it.head).filter(|head| head.id == manifest.id());
-        let roster = endorsed.map_or(manifest.roster, |head| head.roster);
+        let roster = committed_under(manifest, members);
+        if members.roster.charters.disown(roster) {
+            return Err(TurnError::Disowned);
+        }
         if roster > members.roster.version {
             return Err(TurnError::LacksRoster);
         }
@@ -241,6 +247,13 @@ impl Committer {
         }
         (status.state, status.trouble) = (State::Blocked, Some(why));
     }
+}
+
+/// The version of the roster for this manifest's head. The manifest may name a thief's, or one that will never come. The
+/// tenant's endorsement of it names a real one.
+fn committed_under(manifest: &Manifest, members: &Members) -> u64 {
+    let endorsed = members.roster.endorsement.map(|it| it.head).filter(|head| head.id == manifest.id());
+    endorsed.map_or(manifest.roster, |head| head.roster)
 }
 
 /// Answers the writes that `catalog`, which is published, has applied, and those too old to tell.

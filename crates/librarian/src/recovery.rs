@@ -6,11 +6,11 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use lanternfold_protocol::catalog::{Fork, SnapshotId};
-use lanternfold_protocol::messages::{GetHeld, GetManifests, GetStatus, State, Status};
+use lanternfold_protocol::catalog::{Fork, Manifest, SnapshotId};
+use lanternfold_protocol::messages::{GetHeld, GetManifests, GetStatus, Page, State, Status};
 use lanternfold_protocol::timing::LINK_PATIENCE;
-use lanternfold_protocol::trust::Role;
-use lanternfold_protocol::{Members, Membership, Peer};
+use lanternfold_protocol::trust::{Role, Roster};
+use lanternfold_protocol::{Members, Membership, Peer, Refusal};
 use tokio::time::timeout;
 
 use crate::register::{Register, RegisterError};
@@ -70,7 +70,10 @@ pub async fn recover_register(membership: &Membership, register: &dyn Register) 
 
     // The servers first: whatever head they have was in a sound register before they had it.
     let was = register.read().await?;
-    let is = was.filter(|was| was.number > newest.number).unwrap_or(newest);
+    let is = match was.filter(|was| was.number > newest.number) {
+        Some(ahead) if !was_led_astray(&membership.members(), newest, ahead).await => ahead,
+        _ => newest,
+    };
     if was != Some(is) && !is_held(&membership.members(), is).await {
         return Err(RecoveryError::NotHeld(is.number));
     }
@@ -78,6 +81,29 @@ pub async fn recover_register(membership: &Membership, register: &dyn Register) 
         return Err(RecoveryError::Contended);
     }
     Ok(Recovered { was, is, unheard })
+}
+
+/// Whether a thief of the root key had the librarians commit `ahead`, beyond the `newest` snapshot that the servers hold.
+/// This is the one case in which a register is lowered. It lasts only until the first commit under the new key.
+async fn was_led_astray(members: &Members, newest: SnapshotId, ahead: SnapshotId) -> bool {
+    let Roster { charters, endorsement, .. } = &members.roster;
+    let is_endorsed = endorsement.is_some_and(|it| it.head.id == newest) && !members.roster.has_a_new_root();
+    if charters.era() == 0 || !is_endorsed {
+        return false;
+    }
+    // An honest commit is on a write quorum, so only those that missed it and the liars would deny it.
+    let denies = async |server: &Peer| match server.call(GetManifests { newest: ahead, above: ahead.number - 1 }).await
+    {
+        Ok(Page(page)) => page
+            .first()
+            .and_then(|it| Manifest::parse_as(ahead, it.clone()).ok())
+            .is_none_or(|it| charters.disown(it.roster)),
+        Err(refusal) => refusal == Refusal::Missing,
+    };
+    let eldest = &members.cells[(0..members.cells.len()).min_by_key(|&at| members.roster.cells[at].since).unwrap_or(0)];
+    let replies = join_all(eldest.iter().map(|server| timeout(2 * LINK_PATIENCE, denies(server)))).await;
+    let scheme = members.roster.scheme;
+    replies.into_iter().filter(|reply| *reply == Ok(true)).count() > scheme.silent + scheme.colluders
 }
 
 /// The newest snapshot that anyone has a head for, and who did not say.

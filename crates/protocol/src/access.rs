@@ -75,7 +75,8 @@ pub struct Caller {
     role: Role,
     credential: Option<Credential>,
     account: Arc<Account>,
-    _connection: Option<Reservation>,
+    /// Its place among its account's connections. A call from a page has none.
+    connection: Option<Reservation>,
 }
 
 struct Reserved {
@@ -141,7 +142,8 @@ impl AccessControl {
         let role = credential.as_ref().map(|credential| credential.role).or_else(|| members.role_of(&key));
         let role = role.ok_or_else(|| Refusal::Denied("this key is not known to the library".into()))?;
         let caller = self.caller(key, role, credential)?;
-        Ok(Caller { _connection: Some(caller.take_connection()?), ..caller })
+        let caller = Caller { connection: Some(caller.take_connection()?), ..caller };
+        caller.check_still_allowed().map(|()| caller)
     }
 
     fn caller(self: &Arc<Self>, key: PublicKey, role: Role, credential: Option<Credential>) -> Result<Caller, Refusal> {
@@ -156,7 +158,7 @@ impl AccessControl {
             }
         };
         let account = self.accounts.lock().of(key, holder);
-        let caller = Caller { access: self.clone(), key, role, credential, account, _connection: None };
+        let caller = Caller { access: self.clone(), key, role, credential, account, connection: None };
         caller.check_still_allowed().map(|()| caller)
     }
 }
@@ -278,7 +280,10 @@ impl Caller {
         let members = self.access.membership.members();
         let why = match &self.credential {
             _ if members.roster.revoked.contains(&self.key) => "this credential was revoked",
-            Some(credential) if !members.roster.honours(credential) => "this credential's root key was replaced",
+            // A front checks this itself for each call, before it shortens the credential's life to that of the pass.
+            Some(credential) if self.connection.is_some() && !members.roster.honours(credential) => {
+                "this credential's root key was replaced"
+            }
             Some(credential) if credential.expires_unix_seconds <= unix_seconds() => "this credential has expired",
             None if members.role_of(&self.key) != Some(self.role) => "this node has left the roster",
             _ => return Ok(()),

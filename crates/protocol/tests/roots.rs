@@ -32,7 +32,7 @@ fn rosters_are_taken_or_refused_as_in_the_known_answers() {
 fn the_longest_chain_is_as_long_as_a_greeting_allows_for() {
     let (own, keys) = (SigningKey::generate(), [(); Recovery::MOST_KEYS].map(|()| SigningKey::generate()));
     let recovery = Recovery { keys: keys.iter().map(SigningKey::public).collect(), threshold: keys.len() };
-    let (library, charter) = (own.public(), Charter { root: own.public(), recovery });
+    let (library, charter) = (own.public(), Charter { root: own.public(), after: u64::MAX, recovery });
     let mut charters = Charters::default().then(&library, charter.clone(), &[own]).unwrap();
     let too_few = charters.then(&library, charter.clone(), &keys[1..]);
     assert_eq!(too_few, Err(CharterError::TooFewKeys { needed: 5, given: 4 }));

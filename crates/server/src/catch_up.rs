@@ -75,7 +75,7 @@ impl Server {
         let Some(void) = self.inventory.lock().head.filter(|own| own.is_void(&members.roster)) else { return Ok(()) };
         // Both files, since a start takes the higher.
         for _ in 0..2 {
-            self.store.write_head(&mut which, StoredHead { head, last_applied: head.id }).await?;
+            self.write_head(&mut which, head).await?;
         }
         self.change(|inventory| inventory.fall_back_to(head));
         tracing::warn!(was = void.number(), is = head.number(), "dropped the head of a revoked librarian");

@@ -27,7 +27,8 @@ pub struct Inventory {
     slice: usize,
     /// The newest head on disk.
     pub head: Option<Head>,
-    /// The newest snapshot applied, before the start or since. It is stored with each head, in case that is forged.
+    /// The newest snapshot applied, before the start or since. It is stored with each head, in case that is forged. Falling
+    /// back to one of its ancestors leaves it as it is, since that endorsement may come from a thief of the root key.
     pub last_applied: SnapshotId,
     /// Whether peers have confirmed, since the start, that `head` is not from an old disk.
     pub informed: bool,
@@ -127,7 +128,7 @@ impl Inventory {
         if self.applied() != Some(endorsed.id) {
             self.snapshots.clear();
         }
-        (self.head, self.last_applied, self.settled) = (Some(endorsed), endorsed.id, endorsed.number());
+        (self.head, self.settled) = (Some(endorsed), endorsed.number());
         (self.stuck_since, self.forked) = (None, false);
     }
 
@@ -191,6 +192,11 @@ impl Inventory {
             let ancestors: BTreeSet<_> = ancestors.map(|manifest| manifest.id()).collect();
             self.forget_manifests(0..checkpoint.id().number + 1, |manifest| !ancestors.contains(&manifest.id()));
         }
+        let newest = update.manifests.last().expect("an update has a manifest").id();
+        let earlier = std::iter::successors(self.manifest(self.last_applied), |one| self.manifest(one.parent_id()));
+        if !earlier.take_while(|one| one.number >= newest.number).any(|one| one.id() == newest) {
+            self.last_applied = newest;
+        }
         for (done, manifest) in update.manifests.iter().enumerate() {
             self.volumes.apply(&manifest.archive);
             view.resize(manifest.stripe_count as usize);
@@ -198,7 +204,6 @@ impl Inventory {
                 self.seat(&mut view, *number as usize, stripe);
             }
             self.forget_manifests(manifest.number..manifest.number + 1, |rival| rival.id() != manifest.id());
-            self.last_applied = manifest.id();
             if update.manifests.len() - done <= RETAINED_OF_A_BACKLOG {
                 let view = Arc::new(view.clone());
                 self.snapshots.push_back(Snapshot {

@@ -52,6 +52,7 @@ mod relays;
 mod replicas;
 mod report;
 mod revocation;
+mod roots;
 mod run;
 mod scan;
 mod seeds;

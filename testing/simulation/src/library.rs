@@ -1,6 +1,6 @@
 //! The library's machines, and what its tenant and operators do with them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,7 +13,9 @@ use lanternfold_librarian::Librarian;
 use lanternfold_protocol::catalog::{Head, Manifest, Piece};
 use lanternfold_protocol::messages::{Held, Request};
 use lanternfold_protocol::trust::encoding::decode;
-use lanternfold_protocol::trust::{Cell, Credential, Node, PublicKey, Role, Roster, Share, Signed, SigningKey};
+use lanternfold_protocol::trust::{
+    Cell, Charter, Charters, Credential, Digest, Node, PublicKey, Recovery, Role, Roster, Share, Signed, SigningKey,
+};
 use lanternfold_protocol::{AccessControl, Account, Membership, Network, Refusal, Service};
 use lanternfold_relay::Relay;
 use lanternfold_server::scan::Scanner;
@@ -40,7 +42,12 @@ pub struct Library {
     pub lies: Arc<Lies>,
     /// Every version, oldest first.
     pub rosters: Mutex<Vec<Arc<Roster>>>,
+    /// The library's own key. It is the first root key, and the only recovery key.
     tenant: SigningKey,
+    /// The later root keys.
+    roots: Mutex<Vec<SigningKey>>,
+    /// The digests of the credentials that the tenant has issued.
+    issued: Mutex<BTreeSet<Digest>>,
     machines: Mutex<BTreeMap<String, Arc<Machine>>>,
 }
 
@@ -56,6 +63,8 @@ impl Library {
             outages: Mutex::default(),
             lies: Arc::default(),
             rosters: Mutex::default(),
+            roots: Mutex::default(),
+            issued: Mutex::default(),
             tenant: SigningKey::from_seed(dice::array()),
             machines: Mutex::default(),
         });
@@ -120,18 +129,44 @@ impl Library {
 
     /// Signs a roster and starts its new nodes. The others have yet to hear of it.
     pub fn issue(self: &Arc<Self>, roster: Roster) -> Signed<Roster> {
-        let signed = Signed::new(&roster, &self.tenant);
+        let signed = Signed::new(&roster, &self.root());
         self.rosters.lock().push(Arc::new(roster));
         for machine in self.nodes().iter().filter(|machine| machine.state.lock().roster.is_none()) {
-            machine.state.lock().roster = Some(signed.clone());
-            self.start(machine);
+            self.give(machine, &signed);
         }
         signed
     }
 
+    /// Sets a new node up with a roster, and starts it.
+    pub fn give(self: &Arc<Self>, machine: &Arc<Machine>, roster: &Signed<Roster>) {
+        machine.state.lock().given = Some(roster.clone());
+        machine.state.lock().roster = Some(roster.clone());
+        self.start(machine);
+    }
+
+    /// The root key in force.
+    pub fn root(&self) -> SigningKey {
+        self.roots.lock().last().unwrap_or(&self.tenant).clone()
+    }
+
+    /// Returns the new key's first roster, which must be issued at once.
+    pub fn appoint_a_new_root(&self) -> Roster {
+        let (old, library, root) = (self.roster(), self.tenant.public(), SigningKey::from_seed(dice::array()));
+        let then = |charters: &Charters, root, after| {
+            let charter = Charter { root, after, recovery: Recovery { keys: vec![library], threshold: 1 } };
+            charters.then(&library, charter, std::slice::from_ref(&self.tenant)).expect("the recovery key signs")
+        };
+        let charters =
+            if old.charters.last().is_some() { old.charters.clone() } else { then(&old.charters, library, 0) };
+        let charters = then(&charters, root.public(), old.version);
+        self.roots.lock().push(root);
+        let (version, kept_credentials) = (charters.era() * Charters::VERSIONS + 1, self.issued.lock().clone());
+        Roster { charters, version, kept_credentials, ..Roster::clone(&old) }
+    }
+
     /// Signs a head as the tenant does when it revokes a librarian.
     pub fn endorse(&self, held: Held) -> Head {
-        Head::sign_for(&self.tenant.public(), held.id, held.committed_under, &self.tenant)
+        Head::sign_for(&self.tenant.public(), held.id, held.committed_under, &self.root())
     }
 
     pub fn roster(&self) -> Arc<Roster> {
@@ -165,14 +200,16 @@ impl Library {
 
     async fn run_node(self: Arc<Self>, process: Arc<Process>) {
         let (machine, key) = (process.machine.clone(), process.machine.key.clone());
-        let roster = machine.state.lock().roster.clone().expect("a node is given a roster");
+        let given = machine.state.lock().given.clone().expect("a node is given a roster");
+        let roster = machine.state.lock().roster.clone().expect("and stores it");
         let (keeper, dialer) =
             (machine.clone(), Dialer { library: self.clone(), process: process.clone(), credential: None });
         let keep = move |roster: &Signed<Roster>| {
             keeper.state.lock().roster = Some(roster.clone());
             Ok(())
         };
-        let membership = Membership::new(self.tenant.public(), roster, Arc::new(dialer), keep).expect("a valid roster");
+        let membership = Membership::new(self.tenant.public(), given, Arc::new(dialer), keep).expect("a valid roster");
+        membership.resume(roster).expect("a node stores only valid rosters");
         let open = |honest: Arc<dyn Service>| {
             machine.state.lock().service = Some(honest.clone());
             let service = Arc::new(Fronted { machine: machine.clone(), honest });
@@ -180,7 +217,7 @@ impl Library {
         };
         match machine.role {
             Role::Server => {
-                if membership.members().roster.cell_and_share(&key.public()).is_none() {
+                if membership.given().roster.cell_and_share(&key.public()).is_none() {
                     return;
                 }
                 let (owner, disk) = (machine.clone(), machine.drive.mount(process));
@@ -223,18 +260,19 @@ impl Library {
         let name = format!("{role}-{}", self.machines.lock().len());
         let machine = self.add_machine(name.clone(), role);
         let credential = Credential {
-            charters: Default::default(),
+            charters: self.roster().charters.clone(),
             holder: name,
             key: machine.key.public(),
             role,
             expires_unix_seconds: u64::MAX,
             retrievals_per_second,
         };
+        self.issued.lock().insert(credential.digest());
         let profile = Profile {
             library: self.tenant.public(),
             secret_key: machine.key.clone(),
             generated: None,
-            credential: Signed::new(&credential, &self.tenant),
+            credential: Signed::new(&credential, &self.root()),
             roster: Signed::new(&*self.rosters.lock()[0], &self.tenant),
         };
         let credential = Some(profile.credential.clone());

@@ -43,6 +43,8 @@ pub struct State {
     /// Behind its conduct.
     pub service: Option<Arc<dyn Service>>,
     pub server: Option<Arc<Server>>,
+    /// The roster that the node was set up with.
+    pub given: Option<Signed<Roster>>,
     /// The newest that the node has stored.
     pub roster: Option<Signed<Roster>>,
     pub cable: Cable,

@@ -21,6 +21,7 @@ const SEEDS_WITH_A_TEXT_INDEX: Range<u64> = 0..60;
 const SEEDS_WITH_CHANGING_KEYS: Range<u64> = 0..100;
 const HOSTILE_SEEDS_WITH_OPEN_READERS: Range<u64> = 0..100;
 const SEEDS_WITH_ADMINS: Range<u64> = 0..100;
+const SEEDS_WITH_NEW_ROOT_KEYS: Range<u64> = 0..60;
 const HOSTILE_SEEDS: Range<u64> = 0..300;
 
 type Run = fn(u64) -> Report;
@@ -114,6 +115,22 @@ fn seeds_with_hostile_nodes_and_open_readers_keep_the_promises() {
     if seeds == HOSTILE_SEEDS_WITH_OPEN_READERS {
         for what in ["false attestations", "liars left out", "retrievals beside their pin", "stale news"] {
             assert!(counts.get(what) >= Some(&10), "the runs hardly reach {what:?} any more");
+        }
+    }
+}
+
+#[test]
+fn seeds_with_lost_root_keys_keep_the_promises() {
+    search(chosen_or(SEEDS_WITH_NEW_ROOT_KEYS), crate::roots::with_lost_keys, "seeds_with_lost_root_keys");
+}
+
+#[test]
+fn seeds_with_a_stolen_root_key_recover() {
+    let seeds = chosen_or(SEEDS_WITH_NEW_ROOT_KEYS);
+    let counts = search(seeds.clone(), crate::roots::with_a_thief, "seeds_with_a_stolen_root_key");
+    if seeds == SEEDS_WITH_NEW_ROOT_KEYS {
+        for what in ["devices served under a thief's roster", "forged heads", "rosters of a thief's own servers"] {
+            assert!(counts.get(what) >= Some(&5), "the runs hardly reach {what:?} any more");
         }
     }
 }

@@ -56,6 +56,14 @@ impl Truth {
         self.committed.push(manifest);
     }
 
+    /// The register was lowered to this snapshot.
+    pub fn note_lowered(&mut self, to: SnapshotId) {
+        if self.acknowledged.last().is_some_and(|&newest| newest > to.number) {
+            report::violation(format!("Durability: the register went below an acknowledged write, to {}", to.number));
+        }
+        self.committed.truncate(to.number as usize);
+    }
+
     pub fn note_refused(&mut self, write: WriteId) {
         self.refused.insert(write);
     }
@@ -99,7 +107,8 @@ pub fn check_acknowledgment(library: &Library, write: WriteId, receipt: Receipt)
     let is_logged = truth.newest().checkpoint.number < number;
 
     // A commit answers to the roster that it was made under, and a later librarian's acknowledgment to a later one.
-    let rosters = library.rosters.lock()[manifest.roster as usize - 1..].to_vec();
+    let rosters = library.rosters.lock().clone();
+    let rosters = &rosters[rosters.partition_point(|roster| roster.version <= manifest.roster) - 1..];
     for cell in &rosters[0].cells {
         let versions = rosters.iter().map(|roster| roster.cells.iter().find(|other| other.id == cell.id));
         let Some(versions) = versions.collect::<Option<Vec<_>>>() else { continue };

@@ -88,14 +88,9 @@ impl<'a> Failover<'a> {
         self.half.ask_given_servers_if_far_from_them().await;
         let members = self.half.members();
         let mut outcome = self.until_one_succeeds(&steps).await;
-        if outcome.is_err() {
-            let is_strange =
-                |attempt: &Progress| attempt.route.relay().is_none() && attempt.refusal() == Some(&Refusal::Malformed);
-            let were_strange = self.state.lock().attempts().any(is_strange);
-            if timeout_at(self.deadline(), self.half.finds_a_way_back(&members, were_strange)).await == Ok(true) {
-                self.state.lock().attempts.clear();
-                outcome = self.until_one_succeeds(&steps).await;
-            }
+        if outcome.is_err() && timeout_at(self.deadline(), self.half.finds_a_way_back(&members)).await == Ok(true) {
+            self.state.lock().attempts.clear();
+            outcome = self.until_one_succeeds(&steps).await;
         }
         let (state, relays) = (self.state.lock(), &self.half.relays);
         let losers = state.attempts().filter(|loser| loser.is_running());

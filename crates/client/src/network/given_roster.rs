@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use lanternfold_net::gather::quorum::{NO_LIMIT, first_of};
 use lanternfold_protocol::Members;
-use lanternfold_protocol::timing::{BEAT, PIN_LIFETIME};
+use lanternfold_protocol::timing::{BEAT, LINK_PATIENCE, PIN_LIFETIME};
 use lanternfold_protocol::trust::Cell;
 use tokio::time::{Instant, timeout};
 
 use super::NetworkHalf;
-use super::second_opinion::{ROSTER_CHECK_SPACING, ROSTER_LIMIT};
+use super::second_opinion::ROSTER_CHECK_SPACING;
 
 impl NetworkHalf {
     /// Before an operation. If so many servers are new that a pin could be made without five of the old, the pin would
@@ -30,11 +30,11 @@ impl NetworkHalf {
         }
     }
 
-    /// After an operation under `members` has failed, perhaps for a thief's relays or librarians, or because the servers'
-    /// heads `were_strange`: signed by a root key that is new to us. Returns whether a newer roster came.
-    pub(super) async fn finds_a_way_back(&self, members: &Members, were_strange: bool) -> bool {
+    /// After an operation under `members` has failed, perhaps for a thief's relays or librarians.
+    /// Returns whether a newer roster came.
+    pub(super) async fn finds_a_way_back(&self, members: &Members) -> bool {
         let given = self.membership.given();
-        if !were_strange && members.peers().all(|peer| given.lists(&peer.node)) {
+        if members.peers().all(|peer| given.lists(&peer.node)) {
             return false;
         }
         self.ask_given_servers(ROSTER_CHECK_SPACING).await;
@@ -50,7 +50,7 @@ impl NetworkHalf {
         let servers: Vec<_> = given.servers().collect();
         let learn = |at: usize| self.membership.learn_from(servers[(self.options.home + at) % servers.len()]);
         let needed = given.roster.scheme.colluders + 1;
-        _ = timeout(ROSTER_LIMIT, first_of(servers.len(), needed, NO_LIMIT, |_, waited| waited > 2 * BEAT, learn))
+        _ = timeout(LINK_PATIENCE, first_of(servers.len(), needed, NO_LIMIT, |_, waited| waited > 2 * BEAT, learn))
             .await;
         *asked = Some(Instant::now());
     }

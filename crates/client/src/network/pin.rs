@@ -27,7 +27,13 @@ impl NetworkHalf {
         let check = RosterCheck::now(&members);
         self.following.note_pin_begun();
         let mut keys = self.following.keys();
-        let PinRound { nonces, pinned, keys: offers } = self.pin_round(route, &members, &keys).await?;
+        let PinRound { nonces, pinned, keys: offers } = match self.pin_round(route, &members, &keys).await {
+            // The servers' heads may be those of a root key or a librarian that is new to us.
+            Err(Refusal::Malformed) if route.relay().is_none() && self.learn_successors(route).await => {
+                return Err(AttemptError::Afresh);
+            }
+            round => round?,
+        };
         if self.is_overtaken_by_a_roster(route, &members, &pinned).await {
             return Err(AttemptError::Afresh);
         }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::NetworkHalf;
 use super::route::Route;
 
-pub(super) const ROSTER_LIMIT: Duration = Duration::from_millis(500);
+const ROSTER_LIMIT: Duration = Duration::from_millis(500);
 /// Under overload many readers find no relay that will pin, so each asks the servers for the roster only so often.
 pub(super) const ROSTER_CHECK_SPACING: Duration = Duration::from_secs(10);
 

@@ -20,6 +20,7 @@ use crate::deploy::BadInput;
 use crate::deploy::genesis::{Founders, Genesis, has_moved_on};
 use crate::deploy::node::membership;
 use crate::deploy::settings::{NodeKeys, NodeSettings, read_binary, write_binary, write_toml};
+use crate::deploy::tenant::Proof;
 
 const STATUS_LIMIT: Duration = Duration::from_secs(5);
 
@@ -42,6 +43,8 @@ pub struct Card {
     /// For a librarian, that it keeps its register in a file of its own, and so can have no colleague.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub own_register: bool,
+    /// For a server that was set up with an invitation.
+    pub proof: Option<Proof>,
 }
 
 /// What a new node is to be.
@@ -74,7 +77,8 @@ pub fn create(
     let keys = NodeKeys { signing: SigningKey::generate() };
     let key = keys.signing.public();
     let own_register = role == Role::Librarian && settings.etcd.is_none();
-    let card = Card { role, operator: operator.into(), address: address.into(), key, share, web, own_register };
+    let card =
+        Card { role, operator: operator.into(), address: address.into(), key, share, web, own_register, proof: None };
     create_private_folder(dir).with_context(|| format!("cannot create {}", dir.display()))?;
     write_toml(&dir.join(NodeSettings::FILE), settings)?;
     write_toml(&dir.join("card.toml"), &card)?;

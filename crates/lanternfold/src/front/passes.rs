@@ -54,22 +54,23 @@ impl Passes {
         let mut credential = match &pass.voucher {
             Voucher::Credential(signed) => {
                 let credential = signed.open(&members.library).ok().filter(|credential| credential.key == pass.key);
-                credential.ok_or(Rejection::forbidden("this credential is not the tenant's, or is for another key"))?
+                let credential = credential
+                    .ok_or(Rejection::forbidden("this credential is not the tenant's, or is for another key"))?;
+                let credential = Some(credential).filter(|credential| members.roster.honours(credential));
+                credential.ok_or(Rejection::forbidden("this credential's root key was replaced"))?
             }
             Voucher::Provider { id_token, renewal } => {
                 let sign_in = members.roster.web.sign_in.as_ref();
                 let sign_in = sign_in.ok_or(Rejection::forbidden("this library has no sign-in provider"))?;
                 let expected = Expected { sign_in, library: members.library, key: pass.key, now: unix_seconds() };
                 let verify = || expected.verify(&self.provider.keys(), id_token, renewal.as_deref());
-                let credential = match verify() {
+                match verify() {
                     // The provider may have begun to use a new key since we last looked.
                     Err(Fault::UnknownKey | Fault::KeyWithdrawn) => {
                         self.provider.look_again().await.map(|()| verify())?
                     }
                     verdict => verdict,
-                }?;
-                // It is this roster that trusts the provider.
-                Credential { charters: members.roster.charters.clone(), ..credential }
+                }?
             }
         };
         credential.expires_unix_seconds = credential.expires_unix_seconds.min(pass.until_unix_seconds);

@@ -14,6 +14,7 @@ use tempfile::TempDir;
 use crate::{PROGRAM, turn};
 
 const GUIDE: &str = include_str!("../../../../docs/tenants.md");
+pub const DISASTERS: &str = include_str!("../../../../docs/disasters.md");
 const WEB_GUIDE: &str = include_str!("../../../../docs/web.md");
 const UNDOING: &str = include_str!("../../../../docs/undoing.md");
 const MONITORING: &str = include_str!("../../../../docs/monitoring.md");
@@ -28,8 +29,8 @@ pub struct Shell {
 }
 
 /// Each section's title and commands.
-fn sections() -> impl Iterator<Item = (&'static str, String)> {
-    GUIDE.split("\n## ").skip(1).map(|section| {
+fn sections(guide: &'static str) -> impl Iterator<Item = (&'static str, String)> {
+    guide.split("\n## ").skip(1).map(|section| {
         let blocks = section.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
         (section.lines().next().unwrap(), blocks.collect())
     })
@@ -78,7 +79,12 @@ impl Shell {
     }
 
     pub fn commands(title: &str) -> String {
-        sections().find(|section| section.0 == title).expect("the guide has this section").1
+        [GUIDE, DISASTERS]
+            .into_iter()
+            .flat_map(sections)
+            .find(|section| section.0 == title)
+            .expect("a guide has this section")
+            .1
     }
 
     pub fn follow(&mut self, title: &str) -> String {
@@ -137,7 +143,7 @@ impl Drop for Shell {
 #[test]
 fn the_guide_works_from_an_empty_folder() {
     let mut shell = Shell::new();
-    let printed: String = sections().map(|(_, commands)| shell.run(&commands)).collect();
+    let printed: String = sections(GUIDE).map(|(_, commands)| shell.run(&commands)).collect();
     for words in [
         "Judgment for the tenant.",
         "The index has the text of 2 documents",

@@ -2,6 +2,7 @@
 
 mod changes;
 mod cluster;
+mod disasters;
 mod doctor;
 mod export;
 mod guide;

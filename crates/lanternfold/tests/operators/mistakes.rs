@@ -29,6 +29,19 @@ const SALVAGE: &str = r#"
     diff -r cases salvaged/documents
     cmp tenant/tenant.toml first-key"#;
 
+/// For recipes that change the root key. What is in the safes and the backup must still give the tenant its library, and
+/// a person who was enrolled at the start must still read.
+const TAKE_CONTROL: &str = r#"
+    [ -d tenant ] || tar xzf tenant-backup.tgz
+    keys=$(find safe-* tenant-recovery -name '*.toml')
+    if ! lanternfold tenant replace-root --stolen $keys; then
+      cp server-0/roster tenant/published/as-it-advises; lanternfold tenant replace-root $keys
+    fi
+    lanternfold tenant issue heir --role writer -o heir.toml
+    echo After. >cases/after.txt; lanternfold --profile heir.toml put cases
+    lanternfold --profile ada.toml get after.txt
+    cp tenant/tenant.toml first-key"#;
+
 /// A recipe's commands, for 9 servers.
 fn recipe(title: &str) -> Vec<String> {
     let commands = Shell::commands(title)
@@ -60,6 +73,10 @@ fn slips(title: &str) -> Vec<(String, Vec<String>)> {
 
 /// `before` are the recipes that this one builds on.
 fn no_slip_loses_a_document(before: &[&str], title: &str) {
+    after_every_slip(before, title, SALVAGE);
+}
+
+fn after_every_slip(before: &[&str], title: &str, check: &str) {
     let _turn = crate::turn();
     let lost = |(slip, steps): &(String, Vec<String>)| {
         let mut shell = Shell::beside_others();
@@ -77,7 +94,7 @@ fn no_slip_loses_a_document(before: &[&str], title: &str) {
             // After a slip, a node may never become ready.
             shell.until_refused(&steps.join("\n").replace("node wait ", "node wait --for 8s "));
         }
-        shell.try_to(SALVAGE).err().map(|printed| format!("{slip}\n{printed}"))
+        shell.try_to(check).err().map(|printed| format!("{slip}\n{printed}"))
     };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(AT_ONCE.min(lanternfold::deploy::node::cores())).build();
     let losses: Vec<_> = pool.unwrap().install(|| slips(title).par_iter().with_max_len(1).filter_map(lost).collect());
@@ -124,4 +141,23 @@ fn no_slip_in_adding_or_retiring_a_replica_or_exporting_loses_a_document() {
     no_slip_loses_a_document(&[], "Add a replica");
     no_slip_loses_a_document(&["Add a replica"], "Retire a replica");
     no_slip_loses_a_document(&["Add a replica"], "Export the library");
+}
+
+#[test]
+fn no_slip_in_replacing_the_root_key_or_its_folder_loses_the_library() {
+    for title in [
+        "If the root key is lost",
+        "If the root key is stolen",
+        "If a recovery key is lost or stolen",
+        "If the tenant's machine is lost",
+    ] {
+        after_every_slip(&["Be ready"], title, &format!("{TAKE_CONTROL}\n{SALVAGE}"));
+    }
+}
+
+#[test]
+fn no_slip_in_replacing_a_profile_or_a_relay_loses_a_document() {
+    for title in ["If a profile is lost or stolen", "If a relay is lost or stolen"] {
+        no_slip_loses_a_document(&[], title);
+    }
 }

@@ -10,7 +10,7 @@ use lanternfold_protocol::timing::REGISTER_LIMIT;
 use lanternfold_protocol::{Members, Refusal, offload};
 use tokio::time::timeout;
 
-use super::{Committer, Current, in_time};
+use super::{Committer, Current, committed_under, in_time};
 use crate::seating::Seating;
 
 impl Committer {
@@ -24,7 +24,10 @@ impl Committer {
         let cells: Vec<usize> = (0..members.cells.len()).collect();
         let on_servers = timeout(REGISTER_LIMIT, newest_head(members, &cells, &self.librarian.key.public())).await;
         let on_servers = on_servers.unwrap_or(Err(Refusal::TimedOut))?.id;
-        let known = have.filter(|have| have.number > on_servers.number).unwrap_or(on_servers);
+        let is_disowned =
+            |current: &Current| members.roster.charters.disown(committed_under(&current.manifest, members));
+        let is_ours = !self.current.as_ref().is_some_and(is_disowned);
+        let known = have.filter(|have| is_ours && have.number > on_servers.number).unwrap_or(on_servers);
         let held = in_time(&self.librarian, self.register.read()).await?;
         let Some(target) = held.filter(|held| held.number > known.number || *held == known) else {
             let state = held.map_or("is empty or damaged".into(), |held| {

@@ -20,8 +20,10 @@ pub async fn newest_held(members: &Members) -> Option<Held> {
     };
     let cells = join_all((0..members.cells.len()).map(of_cell)).await;
     let newest = cells.into_iter().flatten().max_by_key(|held| held.id.number)?;
-    // A thief's manifest may name any roster, and no librarian would follow it until that one came.
-    Some(Held { committed_under: newest.committed_under.min(members.roster.version), ..newest })
+    // A manifest may name a thief's roster, or one that will never come. No librarian would go on from there.
+    let (named, ours) = (newest.committed_under, members.roster.version);
+    let is_real = named <= ours && !members.roster.charters.disown(named);
+    Some(Held { committed_under: if is_real { named } else { ours }, ..newest })
 }
 
 /// The newest snapshot that more servers name than can lie, unless a later one may have been acknowledged.
@@ -30,7 +32,7 @@ fn vouched(scheme: &Scheme, replies: &[Held]) -> Option<Held> {
 }
 
 /// As [`vouched`], but the one that most servers name. A thief of the root key may have led a few into a history of its
-/// own while the rest went on. What an honest librarian signed stays valid, so an earlier choice takes nothing from it.
+/// own while the rest went on. What honest parties signed among themselves stays valid, so an earlier choice takes nothing from it.
 fn commonest(scheme: &Scheme, replies: &[Held]) -> Option<Held> {
     candidates(scheme, replies).max_by_key(|held| (votes(replies, held), held.id.number))
 }

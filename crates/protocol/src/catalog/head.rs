@@ -1,7 +1,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Manifest;
-use crate::trust::{Charters, Digest, Endorsement, Forged, PublicKey, Roster, Signature, SigningKey, Statement};
+use crate::trust::{Digest, Endorsement, Forged, PublicKey, Roster, Signature, SigningKey, Statement};
 
 /// A snapshot's number and the hash of its manifest. The default is snapshot 0, which has no manifest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -43,27 +43,29 @@ impl Head {
 
     /// Checks that the root key or one of the roster's librarians signed it, or that the tenant endorses what it says.
     pub fn verify(&self, library: &PublicKey, roster: &Roster) -> Result<(), Forged> {
-        let has_standing = self.signer == roster.charters.root(library) || self.signer_is_listed(roster);
-        // A head from a later era would outlast the root key under which it was believed.
-        if !(has_standing || self.is_endorsed(roster)) || Charters::era_of(self.roster) > roster.charters.era() {
+        // Until a new root key has endorsed a snapshot, the newest head may be the genesis that the old one signed.
+        let is_outgoing = roster.has_a_new_root() && roster.charters.former_root() == Some(self.signer);
+        let has_standing = self.signer == roster.charters.root(library) || is_outgoing || self.signer_is_listed(roster);
+        if !(has_standing || self.is_endorsed(roster)) || roster.charters.disown(self.roster) {
             return Err(Forged);
         }
         self.signer.verify(&Committed(library, self.id, self.roster), &self.signature)
     }
 
     /// A server takes no such head, even while its signer is still listed. Replacing the root key revokes that key, and
-    /// every librarian that a thief may have appointed with it.
+    /// every librarian that a thief may have appointed with it. An honest one counts as revoked for what it signed under a
+    /// thief's roster, which may have had it commit to the thief's servers alone.
     pub fn signer_is_revoked(&self, roster: &Roster) -> bool {
         let is_root = roster.charters.last().is_some_and(|charter| charter.root == self.signer);
-        let is_of_an_earlier_era = Charters::era_of(self.roster) < roster.charters.era();
-        roster.revoked.contains(&self.signer) || (is_of_an_earlier_era && !is_root && !self.signer_is_listed(roster))
+        let is_usurper = roster.charters.era() > 0 && !is_root && !self.signer_is_listed(roster);
+        roster.revoked.contains(&self.signer) || is_usurper || roster.charters.disown(self.roster)
     }
 
     /// Whether it once verified and never will again. It may be forged, so whoever stored it must let it go.
     pub fn is_void(&self, roster: &Roster) -> bool {
         // Until a new root key has endorsed a snapshot, there is nothing to fall back to.
-        let is_decided = !roster.has_a_new_root() && !self.signer_is_listed(roster);
-        self.signer_is_revoked(roster) && is_decided && !self.is_endorsed(roster)
+        let is_out = roster.charters.disown(self.roster) || !self.signer_is_listed(roster);
+        self.signer_is_revoked(roster) && is_out && !roster.has_a_new_root() && !self.is_endorsed(roster)
     }
 
     /// The snapshot's number.

@@ -15,6 +15,8 @@ use crate::trust::{Forged, PublicKey, Signature, SigningKey, Statement};
 pub struct Charter {
     /// Signs rosters and credentials.
     pub root: PublicKey,
+    /// The last version of the roster that the tenant published under the key before, or 0. Any later one is a thief's.
+    pub after: u64,
     /// Who may sign the next charter.
     pub recovery: Recovery,
 }
@@ -85,7 +87,7 @@ impl Charters {
     /// The longest chain.
     pub const MOST: usize = 32;
     /// No chain's encoding is longer.
-    pub const MOST_BYTES: usize = 1 + Self::MOST * (35 + Recovery::MOST_KEYS * 97);
+    pub const MOST_BYTES: usize = 1 + Self::MOST * (45 + Recovery::MOST_KEYS * 97);
     /// The rosters that one root key can sign. Each key has the next so many versions, so however high a thief counts,
     /// the next key's first roster is higher.
     pub const VERSIONS: u64 = 1_000_000;
@@ -100,6 +102,12 @@ impl Charters {
         self.0.len().saturating_sub(1) as u64
     }
 
+    /// Whether a roster of this version can only have been a thief's.
+    pub fn disown(&self, version: u64) -> bool {
+        let next = self.0.get(Self::era_of(version) as usize + 1);
+        next.is_some_and(|link| version > link.charter.after)
+    }
+
     /// The charter in force, if there is one.
     pub fn last(&self) -> Option<&Charter> {
         self.0.last().map(|link| &link.charter)
@@ -108,6 +116,11 @@ impl Charters {
     /// The root key that they name. This checks nothing.
     pub fn root(&self, library: &PublicKey) -> PublicKey {
         self.last().map_or(*library, |charter| charter.root)
+    }
+
+    /// The root key before that one, if there was one.
+    pub fn former_root(&self) -> Option<PublicKey> {
+        Some(self.0.get(self.0.len().checked_sub(2)?)?.charter.root)
     }
 
     /// The root key, if each charter is signed by those whom the one before names.

@@ -1,6 +1,7 @@
 /** The newest roster that this device has seen, with a front for each node that it can reach. */
 
 import { ReaderError } from "../error.ts";
+import { LINK_PATIENCE_MS, PIN_LIFETIME_MS } from "../limits.ts";
 import { type Bytes, check, concat, equal, fromBase64, fromHex, hex } from "../protocol/bytes.ts";
 import { GetRoster, Signed, statement } from "../protocol/messages.ts";
 import { decode, encode, uint } from "../protocol/postcard.ts";
@@ -14,8 +15,6 @@ import { now, Queue, scoped, unlessRefused } from "./waiting.ts";
 
 /** A page's clock may be wrong, and its voucher ends sooner anyway. */
 const PASS_SECONDS = 24 * 3600;
-/** How long the configuration's relays have to give a newer roster, and how long their answer holds. */
-const GIVEN_RELAYS = { limitMs: 500, spacingMs: 300_000 };
 
 /** As `Store.raise`, with a failure in the caller's terms. */
 export async function raise(store: Store, name: "head" | "roster", offered: Versioned): Promise<Held> {
@@ -86,8 +85,8 @@ export class Membership {
   async askGivenRelays() {
     const urls = (relays: Front[]) => relays.map(({ url }) => url).join(" ");
     if (urls(this.relays) === urls(this.#given)) return;
-    if (!this.#givenAsked || now() - this.#givenAsked.at >= GIVEN_RELAYS.spacingMs) {
-      const calls = this.#given.map((relay) => this.learnFrom(relay, GIVEN_RELAYS.limitMs));
+    if (!this.#givenAsked || now() - this.#givenAsked.at >= PIN_LIFETIME_MS) {
+      const calls = this.#given.map((relay) => this.learnFrom(relay, LINK_PATIENCE_MS));
       this.#givenAsked = { at: now(), done: Promise.allSettled(calls) };
     }
     await this.#givenAsked.done;

@@ -11,6 +11,11 @@ export const era = (charters: Charters) => Math.max(0, charters.length - 1);
 /** The era in which a roster of this version is signed. */
 export const eraOf = (version: number) => Math.floor(version / VERSIONS_OF_AN_ERA);
 
+/** Whether a roster of this version can only have been a thief's. */
+export function disown(charters: Charters, version: number): boolean {
+  return version > (charters[eraOf(version) + 1]?.charter.after ?? Infinity);
+}
+
 /** The root key. Throws `Malformed` unless each charter is signed by those whom the one before names. */
 export async function rootOf(library: Bytes, charters: Charters): Promise<Bytes> {
   let last = { root: library, recovery: { keys: [library], threshold: 1 } };

@@ -131,7 +131,7 @@ export const Voucher = variants({
 });
 
 export const Recovery = struct({ keys: list(key, 5), threshold: uint });
-export const Charter = struct({ root: key, recovery: Recovery });
+export const Charter = struct({ root: key, after: uint, recovery: Recovery });
 const charterSignatures = list(struct({ signer: uint, signature: fixed(64) }), 5);
 export const Charters = list(struct({ charter: Charter, signatures: charterSignatures }), 32);
 export type Charters = Of<typeof Charters>;

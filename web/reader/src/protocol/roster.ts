@@ -2,7 +2,7 @@
 
 import { canSettle, pinQuorum } from "../scheme/settings.ts";
 import { type Bytes, check, concat, equal, hex, isSigned, sha256 } from "./bytes.ts";
-import { era, eraOf, follow, rootOf } from "./charters.ts";
+import { disown, era, eraOf, follow, rootOf } from "./charters.ts";
 import { Charters, Head, isSame, key, Load, type PinRound, type Signed, SnapshotId, statement } from "./messages.ts";
 import { bool, decode, encode, Input, list, type Of, option, string, struct, uint } from "./postcard.ts";
 import { forked, Refused } from "./refusal.ts";
@@ -78,7 +78,11 @@ export function mayFollow(roster: Roster, old: Roster): boolean {
 
 /** Whether the root key or a listed librarian is its signer, or the tenant endorses what it says. */
 function hasStanding(roster: Roster, head: Head): boolean {
+  // Even an honest librarian's word is void for what it did under a thief's roster.
+  if (disown(roster.charters, head.roster)) return false;
   const signers = [roster.root, ...roster.librarians.map(({ key }) => key)];
+  // Until a new root key has endorsed a snapshot, the newest head may be the genesis that the old one signed.
+  if (eraOf(roster.endorsement?.since ?? 0) < era(roster.charters)) signers.push(roster.charters.at(-2)!.charter.root);
   const endorsed = roster.endorsement?.head;
   const isEndorsed = endorsed !== undefined && isSame(endorsed.id, head.id) && endorsed.roster === head.roster;
   return isEndorsed || signers.some((signer) => equal(signer, head.signer));
@@ -87,12 +91,11 @@ function hasStanding(roster: Roster, head: Head): boolean {
 /** Whether it once verified and never will again. */
 export function isVoid(roster: Roster, head: Head): boolean {
   // Replacing the root key revokes that key, and every librarian that a thief may have appointed with it.
-  const isRevoked = eraOf(head.roster) < era(roster.charters) || roster.revoked.some((key) => equal(key, head.signer));
+  const isRevoked = era(roster.charters) > 0 || roster.revoked.some((key) => equal(key, head.signer));
   return isRevoked && !hasStanding(roster, head);
 }
 
 export async function isValidHead(roster: Roster, head: Head): Promise<boolean> {
-  if (eraOf(head.roster) > era(roster.charters)) return false;
   const committed = [roster.library, encode(SnapshotId, head.id), encode(uint, head.roster)];
   return (
     hasStanding(roster, head) && isSigned(head.signer, statement("lanternfold head 1", ...committed), head.signature)

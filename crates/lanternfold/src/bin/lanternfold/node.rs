@@ -5,7 +5,8 @@ use std::time::Duration;
 use anyhow::Result;
 use lanternfold::deploy::local::EtcdSettings;
 use lanternfold::deploy::operator::{self, Duty};
-use lanternfold::deploy::settings::{NodeSettings, port_of};
+use lanternfold::deploy::settings::{NodeSettings, port_of, read_toml, write_toml};
+use lanternfold::deploy::tenant::Invitation;
 use lanternfold::front::FrontSettings;
 use lanternfold_protocol::trust::{PublicKey, Web};
 
@@ -48,6 +49,9 @@ pub enum Node {
 pub struct Init {
     /// A new folder for the node
     dir: PathBuf,
+    /// Be the server that the tenant invited you to run. The file names the library, your share and you
+    #[arg(long, group = "duty", conflicts_with_all = ["library", "operator", "etcd", "web"], value_name = "FILE")]
+    invitation: Option<PathBuf>,
     /// Be a server of the share that the tenant gave you
     #[arg(long, group = "duty", value_name = "N")]
     share: Option<usize>,
@@ -61,11 +65,11 @@ pub struct Init {
     #[arg(long, group = "duty")]
     librarian: bool,
     /// The key that the tenant told you
-    #[arg(long, value_name = "KEY")]
-    library: PublicKey,
+    #[arg(long, required_unless_present = "invitation", value_name = "KEY")]
+    library: Option<PublicKey>,
     /// Who you are
-    #[arg(long, value_name = "NAME")]
-    operator: String,
+    #[arg(long, required_unless_present = "invitation", value_name = "NAME")]
+    operator: Option<String>,
     /// Where the others reach this node
     #[arg(long, value_name = "HOST:PORT")]
     address: String,
@@ -115,7 +119,13 @@ impl Node {
 }
 
 impl Init {
-    fn run(self) -> Result<()> {
+    fn run(mut self) -> Result<()> {
+        let invitation: Option<Invitation> = self.invitation.as_deref().map(read_toml).transpose()?;
+        if let Some(Invitation { library, share, operator, .. }) = &invitation {
+            (self.library, self.operator) = (Some(*library), Some(operator.clone()));
+            (self.share, self.shares) = (Some(*share), usize::MAX);
+        }
+        let (library, name) = self.library.zip(self.operator).expect("the command line requires both");
         let port = port_of(&self.address).ok_or_else(|| Failure::bad_input("--address takes HOST:PORT"))?;
         let duty = match self.share {
             Some(share) if share >= self.shares => {
@@ -143,9 +153,12 @@ impl Init {
             web: front,
             monitor: self.monitor,
             etcd: self.etcd.map(|endpoints| EtcdSettings { endpoints, ..EtcdSettings::default() }),
-            ..NodeSettings::new(self.library, self.listen.unwrap_or((Ipv4Addr::UNSPECIFIED, port).into()))
+            ..NodeSettings::new(library, self.listen.unwrap_or((Ipv4Addr::UNSPECIFIED, port).into()))
         };
-        let card = operator::create(&self.dir, duty, &self.operator, &self.address, self.web, &settings)?;
+        let card = operator::create(&self.dir, duty, &name, &self.address, self.web, &settings)?;
+        if let Some(invitation) = invitation {
+            write_toml(&self.dir.join("card.toml"), &invitation.sign(card.clone()))?;
+        }
         println!("Send {} to the tenant. Its key begins {:.12}.", self.dir.join("card.toml").display(), card.key);
         Ok(())
     }

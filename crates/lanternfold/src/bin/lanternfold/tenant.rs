@@ -4,7 +4,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use lanternfold::deploy::settings::{write, write_toml};
-use lanternfold::deploy::tenant::{Published, RecoveryPlan, Replaced, Tenant, Terms};
+use lanternfold::deploy::tenant::{Enrolled, Published, RecoveryPlan, Replaced, Tenant, Terms};
 use lanternfold_protocol::trust::{PublicKey, Role, SigningKey, Web};
 
 use crate::exit::Failure;
@@ -34,6 +34,22 @@ enum Action {
         recovery: Option<PathBuf>,
         #[command(flatten)]
         count: RecoveryCount,
+    },
+    /// Write an invitation for each operator, with which the card that it sends back proves whose it is
+    Invite {
+        /// A line for each: its share's number, and then its name
+        list: PathBuf,
+        /// A new folder
+        #[arg(short, long, value_name = "DIR")]
+        output: PathBuf,
+    },
+    /// Check the cards of invited operators and file them, and say who has yet to answer
+    Enrol {
+        #[arg(value_name = "CARD")]
+        cards: Vec<PathBuf>,
+        /// The cell that their servers are for
+        #[arg(long, default_value_t = 0, value_name = "ID")]
+        cell: u32,
     },
     /// Replace a root key that is lost or stolen. Nodes, and the credentials that this folder issued, go on working
     ReplaceRoot {
@@ -136,10 +152,28 @@ impl TenantArgs {
                 let plan = count.in_folder(recovery.unwrap_or_else(|| usual_recovery_folder(&self.dir)));
                 println!("{}", Tenant::create(&self.dir, &name, slices, &plan, passphrase::new)?.library());
                 advise_on_recovery_keys(&plan);
-                eprintln!(
-                    "Tell the operators this key, and put their cards under {}.",
-                    self.dir.join("cards").display()
+                eprintln!("Next, invite the operators: `lanternfold tenant invite`.");
+                Ok(())
+            }
+            Action::Invite { list, output } => {
+                let list = std::fs::read_to_string(&list)
+                    .map_err(|error| Failure::bad_input(format!("cannot read {}: {error}", list.display())))?;
+                let count = locked()?.invite(&list, &output)?;
+                println!("{} holds {count} invitations. Send each to its operator in private.", output.display());
+                Ok(())
+            }
+            Action::Enrol { cards, cell } => {
+                let Enrolled { refused, awaited } = locked()?.enrol(cell, &cards)?;
+                for (share, operator) in &awaited {
+                    println!("Waiting for share {share}, from {operator}.");
+                }
+                ensure!(
+                    refused.is_empty(),
+                    Failure::bad_input(format!("some cards were left out:\n{}", refused.join("\n")))
                 );
+                if awaited.is_empty() {
+                    println!("Every invitation is answered. Next: `lanternfold tenant sign`.");
+                }
                 Ok(())
             }
             Action::ReplaceRoot { recovery, stolen, new_recovery, count } => {

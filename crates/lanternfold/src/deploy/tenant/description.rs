@@ -81,6 +81,16 @@ impl Description {
         Ok(read_toml(&dir.join(FILE)).map_err(|error| BadInput(format!("{error:#}")))?)
     }
 
+    pub fn shares(&self) -> usize {
+        self.scheme.servers
+    }
+
+    /// The folder of a cell's cards, within the tenant's.
+    pub fn cards_of(mut self, cell: u32) -> Result<PathBuf, BadInput> {
+        let missing = || BadInput(format!("{FILE} has no cell {cell}; add its line first"));
+        self.cells.remove(&cell).map(|cell| cell.servers).ok_or_else(missing)
+    }
+
     /// Turns long documents on, and leaves the rest of the file as the tenant wrote it.
     pub fn allow_long_documents(dir: &Path) -> Result<()> {
         Self::load(dir)?;

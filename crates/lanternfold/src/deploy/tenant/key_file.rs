@@ -85,7 +85,7 @@ impl KeyFile {
             (charters.verify(library) == Ok(key.public())).then_some(key)
         };
         let wrong = "the passphrase is wrong, or the root key is damaged. If it cannot be opened, \
-                     see \"If the root key is lost\" in the tenant's guide";
+                     see \"If the root key is lost\" in docs/disasters.md";
         Ok(decrypt().ok_or_else(|| BadInput(wrong.into()))?)
     }
 }
@@ -93,7 +93,8 @@ impl KeyFile {
 impl RecoveryPlan {
     /// Makes the keys, and writes nothing yet.
     pub(super) fn generate(&self) -> Result<(Recovery, Vec<SigningKey>)> {
-        ensure!(!self.folder.exists(), BadInput(format!("{} exists; name a new folder", self.folder.display())));
+        let is_used = self.folder.read_dir().is_ok_and(|mut files| files.next().is_some());
+        ensure!(!is_used, BadInput(format!("{} is not empty; name a new folder", self.folder.display())));
         let keys: Vec<_> = (0..self.keys).map(|_| SigningKey::generate()).collect();
         Ok((Recovery { keys: keys.iter().map(SigningKey::public).collect(), threshold: self.threshold }, keys))
     }
@@ -114,7 +115,11 @@ impl RecoveryPlan {
 }
 
 impl RecoveryKey {
+    /// A test library's own key is also its recovery key.
     pub fn load(path: &Path) -> Result<Self> {
+        if let Ok(KeyFile::Test { signing }) = read_toml(path) {
+            return Ok(Self { library: signing.public(), recovery_key: signing });
+        }
         Ok(read_toml(path).map_err(|error| BadInput(format!("{error:#}")))?)
     }
 }

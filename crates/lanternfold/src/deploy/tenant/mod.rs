@@ -5,6 +5,7 @@
 
 mod credentials;
 mod description;
+mod invitations;
 mod key_file;
 mod new_root;
 mod publish;
@@ -16,6 +17,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 pub use credentials::{Grant, Record, Terms};
 use indicatif::ProgressBar;
+pub use invitations::{Enrolled, Invitation, Proof};
 pub use key_file::RecoveryPlan;
 use lanternfold_disk::{create_private_folder, take_turn};
 use lanternfold_protocol::catalog::Head;
@@ -64,7 +66,8 @@ impl Tenant {
         // The library's own key signs the first charter and is never stored, so nobody can sign another first one.
         let (own, root) = (SigningKey::generate(), SigningKey::generate());
         let (library, (keys, secrets)) = (own.public(), recovery.generate()?);
-        let charters = Charters::default().then(&library, Charter { root: root.public(), recovery: keys }, &[own]);
+        let charters =
+            Charters::default().then(&library, Charter { root: root.public(), after: 0, recovery: keys }, &[own]);
         let charters = charters.map_err(|error| BadInput(error.to_string()))?;
         let file = KeyFile::encrypt(library, charters, &root, &passphrase()?)?;
 
@@ -222,8 +225,8 @@ fn refuse_if_key_is_missing(dir: &Path) -> Result<()> {
     ensure!(
         !was_begun || dir.join(KEYS).exists(),
         BadInput(format!(
-            "{} is missing: restore it from your backup. If it is lost, see \"If the root key is lost\" in the \
-             tenant's guide",
+            "{} is missing: restore it from your backup. If it is lost, see \"If the root key is lost\" in \
+             docs/disasters.md",
             dir.join(KEYS).display()
         ))
     );

@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use lanternfold_client::Error;
 use lanternfold_disk::take_turn;
 use lanternfold_protocol::messages::GetRoster;
-use lanternfold_protocol::trust::{Charter, Charters, PublicKey, Roster, SigningKey};
+use lanternfold_protocol::trust::{Charter, Charters, PublicKey, Recovery, Roster, SigningKey};
 use lanternfold_protocol::{Peer, Refusal};
 
 use super::credentials::Record;
@@ -43,13 +43,19 @@ impl Tenant {
         );
         let mut tenant =
             Self { dir: dir.into(), library, charters: Charters::default(), key: None, _turn: take_turn(dir)? };
-        let old = tenant.last_published()?.1.charters;
-        let Some(last) = old.last() else { bail!(BadInput("a test library has no recovery keys".into())) };
+        let Roster { charters: old, version: after, .. } = tenant.last_published()?.1;
+        let signers = Vec::from_iter(files.into_iter().map(|file| file.recovery_key));
+        let then =
+            |old: &Charters, charter| old.then(&library, charter, &signers).map_err(|it| BadInput(it.to_string()));
+        // A test library begins without a charter.
+        let implied = Charter { root: library, after: 0, recovery: Recovery { keys: vec![library], threshold: 1 } };
+        let old = if old.last().is_some() { old } else { then(&old, implied)? };
+        let last = old.last().expect("there is one now");
 
         let (next, new_keys) = plan.map_or(Ok((last.recovery.clone(), Vec::new())), RecoveryPlan::generate)?;
-        let (root, signers) = (SigningKey::generate(), Vec::from_iter(files.into_iter().map(|file| file.recovery_key)));
-        let charters = old.then(&library, Charter { root: root.public(), recovery: next }, &signers);
-        (tenant.charters, tenant.key) = (charters.map_err(|error| BadInput(error.to_string()))?, Some(root));
+        let root = SigningKey::generate();
+        tenant.charters = then(&old, Charter { root: root.public(), after, recovery: next })?;
+        tenant.key = Some(root);
         Ok((tenant, new_keys))
     }
 

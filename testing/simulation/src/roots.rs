@@ -1,0 +1,296 @@
+//! The tenant replaces its root key, which a thief may have been using.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use lanternfold_client::{Client, Error, Options, Profile};
+use lanternfold_history::Outcome;
+use lanternfold_librarian::{Recovered, recover_register};
+use lanternfold_net::gather::newest_held;
+use lanternfold_protocol::catalog::{Commit, Head, Manifest, SnapshotId};
+use lanternfold_protocol::messages::{OfferRoster, Publish, Stage};
+use lanternfold_protocol::trust::encoding::encode;
+use lanternfold_protocol::trust::{Charters, Credential, Digest, Endorsement, Role, Roster, Signed, SigningKey};
+use lanternfold_protocol::{Membership, Network, Peer};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::faults::{Faults, MachineFault, inject, publish, restore};
+use crate::library::Library;
+use crate::machine::Machine;
+use crate::network::Dialer;
+use crate::register::Remote;
+use crate::regressions::holds;
+use crate::report::{self, Report};
+use crate::run::run;
+use crate::shape::Shape;
+use crate::{dice, ending};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// As `tenant replace-root` does it, and like its operator repeats a step that falls short.
+async fn replace_root(library: &Arc<Library>, is_stolen: bool) {
+    report::count("root keys replaced");
+    let mut roster = library.appoint_a_new_root();
+    if is_stolen {
+        roster.shares.iter_mut().for_each(|share| share.keys_since = roster.version);
+    }
+    publish(library, roster).await;
+    endorse(library).await;
+}
+
+async fn endorse(library: &Arc<Library>) {
+    let (profile, network) = library.network_of(Role::Admin);
+    loop {
+        let roster = library.roster();
+        let signed = Signed::new(&*roster, &library.root());
+        let tenant = Membership::new(profile.library, signed, network.clone(), |_| Ok(())).expect("a valid roster");
+        let held = newest_held(&tenant.members()).await;
+        sleep(dice::millis(0..=300)).await;
+        if let Some(held) = held.filter(|_| library.roster().version == roster.version) {
+            return publish(library, Roster::clone(&roster).endorsing(library.endorse(held), roster.version + 1)).await;
+        }
+        sleep(SECOND / 2).await;
+    }
+}
+
+/// The usual load and faults, while the tenant loses its key once or twice. That excuses nothing.
+pub fn with_lost_keys(seed: u64) -> Report {
+    run(seed, Shape::draw, async |load| {
+        let (library, end) = (&load.library, Instant::now() + dice::millis(12_000..=20_000));
+        let lose_keys = async {
+            for _ in 0..dice::within(1..=2) {
+                sleep(dice::millis(500..=6000)).await;
+                replace_root(library, false).await;
+            }
+        };
+        tokio::join!(biased; load.run(end), Faults::run(library.clone(), end), lose_keys);
+        ending::heal(load).await;
+    })
+}
+
+/// A thief reaches some nodes or all, and a device. Others are away throughout. Nodes lose power before and during the
+/// change of key. Afterwards the tenant follows the guide, and nobody helps any node or device.
+pub fn with_a_thief(seed: u64) -> Report {
+    let shape = || Shape { replicas: 1, ..Shape::draw() };
+    run(seed, shape, async |load| {
+        let (library, name) = (&load.library, load.name(0));
+        sleep(SECOND).await;
+        if dice::one_in(3) {
+            replace_root(library, false).await;
+        }
+        load.write(&load.person(Role::Writer), name.clone(), true).await;
+        let (absent, captive) = (Device::new(library), Device::new(library));
+        for device in [&absent, &captive] {
+            device.open(library).get(&name).await.expect("the library is up");
+        }
+
+        let thief = Thief::new(library);
+        let silent = library.shape.scheme.silent;
+        let mut away: Vec<_> =
+            library.cells().into_iter().flat_map(|cell| dice::some(dice::below(silent + 1), cell)).collect();
+        away.extend(library.nodes().into_iter().filter(|node| node.role != Role::Server && dice::one_in(4)));
+        away.iter().for_each(|machine| inject(library, machine, MachineFault::PowerLoss));
+        let nodes = library.nodes();
+        let reached = dice::some(dice::pick(&[nodes.len(), dice::within(1..=nodes.len())]), nodes);
+        let roster = thief.take_over(library, &reached).await;
+        captive.store(&roster);
+        if timeout(30 * SECOND, captive.open(library).get(&name)).await.is_ok_and(|read| read.is_ok()) {
+            report::count("devices served under a thief's roster");
+        }
+
+        let restart_some = async || {
+            let is_here = |machine: &Arc<Machine>| away.iter().all(|other| other.name != machine.name);
+            for machine in dice::some(dice::below(5), library.nodes().into_iter().filter(is_here)) {
+                sleep(dice::millis(0..=400)).await;
+                inject(library, &machine, MachineFault::PowerLoss);
+                restore(library, &machine);
+            }
+        };
+        restart_some().await;
+        // The tenant misses one, which the thief has left with nobody to ask.
+        let missed = dice::pick(&reached);
+        let is_missed = missed.role != Role::Server || away.is_empty();
+        is_missed.then(|| inject(library, &missed, MachineFault::PowerLoss));
+        let replaced =
+            timeout(60 * SECOND, async { tokio::join!(biased; replace_root(library, true), restart_some()) }).await;
+        replaced.expect("the tenant gets its library back");
+        library.nodes().iter().for_each(|machine| restore(library, machine));
+
+        // A node asks the servers that it was given at one turn in seven, and a turn may wait for a dead link.
+        sleep(60 * SECOND).await;
+        recover_the_register(library).await;
+        sleep(2 * SECOND).await;
+        ending::heal(load).await;
+        let newest = library.truth.lock().newest().number;
+        for (device, who) in [(&absent, "was away"), (&captive, "the thief reached")] {
+            let read = device.open(library).get(&name).await;
+            if !read.as_ref().is_ok_and(|read| read.snapshot >= newest) {
+                report::violation(format!("Root: a device that {who} got {:?}", read.map(|read| read.snapshot)));
+            }
+        }
+        thief.check_that_it_is_out(library, roster).await;
+    })
+}
+
+/// The guide's last step. It does nothing unless the thief had the librarians commit to its own servers.
+async fn recover_the_register(library: &Arc<Library>) {
+    let ((profile, network), roster) = (library.network_of(Role::Admin), library.roster());
+    let tenant = Membership::new(profile.library, Signed::new(&*roster, &library.root()), network, |_| Ok(()));
+    let process = library.machine("librarian-0").process().expect("it runs");
+    let register = Remote { library: library.clone(), process };
+    let Recovered { was, is, .. } =
+        recover_register(&tenant.expect("a valid roster"), &register).await.expect("all are up");
+    if was.is_some_and(|was| was.number > is.number) {
+        report::count("registers lowered");
+        library.truth.lock().note_lowered(is);
+    }
+}
+
+/// A reader that keeps its state, and starts anew for each retrieval as the command does.
+struct Device {
+    profile: Profile,
+    network: Arc<dyn Network>,
+    state: tempfile::TempDir,
+    direct: bool,
+}
+
+impl Device {
+    fn new(library: &Arc<Library>) -> Self {
+        let (profile, network) = library.network_of(Role::Reader);
+        Self { profile, network, state: tempfile::tempdir().expect("there is room"), direct: dice::one_in(2) }
+    }
+
+    fn open(&self, library: &Library) -> Client {
+        let options = Options { state: Some(self.state.path().into()), direct: self.direct, ..Options::default() };
+        library.open(&self.profile, options, self.network.clone())
+    }
+
+    fn store(&self, roster: &Signed<Roster>) {
+        let file = Path::new(&format!("{:.16}", self.profile.library)).join("roster");
+        std::fs::write(self.state.path().join(file), encode(roster)).expect("the device has a folder");
+    }
+}
+
+struct Thief {
+    root: SigningKey,
+    roster: Roster,
+    /// With a credential that it issued to itself.
+    profile: Profile,
+    network: Arc<dyn Network>,
+}
+
+impl Thief {
+    fn new(library: &Arc<Library>) -> Self {
+        let (root, roster, (usual, _)) = (library.root(), library.roster(), library.network_of(Role::Admin));
+        let machine = library.add_machine("thief".into(), Role::Admin);
+        let credential = usual.credential.open(&usual.library).expect("it was just issued");
+        let credential = Signed::new(&Credential { key: machine.key.public(), ..credential }, &root);
+        let dialer = Dialer { library: library.clone(), process: machine.boot(), credential: Some(credential.clone()) };
+        let profile = Profile { secret_key: machine.key.clone(), credential, ..usual };
+        Self { root, roster: Roster::clone(&roster), profile, network: Arc::new(dialer) }
+    }
+
+    /// Appoints a librarian of its own, has a head stored that nothing will overtake, and then perhaps does worse.
+    /// Returns its last roster, which has the highest version that the key can sign.
+    async fn take_over(&self, library: &Arc<Library>, reached: &[Arc<Machine>]) -> Signed<Roster> {
+        let librarian = library.add_machine("thief's librarian".into(), Role::Librarian);
+        let last = (self.roster.charters.era() + 1) * Charters::VERSIONS - 1;
+        let mut roster = Roster { version: last - 1, librarians: vec![librarian.node()], ..self.roster.clone() };
+        self.offer(&Signed::new(&roster, &self.root), reached).await;
+
+        let id = SnapshotId { number: 1 << 60, manifest: Digest::default() };
+        let forged = Head::sign_for(&self.profile.library, id, last, dice::pick(&[&librarian.key, &self.root]));
+        if dice::one_in(2) {
+            report::count("forged heads");
+            let dialer = Arc::new(Dialer { library: library.clone(), process: librarian.boot(), credential: None });
+            let publish = async |machine: &Arc<Machine>| {
+                let server = Peer::new(machine.node(), dialer.clone());
+                _ = timeout(SECOND, server.call(Publish { head: forged, is_settled: true })).await;
+            };
+            join_all(reached.iter().map(publish)).await;
+        }
+
+        roster.version = last;
+        let mut copies = Vec::new();
+        match dice::below(4) {
+            0 => roster.revoked.extend(self.roster.nodes().map(|(_, node)| node.key)),
+            1 => roster.endorsement = Some(Endorsement { since: last, head: forged }),
+            2 => {
+                report::count("rosters of a thief's own servers");
+                roster.relays.clear();
+                roster.librarians.extend(self.roster.librarians.clone());
+                for cell in &mut roster.cells {
+                    let own = library.new_cell(1000 + cell.id as usize, cell.slice, 1).servers;
+                    copies.extend(library.machines_of(&own).into_iter().zip(library.machines_of(&cell.servers)));
+                    cell.servers = own;
+                }
+            }
+            _ => {}
+        }
+        let signed = Signed::new(&roster, &self.root);
+        for (copy, original) in copies {
+            copy.drive.replace(original.drive.files());
+            library.give(&copy, &signed);
+        }
+        self.offer(&signed, reached).await;
+        sleep(dice::millis(0..=3000)).await;
+        signed
+    }
+
+    async fn offer(&self, roster: &Signed<Roster>, nodes: &[Arc<Machine>]) -> Vec<u64> {
+        let offer = async |machine: &Arc<Machine>| {
+            let node = Peer::new(machine.node(), self.network.clone());
+            timeout(SECOND, node.call(OfferRoster(roster.clone()))).await.ok()?.ok()
+        };
+        join_all(nodes.iter().map(offer)).await.into_iter().flatten().collect()
+    }
+
+    async fn check_that_it_is_out(&self, library: &Arc<Library>, roster: Signed<Roster>) {
+        let admitted = self.offer(&roster, &library.nodes()).await.len();
+        let read = library.open(&self.profile, Options::default(), self.network.clone()).fetch_catalog().await;
+        if admitted > 0 || !matches!(read, Err(Error::NotAuthorised(_))) {
+            report::violation(format!("Root: {admitted} nodes let the thief in, and its reader got {:?}", read.err()));
+        }
+    }
+}
+
+/// No librarian follows a manifest until it has the roster that the manifest names.
+#[test]
+fn writes_go_on_after_a_stolen_librarian_has_committed_under_a_roster_that_never_comes() {
+    holds(Shape::small(), async |load| {
+        let (library, thief) = (&load.library, load.library.machine("librarian-0"));
+        inject(library, &thief, MachineFault::Kill);
+        let parent = library.truth.lock().newest();
+        let manifest = Manifest::new(Commit {
+            number: parent.number + 1,
+            parent: parent.id().manifest,
+            roster: 1 << 60,
+            checkpoint: parent.checkpoint,
+            stripe_count: parent.stripe_count,
+            ..Commit::default()
+        });
+        let (profile, _) = library.network_of(Role::Reader);
+        let head = Head::sign_for(&profile.library, manifest.id(), 1, &thief.key);
+        for server in library.cells().concat() {
+            let server = server.state.lock().service.clone().expect("it runs");
+            let stage = Stage { manifest: manifest.bytes().clone(), pieces: Vec::new() };
+            server.clone().handle(stage.into()).await.expect("a librarian may stage");
+            server.handle(Publish { head, is_settled: true }.into()).await.expect("and publish");
+        }
+        library.truth.lock().note_staged(manifest.bytes().clone());
+        library.truth.lock().note_swapped(manifest.id());
+        library.register.lock().value = Some(manifest.id());
+        let writer = load.person(Role::Writer);
+        assert!(writer.client.delete(load.name(1)).await.is_err());
+
+        let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
+        roster.revoked.insert(thief.key.public());
+        publish(library, roster).await;
+        endorse(library).await;
+        sleep(SECOND).await;
+        assert!(matches!(load.write(&writer, load.name(0), true).await, Outcome::Acknowledged { .. }));
+        assert!(matches!(load.get(&writer, load.name(0)).await, Outcome::Read { .. }));
+    });
+}
