@@ -47,5 +47,5 @@ go on for 2 shares. Beyond that the retrieval is refused, pins again and seals a
 
 ## What failed
 
-- A reader without a relay did not wait for the key of a server whose last connection had failed. That is just how a restarted server looks. It also did not ask again after a reset. Three older stories of the simulation caught the two.
+- A reader without a relay did not wait for the key of a server whose last connection had failed. That is just how a restarted server looks. It also did not ask again after a reset, and so reported an outage where there was none. Three older stories of the simulation and one seed caught these.
 - Keys first aged once a second. A process that had been paused would then have handed a sibling an old key as a young one. They now age at every use.

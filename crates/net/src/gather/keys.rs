@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::gather::outage::lost;
-use crate::gather::quorum::{TICK, any_of};
+use crate::gather::quorum::{RETRY_PAUSE, TICK, any_of};
 
 /// How long one server of a share has to itself before the next is asked too.
 const SERVER_PATIENCE: Duration = Duration::from_millis(200);
@@ -24,25 +24,27 @@ const SERVER_PATIENCE: Duration = Duration::from_millis(200);
 pub async fn learn_keys(members: &Members, cells: &[usize], keys: &Mutex<SealingKeys>) -> Result<(), Refusal> {
     let (scheme, started) = (members.roster.scheme, Instant::now());
     let servers = |share: usize| cells.iter().map(move |&cell| &members.cells[cell][share]);
-    let learn = |share: usize| async move {
+    let learn = |share: usize, pause| async move {
+        sleep(pause).await;
         let ask = async |server: &Peer| {
             let offer = server.call(GetStatus).await?.sealing_key.ok_or(Refusal::Behind)?;
             Ok(keys.lock().take(members, share, offer)?)
         };
-        loop {
-            match any_of(servers(share).collect::<Vec<_>>(), SERVER_PATIENCE, &ask).await {
-                Err(Refusal::Broken) => sleep(TICK).await,
-                outcome => break (share, outcome.is_ok()),
-            }
-        }
+        (share, any_of(servers(share).collect::<Vec<_>>(), SERVER_PATIENCE, &ask).await)
     };
     let mut awaited: BTreeSet<usize> = (0..scheme.servers).collect();
-    let mut calls: FuturesUnordered<_> = (0..scheme.servers).map(learn).collect();
+    let mut calls: FuturesUnordered<_> = (0..scheme.servers).map(|share| learn(share, Duration::ZERO)).collect();
     let (mut learnt, mut until) = (0, None);
-    while !awaited.is_empty() {
-        if let Ok(Some((share, is_learnt))) = timeout(TICK, calls.next()).await {
-            awaited.remove(&share);
-            learnt += usize::from(is_learnt);
+    while !calls.is_empty() {
+        if let Ok(Some((share, outcome))) = timeout(TICK, calls.next()).await {
+            // Only a call shows that a server is back. One that is not called again would soon count as lost.
+            if let Err(Refusal::Broken | Refusal::Unreachable) = outcome {
+                calls.push(learn(share, RETRY_PAUSE));
+            }
+            if outcome != Err(Refusal::Broken) {
+                awaited.remove(&share);
+            }
+            learnt += usize::from(outcome.is_ok());
         }
         if learnt < scheme.fewest_answers() {
             lost(members, cells, started).map_or(Ok(()), Err)?;
