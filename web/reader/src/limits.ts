@@ -23,6 +23,8 @@ export const NEWS_PAUSE_MS = 500;
 // A reader sends a query beside its pin only this long after an earlier pin. So this is how long a relay can keep it
 // from hearing of a roster that replaces stolen keys.
 export const PIN_LIFETIME_MS = 300_000;
+// A reader makes its prepared queries anew after this long.
+export const PREPARED_LIFETIME_MS = 3_000_000;
 // A writer begins no new try after this long, unless an earlier one may have been applied.
 export const WRITER_PATIENCE_MS = 2000;
 // How long a writer waits for a librarian's status. Once one has turned the write down, this counts from its start.

@@ -8,7 +8,13 @@
 
 import { type Manifest, openChain } from "../catalog/manifest.ts";
 import type { Need, PreparedSet } from "../handover.ts";
-import { LONGEST_BACK_OFF, NEWS_PAUSE_MS, PIN_LIFETIME_MS, READER_DEADLINE_MS } from "../limits.ts";
+import {
+  LONGEST_BACK_OFF,
+  NEWS_PAUSE_MS,
+  PIN_LIFETIME_MS,
+  PREPARED_LIFETIME_MS,
+  READER_DEADLINE_MS,
+} from "../limits.ts";
 import { type Bytes, check, equal, Malformed } from "../protocol/bytes.ts";
 import { SealingKeys } from "../protocol/keys.ts";
 import { GetNews, type Head, Prepare } from "../protocol/messages.ts";
@@ -20,8 +26,6 @@ import type { Membership } from "./membership.ts";
 import type { Relays } from "./relays.ts";
 import { now, roughly, scoped, sleep, unlessRefused } from "./waiting.ts";
 
-/** A key that was still offered at the last pin outlasts a set that is sealed to it by this much. */
-const PREPARED_LIFETIME_MS = 3_000_000;
 const LONGEST_UNANSWERED_MS = 1500;
 /** A relay that refuses or loses every set must not be able to keep us uploading. */
 const BETWEEN_PARKINGS_MS = 5000;
