@@ -385,7 +385,7 @@ impl Ask {
 
     /// No sealed query is longer, however large the library grows.
     pub fn most_sealed_bytes(scheme: &Scheme) -> usize {
-        (scheme.query_bytes(MAX_STRIPES as usize) + 1216).min(8 << 20)
+        (scheme.query_bytes(MAX_STRIPES as usize) + 128).min(8 << 20)
     }
 
     /// Nor is any aim.

@@ -12,7 +12,7 @@ use lanternfold_protocol::catalog::{Manifest, Piece, SnapshotId};
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::queries::Span;
 use lanternfold_protocol::timing::{READER_DEADLINE, RELAY_ROUND};
-use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::trust::{Digest, SealingKey};
 use lanternfold_protocol::{Account, Peer, Refusal, Service, offload};
 use lanternfold_scheme::Query;
 use tokio::time::Instant;
@@ -155,7 +155,7 @@ impl Server {
             return Err(Refusal::Invalid(format!("no sum is wider than the {} lanes", self.scheme.lanes)));
         }
         let (prepared, mask) = {
-            let key = self.ring().secret_of(&ask.sealed).ok_or(Refusal::UnknownKey)?;
+            let key = self.ring().secret_of(&SealingKey::named_in(&ask.sealed)).ok_or(Refusal::UnknownKey)?;
             ask.open(&self.members().library, self.share, &key)?
         };
         // Once enough servers have answered from a snapshot, no later pin may fall below it.

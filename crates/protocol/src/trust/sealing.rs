@@ -6,30 +6,29 @@ use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::cipher::{AES_128, EncryptingKey, EncryptionContext, UnboundCipherKey};
 use aws_lc_rs::hmac;
 use bytes::Bytes;
-use hpke::aead::AesGcm128;
-use hpke::kdf::HkdfSha256;
-use hpke::kem::XWing;
-use hpke::{Deserializable, Kem, OpModeR, OpModeS, Serializable};
+use curve25519_dalek::MontgomeryPoint;
 use lanternfold_scheme::Query;
+use rustls::crypto::aws_lc_rs::hpke::DH_KEM_X25519_HKDF_SHA256_AES_128 as HPKE;
+use rustls::crypto::hpke::{EncapsulatedSecret, Hpke, HpkePrivateKey, HpkePublicKey};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::trust::encoding::Malformed;
+use crate::trust::encoding::{Malformed, hexadecimal, shown_as_hexadecimal};
 use crate::trust::{Digest, KeyTag};
 
 const FOR_A_QUERY: &[u8] = b"lanternfold query 3";
 const FOR_A_KEY: &[u8] = b"lanternfold opening key 1";
 
-/// A share's public key, for the hybrid of X25519 and ML-KEM-768. It has 1,216 bytes, of which the first 32 name it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct SealingKey([[[u8; 32]; 19]; 2]);
+/// A share's public X25519 key.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SealingKey(#[serde(with = "hexadecimal")] [u8; 32]);
 
-const ENCAPSULATED_BYTES: usize = 1120;
+shown_as_hexadecimal!(SealingKey);
 
-/// A share's secret key. It cannot be cloned or stored, and dropping it erases it.
+/// A share's secret X25519 key. It cannot be cloned or stored, and dropping it erases it.
 pub struct OpeningKey {
     public: SealingKey,
-    secret: <XWing as Kem>::PrivateKey,
+    secret: HpkePrivateKey,
 }
 
 /// A secret that travels inside one sealed query. With the query's aim, it gives the [`Mask`].
@@ -43,16 +42,16 @@ pub type MaskNonce = [u8; 12];
 
 impl SealingKey {
     /// Stands for a key that is not known. Nothing can be sealed to it.
-    pub const NONE: Self = Self([[[0; 32]; 19]; 2]);
+    pub const NONE: Self = Self([0; 32]);
 
-    /// Whether a query says that it is sealed to this key.
-    pub fn is_named_in(&self, sealed: &[u8]) -> bool {
-        sealed.starts_with(&self.0[0][0])
+    /// The key that a query says it is sealed to.
+    pub fn named_in(sealed: &[u8]) -> Self {
+        sealed.first_chunk().map_or(Self::NONE, |&key| Self(key))
     }
 
     /// Its first bytes.
     pub fn tag(&self) -> KeyTag {
-        *self.0[0][0].first_chunk().expect("a tag is shorter than a key")
+        *self.0.first_chunk().expect("a tag is shorter than a key")
     }
 
     /// Seals `query` so that it opens only with the same `context`. For a key of low order the result is empty: that
@@ -65,30 +64,25 @@ impl SealingKey {
 
     /// Seals a secret key for another server. TLS would hide it too, but would leave copies in buffers that nobody erases.
     pub fn wrap(&self, secret: &OpeningKey) -> Bytes {
-        self.encrypt(FOR_A_KEY, &secret.secret.to_bytes())
+        self.encrypt(FOR_A_KEY, secret.secret.secret_bytes())
     }
 
     fn encrypt(&self, info: &[u8], plain: &[u8]) -> Bytes {
-        let seal = |key| hpke::single_shot_seal::<AesGcm128, HkdfSha256, XWing>(&OpModeS::Base, &key, info, plain, b"");
-        let sealed = Deserializable::from_bytes(self.0.as_flattened().as_flattened()).and_then(seal);
-        let sealed = sealed.ok().filter(|_| *self != Self::NONE);
-        sealed.map_or(Bytes::new(), |(sender, sealed)| [&self.0[0][0][..], &sender.to_bytes(), &sealed].concat().into())
+        let sealed = HPKE.seal(info, b"", plain, &HpkePublicKey(self.0.into()));
+        sealed.map_or(Bytes::new(), |(sender, sealed)| [&self.0[..], &sender.0, &sealed].concat().into())
     }
 }
 
 impl OpeningKey {
-    /// A new random key.
+    /// A new random key. It is not drawn from `rand`, whose generator's state gives away what it has lately drawn.
     pub fn generate() -> Self {
-        let mut seed = Zeroizing::new([0; 32]);
-        aws_lc_rs::rand::fill(&mut *seed).expect("the system has randomness");
-        Self::from_seed(&seed)
+        let (public, secret) = HPKE.generate_key_pair().expect("the system has randomness");
+        Self { public: SealingKey::named_in(&public.0), secret }
     }
 
     /// The key that follows from these secret bytes.
     pub fn from_seed(seed: &[u8; 32]) -> Self {
-        let (secret, mut public) = (Deserializable::from_bytes(seed).expect("32 bytes are a seed"), SealingKey::NONE);
-        XWing::sk_to_pk(&secret).write_exact(public.0.as_flattened_mut().as_flattened_mut());
-        Self { public, secret }
+        Self { public: SealingKey(MontgomeryPoint::mul_base_clamped(*seed).0), secret: seed.to_vec().into() }
     }
 
     /// The key that queries are sealed to.
@@ -109,11 +103,9 @@ impl OpeningKey {
     }
 
     fn decrypt(&self, info: &[u8], sealed: &[u8]) -> Result<Zeroizing<Vec<u8>>, Malformed> {
-        let sealed = sealed.strip_prefix(&self.public.0[0][0]).ok_or(Malformed)?;
-        let (sender, sealed) = sealed.split_at_checked(ENCAPSULATED_BYTES).ok_or(Malformed)?;
-        let (sender, key) = (Deserializable::from_bytes(sender).map_err(|_| Malformed)?, &self.secret);
-        let plain =
-            hpke::single_shot_open::<AesGcm128, HkdfSha256, XWing>(&OpModeR::Base, key, &sender, info, sealed, b"");
+        let sealed = sealed.strip_prefix(&self.public.0).ok_or(Malformed)?;
+        let (sender, sealed) = sealed.split_at_checked(32).ok_or(Malformed)?;
+        let plain = HPKE.open(&EncapsulatedSecret(sender.into()), info, b"", sealed, &self.secret);
         plain.map(Zeroizing::new).map_err(|_| Malformed)
     }
 }
@@ -176,6 +168,12 @@ mod tests {
         let key = OpeningKey::generate().public();
         let [one, other] = [b"0", b"0"].map(|share| key.seal(share, &vec![0; 16].into()).0);
         assert!(one[32..64] != other[32..64] && one[80..96] != other[80..96]);
+    }
+
+    #[test]
+    fn a_key_of_low_order_agrees_on_nothing() {
+        let low: SealingKey = "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800".parse().unwrap();
+        assert!([low, SealingKey([0; 32])].iter().all(|key| key.seal(b"", &vec![0].into()).0.is_empty()));
     }
 
     #[test]

@@ -102,8 +102,7 @@ impl Relay {
         claim: Claim<AccountId>,
     ) -> Result<Vec<Gathered>, Refusal> {
         let (head, span) = (queries.head, queries.span);
-        // A query names its key, but no longer has all of it.
-        let keys = self.own_keys();
+        let keys: Keys = queries.sealed.iter().map(|sealed| SealingKey::named_in(sealed)).collect();
         let (timing, twin_goes_first) = self.probes.pace.lock().note_reader(&head, span);
         let twin = match twin_goes_first.filter(|_| !self.is_personal) {
             Some(_) => {

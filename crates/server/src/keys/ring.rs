@@ -53,8 +53,8 @@ impl Ring {
         self.keys.iter().map(|key| key.age).max().unwrap_or_default()
     }
 
-    pub fn secret_of(&self, sealed: &[u8]) -> Option<Arc<OpeningKey>> {
-        Some(self.keys.iter().find(|key| key.issue.key.is_named_in(sealed))?.secret.clone())
+    pub fn secret_of(&self, public: &SealingKey) -> Option<Arc<OpeningKey>> {
+        Some(self.find(public)?.secret.clone())
     }
 
     /// Erases the keys whose time is then up.

@@ -2,8 +2,7 @@
 
 import { hmac } from "@noble/hashes/hmac.js";
 import { sha256 } from "@noble/hashes/sha2.js";
-import { AEAD_AES_128_GCM, CipherSuite, KDF_HKDF_SHA256 } from "hpke";
-import { KEM_MLKEM768_X25519 } from "@panva/hpke-noble";
+import { AEAD_AES_128_GCM, CipherSuite, KDF_HKDF_SHA256, KEM_DHKEM_X25519_HKDF_SHA256 } from "hpke";
 import { type Bytes, concat, u32, utf8 } from "../protocol/bytes.ts";
 import { type Fold, SnapshotId, Span } from "../protocol/messages.ts";
 import { encode, type Of, uint } from "../protocol/postcard.ts";
@@ -12,14 +11,14 @@ import { answerBytes, interference, type Scheme } from "../scheme/settings.ts";
 
 export const SEED_BYTES = 16;
 
-export const SUITE = new CipherSuite(KEM_MLKEM768_X25519, KDF_HKDF_SHA256, AEAD_AES_128_GCM);
+export const SUITE = new CipherSuite<CryptoKey>(KEM_DHKEM_X25519_HKDF_SHA256, KDF_HKDF_SHA256, AEAD_AES_128_GCM);
 
 /** Seals one share's prepared query, with the seed of its answers' masks. None of the work involves the name. */
 export async function seal(library: Bytes, share: number, key: Bytes, seed: Bytes, query: Bytes, suite = SUITE) {
   const info = concat([utf8("lanternfold query 3"), library, encode(uint, share)]);
   try {
     const sealed = await suite.Seal(await suite.DeserializePublicKey(key), concat([seed, query]), { info });
-    return concat([key.subarray(0, 32), sealed.encapsulatedSecret, sealed.ciphertext]);
+    return concat([key, sealed.encapsulatedSecret, sealed.ciphertext]);
   } catch {
     // Nothing can be sealed to a key of low order. That share counts as silent, and the others are still asked.
     return new Uint8Array();
