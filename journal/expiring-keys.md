@@ -49,3 +49,32 @@ go on for 2 shares. Beyond that the retrieval is refused, pins again and seals a
 
 - A reader without a relay did not wait for the key of a server whose last connection had failed. That is just how a restarted server looks. It also did not ask again after a reset, and so reported an outage where there was none. Three older stories of the simulation and one seed caught these.
 - Keys first aged once a second. A process that had been paused would then have handed a sibling an old key as a young one. They now age at every use.
+
+## A hybrid of X25519 and ML-KEM
+
+It was to be taken if it added nothing to the wait after the click. We built it in both readers, with HPKE's MLKEM768-X25519 (X-Wing) from the crate `hpke` and from `@panva/hpke-noble`.
+It is the commit "Seal to a hybrid of X25519 and ML-KEM-768, to measure it", HYBRID, which the next one reverts.
+
+Measured with [`bench/sealing`](../bench/sealing) ([raw figures](../bench/results/sealing.csv)) on 868ccd0 and on the hybrid built over it. The library had 400,000 documents of 100 bytes, so its queries had their full size and its
+replies did not. It was one busy 32-core machine and the development profile, so times are the least of their runs. The line had 25/3 Mbit/s and a round trip of 30 ms.
+
+| | X25519 | Hybrid |
+| --- | --- | --- |
+| A prepared set, of which a relay may keep 200 KB for a device | 66 KB | 110 KB |
+| The 40 keys, which a command fetches at every start | 4.3 KB | 51 KB |
+| A server opens one query | 0.034 ms | 0.121 ms |
+| Sealing a set in Rust | 1.2 ms | 4.1 ms |
+| Sealing a set in Chromium | 13 ms | 44 ms |
+| Sealing a set in Node 20 | 28 ms | 137 ms |
+| `get` from a cold start | 384 ms | 678 ms |
+| `get --long=4` | 999 ms | 1,649 ms |
+| `get --long=16` | 3,425 ms | 5,409 ms |
+
+**We kept X25519.** For an open reader whose set is waiting at the relay, the hybrid is as good as free: the same aim goes up, and the servers take 0.09 ms longer (calculated; we did not time that click).
+But every other set is sealed and uploaded after the click: a command's, a second try's, a search's four, and all but one of a long retrieval's. Each is 44 KB longer, which is 116 ms at 3 Mbit/s.
+Faster code would not change that. Neither would ML-KEM-512, which would still add 82 ms (calculated).
+
+We did not build the hybrid for waiting sets alone. A relay is the one party that can record sealed queries, and it could refuse every such set and so be sent the weaker kind. It would still protect
+readers from a relay that only logs, and a tenant who fears a quantum computer may think that worth two kinds of key. Reusing one key agreement for an hour of queries would be cheap, but would let servers link a reader's queries.
+
+**Our wrong guess** was that the reader's sealing time would decide it. In Chromium that grew by 31 ms, and the upload by nearly four times as much.
