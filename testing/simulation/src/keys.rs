@@ -160,6 +160,9 @@ fn slices_and_replicas_change_keys_together_and_no_retrieval_notices() {
         for _ in 0..300 {
             assert_reads(load, &reader).await;
             sleep(SECOND / 10).await;
+            let siblings: Vec<_> = library.cells().iter().map(|cell| cell[9].clone()).collect();
+            let is_with_all = |key| siblings.iter().all(|sibling| keys_of(sibling).contains(&key));
+            assert!(siblings.iter().all(|sibling| is_with_all(offer_of(sibling).issue.key)));
         }
         assert_eq!(*tries.lock(), 300);
         assert!(!keys_of(&library.cells()[5][9]).contains(&first.issue.key));
