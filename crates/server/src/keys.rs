@@ -13,9 +13,9 @@ use std::time::{Duration, SystemTime};
 use lanternfold_net::gather::newest_head;
 use lanternfold_net::gather::quorum::{NO_LIMIT, first_of};
 use lanternfold_protocol::messages::GetOpeningKeys;
-use lanternfold_protocol::timing::{KEY_PERIOD, LINK_PATIENCE};
+use lanternfold_protocol::timing::{BEAT, KEY_PERIOD, LINK_PATIENCE};
 use lanternfold_protocol::trust::{KeyOffer, OpeningKey, Roster, SealingKey};
-use lanternfold_protocol::{Members, Peer, Refusal};
+use lanternfold_protocol::{Health, Members, Peer, Refusal};
 use parking_lot::{MappedMutexGuard, MutexGuard};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -120,8 +120,18 @@ impl Server {
         let request = GetOpeningKeys { held: self.held_keys(), wrap_to: wrapper.public(), roster };
         let ask = |at: usize| siblings[order[at]].call(request.clone());
         let is_late = |at: usize, waited| waited > LINK_PATIENCE / 4 || siblings[order[at]].health().is_doubtful();
-        let replies = timeout(LINK_PATIENCE, first_of(order.len(), 1, NO_LIMIT, is_late, ask)).await;
-        let keys = replies.map_err(|_| Refusal::TimedOut)??.remove(0);
+        // Our own key may be due, so siblings that are silent are not waited for until they are lost.
+        let all_are_silent = async {
+            sleep(Health::DOUBTFUL_AFTER).await;
+            while !order.iter().all(|&at| siblings[at].health().is_doubtful()) && asked.elapsed() < LINK_PATIENCE {
+                sleep(BEAT).await;
+            }
+        };
+        let keys = tokio::select! {
+            biased;
+            replies = first_of(order.len(), 1, NO_LIMIT, is_late, ask) => replies?.remove(0),
+            () = all_are_silent => return Err(Refusal::TimedOut),
+        };
         self.ring().follow(keys, &wrapper, roster, asked.elapsed());
         Ok(())
     }

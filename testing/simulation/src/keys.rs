@@ -185,6 +185,18 @@ fn a_server_with_siblings_loses_no_key_in_a_restart_and_they_carry_on_without_it
 }
 
 #[test]
+fn a_server_whose_sibling_is_paused_is_never_without_a_key() {
+    holds(Shape { replicas: 2, key_period: 6 * SECOND, ..Shape::small() }, async |load| {
+        let [first, second] = [0, 1].map(|cell| load.library.cells()[cell][4].clone());
+        inject(&load.library, &first, MachineFault::Pause);
+        for _ in 0..200 {
+            offer_of(&second);
+            sleep(SECOND / 10).await;
+        }
+    });
+}
+
+#[test]
 fn a_clock_that_is_set_back_or_stands_still_keeps_no_key_and_a_suspended_machine_erases_on_waking() {
     holds(Shape { relays: 1, key_period: 4 * SECOND, ..Shape::small() }, async |load| {
         let [stopped, suspended] = [0, 1].map(|share| load.library.cells()[0][share].clone());
