@@ -175,3 +175,25 @@ fn servers_that_are_still_loading_are_an_outage_and_no_overload() {
         });
     }
 }
+
+/// Once waits pass the time at which readers try a second relay, those tries must not keep the queue standing.
+#[test]
+fn near_the_capacity_with_six_paused_a_backlog_is_worked_off() {
+    holds_once(real_code(100, 8), async |load| {
+        let (library, servers) = (&load.library, load.library.cells().concat());
+        let reader = |home| library.client(Role::Reader, Options { home, ..Options::default() });
+        let readers: Vec<_> = (0..56).map(reader).collect();
+        for reader in &readers {
+            reader.get(&load.name(0)).await.unwrap();
+        }
+        servers.iter().for_each(|server| server.state.lock().time_for_a_query = SECOND / 125);
+        servers[..6].iter().for_each(|server| inject(library, server, MachineFault::Pause));
+        // Every server that is left scans every query, and relays add 5 probes a second.
+        let capacity = 120.0;
+
+        let reads = offer(load, &readers, &[(capacity * 0.9, 4), (capacity * 1.8, 2), (capacity * 0.92, 24)]).await;
+        let last = reads.iter().filter(|read| read.ended > 28 * SECOND).map(|read| read.took).max().unwrap();
+        assert_eq!(refused(&reads), 0, "of {}", reads.len());
+        assert!(last < SECOND, "at the end some still waited {last:?}");
+    });
+}

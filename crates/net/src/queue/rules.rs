@@ -5,6 +5,9 @@
 //! - **Who is next:** the first that came, and hedges last. But a line may always take its max-min fair share, even if
 //!   others are above theirs and do not let go. So whoever makes work stall keeps at most a quarter of the
 //!   places from the rest.
+//! - **When a hedge waits although there is a place:** while work takes nearly a round. The first try is then probably
+//!   in another queue before the same servers, and doing both would keep that queue standing. It goes after two rounds
+//!   all the same, in case the first try is lost.
 //! - **Who is turned away:** nobody until the oldest is within half a round of the longest wait. As in CoDel, only a queue
 //!   that stands shows overload. Until it is empty it is then kept to what can be done in [`QUEUE_WAIT`], and the longest line gives
 //!   up its highest ticket. A retrieval has the same ticket at all servers, so they shed the same ones, as in DAGOR.
@@ -23,6 +26,8 @@ use super::Claim;
 /// The spare places that are left when work takes a round or more.
 const LEAST_SPARE: usize = 4;
 
+/// Work that takes this part of a round shows that whatever does it has no room to spare.
+const SATURATED: f64 = 0.8;
 /// The weight of each stay in the averages.
 const WEIGHT: f64 = 1.0 / 16.0;
 
@@ -131,7 +136,7 @@ impl<L: Ord + Copy> Rules<L> {
 
     /// To be called after each arrival and departure, until it has nothing more to say.
     pub fn next_verdict(&mut self, now: Instant) -> Option<(Entry<L>, Verdict)> {
-        let (entry, verdict) = match self.next_to_go() {
+        let (entry, verdict) = match self.next_to_go(now) {
             Some(entry) => (entry, Verdict::GoAhead),
             None => (self.next_to_turn_away(now)?, Verdict::TurnedAway),
         };
@@ -160,7 +165,7 @@ impl<L: Ord + Copy> Rules<L> {
         (self.finishing_in(self.limits.round) + (spare as usize).max(LEAST_SPARE)).min(self.limits.most_places)
     }
 
-    fn next_to_go(&self) -> Option<Entry<L>> {
+    fn next_to_go(&self, now: Instant) -> Option<Entry<L>> {
         let (places, placed) = (self.places(), self.counts().placed);
         // Lines that are smaller than this simply go by arrival, so that the slots of a long document stay together.
         let quarter = places / 4;
@@ -170,7 +175,10 @@ impl<L: Ord + Copy> Rules<L> {
             let overdrawn: usize = large.iter().map(|placed| placed.saturating_sub(fair)).sum();
             placed - overdrawn < places
         };
-        self.lines.values().filter(has_room).filter_map(|line| line.waiting.first()).min().copied()
+        let next = *self.lines.values().filter(has_room).filter_map(|line| line.waiting.first()).min()?;
+        let is_saturated = placed > 0 && self.stay.seconds >= SATURATED * self.limits.round.as_secs_f64();
+        let is_held_back = next.is_hedge && is_saturated && now - next.since < self.limits.round * 2;
+        (!is_held_back).then_some(next)
     }
 
     fn next_to_turn_away(&mut self, now: Instant) -> Option<Entry<L>> {

@@ -192,3 +192,30 @@ async fn a_relay_that_floods_with_low_tickets_delays_only_its_own_readers() {
         assert!(wait.is_some_and(|wait| wait <= Duration::from_millis(510)), "{wait:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn while_work_takes_a_round_a_hedge_waits_for_two_although_there_is_a_place() {
+    for (stay, expected) in [(RELAY_ROUND / 2, Duration::ZERO), (RELAY_ROUND, 2 * RELAY_ROUND)] {
+        let queue = admission();
+        let work = async |begin: u32| {
+            sleep(stay * begin / 2).await;
+            loop {
+                let place = queue.enter(claim(0, 0)).await.unwrap();
+                sleep(stay).await;
+                place.finish();
+            }
+        };
+        let hedge = async {
+            sleep(stay * 40).await;
+            let began = Instant::now();
+            queue.enter(Claim { is_hedge: true, ..claim(1, 0) }).await.unwrap();
+            began.elapsed()
+        };
+        let waited = tokio::select! {
+            waited = hedge => waited,
+            never = work(0) => never,
+            never = work(1) => never,
+        };
+        assert!((expected..=expected + stay / 2).contains(&waited), "{waited:?} where work takes {stay:?}");
+    }
+}
