@@ -31,6 +31,7 @@ If you read only five, read [scheme-and-layout](scheme-and-layout.md), [query-sh
 | --- | --- |
 | [register-and-failover](register-and-failover.md) | How does a commit get one winner, with several librarians and no election? |
 | [replica-writes](replica-writes.md) | How does a write reach many replicas when the librarian sends it only once? |
+| [undoing-writes](undoing-writes.md) | Where can deleted documents and a log be kept, so that no query scans them and no thief can push them out? |
 | [shard-format](shard-format.md) | Why does a server keep a file for each piece, and copy them all into huge pages? |
 | [healing](healing.md) † | How does a server that is late, empty or damaged catch up, and why does its disk not fill? |
 | [roster-and-credentials](roster-and-credentials.md) † | How do 40 operators set up a library, and change it while it runs, without sharing keys? |
