@@ -49,12 +49,14 @@ go on for 2 shares. Beyond that the retrieval is refused, pins again and seals a
 
 - A reader without a relay did not wait for the key of a server whose last connection had failed. That is just how a restarted server looks. It also did not ask again after a reset, and so reported an outage where there was none. Three older stories of the simulation and one seed caught these.
 - Keys first aged once a second. A process that had been paused would then have handed a sibling an old key as a young one. They now age at every use.
-- A server waited 2 s for a paused sibling, twice for each step of a change. With keys of 6 s that left it without one for a while.
+- A server waited 2 s for a paused sibling, twice for each step of a change. With keys of 6 s that left it without one for a while. We found that under load, with
+  [`bench/changing-keys`](../bench/changing-keys): 80 servers in two slices, six of each paused, and 20 retrievals a second. The slowest 1% took 3,918 ms (868ccd0), and 86 ms once it was mended (d04117a), against 95 ms with
+  keys that did not change. None was refused. Those are single runs of 30 to 40 s with 500 documents, on one busy machine ([raw figures](../bench/results/changing-keys.jsonl)).
 
 ## A hybrid of X25519 and ML-KEM
 
 It was to be taken if it added nothing to the wait after the click. We built it in both readers, with HPKE's MLKEM768-X25519 (X-Wing) from the crate `hpke` and from `@panva/hpke-noble`.
-It is the commit "Seal to a hybrid of X25519 and ML-KEM-768, to measure it", which the next one reverts.
+It is commit 07ea03b, which the next one reverts.
 
 Measured with [`bench/sealing`](../bench/sealing) ([raw figures](../bench/results/sealing.csv)) on 868ccd0 and on the hybrid built over it. The library had 400,000 documents of 100 bytes, so its queries had their full size and its
 replies did not. It was one busy 32-core machine and the development profile, so times are the least of their runs. The line had 25/3 Mbit/s and a round trip of 30 ms.
