@@ -132,6 +132,25 @@ test("a quotation is one clean run of words, with the citation, the page, and wh
   await isAtPage(page, 11);
 });
 
+test("a text of nothing but citations, or of countless lines, makes a bounded number of elements", async () => {
+  await library.put("many-citations.txt", `${"1 F. 1, ".repeat(400)}\n`.repeat(250));
+  await library.put("many-lines.txt", "a\n".repeat(400_000));
+  const page = await enter();
+  for (const name of ["many-citations", "many-lines"]) {
+    await until(async () => (await fill(page, "#query", name), (await texts(page, "#result-0")).join().includes(name)));
+    await page.keyboard.press("Enter");
+    await isOpen(page, name);
+    assert.ok((await page.$eval("#sheets", (desk) => desk.querySelectorAll("*").length)) < 6000);
+  }
+});
+
+test("Enter with nothing listed sends nothing, and leads to the search of the text", async () => {
+  const page = await enter();
+  await settled(page);
+  await sendsNothing(() => open(page, "quagga habitat"));
+  assert.equal(await page.evaluate(() => document.activeElement.id), "in-text");
+});
+
 test("a file whose name is only a number is saved under its title", async () => {
   const page = await enter();
   await open(page, "ibarra holt");

@@ -4,17 +4,24 @@ import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
-import { click, fill, launch, linger, open, sees, visit } from "./support/browser.js";
-import { RULINGS, lengthened } from "./support/documents.js";
+import { click, fill, launch, linger, open, sees, signInAs, visit } from "./support/browser.js";
+import { PDF, RULINGS, lengthened, rulingPdf } from "./support/documents.js";
 import { Library } from "./support/library.js";
 import { TestProvider } from "./support/provider.js";
 
 const LONG = "Haddad-v-Quillmarsh-Housing-Commission_2022_No-21-640.pdf";
+const CITES = [
+  "    We have held that a home without heat is not fit to live in. Abara v. Millbrook Housing",
+  "Authority, 331 A. 3d 200, 204 \\(2018\\). See also Vance v. Old Mill Housing Association,",
+  "387 A. 3d 624 \\(2012\\). The landlord gives us no reason to depart from those cases.",
+];
+const reyes = rulingPdf("Reyes v. Alder Court Housing LLC", "20-418", 3, undefined, CITES);
 const [provider, dir] = [await TestProvider.start(), mkdtempSync(join(tmpdir(), "lanternfold-provider-"))];
-const library = await Library.holding({ ...RULINGS, [LONG]: lengthened(RULINGS[LONG]) }, ["--long-documents", "--sign-in", provider.writeSettings(dir)]);
-const cite = (name, at) => `${name},${310 + 7 * at} Q.R.2d ${41 + 53 * at},${name.match(/_(\d{4})_/)[1]}`;
+const library = await Library.holding({ ...RULINGS, [PDF]: reyes, [LONG]: lengthened(RULINGS[LONG]) }, ["--long-documents", "--sign-in", provider.writeSettings(dir)]);
+const cite = (name, at) => `${name},${310 + 7 * at} A.3d ${41 + 53 * at},${name.match(/_(\d{4})_/)[1]}`;
 writeFileSync(join(dir, "details.csv"), ["name,citations,date", ...Object.keys(RULINGS).map(cite)].join("\n"));
 await library.command("put", join(library.dir, "documents"), "--details", join(dir, "details.csv"));
+await library.index();
 const browser = await launch(join(library.dir, "browser"));
 try {
   const page = await visit(browser, library.page());
@@ -26,18 +33,13 @@ try {
 
   await scheme("light");
   await shoot("sign-in");
-  await click(page, "Sign in");
-  await sees(page, "form");
-  await page.type("input[name=login]", "clara\n");
+  await signInAs(page, "clara");
   await sees(page, "#health", "40 of 40");
-  await fill(page, "#query", "housing");
-  await sees(page, "#count", "8 documents found");
+  await fill(page, "#query", "home without heat");
+  await click(page, "Search the text");
+  await sees(page, "#count", "Found in the text");
   await click(page, "Reyes", "[role=option]");
-  await sees(page, ".textLayer", "Reyes");
-  await click(page, "Find");
-  await page.keyboard.type("failed for most of a winter");
-  await sees(page, "#find-count", "1 of 6");
-  await page.$eval("#sheets", (desk) => desk.scrollTo(0, 0));
+  await sees(page, ".citation");
   await shoot("light");
 
   await scheme("dark");
@@ -53,7 +55,7 @@ try {
   await fill(page, "#query", "housing");
   await shoot("phone-search");
   await click(page, "Reyes", "[role=option]");
-  await sees(page, ".textLayer", "Reyes");
+  await sees(page, ".reflowed", "Reyes");
   await shoot("phone-reading");
 
   await page.setViewport({ width: 1280, height: 800 });

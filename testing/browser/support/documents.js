@@ -47,7 +47,7 @@ const OPINION = [
   "within thirty days, she is entitled to keep her home.",
 ];
 
-export function rulingPdf(parties, docket, pageCount = 3, title) {
+export function rulingPdf(parties, docket, pageCount = 3, title, cites = []) {
   const caption =
     line(198, 716, "QUILLMARSH COURT OF APPEALS", "/B 13") +
     line(268, 698, "Second Division", "/I 12") +
@@ -55,7 +55,7 @@ export function rulingPdf(parties, docket, pageCount = 3, title) {
     line(90, 656, parties, "/B 15") +
     line(90, 636, `No. ${docket}`) +
     line(90, 594, "Opinion of the Court", "/I 12");
-  const body = (top) => [...OPINION, ...OPINION].map((text, index) => line(90, top - 19 * index, text)).join("");
+  const body = (top) => [...OPINION.toSpliced(3, 0, ...cites), ...OPINION].map((text, index) => line(90, top - 19 * index, text)).join("");
   const content = (_, index) => (index ? body(700) : caption + body(570)) + line(290, 60, `Page ${index + 1}`);
   return pages(Array.from({ length: pageCount }, content).map((text) => stream(text)), { title });
 }

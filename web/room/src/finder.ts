@@ -184,6 +184,8 @@ export function startFinder(library: Library, openings: Openings) {
       if (inText && !inText.outcome) return;
       const link = parseLink(query.value.trim());
       await searching;
+      // A second Enter then searches. The first must not, or what is sent would depend on what was typed.
+      if (!link && documents.length === 0) return byId("in-text").focus();
       if (!link) return open(chosen);
       query.value = "";
       search();

@@ -208,7 +208,7 @@ export class Openings {
     if (!shown) return onTrouble();
     byId("no-text").hidden = shown.form === form;
     const asked = opening.page ? { page: opening.page, part: 0 } : undefined;
-    const position = opening.position ?? asked ?? this.#positions.get(choice.name);
+    const position = opening.position ?? asked ?? (opening.find ? undefined : this.#positions.get(choice.name));
     await this.#toolbar.attach(shown, position, position ? undefined : opening.find);
     const doubt = choice.unconfirmed || choice.inferred ? " Its citation is not confirmed." : "";
     if (!signal.aborted) announce(`${title} is open, verified at snapshot ${snapshot}.${doubt}`);

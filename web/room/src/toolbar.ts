@@ -119,7 +119,10 @@ export class Toolbar {
     if (position) await this.#goTo(position.page, position.part);
     if (shown !== this.#shown) return;
     this.#hasArrived = true;
-    if (words) this.#showFinding(true);
+    if (!words) return;
+    this.#showFinding(true);
+    // On a phone the keyboard would cover them.
+    byId("sheets").focus({ focusVisible: false } as FocusOptions);
   }
 
   #position(): Position {

@@ -18,6 +18,8 @@ const REPORTED =
   /(?<!\w)(\d{1,4})(?=(\s+((?:(?:[A-Za-z'’]{1,8}|\d(?:d|th))(?:\.\s*|\s+)){1,5})(\d{1,8}(?!\w)|_{2,})))/g;
 /** After the page: pages that are pointed at, parallel citations, and a parenthesis that ends in the year. */
 const YEAR = /^(?:,\s+(?:\d+\s+[A-Z][\w.\s]{1,14}\s)?(?:and\s+)?(?:nn?\.\s*)?[\d_–-]+){0,5}\s+\([^()]{0,40}?(\d{4})\)/;
+/** In one paragraph or one page. */
+const MOST_FOUND = 300;
 const CONNECTIVES = new Set("of the and for de ex rel. & v. re parte".split(" "));
 const SIGNALS =
   /^(?:See|Cf\.|Compare|But|Accord|In|Under|Like|As|Since|Although|Because|After|Before|When|While|And|Thus,|Id\.,?|Ibid\.)$/;
@@ -31,6 +33,7 @@ export function findCitations(text: string): Citation[] {
     const before = text.slice(Math.max(found.at(-1)?.end ?? 0, index - 200), index);
     const named = partiesEnding(before);
     const reported = page.startsWith("_") ? undefined : tidy(`${volume} ${reporter} ${page}`);
+    if (found.length === MOST_FOUND) break;
     if (!named && !reported) continue;
     found.push({
       start: index - (named?.length ?? 0),

@@ -7,8 +7,6 @@
 export interface Block {
   kind: "running" | "heading" | "paragraph" | "quotation" | "note";
   text: string;
-  /** It goes on from the page before, or from before a quotation. */
-  continues?: boolean;
 }
 
 interface Line {
@@ -110,7 +108,10 @@ function bodyOf(lines: Line[], width: number, words: Words): Block[] {
     const endsSentence = SENTENCE_END.test(before.text);
     // The next word would have fitted on the line before, so somebody ended that on purpose.
     const wasCutShort = before.text.length + line.text.search(/\s|$/) < (endsSentence ? 0.8 : 0.55) * width;
-    const isIndented = line.indent > before.indent + 1 || (line.indent > margin + 1 && after?.indent < line.indent - 1);
+    // In a block that hangs, a paragraph's first line is set in from the next alone.
+    const isSetInFromNext =
+      line.indent > margin + 1 && line.indent !== before.indent && after?.indent < line.indent - 1;
+    const isIndented = line.indent > before.indent + 1 || isSetInFromNext;
     const leavesQuotation = line.indent < before.indent - 1 && groups.at(-1)!.length > 1;
     const isNew =
       (line.followsBlank && !isDoubleSpaced) ||
@@ -121,12 +122,11 @@ function bodyOf(lines: Line[], width: number, words: Words): Block[] {
     if (isNew && !isMidSentence) groups.push([line]);
     else groups.at(-1)!.push(line);
   });
-  return groups.map((group, at): Block => {
+  return groups.map((group): Block => {
     const text = words.join(group);
     if (group.length === 1 ? isHeading(group[0]) : group.every(isInCapitals)) return { kind: "heading", text };
     const isSetIn = group.length > 1 && group.every(({ indent }) => indent > margin + 2);
-    const continues = at === 0 && /^[\p{Ll}\d]/u.test(text);
-    return { kind: isSetIn ? "quotation" : "paragraph", text, continues };
+    return { kind: isSetIn ? "quotation" : "paragraph", text };
   });
 }
 
@@ -147,7 +147,6 @@ function carryOver(earlier: Block[], later: Block[], words: Words) {
   const isBody = ({ kind }: Block) => kind === "paragraph" || kind === "quotation";
   const [last, first] = [earlier.findLast(isBody), later.find(isBody)];
   if (!last || !first || SENTENCE_END.test(last.text)) return;
-  first.continues = true;
   const [rest] = first.text.match(/^\S*/)!;
   const joined = words.join([last, { text: rest }]);
   if (joined.endsWith(` ${rest}`)) return;

@@ -2,10 +2,13 @@
 
 import { make } from "../dom.ts";
 import type { Form, Place, Shown } from "./index.ts";
-import { type OnCitation, linked } from "./links.ts";
+import { linked } from "./links.ts";
 import { type Block, reflow } from "./reflow.ts";
 
 const MAX_PAGES = 2000;
+/** Beyond these a text is shown as it is, since the elements could end the tab. The longest real opinions have a third. */
+const MAX_REFLOWED = { lines: 30_000, characters: 1_500_000 };
+const MAX_LINKS = 5000;
 const MAX_MATCHES = 5000;
 const WIDEST_LAYOUT = 132;
 /** A page of a scan may have a clerk's stamp as text, but not as many characters as this. */
@@ -37,9 +40,15 @@ export function showText(pages: Pages, { desk, signal, onPage, onMatches, onCita
   const all = make("div", { class: `texts ${form}` }, ...sheets);
   let filled = 0;
   const fillIn = (texts: string[]) => {
+    let links = 0;
+    const withLinks = (text: string) => {
+      const parts = links < MAX_LINKS ? linked(text, onCitation) : [text];
+      links += parts.length >> 1;
+      return parts;
+    };
     const contents =
-      form === "reflowed"
-        ? reflow(texts).map((blocks) => blocks.map((block) => elementOf(block, onCitation)))
+      form === "reflowed" && isReflowable(texts.join(""))
+        ? reflow(texts).map((blocks) => blocks.map((block) => elementOf(block, withLinks)))
         : asWritten(texts, all).map((pre) => [pre]);
     // The last page so far is made again, since a word that it broke can now be completed.
     for (let at = Math.max(0, filled - 1); at < texts.length; at++) sheets[at].replaceChildren(...contents[at]);
@@ -100,10 +109,13 @@ export function showText(pages: Pages, { desk, signal, onPage, onMatches, onCita
   };
 }
 
-function elementOf({ kind, text, continues }: Block, onCitation: OnCitation): HTMLElement {
+const isReflowable = (text: string) =>
+  text.length <= MAX_REFLOWED.characters && text.split(/\r?\n|\r/, MAX_REFLOWED.lines).length < MAX_REFLOWED.lines;
+
+function elementOf({ kind, text }: Block, withLinks: (text: string) => (Node | string)[]): HTMLElement {
   // The line break keeps the last word of one block apart from the first of the next, for finding.
-  const contents = kind === "running" ? [text] : linked(text, onCitation);
-  return make("p", { class: `block-${kind}${continues ? " continues" : ""}` }, ...contents, "\n");
+  const contents = kind === "running" ? [text] : withLinks(text);
+  return make("p", { class: `block-${kind}` }, ...contents, "\n");
 }
 
 /** Text that was laid out in lines keeps them, at a size that fits. Text with a paragraph to a line flows. */
