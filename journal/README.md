@@ -60,6 +60,8 @@ If you read only five, read [scheme-and-layout](scheme-and-layout.md), [query-sh
 | [reader-in-typescript](reader-in-typescript.md) | How can a web page be the whole reader, and what does that cost? |
 | [front-and-sign-in](front-and-sign-in.md) † | How does a page reach the library and sign a person in, without giving a relay a token that it could use? |
 | [page](page.md) † | How does a page show PDFs and search 400,000 names without loading anything on demand, and what can a relay still time? |
+| [a-quicker-page](a-quicker-page.md) | Which work can a page at 400,000 names avoid on a visit and on a keystroke, and where did its memory go? |
+| [reading-with-links](reading-with-links.md) | When is a citation looked up, how do Back and reflowing work, who guesses details, and what did a day's research show? |
 | [timing-a-page](timing-a-page.md) | How did a relay see what a browser was drawing, and why does a page now talk only to its own host? |
 | [attacking-the-open-page](attacking-the-open-page.md) | How could a relay get around the page's quiet, and which fork did following let back in? |
 | [forks-sign-ins-and-citations](forks-sign-ins-and-citations.md) | What did the page leave on a shared computer, which forks did the readers miss, and when was a search too sure? |

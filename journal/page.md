@@ -1,6 +1,7 @@
 # The page
 
-*The leak between tabs, which this entry leaves open, was real. [timing-a-page](timing-a-page.md) has what was done about it.*
+*The leak between tabs, which this entry leaves open, was real. [timing-a-page](timing-a-page.md) has what was done about it.
+[a-quicker-page](a-quicker-page.md) returns to the missed targets, and [reading-with-links](reading-with-links.md) to details and printing.*
 
 ## The problem
 

@@ -51,3 +51,26 @@ Only the third was built. The two writers still extract a PDF's text with differ
 A correction is a write without a document. Retrieving and putting again would have undone any upload that came in between.
 
 The 52 lower-court PDFs that gave junk titles were not at hand. The rule that a court's paper never takes a `Title` that names no case was tested on invented ones only.
+
+## A day's research
+
+One script of tasks was run on the 188 opinions in Chromium and in Firefox, at 1280 and at 390 px, and its screenshots were looked at. It was done by the page's own author,
+and not on a real phone or in Safari. The tasks were to search by subject and by phrase, follow a citation in a PDF and in a text, ask what cites a case, quote, and open the form for corrections.
+"ineffective assistance plea bargain" gave *Lafler*, *Frye* and *Padilla*, in that order, and *Lafler*'s link to *Padilla* opened it. All 188 had a title.
+
+| Seen | Done |
+| --- | --- |
+| Words that match no name, and then Enter, did nothing. A phone has no Shift+Enter | Enter moves to **Search the text**. It does not search, since what is sent would then depend on what was typed |
+| The welcome said that searches stay on the device, and not that the text can be searched | Reworded |
+| A page's number ran into its running head ("3Cite as") | A line's pieces are put in order from the left |
+| The last line of a block quotation became a paragraph, and the caption ran into the syllabus | Mended |
+| On a phone the heading and a warning took a third of the screen | Both are shorter |
+| A document that was opened at a phrase put the focus in a field, which brings up a phone's keyboard | Focus stays in the document |
+
+Left as they are:
+
+- A search for words that are not in quotes opens a document at its top, and results have no snippets.
+- The stored text of a long PDF has no indents, so a paragraph whose last line is nearly full runs into the next.
+- `id.`, `supra` and "*Lafler v. Cooper*, post" are not links, and so **Cited by** misses that *Frye* cites *Lafler*.
+- A printed PDF is still a picture of each page, now with its text beneath. Printing the reflowed text gives text alone.
+- The page indicator and a quotation give the file's page. The printed number is in the running head.

@@ -26,6 +26,8 @@ const proxy = await Proxy.start();
 const line = await slowLine(proxy.port, { downMbit: 100, upMbit: 20, roundTripMs: 30 });
 for (const part of PARTS.split(" ")) await { visits, openings, drawing, reactions }[part]();
 proxy.stop();
+// The slow line may still hold connections.
+process.exit();
 
 /** From the address to the first results, each key to its results, and the memory then. */
 async function visits() {

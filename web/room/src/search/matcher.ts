@@ -44,9 +44,10 @@ export class Matcher {
   #duePlaces = new Int32Array(LOOKAHEAD);
   #dueTerms = new Int32Array(LOOKAHEAD);
 
-  constructor(typed: Typed, vocabulary: Vocabulary) {
+  /** `starts` is room for a number for each word. A new one for every key would be 60 MB of rubbish within a minute. */
+  constructor(typed: Typed, vocabulary: Vocabulary, starts: Int32Array = new Int32Array(vocabulary.data.size)) {
     this.#phrases = phrasesOf(typed, vocabulary).sort((one, other) => one.first - other.first);
-    this.#starts = new Int32Array(vocabulary.data.size);
+    this.#starts = starts.fill(0);
     for (let at = this.#phrases.length - 1; at >= 0; at--) this.#starts[this.#phrases[at].first] = at + 1;
     const references = (isIn: (one: Reference) => boolean) => set(typed.references, isIn) << MAX_TERMS;
     this.#required = set(typed.terms, (term) => !term.isOptional);

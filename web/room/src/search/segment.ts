@@ -38,6 +38,7 @@ export class Segment {
   /** For each row, the last search's marks. See `Matcher.mark`. */
   #touched: Int32Array;
   #plain: Int32Array;
+  #starts: Int32Array;
 
   constructor(rows: Rows, cut: Cut) {
     this.rows = rows;
@@ -45,6 +46,7 @@ export class Segment {
     this.#vocabulary = new Vocabulary(cut.documents.vocabulary);
     this.#touched = new Int32Array(rows.size);
     this.#plain = new Int32Array(rows.size);
+    this.#starts = new Int32Array(cut.documents.vocabulary.size);
   }
 
   /** Does now what the first search for a word would have to. */
@@ -54,7 +56,7 @@ export class Segment {
 
   /** Readies a pass over every row but the `hidden` ones, which are marked with 1. A lenient pass follows a strict one. */
   scan(typed: Typed, { court, years }: Filters, hidden: Uint8Array, wanted: Wanted): (isLenient: boolean) => Matches {
-    const matcher = new Matcher(typed, this.#vocabulary);
+    const matcher = new Matcher(typed, this.#vocabulary, this.#starts);
     const courts = court && this.courtsThatPass(court);
     if (!matcher.listsAll) matcher.mark(this.prepare(), this.#touched.fill(0), this.#plain.fill(0));
     return (isLenient) => this.#pass(matcher, courts, years, hidden, wanted, isLenient);
