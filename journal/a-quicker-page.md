@@ -24,16 +24,16 @@ A profile and a record of the requests showed where it went:
 - **Memory.** A court's name is held once (14 MB less), and postings are 16-bit steps (about 13 MB, where whole numbers took 24). Chromium kept the 46 MB that were posted to the search worker
   until its next collection, although we had detached them. Posting them on to a closed port frees them.
 
-| `testing/browser/run bench` | Target | `c38db2c`, quiet | `ba24831`, [one run, busy](../bench/results/page-visits-busy.txt) |
+| `testing/browser/run bench`, [one run each](../bench/results/page-visits-busy.txt) | Target | Before (`39714d2`, load 45) | After (`ba24831`, load 100) |
 | --- | --- | --- | --- |
-| First visit | 3 s | 3.3 and 4.1 s | **3.2 s** |
-| The same, slowed | 6 s | 9.8 and 11.2 s | **12.0 s** |
-| Later visit | 1 s | 1.2 and 1.3 s | 0.54 s |
-| The same, slowed | 2 s | 3.6 and 4.2 s | **2.7 s** |
-| A key to its results, 95% | 50 ms | 114 ms | 40 ms |
-| Memory just after an opening, first and later visit | 250 MB | 281 to 292 MB | **288 and 265 MB** |
+| First visit, and the page's processor time | 3 s | 3.3 s, 3.3 s | **3.2 s**, 3.2 s |
+| The same visit, slowed | 6 s | 14.0 s | **12.0 s** |
+| Later visit, and the page's processor time | 1 s | 1.4 s, 1.4 s | 0.54 s, 0.9 s |
+| The same visit, slowed | 2 s | 4.5 s | **2.7 s** |
+| A key to its results, 95% | 50 ms | 105 ms | 40 ms |
+| Memory after typing and an opening, first and later visit | 250 MB | 275 and 266 MB | **288 and 265 MB** |
 
-The figures in bold miss. Without the typing, memory was 242 to 251 MB and 218 MB. Each key made a table of 0.8 MB, which is now reused. That was changed after this run, and has not been measured.
+The figures in bold miss. Without the typing, memory went from 290 and 261 MB to about 246 and 218 MB. Each key made a table of 0.8 MB, which is now reused. That was changed after this run, and has not been measured.
 
 ## What failed, and what is left
 
