@@ -9,8 +9,11 @@ import { spoilAnswers } from "./support/proxy.js";
 import { suite } from "./support/suite.js";
 
 const CAPTION = "SUPREME COURT OF THE UNITED STATES\nLAFLER v. COOPER\nNo. 10-209\nDecided March 21, 2012\n\n";
+/** Without so many words the index would be one block, and every search would need the same of it. */
+const glossary = (text) => Array.from({ length: 20_000 }, (_, word) => `g${text}x${word}`).join(" ");
 const DOCUMENTS = {
   ...RULINGS,
+  ...Object.fromEntries([1, 2, 3, 4, 5, 6].map((text) => [`glossary-${text}.txt`, glossary(text)])),
   "lafler.txt": `${CAPTION}A plea bargain calls for counsel. Plea bargaining is usual.`,
   "brief.txt": "His plea was no bargain, as we say again. See Lafler v. Cooper, 566 U. S. 156 (2012). He was deported.",
   "stamp.pdf": scannedPdf(),
