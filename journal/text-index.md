@@ -31,6 +31,8 @@ and the first ten are all but tied. So agreement is a harsh measure here, and th
 | --- | --- | --- | --- | --- | --- | --- |
 | 4 of 256 KiB | 3 | 8, or down to 3 | 0.90 GB | 7 KB | 81% | 99.9% |
 | 8 of 128 KiB | 7 | 8, or down to 3 | 0.78 GB | 11 KB | 60% | 99.8% |
+| **16 of 64 KiB** | 15 | **8, or down to 6** | 0.65 GB | 17 KB | **58%** | **99.3%** |
+| 16 of 64 KiB | 15 | always 8 | 0.66 GB | 17 KB | 63% | 99.2% |
 | 16 of 64 KiB | 15 | 8, or down to 3 | 0.64 GB | 18 KB | 43% | 99.0% |
 | 16 of 64 KiB | 15 | 6, or down to 3 | 0.60 GB | 16 KB | 29% | 98.9% |
 | 16 of 64 KiB | 15 | 4, or down to 3 | 0.54 GB | 15 KB | 20% | 98.5% |
@@ -39,8 +41,8 @@ and the first ten are all but tied. So agreement is a harsh measure here, and th
 Every row was given 16 blocks, so the larger blocks' figures leave out what they would lose by having room for few words. The written questions have 5.6 words on average, and a recent part halves the room.
 That rules out 256 and 128 KiB. **So at full size the first ten are nearly as good as the best ten, but often not the same ten.** The cause is that a word in over an eighth of the documents overfills its block.
 
-Such a list can have coarser scores, or fewer documents. At an eighth of the scale (50,000 documents and blocks of 8 KiB), going down to 3 bits agreed at 51%, down to 6 at 65%, and never below 8 at 70%.
-The score kept was 99.2%, 99.1% and 98.8%. We chose 6. Letting a long list spill into blocks that a short question leaves unused was not built, and is the next thing to try.
+Such a list can have coarser scores, or fewer documents. Going down to 3 bits, as we first did, was the worst choice. Stopping at 6 keeps the most score.
+Letting a long list spill into blocks that a short question leaves unused was not built, and is the next thing to try.
 
 ## Phrases
 
@@ -53,7 +55,7 @@ The table shows how many of the first ten results had the exact phrase, on the r
 | **5,** in a large library | 0.99 GB | 93% | 60% | 45% |
 | **12,** up to 100 million words | 2.4 GB | 98% | 90% | 68% |
 
-We had guessed that a document has about as many pairs as stems. It has over three times as many, so phrases are the larger part of an index of **1.6 GB, or 24,900 blocks.** Every search scans all of it 16 times.
+We had guessed that a document has about as many pairs as stems. It has over three times as many, so phrases are the larger part of an index of **1.6 GB, or 25,000 blocks.** Every search scans all of it 16 times.
 A rare phrase of common words fares worst, and worse in a large library than above, since a tenth of all the documents with its words pass.
 The first pairs ignored the common words between two others, and gave 61% in the last column.
 
@@ -72,7 +74,7 @@ These were calculated, and only the last was built. If 1,000 of 400,000 names ha
 
 We first meant to rebuild the whole index every few minutes. But blocks have names in the catalog, so each rebuild sends every open reader their manifests. Hence the recent part.
 
-Building the full index took 41 to 98 s on 8 cores, which includes making the documents up. On one thread it had taken 8 s for 10,000, and so would have kept new documents waiting for over 5 minutes.
+Building the full index took 41 to 100 s on 8 cores, which includes making the documents up. On one thread it had taken 8 s for 10,000, and so would have kept new documents waiting for over 5 minutes.
 With `up`, the 188 opinions could be searched 4 s after `put` ended, and one more document, put just after that switch, 54 s later.
 **No indexer has been run against a real library of 400,000 opinions.** Its first reading of one would take hours if many are PDFs.
 
@@ -82,7 +84,7 @@ At 400,000 documents, with the longest lists and a phrase:
 
 | | Choosing blocks | Its pause | Numbering and ranking | Its pause |
 | --- | --- | --- | --- | --- |
-| Rust | 0.3 ms | 3 ms | 57 to 67 ms | 170 ms |
+| Rust | 0.3 ms | 3 ms | 57 to 92 ms | 170 ms |
 | TypeScript, in Node ([raw](../bench/results/text-ranking.jsonl)) | 1 to 5 ms | 10 ms | 230 to 390 ms | 425 ms |
 
 That comes on top of the fetch, so **at full size a search takes more than twice a retrieval's wait.** Typical words take less, but the pause does not. The page has no such pause:
