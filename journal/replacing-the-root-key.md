@@ -41,6 +41,19 @@ The simulation has 60 seeds in which the key is lost under the usual load and fa
 - **Kept credentials did not work in a browser.** A front shortens a credential's life to that of the pass, which changed its digest. Only the TypeScript reader's test
   against real processes showed it.
 
+## Following the guides
+
+Just before `6548288`, on one busy machine, we ran every command of the tenant's guide, of "Undoing writes" and of the guide to disasters in one empty folder and one
+library of 40 servers, with `doctor` between them. It took 66 s, and each change of root key about a second. The passphrase was also typed at a terminal.
+
+| We stumbled on | Done |
+| --- | --- |
+| The two side guides each go on from the import, and not from each other. After "Undoing writes", two commands here named a purged document and a revoked clerk | The guide says so |
+| Only the guide to disasters said to back up after a revocation. Recovering from an older backup would let that person in again | Every `publish` and `revoke` says it |
+| After "Retire a replica", no profile's first roster names a running server, so the way back from a thief is gone | That recipe says to hand the roster out |
+
+The guide to reading in a browser, the operator's page under systemd and the doctor's outages were left to their own tests.
+
 ## What is left
 
 A manifest that names roster 2^60 no longer stops writes once its librarian is revoked. **A commit whose pieces exist nowhere still stops every retrieval.** Going back

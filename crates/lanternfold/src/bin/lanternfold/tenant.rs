@@ -269,6 +269,7 @@ fn publish(tenant: &Tenant, gone: bool) -> Result<()> {
         eprintln!("warning: the {role} at {address} was not reached; it will hear from its peers when it is back");
     }
     println!("Roster {version} is in force on {reached} of {} nodes.", reached + unreached.len());
+    eprintln!("Back up the tenant's folder now: recovering from an older backup would undo this.");
     Ok(())
 }
 
