@@ -40,6 +40,7 @@ The simulation has 60 seeds in which the key is lost under the usual load and fa
   its standing until the second, as a revoked librarian does.
 - **Kept credentials did not work in a browser.** A front shortens a credential's life to that of the pass, which changed its digest. Only the TypeScript reader's test
   against real processes showed it.
+- **A reader whose only relay had been replaced asked the servers again,** although its pins already showed that its roster was the newest. An older test caught that.
 
 ## Following the guides
 

@@ -16,7 +16,8 @@ use super::second_opinion::ROSTER_CHECK_SPACING;
 
 impl NetworkHalf {
     /// Before an operation. If so many servers are new that a pin could be made without five of the old, the pin would
-    /// not show that a newer roster exists. If most relays are new, they could use up the operation's time.
+    /// not show that a newer roster exists. If most relays are new and no pin has lately come, they could use up
+    /// the operation's time.
     pub(super) async fn ask_given_servers_if_far_from_them(&self) {
         let (members, given) = (self.members(), self.membership.given());
         let scheme = members.roster.scheme;
@@ -25,7 +26,8 @@ impl NetworkHalf {
             new > 0 && new + 2 * scheme.colluders >= scheme.pin_quorum()
         };
         let new_relays = members.roster.relays.iter().filter(|relay| !given.lists(relay)).count();
-        if 2 * new_relays > members.relays.len() || members.roster.cells.iter().any(is_far) {
+        let may_stall = 2 * new_relays > members.relays.len() && self.following.roster_age(&members) > PIN_LIFETIME;
+        if may_stall || members.roster.cells.iter().any(is_far) {
             self.ask_given_servers(PIN_LIFETIME).await;
         }
     }
