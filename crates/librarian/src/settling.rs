@@ -24,7 +24,8 @@ pub struct Settling {
     /// Unlike a watch channel it wakes its waiters in order, which lets a simulation be replayed.
     was_published: Notify,
     /// Held while the servers are told, so that the writes which fall due meanwhile share the next round.
-    telling: Arc<tokio::sync::Mutex<()>>,
+    /// It holds when a round last found too few servers, and what it found.
+    telling: Arc<tokio::sync::Mutex<Option<(Instant, String)>>>,
 }
 
 #[derive(Clone, Copy)]
@@ -84,19 +85,27 @@ impl Librarian {
         }
         sleep_until(first.at + pause).await;
 
-        let telling = settling.telling.clone().lock_owned().await;
+        let queued = Instant::now();
+        let mut telling = settling.telling.clone().lock_owned().await;
         if settling.is_settled(snapshot) {
             return Ok(());
+        }
+        // Those that queued behind a failed round would only wait as long again for the same news.
+        if let Some((_, why)) = telling.as_ref().filter(|(at, _)| *at > queued) {
+            return Err(Refusal::Unavailable(why.clone()));
         }
         let due = settling.published.lock().iter().rfind(|one| one.at.elapsed() >= pause).map(|one| one.head);
         let head = due.filter(|due| due.number() >= snapshot).unwrap_or(first.head);
         // In a task of its own, or a writer could begin one round after another by taking its call back.
         let librarian = self.clone();
         let round = tokio::spawn(async move {
-            let _telling = telling;
-            delivery::publish(&librarian.membership.members(), head, true).await?;
-            librarian.settling.note_settled(head);
-            Ok(())
+            let outcome = delivery::publish(&librarian.membership.members(), head, true).await;
+            match &outcome {
+                Ok(()) => librarian.settling.note_settled(head),
+                Err(Refusal::Unavailable(why)) => *telling = Some((Instant::now(), why.clone())),
+                Err(_) => {}
+            }
+            outcome
         });
         round.await.unwrap_or(Err(Refusal::Broken))
     }

@@ -4,14 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lanternfold_client::Options;
+use lanternfold_client::{Cause, Error, Options};
 use lanternfold_history::Outcome;
 use lanternfold_protocol::Service;
 use lanternfold_protocol::catalog::{Head, Manifest};
 use lanternfold_protocol::messages::{Publish, Request, State};
 use lanternfold_protocol::trust::{Role, Roster};
-use tokio::time::sleep;
+use lanternfold_scheme::Settings;
+use tokio::time::{Instant, sleep};
 
+use crate::attacks::real_code;
 use crate::disk::{Ailment, Files};
 use crate::ending::heal;
 use crate::faults::{MachineFault, inject, publish, restore};
@@ -382,4 +384,61 @@ fn a_relay_that_pins_under_an_older_roster_than_its_readers_raises_no_alarm() {
         };
         tokio::join!(biased; load.get(&reader, load.name(0)), reconnect);
     });
+}
+
+#[test]
+fn a_reader_whose_servers_were_replaced_learns_so_although_too_few_are_left_to_pin() {
+    // A pin takes 7 of these.
+    let settings =
+        Settings { servers: 10, seats: 4, colluders: 1, silent: 2, lanes: 4, axes: 1, slices: 1, slot_bytes: 100 };
+    holds(Shape { scheme: settings.try_into().unwrap(), ..Shape::small() }, async |load| {
+        let (library, reader) = (&load.library, load.person(Role::Reader));
+        for share in 0..2 {
+            let (mut roster, old) = (Roster::clone(&library.roster()), library.cells()[0][share].clone());
+            roster.version += 1;
+            roster.cells[0].servers[share] = library.add_machine(format!("successor-{share}"), Role::Server).node();
+            publish(library, roster).await;
+            sleep(5 * SECOND).await;
+            inject(library, &old, MachineFault::PowerLoss);
+        }
+        library.cells()[0][8..].iter().for_each(|server| inject(library, server, MachineFault::Pause));
+        assert!(matches!(load.get(&reader, load.name(0)).await, Outcome::Read { .. }));
+    });
+}
+
+#[test]
+fn writes_that_wait_to_settle_behind_a_failing_round_are_told_when_it_fails() {
+    holds(Shape { librarians: 1, ..Shape::small().followed() }, async |load| {
+        let library = &load.library;
+        let write = async |at: u32| {
+            sleep(SECOND / 5 * at).await;
+            let outcome = load.write(&load.person(Role::Writer), load.name(at as usize), true).await;
+            assert!(matches!(outcome, Outcome::Unknown { .. }), "{outcome:?}");
+            Instant::now()
+        };
+        let outage = async {
+            sleep(SECOND * 9 / 10).await;
+            library.cells()[0].iter().for_each(|server| inject(library, server, MachineFault::Pause));
+        };
+        let (ends, ()) = tokio::join!(biased; join_all((0..4).map(write)), outage);
+        let spread = *ends.iter().max().unwrap() - *ends.iter().min().unwrap();
+        assert!(spread < SECOND / 2, "{spread:?}");
+    });
+}
+
+#[test]
+fn connections_that_keep_being_reset_while_scans_are_slow_are_no_outage() {
+    for relays in [1, 2] {
+        holds(real_code(100, relays), async |load| {
+            let reader = load.library.client(Role::Reader, Options::default());
+            for server in &load.library.cells()[0] {
+                server.replug(|cable| cable.flaky = true);
+                server.state.lock().time_for_a_query = SECOND / 2;
+            }
+            for _ in 0..4 {
+                let outcome = reader.get(&load.name(0)).await.map(drop);
+                assert!(!matches!(outcome, Err(Error::Refused(Cause::Unavailable(_)))), "{outcome:?}");
+            }
+        });
+    }
 }

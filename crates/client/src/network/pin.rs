@@ -27,7 +27,14 @@ impl NetworkHalf {
         let check = RosterCheck::now(&members);
         self.following.note_pin_begun();
         let mut keys = self.following.keys();
-        let PinRound { nonces, pinned, keys: offers } = match self.pin_round(route, &members, &keys).await {
+        let round = tokio::select! {
+            biased;
+            round = self.pin_round(route, &members, &keys) => round,
+            () = self.until_late_servers_are_replaced(&members), if route.relay().is_none() => {
+                return Err(AttemptError::Afresh);
+            }
+        };
+        let PinRound { nonces, pinned, keys: offers } = match round {
             // The servers' heads may be those of a root key or a librarian that is new to us.
             Err(Refusal::Malformed) if route.relay().is_none() && self.learn_successors(route).await => {
                 return Err(AttemptError::Afresh);

@@ -8,7 +8,7 @@ use lanternfold_net::gather::quorum::{NO_LIMIT, any_of, first_of};
 use lanternfold_protocol::messages::{GetStatus, State};
 use lanternfold_protocol::timing::{AGE_OF_A_STATUS, BEAT, OUTAGE_CHECK_LIMIT};
 use lanternfold_protocol::{Members, Peer, Refusal};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::NetworkHalf;
 use super::route::Route;
@@ -45,6 +45,20 @@ impl NetworkHalf {
             }
             *checked = Some(Instant::now());
         }
+        self.ask_servers_for_roster().await;
+    }
+
+    /// Resolves only if servers are late with a pin, and the others know of a newer roster. The late ones may have been
+    /// replaced, and then no pin would ever tell us so.
+    pub(super) async fn until_late_servers_are_replaced(&self, old: &Members) {
+        sleep(ROSTER_LIMIT).await;
+        self.ask_servers_for_roster().await;
+        if self.members().roster.version == old.roster.version {
+            std::future::pending().await
+        }
+    }
+
+    async fn ask_servers_for_roster(&self) {
         let members = self.members();
         let servers: Vec<_> = members.servers().collect();
         let learn = |at: usize| self.membership.learn_from(servers[(self.options.home + at) % servers.len()]);
@@ -74,7 +88,13 @@ async fn sees_outage(members: &Members) -> bool {
         let ask = |share: usize| {
             let replicas: Vec<_> = cells.iter().map(|&cell| &members.cells[cell][share]).collect();
             any_of(replicas, BEAT, async |server| {
-                let state = server.call(GetStatus).await?.state;
+                let state = loop {
+                    match server.call(GetStatus).await {
+                        // One connection that is reset does not show that its server is out.
+                        Err(Refusal::Broken | Refusal::Unreachable) => sleep(BEAT / 2).await,
+                        status => break status?.state,
+                    }
+                };
                 if matches!(state, State::Ready | State::CatchingUp) { Ok(()) } else { Err(Refusal::Behind) }
             })
         };

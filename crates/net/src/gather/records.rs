@@ -72,9 +72,10 @@ impl ServerRecords {
         record.loading = state == Some(State::Starting);
     }
 
-    /// The refusal to give if too few shares have a server in `cells` that is up and has loaded its shard.
+    /// The refusal to give if too few shares have a server in `cells` that is not lost and has loaded its shard.
+    /// A link that is down just now does not count against its server: it may only have been reset.
     pub fn outage(&self, members: &Members, cells: &[usize]) -> Option<Refusal> {
-        shortfall(members, cells, |peer| peer.health().is_up() && !self.of(peer).lock().loading)
+        shortfall(members, cells, |peer| !peer.health().is_lost() && !self.of(peer).lock().loading)
     }
 
     /// Leaves a server that answered wrongly out of every fitted gathering, or lets it back in.
