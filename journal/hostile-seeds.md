@@ -75,3 +75,19 @@ Three bugs were put in by hand, once, and run against seeds 0 to 39.
 Hostile nodes send no requests of their own: floods are in `spoilers.rs` and the tests of access control. A message is whole or
 absent, so bytes that drip within one are not simulated. The access control answers requests for the roster before the
 wrapper sees them. Liars do not time a reader; that is the wiretap's job.
+
+## Later seeds
+
+Every change to a message gives each seed another run. While the index, the archive and the expiring keys were being added, that showed
+about one failure in 700 runs. So the seeds that CI runs pass partly by luck, and a longer search is still owed.
+
+| What failed | Cause | Now |
+| --- | --- | --- |
+| A long retrieval was told of an outage while connections were being reset | The relay, and then the reader's own check, each counted a link that was down at that instant | The relay counts only servers that are lost or loading. The reader calls again. |
+| A direct reader could not pin, with two servers replaced and two down | It learned of new rosters only from pins | When a pin is late, it asks the servers for the roster |
+| A write waited 5.2 s in an outage | It queued behind a round of settling that failed, and then made its own | Those who waited share the failure |
+| Writes were refused while a lost replica was being retired | The checker judged by a roster that no librarian had been told | It also judges by the old one until they are told |
+| A server that had been cut off stopped with a forked head (`fe41ea2`, seed 387) | The register was set back by one while a losing librarian's swap was on its way, as we read the log. That librarian signed a second head, and only this server took it. | **Not mended.** No reader got a wrong answer. The server reports that it is blocked, and needs an operator. |
+
+The first three have a story each in `regressions.rs`, which fails without its fix. One more failure, a long retrieval that timed out with six servers out
+while connections were being reset, was lost from sight before its cause was found.

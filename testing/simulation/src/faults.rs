@@ -82,6 +82,7 @@ pub async fn publish(library: &Arc<Library>, roster: Roster) {
     tracing::info!("Roster {}", roster.version);
     let (old, scheme) = (library.roster(), roster.scheme);
     let signed = library.issue(roster);
+    library.outages.lock().outgoing_roster = Some(old.clone());
     observe(library);
     let (new, network) = (library.roster(), library.network_of(Role::Admin).1);
     let offer = async |node: &Node| {
@@ -100,6 +101,8 @@ pub async fn publish(library: &Arc<Library>, roster: Roster) {
     }
     join_all(new.cells.iter().map(|cell| tell(cell.servers.iter().collect(), scheme.silent))).await;
     tell(new.relays.iter().chain(&new.librarians).collect(), usize::MAX).await;
+    library.outages.lock().outgoing_roster = None;
+    observe(library);
 }
 
 pub struct Faults {

@@ -4,6 +4,7 @@
 //! again the moment that it is reachable, or after a start the moment that it says that it is ready.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use lanternfold_history::{Fault, FaultKind, Layout, Micros, Node, Operation, Outcome, SECOND};
 use lanternfold_protocol::messages::State;
@@ -23,6 +24,8 @@ const LONGEST_WRITE: Micros = 20 * SECOND;
 
 #[derive(Default)]
 pub struct Outages {
+    /// The roster that is being replaced, until the tenant has told the librarians. They wait for its cells meanwhile.
+    pub outgoing_roster: Option<Arc<Roster>>,
     /// Each holds until the next.
     changes: Vec<(Micros, Condition)>,
     /// For each name, when a write of it was sent to which librarian.
@@ -71,6 +74,11 @@ pub fn observe(library: &Library) {
         condition.may_refuse_writes |= !is_sound;
         let stopped = servers.iter().filter(|machine| !machine.is_running()).count();
         condition.must_refuse_writes |= !has_changed && stopped > scheme.silent;
+    }
+    let outgoing = library.outages.lock().outgoing_roster.clone();
+    for cell in outgoing.iter().flat_map(|roster| &roster.cells) {
+        let out = library.machines_of(&cell.servers).iter().filter(|machine| !is_sound(machine)).count();
+        condition.may_refuse_writes |= out > scheme.silent;
     }
     let founding = library.rosters.lock()[0].clone();
     for retired in founding.cells.iter().filter(|old| roster.cells.iter().all(|cell| cell.id != old.id)) {
