@@ -33,7 +33,9 @@ A profile and a record of the requests showed where it went:
 | A key to its results, 95% | 50 ms | 105 ms | 40 ms |
 | Memory after typing and an opening, first and later visit | 250 MB | 275 and 266 MB | **288 and 265 MB** |
 
-The figures in bold miss. Without the typing, memory went from 290 and 261 MB to about 246 and 218 MB. Each key made a table of 0.8 MB, which is now reused. That was changed after this run, and has not been measured.
+The figures in bold miss. Without the typing, memory went from 290 and 261 MB to about 246 and 218 MB. We blamed the difference on a table of 0.8 MB that each key made, and now reuse it. That was a wrong guess:
+a further run (`880984f`, load 125) gave **291 and 270 MB**, and we do not know what typing leaves behind. That run's visits took **3.5** and 0.83 s, or slowed **13.9** and 1.9 s, and a key **57 ms** at 95%.
+So the keystroke and the slowed later visit lie on either side of their targets here, and need a quiet machine.
 
 ## What failed, and what is left
 

@@ -44,7 +44,7 @@ export class Matcher {
   #duePlaces = new Int32Array(LOOKAHEAD);
   #dueTerms = new Int32Array(LOOKAHEAD);
 
-  /** `starts` is room for a number for each word. A new one for every key would be 60 MB of rubbish within a minute. */
+  /** `starts` is room for a number for each word. It is 0.8 MB in a large library, so searches share it. */
   constructor(typed: Typed, vocabulary: Vocabulary, starts: Int32Array = new Int32Array(vocabulary.data.size)) {
     this.#phrases = phrasesOf(typed, vocabulary).sort((one, other) => one.first - other.first);
     this.#starts = starts.fill(0);
