@@ -147,6 +147,24 @@ def check_name(ops, is_linearizable):
             yield "one name's operations are linearizable", read
 
 
+def check_story(ops):
+    """One person changes this name, a step at a time, and each step says what the name then holds. A restore brings old bytes back,
+    which `check_name` would forbid. A read may see only a step that had begun, and that no acknowledged step had followed."""
+    steps = sorted((op for op in ops if op["op"] != "get" and op["outcome"] != "refused"), key=lambda op: op["start"])
+    steps.insert(0, {"start": -INF})
+    for read in (op for op in ops if op["op"] == "get" and op["outcome"] in ANSWERED):
+        over = [i for i, step in enumerate(steps) if step.get("outcome") == "ok" and step["end"] < read["start"]]
+        if read.get("sha256") not in [step.get("sha256") for step in steps[max(over, default=0):] if step["start"] < read["end"]]:
+            yield "a read sees the last restore or purge", read
+
+
+def check_searches(searches):
+    """The recorder says which names a search must list, and which others it may."""
+    for op in searches:
+        if op["outcome"] == "ok" and not set(op["must"]) <= set(op["found"]) <= set(op["must"] + op["may"]):
+            yield "a search lists the documents that have the word", op
+
+
 def pass_has_expired(op, clocks):
     """Whether a TypeScript reader was told so when a clock explains it. A program notices a jump within 2 s."""
     if op["outcome"] != "sign_in-expired" or not op["client"].startswith("typescript"):
@@ -259,8 +277,11 @@ def check(lines, slack=0):
     broken = list(check_snapshots(ops))
     # With replicas, or where writes settle, two readers may differ over a write until it is acknowledged.
     is_linearizable = replicas == 1 and not shape.get("settling_ms") and not any("settling_changes" in line for line in lines)
-    for same in grouped(ops, "name"):
-        broken += check_name(same, is_linearizable)
+    for same in grouped([op for op in ops if "must" not in op], "name"):
+        broken += check_story(same) if same[0]["name"].startswith("story/") else check_name(same, is_linearizable)
+    searches = [op for op in ops if "must" in op]
+    broken += check_searches(searches)
+    figures["searches among the gets"] = len(searches)
     outages = Outages([line for line in lines if "fault" in line], slack)
     clocks = [line for line in lines if "front_ahead" in line]
     owed = [op for op in sent if not pass_has_expired(op, clocks)]

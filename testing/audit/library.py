@@ -32,7 +32,7 @@ class Library:
     def make(self, home, slices, replicas, options):
         words = [PROGRAM, "up", "--dir", home, "--documents", str(DOCUMENTS), "--port", "7000"]
         words += ["--slices", str(slices), "--replicas", str(replicas), "--slot-bytes", str(SLOT)]
-        words += ["--settling-ms", str(SETTLING_MS), *options]
+        words += ["--settling-ms", str(SETTLING_MS), "--no-indexer", *options]
         with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as up:
             ready = up.stdout.readline()
             up.terminate()

@@ -3,7 +3,7 @@ import { createHash } from "node:crypto";
 import { createInterface } from "node:readline";
 
 const [module, profile, state, manner] = process.argv.slice(2);
-const { loadProfile, openReader } = await import(module);
+const { Listing, loadProfile, openReader } = await import(module);
 const reader = await openReader({ ...(await loadProfile(profile)), state });
 if (manner === "following") {
   await reader.follow();
@@ -13,7 +13,14 @@ const digest = (bytes) => createHash("sha256").update(bytes).digest("hex");
 const decode = (base64) => new Uint8Array(Buffer.from(base64, "base64"));
 const REFUSALS = ["overload", "throttled", "deadline", "unavailable"];
 
+let listing = Listing.empty;
+
 async function call({ op, name, slots, body, files }) {
+  if (op === "search") {
+    listing = listing.updated(await reader.updateListing());
+    const { documents } = await reader.searchText({ text: name }, listing, () => true);
+    return { outcome: "ok", found: documents.map((one) => one.name).sort() };
+  }
   if (op === "get") {
     const { outcome, snapshot, bytes } = await reader.get(name, { slots });
     return { outcome: { found: "ok", missing: "not_found", long: "long" }[outcome], snapshot, sha256: bytes && digest(bytes) };

@@ -90,6 +90,10 @@ class Command:
         words = [PROGRAM, *words, "--profile", self.profile, "--state", state or self.folder / "state"]
         return subprocess.run(words, capture_output=True, text=True, errors="replace", timeout=PATIENCE)
 
+    def interrupt(self, seconds, *words):
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            subprocess.run([PROGRAM, *words, "--profile", self.profile, "--state", self.folder / "state"], capture_output=True, timeout=seconds)
+
     def call(self, op, name, body, slots=1):
         with tempfile.TemporaryDirectory(dir=self.folder) as scratch:
             file, details = Path(scratch) / "document", Path(scratch) / "details.json"

@@ -1,7 +1,6 @@
 """Scenarios in which the tenant acts under load, in a library that was founded as the operators' guide says."""
 import os
 import re
-import shutil
 import subprocess
 import threading
 from collections import Counter
@@ -52,7 +51,8 @@ class Founded(Library):
                     node["front"] = f"127.0.0.1:{port + 100}"
                     words = [f"--{role}", "--web", f"https://{node['front']}", "--certificate", chain, "--certificate-key", secret]
                 self.run("node", "init", own, "--library", key, "--operator", own.name, "--address", node["address"], *words)
-                shutil.copy(own / "card.toml", home / f"tenant/cards/{cards}/{index}.toml")
+                card = re.sub(r"^own_register.*\n", "", (own / "card.toml").read_text(), flags=re.M)  # they get one file below
+                (home / f"tenant/cards/{cards}/{index}.toml").write_text(card)
                 settings = re.sub(r"^(scan|message)_threads.*\n", "", (own / "node.toml").read_text(), flags=re.M)
                 if role == "server":
                     settings = "scan_threads = 1\nmessage_threads = 1\n" + settings

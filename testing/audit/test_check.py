@@ -55,5 +55,34 @@ class Settling(unittest.TestCase):
         self.assertEqual(seen_and_then_unseen(1000, acknowledged=4), ["4: sees what was acknowledged"])
 
 
+def after_steps(steps, **read):
+    """Steps of one second each, 2 s apart from 10 s on, and then a read."""
+    put = {"op": "put", "client": "a", "name": "first", "outcome": "ok", "sha256": "a", "snapshot": 2, "start": 1, "end": 2}
+    line = {"client": "a", "name": "story/1", "outcome": "ok"}
+    lines = [{**line, "op": op, "sha256": value, "start": 10 + 2 * i, "end": 11 + 2 * i} for i, (op, value) in enumerate(steps)]
+    lines.append({**line, "op": "get", "start": 20, "end": 21, **read})
+    return [promise for promise, _ in check([{"slices": 1, "replicas": 1}, put, {**put, "op": "get", "start": 3, "end": 4}, *lines])[0]]
+
+
+class Undoing(unittest.TestCase):
+    STALE = ["a read sees the last restore or purge"]
+    RESTORED = [("put", "a"), ("put", "b"), ("restore", "a")]
+
+    def test_what_a_restore_displaced_may_be_read_only_until_it_is_acknowledged(self):
+        self.assertEqual(after_steps(self.RESTORED, sha256="a"), [])
+        self.assertEqual(after_steps(self.RESTORED, sha256="b", start=14.5), [])
+        self.assertEqual(after_steps(self.RESTORED, sha256="b", start=15.5), self.STALE)
+
+    def test_a_purged_document_is_never_read_and_no_other_is_missing(self):
+        purged = self.RESTORED + [("purge", None)]
+        self.assertEqual(after_steps(purged, outcome="not_found"), [])
+        self.assertEqual(after_steps(purged, sha256="a"), self.STALE)
+        self.assertEqual(after_steps(purged, outcome="not_found", start=15.1, end=15.9), self.STALE)
+
+    def test_a_search_may_neither_miss_a_document_nor_add_one(self):
+        for found, is_wrong in (["a"], False), (["a", "b"], False), (["b"], True), (["a", "c"], True):
+            self.assertEqual(bool(after_steps([], name="word", must=["a"], may=["b"], found=found)), is_wrong)
+
+
 if __name__ == "__main__":
     unittest.main()

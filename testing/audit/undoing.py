@@ -1,0 +1,190 @@
+"""Scenarios in which an admin restores and purges under load, as docs/undoing.md says."""
+import contextlib
+import itertools
+import os
+import random
+import threading
+from collections import defaultdict
+from time import sleep
+
+from faults import SETTLE, loaded, shuffled
+from record import EXITS, SLOT, Command, digest, now, together
+from tenancy import Founded
+
+
+class Admin(Command):
+    def call(self, op, name, options, _=1):
+        ran = self.run(op, name, *options or [])
+        return {"outcome": EXITS.get(ran.returncode, f"exit {ran.returncode}"), "message": (ran.stdout + ran.stderr)[-300:]}
+
+    def log(self, *words):
+        ran = self.run("log", *words)
+        if ran.returncode:
+            raise RuntimeError(f"log: {ran.returncode} {ran.stderr}")
+        return [line.split("\t") for line in ran.stdout.splitlines()]
+
+
+def issue(library, name, role, kind=Command):
+    library.run("tenant", "issue", name, "--role", role, "--rate", 200, "-o", library.folder / f"{name}.toml")
+    return kind(name, library.folder / f"{name}.toml", library.folder)
+
+
+def six_at_a_time(library, seconds=8):
+    """The 6 that missed the writes return, and soon 6 that have them go."""
+    order = shuffled()
+    for turn, (do, undo) in enumerate([(library.kill, library.start), (library.cut, library.heal), (library.pause, library.resume)]):
+        six = order[6 * turn:6 * turn + 6]
+        do(servers=six)
+        sleep(seconds)
+        undo(servers=six)
+        sleep(SETTLE)
+
+
+def multiply(a, b):
+    product = 0
+    for bit in range(8):
+        product ^= a * (b >> bit & 1)
+        a = a << 1 ^ 0x11B * (a >> 7)
+    return product
+
+
+def on_the_disks(library, markers):
+    """Decodes every stripe and volume of which 24 servers have a piece, by docs/protocol.md. Says which files hold each marker."""
+    times = [bytes(multiply(a, b) for b in range(256)) for a in range(256)]
+    pieces, held = defaultdict(dict), defaultdict(set)
+    for node in library.pick(servers=range(40)):
+        for file in itertools.chain(node["data"].glob("piece-*"), node["data"].glob("volume-*")):
+            with contextlib.suppress(FileNotFoundError):
+                pieces[file.name][24 + node["index"]] = file.read_bytes()
+    for name, by_point in pieces.items():
+        points = sorted(by_point)[:24]
+        for seat in range(24) if len(points) == 24 else []:
+            total = 0
+            for point in points:
+                weight = 1
+                for other in set(points) - {point}:
+                    weight = times[weight][times[seat ^ other][times[point ^ other].index(1)]]
+                total ^= int.from_bytes(by_point[point].translate(times[weight]), "little")
+            plain = total.to_bytes(max(map(len, by_point.values())), "little")
+            for marker in markers:
+                if marker in plain:
+                    held[marker].add(name)
+    return held
+
+
+class Stories:
+    """Each name is put, replaced, deleted and restored by one person, while everyone reads it. Every other one is then purged."""
+
+    def __init__(self, load, admin):
+        self.load, self.record, self.admin = load, load.record, admin
+        self.serial, self.slots, self.told, self.ended = itertools.count(), {}, {}, threading.Event()
+        self.marker = {"kept": os.urandom(12), "purged": os.urandom(12)}
+        known = len(load.threads)
+        for _ in range(3):
+            load.repeat(self.tell, None, 0.2, until=self.ended)
+            load.repeat(self.read, None, 0.3, until=self.ended)
+        self.threads = load.threads[known:]
+
+    def read(self, _):
+        for name in random.sample(recent := list(self.slots)[-4:], bool(recent)):
+            self.record.call(random.choice(self.load.devices), "get", name, slots=self.slots[name])
+
+    def step(self, op, name, holds, options=None):
+        if op in ("put", "delete"):
+            line = self.record.call(random.choice(self.load.devices), op, name, holds, self.slots[name])
+        else:
+            line = self.record.call(self.admin, op, name, options, sha256=holds and digest(holds))
+        self.record.call(random.choice(self.load.witnesses), "get", name, slots=self.slots[name], witness=True)
+        if line["outcome"] == "not_found":
+            self.record.claim("a displaced version can be restored", False, line)
+        return line["outcome"] == "ok"
+
+    def tell(self, _):
+        number = next(self.serial)
+        name, fate = f"story/{number}", ["purged", "kept"][number % 2]
+        self.slots[name] = 4 if number % 3 == 2 else 1
+        size = self.slots[name] * SLOT - 100
+        first, second, third = (b"".join(self.marker[fate] + os.urandom(988) for _ in range(size // 1000)) for _ in range(3))
+        steps = ("put", first), ("put", second), ("restore", first), ("restore", first), ("delete", None), ("restore", first), ("put", third)
+        if not all(self.step(op, name, holds) for op, holds in steps):
+            return
+        if not self.step("restore", name, second, ["--before", self.admin.log(name)[2][0]]):
+            return
+        if self.step("purge" if fate == "purged" else "delete", name, None):
+            self.told[name] = fate, second
+
+    def end(self):
+        self.ended.set()
+        for thread in self.threads:
+            thread.join()
+
+
+def restore_and_purge(record, folder):
+    """Servers and librarians fail meanwhile. Then everything is killed, 16 disks are lost, and the auditor decodes the disks."""
+    with loaded(record, folder, kind=Founded) as (library, load):
+        admin = issue(library, "registrar", "admin", Admin)
+        stories = Stories(load, admin)
+        six_at_a_time(library, 12)
+        for librarian in 0, 1:
+            library.kill(librarians=[librarian])
+            sleep(2)
+            library.start(librarians=[librarian])
+            sleep(SETTLE)
+        order = shuffled()
+        library.kill(servers=order[:6])  # these sleep through the last purges
+        stories.end()
+        library.kill(**library.everyone)
+        library.wipe(servers=order[6:16])
+        library.start(**library.everyone)
+        library.kill(servers=order[34:])
+        sleep(SETTLE)
+
+        def afterwards(name, fate, body):
+            actions = [entry[4] for entry in admin.log(name)]
+            wanted = ["put", "replace", "restore", "delete", "restore", "replace", "restore", "purge" if fate == "purged" else "delete"]
+            record.claim("the log has each write once, in order", actions == wanted, (name, actions))
+            if fate == "kept":
+                return stories.step("restore", name, body)
+            record.claim("a purged document cannot be restored", admin.call("restore", name, None)["outcome"] == "not_found", name)
+            record.call(load.rooms[0], "get", name)
+
+        told = list(stories.told.items())
+        together(*(lambda part=part: [afterwards(name, *end) for name, end in told[part::3]] for part in range(3)))
+        library.start(servers=order[34:])
+        sleep(10)
+    held = on_the_disks(library, stories.marker.values())
+    record.claim("every story was told to its end", len(told) == len(stories.slots) > 1, (len(told), len(stories.slots)))
+    record.claim("the auditor can decode stripes and volumes", {name[:5] for name in held[stories.marker["kept"]]} == {"piece", "volum"})
+    record.claim("no purged version can be decoded from the disks", not held[stories.marker["purged"]], held[stories.marker["purged"]])
+    record.add(figures={"files that hold each kind of version": {fate: len(held[marker]) for fate, marker in stories.marker.items()}})
+
+
+def stolen_writer(record, folder):
+    """A thief replaces, deletes and adds. That is undone with 6 other servers down, by a command that is killed and run again."""
+    with loaded(record, folder, kind=Founded) as (library, load):
+        admin, thief = issue(library, "registrar", "admin", Admin), issue(library, "thief", "writer")
+        names, order = [f"story/{i}" for i in range(24)], shuffled()
+        bodies = {name: os.urandom(random.randint(16, SLOT)) for name in names[:18]}
+
+        def each(act, names):
+            return together(*(lambda part=part: [act(name) for name in names[part::6]] for part in range(6)))
+
+        each(lambda name: record.call(load.rooms[0], "put", name, bodies[name]), names[:18])
+        load.repeat(lambda _: record.call(random.choice(load.devices), "get", random.choice(names)), None, 0.1)
+        library.cut(servers=order[:6])
+        each(lambda name: record.call(thief, "put", name, os.urandom(99)), names[:12] + names[18:])
+        each(lambda name: record.call(thief, "delete", name), names[6:18])
+        library.run("tenant", "revoke", "thief")
+        record.call(load.rooms[0], "put", names[0], os.urandom(99))  # somebody else's since, so it is left
+        library.heal(servers=order[:6])
+        sleep(SETTLE)
+        library.kill(servers=order[6:12])
+        words, start = ["restore", "--writer", "thief", "--since", "1h"], now()
+        for seconds in 0.2, 0.5, 1:
+            admin.interrupt(seconds, *words)
+        ran = admin.run(*words)
+        record.claim("undoing a theft ends well, and names what it left", not ran.returncode and "left" in ran.stdout, ran.stdout + ran.stderr)
+        for name in names[1:]:
+            record.add(op="restore", client=admin.name, name=name, sha256=name in bodies and digest(bodies[name]) or None,
+                       start=start, end=now(), outcome="unknown_outcome" if ran.returncode else "ok")
+        each(lambda name: load.witness(None, name), names)
