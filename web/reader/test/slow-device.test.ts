@@ -17,7 +17,11 @@ const frontAt = (url: string) =>
 
 test("the time that it takes to make queries passes no deadline, and makes no relay late", async () => {
   const [fronts, began] = [[frontAt("one"), frontAt("other")], now()];
-  const membership = { traffic: { received: 0 }, quiet: new Quiet(0) } as Context["membership"];
+  const membership = {
+    traffic: { received: 0 },
+    quiet: new Quiet(0),
+    async askGivenRelays() {},
+  } as Context["membership"];
   const relays = new Relays(0, () => fronts);
   const context = { membership, relays, deadlineMs: 2000, checkRoster: async () => {}, aimingMs: () => now() - began };
   let attempts = 0;

@@ -62,7 +62,8 @@ test("devices that took a thief's roster or were away read again, and only the t
     GetRoster: (it) => it.reply(GetRoster, forged),
     Pin: async (it) => {
       const round = await it.honest(Pin);
-      round.attestations[0].roster = 127;
+      // More than can lie, so that the reader waits for that roster however busy this machine is.
+      for (const attestation of round.attestations.slice(0, 5)) attestation.roster = 127;
       it.reply(Pin, round);
     },
   };

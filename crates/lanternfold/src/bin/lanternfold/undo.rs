@@ -113,7 +113,10 @@ async fn restore_one(client: &Client, name: Name, before: Option<u64>) -> Result
             client.restore(name, Some(entry)).await?;
             eprintln!("Restored it as it was before entry {entry} of the log.");
         }
-        Undo::Done => eprintln!("It is restored already. `lanternfold log NAME` lists other entries, for --before."),
+        Undo::Done => {
+            settle_all(client, &[]).await?;
+            eprintln!("It is restored already. `lanternfold log NAME` lists other entries, for --before.");
+        }
         _ => {
             let why = "no earlier version of that name is kept; `lanternfold log NAME` says what became of it";
             return Err(Failure(Code::NotFound, why.into()).into());
@@ -169,11 +172,15 @@ async fn undo_writer(client: &Client, who: &str, since: Since, is_dry_run: bool)
         }
     }
     drop(progress);
-    if let Some(&last) = snapshots.iter().max() {
-        client.settle(last).await?;
-    }
+    settle_all(client, &snapshots).await?;
     eprintln!("Put back {} of the {} names that {who} wrote.", snapshots.len(), undone.len());
     exit::summary(&codes, undone.len())
+}
+
+/// Settles our own `snapshots`, and the one whose log we read. That may hold the work of a run that was killed before it settled.
+async fn settle_all(client: &Client, snapshots: &[u64]) -> Result<()> {
+    let newest = snapshots.iter().copied().chain(client.snapshot()).max();
+    Ok(client.settle(newest.expect("reading the log leaves an index")).await?)
 }
 
 impl Purge {
