@@ -111,6 +111,7 @@ Every review and audit here was made within the project, by someone who had not 
 | [audit](audit.md) † | What did five rounds of checking the promises from outside find? |
 | [hostile-review](hostile-review.md) | What did an attack on the code find, and which attacks failed? |
 | [attacking-the-open-reader](attacking-the-open-reader.md) | What can a relay, a reader or a thief do with following, settling and a revocation? |
+| [attacking-the-search](attacking-the-search.md) | Do the search of the text, citations, Back or expiring keys leak anything? |
 | [a-first-reading](a-first-reading.md) | Where did an engineer who was new to the code get lost? |
 
 ## Words that the entries use

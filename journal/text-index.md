@@ -85,7 +85,7 @@ At 400,000 documents, with the longest lists and a phrase:
 | | Choosing blocks | Its pause | Numbering and ranking | Its pause |
 | --- | --- | --- | --- | --- |
 | Rust | 0.3 ms | 3 ms | 57 to 92 ms | 170 ms |
-| TypeScript, in Node ([raw](../bench/results/text-ranking.jsonl)) | 1 to 5 ms | 10 ms | 230 to 390 ms | 425 ms |
+| TypeScript, in Node ([raw](../bench/results/text-ranking.jsonl)) | 1 to 5 ms | 10 ms, [now 50](attacking-the-search.md) | 230 to 390 ms | 425 ms |
 
 That comes on top of the fetch, so **at full size a search takes more than twice a retrieval's wait.** Typical words take less, but the pause does not. The page has no such pause:
 it ranks in a worker, within the second in which it sends nothing. On a slow phone that second may not be enough. Numbering depends on no word, and could be done once for each index and listing.

@@ -93,3 +93,21 @@ test("a document that was indexed after the page had its catalog is found", asyn
   await searchText(page, "foreclosures", "text of 1 document");
   assert.deepEqual(await listed(page), ["lease.txt"]);
 });
+
+test("a search that meets a newer index sends the same whether or not it verifies", async () => {
+  const pages = [];
+  while (pages.length < 2) await settled(pages[pages.push(await enter(library.page("reader"), { isNew: true })) - 1]);
+  await library.put("writ.txt", "A writ of replevin.");
+  await library.index();
+  const records = [];
+  for (const [page, meddle, outcome] of [
+    [pages[0], undefined, "text of 1 document"],
+    [pages[1], spoilAnswers, "The text was not searched"],
+  ]) {
+    await page.bringToFront();
+    proxy.meddle = meddle;
+    const sent = await proxy.during(async () => (await searchText(page, "replevin", outcome), linger()));
+    records.push(sent.filter(({ request }) => request).map(({ request }) => request[0]));
+  }
+  assert.deepEqual(records[1], records[0]);
+});

@@ -33,8 +33,9 @@ import type {
   TextResults,
 } from "./types.ts";
 
-/** The pauses that hide a search's choosing of blocks, and its ranking. journal/text-index.md has what they take. */
-const CHOOSING_MS = 10;
+/** The first choosing of blocks, whose code is not yet compiled, takes 4 to 11 ms (journal/attacking-the-search.md). */
+const CHOOSING_MS = 50;
+/** The pause that hides a search's ranking. journal/text-index.md has what that takes. */
 const RANKING_MS = 25;
 const RANKING_A_DOCUMENT_MS = 0.001;
 /** An indexer switches at most once a minute, so more than this would not be chance. */

@@ -1,12 +1,18 @@
 // Fetching the blocks of the index of the text: what a relay sees of it, and what a relay can do to it.
 
 import assert from "node:assert/strict";
+import { join } from "node:path";
 import { after, afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import type { BlockNumber } from "../src/node/index.ts";
+import { nameOfBlock } from "../src/catalog/blocks.ts";
+import { NetworkHalf } from "../src/network/half.ts";
+import { MemoryStore } from "../src/network/store.ts";
+import { type BlockNumber, loadProfile } from "../src/node/index.ts";
 import { utf8 } from "../src/protocol/bytes.ts";
 import { Retrieve } from "../src/protocol/messages.ts";
 import { decode } from "../src/protocol/postcard.ts";
+import { loadZstd } from "../src/protocol/zstd.ts";
+import { SecretHalf } from "../src/secret/half.ts";
 import { Library } from "./support/library.ts";
 import { spoiling, type Tap } from "./support/tap.ts";
 
@@ -81,4 +87,56 @@ test("an index that has been replaced is refused before any query is sent", asyn
   await assert.rejects(reader.getBlocks(old, numbered(0)), { kind: "superseded" });
   assert.equal(setsOf(relays[0]).length, 0);
   assert.ok((await reader.textIndex()).switched > old.switched);
+});
+
+test("a search neither ends the quiet of a document that is being drawn, nor takes it from one on its way", async ({
+  mock,
+}) => {
+  const QUIET_MS = 400;
+  // A real channel would keep this process running.
+  Object.assign(globalThis, {
+    BroadcastChannel: class {
+      postMessage() {}
+    },
+  });
+  await loadZstd();
+  const { config, session } = await loadProfile(join(library.home, "reader.toml"));
+  const setup = { config, identity: session.identity, home: 0, deadlineMs: 4400, quietMs: QUIET_MS };
+  const secret = new SecretHalf();
+  const half = await NetworkHalf.open(setup, new MemoryStore(), secret, () => {});
+  const index = await half.textIndex();
+
+  const [send, sentAt] = [fetch, [] as number[]];
+  mock.method(globalThis, "fetch", (url: string, init: RequestInit) => {
+    sentAt.push(performance.now());
+    return send(url, init);
+  });
+  const open = (number: number) => {
+    void secret.want(number, { name: "text 3", orText: false });
+    return half.retrieve(number, 1);
+  };
+  const search = (number: number) => {
+    void secret.want(number, { blocks: Array(16).fill(nameOfBlock(index)) });
+    return half.retrieveBlocks(number, index.switched);
+  };
+  const silenceUntil = async (sending: () => Promise<unknown>) => {
+    const from = performance.now();
+    sentAt.length = 0;
+    await sending();
+    return sentAt[0] - from;
+  };
+
+  await open(0);
+  const beforeSearch = await silenceUntil(() => search(1));
+
+  const opening = open(2);
+  const searching = search(3);
+  await opening;
+  const afterOpening = await silenceUntil(() => half.refresh());
+  await searching;
+  assert.deepEqual(
+    [beforeSearch, afterOpening].map((ms) => ms >= 0.7 * QUIET_MS),
+    [true, true],
+    `sent ${beforeSearch} and ${afterOpening} ms into the drawing`,
+  );
 });

@@ -7,6 +7,7 @@ import { hex } from "../src/protocol/bytes.ts";
 import { Pin, Prepare } from "../src/protocol/messages.ts";
 import { decode } from "../src/protocol/postcard.ts";
 import { noise } from "./support/documents.ts";
+import { seal } from "../src/secret/sealing.ts";
 import { Library } from "./support/library.ts";
 import type { Tap } from "./support/tap.ts";
 
@@ -70,4 +71,15 @@ test("a relay that replays old keys is told so by the servers, and the reader se
   relays[1].conduct.Pin = (it) => it.hold();
   assert.equal((await reader.get("brief")).outcome, "found");
   assert.equal(relays[0].count("Retrieve"), 2);
+});
+
+test("nothing is sealed for a share whose key is withheld, even if the platform agrees on a secret of zeros", async ({
+  mock,
+}) => {
+  const deriveBits = crypto.subtle.deriveBits.bind(crypto.subtle);
+  mock.method(crypto.subtle, "deriveBits", async (algorithm: { name: string }, ...rest: [CryptoKey, number]) =>
+    algorithm.name === "X25519" ? new ArrayBuffer(32) : deriveBits(algorithm, ...rest),
+  );
+  const [library, seed, query] = [32, 16, 100].map((length) => new Uint8Array(length).fill(1));
+  assert.equal((await seal(library, 0, new Uint8Array(32), seed, query)).length, 0);
 });

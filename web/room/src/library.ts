@@ -117,9 +117,12 @@ export class Library {
     const search = async () => {
       await this.connected;
       const index = await this.#reader.textIndex();
-      const [delivery] = await Promise.all([this.#reader.fetchText(subject), keepUp(index)]);
-      if (delivery.switched !== index.switched) await keepUp(delivery);
-      return delivery;
+      const fetching = this.#reader.fetchText(subject);
+      await Promise.all([fetching.catch(() => {}), keepUp(index)]);
+      // It may have met a newer index. Catching up only after a success would show that the blocks verified.
+      const newest = await this.#reader.textIndex();
+      if (newest.switched !== index.switched) await keepUp(newest);
+      return fetching;
     };
     return this.#attempt(search());
   }

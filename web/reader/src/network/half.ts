@@ -112,7 +112,7 @@ export class NetworkHalf {
   #indexed?: Head;
   #stopRenewing?: () => void;
   #upkeep?: Upkeep;
-  /** The last retrieval that was asked for. No earlier one will be drawn. */
+  /** The last document that was asked for. An earlier one is drawn only if the person goes back to it. */
   #latest?: number;
   #rosterCheck?: { at: number; done: Promise<unknown> };
 
@@ -230,8 +230,12 @@ export class NetworkHalf {
   async #fetch(wanted: Wanted): Promise<void> {
     const { retrieval } = wanted;
     const { quiet } = this.#membership;
-    this.#latest = retrieval;
-    quiet.end();
+    // Only an opening ends the drawing of the last document. A search leaves that on the desk.
+    const isSearch = wanted.switched !== undefined;
+    if (!isSearch) {
+      this.#latest = retrieval;
+      quiet.end();
+    }
     this.#following.retrievals++;
     let replies: Answered[] | undefined;
     try {
@@ -241,7 +245,7 @@ export class NetworkHalf {
     } finally {
       this.#following.retrievals--;
       // After a refusal too, since the page then lays out the title.
-      const willBeDrawn = () => retrieval === this.#latest;
+      const willBeDrawn = () => isSearch || retrieval === this.#latest;
       await quiet.around(() => this.#delay.finish(retrieval, replies), willBeDrawn);
     }
   }

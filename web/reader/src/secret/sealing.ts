@@ -15,6 +15,9 @@ export const SUITE = new CipherSuite<CryptoKey>(KEM_DHKEM_X25519_HKDF_SHA256, KD
 
 /** Seals one share's prepared query, with the seed of its answers' masks. None of the work involves the name. */
 export async function seal(library: Bytes, share: number, key: Bytes, seed: Bytes, query: Bytes, suite = SUITE) {
+  // A relay can withhold every share's key. Anyone could open what was sealed to the zeros that stand for one, and only
+  // the platform would refuse to do it.
+  if (key.every((byte) => byte === 0)) return new Uint8Array();
   const info = concat([utf8("lanternfold query 3"), library, encode(uint, share)]);
   try {
     const sealed = await suite.Seal(await suite.DeserializePublicKey(key), concat([seed, query]), { info });
