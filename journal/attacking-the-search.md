@@ -5,10 +5,11 @@ hour. It was mostly reading. It found no way to learn words or a name from the b
 
 ## What was found
 
-All are in the TypeScript reader or the page. The first three have tests that failed before their fixes.
+All are in the TypeScript reader or the page. The first four have tests that failed before their fixes.
 
 | Who | What they could do | What we had believed | Now |
 | --- | --- | --- | --- |
+| A relay, or any server | See that what was typed matched no name. Enter then moved the focus to **Search the text**, and the same key pressed it. | That it takes a second Enter. The test pressed it while results were still on their way, which mostly hid this; it failed once in Firefox. | That key goes no further. A second test waits for the empty list. |
 | A relay | Learn whether a search verified. If it met a newer index, which a relay can wait for, the page fetched the listing after a success and not after a failure. | That it is public whether the listing is behind. It is, but the line that asked was skipped by an error. | The page catches up in either case. |
 | A relay | Time the drawing of a document. A search ended that document's quiet, and took it away from one that was still on its way: calls left 1 ms into the drawing. | That any new retrieval replaces the document on the desk | Only an opening ends a quiet. A search waits, for up to 1.25 s, and so does its second try at a newer index. |
 | A relay, on a platform that does not refuse an X25519 secret of zeros | Withhold every key, and open all 40 queries, which were then sealed to the key of zeros | That the HPKE library refuses that key. It leaves that to WebCrypto, whose standard requires it. We know of no platform that fails to, and the test fakes one. | The reader refuses that key itself. |

@@ -151,6 +151,16 @@ test("Enter with nothing listed sends nothing, and leads to the search of the te
   assert.equal(await page.evaluate(() => document.activeElement.id), "in-text");
 });
 
+test("nor does it when the list was already empty, and the key is still down as the focus moves", async () => {
+  const page = await enter();
+  await settled(page);
+  await fill(page, "#query", "quagga habitat");
+  await sees(page, "#count", "Nothing matches");
+  await linger();
+  await sendsNothing(() => page.keyboard.press("Enter"));
+  assert.equal(await page.evaluate(() => document.activeElement.id), "in-text");
+});
+
 test("a file whose name is only a number is saved under its title", async () => {
   const page = await enter();
   await open(page, "ibarra holt");

@@ -180,6 +180,8 @@ export function startFinder(library: Library, openings: Openings) {
     } else if (event.key === "Enter" && event.shiftKey) {
       if (!event.repeat) searchText();
     } else if (event.key === "Enter" && !event.repeat) {
+      // Or this very key would go on to press the button that is focused below.
+      event.preventDefault();
       // The list is about to be replaced.
       if (inText && !inText.outcome) return;
       const link = parseLink(query.value.trim());
