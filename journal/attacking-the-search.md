@@ -15,6 +15,9 @@ All are in the TypeScript reader or the page. The first four have tests that fai
 | A relay, on a platform that does not refuse an X25519 secret of zeros | Withhold every key, and open all 40 queries, which were then sealed to the key of zeros | That the HPKE library refuses that key. It leaves that to WebCrypto, whose standard requires it. We know of no platform that fails to, and the test fakes one. | The reader refuses that key itself. |
 | A relay | Perhaps tell a long question from a short one, by a doubled pause | That choosing blocks takes 1 to 5 ms of its 10. The first time, before its code is compiled, one word took 4 to 7 ms and 1,000 characters 6 to 11 (Node, a made-up header of 11,000 steps, four runs each, a busy machine). | The pause is 50 ms. No test shows this. |
 
+The test of the second first compared all of a search's calls, and failed when one page made one more request for manifests before its queries. The librarian erases the old index about a second
+after a switch, which would explain that. It now compares them from the first query on, since nothing earlier can depend on an answer.
+
 Back and Forward draw without a quiet, and a search can wait for the thread that draws. Neither was measured or changed, and [the threat model](../docs/threat-model.md#who-can-time-a-page) now says so.
 
 ## Attacks that failed

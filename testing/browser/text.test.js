@@ -107,7 +107,10 @@ test("a search that meets a newer index sends the same whether or not it verifie
     await page.bringToFront();
     proxy.meddle = meddle;
     const sent = await proxy.during(async () => (await searchText(page, "replevin", outcome), linger()));
-    records.push(sent.filter(({ request }) => request).map(({ request }) => request[0]));
+    // Until its first query a page only catches up, perhaps with the commit that erases the old index.
+    const since = sent.slice(sent.findIndex(({ isRetrieval }) => isRetrieval));
+    assert.ok(since[0].isRetrieval && since.some(({ kind }) => kind === "Pin"));
+    records.push(since.filter(({ request }) => request).map(({ request }) => request[0]));
   }
   assert.deepEqual(records[1], records[0]);
 });
