@@ -48,6 +48,8 @@ go on for 2 shares. Beyond that the retrieval is refused, pins again and seals a
 ## What failed
 
 - A reader without a relay did not wait for the key of a server whose last connection had failed. That is just how a restarted server looks. It also did not ask again after a reset, and so reported an outage where there was none. Three older stories of the simulation and one seed caught these.
+- With six servers down, a forward jump of the others' clocks got retrievals refused, which the audit's `wrong_clocks` found. The jump erased their keys, and they made new ones only at their next turn, up to a second later.
+  A reader without a relay never asked again a server that had no key, and waited for the dead six until its deadline. Now it asks again, and a server replaces an erased key at once.
 - Keys first aged once a second. A process that had been paused would then have handed a sibling an old key as a young one. They now age at every use.
 - A server waited 2 s for a paused sibling, twice for each step of a change. With keys of 6 s that left it without one for a while. We found that under load, with
   [`bench/changing-keys`](../bench/changing-keys): 80 servers in two slices, six of each paused, and 20 retrievals a second. The slowest 1% took 3,918 ms (868ccd0), and 86 ms once it was mended (d04117a), against 95 ms with

@@ -71,7 +71,11 @@ impl Server {
         MutexGuard::map(self.keys.lock(), |keys| {
             let now = (Instant::now(), (keys.schedule.wall_clock)());
             let then = std::mem::replace(&mut keys.aged_until, now);
+            let offered = keys.ring.offered();
             keys.ring.age_by((now.0 - then.0).max(now.1.duration_since(then.1).unwrap_or_default()));
+            if keys.ring.offered() != offered {
+                self.offer_erased.notify_one();
+            }
             &mut keys.ring
         })
     }
@@ -87,7 +91,7 @@ impl Server {
             }
             pause = if self.ring().offered() == before { 2 * pause } else { SHORTEST_PAUSE };
             pause = pause.min(self.ring().pause());
-            sleep(pause).await;
+            _ = timeout(pause, self.offer_erased.notified()).await;
         }
     }
 

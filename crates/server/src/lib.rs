@@ -43,6 +43,8 @@ use crate::volumes::Volumes;
 pub struct Server {
     key: SigningKey,
     keys: Mutex<Keys>,
+    /// Signals that the key on offer was erased before it had a successor, as when the clock jumps forward.
+    offer_erased: Notify,
     membership: Arc<Membership>,
     scheme: Scheme,
     /// The id of its cell.
@@ -97,6 +99,7 @@ impl Server {
         Ok(Arc::new(Self {
             key,
             keys: Mutex::new(Keys::new(key_schedule, &membership.members().roster, share)),
+            offer_erased: Notify::new(),
             membership,
             scheme,
             cell,

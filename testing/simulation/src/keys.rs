@@ -143,6 +143,31 @@ fn six_servers_down_and_all_other_keys_lost_cost_one_more_try() {
     }
 }
 
+/// A jump forward erases every key at once, so for a moment a server has none to offer.
+#[test]
+fn six_servers_down_and_a_jump_of_the_others_clocks_cost_less_than_a_second() {
+    for kind in ["direct", "relayed", "open"] {
+        holds_once(real_code(100, 1).followed(), async |load| {
+            let (open, other) = (Reader::honest(load).await, reader(load, kind == "direct"));
+            let reader = if kind == "open" { &open.person } else { &other };
+            assert_reads(load, reader).await;
+            let servers = &load.library.cells()[0];
+            servers[..6].iter().for_each(|server| inject(&load.library, server, MachineFault::Kill));
+            // The jumps fall at every point between two of a server's looks at its keys.
+            for (turn, jumping) in [&servers[6..9], &servers[6..]].repeat(5).into_iter().enumerate() {
+                sleep(3 * SECOND + turn as u32 * SECOND / 10).await;
+                for server in jumping {
+                    let later = server.clock.lock().now() + 5 * HOUR;
+                    *server.clock.lock() = WallClock::showing(later, 1);
+                }
+                let began = Instant::now();
+                assert_reads(load, reader).await;
+                assert!(began.elapsed() < SECOND, "{:?} for the {kind} reader", began.elapsed());
+            }
+        });
+    }
+}
+
 /// With no answer to spare, a key that one sibling lacked for a moment would cost a second try.
 #[test]
 fn slices_and_replicas_change_keys_together_and_no_retrieval_notices() {

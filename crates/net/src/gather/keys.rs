@@ -38,7 +38,8 @@ pub async fn learn_keys(members: &Members, cells: &[usize], keys: &Mutex<Sealing
     while !calls.is_empty() {
         if let Ok(Some((share, outcome))) = timeout(TICK, calls.next()).await {
             // Only a call shows that a server is back. One that is not called again would soon count as lost.
-            if let Err(Refusal::Broken | Refusal::Unreachable) = outcome {
+            // One that is behind has no key just now, and is about to make or fetch one.
+            if let Err(Refusal::Broken | Refusal::Unreachable | Refusal::Behind) = outcome {
                 calls.push(learn(share, RETRY_PAUSE));
             }
             if outcome != Err(Refusal::Broken) {
