@@ -70,6 +70,17 @@ What failed on the way:
 - **48 first places at each relay.** With four relays the backlog then sat at the servers, and a burst was refused in part.
 - Our first figure for the capacity left out the 5 probes a second. Our first tests of the stall and of loading passed on the old code: one had too few relays, and the other slowed only writes.
 
+### Found later
+
+**Second tries kept a backlog standing.** We had thought it enough to serve them last. But a relay whose own queue was empty scanned them at once, for the same
+servers. [At full size](caseworkers-line.md#over-the-edge) that turned a peak near the capacity into waits of 3 s. The story `near_the_capacity_with_six_paused…` shows the same: 22 s after a burst, at 92% of the capacity,
+the median was still 1,050 ms and the worst 2,700. Now a second try waits for two rounds while work takes nearly one, and both are back at about 100 ms. The price: in such a library, a relay that
+sits on a retrieval costs its reader 3 s, not 1.5. Refusing second tries outright, as `8ac5056` did, would let that relay refuse the reader.
+
+**The burst passes by its seed.** On 16 other runs through relays, 3 refused 1 to 8 of their 439 retrievals. We learned that when removing some unused draws from the simulation made the test fail, and
+those draws were then put back, which is choosing a seed. So **that target is not met.** The burst leaves about 3.4 s of work, and a queue keeps 3.2. Counting work that has a place as half done
+left 2 of 20 runs failing and broke the test of recovery after an overload, so it was dropped, and never committed.
+
 ## One machine
 
 `bench/capacity NAME 400` on an otherwise idle 32-core AMD EPYC, with all 40 servers, 5 GB of full documents and 10 writes a second. Measured, alternately, over 30 s each ([data](../bench/results/one-machine.csv)).
@@ -88,4 +99,4 @@ A reader without a relay still asks every server. [The threat model](../docs/thr
 
 ## Not changed
 
-The scan's pace and rests are as they were, though the pace no longer decides who is let in. Ranking is as it was. The burst and the overload have not been run at full size.
+The scan's pace and rests are as they were, though the pace no longer decides who is let in. Ranking is as it was. [The burst and the overload at full size](caseworkers-line.md#bursts-and-overload) came later.

@@ -6,7 +6,7 @@ scan of it, and [the guide](../docs/graphics-cards.md) says how to use it.
 
 ## What is measured, and what is not
 
-**`crates/gpu` has never run on a real card.** None could be rented when it was ready. It has run only on Mesa's software driver, which shows that it is right and says nothing
+**`crates/gpu` has never run on a real card.** We asked for one a dozen times over four hours, and none could be had. It has run only on Mesa's software driver, which shows that it is right and says nothing
 of its speed. Its inner loop is the prototype's, but what surrounds that loop is new, and NVIDIA's compiler has spoiled it before for small changes. `bench/card` makes
 every measurement below, in about 15 minutes.
 
