@@ -166,8 +166,8 @@ def check_searches(searches):
 
 
 def pass_has_expired(op, clocks):
-    """Whether a TypeScript reader was told so when a clock explains it. A program notices a jump within 2 s."""
-    if op["outcome"] != "sign_in-expired" or not op["client"].startswith("typescript"):
+    """Whether a TypeScript reader was told so, without a stall, when a clock explains it. A program notices a jump within 2 s."""
+    if op["outcome"] != "sign_in-expired" or not op["client"].startswith("typescript") or op["end"] - op["start"] > STALL:
         return False
     before = [line for line in clocks if line["at"] <= op["end"]]
     in_force = [line for line in before if line["at"] <= op["start"] - 2][-1:] + [line for line in before if line["at"] > op["start"] - 2]

@@ -39,6 +39,12 @@ class Excuses(unittest.TestCase):
         self.assertEqual(broken("get", "verification", kill(servers=range(7))), ["3: refused with more than 6 down"])
         self.assertEqual(broken("get", "refused", kill(servers=range(7))), [])
 
+    def test_a_wrong_clock_excuses_an_expired_pass_and_no_stall(self):
+        ahead = {"at": 10, "front_ahead": {"get": True}, "device_behind": None}
+        expired = {"op": "get", "client": "typescript", "name": "third", "outcome": "sign_in-expired", "start": 20}
+        self.assertEqual(broken("get", "not_found", ahead, {**expired, "end": 21}), [])
+        self.assertIn("3: never stalls", broken("get", "not_found", ahead, {**expired, "end": 60}))
+
 
 def seen_and_then_unseen(settling_ms, acknowledged):
     """One reader sees a write, and then another does not."""

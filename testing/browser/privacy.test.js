@@ -74,15 +74,21 @@ test("nothing typed or read is left anywhere in the browser's profile", async ()
   async function traces(name, typings) {
     const folder = join(library.dir, name);
     const examined = await launch(folder, { preferences: { "places.history.enabled": true } });
+    const began = Date.now();
     const page = await visit(examined, library.page("reader"));
     await settled(page);
+    const loaded = Date.now();
     const entries = await page.evaluate(() => history.length);
+    const states = [];
     for (const typed of typings) {
       await open(page, typed);
       await sees(page, ".sheet, .textLayer", typed.split(" ")[0]);
+      states.push(await page.evaluate(() => history.state));
     }
-    const left = await page.evaluate(() => [location.href, document.title, history.length, typeof (history.state ?? 0)]);
-    assert.deepEqual(left, [library.page(), "Lanternfold reading room", entries + typings.length, "number"]);
+    // A number could name a document as well as words can. These only count on from the time at which the page was loaded.
+    assert.ok(states.every((state, at) => state === states[0] + at && began <= state - at && state - at <= loaded), `${states}`);
+    const left = await page.evaluate(() => [location.href, document.title, history.length, history.state]);
+    assert.deepEqual(left, [library.page(), "Lanternfold reading room", entries + typings.length, states.at(-1) ?? null]);
     await linger();
     await examined.close();
     const isFile = (path) => statSync(join(folder, path), { throwIfNoEntry: false })?.isFile();

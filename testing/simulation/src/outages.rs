@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use lanternfold_history::{Fault, FaultKind, Layout, Micros, Node, Operation, Outcome, SECOND};
 use lanternfold_protocol::messages::State;
-use lanternfold_protocol::trust::Roster;
+use lanternfold_protocol::trust::encoding::encode;
+use lanternfold_protocol::trust::{Roster, Signed};
 
 use crate::library::Library;
 use crate::machine::Machine;
@@ -24,7 +25,7 @@ const LONGEST_WRITE: Micros = 20 * SECOND;
 
 #[derive(Default)]
 pub struct Outages {
-    /// The roster that is being replaced, until the tenant has told the librarians. They wait for its cells meanwhile.
+    /// The roster that the tenant is replacing. A librarian waits for its cells until it hears of the new one.
     pub outgoing_roster: Option<Arc<Roster>>,
     /// Each holds until the next.
     changes: Vec<(Micros, Condition)>,
@@ -78,7 +79,7 @@ pub fn observe(library: &Library) {
     let outgoing = library.outages.lock().outgoing_roster.clone();
     for cell in outgoing.iter().flat_map(|roster| &roster.cells) {
         let out = library.machines_of(&cell.servers).iter().filter(|machine| !is_sound(machine)).count();
-        condition.may_refuse_writes |= out > scheme.silent;
+        condition.may_refuse_writes |= out > scheme.silent && has_an_untold_librarian(library);
     }
     let founding = library.rosters.lock()[0].clone();
     for retired in founding.cells.iter().filter(|old| roster.cells.iter().all(|cell| cell.id != old.id)) {
@@ -108,6 +109,14 @@ pub fn observe(library: &Library) {
         tracing::debug!(condition.readable_with, "out: {:?}", condition.out.keys());
         changes.push((now(), condition));
     }
+}
+
+/// Whether one runs that has not stored the newest roster.
+fn has_an_untold_librarian(library: &Library) -> bool {
+    let roster = library.roster();
+    let newest = Some(encode(&Signed::new(&*roster, &library.root())));
+    let is_untold = |machine: &Machine| machine.state.lock().roster.as_ref().map(encode) != newest;
+    library.machines_of(&roster.librarians).iter().any(|machine| machine.is_running() && is_untold(machine))
 }
 
 /// Takes note that a writer has turned to a librarian.

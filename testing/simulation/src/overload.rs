@@ -1,6 +1,7 @@
 //! More retrievals than a library can carry, or than one reader is due. The clock is simulated, and so is the time that a
 //! scan takes, so these limits do not depend on the machine.
 
+use std::collections::BTreeSet;
 use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use futures::future::join_all;
 use futures::{FutureExt, StreamExt};
 use lanternfold_client::{Cause, Client, Error, Options};
 use lanternfold_protocol::Peer;
-use lanternfold_protocol::messages::{Queries, Request};
+use lanternfold_protocol::messages::{Ask, Queries, Request, Retrieve};
 use lanternfold_protocol::trust::Role;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -17,10 +18,12 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::attacks::{holds_once, real_code};
 use crate::faults::{MachineFault, inject, restore};
 use crate::load::Load;
-use crate::readers::tapped;
+use crate::readers::{tapped, tapped_with};
 use crate::shape::Shape;
 
 const SECOND: Duration = Duration::from_secs(1);
+/// The most that the relays add each second, between them.
+const PROBES: f64 = 5.0;
 
 struct Read {
     /// From the start of the load.
@@ -52,6 +55,35 @@ async fn connected_readers(load: &Load, count: usize) -> Vec<Client> {
     readers
 }
 
+/// Also returns the times at which any server answers a query that none of these readers made.
+async fn readers_told_from_probes(load: &Load, count: usize) -> (Vec<Client>, Arc<Mutex<Vec<Instant>>>) {
+    let (aims, times) = (Arc::new(Mutex::new(BTreeSet::new())), Arc::new(Mutex::new(Vec::new())));
+    let reader = |_| {
+        let aims = aims.clone();
+        tapped_with(load, Options::default(), move |_, request, reply| {
+            if let Request::Retrieve(Retrieve { aim, .. }) | Request::Ask(Ask { aim, .. }) = request {
+                aims.lock().insert(aim);
+            }
+            reply
+        })
+    };
+    let readers: Vec<_> = (0..count).map(reader).collect();
+    for reader in &readers {
+        reader.get(&load.name(0)).await.unwrap();
+    }
+    for server in &load.library.cells()[0] {
+        let (aims, times) = (aims.clone(), times.clone());
+        server.misbehave(move |honest, request| {
+            let (is_probe, times) =
+                (matches!(&request, Request::Ask(ask) if !aims.lock().contains(&ask.aim)), times.clone());
+            honest
+                .handle(request)
+                .inspect(move |reply| times.lock().extend((is_probe && reply.is_ok()).then(Instant::now)))
+        });
+    }
+    (readers, times)
+}
+
 fn refused(reads: &[Read]) -> usize {
     reads.iter().filter(|read| read.outcome.is_err()).count()
 }
@@ -63,9 +95,9 @@ fn limit_the_servers(load: &Load) -> f64 {
         server.state.lock().time_for_a_query = time;
     }
     let rates: Vec<f64> = times.iter().map(|time| 1.0 / time.as_secs_f64()).collect();
-    // Relays ask 34 servers by turns, and add 5 probes a second.
+    // Relays ask 34 servers by turns, and add their probes.
     // A reader without one asks all, and so goes at the pace of the 34th.
-    if load.library.shape.relays > 0 { rates.iter().sum::<f64>() / 34.0 - 5.0 } else { rates[33] }
+    if load.library.shape.relays > 0 { rates.iter().sum::<f64>() / 34.0 - PROBES } else { rates[33] }
 }
 
 #[test]
@@ -82,10 +114,14 @@ fn a_burst_of_twice_the_capacity_for_two_seconds_is_refused_nothing() {
 
 fn three_times_the_capacity_keeps_95_per_cent_of_it(relays: usize) {
     holds_once(real_code(100, relays), async |load| {
-        let (readers, capacity) = (connected_readers(load, 10).await, limit_the_servers(load));
+        let (readers, scans_for_probes) = readers_told_from_probes(load, 10).await;
+        let (capacity, started, counted) = (limit_the_servers(load), Instant::now(), 8 * SECOND..20 * SECOND);
         let reads = offer(load, &readers, &[(capacity * 3.0, 20)]).await;
-        let is_counted = |read: &&Read| read.outcome.is_ok() && (8 * SECOND..20 * SECOND).contains(&read.ended);
+        let is_counted = |read: &&Read| read.outcome.is_ok() && counted.contains(&read.ended);
         let answered = reads.iter().filter(is_counted).count() as f64 / 12.0;
+        // Probes that were shed left their room to readers.
+        let scans = scans_for_probes.lock().iter().filter(|&&at| counted.contains(&(at - started))).count();
+        let capacity = if relays > 0 { capacity + (PROBES - scans as f64 / 34.0 / 12.0).max(0.0) } else { capacity };
         println!("{relays} relays: {answered:.1} a second were answered, of a capacity of {capacity:.1}");
         assert!(answered >= 0.95 * capacity);
     });

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lanternfold_client::{Cause, Error, Options};
-use lanternfold_history::Outcome;
-use lanternfold_protocol::Service;
+use lanternfold_history::{Action, Outcome};
 use lanternfold_protocol::catalog::{Head, Manifest};
-use lanternfold_protocol::messages::{Publish, Request, State};
-use lanternfold_protocol::trust::{Role, Roster};
+use lanternfold_protocol::messages::{OfferRoster, Publish, Request, State};
+use lanternfold_protocol::trust::{Role, Roster, Signed};
+use lanternfold_protocol::{Peer, Service};
 use lanternfold_scheme::Settings;
 use tokio::time::{Instant, sleep};
 
@@ -21,7 +21,7 @@ use crate::load::{Load, NAMES, Person};
 use crate::machine::{Machine, Step};
 use crate::run::run;
 use crate::shape::Shape;
-use crate::{dice, register};
+use crate::{dice, register, report};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -441,4 +441,54 @@ fn connections_that_keep_being_reset_while_scans_are_slow_are_no_outage() {
             }
         });
     }
+}
+
+/// The tenant cannot tell the servers that leave, so it tells no librarian either, for as long as `meanwhile` takes.
+async fn retire_a_replica_that_is_cut_off(load: &Load, meanwhile: impl AsyncFnOnce()) {
+    let (library, mut roster) = (&load.library, Roster::clone(&load.library.roster()));
+    let leaving = library.machines_of(&roster.cells.pop().unwrap().servers);
+    roster.version += 1;
+    leaving.iter().for_each(|server| inject(library, server, MachineFault::Deaf));
+    let story = async {
+        // Until the time before the new roster excuses nothing.
+        sleep(6 * SECOND).await;
+        meanwhile().await;
+        leaving.iter().for_each(|server| restore(library, server));
+    };
+    tokio::join!(biased; publish(library, roster), story);
+}
+
+#[test]
+fn writes_are_refused_while_a_lost_replica_cannot_be_told_that_it_retires() {
+    holds(Shape { replicas: 2, ..Shape::small() }, async |load| {
+        let write = async || load.write(&load.person(Role::Writer), load.name(0), true).await;
+        retire_a_replica_that_is_cut_off(load, async || assert!(matches!(write().await, Outcome::Refused { .. })))
+            .await;
+        sleep(6 * SECOND).await;
+        assert!(matches!(write().await, Outcome::Acknowledged { .. }));
+    });
+}
+
+/// A test of the checker.
+#[test]
+fn a_lost_replica_excuses_no_refusal_once_the_librarians_know_that_it_retires() {
+    let story = async |load: &Load| {
+        let (library, writer) = (&load.library, load.person(Role::Writer));
+        let tell_them_and_feign_a_refusal = async || {
+            let (roster, network) = (library.roster(), library.network_of(Role::Admin).1);
+            for librarian in &roster.librarians {
+                let offer = OfferRoster(Signed::new(&*roster, &library.root()));
+                Peer::new(librarian.clone(), network.clone()).call(offer).await.unwrap();
+            }
+            sleep(6 * SECOND).await;
+            assert!(matches!(load.write(&writer, load.name(0), true).await, Outcome::Acknowledged { .. }));
+            let refusal =
+                Outcome::Refused { why: lanternfold_history::Refusal::Unavailable, message: "feigned".into() };
+            load.record(&writer, load.name(1), Action::Delete, (report::now(), roster.version), refusal);
+        };
+        sleep(SECOND).await;
+        retire_a_replica_that_is_cut_off(load, tell_them_and_feign_a_refusal).await;
+    };
+    let violations = run(0, || Shape { replicas: 2, ..Shape::small() }, story).violations;
+    assert!(matches!(&violations[..], [only] if only.contains("no outage to excuse it")), "{violations:#?}");
 }

@@ -235,7 +235,10 @@ fn a_sealing_key_of_low_order_counts_as_one_silent_share() {
         let key = "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800".parse().unwrap();
         let (server, tenant) = (library.machine("server-0.3"), library.network_of(Role::Reader).0.library);
         let sealing_key = Some(KeyOffer::new(tenant, 0, 3, Issue { key, series: [0; 8], roster: 1 }, &server.key));
+        let sealed_to_nothing = Arc::new(AtomicUsize::new(0));
+        let count = sealed_to_nothing.clone();
         server.misbehave(move |honest, request| {
+            count.fetch_add(matches!(&request, Request::Ask(ask) if ask.sealed.is_empty()).into(), Relaxed);
             let with_offer = move |reply: Reply| GetStatus::reply(Ok(Status { sealing_key, ..decode(&reply?)? }));
             let is_status = matches!(request, Request::GetStatus(_));
             honest.handle(request).map(move |reply| if is_status { with_offer(reply) } else { reply }).boxed()
@@ -244,8 +247,10 @@ fn a_sealing_key_of_low_order_counts_as_one_silent_share() {
         inject(library, &library.machine("server-0.0"), MachineFault::Kill);
         let relayed = Person { number: 200, client: library.client(Role::Reader, Options::default()) };
         for reader in [relayed, direct_reader(load, 0)] {
+            let before = sealed_to_nothing.load(Relaxed);
             let outcome = load.get(&reader, load.name(0)).await;
             assert!(matches!(outcome, Outcome::Read { .. }), "{outcome:?}");
+            assert!(sealed_to_nothing.load(Relaxed) > before, "reader {} never used the key", reader.number);
         }
     });
 }

@@ -8,7 +8,7 @@ use lanternfold_client::{Client, Options};
 use lanternfold_net::gather::history::{self, Peers, Progress};
 use lanternfold_net::gather::{fetch_piece, read_stripe};
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Catalog, Name, Section};
+use lanternfold_protocol::catalog::{Catalog, Name, Section, Shelf};
 use lanternfold_protocol::messages::GetManifests;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_server::store::File;
@@ -72,10 +72,12 @@ async fn a_deleted_documents_bytes_leave_every_server_even_one_that_was_away() {
 }
 
 async fn until_only_live_pieces_remain(scene: &Scene) {
-    until("every disk held the live pieces and no others", async || {
-        let live = roots(&catalog(scene).await);
-        let root = |(file, _): &(File, u64)| if let File::Piece(root) = file { Some(*root) } else { None };
-        disks(scene).iter().all(|files| files.iter().filter_map(root).collect::<BTreeSet<_>>() == live)
+    until("every disk held the live pieces and the log of writes, and no other pieces or volumes", async || {
+        let catalog = catalog(scene).await;
+        let log = catalog.archive().shelf(Shelf::Log).iter().map(|volume| File::Volume(volume.coded.roots[0]));
+        let live: BTreeSet<_> = roots(&catalog).into_iter().map(File::Piece).chain(log).collect();
+        let coded = |&(file, _): &(File, u64)| matches!(file, File::Piece(_) | File::Volume(_)).then_some(file);
+        disks(scene).iter().all(|files| files.iter().filter_map(coded).collect::<BTreeSet<_>>() == live)
     })
     .await;
 }
