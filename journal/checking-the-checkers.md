@@ -205,3 +205,46 @@ recovery passed. The changes to tests in this section, and the three above, have
   since each has a key of its own, or a second for 16 slots. That is the likely cause, and it is not mended. In the other two, a reader without a relay failed verification 31 s after a third server began to lie.
 - **The audit's checker had to follow the design** (`0a71055`). With its old rule, 30 reads missed a write that another reader had seen before its acknowledgment. The rule still holds without settling.
 - **`replica_acknowledgments` passed** at a load of 300, so its one failure is still unexplained. A server with a full disk passes its pieces on from memory, so its siblings do not wait for it.
+
+## The changes since `6d66ec2`, and those left over from before
+
+This check was made within the project by someone who did not write the change. It read the differences in the existing tests, harnesses and checkers
+up to `97041c4`, and a list of the tests and assertions that had gone. The tests that it tightened have not had a second check themselves.
+
+Weaker than before, or excusing too much:
+
+| Change | What was wrong | Now |
+| --- | --- | --- |
+| `18e73e7`: judging writes by the outgoing roster | The old checker was wrong. But the excuse lasted until the tenant had finished, even if every librarian had heard of the new roster. | It lasts while a librarian runs that has not. Of two stories in `regressions.rs`, one fails without the excuse and one with the wider excuse. |
+| `5bf3b7d`: the tests of space keep no versions | The design did change. But they looked only at pieces, so deleted bytes could have stayed in a volume. | No disk may have a volume other than the log's. This fails if versions are kept. |
+| `f8b5640`: a capacity of 47.7, not 52.7 | Probes do cost scans. But it took off all 5 a second, though an overloaded relay sheds some, and so 50 answers passed for more than the capacity. | Only probes that were scanned count. One relay answered 48.4 of 48.3, and four 50.7 of 50.5. |
+| `321c44c`: the browser's history | Its state could be any number, and so a document's row. | The numbers must count on from the time of loading. |
+| `e519120`: a sealing key of low order | Nothing showed any longer that the readers took that key. | Each reader must have used it. Both do. |
+| `b55a645`: the audit's expired passes | Such a refusal could take any time. | It may not stall. It is still excused for the rest of a run once the device's clock has been a month behind. |
+
+**Failures that this found, none of them mended by it:**
+
+- **The test of a burst passes by its seed.** `e519120` kept draws of the dice that nothing needs, after `a_burst_of_twice_the_capacity…` had failed without them.
+  That is choosing a seed. The same story on seeds 0 to 7, with one relay and with four, refused 1 to 8 of 439 retrievals as overload in 3 of 16 runs at `18e73e7`,
+  and 2 to 8 in 4 of 16 at `6d66ec2`. So the fault is older, and [a burst is not always refused nothing](one-queue.md). Without a relay, all 8 runs passed.
+- **Seed 51 with hostile nodes and open readers fails** at `581eff5`: a server told one relay 17 lies in 30 s and was not left out.
+- Seed 23 with an index of the text failed once, because the busy machine had no more threads to give. The other families of seeds passed with the narrower excuse.
+
+Found sound:
+
+| Change | Finding |
+| --- | --- |
+| `3ae8932`, `a41a8df`, `85986b6`, `8cddae5` | The same limits. The first makes a planted bug visible, and the last compares more. |
+| `4d6981f`, `0a71055` | Neither excuses a read for missing an acknowledged write, and each has a test of that. |
+| `e8eac6e`, `741990e`, `aae58d4`, `e84ffcf`: what runs beside what | No assertion changed. But a planted leak was missed at a load of 300, so the wiretap's silence counts only on a quiet machine. |
+| `aae58d4`: five attestations ahead, not one | The test needs the reader to take the thief's roster, which one attestation does not promise. Its assertions are the same. |
+| `5bf3b7d`: the count of a write's pieces | The same limits without versions, and a new test with them. |
+| `80c1bda`: restores in the checkers | `NotKept` is exempt from one rule and judged by another. The checks of disks and acknowledgments are stricter. |
+| `e519120`, otherwise | The assertions that went were about a key that rosters and cards no longer have. |
+| `6548288`: restarted nodes, and a lowered register | They follow `serve`. Lowering below an acknowledged write is a violation. |
+| `c3e1e9a`: the doctor and the host's disk | The exact list of findings is still compared, for a disk both sound and full. Nothing now checks the words "Nothing is wrong". |
+| `83d23cd`: the prefix `stop/` | All six stopping points have it. |
+| `fe41ea2`: `--no-indexer` | It keeps the old workloads. So the old fault tests and the audit's old scenarios run without the indexer that `up` starts. |
+| `8d3cb16`, `321c44c`, `9e21687`, `6c0047d`, `98b632c`, `c4437a5`, the known answers and the planted edits | They follow formats, commands or the page, or add cases. |
+| `0a23b60`: a search that meets a newer index | No call before the first query can depend on whether an answer verified, and the later pin is now required. The cause of the extra call is likely, not proved. |
+| Fewer devices on lines open at a time | It is before the measured time. |
