@@ -5,7 +5,7 @@ caseworker has none of that. [The benchmark](../bench/README.md#a-caseworkers-li
 [One round trip](one-round-trip.md) has the design that is measured here.
 
 **In short:** the line now adds 57 ms to a retrieval, as it does to a plain download, where it had added 285. But 40 eight-core servers with 6 paused are at
-the edge of their capacity, and there `6d66ec2` did **worse** than `8ac5056`.
+the edge of their capacity, and there `6d66ec2` did **worse** than `8ac5056`. That has since been [mended in part](#after-the-fix-at-a-quarter-of-the-size), and measured only at a quarter of the size.
 
 ## How it was run
 
@@ -54,7 +54,7 @@ The only violations were 9,938 false outages under [direct overload](#bursts-and
 With 6 paused, the other 34 servers must scan nearly every query, and 600 a second is about all that these could. `8ac5056` stayed just inside. In all three runs `6d66ec2` built up a queue and never
 worked it off, and in run c one of the crowd's generators fell behind too. **At 500 a second it is well:** with 6 paused, 100/20 had a median of about 490 ms and a p99 of 683, and nothing was refused (one run of 40 s).
 
-We have not found the cause, and have not mended it. What we know:
+[The next section](#after-the-fix-at-a-quarter-of-the-size) has the fix. What we knew before it:
 
 - **Second tries seem to keep the queue standing.** Once waits passed 1.5 s, at which a reader also tries another relay, the crowd's uploads rose by 30 to 60%. `8ac5056` refused a second try at any
   queue longer than 0.3 s. [Now](one-queue.md) a second try only waits behind the others, so a relay with a free place scans it. That is the first thing to try changing.
@@ -62,6 +62,75 @@ We have not found the cause, and have not mended it. What we know:
 - **The comparison is not quite fair.** The healthy median of both versions rose by about 30 ms from each run to the next. Before each, the benchmark uploads about 4,700 tiny documents to
   bring on a checkpoint, and we cannot tell that from a drift of the machines. The newer library had had one such fill more, and the writes of the overload runs.
   Its very first run (`new-1`, below) stayed inside, with 523 / 1,203 beside a relay and no refusal. But runs a and b also did worse than the runs of `8ac5056` with as many fills, b and c.
+
+## After the fix, at a quarter of the size
+
+Since `36a3b2d` a relay [holds a second try back](one-queue.md) for two rounds, or 1.5 s, while its work takes nearly a round. In the simulation
+(`overload::near_the_capacity_with_six_paused_a_backlog_is_worked_off`), the median had still been 1.05 s and the worst wait 2.7 s, 22 s after a burst. With the fix, waits were back at 0.1 s within 20 s.
+
+**On separate machines a backlog now drains about as it did in `8ac5056`. But while it drains, the slowest 1% beside a relay still wait 0.5 to 0.9 s longer than they did there. The full size has not been run since the fix.**
+
+We measured `880984f`, which has the fix, against `6d66ec2` and `8ac5056` in one sitting. Each had a library of 100,000 full documents on the same 40 two-core AMD EPYC virtual machines. Those were 40 ms from
+9 four-core relays, a librarian and 6 generators. Every run had 10 writes a second, and paused 6 servers partway. The versions ran alternately, and each library had been through the same runs.
+
+```sh
+bench/caseworkers-tables show bench/results/caseworkers-edge     # old is 8ac5056, mid is 6d66ec2, new is 880984f
+```
+
+### Capacity, and a steady load
+
+One run for each figure. Capacity is what was answered over 15 s in which 500 and then 600 a second were offered. While draining a smaller backlog, all three answered 330 to 350.
+Waits are median / p99 in ms. A device read about once in 25 s, and a run has about 200 reads on a line, 400 beside a relay, and 16,000 of the crowd.
+
+| | `880984f` | `6d66ec2` | `8ac5056` |
+| --- | --- | --- | --- |
+| **Capacity with 6 paused,** a second | **310** | 316 | 308 |
+| 320 a second, healthy: the crowd | 307 / 415 | 308 / 367 | 358 / 734 |
+| The same at 100/20 | 371 / 439 | 364 / 415 | 607 / 966 |
+| 320 a second, 6 paused for 40 s: the crowd | 531 / 1,070 | 505 / 1,162 | 564 / 961 |
+| The same beside a relay | 543 / 1,150 | 506 / 1,071 | 571 / 1,011 |
+| The same at 100/20 | 585 / 1,042 | 565 / 930 | 846 / 1,360 |
+| 300 a second, healthy: the crowd | 279 / 341 | 278 / 376 | 379 / 832 |
+| 300 a second, 6 paused for 44 s: the crowd | 607 / 894 | 483 / 1,574 | 585 / 842 |
+
+Nothing was refused at either rate. The last two rows do not compare fairly with `6d66ec2`: during the other two runs, a script of ours took about 6% of every server's processor time.
+
+**The features since `6d66ec2` cost a retrieval nothing that these runs can show.** Those are expiring keys, the archive and the index of the text. Healthy medians are within 10 ms of each other, but for 25 ms
+in the few reads on a line at 300 a second, which favour `880984f`. Capacities are within 2%. A device receives about 14 KB more for each read. But no indexer ran, nobody searched, and no key was old enough to be changed.
+
+### After a burst
+
+**A steady load did not bring the fault on,** even in `6d66ec2`. We had expected the pause alone to do so, as it had at full size. So we did as the simulation does: 320 a second, 6 paused from second 3,
+and 1.8 times the rate from second 6 to 8. The run ends at second 36. Median / p99 in ms, for runs c, d and e:
+
+| Readers | Version | From the burst on | The last 7 s |
+| --- | --- | --- | --- |
+| Beside a relay | `880984f` | 983 / 3,274, 1,418 / 3,120, 1,480 / 3,033 | 591 / 1,691, 638 / 977, 646 / 1,588 |
+| | `8ac5056` | 1,281 / 2,769, 1,284 / 2,428, 782 / 2,174 | 804 / 1,959, 684 / 1,155, 571 / 721 |
+| | `6d66ec2` | 1,860 / 3,314 | **1,305 / 3,302** |
+| 100/20 Mbit/s | `880984f` | 974 / 3,440, 1,333 / 3,178, 1,580 / 3,010 | 628 / 1,758, 666 / 1,300, 651 / 1,735 |
+| | `8ac5056` | 1,696 / 2,910, 1,706 / 2,943, 1,108 / 2,506 | 1,063 / 2,349, 913 / 1,241, 810 / 1,071 |
+| | `6d66ec2` | 1,981 / 3,344 | **1,174 / 3,283** |
+| The crowd, run c only | `880984f` | 1,036 / 3,408 | 590 / 1,511 |
+| | `8ac5056` | 1,237 / 2,606 | 803 / 2,133 |
+| | `6d66ec2` | 1,889 / 3,293, and one refused | **1,134 / 3,163** |
+
+From the burst on, a run has about 240 reads beside a relay, 120 on a line and 9,800 of the crowd. So the devices' p99 in the last 7 s is simply their worst wait.
+`6d66ec2` ran once. Its median was falling slowly, but its p99 stood at over 3 s to the end.
+
+**The tail that remains looks like the price of the fix.** In run c, 348 of the crowd's reads took over 3 s with `880984f`, and 4 with `8ac5056`. They form a hump of their own: only 80 took between 2.5 and 3 s.
+Three seconds is when a second try that was held back may go: the reader's 1.5 s, and two rounds. We take it that these first tries stood in one relay's long queue, which a prompt second try would have got around.
+We did not record the relays' queues, and have not mended it. The longest wait was 3.9 s, and a reader gives up at 4.4.
+
+### What was checked, and what went wrong
+
+Each library's histories were checked together: 61,565 operations of `880984f`, 60,350 of `6d66ec2` and 61,340 of `8ac5056`. There was no violation. All refusals but the one above were in the steps beyond capacity.
+
+- **The crowd's records of runs d and e are lost,** for both versions: we released the machines before we saw that three had not been copied. The load was offered, as the servers' traffic shows.
+  But 96% of those runs' operations are unchecked, we cannot say that none was refused, and their rows in the script's tables count the devices alone.
+- Checkpoints were not brought on, so they fell where they were due: in the run at 320 a second and in run e for `880984f`, and in run c for the other two.
+- Generators' clocks were not corrected in `mid-a` and `new-a`, and the runs at 300 a second have no plain downloads. We had begun them before the runs before had let go of their ports.
+- There was no machine time for a run at 80% of the capacity. The tunnels took a quarter of each server's busy time, so these capacities do not scale to eight cores.
 
 ## Where each millisecond goes
 
