@@ -86,6 +86,7 @@ about one failure in 700 runs. So the seeds that CI runs pass partly by luck, an
 | A long retrieval was told of an outage while connections were being reset | The relay, and then the reader's own check, each counted a link that was down at that instant | The relay counts only servers that are lost or loading. The reader calls again. |
 | A direct reader could not pin, with two servers replaced and two down | It learned of new rosters only from pins | When a pin is late, it asks the servers for the roster |
 | A write waited 5.2 s in an outage | It queued behind a round of settling that failed, and then made its own | Those who waited share the failure |
+| A liar in a replica that a relay seldom asked was never left out (seed 51, with open readers) | 16 of its 17 lies were in examinations of other servers, whose wrong answers were corrected and forgotten | They now convict it |
 | Writes were refused while a lost replica was being retired | The checker judged by a roster that no librarian had been told | It also judges by the old one until they are told |
 | A server that had been cut off stopped with a forked head (`fe41ea2`, seed 387) | The register was set back by one while a losing librarian's swap was on its way, as we read the log. That librarian signed a second head, and only this server took it. | **Not mended.** No reader got a wrong answer. The server reports that it is blocked, and needs an operator. |
 

@@ -1,6 +1,7 @@
 //! From a probe's answers to the servers that lied. The scheme's `probe` module explains why a verdict is certain.
 
 use std::iter::repeat_n;
+use std::slice;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -104,7 +105,13 @@ impl Relay {
         let rounds =
             join_all((0..rounds).map(|round| case.ask(cell.iter().enumerate().collect(), self.own_keys(), round)))
                 .await;
-        members.roster.scheme.wrong_answers(answers, &rounds)
+        let scheme = members.roster.scheme;
+        // A lie in the examination itself is as good a proof, and may be the only one of a replica that we seldom ask.
+        let lied_in = |round: &Fingerprints| scheme.wrong_answers(round, slice::from_ref(round)).unwrap_or_default();
+        for share in rounds.iter().flat_map(lied_in) {
+            self.convict(members, cell[share].node.key);
+        }
+        scheme.wrong_answers(answers, &rounds)
     }
 }
 
