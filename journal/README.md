@@ -108,7 +108,7 @@ Every review and audit here was made within the project, by someone who had not 
 | [hostile-seeds](hostile-seeds.md) | What did they find once servers and relays could lie as well as fail? |
 | [privacy-evidence](privacy-evidence.md) † | How is privacy tested, in the algebra and on the wire, and which leaks did that find? |
 | [checking-the-checkers](checking-the-checkers.md) | Would the tests notice a bug, and what had they been excusing? |
-| [audit](audit.md) † | What did five rounds of checking the promises from outside find? |
+| [audit](audit.md) † | What did six rounds of checking the promises from outside find? |
 | [hostile-review](hostile-review.md) | What did an attack on the code find, and which attacks failed? |
 | [attacking-the-open-reader](attacking-the-open-reader.md) | What can a relay, a reader or a thief do with following, settling and a revocation? |
 | [attacking-the-search](attacking-the-search.md) | Do the search of the text, citations, Back or expiring keys leak anything? |

@@ -117,3 +117,20 @@ A review of `8ac5056` found several, now corrected. We had called the burst prom
 not. We had called a scenario kept because it passed when run again, which our own rule on fault tests forbids. The changelog stated as fact what only the
 simulation had shown. Two figures in the capacity guide had come from an earlier build and from arithmetic rather than from the data. In each case the journal or the
 raw data had it right, and the summary lost the qualification.
+
+## The sixth round
+
+A new auditor added seven scenarios, for restoring and purging, searching the text, and changes of sealing and root keys. A trial of 33 scenarios at `49ffdea` found:
+
+| Finding | What we did |
+| --- | --- |
+| `restore --writer`, run again after it was killed, ended before the first run's writes had settled. For a moment followers still read the thief's bytes | `aae58d4` |
+| With 6 down, reads were refused just after the servers' clocks jumped, which erases their sealing keys | `97041c4` |
+| Replacing a stolen root key failed every read for 6 s, as a failed verification | Not mended. The guide warns of it |
+| The TypeScript reader missed its deadlines on a starved machine, and once was refused in 1.3 s for no known reason | Not mended |
+
+The full pass, at `e326395`, kept every promise in 44 of 48 scenarios, with no wrong or stale answer in 119,360 reads. [The verdicts](../docs/promises.md#what-failed) have the other four,
+and this time [the figures](../testing/audit/results) were kept. Three of the four may be starvation. We cannot say so, because the pass shared its machine with the project's other tests.
+
+The checker had a hole. It counted all the servers that were down at any time during a read, so one that took 27 s and spanned two outages of 6 was excused as if 12 had been down.
+It now asks how many were down at once, and that turned one verdict. Nobody else has checked this change. The new `searching` failed at first because the recorder called both readers wrongly.

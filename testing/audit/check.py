@@ -44,6 +44,11 @@ class Outages:
         spans = (s for s in self.spans if s["kind"] != "sever" or not op["client"].endswith("-direct"))
         return {s["node"] for s in spans if s["may"][0] <= op["end"] and op["start"] <= s["may"][1] + grace}
 
+    def moments(self, op):
+        """Who may have been down, at each moment of the operation that could be the worst."""
+        starts = {op["start"]} | {s["may"][0] for s in self.spans if op["start"] < s["may"][0] <= op["end"]}
+        return (self.may(op | {"start": at, "end": at}) for at in starts)
+
     def lying(self, op):
         """Whether a server had begun to lie so lately that it may still spoil the read."""
         return any(s["kind"] == "lie" and s["may"][0] <= op["end"] and op["start"] <= s["may"][0] + LEFT_OUT for s in self.spans)
@@ -234,7 +239,7 @@ def check_progress(ops, outages, slices, replicas, librarians, relays, figures):
             figures["reads spoiled by a liar"] += 1
         elif op["outcome"] == "refused" and no_front(op, may):
             figures["reads refused for want of a front"] += 1
-        elif op["outcome"] != "closed" and readable(may):
+        elif op["outcome"] != "closed" and all(map(readable, outages.moments(op))):
             yield "3: completes with up to 6 down", op
         elif op["outcome"] != "closed" and covered(may):
             yield "any replica answers for its share", op

@@ -35,6 +35,13 @@ class Excuses(unittest.TestCase):
         self.assertEqual(broken("put", "verification", OVERLOAD), [WRITES])
         self.assertEqual(broken("get", "refused", OVERLOAD) + broken("put", "refused", OVERLOAD), [])
 
+    def test_two_outages_of_six_excuse_a_slow_read_only_if_they_overlap(self):
+        def back_at(at):
+            return kill(servers=range(6)), {"fault": "start", "at": at, "servers": range(6)}, {**kill(servers=range(6, 12)), "at": 20.9}
+
+        self.assertEqual(broken("get", "refused", *back_at(15.5)), ["3: completes with up to 6 down"])
+        self.assertEqual(broken("get", "refused", *back_at(20.95)), [])
+
     def test_an_outage_excuses_a_refusal_and_no_failed_verification(self):
         self.assertEqual(broken("get", "verification", kill(servers=range(7))), ["3: refused with more than 6 down"])
         self.assertEqual(broken("get", "refused", kill(servers=range(7))), [])
