@@ -248,3 +248,14 @@ Found sound:
 | `8d3cb16`, `321c44c`, `9e21687`, `6c0047d`, `98b632c`, `c4437a5`, the known answers and the planted edits | They follow formats, commands or the page, or add cases. |
 | `0a23b60`: a search that meets a newer index | No call before the first query can depend on whether an answer verified, and the later pin is now required. The cause of the extra call is likely, not proved. |
 | Fewer devices on lines open at a time | It is before the measured time. |
+
+## Running the suites side by side
+
+`scripts/test` took 58 minutes on a busy 32-core machine, one suite after another. It now takes 19 on the same machine, also busy (one run each, the second with more tests). The target of 12 is not met.
+
+We first started all suites at once. Every node starts a thread for each core, so the libraries together ran out of Linux's 32,768 process ids. And at a load of 300 the wiretap missed a
+planted leak, which means that its silence would have been worth little. So each suite with libraries now gets half of the cores, and the wiretap and the planted bugs run last, by themselves.
+The browser's tests of timing still run beside other suites.
+
+The tightening in `0c4fc29`, the narrowed test in `0a23b60` and the audit's stricter rule for two outages have since been read by someone who did not write them. `0a23b60` no longer compares
+the calls before a search's first query, which cannot depend on its answers. The others are as strict as before, or more so.

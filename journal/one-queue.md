@@ -76,6 +76,7 @@ What failed on the way:
 servers. [At full size](caseworkers-line.md#over-the-edge) that turned a peak near the capacity into waits of 3 s. The story `near_the_capacity_with_six_paused…` shows the same: 22 s after a burst, at 92% of the capacity,
 the median was still 1,050 ms and the worst 2,700. Now a second try waits for two rounds while work takes nearly one, and both are back at about 100 ms. The price: in such a library, a relay that
 sits on a retrieval costs its reader 3 s, not 1.5. Refusing second tries outright, as `8ac5056` did, would let that relay refuse the reader.
+On real machines the backlog now drains, but [while it does](caseworkers-line.md) the slowest reads bunch at 3 s, which is worse than `8ac5056`. We had not foreseen that, and have not mended it.
 
 **The burst passes by its seed.** On 16 other runs through relays, 3 refused 1 to 8 of their 439 retrievals. We learned that when removing some unused draws from the simulation made the test fail, and
 those draws were then put back, which is choosing a seed. So **that target is not met.** The burst leaves about 3.4 s of work, and a queue keeps 3.2. Counting work that has a place as half done
