@@ -259,3 +259,9 @@ The browser's tests of timing still run beside other suites.
 
 The tightening in `0c4fc29`, the narrowed test in `0a23b60` and the audit's stricter rule for two outages have since been read by someone who did not write them. `0a23b60` no longer compares
 the calls before a search's first query, which cannot depend on its answers. The others are as strict as before, or more so.
+
+**Still failing now and then.** Every test passed at `84e135b`. A second run of the same product code, from a clean clone at `3ce1472`, had three failures, whose causes are not found:
+
+- `seeds_with_a_text_index`, seed 2: a read took 5.24 s, against a limit of 5. It had passed before, so these seeds do not replay exactly. The index's random identifiers may be why.
+- `doctor::an_index_that_nobody_brings_up_to_date_is_noticed`: neither warning came, not even that of the clock.
+- In Chromium, "a sign-in that has run out": the page's worker failed to fetch `zstd.wasm`, and the page then waited for its catalog for ever.
