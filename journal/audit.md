@@ -134,3 +134,23 @@ and this time [the figures](../testing/audit/results) were kept. Three of the fo
 
 The checker had a hole. It counted all the servers that were down at any time during a read, so one that took 27 s and spanned two outages of 6 was excused as if 12 had been down.
 It now asks how many were down at once, and that turned one verdict. Nobody else has checked this change. The new `searching` failed at first because the recorder called both readers wrongly.
+
+## The seventh round
+
+This one had full slots, quiet machines, a library spread over 18 of them, and browsers. [The verdicts](../docs/promises.md#failures-in-the-earlier-passes) list each failure with its cause, and
+[a hostile review](../testing/audit/results/hostile-review-d7075b0.md) found ten more faults.
+
+**We had blamed starvation for three failures of the sixth round, and on quiet machines two came back.** One was a real bug, which a stopped librarian brought about every time. The other was the audit's own tracer.
+The third was starvation, but it showed a limit that any slow phone would have met. Tracing the reader's calls found each cause within minutes, where we had been guessing.
+
+Four of the faults were in the TypeScript reader alone, each where it departs from the Rust one: which head a second try takes, how long an upload may be silent, when the search for a librarian ends,
+and how a slow device's progress counts. Shared constants and known answers cannot catch those, and the simulation runs only the Rust reader.
+
+Two of our own mendings were wrong at first:
+
+- Letting a head under a thief's roster count until the second roster also let in heads of earlier thefts, and a forged one that could have made a new cell pass for informed. That could have been a stale read.
+  A second reader of the change found both, by reading. Neither the audit nor the simulation had.
+- A slow device's second try at a long document got only 1.5 s, since it began past the deadline. We put its test's first failure down to a busy machine. It failed again, and half a second of delay at the relay then reproduced it.
+  Mending that was not enough: on a machine that was 90% busy, the audit still had such a read refused in 4 runs of 8. Sealing all 16 sets before the pin is the next thing to try.
+
+Writing one test also showed that Node's `fetch` can stop heeding its signal, so that a reader waited on a silent front long after it had given up. We suppose that the signal is lost when memory is collected. The reader now cancels the reply itself.

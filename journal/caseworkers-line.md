@@ -5,7 +5,8 @@ caseworker has none of that. [The benchmark](../bench/README.md#a-caseworkers-li
 [One round trip](one-round-trip.md) has the design that is measured here.
 
 **In short:** the line now adds 57 ms to a retrieval, as it does to a plain download, where it had added 285. But 40 eight-core servers with 6 paused are at
-the edge of their capacity, and there `6d66ec2` did **worse** than `8ac5056`. That has since been [mended in part](#after-the-fix-at-a-quarter-of-the-size), and measured only at a quarter of the size.
+the edge of their capacity, and there `6d66ec2` did **worse** than `8ac5056`. That has since been [mended in part](#after-the-fix-at-a-quarter-of-the-size), and measured at a quarter of the size.
+[Even queues](even-queues.md) has the causes, and [three versions](three-versions.md) the newest figures.
 
 ## How it was run
 

@@ -157,7 +157,7 @@ Three entries had noted that a write could be refused after more than 5 s, and e
 | A register that answers nobody | 6.4 s | A standby still said that it was ready while its own call was overdue, so the writer tried it next. | After 1.5 s without a reply it says that it is blocked. |
 
 We had believed that short limits for each step would add up to the promise. They did not, whichever we shortened. With three or
-more librarians silent at once, a writer still spends 1.5 s on each, and so can pass the 5 s.
+more librarians silent at once, a writer still spends 1.5 s on each, and so can pass the 5 s. That was [mended later](a-long-search.md#refusals-and-waits).
 
 ## The changes since `8ac5056`, checked
 
@@ -226,7 +226,7 @@ Weaker than before, or excusing too much:
 
 - **The test of a burst passes by its seed.** `e519120` kept draws of the dice that nothing needs, after `a_burst_of_twice_the_capacity…` had failed without them.
   That is choosing a seed. The same story on seeds 0 to 7, with one relay and with four, refused 1 to 8 of 439 retrievals as overload in 3 of 16 runs at `18e73e7`,
-  and 2 to 8 in 4 of 16 at `6d66ec2`. So the fault is older, and [a burst is not always refused nothing](one-queue.md). Without a relay, all 8 runs passed.
+  and 2 to 8 in 4 of 16 at `6d66ec2`. So the fault is older, and [a burst is not always refused nothing](one-queue.md). Without a relay, all 8 runs passed. [Since mended](even-queues.md#the-burst).
 - **Seed 51 with hostile nodes and open readers fails** at `581eff5`: a server told one relay 17 lies in 30 s and was not left out.
 - Seed 23 with an index of the text failed once, because the busy machine had no more threads to give. The other families of seeds passed with the narrower excuse.
 
@@ -255,13 +255,33 @@ Found sound:
 
 We first started all suites at once. Every node starts a thread for each core, so the libraries together ran out of Linux's 32,768 process ids. And at a load of 300 the wiretap missed a
 planted leak, which means that its silence would have been worth little. So each suite with libraries now gets half of the cores, and the wiretap and the planted bugs run last, by themselves.
-The browser's tests of timing still run beside other suites.
+The browser's tests of timing still run beside other suites. [A later entry](test-times.md) has today's arrangement and times.
 
 The tightening in `0c4fc29`, the narrowed test in `0a23b60` and the audit's stricter rule for two outages have since been read by someone who did not write them. `0a23b60` no longer compares
 the calls before a search's first query, which cannot depend on its answers. The others are as strict as before, or more so.
 
-**Still failing now and then.** Every test passed at `84e135b`. A second run of the same product code, from a clean clone at `3ce1472`, had three failures, whose causes are not found:
+**Failing now and then.** Every test passed at `84e135b`. A second run of the same product code, from a clean clone at `3ce1472`, had three failures, whose causes were [found later](test-times.md#failures-that-came-now-and-then):
 
-- `seeds_with_a_text_index`, seed 2: a read took 5.24 s, against a limit of 5. It had passed before, so these seeds do not replay exactly. The index's random identifiers may be why.
+- `seeds_with_a_text_index`, seed 2: a read took 5.24 s, against a limit of 5. It had passed before, so these seeds do not replay exactly. [The index's random identifiers were why](a-long-search.md#replaying).
 - `doctor::an_index_that_nobody_brings_up_to_date_is_noticed`: neither warning came, not even that of the clock.
 - In Chromium, "a sign-in that has run out": the page's worker failed to fetch `zstd.wasm`, and the page then waited for its catalog for ever.
+
+## Why there are two checkers
+
+`testing/history` (800 lines of Rust for its checks) and `testing/audit/check.py` (340 of Python) both hold a record of reads and writes against the promises.
+We weighed dropping one, by what each has caught.
+
+| | The history's checker | The audit's |
+| --- | --- | --- |
+| Written | With the code, by those who wrote it | Apart from the code, from the documents alone |
+| Sees | The Rust client, called as a library | The command, the reading room, the TypeScript reader and the page, from outside |
+| Runs | Inside every seed of the simulation, every trial and the benchmarks | By hand, on a finished build |
+| Caught | With the simulation's own checks, the bugs of [the simulation](simulation.md#what-it-found) and of [the long search](a-long-search.md) | [`get` with several names](audit.md#the-third-round) waiting 28 s, reads refused after a jump of the clocks or while a stolen root key was replaced, and a TypeScript reader that one paused librarian stopped |
+| Excused wrongly | A failed verification during an outage, and every refusal for overload | Two outages of 6 taken for one of 12, and failed writes while any librarian was out |
+
+Most of what the audit caught came from its scenarios and its readers, and the other checker would have judged those records alike. So a second checker buys something narrower: a second reading
+of the promises. The two have been wrong in different places, and one hole in the history's checker was found because the audit's no longer had it (`d59ac81`). They have also shared a hole, in
+excusing failed writes, so two are no guarantee.
+
+**Both stay.** With the history's checker alone, the audit would judge the code by its authors' own idea of what is excused. The audit's alone cannot serve the simulation, which checks thousands of
+histories within one process. The price is that a change to a promise must be made twice, as with writes that settle (`4d6981f`, `0a71055`). Neither may borrow the other's code.

@@ -9,7 +9,7 @@ or the provider's keys out of reach, no browser could read, while `status`, `/re
 ## What was chosen
 
 **Nodes report measurements, and whoever asks does the judging.** A status carries a few `Vitals`: a clock, a disk, a certificate's end. The rules are a
-table without I/O in [`crates/doctor`](../crates/doctor), and `status` and `doctor` both use it. These other ways were weighed, and not built:
+table without I/O in [`crates/operations/src/doctor`](../crates/operations/src/doctor), and `status` and `doctor` both use it. These other ways were weighed, and not built:
 
 | Option | Why not |
 | --- | --- |

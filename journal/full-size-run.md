@@ -16,9 +16,9 @@ through tunnels that use the machines' own cores. There were two sittings, whose
 each run was made once. The figures are in `bench/results/full-size-*`.
 
 ```sh
-lanternfold cluster plan plan --documents 400000 --sizes full --slices 3 --replicas 2 \
+lanternfold-trial cluster plan plan --documents 400000 --sizes full --slices 3 --replicas 2 \
     --servers HOST... --relays HOST... --librarians HOST
-lanternfold cluster run plan HOST --data DIR                                     # on each host
+lanternfold-trial cluster run plan HOST --data DIR                                     # on each host
 lanternfold-trial run --profile plan/writer.toml --rate 600 --writes 10 --seconds 180 \
     --seed 7 --part I/2 --start-at UNIXTIME --history part-I.jsonl               # on each generator
 ```

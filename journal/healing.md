@@ -30,7 +30,7 @@ fetched at a time, at no more than 120 MB/s. A query that needs some marks them 
 With more than 512 lacking the server says at once that it is behind, and counts as down.
 
 **A copy before a rebuild.** Rebuilding one piece reads 24. So a server first asks its share's other replicas, and the
-librarians, which keep up to 1 GiB of pieces that they could not deliver, until the stripe is rewritten. That is what
+librarians, which keep up to 1 GiB of pieces that they could not deliver, until the stripe is rewritten or the server has caught up. That is what
 makes the moving outage cheap. It is only a cache: after a librarian's restart, servers rebuild from peers.
 
 **Checkpoints are built, not sent.** A checkpoint is a function of its snapshot. Sending it would put the whole catalog

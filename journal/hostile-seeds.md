@@ -79,7 +79,7 @@ wrapper sees them. Liars do not time a reader; that is the wiretap's job.
 ## Later seeds
 
 Every change to a message gives each seed another run. While the index, the archive and the expiring keys were being added, that showed
-about one failure in 700 runs. So the seeds that CI runs pass partly by luck, and a longer search is still owed.
+about one failure in 700 runs. So the seeds that CI runs pass partly by luck, and [a longer search](a-long-search.md) followed.
 
 | What failed | Cause | Now |
 | --- | --- | --- |
@@ -88,7 +88,7 @@ about one failure in 700 runs. So the seeds that CI runs pass partly by luck, an
 | A write waited 5.2 s in an outage | It queued behind a round of settling that failed, and then made its own | Those who waited share the failure |
 | A liar in a replica that a relay seldom asked was never left out (seed 51, with open readers) | 16 of its 17 lies were in examinations of other servers, whose wrong answers were corrected and forgotten | They now convict it |
 | Writes were refused while a lost replica was being retired | The checker judged by a roster that no librarian had been told | It also judges by the old one until they are told |
-| A server that had been cut off stopped with a forked head (`fe41ea2`, seed 387) | The register was set back by one while a losing librarian's swap was on its way, as we read the log. That librarian signed a second head, and only this server took it. | **Not mended.** No reader got a wrong answer. The server reports that it is blocked, and needs an operator. |
+| A server that had been cut off stopped with a forked head (`fe41ea2`, seed 387) | The register was set back by one while a losing librarian's swap was on its way, as we read the log. That librarian signed a second head, and only this server took it. | [Mended since](a-long-search.md#the-three-worst-bugs). No reader got a wrong answer. |
 
 The first three have a story each in `regressions.rs`, which fails without its fix. One more failure, a long retrieval that timed out with six servers out
 while connections were being reset, was lost from sight before its cause was found.

@@ -8,7 +8,7 @@ No relay had ever been measured with thousands of connections.
 
 ## The measurement
 
-[`connections.rs`](../crates/lanternfold/examples/connections.rs) starts a small library with a relay of two threads. Each of 3,750 devices has its own
+[`connections.rs`](../testing/trial/examples/connections.rs) starts a small library with a relay of two threads. Each of 3,750 devices has its own
 credential, sends 65 KB once, and then asks for the relay's status twice a second for 30 s. Then the relay is killed and started again.
 
 ```sh

@@ -11,8 +11,8 @@ on their own cores, and their speeds differed by a factor of two. The library wa
 cannot be checked again.
 
 ```sh
-lanternfold cluster plan plan --servers HOST... --relays HOST... --librarians HOST --documents 20000 --sizes mixed
-lanternfold cluster run plan HOST --data DIR                                     # on each host
+lanternfold-trial cluster plan plan --servers HOST... --relays HOST... --librarians HOST --documents 20000 --sizes mixed
+lanternfold-trial cluster run plan HOST --data DIR                                     # on each host
 lanternfold-trial run --profile plan/writer.toml --rate 600 --writes 10 --seconds 300 \
     --seed 7 --part I/8 --start-at UNIXTIME --history part-I.jsonl               # on each generator
 ```

@@ -1,5 +1,7 @@
 # One queue and one hedge
 
+> **Superseded in part.** The queue and the hedge stand. A relay's number of places, and its patience when few servers are up, [have since changed](even-queues.md).
+
 ## The problem
 
 Between a relay and the scans, admission, the servers' queue, ranking, stand-ins and narrower sums each had rules of their own. Each fault
@@ -71,6 +73,8 @@ What failed on the way:
 - Our first figure for the capacity left out the 5 probes a second. Our first tests of the stall and of loading passed on the old code: one had too few relays, and the other slowed only writes.
 
 ### Found later
+
+Both of these have [since been mended](even-queues.md), and second tries were not the main cause.
 
 **Second tries kept a backlog standing.** We had thought it enough to serve them last. But a relay whose own queue was empty scanned them at once, for the same
 servers. [At full size](caseworkers-line.md#over-the-edge) that turned a peak near the capacity into waits of 3 s. The story `near_the_capacity_with_six_paused…` shows the same: 22 s after a burst, at 92% of the capacity,

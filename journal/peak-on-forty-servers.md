@@ -12,8 +12,8 @@ Its columns for traffic, cores and memory were read from the machines' counters 
 No run lasted until a checkpoint fell due, and the clients of each generator shared one catalog, which was therefore always current.
 
 ```sh
-lanternfold cluster plan plan --documents 400000 --sizes full --servers HOST... --relays HOST... --librarians HOST
-lanternfold cluster run plan HOST --data DIR                        # on each host
+lanternfold-trial cluster plan plan --documents 400000 --sizes full --servers HOST... --relays HOST... --librarians HOST
+lanternfold-trial cluster run plan HOST --data DIR                        # on each host
 lanternfold-trial run --profile plan/writer.toml --trace FILE --start-at UNIXTIME --history FILE --fault 80:kill:0-5
 ```
 

@@ -47,7 +47,7 @@ a command line. `Host` and `Origin` are checked too.
 
 ## What may cause traffic
 
-All of it starts in `crates/lanternfold/src/room/backend.rs`. The search index is a copy with no handle to the library. The page polls
+All of it starts in `crates/room/src/backend.rs`. The search index is a copy with no handle to the library. The page polls
 only the room's own memory.
 
 - **The timer is slow.** 60,000 rooms asking 40 servers every 10 s would be 240,000 requests a second. At five minutes it

@@ -41,6 +41,9 @@ The simulation has 60 seeds in which the key is lost under the usual load and fa
 - **Kept credentials did not work in a browser.** A front shortens a credential's life to that of the pass, which changed its digest. Only the TypeScript reader's test
   against real processes showed it.
 - **A reader whose only relay had been replaced asked the servers again,** although its pins already showed that its roster was the newest. An older test caught that.
+- **Reads failed for 6 s while a stolen key was replaced.** An audit found it, with 6 servers cut off. A head made under the thief's roster lost its standing with the
+  first new roster, and the head that replaces it comes with the second. Each step between the two waits for the servers that are cut off. The simulation made no
+  read in that gap. Such a head now counts until the second roster, as a revoked librarian's does, and afterwards if it names the endorsed snapshot.
 
 ## Following the guides
 

@@ -29,7 +29,7 @@ docket number as found, and could not page. A search also waited about 75 ms for
 ## Speed
 
 All figures are measured on one 32-core machine that was also running builds (load 22 to 30), so they are rough.
-`cargo run --release -p lanternfold --example search` types 20 of 400,000 invented cases in each of seven ways, 4,505 keystrokes in all,
+`cargo run --release -p lanternfold-trial --example search` types 20 of 400,000 invented cases in each of seven ways, 4,505 keystrokes in all,
 while other threads build the index anew without pause. Ranges are over the seven ways.
 
 | Version | Building | p50 | p99 | Worst | Result 200,000 of "v", by offset |

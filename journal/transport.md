@@ -1,7 +1,6 @@
 # The transport: our own frames, or HTTP/2
 
-> **Superseded in part.** The frames still carry all calls but those of web pages, for which relays and librarians now have
-> [an HTTPS front](front-and-sign-in.md). A reply is now one or more sums of 44 KB, and [its cost was cut](messages.md).
+> The first measurement is of an early design, whose replies were twice as large. [The last section](#weighed-again-now-that-there-are-two) says why both transports stay.
 
 ## The problem
 
@@ -53,3 +52,25 @@ The price is real: a web page cannot speak this protocol, so the reading room ru
 machine; no proxy or load balancer understands it; and its bugs are ours. Reading it closely found two: a call number
 used twice left the first call's task beyond cancelling, and a call could begin without starting the beats.
 If browsers are to be readers, an HTTP front for relays alone would cost about 10 µs a call.
+
+## Weighed again, now that there are two
+
+Web pages brought that [front](front-and-sign-in.md), so the product now carries HTTP/2 anyway. It cannot go, since a browser speaks nothing else. The question is whether our frames
+should. We did not build nodes on HTTP/2 for this. We set side by side what both have cost in use, on the same relay and with the same calls behind them:
+
+| | Our frames | HTTP/2, in the front | Source |
+| --- | --- | --- | --- |
+| A relay's memory for each open device | 19 KB | 64 KB | [3,750 devices](many-connections.md), two runs each on a busy machine |
+| Its processor time for a small call | 29 to 41 µs | 60 to 74 µs | The same |
+| Until all devices are back after a restart | 1 to 3 s | 4 to 19 s | The same |
+| What a peer can make a reader answer at once | No frame asks for a reply from the caller | A ping, which the protocol obliges it to answer | [A relay told PDFs from texts](timing-a-page.md) that way, 60 times of 60 |
+| What a stranger reaches before it is known | TLS, and a header of 13 bytes | Streams, windows and compressed headers | [One took 2.4 GB](bounded-shares.md) of a front before we bounded those |
+
+**The frames stay, and the last two rows are the reason.** A reader's connections go to parties that want to time it. With HTTP/2 it must answer their pings, which is why
+a page may talk only to its own host. A reader in Rust talks to relays and servers themselves, and has no such host. (They can still time how it closes a connection,
+so it [needs its other defences](a-busy-pause.md) too.) And the 40 servers, which have no front, show strangers very little.
+The first three rows are welcome, but would not be enough: at the peak they come to about 4 cores and 2.7 GB over all 16 relays (extrapolated).
+
+Little code would go in any case. Of the transport's 1,200 lines, TLS with raw keys, the sockets' settings, the bound on strangers and the check of versions, about 500, would all stay.
+The other 700 frame, dial and listen. HTTP/2 would take over their framing and cancelling, but the beats, the knowledge that a write was not sent, and the accounts would have to be built again beside it.
+Above the wire there is one of each thing already: both carry the same messages to the same `AccessControl`.

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from primitives import blake3, le32, listed, option, sha256, string, uint, zstd
 from scheme import ceiling, cut
 
-FORMAT = b"\2"
+FORMAT = b"\3"
 NO_TEXT_INDEX = uint(0) + string(b"") + listed([])
 GENERATION = (2, 0xC0FFEE)
 WORD = re.compile(rb"[0-9A-Za-z\x80-\xff]+")

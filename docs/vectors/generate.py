@@ -78,7 +78,7 @@ class World:
             + listed([self.relay.public + string("https://relay.example.org")])
             + option(None)
         )
-        return (root or self.tenant).signed("lanternfold roster 2", roster)
+        return (root or self.tenant).signed("lanternfold roster 3", roster)
 
     def credential(self):
         return self.tenant.signed("lanternfold credential 2", listed([]) + string("Ada") + self.reader.public + uint(0, UNTIL, 20))

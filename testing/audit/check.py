@@ -195,8 +195,8 @@ def check_progress(ops, outages, slices, replicas, librarians, relays, figures):
         lost = Counter((i // 40 % slices, i % 40) for role, i in nodes if role == "servers")
         return max(Counter(part for (part, _), cells in lost.items() if cells == replicas).values(), default=0) > 6
 
-    def no_front(op, nodes):  # the TypeScript reader cannot turn to the servers
-        return op["client"].startswith("typescript") and all(("relays", i) in nodes for i in range(relays))
+    def no_front(op, nodes):  # the TypeScript reader and the page cannot turn to the servers
+        return op["client"].startswith(("typescript", "page")) and all(("relays", i) in nodes for i in range(relays))
 
     def highest(name, figure):
         figures[name] = max(figures[name], round(figure, 1))
@@ -304,9 +304,12 @@ def check(lines, slack=0):
     figures["titles checked"] = len(ops) - len(sent)
     figures["long retrievals"] = sum(op["op"] == "get" and op.get("slots", 1) > 1 for op in ops)
     figures["by the TypeScript reader"] = sum(op["client"].startswith("typescript") for op in ops)
+    figures["by the page in a browser"] = sum(op["client"].startswith("page") for op in ops)
     figures["files of folders acknowledged"] = sum("in_folder" in op and op["outcome"] == "ok" for op in ops)
     figures["read at once by a follower"] = sum("witness" in op and op["outcome"] in ANSWERED for op in ops)
     figures["load average"] = round(shape.get("load_average", 0))
+    if busy := sorted(line["busy_percent"] for line in lines if "busy_percent" in line and "machine" not in line):
+        figures["processors busy, median and most, %"] = [busy[len(busy) // 2], busy[-1]]
     for line in lines:
         dict.update(figures, line.get("figures", {}))
     figures["reads among several"] = sum("among" in op for op in ops)

@@ -223,13 +223,19 @@ def strangers(record, folder):
             connection.close()
 
 
-def librarians(record, folder):
-    """Two librarians are killed and paused in the middle of commits, and so is etcd if it is installed."""
+def two_librarians(folder):
+    """The options for them, and their etcd if it is installed."""
     options, etcd = ["--librarians", "2", "--relays", "2"], None
     if shutil.which("etcd"):
         etcd = subprocess.Popen(["etcd", "--data-dir", f"{folder}/etcd"], stderr=subprocess.DEVNULL)
         options += ["--etcd", "http://localhost:2379"]
         sleep(3)
+    return options, etcd
+
+
+def librarians(record, folder):
+    """Two librarians are killed and paused in the middle of commits, and so is etcd if it is installed."""
+    options, etcd = two_librarians(folder)
     with loaded(record, folder, options=options) as (library, _):
         for turn in range(8):
             library.kill(librarians=[turn % 2])
@@ -247,6 +253,29 @@ def librarians(record, folder):
             sleep(6)
             with library.fault("mend", {"librarians": [0, 1]}):
                 os.kill(etcd.pid, signal.SIGCONT)
+
+
+def outage_and_librarians(record, folder):
+    """7 servers are down while one librarian is silent, then both are, and then the register is. A write must still be refused promptly."""
+    options, etcd = two_librarians(folder)
+    with loaded(record, folder, options=options) as (library, _):
+        seven = shuffled()[:7]
+        library.cut(servers=seven)
+        for who in [0], [1], [0, 1]:
+            sleep(4)
+            library.pause(librarians=who)
+            sleep(9)
+            library.resume(librarians=who)
+        if etcd:
+            sleep(SETTLE)
+            etcd.send_signal(signal.SIGSTOP)
+            with library.fault("spoil", {"librarians": [0, 1]}):
+                pass
+            sleep(10)
+            with library.fault("mend", {"librarians": [0, 1]}):
+                etcd.send_signal(signal.SIGCONT)
+        library.heal(servers=seven)
+        sleep(SETTLE)
 
 
 def everything_killed(record, folder):

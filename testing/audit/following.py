@@ -124,6 +124,27 @@ def followers_and_fork(record, folder):
         record.call(device, "get", "ruling")
 
 
+def never_settled(record, folder):
+    """The librarian stops after it has published a write, and before that has settled. The snapshot before it is then still
+    admitted when the servers drop it. Each device last read that one, and reads again only after 10 s."""
+    library = Library(record, folder)
+    writer = Room("writer", library.profile, folder)
+    devices = [Command("command", library.profile, folder), Command("command-direct", library.profile, folder, direct=True),
+               Room("room", library.profile, folder), Room("room-direct", library.profile, folder, direct=True),
+               Script("typescript", library.profile, folder), Script("typescript-following", library.profile, folder, following=True)]
+    record.call(writer, "put", "ruling", b"first")
+    for device in devices:
+        record.call(device, "get", "ruling")
+    write = threading.Thread(target=record.call, args=[writer, "put", "ruling", b"second"])
+    write.start()
+    sleep(0.6)
+    library.pause(librarians=[0])
+    sleep(10)
+    together(*(functools.partial(record.call, device, "get", "ruling") for device in devices))
+    library.resume(librarians=[0])
+    write.join()
+
+
 def wall_clock(file, offset):
     """The environment of a program whose wall clock is wrong by what that file says."""
     file.write_text(offset)

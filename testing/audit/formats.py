@@ -36,7 +36,7 @@ def other_formats(record, folder):
             ran = subprocess.run(words, capture_output=True, text=True, timeout=10)
         except subprocess.TimeoutExpired:
             ran = subprocess.CompletedProcess(words, 0, stderr="it kept running")
-        both = all(re.search(rf"(format|reads|uses|only) {number}\b", ran.stderr) for number in (2, 3))
+        both = all(re.search(rf"(format|reads|uses|only) {number}\b", ran.stderr) for number in (3, 4))
         record.claim(f"{who} stops at a newer format, and names both", ran.returncode and both, ran.stderr[-400:])
         record.claim(f"{who} changes nothing in a newer format", before == contents(data))
 
@@ -45,11 +45,11 @@ def other_formats(record, folder):
     originals = contents(server["data"]) | contents(librarian["data"])
     for file, data in originals.items():
         if file.name.startswith("head-"):
-            file.write_bytes(b"\3" + hashlib.sha256(b"\3" + data[33:]).digest() + data[33:])
+            file.write_bytes(b"\4" + hashlib.sha256(b"\4" + data[33:]).digest() + data[33:])
         elif file.name.startswith("piece-"):
-            file.write_bytes(b"\3" + data[1:])
+            file.write_bytes(b"\4" + data[1:])
         elif file.name == "register":
-            line = data.rsplit(b" ", 1)[0].replace(b"register-2", b"register-3")
+            line = data.rsplit(b" ", 1)[0].replace(b"register-3", b"register-4")
             file.write_bytes(line + b" " + hashlib.sha256(line).hexdigest()[:16].encode() + b"\n")
     stops("a server", server["data"], server["command"])
     stops("a librarian", librarian["data"], librarian["command"])
@@ -58,10 +58,10 @@ def other_formats(record, folder):
     library.start(servers=[0], librarians=[0])
 
     state = device.folder / "state"
-    (mark,) = state.glob("*/format-2")
-    mark.rename(mark.with_name("format-3"))
+    (mark,) = state.glob("*/format-3")
+    mark.rename(mark.with_name("format-4"))
     stops("a reader", state, [PROGRAM, "get", "ruling", "--profile", device.profile, "--state", state])
-    mark.with_name("format-3").rename(mark)
+    mark.with_name("format-4").rename(mark)
     sleep(4)
     record.call(device, "put", "ruling", os.urandom(5000))
     record.call(device, "get", "ruling")

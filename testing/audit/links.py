@@ -25,10 +25,10 @@ def divert(group, ports):
     nft("add table ip links\nadd chain ip links out { type nat hook output priority -100; }\n" + rules)
 
 
-def long_line(relays):
-    ports = [port_of(node[key]) for node in relays for key in ("address", "front")]
+def long_line(nodes, group=DISTANT):
+    ports = [port_of(node[key]) for node in nodes for key in ("address", "front") if node.get(key)]
     subprocess.Popen([sys.executable, __file__, *map(str, ports)], stdout=subprocess.PIPE).stdout.readline()
-    divert(DISTANT, ports)
+    divert(group, ports)
 
 
 async def delay(ports):

@@ -24,6 +24,7 @@ PROGRAM = os.environ.get("LANTERNFOLD") or str(Path(__file__).resolve().parents[
 PATIENCE = 45  # longer than any wait that the checker allows
 SLOT = int(os.environ.get("AUDIT_SLOT_BYTES", 262144))
 TYPESCRIPT = Path(__file__).resolve().parents[2] / "web/reader/dist/node.js"
+CHROMIUM = os.environ.get("CHROMIUM") or shutil.which("chromium")
 EXITS = {0: "ok", 3: "not_found", 4: "refused", 5: "verification", 7: "unknown_outcome", 8: "long"}
 EPOCH = time.time() - time.monotonic()
 
@@ -50,6 +51,21 @@ class Record:
 
     def claim(self, what, held, detail=""):
         self.add(claim=what, held=bool(held), detail=str(detail)[:400], at=now())
+
+    def watch_processors(self, **marks):
+        """Notes each second how busy the machine was, to tell a starved library from a faulty one."""
+        def ticks():
+            with open("/proc/stat") as stat:
+                return [int(count) for count in stat.readline().split()[1:9]]
+
+        def watch():
+            before = ticks()
+            while not time.sleep(1):
+                after = ticks()
+                spent, before = [new - old for new, old in zip(after, before)], after
+                self.add(busy_percent=round(100 - 100 * (spent[3] + spent[4]) / max(sum(spent), 1)), at=now(), **marks)
+
+        threading.Thread(target=watch, daemon=True).start()
 
     def call(self, client, op, name, body=None, slots=1, **marks):
         """A put's title is the hash of its bytes. Its `slots` are those that it needs, and a get's those that it fetches."""
@@ -81,14 +97,14 @@ class Record:
 class Command:
     """A device that runs the command once for each operation. A forgetful one is a new device every time."""
 
-    def __init__(self, name, profile, folder, direct=False, forgetful=False):
-        self.name, self.profile, self.direct, self.forgetful = name, str(profile), direct, forgetful
+    def __init__(self, name, profile, folder, direct=False, forgetful=False, group=None):
+        self.name, self.profile, self.direct, self.forgetful, self.group = name, str(profile), direct, forgetful, group
         self.folder = Path(folder) / name
         self.folder.mkdir(exist_ok=True)
 
     def run(self, *words, state=None):
         words = [PROGRAM, *words, "--profile", self.profile, "--state", state or self.folder / "state"]
-        return subprocess.run(words, capture_output=True, text=True, errors="replace", timeout=PATIENCE)
+        return subprocess.run(words, capture_output=True, text=True, errors="replace", timeout=PATIENCE, group=self.group)
 
     def interrupt(self, seconds, *words):
         with contextlib.suppress(subprocess.TimeoutExpired):
@@ -226,9 +242,11 @@ class Script:
     """A device that runs the TypeScript reader in Node. It reaches relays and librarians only, through their fronts."""
 
     def __init__(self, name, profile, folder, following=False, group=None, environment=None):
-        words = ["node", Path(__file__).with_name("reader.mjs"), TYPESCRIPT, profile, Path(folder) / name]
-        self.process = subprocess.Popen(words + ["following"] * following, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True,
-                                        group=group, env=os.environ | (environment or {}))
+        words = ["node", "--import", Path(__file__).with_name("trace.mjs"), Path(__file__).with_name("reader.mjs"), TYPESCRIPT, profile, Path(folder) / name]
+        self.begin(name, words + ["following"] * following, group, {"AUDIT_TRACE": f"{folder}/{name}.log", **(environment or {})})
+
+    def begin(self, name, words, group, environment):
+        self.process = subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, group=group, env=os.environ | environment)
         self.name, self.lock, self.waiting, self.serial = name, threading.Lock(), {}, itertools.count()
         self.process.stdout.readline()
         threading.Thread(target=self.listen, daemon=True).start()
@@ -257,6 +275,14 @@ class Script:
             return replies.get(timeout=PATIENCE)
         except queue.Empty:
             return {"outcome": "stalled"}
+
+
+class Page(Script):
+    """A device that has the page open in Chromium. It does one thing at a time, so only one thread may use it."""
+
+    def __init__(self, name, address, folder):
+        words = ["node", Path(__file__).with_name("page.mjs"), address, Path(folder) / name]
+        self.begin(name, words, None, {"CHROMIUM": CHROMIUM, "PATIENCE_MS": str(1000 * (PATIENCE - 5))})
 
 
 def prose(size):

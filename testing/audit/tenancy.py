@@ -1,5 +1,6 @@
 """Scenarios in which the tenant acts under load, in a library that was founded as the operators' guide says."""
 import os
+import random
 import re
 import subprocess
 import threading
@@ -8,6 +9,7 @@ from time import sleep
 
 from faults import SETTLE, loaded, shuffled
 from library import DOCUMENTS, SETTLING_MS, Library
+from links import long_line
 from record import PROGRAM, SLOT, Command, Room, now
 
 
@@ -125,3 +127,17 @@ def greedy_reader(record, folder):
         library.run("tenant", "revoke", "glutton")
         after = [room.call("get", "doc-000001", None)["outcome"] for room in rooms]
         record.claim("revoking shuts out open readers at once", set(before) == {"ok"} and "ok" not in after, (before, after))
+
+
+def distant_import(record, folder):
+    """The servers are far from the librarian, so an import is offered faster than it is committed."""
+    library = Founded(record, folder)
+    library.kill(librarians=[0, 1])
+    long_line(library.pick(servers=range(40)), group=library.nodes["librarians", 0]["group"])
+    library.start(librarians=[0])
+    sleep(SETTLE)
+    importer, files = Command("importer", library.profile, folder), {f"import-{i}": os.urandom(SLOT) for i in range(1200)}
+    line = record.folder(importer, files)
+    record.claim("an import works when commits are slow", line["outcome"] == "ok", line.get("message"))
+    for name in random.sample(list(files), 20):
+        record.call(importer, "get", name)

@@ -9,11 +9,26 @@ import { assertAccessible, click, fill, open, sees, settled, texts } from "./sup
 import { RULINGS } from "./support/documents.js";
 import { suite } from "./support/suite.js";
 
-const { library, enter, retrievalsDuring } = await suite(RULINGS);
+const { library, enter, proxy, retrievalsDuring } = await suite(RULINGS);
 const servers = (...indices) => ({ role, index }) => role === "server" && indices.includes(index);
 const shares = async (page, state) => (await texts(page, "#shares li")).filter((text) => text.includes(state)).map((text) => Number(text.match(/\d+/)));
 // Only `open` can be told to refresh this often.
 const room = await library.room("writer", { refreshSeconds: 2 });
+
+// The proxy cuts a reply off if its meddling throws.
+for (const file of ["zstd.wasm", "network.js", "search.js"]) {
+  test(`if ${file} never arrives, the page says that it cannot start`, async () => {
+    proxy.meddle = ({ url }) => assert.ok(!url.endsWith(file));
+    await sees(await enter(library.page("reader"), { isNew: true }), "#gate", "cannot start");
+  });
+}
+
+test("if zstd.wasm is cut off at first, the page fetches it again", async () => {
+  let cuts = 0;
+  proxy.meddle = ({ url }) => assert.ok(!url.endsWith("zstd.wasm") || ++cuts > 2);
+  await sees(await enter(library.page("reader"), { isNew: true }), "#count", "in the library");
+  assert.ok(cuts > 2);
+});
 
 test("until the first catalog arrives the page says so, and then it searches for what was typed", async () => {
   library.signal("SIGSTOP", () => true);

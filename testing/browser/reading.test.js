@@ -3,7 +3,7 @@ import { existsSync, readFileSync, readdirSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { assertAccessible, click, fill, open, sees, texts, until } from "./support/browser.js";
-import { PDF, RULINGS, TEXT, demandingPdf, hyphenatedPdf } from "./support/documents.js";
+import { PDF, RULINGS, TEXT, demandingPdf, hyphenatedPdf, rulingPdf } from "./support/documents.js";
 import { run } from "./support/library.js";
 import { suite } from "./support/suite.js";
 
@@ -188,9 +188,11 @@ test("any document can be saved, byte for byte, even one that cannot be shown", 
 });
 
 test("the keyboard alone finds, opens, reaches and closes a document", async () => {
+  // A word that no generated case can have in its title: those hold random bytes, which the page cannot show.
+  for (const [at, party] of ["Adams", "Baker", "Clark"].entries()) await library.put(`guild-${at}.pdf`, rulingPdf(`Xylophone Guild v. ${party}`, `19-700${at}`, 3));
   const page = await enter();
   await sees(page, "#count", "in the library");
-  await page.keyboard.type("housing");
+  await page.keyboard.type("xylophone");
   await sees(page, "#count", /^\d+ documents found/);
   for (const key of ["ArrowDown", "ArrowDown", "ArrowUp"]) await page.keyboard.press(key);
   assert.equal(await page.$eval("#query", (field) => field.getAttribute("aria-activedescendant")), "result-1");

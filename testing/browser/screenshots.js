@@ -1,4 +1,4 @@
-// Draws the README's pictures from a running library: testing/browser/run screenshots
+// Draws the documents' pictures from a running library: testing/browser/run screenshots
 
 import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";

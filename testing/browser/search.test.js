@@ -35,6 +35,8 @@ const kept = (page, spoil = false) =>
     const cuts = (await done(indexedDB.open("lanternfold search"))).transaction("cuts", "readwrite").objectStore("cuts");
     const table = await done(cuts.get("table"));
     if (spoil) await done(cuts.put({ of: spoil === "stale" ? "another" : table.of, cut: { ...table.cut, courtNames: table.cut.courtNames.map(() => "Kept") } }, "table"));
+    // A reload would abort the transaction, although its requests have succeeded.
+    await new Promise((committed) => (cuts.transaction.oncomplete = committed));
     return table?.of;
   }, spoil);
 

@@ -11,6 +11,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { click, launch, linger, sees, signInAs, texts, visit } from "./support/browser.js";
 import { RULINGS, TEXT } from "./support/documents.js";
 import { Library } from "./support/library.js";
+import { claimPorts } from "./support/ports.js";
 import { TestProvider } from "./support/provider.js";
 
 const [provider, dir] = [await TestProvider.start(), mkdtempSync(join(tmpdir(), "lanternfold-provider-"))];
@@ -72,8 +73,10 @@ for (const [what, lastly] of [["signing out", signOut], ["only closing the brows
 test("a service worker that another user left at the room's port does not stand in for the next room", async (t) => {
   const browser = await launch(join(library.dir, "taken-over"));
   t.after(() => browser.close());
-  const first = await library.room("reader");
-  const { origin, port } = new URL(first.address);
+  // A port that the system chose may be in use at another address, where the squatter listens too.
+  const port = await claimPorts();
+  const first = await library.room("reader", { args: ["--no-browser", "--port", port] });
+  const { origin } = new URL(first.address);
   await first.stop();
 
   const WORKER = `onfetch = (event) => event.respondWith(new Response("<p id=count>Taken over", { headers: { "content-type": "text/html" } }))`;

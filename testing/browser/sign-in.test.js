@@ -106,8 +106,8 @@ test("a front says which wire versions it speaks to a page that uses another", a
   const call = (version) => fetch(`${relay.address}/v1/call?wire=${version}`, { method: "POST", body: sized("") });
   const refused = await call(9);
   assert.equal(refused.status, 426);
-  assert.deepEqual(Buffer.from(await refused.arrayBuffer()), bytes([2], sized([15, 2, 2, 9, 9])));
-  assert.notEqual((await call(2)).status, 426);
+  assert.deepEqual(Buffer.from(await refused.arrayBuffer()), bytes([2], sized([15, 3, 3, 9, 9])));
+  assert.notEqual((await call(3)).status, 426);
 });
 
 test("roles come from the provider, and follow it at the next renewal", async () => {

@@ -1,24 +1,28 @@
+use std::io;
+use std::path::PathBuf;
+
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Unfit, UnpackError};
+use lanternfold_protocol::catalog::{TextIndex, Unfit, UnpackError};
+use lanternfold_protocol::trust::Role;
 
 /// No variant holds a name that was asked for, so errors are safe to log.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The caller asked for something that cannot be right. Trying again will not help.
-    #[error("{0}")]
-    Input(String),
+    #[error(transparent)]
+    Input(#[from] Mistake),
     /// A write that was refused was not applied, and never will be.
     #[error("refused: {0}")]
     Refused(Cause),
     /// What came back did not match the library's signatures and hashes. None of it is returned.
     #[error("verification failed: {0}")]
-    Verification(String),
+    Verification(Mismatch),
     /// The credential has expired, was revoked, or does not allow this.
     #[error("not authorised: {0}")]
-    NotAuthorised(String),
+    NotAuthorised(Denial),
     /// The library did not say in time whether a write took effect. It may yet do so.
     #[error("the write may or may not have been applied ({0}); look, or simply repeat it")]
-    UnknownOutcome(String),
+    UnknownOutcome(Doubt),
     /// The retrieval was verified. Servers must not see it followed by a long one that no person asked for.
     #[error("this is a long document, which lies in more slots than were fetched")]
     Long {
@@ -30,7 +34,29 @@ pub enum Error {
     Superseded,
     /// The folder in [`Options::state`](crate::Options::state) cannot be read or written.
     #[error("cannot use the reader's state in {}: {}", .0.display(), .1)]
-    State(std::path::PathBuf, std::io::Error),
+    State(PathBuf, io::Error),
+    /// The system would not start the client's threads.
+    #[error("cannot start a thread: {0}")]
+    Threads(io::Error),
+}
+
+/// What was wrong with the caller's request.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Mistake {
+    #[error("the profile is damaged; ask the library's tenant for a new one")]
+    DamagedProfile,
+    #[error(transparent)]
+    Unfit(Unfit),
+    #[error("a search fetches at most {} blocks", TextIndex::BLOCKS_IN_A_SEARCH)]
+    TooManyBlocks,
+    #[error("an index has at most {} generations", TextIndex::MOST_GENERATIONS)]
+    TooManyGenerations,
+    #[error("no version is kept under that entry; it may have expired or been purged")]
+    NoSuchVersion,
+    /// A node has found it, and says what in its own words.
+    #[error(transparent)]
+    Reported(Refusal),
 }
 
 /// Why an operation was refused.
@@ -45,45 +71,107 @@ pub enum Cause {
     /// Time ran out, with no other reason given.
     #[error("{}", Refusal::TimedOut)]
     Deadline,
+    /// Time ran out while a node was learning what the operation needs.
+    #[error("a node is still catching up")]
+    Behind,
+    /// Time ran out while each librarian left the write to another.
+    #[error("the librarians did not agree in time which of them commits")]
+    Contention,
     /// Something that it needs is down, broken or not there yet.
+    #[error(transparent)]
+    Unavailable(Outage),
+}
+
+/// What is down, broken or not there yet.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Outage {
+    /// As the nodes, or the links to them, have it.
+    #[error(transparent)]
+    Reported(Refusal),
+    #[error("no librarian that could take the write can be reached")]
+    NoLibrarian,
+    #[error("the servers have lost a snapshot that was committed; tell the library's tenant")]
+    SnapshotLost,
+    #[error("the servers no longer hold a stripe, which a write may have replaced")]
+    StripeGone,
+    #[error("part of the log cannot be read: {0}")]
+    LogUnreadable(Refusal),
+    #[error("the catalog is being replaced")]
+    NoCatalog,
+    #[error(transparent)]
+    TextIndex(lanternfold_text::UnknownFormat),
+    #[error("this client has been disconnected")]
+    Disconnected,
+}
+
+/// What did not verify.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Mismatch {
+    /// A message is damaged or forged, or the library shows two histories.
+    #[error(transparent)]
+    Message(Refusal),
+    #[error("the answers do not add up to the document; a server or relay is at fault")]
+    Answers,
+    #[error("{}", UnpackError::Damaged)]
+    Packing,
+    #[error("a document is not where the catalog has it")]
+    Misplaced,
+    #[error("the log has been rewritten: its pages are not those that were committed")]
+    LogPages,
+    #[error("the log has been rewritten: its first {0} entries are not what they were")]
+    LogEntries(u64),
+}
+
+/// Who said that the profile does not allow an operation.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Denial {
+    #[error("this is {}'s profile; {deed} takes {}'s", with_article(*.has), with_article(*.needs))]
+    Role { has: Role, needs: Role, deed: &'static str },
+    /// The nodes did, in these words.
     #[error("{0}")]
-    Unavailable(String),
+    Reported(String),
 }
 
-impl Error {
-    pub(crate) fn of_unpacking(error: UnpackError, snapshot: u64) -> Self {
-        match error {
-            UnpackError::Long => Self::Long { snapshot },
-            UnpackError::Damaged => Self::Verification(error.to_string()),
-        }
-    }
-
-    /// A refusal for [`Cause::Unavailable`].
-    pub fn unavailable(why: impl Into<String>) -> Self {
-        Self::Refused(Cause::Unavailable(why.into()))
-    }
+/// Why the outcome of a write is not known.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Doubt {
+    /// Some try may have taken effect, and this ended the last.
+    #[error(transparent)]
+    LastTry(Refusal),
+    #[error("it is stored, but may not be visible yet: {0}")]
+    Unsettled(Refusal),
+    #[error("this client has been disconnected")]
+    Disconnected,
 }
 
-impl From<Unfit> for Error {
-    fn from(unfit: Unfit) -> Self {
-        Self::Input(unfit.to_string())
+fn with_article(role: Role) -> String {
+    if matches!(role, Role::Admin | Role::Indexer) { format!("an {role}") } else { format!("a {role}") }
+}
+
+impl From<Outage> for Error {
+    fn from(outage: Outage) -> Self {
+        Self::Refused(Cause::Unavailable(outage))
     }
 }
 
 impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         match refusal {
-            Refusal::Denied(why) => Self::NotAuthorised(why),
-            Refusal::Invalid(why) => Self::Input(why),
-            Refusal::Undecided(why) => Self::UnknownOutcome(why),
-            Refusal::Malformed | Refusal::Fork(_) => Self::Verification(refusal.to_string()),
+            Refusal::Denied(why) => Self::NotAuthorised(Denial::Reported(why)),
+            Refusal::Invalid(_) => Self::Input(Mistake::Reported(refusal)),
+            Refusal::Undecided(_) => Self::UnknownOutcome(Doubt::LastTry(refusal)),
+            Refusal::Malformed | Refusal::Fork(_) => Self::Verification(Mismatch::Message(refusal)),
             Refusal::Busy => Self::Refused(Cause::Overload),
             Refusal::Throttled => Self::Refused(Cause::Throttled),
-            Refusal::Behind | Refusal::TimedOut | Refusal::OtherLibrarian => Self::Refused(Cause::Deadline),
-            Refusal::Missing => {
-                Self::unavailable("the servers have lost a snapshot that was committed; tell the library's tenant")
-            }
-            _ => Self::unavailable(refusal.to_string()),
+            Refusal::TimedOut => Self::Refused(Cause::Deadline),
+            Refusal::Behind => Self::Refused(Cause::Behind),
+            Refusal::OtherLibrarian => Self::Refused(Cause::Contention),
+            Refusal::Missing => Outage::SnapshotLost.into(),
+            _ => Outage::Reported(refusal).into(),
         }
     }
 }

@@ -6,6 +6,8 @@ use lanternfold_protocol::catalog::{Action, Archive, Item, LogEnd, LogEntry, Log
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::trust::encoding::decode;
 
+use crate::Mismatch;
+
 /// Every write since the library began, checked against one snapshot.
 pub struct Log {
     /// The first is number 1.
@@ -51,26 +53,20 @@ pub enum Undo {
     Overwritten(u64),
 }
 
-/// The log is not what the library's snapshots say that it was.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the log has been rewritten: {0}")]
-pub struct Rewritten(pub(crate) String);
-
 impl Log {
     /// From the items of all the log's volumes, in order. They must lead to the hash that the manifests lead to.
-    pub fn verify(archive: &Archive, pages: impl Iterator<Item = Item>) -> Result<Self, Rewritten> {
-        let rewritten = || Rewritten("its pages are not those that were committed".into());
+    pub fn verify(archive: &Archive, pages: impl Iterator<Item = Item>) -> Result<Self, Mismatch> {
         let kept: BTreeSet<_> = archive.volumes().flat_map(|volume| &volume.versions).map(|kept| kept.entry).collect();
         let mut log = Self { entries: Vec::new(), ends: Vec::new() };
         for Item { bytes, .. } in pages {
-            let LogPage { snapshot, unix_seconds, entries } = decode(&bytes).map_err(|_| rewritten())?;
+            let LogPage { snapshot, unix_seconds, entries } = decode(&bytes).map_err(|_| Mismatch::LogPages)?;
             let before = log.end();
             log.ends.push(before.after(entries.len() as u32, Digest::of(&bytes)));
             let logged =
                 |(number, write)| Logged { number, snapshot, unix_seconds, write, is_kept: kept.contains(&number) };
             log.entries.extend((before.entries + 1..).zip(entries).map(logged));
         }
-        if log.end() == archive.log { Ok(log) } else { Err(rewritten()) }
+        if log.end() == archive.log { Ok(log) } else { Err(Mismatch::LogPages) }
     }
 
     /// Where it ends. Whoever notes this down can later tell whether the log has only grown.
@@ -79,10 +75,10 @@ impl Log {
     }
 
     /// Checks that it begins with the log that once ended at `earlier`.
-    pub fn continues(&self, earlier: LogEnd) -> Result<(), Rewritten> {
+    pub fn continues(&self, earlier: LogEnd) -> Result<(), Mismatch> {
         match earlier == LogEnd::default() || self.ends.contains(&earlier) {
             true => Ok(()),
-            false => Err(Rewritten(format!("its first {} entries are not what they were", earlier.entries))),
+            false => Err(Mismatch::LogEntries(earlier.entries)),
         }
     }
 
@@ -115,14 +111,25 @@ impl Log {
     }
 }
 
-/// `history` is all the entries of one name, and some are unwanted.
+/// `history` is all the entries of one name.
 fn undo(history: &[&Logged], is_unwanted: impl Fn(&Logged) -> bool) -> Undo {
-    let last = history.last().expect("the name has an unwanted entry");
-    let Some(first) = history.iter().rev().take_while(|one| is_unwanted(one)).last() else {
-        return match last.write.action {
-            Action::Restore(_) | Action::Purge => Undo::Done,
-            _ => Undo::Overwritten(history.iter().find(|one| is_unwanted(one)).map_or(0, |first| first.number)),
-        };
+    // The writes that the present document comes of. A restoring cancels those that it went back over.
+    let mut standing: Vec<&Logged> = Vec::new();
+    let mut before = u64::MAX;
+    for &one in history.iter().rev() {
+        match one.write.action {
+            _ if one.number >= before => {}
+            Action::Restore(entry) if !is_unwanted(one) => before = entry.unwrap_or(0),
+            Action::Purge if !is_unwanted(one) => break,
+            _ => standing.push(one),
+        }
+    }
+    let Some(earliest) = standing.iter().rfind(|one| is_unwanted(one)) else { return Undo::Done };
+    let (latest, earlier) = standing.split_at(standing.iter().take_while(|one| is_unwanted(one)).count());
+    // Somebody's correction of details does not mend a forged document.
+    let is_forged = earlier.iter().find(|one| one.write.action != Action::Describe).is_some_and(|one| is_unwanted(one));
+    let ([last, ..], [.., first], false) = (latest, latest, is_forged) else {
+        return Undo::Overwritten(earliest.number);
     };
     match (first.write.existed, first.is_kept) {
         (true, true) => Undo::Restore(Some(first.number)),

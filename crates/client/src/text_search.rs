@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanternfold_protocol::catalog::{BlockNumber, Listed, Listing, Name, TextIndex};
-use lanternfold_text::{BLOCKS_PER_SEARCH, Header, Numbering, Plan, Question};
+use lanternfold_text::{BLOCKS_PER_SEARCH, Header, Numbering, Question, SearchPlan};
 
-use crate::search::{self, Query, TextPage};
-use crate::{Client, Delivery, Error, FixedDelay, Wanted};
+use crate::search::{self, SearchRequest, TextPage};
+use crate::{Client, Delivery, Error, FixedDelay, Outage, Wanted};
 
 const _: () = assert!(BLOCKS_PER_SEARCH == TextIndex::BLOCKS_IN_A_SEARCH);
 
@@ -21,7 +21,7 @@ const RANKING_A_DOCUMENT: Duration = Duration::from_nanos(400);
 /// An indexer switches at most once a minute, so more than this would not be chance.
 const MOST_TRIES: usize = 3;
 
-/// What a search of the text looks for. The [`Query`] gives the filters and the page in either case.
+/// What a search of the text looks for. The [`SearchRequest`] gives the filters and the page in either case.
 #[derive(Clone)]
 pub enum About {
     /// The query's text: words, `"quoted phrases"` and citations.
@@ -33,7 +33,7 @@ pub enum About {
 /// What came back for a search, still unread. It holds no link to anyone.
 pub struct TextDelivery {
     about: About,
-    query: Query,
+    query: SearchRequest,
     listing: Arc<Listing>,
     /// `None` if the library has no index.
     fetched: Option<Fetched>,
@@ -41,21 +41,23 @@ pub struct TextDelivery {
 
 struct Fetched {
     header: Arc<Header>,
-    plan: Plan,
+    plan: SearchPlan,
     delivery: Delivery,
 }
 
 impl Client {
     /// Searches the text privately. Peers see that a search was made, and nothing of what it is about. It returns at a
     /// moment that was set before the ranking began. Each page of results takes a search of its own.
-    pub async fn search_text(&self, about: About, query: Query) -> Result<TextPage, Error> {
+    pub async fn search_text(&self, about: About, query: SearchRequest) -> Result<TextPage, Error> {
         let delivery = self.fetch_text(about, query).await?;
+
+        // Steps 5 and 6, in a pause whose end is set here.
         let delay = delivery.delay();
-        self.device.threads.on_opening(move || delivery.open(), move || delay.end()).outcome().await?
+        self.threads.on_opening(move || delivery.open(), move || delay.end()).outcome().await?
     }
 
-    /// All of [`Self::search_text`] that the network sees, for a program that [disconnects](Self::disconnect) before it ranks.
-    pub async fn fetch_text(&self, about: About, query: Query) -> Result<TextDelivery, Error> {
+    /// Steps 2 to 4 of a search, which are all that the network sees. They are taken again if the index is replaced meanwhile.
+    pub(crate) async fn fetch_text(&self, about: About, query: SearchRequest) -> Result<TextDelivery, Error> {
         let mut tries = 1;
         let fetched = loop {
             match self.fetch_blocks(&about, &query).await {
@@ -66,32 +68,45 @@ impl Client {
         Ok(TextDelivery { about, query, listing: self.current_listing().await?, fetched })
     }
 
-    async fn fetch_blocks(&self, about: &About, query: &Query) -> Result<Option<Fetched>, Error> {
+    async fn fetch_blocks(&self, about: &About, query: &SearchRequest) -> Result<Option<Fetched>, Error> {
+        // Step 2: learn the header of the index of the text, and the listing. Step 1 was the indexer's.
         let index = self.text_index().await?;
         let listing = self.current_listing().await?;
         if index.switched == 0 {
             return Ok(None);
         }
-        let header = Arc::new(Header::parse(&index.header).map_err(|error| Error::unavailable(error.to_string()))?);
+        let header = Arc::new(Header::parse(&index.header).map_err(Outage::TextIndex)?);
 
+        // Step 3: choose the blocks, in a pause of fixed length.
         let delay = FixedDelay::of(CHOOSING);
         let (about, text, own_header) = (about.clone(), query.text.clone(), header.clone());
         let choose = move || {
-            let plan = Plan::new(&own_header, &question(&about, &text, &listing));
+            let plan = SearchPlan::new(&own_header, &question(&about, &text, &listing));
             let numbers = plan.blocks.iter().map(|at| BlockNumber { generation: at.part, block: at.block });
             let wanted = Wanted::blocks(&index, &numbers.collect::<Vec<_>>());
             (plan, wanted)
         };
-        let (plan, wanted) = self.device.threads.on_opening(choose, move || delay.end()).outcome().await?;
-        Ok(Some(Fetched { header, plan, delivery: self.fetch(wanted?).await? }))
+        let (plan, wanted) = self.threads.on_opening(choose, move || delay.end()).outcome().await?;
+
+        // Step 4: fetch them, by steps 3 to 8 of a retrieval.
+        let delivery = self.fetch(wanted?).await?;
+        Ok(Some(Fetched { header, plan, delivery }))
+    }
+
+    /// A reader that follows the library has it already.
+    pub(crate) async fn text_index(&self) -> Result<Arc<TextIndex>, Error> {
+        if !self.network.is_following() {
+            self.refresh().await?;
+        }
+        Ok(self.network.index.view().ok_or(Outage::NoCatalog)?.text_index().clone())
     }
 
     /// The listing, no older than the last snapshot that was pinned or followed.
     async fn current_listing(&self) -> Result<Arc<Listing>, Error> {
-        if self.listing().map(|listing| listing.snapshot()) < self.snapshot() {
+        if self.listing().map(|listing| listing.snapshot()) < self.network.index.id().map(|id| id.number) {
             self.refresh_listing().await?;
         }
-        self.listing().ok_or_else(|| Error::unavailable("the catalog is being replaced"))
+        Ok(self.listing().ok_or(Outage::NoCatalog)?)
     }
 }
 
@@ -117,7 +132,11 @@ impl TextDelivery {
         let Some(Fetched { header, plan, delivery }) = &self.fetched else {
             return Ok(TextPage::without_index(&self.listing));
         };
+
+        // Step 5: decode and verify all the blocks.
         let blocks = delivery.open_blocks()?;
+
+        // Step 6: rank the documents that they name.
         let documents: Vec<Listed> = self.listing.iter().collect();
         let numbering = Numbering::new(header, &blocks[0], documents.iter().map(|document| document.name));
         let mut found = plan.rank(header, &blocks, &numbering);

@@ -8,7 +8,7 @@ use lanternfold_protocol::messages::Write;
 use lanternfold_protocol::offload;
 use lanternfold_protocol::trust::Role;
 
-use crate::{Client, Error};
+use crate::{Client, Doubt, Error, Mistake};
 
 /// What a put does with the details that the name had.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,14 +22,14 @@ pub enum EarlierDetails {
 impl Client {
     /// Stores or replaces a document, which keeps its details. Every retrieval that starts after this returns sees it.
     pub async fn put(&self, name: Name, document: impl Into<Bytes>) -> Result<Receipt, Error> {
-        self.write(WriteId(rand::random()), name, Some(document.into())).await
+        let upload = self.pack(document.into()).await?;
+        self.change(name, Change::Put(upload)).await
     }
 
     /// As [`Self::put`], with details for searching. The librarian guesses those that are absent from the `heading`.
     ///
-    /// If the document turns out to be long, `text` is awaited and stored
-    /// in the same commit under [`Name::of_text`], unless it does not fit a slot or somebody has uploaded
-    /// a document of that name.
+    /// If the document turns out to be long, `text` is awaited and stored in the same commit under [`Name::of_text`], unless
+    /// it does not fit a slot or somebody has uploaded a document of that name.
     pub async fn put_with(
         &self,
         name: Name,
@@ -47,40 +47,18 @@ impl Client {
         {
             upload = offload(move || upload.with_text(limits, text.into())).await;
         }
-        self.write_packed(WriteId(rand::random()), name, Some(upload)).await
+        self.change(name, Change::Put(upload)).await
     }
 
     /// Deletes a document, and with a long PDF its text.
     pub async fn delete(&self, name: Name) -> Result<Receipt, Error> {
-        self.write(WriteId(rand::random()), name, None).await
+        self.change(name, Change::Delete).await
     }
 
     /// Replaces all of a document's details, without sending or retrieving the document. If the receipt says that the
     /// name did not exist, nothing was changed.
     pub async fn describe(&self, name: Name, details: Details) -> Result<Receipt, Error> {
-        self.change(WriteId(rand::random()), name, Change::Describe(details)).await
-    }
-
-    /// A put, or without a document a delete, under an id of the caller's that no other write may ever have.
-    pub async fn write(&self, id: WriteId, name: Name, document: Option<Bytes>) -> Result<Receipt, Error> {
-        let upload = match document {
-            Some(document) => Some(self.pack(document).await?),
-            None => None,
-        };
-        self.write_packed(id, name, upload).await
-    }
-
-    /// As [`Self::write`], of a document that the caller has packed.
-    pub async fn write_packed(&self, id: WriteId, name: Name, upload: Option<Upload>) -> Result<Receipt, Error> {
-        self.change(id, name, upload.map_or(Change::Delete, Change::Put)).await
-    }
-
-    /// Any change that the profile's role may make, under an id of the caller's that no other write may ever have.
-    pub async fn change(&self, id: WriteId, name: Name, change: Change) -> Result<Receipt, Error> {
-        self.require(change.role(), if change.role() == Role::Writer { "writing" } else { "restoring or purging" })?;
-        let write = Write { id, after: 0, name, change, is_provisional: self.is_provisional, by: None };
-        let written = self.device.ask(|network| async move { network.write(write).await }).await;
-        written.map_err(|disconnected| Error::UnknownOutcome(disconnected.to_string()))?
+        self.change(name, Change::Describe(details)).await
     }
 
     /// For many writes in a row: a client whose writes return once they are safely stored, without waiting a second each
@@ -91,33 +69,36 @@ impl Client {
 
     /// Returns once every retrieval that starts later sees the writes up to the snapshot that a receipt names.
     pub async fn settle(&self, snapshot: u64) -> Result<(), Error> {
-        self.device.ask(|network| async move { network.settle(snapshot).await }).await?
+        let settled = self.ask(|network| async move { network.settle(snapshot).await }).await;
+        settled.unwrap_or(Err(Error::UnknownOutcome(Doubt::Disconnected)))
     }
 
-    /// The sizes that the library takes, by the newest roster that we know.
-    pub fn limits(&self) -> Limits {
-        Limits::of(&self.members().roster)
+    pub(crate) async fn change(&self, name: Name, change: Change) -> Result<Receipt, Error> {
+        self.change_as(WriteId::random(), name, change).await
+    }
+
+    /// Step 2 of a write: the network half sends it to a librarian.
+    pub(crate) async fn change_as(&self, id: WriteId, name: Name, change: Change) -> Result<Receipt, Error> {
+        self.require(change.role(), if change.role() == Role::Writer { "writing" } else { "restoring or purging" })?;
+        let write = Write { id, after: 0, name, change, is_provisional: self.is_provisional, by: None };
+        let written = self.ask(|network| async move { network.write(write).await }).await;
+        written.unwrap_or(Err(Error::UnknownOutcome(Doubt::Disconnected)))
     }
 
     /// Whether the library takes a document of this length.
-    pub async fn admit(&self, bytes: u64) -> Result<(), Error> {
+    pub(crate) async fn admit(&self, bytes: u64) -> Result<(), Error> {
         let is_taken = |limits: Limits| limits.admit(bytes).is_ok();
         if !is_taken(self.limits()) && is_taken(Limits { parts: MAX_PARTS, ..self.limits() }) {
             // The tenant may have allowed long documents since our profile was issued.
-            self.device.ask(|network| async move { network.learn_roster_from_a_librarian().await }).await?;
+            self.ask(|network| async move { network.learn_roster_from_a_librarian().await }).await?;
         }
-        Ok(self.limits().admit(bytes)?)
+        Ok(self.limits().admit(bytes).map_err(Mistake::Unfit)?)
     }
 
-    pub(crate) fn require(&self, role: Role, deed: &str) -> Result<(), Error> {
-        let a = |role| if role == Role::Admin { format!("an {role}") } else { format!("a {role}") };
-        let denied = || Error::NotAuthorised(format!("this is {}'s profile; {deed} takes {}'s", a(self.role), a(role)));
-        if self.role == role { Ok(()) } else { Err(denied()) }
-    }
-
-    async fn pack(&self, document: Bytes) -> Result<Upload, Error> {
+    /// Step 1 of a write.
+    pub(crate) async fn pack(&self, document: Bytes) -> Result<Upload, Error> {
         self.admit(document.len() as u64).await?;
         let limits = self.limits();
-        Ok(offload(move || Packed::new(limits, document)).await?.into())
+        Ok(offload(move || Packed::new(limits, document)).await.map_err(Mistake::Unfit)?.into())
     }
 }

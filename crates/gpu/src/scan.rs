@@ -8,6 +8,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use lanternfold_server::scan::{Scan, Scannable, Scanner, Totals, View};
@@ -40,6 +41,7 @@ pub struct CardSettings {
 /// A scan on a graphics card, and its thread, which ends when it is dropped.
 pub struct CardScan<P> {
     shared: Arc<Shared<P>>,
+    thread: Option<JoinHandle<()>>,
     processor: Scanner<P>,
     lanes: usize,
 }
@@ -94,9 +96,9 @@ impl<P: Scannable> CardScan<P> {
         };
         let shared = Arc::new(Shared { state: Mutex::new(state), changed: Condvar::new() });
         let (for_thread, thread) = (shared.clone(), std::thread::Builder::new().name("card".into()));
-        thread.spawn(move || for_thread.run(shard, settings, pause)).expect("a thread starts");
+        let thread = Some(thread.spawn(move || for_thread.run(shard, settings, pause)).expect("a thread starts"));
         let processor = Scanner::new(settings.processor_threads, settings.lanes, settings.answer_bytes);
-        Self { shared, processor, lanes: settings.lanes }
+        Self { shared, thread, processor, lanes: settings.lanes }
     }
 
     /// The work that the processor has done in the card's place.
@@ -134,10 +136,6 @@ impl<P: Scannable> Scan<P> for CardScan<P> {
         pass * (2 + state.waiting.len() / LARGEST_PASS) as u32
     }
 
-    fn largest_batch(&self) -> usize {
-        self.processor.largest_batch()
-    }
-
     fn processor_threads(&self) -> usize {
         self.processor.processor_threads()
     }
@@ -157,6 +155,8 @@ impl<P> Drop for CardScan<P> {
     fn drop(&mut self) {
         self.shared.state.lock().stopped = true;
         self.shared.changed.notify_one();
+        // A driver can crash if the process exits while that thread is still closing it.
+        _ = self.thread.take().map(JoinHandle::join);
     }
 }
 

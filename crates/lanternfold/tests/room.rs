@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use lanternfold::room::pdf::Sandbox;
-use lanternfold::room::{Library, Room, Settings, Status};
 use lanternfold_client::{
-    Catalog, Class, Details, Entry, Error, LibraryStatus, Limits, Listing, Name, Receipt, Retrieved,
+    Catalog, Class, Details, Doubt, Entry, Error, LibraryStatus, Limits, Listing, Mismatch, Name, Receipt, Retrieved,
 };
+use lanternfold_intake::pdf::Sandbox;
+use lanternfold_room::{Library, Room, Settings, Status};
 use lanternfold_scheme::Slot;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -79,7 +79,7 @@ impl Library for Recorder {
         self.record("answer");
         let get = |name: &Name| {
             if name.as_str() == "spoiled.txt" {
-                return Err(Error::Verification("wrong bytes".into()));
+                return Err(Error::Verification(Mismatch::Answers));
             }
             if name.as_str() == "long.pdf" && class != Class::Sixteen {
                 return Err(Error::Long { snapshot: 7 });
@@ -101,7 +101,7 @@ impl Library for Recorder {
         Ok(Receipt { snapshot: 8, existed: true })
     }
     async fn delete(&self, _: Name) -> Result<Receipt, Error> {
-        Err(Error::UnknownOutcome("the librarian went silent".into()))
+        Err(Error::UnknownOutcome(Doubt::Disconnected))
     }
 }
 

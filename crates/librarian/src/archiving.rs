@@ -10,8 +10,8 @@ use std::sync::Arc;
 use futures::future::{join_all, try_join_all};
 use lanternfold_net::gather::read_volume;
 use lanternfold_protocol::catalog::{
-    Archive, ArchiveChanges, Attempt, Catalog, Coded, Commit, Item, Keeping, KeptVersion, LogPage, NameTag, Piece,
-    Shelf, Splice, Volume,
+    Archive, ArchiveChanges, Catalog, Coded, Commit, CommitAttempt, Item, Keeping, KeptVersion, LogPage, NameTag,
+    Piece, Shelf, Splice, Volume,
 };
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::trust::encoding::{decode, encode};
@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 pub use self::deeds::Deeds;
-use self::deeds::{Fetched, no_such_version};
+use self::deeds::Fetched;
 use self::shelving::Shelving;
 use crate::Calendar;
 use crate::seating::Put;
@@ -52,7 +52,7 @@ pub struct Archived {
 struct Draft<'a> {
     archivist: &'a Archivist,
     members: &'a Members,
-    attempt: Attempt,
+    attempt: CommitAttempt,
     shelving: Shelving,
     /// As the changes so far leave it.
     archive: Archive,
@@ -69,7 +69,7 @@ impl Archivist {
         if !is_ours || self.anchor.is_none() {
             self.anchor = Some((commit.archive.age_ms, Instant::now()));
         }
-        self.cache.lock().retain(|root| !dropped.contains(root));
+        self.cache.lock().retain(|root, _| !dropped.contains(root));
     }
 
     /// Time in which nothing could be written, and so nothing restored, does not count.
@@ -91,7 +91,7 @@ impl Archivist {
         let (mut fetched, mut wanted) = (Fetched::new(), BTreeMap::<Digest, (&Volume, Vec<u64>)>::new());
         for entry in entries {
             match archive.holder_of(entry) {
-                None => _ = fetched.insert(entry, Err(no_such_version(entry))),
+                None => _ = fetched.insert(entry, Err(Refusal::Missing)),
                 Some(volume) => wanted.entry(volume.coded.roots[0]).or_insert((volume, Vec::new())).1.push(entry),
             }
         }
@@ -118,7 +118,7 @@ impl Archivist {
         &mut self,
         members: &Members,
         catalog: &Catalog,
-        attempt: Attempt,
+        attempt: CommitAttempt,
         deeds: Deeds,
         sources: &Sources,
         housekeeping: bool,

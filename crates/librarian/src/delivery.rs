@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use lanternfold_net::gather::quorum::of_cell;
 use lanternfold_protocol::catalog::{Head, Manifest, Piece};
 use lanternfold_protocol::messages::{Call, Publish, Stage, StageCopy};
-use lanternfold_protocol::timing::{COMMIT_STRAGGLER_LIMIT, PUBLISH_LIMIT, STAGING_CALL_LIMIT};
+use lanternfold_protocol::timing::{STAGING_CALL_LIMIT, STRAGGLER_LIMIT};
 use lanternfold_protocol::trust::PublicKey;
 use lanternfold_protocol::{Members, Peer, Refusal};
 use tokio::time::timeout;
@@ -17,6 +17,14 @@ use crate::Librarian;
 
 /// How many siblings one server passes its pieces on to. Two such steps reach 21 replicas.
 const FAN_OUT: usize = 4;
+
+/// A piece of this snapshot that did not reach this server.
+#[derive(Clone)]
+pub struct Undelivered {
+    pub piece: Piece,
+    pub server: PublicKey,
+    pub snapshot: u64,
+}
 
 /// Returns once a write quorum of every cell has the manifest and its pieces on disk. `coded` has those of each stripe
 /// and volume, by slice and then share.
@@ -29,29 +37,25 @@ pub async fn stage(
     let sources = sources(members, manifest.number);
     let send = |peer: Arc<Peer>, slice: usize, share: usize| {
         let pieces: Vec<_> = coded.iter().filter_map(|pieces| Some(pieces.get(slice)?[share].clone())).collect();
-        let (librarian, stage) =
-            (librarian.clone(), Stage { manifest: manifest.bytes().clone(), pieces: pieces.clone() });
-        let sibling = sources.get(&peer.node.key).copied();
+        let stage = Stage { manifest: manifest.bytes().clone(), pieces: pieces.clone() };
+        let (server, snapshot) = (peer.node.key, manifest.number);
+        let (librarian, sibling) = (librarian.clone(), sources.get(&server).copied());
         let keep = move || {
-            for piece in pieces {
-                let bytes = piece.data.len() + 256;
-                librarian.undelivered.lock().insert((piece.label.root(), share), piece, bytes);
+            for piece in &pieces {
+                let kept = Undelivered { piece: piece.clone(), server, snapshot };
+                librarian.undelivered.lock().insert((piece.label.root(), share), kept, piece.data.len() + 256);
             }
         };
         async move {
             // A server that is gone may return long before the call fails.
-            let doubtful = peer.health().is_doubtful();
-            let keep = if doubtful {
+            if peer.health().is_doubtful() {
                 keep();
-                None
-            } else {
-                Some(keep)
-            };
-            let outcome = stage_one(peer, stage, sibling).await;
-            outcome.inspect_err(|_| keep.into_iter().for_each(|keep| keep()))
+                return stage_one(peer, stage, sibling).await;
+            }
+            stage_one(peer, stage, sibling).await.inspect_err(|_| keep())
         }
     };
-    to_every_cell(members, STAGING_CALL_LIMIT, COMMIT_STRAGGLER_LIMIT, send).await
+    to_every_cell(members, STAGING_CALL_LIMIT, STRAGGLER_LIMIT, send).await
 }
 
 /// The sibling that each server is to copy its pieces from. Each share's replicas form a tree, and its root is sent them.
@@ -87,8 +91,8 @@ async fn stage_one(peer: Arc<Peer>, stage: Stage, sibling: Option<PublicKey>) ->
 
 /// Returns once a write quorum of every cell has `head` on disk and applied.
 pub async fn publish(members: &Members, head: Head, is_settled: bool) -> Result<(), Refusal> {
-    let send = |peer, _, _| call(peer, Publish { head, is_settled }, PUBLISH_LIMIT);
-    to_every_cell(members, PUBLISH_LIMIT, COMMIT_STRAGGLER_LIMIT, send).await
+    let send = |peer, _, _| call(peer, Publish { head, is_settled }, STRAGGLER_LIMIT);
+    to_every_cell(members, STRAGGLER_LIMIT, STRAGGLER_LIMIT, send).await
 }
 
 /// `send` takes a server, its slice and its share. Calls run in tasks of their own, which outlast the quorum.
@@ -106,7 +110,7 @@ where
         let ask = async |share: usize| {
             tokio::spawn(send(servers[share].clone(), slice, share)).await.unwrap_or(Err(Refusal::Broken))
         };
-        of_cell(servers, members.roster.scheme.write_quorum(), straggler_limit, ask).await
+        of_cell(servers, members.roster.scheme.write_quorum(), Some(straggler_limit), ask).await
     };
     let late = |_| Refusal::Unavailable("too few servers stored the commit in time".into());
     timeout(limit, try_join_all((0..members.cells.len()).map(to_cell))).await.map_err(late)?.map(drop)

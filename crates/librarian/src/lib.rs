@@ -22,11 +22,11 @@ mod watch;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternfold_protocol::catalog::{Change, Limits, Name, Person, Piece, Receipt, WriteId};
+use lanternfold_protocol::catalog::{Change, Limits, Name, Person, Receipt, WriteId};
 use lanternfold_protocol::messages::{
     Call, GetPiece, GetStatus, IndexChange, Request, Settle, State, Status, Write, WriteIndex,
 };
-use lanternfold_protocol::timing::REGISTER_LATE;
+use lanternfold_protocol::timing::REGISTER_LIMIT;
 use lanternfold_protocol::trust::{Digest, SigningKey};
 use lanternfold_protocol::{Account, Membership, Recent, Refusal, Reservation, Service};
 use parking_lot::Mutex;
@@ -34,6 +34,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::commit::Committer;
+use crate::delivery::Undelivered;
 pub use crate::recovery::{Recovered, RecoveryError, recover_register};
 use crate::register::Register;
 use crate::seating::{Edit, Put};
@@ -58,8 +59,8 @@ pub struct Librarian {
     /// When the call that the register has yet to answer was made.
     register_asked: Mutex<Option<Instant>>,
     /// Pieces that did not reach their servers, by root and share. A server that returns can fetch one of these
-    /// instead of a whole stripe's worth from its peers.
-    undelivered: Mutex<Recent<(Digest, usize), Piece>>,
+    /// instead of a whole stripe's worth from its peers. Each goes once its server has caught up.
+    undelivered: Mutex<Recent<(Digest, usize), Undelivered>>,
 }
 
 /// A write and its waiting writer.
@@ -117,15 +118,18 @@ impl Librarian {
     /// What it replies to `GetStatus`.
     pub fn status(&self) -> Status {
         let members = self.membership.members();
-        let reaches_servers = !(0..members.cells.len()).any(|cell| watch::is_short(&members, cell));
+        let reaches_servers = watch::reaches_servers(&members);
         let mut status = Status { roster: members.roster.version, reaches_servers, ..self.status.lock().clone() };
         // Or a writer whom another librarian has refused would come here, and wait for the same register again.
-        if status.state == State::Ready && self.register_asked.lock().is_some_and(|at| at.elapsed() > REGISTER_LATE) {
+        if status.state == State::Ready
+            && self.register_asked.lock().is_some_and(|at| at.elapsed() > REGISTER_LIMIT / 2)
+        {
             (status.state, status.trouble) = (State::Blocked, Some("the register is slow to respond".into()));
         }
         status
     }
 
+    /// Step 3 of a write. Returns once it is published, and before it is settled.
     async fn write(&self, account: &Arc<Account>, mut write: Write) -> Result<Receipt, Refusal> {
         let members = self.membership.members();
         let (scheme, limits) = (members.roster.scheme, Limits::of(&members.roster));
@@ -146,7 +150,7 @@ impl Librarian {
                 Edit::Put(put.await.map_err(|unfit| Refusal::Invalid(unfit.to_string()))?)
             }
         };
-        self.commit(write.id, write.after, Subject::Document { by, name: write.name, edit }, place).await
+        self.enqueue(write.id, write.after, Subject::Document { by, name: write.name, edit }, place).await
     }
 
     async fn write_index(self: &Arc<Self>, account: &Arc<Account>, write: WriteIndex) -> Result<Receipt, Refusal> {
@@ -154,7 +158,7 @@ impl Librarian {
         let (scheme, place) = (self.membership.members().roster.scheme, account.take_write()?);
         let is_switch = matches!(change, IndexChange::Switch { .. });
         let change = account.offload(move || IndexWrite::new(&scheme, change)).await?;
-        let receipt = self.commit(id, after, Subject::Index(change), place).await?;
+        let receipt = self.enqueue(id, after, Subject::Index(change), place).await?;
         if is_switch {
             self.settle(receipt.snapshot).await?;
         }
@@ -162,7 +166,7 @@ impl Librarian {
     }
 
     /// Queues a write for the task that commits, and waits for its receipt.
-    async fn commit(&self, id: WriteId, after: u64, subject: Subject, place: Reservation) -> Result<Receipt, Refusal> {
+    async fn enqueue(&self, id: WriteId, after: u64, subject: Subject, place: Reservation) -> Result<Receipt, Refusal> {
         let (reply, outcome) = oneshot::channel();
         _ = self.queue.send(Pending { id, after, subject, in_doubt: false, place, reply });
         outcome.await.unwrap_or(Err(Refusal::Broken))
@@ -188,8 +192,8 @@ impl Service for Librarian {
             Request::WriteIndex(write) => WriteIndex::reply(self.write_index(account, write).await),
             Request::Settle(Settle(snapshot)) => Settle::reply(self.settle(snapshot).await),
             Request::GetPiece(GetPiece { root, share }) => {
-                let piece = self.undelivered.lock().get(&(root, share));
-                GetPiece::reply(piece.ok_or(Refusal::Missing))
+                let kept = self.undelivered.lock().get(&(root, share));
+                GetPiece::reply(kept.map(|kept| kept.piece).ok_or(Refusal::Missing))
             }
             other => Err(Refusal::Invalid(format!("a librarian does not take {}", other.name()))),
         }

@@ -22,7 +22,7 @@ pub struct Seating {
 }
 
 /// A commit in the making.
-pub struct Plan<'a> {
+pub struct SeatingPlan<'a> {
     seating: &'a Seating,
     /// The stripes to write anew.
     pub rows: BTreeMap<usize, Row>,
@@ -117,8 +117,8 @@ impl Seating {
         self.names.iter().map(BTreeMap::len).sum()
     }
 
-    pub fn plan(&self) -> Plan<'_> {
-        Plan {
+    pub fn plan(&self) -> SeatingPlan<'_> {
+        SeatingPlan {
             seating: self,
             rows: BTreeMap::new(),
             names: BTreeMap::new(),
@@ -150,7 +150,7 @@ struct Occupancy {
 }
 
 /// What [`crate::text_index`] needs.
-impl<'a> Plan<'a> {
+impl<'a> SeatingPlan<'a> {
     /// The library before this commit.
     pub fn catalog(&self) -> &'a Catalog {
         &self.seating.catalog
@@ -177,14 +177,9 @@ impl<'a> Plan<'a> {
         let entry = Entry { slot: Slot(0), length: 0, is_text: false };
         self.seat(Occupant { name, entry, document: Some(block) }, width, None);
     }
-
-    /// Returns whether there was such a block.
-    pub fn erase_block(&mut self, name: &Name) -> bool {
-        self.remove(name)
-    }
 }
 
-impl Plan<'_> {
+impl SeatingPlan<'_> {
     /// Puts a document, or with `None` deletes one. All of the old one goes, with its text. Returns whether it existed.
     pub fn write(&mut self, name: &Name, new: Option<Put>) -> bool {
         let earlier = self.details_of(name);
@@ -232,7 +227,7 @@ impl Plan<'_> {
     }
 
     /// Frees the seat of one entry. Returns whether there was one.
-    fn remove(&mut self, name: &Name) -> bool {
+    pub fn remove(&mut self, name: &Name) -> bool {
         self.described.remove(name);
         let Some(entry) = self.entry(name) else { return false };
         let (stripe, seat) = self.seating.scheme.stripe_and_seat(entry.slot);

@@ -1,4 +1,4 @@
-//! Holding back the acknowledgment of a commit until open readers have had time to hear of it.
+//! Step 8 of a write: holding back the acknowledgment of a commit until open readers have had time to hear of it.
 //!
 //! A reader that follows the library sends its query without waiting for its pin, at the newest snapshot that it knows.
 //! That is allowed unless the pin shows a later snapshot to be *settled*. So a commit is published at once, settled a
@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::Head;
-use lanternfold_protocol::timing::{LONGEST_SETTLING, PUBLISH_LIMIT};
+use lanternfold_protocol::timing::{LONGEST_SETTLING, STRAGGLER_LIMIT};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -72,7 +72,7 @@ impl Settling {
 impl Librarian {
     /// Returns once every retrieval that starts later will see `snapshot`.
     pub(crate) async fn settle(self: &Arc<Self>, snapshot: u64) -> Result<(), Refusal> {
-        let limit = self.membership.members().roster.settling() + PUBLISH_LIMIT;
+        let limit = self.membership.members().roster.settling() + STRAGGLER_LIMIT;
         let outcome = timeout(limit, self.settle_when_due(snapshot)).await.unwrap_or(Err(Refusal::TimedOut));
         outcome.map_err(|refusal| Refusal::Undecided(format!("it is stored, but may not be visible yet: {refusal}")))
     }

@@ -5,15 +5,15 @@ use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
 use lanternfold_net::gather::read_stripe;
-use lanternfold_protocol::catalog::{Attempt, Piece, Seated, Stripe};
+use lanternfold_protocol::catalog::{CommitAttempt, Piece, Seated, Stripe};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Members, Recent, Refusal, offload};
 use lanternfold_scheme::Scheme;
 
 use crate::seating::{Occupant, Row, Seating};
 
-/// The documents of stripes written lately, by first root. The next upload of a width goes where the last one went.
-pub type StripeCache = Recent<Digest, Arc<[Option<Seated>]>>;
+/// The documents of stripes written lately, by number and first root. The next upload of a width goes where the last went.
+pub type StripeCache = Recent<(usize, Digest), Arc<[Option<Seated>]>>;
 
 pub const STRIPE_CACHE_BYTES: usize = 256 << 20;
 
@@ -44,7 +44,7 @@ impl Sources {
         let numbers: BTreeSet<usize> = old.map(|occupant| scheme.stripe_and_seat(occupant.entry.slot).0).collect();
         let read = async |number: usize| {
             let stripe = seating.catalog.stripes()[number].as_ref().expect("a stripe with a document has a version");
-            let documents = match stripe_cache.get(&stripe.roots[0]) {
+            let documents = match stripe_cache.get(&(number, stripe.roots[0])) {
                 Some(documents) => documents,
                 None => read_stripe(members, stripe).await?.into(),
             };
@@ -59,10 +59,15 @@ impl Sources {
     }
 }
 
+/// Drops the stripes that were replaced, and those of commits that lost to another librarian's.
+pub fn keep_only(stripe_cache: &mut StripeCache, stripes: &[Option<Stripe>]) {
+    stripe_cache.retain(|&(number, root), _| matches!(stripes.get(number), Some(Some(now)) if now.roots[0] == root));
+}
+
 pub async fn encode(
     sources: &Sources,
     stripe_cache: &mut StripeCache,
-    attempt: Attempt,
+    attempt: CommitAttempt,
     rows: &BTreeMap<usize, Row>,
 ) -> Vec<Encoded> {
     let (scheme, document_of) = (sources.scheme, |occupant: &Occupant| sources.document_of(occupant));
@@ -89,9 +94,23 @@ pub async fn encode(
     let remember = |(encoded, documents): (Encoded, Arc<[Option<Seated>]>)| {
         if let Some(stripe) = &encoded.stripe {
             let bytes = documents.iter().flatten().map(|document| document.bytes.len() + 512).sum();
-            stripe_cache.insert(stripe.roots[0], documents, bytes);
+            stripe_cache.insert((encoded.number as usize, stripe.roots[0]), documents, bytes);
         }
         encoded
     };
     join_all(encodings).await.into_iter().map(remember).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_stripes_of_a_commit_that_lost_do_not_stay_in_the_cache() {
+        let (won, lost) = (Digest::of(b"won"), Digest::of(b"lost"));
+        let (keys, mut cache) = ([(0, won), (0, lost), (1, lost), (2, lost)], StripeCache::new(100));
+        keys.into_iter().for_each(|key| cache.insert(key, Arc::new([]), 1));
+        keep_only(&mut cache, &[Some(Stripe { width: 1, digest: won, roots: [won].into() }), None]);
+        assert_eq!(keys.map(|key| cache.get(&key).is_some()), [true, false, false, false]);
+    }
 }

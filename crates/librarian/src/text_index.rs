@@ -12,7 +12,7 @@ use lanternfold_protocol::messages::IndexChange;
 use lanternfold_protocol::queries::Span;
 use lanternfold_scheme::Scheme;
 
-use crate::seating::Plan;
+use crate::seating::SeatingPlan;
 
 /// Of the generations that still await a switch, only the newest are kept. That bounds what an indexer leaves behind
 /// that crashes again and again.
@@ -43,7 +43,7 @@ impl IndexWrite {
     }
 
     /// Adds it to a commit. Returns `false`, and changes nothing, if it has been overtaken.
-    pub fn add_to(&self, plan: &mut Plan) -> bool {
+    pub fn add_to(&self, plan: &mut SeatingPlan) -> bool {
         let next_snapshot = plan.catalog().snapshot() + 1;
         match self {
             Self::Store { generation, first, blocks } => {
@@ -70,7 +70,7 @@ impl IndexWrite {
 }
 
 /// Erases blocks that nobody will search, until the commit `is_full`. Returns whether there were any.
-pub fn erase_unused(plan: &mut Plan, is_full: impl Fn(&Plan) -> bool) -> bool {
+pub fn erase_unused(plan: &mut SeatingPlan, is_full: impl Fn(&SeatingPlan) -> bool) -> bool {
     let (catalog, in_use) = (plan.catalog(), plan.text_index().clone());
     let unused = || catalog.blocks().filter(|&(generation, _)| !in_use.uses(generation));
     let waiting: BTreeSet<_> = unused().map(|(id, _)| id).filter(|&id| !is_overtaken(&in_use, id)).collect();
@@ -80,7 +80,7 @@ pub fn erase_unused(plan: &mut Plan, is_full: impl Fn(&Plan) -> bool) -> bool {
         if is_full(plan) {
             break;
         }
-        has_erased |= plan.erase_block(&generation.block(number));
+        has_erased |= plan.remove(&generation.block(number));
     }
     has_erased
 }

@@ -4,12 +4,14 @@
 //! Calling every server every second would make an idle librarian's work grow with the library. So it looks at one cell
 //! at a time, and at all of them when it is asked for its status, which a writer does before it writes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
 use lanternfold_net::gather::shortfall;
 use lanternfold_protocol::messages::GetStatus;
-use lanternfold_protocol::timing::{BEAT, LIBRARIAN_WATCH_PAUSE, LINK_PATIENCE, SECOND_CHANCE};
+use lanternfold_protocol::timing::{BEAT, CONNECT_LIMIT, LINK_PATIENCE, WATCH_PAUSE};
+use lanternfold_protocol::trust::PublicKey;
 use lanternfold_protocol::{Health, Members, Peer, Refusal};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -25,7 +27,9 @@ impl Librarian {
         for turn in 0.. {
             let members = self.membership.members();
             let is_due = |&cell: &usize| cell == turn % members.cells.len() || is_short(&members, cell);
-            look_at((0..members.cells.len()).filter(is_due).flat_map(|cell| &members.cells[cell]).collect()).await;
+            let servers = (0..members.cells.len()).filter(is_due).flat_map(|cell| &members.cells[cell]);
+            let whole = look_at(servers.collect()).await;
+            self.undelivered.lock().retain(|_, kept| whole.get(&kept.server).is_none_or(|&at| at < kept.snapshot));
         }
     }
 
@@ -34,13 +38,19 @@ impl Librarian {
         loop {
             self.status_asked.notified().await;
             let members = self.membership.members();
-            look_at(members.servers().filter(|peer| peer.health().unheard > LIBRARIAN_WATCH_PAUSE).collect()).await;
+            look_at(members.servers().filter(|peer| peer.health().unheard > WATCH_PAUSE).collect()).await;
         }
     }
 }
 
+/// Whether enough servers of every cell were heard from lately. A connection that was reset since does not undo that.
+pub fn reaches_servers(members: &Members) -> bool {
+    let was_heard = |peer: &Peer| peer.health().unheard < LINK_PATIENCE * 3 / 4;
+    (0..members.cells.len()).all(|cell| shortfall(members, &[cell], was_heard).is_none())
+}
+
 /// Whether the latest calls leave too few of a cell's servers for a commit.
-pub fn is_short(members: &Members, cell: usize) -> bool {
+fn is_short(members: &Members, cell: usize) -> bool {
     shortfall(members, &[cell], |peer| !peer.health().is_doubtful()).is_some()
 }
 
@@ -49,7 +59,7 @@ pub async fn until_servers_are_lost(members: &Members, started: Instant) -> Refu
     loop {
         sleep(BEAT / 2).await;
         let lost = |cell| shortfall(members, &[cell], |peer| !is_lost(peer.health()));
-        if started.elapsed() > SECOND_CHANCE
+        if started.elapsed() > CONNECT_LIMIT
             && let Some(refusal) = (0..members.cells.len()).find_map(lost)
         {
             return refusal;
@@ -61,11 +71,15 @@ pub async fn until_servers_are_lost(members: &Members, started: Instant) -> Refu
 /// so that a writer is refused no later for our not having looked.
 fn is_lost(health: Health) -> bool {
     let was_unwatched = health.unheard.saturating_sub(health.silence) > LINK_PATIENCE;
-    health.is_lost() || (was_unwatched && health.silence > SECOND_CHANCE)
+    health.is_lost() || (was_unwatched && health.silence > CONNECT_LIMIT)
 }
 
-/// Takes a whole pause. What the calls show is kept by the links.
-async fn look_at(servers: Vec<&Arc<Peer>>) {
-    let calls: Vec<_> = servers.iter().map(|peer| timeout(LIBRARIAN_WATCH_PAUSE, peer.call(GetStatus))).collect();
-    tokio::join!(biased; join_all(calls), sleep(LIBRARIAN_WATCH_PAUSE));
+/// Takes a whole pause, and returns the snapshots of those that lack no piece. Who is up is kept by the links.
+async fn look_at(servers: Vec<&Arc<Peer>>) -> BTreeMap<PublicKey, u64> {
+    let look = async |peer: &Arc<Peer>| {
+        let status = timeout(WATCH_PAUSE, peer.call(GetStatus)).await.ok()?.ok()?;
+        (status.missing_pieces == 0).then_some((peer.node.key, status.applied))
+    };
+    let calls: Vec<_> = servers.into_iter().map(look).collect();
+    tokio::join!(biased; join_all(calls), sleep(WATCH_PAUSE)).0.into_iter().flatten().collect()
 }

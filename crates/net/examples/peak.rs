@@ -2,19 +2,24 @@
 //!
 //!     cargo run --release -p lanternfold-net --example peak [quick,40 ...]
 //!
-//! Retrievals arrive at random, 600 a second for 30 s, and 6 servers fall silent after 15 s. Each row is one cell and seed.
+//! Retrievals arrive at random, 600 a second for 60 s, and 6 servers fall silent after 15 s. Each row is one cell and seed.
 //! A server's turn takes longer with more queries on it, as measured with 4.4 GB shards. Servers differ by up to a quarter
-//! in speed, and each stops for up to 60 ms every 5 s or so. The figures show which design waits for what; they are no
+//! in speed, and each stops for up to 60 ms every 5 s or so. Relays and servers have the real [`Queue`], some relays have a
+//! fifth more readers than others, and a reader whose retrieval is late tries a second relay. The figures show which design waits for what; they are no
 //! measurement of a real library.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::select_ok;
 use lanternfold_net::gather::{Breadth, Gathering, ServerRecords};
+use lanternfold_net::queue::{Claim, Counts, Limits, Queue};
 use lanternfold_protocol::catalog::{Commit, Head, Manifest};
 use lanternfold_protocol::messages::{Answer, Ask, Call, GetStatus, GetSums, Load, Request, Status, Sum, Sums};
 use lanternfold_protocol::queries::Aimed;
+use lanternfold_protocol::timing::{ATTEMPT_LATE, CLIENT_DEADLINE, RELAY_ROUND, SERVER_ROUND};
 use lanternfold_protocol::trust::{Cell, Node, Role, Roster, Share, Signed, SigningKey};
 use lanternfold_protocol::{Health, Link, Members, Membership, Network, Refusal};
 use lanternfold_scheme::{Scheme, Settings, Widths};
@@ -22,11 +27,11 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 const RELAYS: usize = 16;
 const RATE: f64 = 600.0;
-const SECONDS: f64 = 30.0;
+const SECONDS: f64 = 60.0;
 const SILENT_FROM: f64 = 15.0;
 const LARGEST_BATCH: usize = 256;
 const SUM_BYTES: f64 = 43_776.0;
@@ -42,6 +47,8 @@ struct Speed {
 
 const QUICK: Speed = Speed { reading_ms: 95.0, ms_a_query: 0.95 };
 const SLOW: Speed = Speed { reading_ms: 180.0, ms_a_query: 1.2 };
+/// With 6 down, these can only just carry the load.
+const EDGE: Speed = Speed { reading_ms: 180.0, ms_a_query: 1.4 };
 const CARD: Speed = Speed { reading_ms: 3.0, ms_a_query: 0.03 };
 
 struct Scenario {
@@ -50,7 +57,8 @@ struct Scenario {
     speed: fn(usize) -> Speed,
 }
 
-const SCENARIOS: [Scenario; 7] = [
+const SCENARIOS: [Scenario; 8] = [
+    Scenario { name: "edge", round_trip_ms: 40, speed: |_| EDGE },
     Scenario { name: "quick", round_trip_ms: 40, speed: |_| QUICK },
     Scenario { name: "slow", round_trip_ms: 40, speed: |_| SLOW },
     Scenario { name: "quick", round_trip_ms: 2, speed: |_| QUICK },
@@ -63,19 +71,21 @@ const SCENARIOS: [Scenario; 7] = [
 struct Server {
     speed: Speed,
     silent_from: Option<Instant>,
+    queue: Queue<()>,
     /// In the order they came: the part of its turn that each query has had, and whom to tell.
     queries: Mutex<Vec<(f64, oneshot::Sender<()>)>>,
 }
 
 impl Server {
     fn turn_ms(&self, batch: usize) -> f64 {
-        self.speed.reading_ms.max((batch.min(LARGEST_BATCH) + 64) as f64 * self.speed.ms_a_query)
+        self.speed.reading_ms.max((batch + 64) as f64 * self.speed.ms_a_query)
     }
 
     fn load(&self) -> Load {
-        let queries = self.queries.lock().len();
-        let turns = (queries as f64 / LARGEST_BATCH as f64).max(1.0);
-        Load { wait_ms: (self.turn_ms(queries) * turns) as u16, crowded: queries > LARGEST_BATCH * 85 / 100 }
+        let Counts { placed, waiting } = self.queue.counts();
+        let wait = MILLISECOND.mul_f64(self.turn_ms(placed) * (1.0 + waiting as f64 / placed.max(1) as f64));
+        let crowded = wait > RELAY_ROUND / 2 || waiting > 0 || placed > LARGEST_BATCH * 85 / 100;
+        Load { wait_ms: wait.as_millis() as u16, crowded }
     }
 
     async fn scan(self: Arc<Self>, mut rng: StdRng) {
@@ -85,7 +95,7 @@ impl Server {
             let mut queries = self.queries.lock();
             queries.retain(|(_, done)| !done.is_closed());
             let step = rng.random_range(0.5..1.5) / self.turn_ms(queries.len());
-            queries.iter_mut().take(LARGEST_BATCH).for_each(|(progress, _)| *progress += step);
+            queries.iter_mut().for_each(|(progress, _)| *progress += step);
             queries.extract_if(.., |(progress, _)| *progress >= 1.0).for_each(|(_, done)| _ = done.send(()));
         }
     }
@@ -134,10 +144,13 @@ impl Link for Line {
         sleep(self.one_way).await;
         self.unless_silent().await;
         match Request::decode_from(Role::Relay, &request)? {
-            Request::Ask(Ask { widths, .. }) => {
+            Request::Ask(Ask { widths, ticket, .. }) => {
+                let claim = Claim { line: (), ticket, is_hedge: false, deadline: Instant::now() + CLIENT_DEADLINE };
+                let place = self.server.queue.enter(claim).await?;
                 let (done, scanned) = oneshot::channel();
                 self.server.queries.lock().push((0.0, done));
                 _ = scanned.await;
+                place.finish();
                 let load = self.server.load();
                 Ask::reply(Ok(Answer { sums: self.send(widths).await, id: [0; 16], load }))
             }
@@ -163,6 +176,7 @@ impl Network for Lines {
 struct Relay {
     members: Arc<Members>,
     records: ServerRecords,
+    queue: Queue<u32>,
     intake: Arc<Mutex<Intake>>,
 }
 
@@ -175,20 +189,27 @@ impl Relay {
         let lines = Arc::new(Lines(servers.iter().map(line).collect()));
         let membership = Membership::new(tenant.public(), Signed::new(roster, tenant), lines, |_| Ok(()));
         let members = membership.expect("the roster is valid").members();
-        Arc::new(Self { members, records: ServerRecords::default(), intake })
+        let queue = Queue::new(Limits { round: RELAY_ROUND, first_places: 16, most_places: usize::MAX });
+        Arc::new(Self { members, records: ServerRecords::default(), queue, intake })
     }
 
-    /// In milliseconds, and without end if it was refused.
-    async fn retrieve(self: Arc<Self>, head: Head) -> f64 {
-        let (started, queries) = (
-            Instant::now(),
-            Aimed { head, sealed: vec![Bytes::new(); 40], aim: Bytes::new(), span: Default::default() },
-        );
-        let mut gathering = Gathering::new(&self.members, &[0], &self.records, Breadth::Fitted, &queries, 1);
-        match timeout(Duration::from_secs(4), gathering.enough()).await {
-            Ok(Ok(_)) => started.elapsed().as_secs_f64() * 1000.0,
-            _ => f64::INFINITY,
-        }
+    async fn gather(&self, head: Head, claim: Claim<u32>) -> Result<(), Refusal> {
+        let queries = Aimed { head, sealed: vec![Bytes::new(); 40], aim: Bytes::new(), span: Default::default() };
+        let place = self.queue.enter(Claim { ticket: 0, ..claim }).await?;
+        Gathering::new(&self.members, &[0], &self.records, Breadth::Fitted, &queries, claim.ticket).enough().await?;
+        place.finish();
+        Ok(())
+    }
+}
+
+/// In milliseconds, and without end if it was refused.
+async fn retrieve([first, second]: [Arc<Relay>; 2], head: Head, ticket: u32) -> f64 {
+    let started = Instant::now();
+    let claim = Claim { line: ticket, ticket, is_hedge: false, deadline: started + CLIENT_DEADLINE };
+    let hedge = sleep(ATTEMPT_LATE).then(|()| second.gather(head, Claim { is_hedge: true, ..claim }));
+    match timeout_at(claim.deadline, select_ok([first.gather(head, claim).boxed(), hedge.boxed()])).await {
+        Ok(Ok(_)) => started.elapsed().as_secs_f64() * 1000.0,
+        _ => f64::INFINITY,
     }
 }
 
@@ -227,7 +248,8 @@ async fn run(scenario: &Scenario, seed: u64) -> String {
         let (Speed { reading_ms, ms_a_query }, slowness) = ((scenario.speed)(share), rng.random_range(0.88..1.12));
         let speed = Speed { reading_ms: reading_ms * slowness, ms_a_query: ms_a_query * slowness };
         let silent_from = (share < 6).then(|| began + Duration::from_secs_f64(SILENT_FROM));
-        let server = Arc::new(Server { speed, silent_from, queries: Mutex::default() });
+        let queue = Queue::new(Limits { round: SERVER_ROUND, first_places: 64, most_places: LARGEST_BATCH });
+        let server = Arc::new(Server { speed, silent_from, queue, queries: Mutex::default() });
         tokio::spawn(server.clone().scan(StdRng::seed_from_u64(rng.random())));
         servers.push(server);
     }
@@ -241,7 +263,9 @@ async fn run(scenario: &Scenario, seed: u64) -> String {
         at -= rng.random::<f64>().ln() / RATE;
         sleep_until(began + Duration::from_secs_f64(at)).await;
         let sums: usize = relays.iter().map(|relay| relay.intake.lock().sums).sum();
-        retrievals.push((at, sums, tokio::spawn(relays[rng.random_range(0..RELAYS)].clone().retrieve(head))));
+        let first = rng.random_range(0..RELAYS * 11 / 2) % RELAYS;
+        let tried = [first, (first + rng.random_range(1..RELAYS)) % RELAYS].map(|at| relays[at].clone());
+        retrievals.push((at, sums, tokio::spawn(retrieve(tried, head, rng.random()))));
     }
     let mut finished = Vec::new();
     for (at, sums, wait) in retrievals {

@@ -13,8 +13,8 @@ use crate::{Allowance, Refusal, costs};
 const LARGEST_ACCOUNT_MIB: usize = 2048;
 /// What all callers together may have a node keep for them between calls: the prepared queries of 16,000 devices.
 const ALL_KEPT_MIB: usize = 1024;
-/// Enough for one writer to keep the commits full.
-const WRITES_UNDER_WAY: usize = 256;
+/// The writes that a librarian takes from one writer at a time. They are enough to keep the commits full.
+pub const WRITES_UNDER_WAY: usize = 256;
 /// Enough for one writer to upload faster than a librarian commits.
 const COMPUTATIONS_AT_ONCE: usize = 4;
 /// A library's only relay sends each server about 1,500 at 600 retrievals a second.

@@ -8,10 +8,9 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
-use crate::timing::{BEAT, LINK_PATIENCE};
+use crate::timing::{BEAT, LINK_PATIENCE, REDIAL_PAUSE};
 use crate::{Health, Refusal};
 
-const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 /// A sign of life shows that its node was there so long after it was asked for, at the most. One that is read later may
 /// have lain in a buffer while we ourselves were paused.
 const LONGEST_CREDITED: Duration = BEAT.saturating_mul(5);

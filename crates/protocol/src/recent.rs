@@ -33,10 +33,10 @@ impl<K: Ord + Clone, V: Clone> Recent<K, V> {
         }
     }
 
-    /// Drops the values whose keys are not wanted.
-    pub fn retain(&mut self, wanted: impl Fn(&K) -> bool) {
-        self.values.retain(|key, _| wanted(key));
-        self.arrivals.retain(|(key, _)| wanted(key));
+    /// Drops the values that are not wanted.
+    pub fn retain(&mut self, wanted: impl Fn(&K, &V) -> bool) {
+        self.values.retain(|key, value| wanted(key, value));
+        self.arrivals.retain(|(key, _)| self.values.contains_key(key));
         self.bytes = self.arrivals.iter().map(|(_, bytes)| bytes).sum();
     }
 }

@@ -33,12 +33,12 @@ pub struct Incompatible {
 impl Versions {
     /// Of the frames and messages. A release that adds one keeps the one before, so that operators can take turns.
     pub fn wire() -> Self {
-        Self::only(2)
+        Self::only(3)
     }
 
     /// Of a server's files. It reads them all, and writes the newest.
     pub fn folder() -> Self {
-        Self::only(2)
+        Self::only(3)
     }
 
     /// The run of one version.

@@ -181,7 +181,7 @@ fn a_piece_proves_its_share_and_its_stripe() {
         Scheme::default(),
         [b"a ruling".to_vec(), b"a brief".to_vec()].into_iter().cycle().take(24).collect::<Vec<_>>(),
     );
-    let encode = |number| Piece::encode(&scheme, Attempt::default(), number, 0, 64, &documents);
+    let encode = |number| Piece::encode(&scheme, CommitAttempt::default(), number, 0, 64, &documents);
     let (pieces, root) = (encode(0), encode(0)[0].label.root());
     assert!(pieces.iter().enumerate().all(|(share, piece)| piece.is(&root, share)));
     assert!(!pieces[0].is(&root, 7) && !pieces[0].is(&root, usize::MAX) && !encode(1)[0].is(&root, 0));
@@ -221,7 +221,7 @@ fn details_are_tidied_bounded_and_checked_again_when_they_arrive() {
 fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
     let mut catalog = empty();
     let manifest = after(&catalog, Commit {
-        attempt: Attempt { author: 5, count: 6 },
+        attempt: CommitAttempt { author: 5, count: 6 },
         roster: 7,
         stripe_count: 1,
         names: vec![(name("a"), Some(entry(2))), (name("b"), None)],
@@ -247,7 +247,7 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
     let (write, tag) = ("dd".repeat(16), "ca978112ca1bbdcafac231b39a23dc4d");
     let bytes = |fields: &[&str]| Bytes::from(hex::decode(fields.concat().replace(' ', "")).unwrap());
     assert_eq!(manifest.bytes(), &bytes(&[
-        "02",                                  // format
+        "03",                                  // format
         "01", &zeros,                          // number and parent
         "05 06 07",                            // attempt and roster
         "00", &zeros, "00 00 00",              // checkpoint, and those before it
@@ -267,14 +267,14 @@ fn the_formats_of_manifests_and_checkpoints_stay_as_they_are() {
     catalog.apply(&manifest).unwrap();
     let (checkpoint, id) = (catalog.to_checkpoint(), manifest.id().manifest.to_string());
     assert_eq!(checkpoint.section(Section::Index), &bytes(&[
-        "02 0100000000000000", &id,            // format and snapshot
+        "03 0100000000000000", &id,            // format and snapshot
         "01000000 03000000",                   // stripes and slots
         "55000000", &digest,                   // widths, digests
         &"00".repeat(16), "cb978112ca1bbdca",  // two free slots, and SHA-256 of "a" with its lowest bit set
         text_index,
     ]));
     assert_eq!(checkpoint.section(Section::Listing), &bytes(&[
-        "02 0100000000000000", &id, "01000000",                   // format, snapshot, names
+        "03 0100000000000000", &id, "01000000",                   // format, snapshot, names
         "03000000 04000000 01000000 02000000 01000000 01000000",  // the columns' sizes
         "01 00 00 00",                                            // lengths
         "00 61 ff", "78 20 10 ff", "ff", "37 ff", "ff", "ff",     // name, title, date, docket, court, citations

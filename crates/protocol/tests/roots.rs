@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use lanternfold_protocol::catalog::{Head, SnapshotId};
 use lanternfold_protocol::trust::encoding::{decode, encode};
-use lanternfold_protocol::trust::{Charter, CharterError, Charters, Node, Recovery, SigningKey};
+use lanternfold_protocol::trust::{Charter, CharterError, Charters, Endorsement, Node, Recovery, Roster, SigningKey};
 use lanternfold_protocol::{Link, Membership, Network};
 use serde_json::Value;
 
@@ -42,4 +43,29 @@ fn the_longest_chain_is_as_long_as_a_greeting_allows_for() {
     }
     assert_eq!((charters.era(), charters.verify(&library)), (31, Ok(library)));
     assert!(encode(&charters).len() <= Charters::MOST_BYTES);
+}
+
+#[test]
+fn between_the_two_rosters_of_a_new_root_key_a_thiefs_roster_gains_no_other_head_any_standing() {
+    const ERA: u64 = Charters::VERSIONS;
+    let [own, librarian, liar] = [(); 3].map(|()| SigningKey::generate());
+    let library = own.public();
+    let recovery = Recovery { keys: vec![library], threshold: 1 };
+    let charters = [0, 5, ERA + 5].into_iter().fold(Charters::default(), |charters, after| {
+        let charter = Charter { root: SigningKey::generate().public(), after, recovery: recovery.clone() };
+        charters.then(&library, charter, std::slice::from_ref(&own)).unwrap()
+    });
+    let head = |number, roster, key| Head::sign_for(&library, SnapshotId { number, ..Default::default() }, roster, key);
+    let roster = Roster {
+        charters,
+        version: 2 * ERA + 1,
+        librarians: vec![Node { key: librarian.public(), address: String::new() }],
+        endorsement: Some(Endorsement { since: ERA + 2, head: head(7, ERA + 1, &own) }),
+        ..Roster::default()
+    };
+    let is_valid = |head: Head| head.verify(&library, &roster).is_ok();
+
+    assert!(is_valid(head(9, ERA + 6, &librarian)), "readers have no other head yet");
+    assert!(!is_valid(head(9, 6, &librarian)), "an earlier theft stays undone");
+    assert!(!is_valid(head(7, ERA + 6, &liar)), "a new cell would pass for informed");
 }

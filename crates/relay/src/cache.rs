@@ -1,13 +1,12 @@
 //! History for readers. They all want the same, so the servers are asked for it about once, and not told by whom.
 
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use bytes::Bytes;
 use lanternfold_net::gather::history::{Peers, Source, page};
 use lanternfold_protocol::catalog::{Manifest, SnapshotId};
 use lanternfold_protocol::messages::{GetBlob, GetManifests, Outline};
-use lanternfold_protocol::timing::RELAY_MANIFEST_LIMIT;
+use lanternfold_protocol::timing::{ATTEMPT_LATE, CLIENT_DEADLINE, LARGE_CALL};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Account, Recent, Refusal};
 use parking_lot::Mutex;
@@ -17,8 +16,6 @@ use crate::Relay;
 
 const MANIFEST_BYTES: usize = 64 << 20;
 const BLOB_BYTES: usize = 256 << 20;
-/// An outline can do without them, at the cost of a round trip.
-const CONTENTS_LIMIT: Duration = Duration::from_millis(500);
 
 /// Everything in it was checked against the hash that it is kept under, so it is never stale.
 pub struct Cache {
@@ -45,7 +42,8 @@ impl Relay {
         account: &Arc<Account>,
         wanted: GetManifests,
     ) -> Result<Vec<Arc<Manifest>>, Refusal> {
-        let (peers, deadline) = (OnceLock::new(), Instant::now() + RELAY_MANIFEST_LIMIT);
+        // Giving up leaves the reader time for another relay.
+        let (peers, deadline) = (OnceLock::new(), Instant::now() + (CLIENT_DEADLINE - ATTEMPT_LATE));
         loop {
             let cached = {
                 let manifests = self.cache.manifests.lock();
@@ -53,7 +51,9 @@ impl Relay {
             };
             let newest = cached.last().map_or(wanted.newest, |oldest| oldest.parent_id());
             let bytes: usize = cached.iter().map(|manifest| manifest.bytes().len()).sum();
-            if !cached.is_empty() && (newest.number <= wanted.above || bytes >= GetManifests::PAGE_BYTES) {
+            // The servers keep nothing from before the start of the log.
+            let is_whole = |first: &Arc<Manifest>| newest.number <= wanted.above.max(first.log_start());
+            if cached.first().is_some_and(is_whole) || bytes >= GetManifests::PAGE_BYTES {
                 return Ok(cached);
             }
             let rest =
@@ -78,7 +78,7 @@ impl Relay {
         let manifest = self.manifest(account, newest).await?;
         let contents = self
             .blob(account, GetBlob { checkpoint: manifest.checkpoint.number, digest: manifest.checkpoint.contents });
-        let contents = timeout(CONTENTS_LIMIT, contents).await.ok().and_then(Result::ok);
+        let contents = timeout(LARGE_CALL, contents).await.ok().and_then(Result::ok);
         Ok(Outline { manifest: manifest.bytes().clone(), contents })
     }
 

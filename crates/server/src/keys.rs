@@ -11,9 +11,9 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use lanternfold_net::gather::newest_head;
-use lanternfold_net::gather::quorum::{NO_LIMIT, first_of};
+use lanternfold_net::gather::quorum::first_of;
 use lanternfold_protocol::messages::GetOpeningKeys;
-use lanternfold_protocol::timing::{BEAT, KEY_PERIOD, LINK_PATIENCE};
+use lanternfold_protocol::timing::{BEAT, KEY_PERIOD, LINK_PATIENCE, QUICK_CALL};
 use lanternfold_protocol::trust::{KeyOffer, OpeningKey, Roster, SealingKey};
 use lanternfold_protocol::{Health, Members, Peer, Refusal};
 use parking_lot::{MappedMutexGuard, MutexGuard};
@@ -21,9 +21,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::ring::Ring;
 use crate::Server;
-
-/// Siblings that start together may each make a key. So after any change they compare this soon, and then ever later.
-const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
 
 /// When a server changes its keys.
 #[derive(Clone)]
@@ -52,7 +49,7 @@ pub(crate) struct Keys {
 impl Keys {
     /// A server without siblings has a key from the start.
     pub fn new(schedule: KeySchedule, roster: &Roster, share: usize) -> Self {
-        let mut ring = Ring::new(schedule.period);
+        let mut ring = Ring::new(schedule.period, roster, share);
         if roster.cells.len() == 1 {
             ring.lead(roster, share);
         }
@@ -72,6 +69,7 @@ impl Server {
             let now = (Instant::now(), (keys.schedule.wall_clock)());
             let then = std::mem::replace(&mut keys.aged_until, now);
             let offered = keys.ring.offered();
+            keys.ring.note_roster(&self.members().roster, self.share);
             keys.ring.age_by((now.0 - then.0).max(now.1.duration_since(then.1).unwrap_or_default()));
             if keys.ring.offered() != offered {
                 self.offer_erased.notify_one();
@@ -82,14 +80,15 @@ impl Server {
 
     /// Erases, fetches and makes keys, for ever.
     pub(crate) async fn change_keys(&self) {
-        let mut pause = SHORTEST_PAUSE;
+        // Siblings that start together may each make a key. So after any change they compare soon, and then ever later.
+        let mut pause = QUICK_CALL;
         loop {
             let (members, before) = (self.members(), self.ring().offered());
             if self.follow_a_sibling(&members).await.is_err() && self.ring().is_change_due(&members.roster, self.share)
             {
                 self.lead(&members).await;
             }
-            pause = if self.ring().offered() == before { 2 * pause } else { SHORTEST_PAUSE };
+            pause = if self.ring().offered() == before { 2 * pause } else { QUICK_CALL };
             pause = pause.min(self.ring().pause());
             _ = timeout(pause, self.offer_erased.notified()).await;
         }
@@ -133,7 +132,7 @@ impl Server {
         };
         let keys = tokio::select! {
             biased;
-            replies = first_of(order.len(), 1, NO_LIMIT, is_late, ask) => replies?.remove(0),
+            replies = first_of(order.len(), 1, None, is_late, ask) => replies?.remove(0),
             () = all_are_silent => return Err(Refusal::TimedOut),
         };
         self.ring().follow(keys, &wrapper, roster, asked.elapsed());

@@ -8,6 +8,7 @@ use futures::stream::FuturesUnordered;
 use lanternfold_net::gather::quorum::any_of;
 use lanternfold_net::gather::{fetch_piece, stripe_pieces};
 use lanternfold_protocol::catalog::Piece;
+use lanternfold_protocol::timing::{LARGE_CALL, RETRY_PAUSE, USUAL_CALL};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Refusal, offload};
 use tokio::time::{Instant, sleep, timeout};
@@ -21,7 +22,6 @@ const AT_ONCE_WHILE_A_QUERY_WAITS: usize = 12;
 /// One try reads from the own cell and at most this many others, so that a server which is cut off does not call them all.
 const OTHER_CELLS_A_TRY: usize = 3;
 pub(crate) const BYTES_PER_SECOND: f64 = 120e6;
-const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const TICK: Duration = Duration::from_millis(10);
 
 impl Server {
@@ -83,8 +83,8 @@ impl Server {
         others.rotate_left(first);
         let holders = others.iter().map(|&cell| &members.cells[cell][share]).chain(&members.librarians);
         let holders: Vec<_> = holders.filter(|peer| !peer.health().is_doubtful()).collect();
-        let copy = any_of(holders, RETRY_PAUSE, |peer| fetch_piece(peer, root, share));
-        if let Ok(Ok(piece)) = timeout(Duration::from_millis(500), copy).await {
+        let copy = any_of(holders, USUAL_CALL, |peer| fetch_piece(peer, root, share));
+        if let Ok(Ok(piece)) = timeout(LARGE_CALL, copy).await {
             let fetched_bytes = piece.data.len();
             return Ok((piece, fetched_bytes));
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use lanternfold_field::mul;
-use lanternfold_server::scan::{Resident, Scannable, Scanner, View};
+use lanternfold_server::scan::{Resident, Scan, Scannable, Scanner, View};
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 

@@ -12,7 +12,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use lanternfold_text::{Built, Case, Document, Layout, Library, Numbering, Plan, Question, Text, stems};
+use lanternfold_text::{Built, Case, Document, Layout, Library, Numbering, Question, SearchPlan, Text, stems};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
@@ -136,7 +136,7 @@ fn main() {
 
     let search = |question: &str| {
         let began = Instant::now();
-        let plan = Plan::new(&header, &Question::typed(question));
+        let plan = SearchPlan::new(&header, &Question::typed(question));
         let choosing = began.elapsed();
         let fetched = plan.blocks.iter().map(|address| &blocks[address.block as usize]).collect_vec();
         let numbering = Numbering::new(&header, fetched[0], names.iter().map(String::as_str));

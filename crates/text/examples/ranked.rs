@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
-use lanternfold_text::{Case, Document, Layout, Library, Numbering, Plan, Question, Text, stems};
+use lanternfold_text::{Case, Document, Layout, Library, Numbering, Question, SearchPlan, Text, stems};
 use serde_json::json;
 
 const BLOCK_BYTES: usize = 65_468;
@@ -41,7 +41,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let names: Vec<&str> = files.keys().map(String::as_str).collect();
     for typed in std::io::stdin().lines() {
-        let plan = Plan::new(&index.header, &Question::typed(&typed?));
+        let plan = SearchPlan::new(&index.header, &Question::typed(&typed?));
         let blocks: Vec<_> = plan.blocks.iter().map(|address| &index.blocks[address.block as usize]).collect();
         let numbering = Numbering::new(&index.header, blocks[0], names.iter().copied());
         let mut found = plan.rank(&index.header, &blocks, &numbering);

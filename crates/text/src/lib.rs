@@ -1,7 +1,7 @@
 //! The index of the documents' text, as `docs/search.md` describes it. Nothing here does I/O.
 //!
 //! The indexer turns each document into a [`Text`], and a [`Library`] turns those into blocks of one size and a small
-//! public [`Header`]. A reader turns what was typed into a [`Question`], and that into a [`Plan`] of at most
+//! public [`Header`]. A reader turns what was typed into a [`Question`], and that into a [`SearchPlan`] of at most
 //! [`BLOCKS_PER_SEARCH`] blocks. It fetches them privately, and ranks on the device.
 //!
 //! An index has a *main* part, and may have a small *recent* part for the documents written since that was built.
@@ -27,7 +27,7 @@ pub use cases::Case;
 pub use header::{Header, Part, UnknownFormat};
 pub use library::{Built, Document, Library, Main};
 pub use question::Question;
-pub use rank::{Address, Found, Identity, Plan};
+pub use rank::{Address, Found, Identity, SearchPlan};
 pub use roll::Numbering;
 pub use text::{Extent, Text};
 

@@ -22,7 +22,7 @@ pub struct Address {
 }
 
 /// The blocks of one search. Which they are is as secret as the words.
-pub struct Plan {
+pub struct SearchPlan {
     /// No more than [`BLOCKS_PER_SEARCH`]. The first is the roll.
     pub blocks: Vec<Address>,
     /// The typed words for which no block was left, apart from common ones such as `the`.
@@ -60,7 +60,7 @@ struct Tally {
     identity: Option<Identity>,
 }
 
-impl Plan {
+impl SearchPlan {
     /// All but a few microseconds of its work are the same for any question.
     pub fn new(header: &Header, question: &Question) -> Self {
         let addresses_of = |kind: Kind| {

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 
 use lanternfold_text::{
-    BLOCKS_PER_SEARCH, Built, Case, Document, Header, Identity, Layout, Library, Main, Numbering, Plan, Question, Text,
-    citations, stems,
+    BLOCKS_PER_SEARCH, Built, Case, Document, Header, Identity, Layout, Library, Main, Numbering, Question, SearchPlan,
+    Text, citations, stems,
 };
 use proptest::prelude::*;
 use serde_json::{Value, json};
@@ -67,8 +67,8 @@ impl Shelf {
     }
 
     /// As a device whose listing is this shelf.
-    fn ask(&self, index: &Index, question: &Question) -> (Vec<Hit<'_>>, Plan) {
-        let plan = Plan::new(&index.header, question);
+    fn ask(&self, index: &Index, question: &Question) -> (Vec<Hit<'_>>, SearchPlan) {
+        let plan = SearchPlan::new(&index.header, question);
         assert!(plan.blocks.len() <= BLOCKS_PER_SEARCH);
         let block = |part: usize, block: u32| {
             index.parts.get(part).and_then(|part| part.get(block as usize)).cloned().unwrap_or_default()

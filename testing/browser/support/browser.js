@@ -96,11 +96,13 @@ export async function fill(page, selector, text) {
   await (text ? page.keyboard.type(text) : page.keyboard.press("Backspace"));
 }
 
-/** Types and presses Enter. */
+/** Types and presses Enter, and resolves to the moment before it did. */
 export async function open(page, typed) {
   await sees(page, "#count", /document|match|empty/);
   await fill(page, "#query", typed);
+  const askedAt = performance.now();
   await page.keyboard.press("Enter");
+  return askedAt;
 }
 
 /** Waits until the page has loaded all that it ever will, and knows the library's status. */

@@ -1,5 +1,6 @@
 // Every way in which an opening can go. None of them may show in what the page sends.
 
+import { isDeepStrictEqual } from "node:util";
 import { click, fill, sees, until } from "./browser.js";
 import { RULINGS, bombPdf, demandingPdf, hostile, lengthened, rulingPdf } from "./documents.js";
 
@@ -31,6 +32,25 @@ export const OPENINGS = [
 
 /** All but the random bytes. A reply's length is the relay's choice, and follows from which servers were quick. */
 export const shape = ({ method, url, headers, body, isCut }) => ({ method, url, headers, bytes: body?.length, isCut });
+
+/** A page that has waited this long for a reply asks for a sign of life (front.ts). */
+const DOUBTFUL_MS = 300;
+const signsOfLife = new Map();
+
+/**
+ * Such a question tells only how busy this machine is. It is left out if a slow reply can explain it, if it is like every
+ * other, and if it comes before the last answers, until which nothing is decoded. Any other counts.
+ */
+export function shapes(sent, askedAt) {
+  const answeredAt = Math.max(...sent.filter(({ isRetrieval }) => isRetrieval).map(({ ended }) => ended));
+  const isExcused = (exchange) => {
+    const { url, began } = exchange;
+    if (!(url.endsWith("/v1/alive") && began > askedAt + DOUBTFUL_MS && began < answeredAt)) return false;
+    if (!signsOfLife.has(url)) signsOfLife.set(url, shape(exchange));
+    return isDeepStrictEqual(shape(exchange), signsOfLife.get(url));
+  };
+  return sent.filter((exchange) => !isExcused(exchange)).map(shape);
+}
 
 async function useFully(page) {
   await click(page, "Zoom in");

@@ -12,8 +12,10 @@ import { writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { join } from "node:path";
 import { text } from "node:stream/consumers";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import Provider from "oidc-provider";
+import { claimPorts } from "./ports.js";
 
 const FORM = `<!doctype html><html lang="en"><title>Test provider</title><link rel="icon" href="data:,">
 <form method="post"><label>Name <input name="login" autofocus></label> <button>Sign in</button></form>`;
@@ -38,12 +40,14 @@ export class TestProvider {
   #keys = [];
   #cookieKey = secret();
   #server = createServer((request, response) => this.#answer(request, response).catch(() => response.destroy()));
+  #grantsUnderWay = 0;
   #provider;
   #port;
 
-  static async start({ port = 0 } = {}) {
+  /** A port that the system chose could be given to someone else during an outage. */
+  static async start({ port } = {}) {
     const provider = new TestProvider();
-    provider.#port = port;
+    provider.#port = port ?? (await claimPorts());
     await provider.resume();
     provider.rotateKey();
     return provider;
@@ -78,8 +82,9 @@ retrievals_per_second = ${rate}
     this.#build();
   }
 
-  /** An outage, or the end. */
+  /** An outage, or the end. A renewal that it cut short could not be repeated, since a refresh token is good once. */
   async stop() {
+    while (this.#grantsUnderWay > 0) await sleep(1);
     this.#server.close();
     this.#server.closeAllConnections();
     await once(this.#server, "close");
@@ -161,6 +166,10 @@ retrievals_per_second = ${rate}
   async #answer(request, response) {
     const provider = this.#provider;
     this.requests.push(request.url.split("?")[0]);
+    if (request.url === "/token") {
+      this.#grantsUnderWay += 1;
+      response.on("close", () => (this.#grantsUnderWay -= 1));
+    }
     if (!request.url.startsWith("/interaction/")) return provider.callback()(request, response);
     const { params } = await provider.interactionDetails(request, response);
     const accountId = new URLSearchParams(await text(request)).get("login");

@@ -4,11 +4,10 @@ use std::hint::black_box;
 
 use bytes::Bytes;
 use futures::executor::block_on;
-use lanternfold::deploy::generated::Generated;
-use lanternfold::deploy::genesis::Genesis;
-use lanternfold::deploy::settings::{NodeKeys, NodeSettings};
 use lanternfold_client::state::split_record;
 use lanternfold_net::transport::frame::{Frame, Kind};
+use lanternfold_node::genesis::Genesis;
+use lanternfold_node::settings::{NodeKeys, NodeSettings};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{
     Blob, Catalog, Contents, Head, Index, Limits, Listing, Manifest, Name, Packed, Part, ReadersPart, Summary,
@@ -17,6 +16,7 @@ use lanternfold_protocol::messages::*;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Credential, Digest, OpeningKey, Profile, Role, Roster, Signed};
 use lanternfold_server::store::{File, parse_head, parse_piece};
+use lanternfold_testbed::generated::Generated;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -108,7 +108,7 @@ pub fn texts() -> Vec<Vec<u8>> {
     let Profile { library, secret_key, .. } = FOUNDING.profile.clone();
     let settings = format!("library = '{library}'\nlisten = '[::1]:1'\nkeys = 'k'\nroster = 'r'\ndata = 'd'");
     let keys = toml::to_string(&NodeKeys { signing: secret_key });
-    let value = format!("lanternfold-register-2 7 {}", Digest::default());
+    let value = format!("lanternfold-register-3 7 {}", Digest::default());
     let register = format!("{value} {:.16}\n", Digest::of(value.as_bytes()));
     let texts = [FOUNDING.profile.to_toml(), settings, keys.unwrap(), register, DOCUMENTS.to_string()];
     texts.into_iter().chain(FOUNDING.disks[0].keys().cloned()).map(String::into_bytes).collect()

@@ -7,12 +7,11 @@ use std::sync::{Arc, LazyLock, Weak};
 
 use bytes::Bytes;
 use indicatif::ProgressBar;
-use lanternfold::deploy::generated::{Generated, Sizes};
-use lanternfold::deploy::genesis::Genesis;
-use lanternfold_client::{Client, Options};
+use lanternfold_client::{Client, Options, Testing};
 use lanternfold_disk::Disk;
 use lanternfold_librarian::Librarian;
 use lanternfold_librarian::register::{Register, RegisterError};
+use lanternfold_node::genesis::Genesis;
 use lanternfold_protocol::catalog::{Piece, SnapshotId};
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::*;
@@ -20,7 +19,9 @@ use lanternfold_protocol::{AccessControl, Health, Link, Membership, Network, Ref
 use lanternfold_relay::Relay;
 use lanternfold_scheme::Settings;
 use lanternfold_server::Server;
+use lanternfold_server::scan::Scanner;
 use lanternfold_server::store::{File, piece_file};
+use lanternfold_testbed::generated::{Generated, Sizes};
 use parking_lot::Mutex;
 
 pub const SERVERS: u8 = 6;
@@ -85,7 +86,7 @@ pub static FOUNDING: LazyLock<Founding> = LazyLock::new(|| {
         }
         Ok(())
     };
-    let genesis = Genesis::create(tenant, &scheme, DOCUMENTS, &keep, &ProgressBar::hidden()).unwrap();
+    let genesis = DOCUMENTS.genesis(tenant, &scheme, &keep, &ProgressBar::hidden()).unwrap();
     let mut disks = disks.into_inner();
     disks.iter_mut().for_each(|disk| disk.extend(genesis.files()));
     Founding { keys, roster, profile, genesis, disks }
@@ -126,7 +127,7 @@ impl Library {
 
     pub fn client(self: &Arc<Self>, direct: bool) -> Client {
         let options = Options { direct, home: 0, ..Options::default() };
-        Client::open_over(&FOUNDING.profile, options, Arc::new(self.line(WRITER, 0))).unwrap()
+        Testing::open_over(&FOUNDING.profile, options, Arc::new(self.line(WRITER, 0))).unwrap()
     }
 
     pub fn line(self: &Arc<Self>, from: u8, to: u8) -> Line {
@@ -151,7 +152,9 @@ impl Library {
             }
             _ => {
                 let disk = Arc::new(InMemory(Mutex::new(disks[usize::from(party)].clone())));
-                let server = Server::open(key, membership.clone(), disk, 0);
+                let scheme = membership.members().roster.scheme;
+                let scan = Arc::new(Scanner::new(0, scheme.lanes, scheme.answer_bytes()));
+                let server = Server::open(key, Default::default(), membership.clone(), disk, scan);
                 let server = server.await.unwrap();
                 tokio::spawn(server.clone().run());
                 server

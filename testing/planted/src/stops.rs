@@ -16,12 +16,22 @@ pub const BEFORE_THE_REPLY: &str = "stop/before-the-reply";
 
 pub const ALL: [&str; 6] = [BEFORE_STAGING, HALF_STAGED, STAGED, SWAPPED, HALF_PUBLISHED, BEFORE_THE_REPLY];
 
+/// What such a librarian writes to its log when it sends its writers on to another. They then pass none of the stops.
+pub const GAVE_WAY: &str = "gave way to another librarian";
+
 static WRITES: Mutex<Vec<String>> = Mutex::new(Vec::new());
 static PASSED: Mutex<Vec<&str>> = Mutex::new(Vec::new());
 
 /// Takes note of the names of the writes that the librarian is about to stage or publish.
 pub fn note_writes<'a>(names: impl Iterator<Item = &'a str>) {
     *WRITES.lock().expect("nothing here panics") = names.map(String::from).collect();
+}
+
+/// Writes [`GAVE_WAY`] to the log.
+pub fn note_giving_way() {
+    if crate::on(PLANT) {
+        eprintln!("{GAVE_WAY}");
+    }
 }
 
 /// Whether the librarian should now [`freeze`] at `stop`.

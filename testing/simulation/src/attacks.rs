@@ -77,7 +77,7 @@ fn a_relay_that_passes_narrow_sums_off_as_wider_ones_spoils_every_target() {
         let mut verified = Vec::new();
         for widest in 1..=load.library.shape.scheme.lanes {
             fold_narrowly(load, widest);
-            let outcomes = reader.get_all(&names).await;
+            let outcomes = reader.get_all(&names, lanternfold_client::Class::Plain).await;
             assert!(outcomes.iter().all(|outcome| matches!(outcome, Ok(_) | Err(Error::Verification(_)))));
             verified.push(outcomes.iter().flatten().count());
         }
@@ -117,7 +117,15 @@ fn the_pause_that_hides_opening_begins_after_the_last_retrieval_even_if_that_one
             // Downloading the index would put off the deadline.
             reader.refresh().await.unwrap();
             let started = Instant::now();
-            assert_eq!(reader.get_all(&[load.name(0), load.name(1)]).await.iter().flatten().count(), 1);
+            assert_eq!(
+                reader
+                    .get_all(&[load.name(0), load.name(1)], lanternfold_client::Class::Plain)
+                    .await
+                    .iter()
+                    .flatten()
+                    .count(),
+                1
+            );
             started.elapsed() - Options::default().deadline
         };
         for held in [0, 300, 1100] {

@@ -337,7 +337,7 @@ async fn beside_endless_news(load: &Load, story: impl AsyncFnOnce(&Person)) {
     let library = &load.library;
     let (profile, network) = library.network_of(Role::Reader);
     let device = library.machine(&profile.credential.open(&profile.library).unwrap().holder);
-    let client = library.open(&profile, Options { home: 0, ..Options::default() }, network);
+    let client = library.open_at_home(&profile, Options { home: 0, ..Options::default() }, network);
     client.refresh().await.unwrap();
     library.machine("relay-0").misbehave(move |honest, request| {
         let device = device.clone();
@@ -462,6 +462,6 @@ fn a_follower_does_not_pass_a_head_that_another_process_stored_by_a_history_with
         let manifests = rivals.iter().rev().map(|rival| rival.bytes().clone()).collect();
         *news.lock() = GetNews::reply(Ok(News { head, manifests, roster: 1, is_parked: false })).ok();
         sleep(10 * SECOND).await;
-        assert_eq!(follower.snapshot(), Some(shared));
+        assert_eq!(follower.steps().snapshot(), Some(shared));
     });
 }

@@ -34,14 +34,14 @@ fn is_refused_untouched(kind: &str, found: &str, change: impl Fn(&[u8]) -> Vec<u
         let (before, server) = (restart_with(load, kind, &change).await, load.library.machine("server-0.0"));
         assert!(server.drive.files() == before, "the folder was changed");
         let why = server.state.lock().last_words.clone().expect("the server started");
-        assert!(why.contains(found) && why.contains("format 2"), "{why}");
+        assert!(why.contains(found) && why.contains("format 3"), "{why}");
     });
 }
 
 #[test]
 fn a_folder_with_a_head_in_a_later_format_is_refused_untouched() {
     let body = b"whatever a later version keeps";
-    is_refused_untouched("head-1", "format 3", |_| [&[3], &Digest::of_parts([&[3][..], body]).0[..], body].concat());
+    is_refused_untouched("head-1", "format 4", |_| [&[4], &Digest::of_parts([&[4][..], body]).0[..], body].concat());
 }
 
 #[test]
@@ -52,7 +52,7 @@ fn a_folder_in_the_first_format_is_refused_untouched() {
 #[test]
 fn a_folder_whose_pieces_all_claim_a_later_format_is_refused_untouched() {
     holds(Shape { documents: 20, ..Shape::small() }, async |load| {
-        let before = restart_with(load, "piece", |file| [&[3], &file[1..]].concat()).await;
+        let before = restart_with(load, "piece", |file| [&[4], &file[1..]].concat()).await;
         assert!(load.library.machine("server-0.0").drive.files() == before, "the folder was changed");
     });
 }

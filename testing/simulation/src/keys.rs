@@ -305,6 +305,24 @@ fn once_a_stolen_server_is_replaced_nothing_is_sealed_to_a_key_that_it_had() {
     });
 }
 
+/// A thief of the root key can list servers of its own. They must not open what a relay recorded before.
+#[test]
+fn a_server_that_joins_a_share_gets_no_key_from_before() {
+    for replicas in [1, 2] {
+        holds(Shape { replicas, ..Shape::small() }, async |load| {
+            let (library, mut roster) = (&load.library, Roster::clone(&load.library.roster()));
+            let earlier = offer_of(&library.cells()[0][3]).issue;
+            roster.version += 1;
+            roster.cells.push(library.new_cell(9, 0, 1));
+            publish(library, roster).await;
+            sleep(15 * SECOND).await;
+            let newcomer = library.machine("server-9.3");
+            assert!(!keys_of(&newcomer).contains(&earlier.key));
+            assert!(library.cells().iter().all(|cell| offer_of(&cell[3]).issue == offer_of(&newcomer).issue));
+        });
+    }
+}
+
 fn with_offer(mut round: PinRound, share: usize, offer: KeyOffer) -> PinRound {
     round.keys.retain(|&(other, _)| other != share);
     round.keys.push((share, offer));

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use lanternfold_client::{Client, Error, Options};
+use lanternfold_client::{Client, Error, Options, Testing};
 use lanternfold_field::mul;
 use lanternfold_protocol::Service;
 use lanternfold_protocol::catalog::WriteId;
@@ -298,7 +298,7 @@ async fn keep_reading(load: &Load, traffic: Traffic) {
         let (profile, network) = load.library.network_of(Role::Reader);
         let holder = profile.credential.open(&profile.library).unwrap().holder;
         load.library.machine(&holder).replug(|cable| cable.delay = traffic.delay);
-        load.library.open(&profile, Options { home, ..Options::default() }, network)
+        load.library.open_at_home(&profile, Options { home, ..Options::default() }, network)
     };
     let readers: Vec<Client> = (0..traffic.relays.max(1)).map(reader).collect();
     let (name, mut reads) = (load.name(0), FuturesUnordered::new());
@@ -313,7 +313,7 @@ async fn keep_reading(load: &Load, traffic: Traffic) {
 async fn keep_writing(load: &Load) {
     let writer = load.library.client(Role::Writer, Options::default()).provisional();
     loop {
-        _ = writer.write(WriteId(dice::array()), load.name(1), Some(dice::bytes(50).into())).await;
+        _ = Testing(&writer).write(WriteId(dice::array()), load.name(1), Some(dice::bytes(50).into())).await;
         sleep(SECOND / 10).await;
     }
 }

@@ -5,9 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use indicatif::ProgressBar;
-use lanternfold::deploy::generated::{Generated, Sizes};
-use lanternfold::deploy::genesis::Genesis;
-use lanternfold_client::{Client, Options, Profile};
+use lanternfold_client::{Client, Options, Profile, Testing};
 use lanternfold_history::SECOND;
 use lanternfold_librarian::Librarian;
 use lanternfold_protocol::catalog::{Head, Manifest, Piece};
@@ -21,6 +19,7 @@ use lanternfold_relay::Relay;
 use lanternfold_server::scan::Scanner;
 use lanternfold_server::store::{File, piece_file};
 use lanternfold_server::{KeySchedule, Server};
+use lanternfold_testbed::generated::{Generated, Sizes};
 use parking_lot::Mutex;
 
 use crate::hostile::{Fronted, Lies};
@@ -68,8 +67,6 @@ impl Library {
             tenant: SigningKey::from_seed(dice::array()),
             machines: Mutex::default(),
         });
-        // These draws were once the shares' keys. Without them every seed would tell another story than it has.
-        (0..scheme.servers).for_each(|_| _ = dice::array::<32>());
         let nodes =
             |role, count| (0..count).map(|at| library.add_machine(format!("{role}-{at}"), role).node()).collect();
         let roster = Roster {
@@ -105,7 +102,7 @@ impl Library {
             }
             Ok(())
         };
-        let genesis = Genesis::create(&self.tenant, &roster.scheme, self.generated, &sink, &ProgressBar::hidden());
+        let genesis = self.generated.genesis(&self.tenant, &roster.scheme, &sink, &ProgressBar::hidden());
         let genesis = genesis.expect("the sink never fails");
         for cell in &roster.cells {
             self.machines_of(&cell.servers).iter().for_each(|machine| machine.drive.install(genesis.files()));
@@ -225,7 +222,7 @@ impl Library {
                 let schedule = KeySchedule { period: self.shape.key_period, wall_clock };
                 let scanner = Scanner::new(0, self.shape.scheme.lanes, self.shape.scheme.answer_bytes());
                 let scan = Arc::new(Timed { machine: machine.clone(), scanner, batch: Arc::default() });
-                let server = match Server::open_with(key, schedule, membership.clone(), disk, scan).await {
+                let server = match Server::open(key, schedule, membership.clone(), disk, scan).await {
                     Ok(server) => server,
                     Err(error) => return machine.state.lock().last_words = Some(error.to_string()),
                 };
@@ -285,12 +282,17 @@ impl Library {
 
     pub fn client_and_key(self: &Arc<Self>, role: Role, options: Options) -> (Client, PublicKey) {
         let (profile, network) = self.network_of(role);
-        (self.open(&profile, Options { home: dice::below(1000), ..options }, network), profile.secret_key.public())
+        (self.open(&profile, options, network), profile.secret_key.public())
     }
 
+    /// The dice choose its home, which would otherwise be truly random.
     pub fn open(&self, profile: &Profile, options: Options, network: Arc<dyn Network>) -> Client {
+        self.open_at_home(profile, Options { home: dice::below(1000), ..options }, network)
+    }
+
+    pub fn open_at_home(&self, profile: &Profile, options: Options, network: Arc<dyn Network>) -> Client {
         let options = Options { follow: options.follow && self.shape.open_readers, ..options };
-        Client::open_over(profile, options, network).expect("a valid profile")
+        Testing::open_over(profile, options, network).expect("a valid profile")
     }
 
     /// Kills everything, which also lets go of what the machines and the library hold of each other.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lanternfold_client::{Class, Client, Error, Name, Options};
+use lanternfold_client::{Change, Class, Client, Error, Name, Options, Testing};
 use lanternfold_history::{Action, Digest, Header, History, LogLine, Micros, Operation, Outcome, Refusal};
 use lanternfold_protocol::catalog::WriteId;
 use lanternfold_protocol::trust::{PublicKey, Role};
@@ -133,9 +133,9 @@ impl Load {
                 Outcome::Read { snapshot: retrieved.snapshot, value: retrieved.bytes.as_deref().map(Digest::of) }
             }
             // It has no place in the history, whose checker knows of no liars. It read nothing and changed nothing.
-            Ok(Err(Error::Verification(message))) if self.was_spoiled(reader, called.0) => {
+            Ok(Err(Error::Verification(why))) if self.was_spoiled(reader, called.0) => {
                 report::count("retrievals spoiled by a lie");
-                return Outcome::Failed { message };
+                return Outcome::Failed { message: why.to_string() };
             }
             Ok(Err(error)) => {
                 report::count("retrievals refused");
@@ -161,15 +161,20 @@ impl Load {
         let is_long = upload.as_ref().is_some_and(|upload| upload.document.is_long());
         let put = if is_long { Action::PutLong } else { Action::Put };
         let action = document.as_deref().map(Digest::of).map_or(Action::Delete, put);
-        let outcome = match timeout(GIVING_UP, writer.client.write_packed(id, name.clone(), upload)).await {
+        let outcome = match timeout(
+            GIVING_UP,
+            Testing(&writer.client).change(id, name.clone(), upload.map_or(Change::Delete, Change::Put)),
+        )
+        .await
+        {
             Ok(Ok(receipt)) => {
                 report::count("writes acknowledged");
                 *self.last_written.lock() = Some(name.clone());
                 Outcome::Acknowledged { snapshot: receipt.snapshot, existed: receipt.existed }
             }
-            Ok(Err(Error::UnknownOutcome(message))) => {
+            Ok(Err(Error::UnknownOutcome(why))) => {
                 report::count(if is_long { "long writes of unknown outcome" } else { "writes of unknown outcome" });
-                Outcome::Unknown { message }
+                Outcome::Unknown { message: why.to_string() }
             }
             Ok(Err(error)) => {
                 report::count("writes refused");

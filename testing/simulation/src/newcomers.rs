@@ -123,7 +123,7 @@ fn a_download_that_was_interrupted_goes_on_in_the_next_process_without_fetching_
             Request::GetManifests(_) => sleep(Duration::from_millis(200)).map(|()| Err(Refusal::Broken)).boxed(),
             _ => reply,
         });
-        assert!(interrupted.refresh().await.is_err() && interrupted.snapshot().is_none());
+        assert!(interrupted.refresh().await.is_err() && interrupted.steps().snapshot().is_none());
         drop(interrupted);
 
         let client = tapped_with(load, options(), |_, request, reply| match request {
@@ -133,5 +133,17 @@ fn a_download_that_was_interrupted_goes_on_in_the_next_process_without_fetching_
         client.get(&load.name(0)).await.unwrap();
         let state = std::fs::read_dir(folder.path()).unwrap().next().unwrap().unwrap().path();
         assert!(state.join("index").exists() && !state.join("index.download").exists());
+    });
+}
+
+#[test]
+fn the_only_relay_cannot_drip_an_open_readers_first_retrieval_to_its_deadline() {
+    holds(with_a_relay().followed(), async |load| {
+        load.library.machine("relay-0").misbehave(|honest, request| match request {
+            Request::Pin(_) => sleep(ROUND_TRIP).then(|()| honest.handle(request)).boxed(),
+            Request::GetNews(_) | Request::GetStatus(_) => honest.handle(request),
+            _ => std::future::pending().boxed(),
+        });
+        load.person(Role::Reader).client.get(&load.name(0)).await.unwrap();
     });
 }

@@ -131,7 +131,13 @@ fn names_that_are_asked_for_together_share_one_download() {
             Request::GetOutline(_) | Request::GetBlob(_) => panic!("a second download"),
             _ => reply,
         });
-        assert!(client.get_all(&[load.name(0), load.name(1), load.name(2)]).await.iter().all(Result::is_ok));
+        assert!(
+            client
+                .get_all(&[load.name(0), load.name(1), load.name(2)], lanternfold_client::Class::Plain)
+                .await
+                .iter()
+                .all(Result::is_ok)
+        );
     });
 }
 
@@ -202,7 +208,7 @@ fn a_relay_that_spoils_any_part_costs_only_time() {
                     }
                 });
                 let options = Options { follow: false, home: 0, ..Options::default() };
-                let (client, began) = (library.open(&profile, options, network), Instant::now());
+                let (client, began) = (library.open_at_home(&profile, options, network), Instant::now());
                 let outcome = load.get(&Person { number: 100, client }, load.name(0)).await;
                 assert!(matches!(outcome, Outcome::Read { .. }), "{spoiling:?} part {spoiled}");
                 assert!(began.elapsed() < REFUSAL_DUE, "{spoiling:?} part {spoiled}: {:?}", began.elapsed());

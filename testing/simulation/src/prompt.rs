@@ -18,8 +18,8 @@ use crate::shape::Shape;
 use crate::{dice, report};
 
 /// Writers begin at every tenth of a second for 8 s after `trouble`, and each must be turned away in time.
-fn writes_are_refused_in_time(trouble: impl Fn(&Library)) {
-    for librarians in 1..=3 {
+fn writes_are_refused_in_time(most_librarians: usize, trouble: impl Fn(&Library)) {
+    for librarians in 1..=most_librarians {
         holds(Shape { librarians, ..Shape::small() }, async |load| {
             let writers: Vec<_> = (0..80).map(|_| load.person(Role::Writer)).collect();
             // Half of them are connected already.
@@ -47,14 +47,14 @@ fn lose_too_many_servers(library: &Library, fault: MachineFault) {
 
 #[test]
 fn while_the_register_answers_nobody() {
-    writes_are_refused_in_time(|library| library.register.lock().delay = Duration::from_secs(60));
+    writes_are_refused_in_time(3, |library| library.register.lock().delay = Duration::from_secs(60));
 }
 
 #[test]
 fn while_too_many_servers_are_out_and_the_register_is_slow() {
     for delay in [500, 1000, 1500, 2000, 2500, 2950, 60_000] {
         for fault in [MachineFault::Kill, MachineFault::Pause] {
-            writes_are_refused_in_time(|library| {
+            writes_are_refused_in_time(3, |library| {
                 library.register.lock().delay = Duration::from_millis(delay);
                 lose_too_many_servers(library, fault);
             });
@@ -65,7 +65,7 @@ fn while_too_many_servers_are_out_and_the_register_is_slow() {
 #[test]
 fn while_too_many_servers_are_out_and_all_librarians_but_the_last_are_silent() {
     for delay in [0, 1500, 2950] {
-        writes_are_refused_in_time(|library| {
+        writes_are_refused_in_time(4, |library| {
             library.register.lock().delay = Duration::from_millis(delay);
             lose_too_many_servers(library, MachineFault::Pause);
             let librarians = library.machines_of(&library.roster().librarians);

@@ -112,7 +112,13 @@ fn get_all(count: usize, direct: bool, plant: Option<&'static str>) -> Visit {
 
         let bug = plant.map(planted::plant);
         let began = std::time::Instant::now();
-        assert!(client.get_all(&vec![load.name(0); count]).await.iter().all(Result::is_ok));
+        assert!(
+            client
+                .get_all(&vec![load.name(0); count], lanternfold_client::Class::Plain)
+                .await
+                .iter()
+                .all(Result::is_ok)
+        );
         let ended = std::time::Instant::now();
         drop(bug);
         visit = Some(Visit { began, calls: std::mem::take(&mut calls.lock()), ended });
@@ -140,7 +146,7 @@ pub fn tapped_with(
     hook: impl Fn(&Node, Request, Reply) -> Reply + Send + Sync + 'static,
 ) -> Client {
     let (profile, network) = load.library.network_of(Role::Reader);
-    load.library.open(&profile, options, Arc::new(Taps(network, Arc::new(hook))))
+    load.library.open_at_home(&profile, options, Arc::new(Taps(network, Arc::new(hook))))
 }
 
 struct Taps(Arc<dyn Network>, Hook);

@@ -63,6 +63,14 @@ pub fn trace(event: impl Hash) {
 }
 
 impl Report {
+    /// One line, with the first violation if there is any.
+    pub fn verdict(&self) -> String {
+        match self.violations.first() {
+            Some(first) => format!("failed {} times, first: {}", self.violations.len(), first.replace('\n', " ")),
+            None => "passed".into(),
+        }
+    }
+
     pub fn fingerprint(&self) -> u64 {
         self.trace.finish()
     }

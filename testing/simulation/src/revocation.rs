@@ -161,3 +161,17 @@ fn no_write_is_acknowledged_on_the_strength_of_a_revoked_keys_later_head() {
         }
     });
 }
+
+#[test]
+fn a_thief_that_answers_late_settles_nothing() {
+    holds(Shape { librarians: 1, ..Shape::small() }, async |load| {
+        let writer = load.person(Role::Writer).client.provisional();
+        let receipt = writer.delete(load.name(0)).await.unwrap();
+        load.library.machine("librarian-0").misbehave(|honest, request| match request {
+            Request::Settle(_) => sleep(11 * SECOND).map(|()| Settle::reply(Ok(()))).boxed(),
+            request => honest.handle(request),
+        });
+        let (settled, ()) = tokio::join!(biased; writer.settle(receipt.snapshot), revoke_the_first_librarian(load));
+        assert!(settled.is_err());
+    });
+}

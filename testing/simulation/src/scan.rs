@@ -39,10 +39,6 @@ impl<P: Scannable> Scan<P> for Timed<P> {
         self.machine.state.lock().time_for_a_query * batch.max(CHEAP_BATCH) as u32
     }
 
-    fn largest_batch(&self) -> usize {
-        self.scanner.largest_batch()
-    }
-
     fn totals(&self) -> Totals {
         self.scanner.totals()
     }

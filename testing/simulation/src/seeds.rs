@@ -11,186 +11,172 @@ use tracing_subscriber::fmt::format::Writer;
 
 use crate::report::{self, Report};
 use crate::run::{at_random, with_changing_keys, with_long_documents, with_many_relays, with_open_readers};
-use crate::{hostile, undoing};
+use crate::{hostile, roots, text_index, undoing};
 
-const USUAL_SEEDS: Range<u64> = 0..1000;
-const SEEDS_WITH_LONG_DOCUMENTS: Range<u64> = 0..150;
-const SEEDS_WITH_MANY_RELAYS: Range<u64> = 0..100;
-const SEEDS_WITH_OPEN_READERS: Range<u64> = 0..200;
-const SEEDS_WITH_A_TEXT_INDEX: Range<u64> = 0..60;
-const SEEDS_WITH_CHANGING_KEYS: Range<u64> = 0..100;
-const HOSTILE_SEEDS_WITH_OPEN_READERS: Range<u64> = 0..100;
-const SEEDS_WITH_ADMINS: Range<u64> = 0..100;
-const SEEDS_WITH_NEW_ROOT_KEYS: Range<u64> = 0..60;
-const HOSTILE_SEEDS: Range<u64> = 0..300;
+/// One kind of run.
+struct Family {
+    name: &'static str,
+    run: fn(u64) -> Report,
+    /// How many seeds its test tries, from 0 on. It is also the family's share of a long search.
+    seeds: u64,
+}
 
-type Run = fn(u64) -> Report;
+const USUAL: Family = Family { name: "usual", run: at_random, seeds: 1000 };
+const MANY_RELAYS: Family = Family { name: "many-relays", run: with_many_relays, seeds: 100 };
+const HOSTILE: Family = Family { name: "hostile", run: hostile::run::at_random, seeds: 300 };
+const LONG_DOCUMENTS: Family = Family { name: "long-documents", run: with_long_documents, seeds: 150 };
+const OPEN_READERS: Family = Family { name: "open-readers", run: with_open_readers, seeds: 200 };
+const HOSTILE_AND_OPEN: Family = Family { name: "hostile-and-open", run: hostile::run::with_open_readers, seeds: 100 };
+const LOST_ROOT_KEYS: Family = Family { name: "lost-root-keys", run: roots::with_lost_keys, seeds: 60 };
+const STOLEN_ROOT_KEY: Family = Family { name: "stolen-root-key", run: roots::with_a_thief, seeds: 60 };
+const TEXT_INDEX: Family = Family { name: "text-index", run: text_index::at_random, seeds: 60 };
+const CHANGING_KEYS: Family = Family { name: "changing-keys", run: with_changing_keys, seeds: 100 };
+const ADMINS: Family = Family { name: "admins", run: undoing::at_random, seeds: 100 };
+
+const FAMILIES: [Family; 11] = [
+    USUAL,
+    MANY_RELAYS,
+    HOSTILE,
+    LONG_DOCUMENTS,
+    OPEN_READERS,
+    HOSTILE_AND_OPEN,
+    LOST_ROOT_KEYS,
+    STOLEN_ROOT_KEY,
+    TEXT_INDEX,
+    CHANGING_KEYS,
+    ADMINS,
+];
 
 #[test]
 fn every_seed_keeps_the_promises() {
-    let seeds = chosen_or(USUAL_SEEDS);
-    let counts = search(seeds.clone(), at_random, "every_seed");
-    if seeds == USUAL_SEEDS {
-        // These depend on a fault's meeting the code at the right moment, so a change to either could lose them.
-        for what in [
-            "checkpoints",
-            "librarians stopped after the swap",
-            "librarians stopped before acknowledging",
-            "librarians stopped before the swap",
-            "librarians stopped while making a checkpoint",
-            "librarians stopped while publishing",
-            "librarians stopped while staging",
-            "pieces asked of a sibling",
-            "register calls that landed late",
-            "removed files that came back",
-            "retrievals refused",
-            "sparse stripes emptied",
-            "swaps lost",
-            "unsynced files lost",
-            "writes of unknown outcome",
-            "writes torn",
-        ] {
-            assert!(counts.get(what) >= Some(&10), "the runs hardly reach {what:?} any more");
-        }
-    }
+    let rare = [
+        "checkpoints",
+        "librarians stopped after the swap",
+        "librarians stopped before acknowledging",
+        "librarians stopped before the swap",
+        "librarians stopped while making a checkpoint",
+        "librarians stopped while publishing",
+        "librarians stopped while staging",
+        "pieces asked of a sibling",
+        "register calls that landed late",
+        "removed files that came back",
+        "retrievals refused",
+        "sparse stripes emptied",
+        "swaps lost",
+        "unsynced files lost",
+        "writes of unknown outcome",
+        "writes torn",
+    ];
+    USUAL.search().reaches(10, &rare);
 }
 
 #[test]
 fn seeds_with_many_relays_keep_the_promises() {
-    search(chosen_or(SEEDS_WITH_MANY_RELAYS), with_many_relays, "seeds_with_many_relays");
+    MANY_RELAYS.search();
 }
 
 #[test]
 fn seeds_with_hostile_nodes_keep_the_promises() {
-    let seeds = chosen_or(HOSTILE_SEEDS);
-    let counts = search(seeds.clone(), hostile::run::at_random, "seeds_with_hostile_nodes");
-    if seeds == HOSTILE_SEEDS {
-        for what in [
-            "false accusations",
-            "false acknowledgments",
-            "false attestations",
-            "false pins",
-            "false refusals by relays",
-            "false refusals by servers",
-            "liars left out",
-            "replies dripped by relays",
-            "replies dripped by servers",
-            "retrievals spoiled by a lie",
-            "wrong answers corrected",
-            "wrong folds",
-        ] {
-            assert!(counts.get(what) >= Some(&10), "the runs hardly reach {what:?} any more");
-        }
-    }
+    let rare = [
+        "false accusations",
+        "false acknowledgments",
+        "false attestations",
+        "false pins",
+        "false refusals by relays",
+        "false refusals by servers",
+        "liars left out",
+        "replies dripped by relays",
+        "replies dripped by servers",
+        "retrievals spoiled by a lie",
+        "wrong answers corrected",
+        "wrong folds",
+    ];
+    HOSTILE.search().reaches(10, &rare);
 }
 
 #[test]
 fn seeds_with_long_documents_keep_the_promises() {
-    let seeds = chosen_or(SEEDS_WITH_LONG_DOCUMENTS);
-    let counts = search(seeds.clone(), with_long_documents, "seeds_with_long_documents");
-    if seeds == SEEDS_WITH_LONG_DOCUMENTS {
-        for what in
-            ["long documents retrieved", "long writes of unknown outcome", "texts read back", "told of a long one"]
-        {
-            assert!(counts.get(what) >= Some(&10), "the runs hardly reach {what:?} any more");
-        }
-    }
+    let rare = ["long documents retrieved", "long writes of unknown outcome", "texts read back", "told of a long one"];
+    LONG_DOCUMENTS.search().reaches(10, &rare);
 }
 
 #[test]
 fn seeds_with_open_readers_keep_the_promises() {
-    let seeds = chosen_or(SEEDS_WITH_OPEN_READERS);
-    let counts = search(seeds.clone(), with_open_readers, "seeds_with_open_readers");
-    if seeds == SEEDS_WITH_OPEN_READERS {
-        for what in ["retrievals beside their pin", "retrievals sent ahead", "writes of unknown outcome"] {
-            assert!(counts.get(what) >= Some(&10), "the runs hardly reach {what:?} any more");
-        }
-    }
+    OPEN_READERS
+        .search()
+        .reaches(10, &["retrievals beside their pin", "retrievals sent ahead", "writes of unknown outcome"]);
 }
 
 #[test]
 fn seeds_with_hostile_nodes_and_open_readers_keep_the_promises() {
-    let seeds = chosen_or(HOSTILE_SEEDS_WITH_OPEN_READERS);
-    let counts = search(seeds.clone(), hostile::run::with_open_readers, "hostile_nodes_and_open_readers");
-    if seeds == HOSTILE_SEEDS_WITH_OPEN_READERS {
-        for what in ["false attestations", "liars left out", "retrievals beside their pin", "stale news"] {
-            assert!(counts.get(what) >= Some(&10), "the runs hardly reach {what:?} any more");
-        }
-    }
+    HOSTILE_AND_OPEN
+        .search()
+        .reaches(10, &["false attestations", "liars left out", "retrievals beside their pin", "stale news"]);
 }
 
 #[test]
 fn seeds_with_lost_root_keys_keep_the_promises() {
-    search(chosen_or(SEEDS_WITH_NEW_ROOT_KEYS), crate::roots::with_lost_keys, "seeds_with_lost_root_keys");
+    LOST_ROOT_KEYS.search();
 }
 
 #[test]
 fn seeds_with_a_stolen_root_key_recover() {
-    let seeds = chosen_or(SEEDS_WITH_NEW_ROOT_KEYS);
-    let counts = search(seeds.clone(), crate::roots::with_a_thief, "seeds_with_a_stolen_root_key");
-    if seeds == SEEDS_WITH_NEW_ROOT_KEYS {
-        for what in ["devices served under a thief's roster", "forged heads", "rosters of a thief's own servers"] {
-            assert!(counts.get(what) >= Some(&5), "the runs hardly reach {what:?} any more");
-        }
-    }
+    let rare = ["devices served under a thief's roster", "forged heads", "rosters of a thief's own servers"];
+    STOLEN_ROOT_KEY.search().reaches(5, &rare);
 }
 
 #[test]
 fn seeds_with_a_text_index_keep_the_promises() {
-    let seeds = chosen_or(SEEDS_WITH_A_TEXT_INDEX);
-    let counts = search(seeds.clone(), crate::text_index::at_random, "seeds_with_a_text_index");
-    if seeds == SEEDS_WITH_A_TEXT_INDEX {
-        for what in ["blocks fetched", "indexers crashed", "indexers overtaken", "searches"] {
-            assert!(counts.get(what) >= Some(&10), "the runs hardly reach {what:?} any more");
-        }
-    }
+    TEXT_INDEX.search().reaches(10, &["blocks fetched", "indexers crashed", "indexers overtaken", "searches"]);
 }
 
 #[test]
 fn seeds_with_changing_keys_keep_the_promises() {
-    let seeds = chosen_or(SEEDS_WITH_CHANGING_KEYS);
-    let counts = search(seeds.clone(), with_changing_keys, "seeds_with_changing_keys");
-    if seeds == SEEDS_WITH_CHANGING_KEYS {
-        for what in ["clocks set wrongly", "outages within the limit", "retrievals sent ahead", "sealing keys made"] {
-            assert!(counts.get(what) >= Some(&10), "the runs hardly reach {what:?} any more");
-        }
-    }
+    let rare = ["clocks set wrongly", "outages within the limit", "retrievals sent ahead", "sealing keys made"];
+    CHANGING_KEYS.search().reaches(10, &rare);
 }
 
 #[test]
 fn seeds_with_admins_keep_the_promises() {
-    let seeds = chosen_or(SEEDS_WITH_ADMINS);
-    let counts = search(seeds.clone(), undoing::at_random, "seeds_with_admins");
-    if seeds == SEEDS_WITH_ADMINS {
-        for what in [
-            "checkpoints",
-            "purges acknowledged",
-            "restores acknowledged",
-            "restores and purges of unknown outcome",
-            "versions expired",
-            "versions no longer kept",
-            "versions purged",
-        ] {
-            assert!(counts.get(what) >= Some(&10), "the runs hardly reach {what:?} any more");
-        }
-    }
+    let rare = [
+        "checkpoints",
+        "purges acknowledged",
+        "restores acknowledged",
+        "restores and purges of unknown outcome",
+        "versions expired",
+        "versions no longer kept",
+        "versions purged",
+    ];
+    ADMINS.search().reaches(10, &rare);
+}
+
+/// Each seed belongs to one family, and gets a line whether it fails or not. `scripts/seeds` runs this.
+#[test]
+#[ignore = "takes as long as SEEDS says"]
+fn a_long_search() {
+    let shares: Vec<_> = FAMILIES.iter().flat_map(|family| (0..family.seeds).map(move |_| family)).collect();
+    let Some(seeds) = chosen_seeds() else { return println!("SEEDS names no seeds") };
+    let kept = run_each(seeds, |seed| {
+        let family = shares[seed as usize % shares.len()];
+        let report = (family.run)(seed);
+        println!("seed {seed} {} {}", family.name, report.verdict());
+        report.violations.is_empty()
+    });
+    assert!(kept.values().all(|&kept| kept), "some seeds failed");
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    let fingerprints = || on_all_cores(0..24, at_random).values().map(Report::fingerprint).collect::<Vec<_>>();
-    let first = fingerprints();
-    assert_eq!(first, fingerprints());
-    assert_ne!(first[0], first[1]);
-
-    let hostile = || on_all_cores(0..12, hostile::run::at_random).values().map(Report::fingerprint).collect::<Vec<_>>();
-    assert_eq!(hostile(), hostile());
-
-    let open = || on_all_cores(0..8, with_open_readers).values().map(Report::fingerprint).collect::<Vec<_>>();
-    assert_eq!(open(), open());
-
-    let keys = || on_all_cores(0..4, with_changing_keys).values().map(Report::fingerprint).collect::<Vec<_>>();
-    assert_eq!(keys(), keys());
+    let fingerprints = |family: &Family| {
+        let seeds = chosen_seeds().unwrap_or(0..(family.seeds / 25).max(4));
+        run_each(seeds, |seed| (family.run)(seed).fingerprint())
+    };
+    for family in &FAMILIES {
+        let (first, second) = (fingerprints(family), fingerprints(family));
+        let differing: Vec<_> = first.keys().filter(|seed| first[seed] != second[seed]).collect();
+        assert!(differing.is_empty(), "the seeds {differing:?} of {} ran differently the second time", family.name);
+        assert!(first.values().is_sorted_by(|one, next| one != next), "two seeds of {} ran alike", family.name);
+    }
 }
 
 #[test]
@@ -248,56 +234,72 @@ fn planted_bugs_in_undoing_are_caught() {
     }
 }
 
-fn chosen_or(usual: Range<u64>) -> Range<u64> {
-    std::env::var("SEEDS").map_or(usual, |text| {
-        let number = |text: &str| text.parse().expect("SEEDS is a number, or a range such as 0..5000");
-        text.split_once("..").map_or_else(|| number(&text)..number(&text) + 1, |(from, to)| number(from)..number(to))
-    })
-}
+/// How often each thing happened in a family's usual seeds. `None` if `SEEDS` chose others.
+struct Counts(Option<BTreeMap<&'static str, u64>>);
 
-/// Fails unless every seed keeps the promises. Returns how often each thing happened.
-fn search(seeds: Range<u64>, run: Run, test: &str) -> BTreeMap<&'static str, u64> {
-    let reports = if seeds.start + 1 == seeds.end { logged(seeds.start, run) } else { on_all_cores(seeds, run) };
+impl Family {
+    /// Fails unless every seed keeps the promises.
+    fn search(&self) -> Counts {
+        let reports = run_each(chosen_seeds().unwrap_or(0..self.seeds), self.run);
+        let mut counts = BTreeMap::<_, u64>::new();
+        for (what, count) in reports.values().flat_map(|report| &report.counts) {
+            *counts.entry(*what).or_default() += count;
+        }
+        counts.iter().for_each(|(what, count)| println!("{count:>9} {what}"));
 
-    let mut counts = BTreeMap::<_, u64>::new();
-    reports
-        .values()
-        .flat_map(|report| &report.counts)
-        .for_each(|(what, count)| *counts.entry(*what).or_default() += count);
-    counts.iter().for_each(|(what, count)| println!("{count:>9} {what}"));
-    let failed: Vec<_> = reports.iter().filter(|(_, report)| !report.violations.is_empty()).collect();
-    if let Some((seed, _)) = failed.first() {
-        panic!(
-            "{} of {} seeds failed; replay one with\n\
-             SEEDS={seed} cargo test -p lanternfold-simulation {test} -- --nocapture",
-            failed.len(),
-            reports.len()
-        );
+        let failed: Vec<_> = reports.iter().filter(|(_, report)| !report.violations.is_empty()).collect();
+        failed.iter().for_each(|(seed, report)| println!("seed {seed} {}", report.verdict()));
+        if let Some((seed, _)) = failed.first() {
+            panic!(
+                "{} of {} seeds failed; replay one with\n\
+                 SEEDS={seed} cargo test -p lanternfold-simulation {} -- --nocapture",
+                failed.len(),
+                reports.len(),
+                std::thread::current().name().unwrap_or("TEST")
+            );
+        }
+        Counts(chosen_seeds().is_none().then_some(counts))
     }
-    counts
 }
 
-fn on_all_cores(seeds: Range<u64>, run: Run) -> BTreeMap<u64, Report> {
-    let (next, reports) = (AtomicU64::new(seeds.start), Mutex::new(BTreeMap::new()));
+impl Counts {
+    /// These depend on a fault's meeting the code at the right moment, so a change to either could lose them.
+    fn reaches(&self, times: u64, rare: &[&str]) {
+        let Some(counts) = &self.0 else { return };
+        for what in rare {
+            assert!(counts.get(what) >= Some(&times), "the runs hardly reach {what:?} any more");
+        }
+    }
+}
+
+fn chosen_seeds() -> Option<Range<u64>> {
+    let text = std::env::var("SEEDS").ok()?;
+    let number = |text: &str| text.parse().expect("SEEDS is a number, or a range such as 0..5000");
+    Some(text.split_once("..").map_or_else(|| number(&text)..number(&text) + 1, |(from, to)| number(from)..number(to)))
+}
+
+/// Runs many seeds on all cores, or a single one with its log.
+fn run_each<T: Send>(seeds: Range<u64>, run: impl Fn(u64) -> T + Sync) -> BTreeMap<u64, T> {
+    if seeds.start + 1 == seeds.end {
+        return [(seeds.start, logged(|| run(seeds.start)))].into();
+    }
+    let (next, outcomes) = (AtomicU64::new(seeds.start), Mutex::new(BTreeMap::new()));
     std::thread::scope(|scope| {
-        for _ in 0..lanternfold::deploy::node::cores() {
+        for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
             scope.spawn(|| {
                 for seed in std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&seed| seed < seeds.end) {
-                    let report = run(seed);
-                    if let Some(first) = report.violations.first() {
-                        println!("seed {seed}, first of {}: {first}", report.violations.len());
-                    }
-                    reports.lock().insert(seed, report);
+                    let outcome = run(seed);
+                    outcomes.lock().insert(seed, outcome);
                 }
             });
         }
     });
-    reports.into_inner()
+    outcomes.into_inner()
 }
 
-fn logged(seed: u64, run: Run) -> BTreeMap<u64, Report> {
+fn logged<T>(run: impl FnOnce() -> T) -> T {
     let clock: fn(&mut Writer<'_>) -> std::fmt::Result = |line| write!(line, "{:>9}", report::seconds(report::now()));
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info".into());
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_timer(clock).with_target(false).with_ansi(false);
-    tracing::subscriber::with_default(log.with_test_writer().finish(), || [(seed, run(seed))].into())
+    tracing::subscriber::with_default(log.with_test_writer().finish(), run)
 }

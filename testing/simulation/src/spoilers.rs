@@ -58,7 +58,7 @@ async fn commit_one_by_one(load: &Load, commits: usize) {
 fn direct_reader(load: &Load, home: usize) -> Person {
     let (profile, network) = load.library.network_of(Role::Reader);
     let options = Options { direct: true, home, ..Options::default() };
-    Person { number: 100 + home as u32, client: load.library.open(&profile, options, network) }
+    Person { number: 100 + home as u32, client: load.library.open_at_home(&profile, options, network) }
 }
 
 /// The network as a node has it, for messages that its own code would not send.
@@ -277,6 +277,33 @@ fn a_server_that_floods_a_peer_is_slowed_down_and_the_others_are_not() {
         };
         let (flood, repair) = tokio::join!(biased; time_for(40_000, "server-0.1"), repair);
         assert!(flood > 4 * SECOND && repair < SECOND / 5, "{flood:?} and {repair:?}");
+    });
+}
+
+/// It used to keep them until it had a gigabyte, so its memory grew with every outage.
+#[test]
+fn a_librarian_keeps_the_pieces_that_a_server_missed_only_until_it_has_caught_up() {
+    holds(Shape { librarians: 1, ..Shape::small() }, async |load| {
+        let (library, away) = (&load.library, load.library.machine("server-0.0"));
+        let roots = || {
+            let files = library.machine("server-0.1").drive.files();
+            Vec::from_iter(files.keys().filter_map(|name| match File::parse(name)? {
+                File::Piece(root) | File::Volume(root) => Some(root),
+                _ => None,
+            }))
+        };
+        let librarian = Peer::new(library.machine("librarian-0").node(), network_of_node(load, "server-0.1"));
+        let kept = async || {
+            let replies = join_all(roots().into_iter().map(|root| librarian.call(GetPiece { root, share: 0 }))).await;
+            replies.into_iter().flatten().count()
+        };
+        inject(library, &away, MachineFault::Kill);
+        load.write(&load.person(Role::Writer), load.name(0), true).await;
+        sleep(10 * SECOND).await;
+        assert!(kept().await > 0);
+        restore(library, &away);
+        sleep(10 * SECOND).await;
+        assert_eq!(kept().await, 0);
     });
 }
 

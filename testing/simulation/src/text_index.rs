@@ -8,7 +8,7 @@ use futures::future::join_all;
 use lanternfold_client::{BlockNumber, Client, Error, Generation, Options, TextIndex};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Change, Packed, WriteId};
-use lanternfold_protocol::messages::{Answer, Ask, Call, IndexChange, Request, Write, WriteIndex};
+use lanternfold_protocol::messages::{Answer, Ask, Call, GetStatus, IndexChange, Request, Write, WriteIndex};
 use lanternfold_protocol::queries::Span;
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Digest, Role};
@@ -38,24 +38,33 @@ fn small() -> Shape {
 /// The header has one byte for each generation, from which all of that one's blocks follow.
 fn block(client: &Client, mark: u8, number: u32) -> Vec<u8> {
     let pattern = Digest::of(&[mark, number as u8]).0;
-    pattern.into_iter().cycle().take(client.block_bytes() - number as usize % 3).collect()
+    pattern.into_iter().cycle().take(client.members().roster.scheme.block_bytes() - number as usize % 3).collect()
 }
 
 async fn store(indexer: &Client, mark: u8, blocks: u32) -> Result<Generation, Error> {
-    indexer.store_generation((0..blocks).map(|number| block(indexer, mark, number).into()).collect()).await
+    indexer
+        .admin()
+        .store_generation(
+            WriteId(dice::array()),
+            (0..blocks).map(|number| block(indexer, mark, number).into()).collect(),
+        )
+        .await
 }
 
 /// Switches to an index of one new generation, after the first of the old ones if that is kept.
 async fn publish(indexer: &Client, blocks: u32, keeps_first: bool) -> Result<TextIndex, Error> {
-    let (old, mark) = (indexer.text_index().await?, dice::array::<1>()[0]);
+    let (old, mark) = (indexer.steps().text_index().await?, dice::array::<1>()[0]);
     let kept = old.generations.len().min(usize::from(keeps_first));
     let generations = [&old.generations[..kept], &[store(indexer, mark, blocks).await?]].concat();
-    indexer.switch_text_index(&old, [&old.header[..kept], &[mark]].concat().into(), generations).await
+    indexer
+        .admin()
+        .switch_text_index(WriteId(dice::array()), &old, [&old.header[..kept], &[mark]].concat().into(), generations)
+        .await
 }
 
 /// Fetches some blocks, of which a few are repeated or out of range, and checks them. Returns the index's number.
 async fn search(reader: &Client) -> Result<u64, Error> {
-    let index = reader.text_index().await?;
+    let index = reader.steps().text_index().await?;
     let draw = |_| BlockNumber { generation: dice::below(3), block: dice::below(dice::pick(&[4, 70])) as u32 };
     let numbers: Vec<_> = (0..dice::pick(&[0, 5, TextIndex::BLOCKS_IN_A_SEARCH])).map(draw).collect();
     let expected = numbers.iter().map(|number| match index.generations.get(number.generation) {
@@ -65,14 +74,14 @@ async fn search(reader: &Client) -> Result<u64, Error> {
         }
         _ => Vec::new(),
     });
-    if reader.get_blocks(&index, &numbers).await? != expected.collect::<Vec<_>>() {
+    if reader.steps().get_blocks(&index, &numbers).await? != expected.collect::<Vec<_>>() {
         report::violation(format!("WholeIndex: a search got other blocks than index {} has", index.switched));
     }
     Ok(index.switched)
 }
 
 async fn stored_blocks(client: &Client) -> usize {
-    client.fetch_catalog().await.expect("the library is up").blocks().count()
+    client.admin().catalog(None).await.expect("the library is up").blocks().count()
 }
 
 /// The usual load and faults, with two indexers and two searchers beside them.
@@ -89,7 +98,15 @@ pub fn at_random(seed: u64) -> Report {
         let search_and_empty = async || {
             publish(&indexer, 9, true).await?;
             search(&indexer).await?;
-            indexer.switch_text_index(&*indexer.text_index().await?, Bytes::new(), Vec::new()).await
+            indexer
+                .admin()
+                .switch_text_index(
+                    WriteId(dice::array()),
+                    &*indexer.steps().text_index().await?,
+                    Bytes::new(),
+                    Vec::new(),
+                )
+                .await
         };
         let until_done = async {
             while search_and_empty().await.is_err() {
@@ -168,7 +185,10 @@ fn a_server_that_lies_only_to_searches_is_corrected_without_a_relay_and_left_out
             spoiled.push(matches!(search(&relayed).await, Err(Error::Verification(_))));
             sleep(Duration::from_millis(500)).await;
         }
-        assert!(spoiled[..20].contains(&true) && !spoiled[20..].contains(&true), "{spoiled:?}");
+        assert!(!spoiled[20..].contains(&true), "{spoiled:?}");
+        // A probe may catch the liar before it has spoiled any search.
+        let status = relayed.members().relays[0].call(GetStatus).await.unwrap();
+        assert_eq!(status.liars, [load.library.cells()[0][3].key.public()]);
     });
 }
 
@@ -178,7 +198,7 @@ fn blocks_are_not_listed_and_those_of_a_replaced_index_are_erased() {
         let admin = load.person(Role::Admin).client;
         let old = publish(&admin, 30, false).await.unwrap();
         publish(&admin, 7, false).await.unwrap();
-        assert!(matches!(admin.get_blocks(&old, &[]).await, Err(Error::Superseded)));
+        assert!(matches!(admin.steps().get_blocks(&old, &[]).await, Err(Error::Superseded)));
         sleep(ERASING).await;
         assert_eq!(stored_blocks(&admin).await, 7);
         admin.refresh_listing().await.unwrap();
@@ -234,12 +254,14 @@ fn a_switch_changes_nothing_if_it_lacks_a_block_or_another_came_first() {
     holds(small(), async |load| {
         let (indexer, none) = (load.person(Role::Indexer).client, TextIndex::default());
         let stored = store(&indexer, 1, 5).await.unwrap();
-        let switch = async |old, generation| indexer.switch_text_index(old, vec![1].into(), vec![generation]).await;
+        let switch = async |old, generation| {
+            indexer.admin().switch_text_index(WriteId(dice::array()), old, vec![1].into(), vec![generation]).await
+        };
         assert!(matches!(switch(&none, Generation { blocks: 6, ..stored }).await, Err(Error::Superseded)));
         let first = publish(&indexer, 5, false).await.unwrap();
         assert!(matches!(switch(&none, first.generations[0]).await, Err(Error::Superseded)));
         assert!(matches!(switch(&first, stored).await, Err(Error::Superseded)));
-        assert_eq!(*indexer.text_index().await.unwrap(), first);
+        assert_eq!(*indexer.steps().text_index().await.unwrap(), first);
     });
 }
 

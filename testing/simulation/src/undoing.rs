@@ -5,13 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
-use lanternfold_client::{Change, Error, Log, Name, Since, Undo};
+use lanternfold_client::{Change, Error, Log, Name, Since, Testing, Undo};
 use lanternfold_history::{Action, Deed, Digest, LogLine, Micros, Outcome, SECOND};
 use lanternfold_protocol::catalog::{self, Archive, Keeping, Shelf, WriteId};
 use lanternfold_protocol::trust::Role;
 use lanternfold_server::store::{File, parse_piece};
 use tokio::time::{Instant, sleep};
 
+use crate::disk::Ailment;
 use crate::faults::{Faults, MachineFault, inject, restore};
 use crate::library::Library;
 use crate::load::{Load, NAMES, Person};
@@ -68,7 +69,7 @@ async fn look_at(load: &Load, admin: &Person, name: Name) -> Option<Seen> {
 
 /// The first write after the read displaced what was read, so the admin knows which bytes must come back.
 async fn restore_seen(load: &Load, admin: &Person, Seen { name, value, snapshot, at }: Seen) {
-    let log = match admin.client.log().await {
+    let log = match admin.client.admin().log().await {
         Ok((log, _)) => log,
         Err(Error::Refused(_)) => return,
         Err(error) => return report::violation(format!("Alarm: reading the log, {error}")),
@@ -82,14 +83,14 @@ async fn restore_seen(load: &Load, admin: &Person, Seen { name, value, snapshot,
 async fn change(load: &Load, admin: &Person, name: Name, change: Change, action: Action) -> Outcome {
     let (called, id) = (admin.begin(), WriteId(dice::array()));
     let is_purge = action == Action::Purge;
-    let outcome = match admin.client.change(id, name.clone(), change).await {
+    let outcome = match Testing(&admin.client).change(id, name.clone(), change).await {
         Ok(receipt) => {
             report::count(if is_purge { "purges acknowledged" } else { "restores acknowledged" });
             Outcome::Acknowledged { snapshot: receipt.snapshot, existed: receipt.existed }
         }
-        Err(Error::UnknownOutcome(message)) => {
+        Err(Error::UnknownOutcome(why)) => {
             report::count("restores and purges of unknown outcome");
-            Outcome::Unknown { message }
+            Outcome::Unknown { message: why.to_string() }
         }
         Err(error) => {
             load.library.truth.lock().note_refused(id);
@@ -109,7 +110,7 @@ async fn change(load: &Load, admin: &Person, name: Name, change: Change, action:
 /// left of the past: the whole log, every version that is due, and none that was purged.
 async fn check_archive(load: &Load) {
     let (library, admin) = (&load.library, load.person(Role::Admin));
-    let (log, archive) = match admin.client.log().await {
+    let (log, archive) = match admin.client.admin().log().await {
         Ok(both) => both,
         Err(error) => return report::violation(format!("Logged: the log cannot be read: {error}")),
     };
@@ -173,7 +174,7 @@ fn versions_on_disk(library: &Library, archive: &Archive) -> BTreeSet<u64> {
 }
 
 async fn log_of(admin: &Person) -> Log {
-    admin.client.log().await.unwrap().0
+    admin.client.admin().log().await.unwrap().0
 }
 
 #[test]
@@ -183,7 +184,7 @@ fn a_thief_who_fills_the_archive_pushes_nothing_out_and_is_undone() {
         // None of this is in the history, whose checker would take the refusals for an outage.
         let (library, (thief, key)) = (&load.library, load.library.client_and_key(Role::Writer, Default::default()));
         let write = |index, bytes: Option<Vec<u8>>| {
-            thief.write(WriteId(dice::array()), load.name(index), bytes.map(Into::into))
+            Testing(&thief).write(WriteId(dice::array()), load.name(index), bytes.map(Into::into))
         };
         join_all((0..4).map(|index| write(index, None))).await;
         let mut churned = 0;
@@ -205,7 +206,7 @@ fn a_thief_who_fills_the_archive_pushes_nothing_out_and_is_undone() {
         let log = log_of(&admin).await;
         for (name, undo) in log.undo_all(log.by(|person| person.key == key, Since::Entry(1))) {
             let Undo::Restore(entry) = undo else { panic!("{undo:?}") };
-            admin.client.change(WriteId(dice::array()), name.clone(), Change::Restore(entry)).await.unwrap();
+            Testing(&admin.client).change(WriteId(dice::array()), name.clone(), Change::Restore(entry)).await.unwrap();
         }
         for index in (0..10).chain([20]) {
             let original = (index < 8).then(|| library.generated.document(&library.shape.scheme, index));
@@ -244,10 +245,39 @@ fn a_purge_of_many_versions_is_finished_by_the_next_librarian_and_reaches_a_serv
         change(load, &admin, load.name(1), Change::Purge, Action::Purge).await;
         let librarians = library.machines_of(&library.roster().librarians);
         librarians.iter().for_each(|librarian| inject(library, librarian, MachineFault::Kill));
-        assert!(admin.client.archive().await.unwrap().1.holds_purged(), "one commit did it all");
+        assert!(admin.client.admin().archive().await.unwrap().1.holds_purged(), "one commit did it all");
 
         librarians.iter().chain([&away]).for_each(|machine| restore(library, machine));
         ending::heal(load).await;
         check_archive(load).await;
+    });
+}
+
+#[test]
+fn a_restore_that_one_librarian_left_in_doubt_is_told_by_the_next_that_its_version_is_gone() {
+    holds(Shape::small(), async |load| {
+        let admin = load.person(Role::Admin);
+        load.write(&load.person(Role::Writer), load.name(0), false).await;
+        change(load, &admin, load.name(0), Change::Purge, Action::Purge).await;
+        inject(&load.library, &load.library.machine("librarian-0"), MachineFault::Pause);
+        let outcome =
+            Testing(&admin.client).change(WriteId(dice::array()), load.name(0), Change::Restore(Some(1))).await;
+        assert!(matches!(outcome, Err(Error::Input(_))), "{outcome:?}");
+    });
+}
+
+#[test]
+fn a_purge_that_is_never_committed_makes_no_restore_find_its_version_gone() {
+    holds(Shape { librarians: 1, ..Shape::small() }, async |load| {
+        let (library, admin) = (&load.library, load.person(Role::Admin));
+        let seen = look_at(load, &admin, load.name(0)).await.unwrap();
+        load.write(&load.person(Role::Writer), load.name(0), false).await;
+        for server in &library.cells()[0][..=library.shape.scheme.silent] {
+            inject(library, server, MachineFault::Disk(Ailment::Full));
+        }
+        // Both queue while it waits for the register, and so go into one plan.
+        library.register.lock().delay = Duration::from_millis(500);
+        let purge = change(load, &admin, load.name(0), Change::Purge, Action::Purge);
+        tokio::join!(biased; purge, restore_seen(load, &admin, seen));
     });
 }

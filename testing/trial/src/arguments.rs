@@ -7,11 +7,12 @@ use std::str::FromStr;
 
 use anyhow::{Context, ensure};
 use clap::{ArgGroup, Args, Parser};
-use lanternfold::deploy::generated::Sizes;
-use lanternfold::deploy::local::{EtcdSettings, Plan};
-use lanternfold::deploy::scan::ScanWith;
+use lanternfold_node::scan::ScanWith;
 use lanternfold_scheme::Settings;
+use lanternfold_testbed::generated::Sizes;
+use lanternfold_testbed::local::{EtcdSettings, Plan};
 
+use crate::cluster::Cluster;
 use crate::followers::Follow;
 use crate::lines::Lines;
 use crate::privacy::Privacy;
@@ -31,6 +32,9 @@ pub enum Command {
     Privacy(Privacy),
     /// Keeps many idle devices connected to the relays of a running library
     Follow(Follow),
+    /// Runs a test library over many machines, with the `lanternfold` beside this program
+    #[command(subcommand)]
+    Cluster(Cluster),
     /// Carries packets over slow lines, for `bench/lines`
     #[command(hide = true)]
     Lines(Lines),

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use lanternfold::deploy::settings::{NodeKeys, read_toml};
-use lanternfold_client::{Client, Error, Name, Options, Profile, Traffic};
+use lanternfold_client::{Client, Error, Name, Options, Profile, Testing, Traffic};
 use lanternfold_net::transport::Dialer;
+use lanternfold_node::settings::{NodeKeys, read_toml};
 use lanternfold_protocol::trust::{Credential, Signed, SigningKey};
 
 /// So many devices open at a time.
@@ -47,7 +47,7 @@ impl Devices {
         let original = self.folder.join("original");
         let first = Client::open(&self.profile, Options { state: Some(original.clone()), ..Options::default() })?;
         persist(async || first.refresh().await).await.context("cannot fetch the catalog")?;
-        first.disconnect();
+        first.steps().disconnect();
         let opening = options.into_iter().enumerate().map(|(index, options)| self.open_one(index, options, &original));
         let opened: Vec<_> = stream::iter(opening).buffer_unordered(at_once).try_collect().await?;
 
@@ -71,7 +71,7 @@ impl Devices {
         let address = self.first_address.map(|first| Ipv4Addr::from_bits(first.to_bits() + index as u32).into());
         let dialer = Dialer::new(profile.secret_key.clone(), Some(profile.credential.clone())).with_source(address);
         let traffic = dialer.traffic();
-        let client = Client::open_over(&profile, Options { state: Some(state), ..options }, Arc::new(dialer))?;
+        let client = Testing::open_over(&profile, Options { state: Some(state), ..options }, Arc::new(dialer))?;
         persist(async || client.refresh().await).await.context("a device cannot catch up")?;
         Ok((client, traffic))
     }

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use lanternfold::deploy::local::{Library, Process, Signal};
 use lanternfold_client::{Client, Options};
 use lanternfold_history::{Fault, FaultKind, Micros, Node};
 use lanternfold_protocol::Peer;
 use lanternfold_protocol::messages::{GetStatus, State};
 use lanternfold_protocol::trust::Role;
+use lanternfold_testbed::local::{Library, Process, Signal};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until};
 

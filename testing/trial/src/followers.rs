@@ -13,15 +13,15 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use clap::Args;
 use futures::future::try_join_all;
-use lanternfold::deploy::generated::Generated;
-use lanternfold::deploy::node::allow_many_connections;
 use lanternfold_client::{Client, Options, Profile};
 use lanternfold_net::transport::Dialer;
+use lanternfold_node::allow_many_connections;
 use lanternfold_protocol::messages::{GetNews, ParkingId, Pin, Prepare};
 use lanternfold_protocol::queries::Prepared;
 use lanternfold_protocol::timing::{NEWS_PAUSE, PIN_LIFETIME};
 use lanternfold_protocol::trust::{KeyTag, Node, SealingKeys};
 use lanternfold_protocol::{Peer, Refusal};
+use lanternfold_testbed::generated::Generated;
 use serde_json::json;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -103,8 +103,13 @@ impl Follow {
         }
         let tags = keys.tags(&members);
         let sealed = Arc::new(
-            Prepared::new(&members, &keys, Default::default(), generated.documents.div_ceil(client.scheme().seats))
-                .sealed,
+            Prepared::new(
+                &members,
+                &keys,
+                Default::default(),
+                generated.documents.div_ceil(client.members().roster.scheme.seats),
+            )
+            .sealed,
         );
         let relays = members.roster.relays.iter().cycle().take(self.devices).enumerate();
         let follower = |(index, relay): (usize, &Node)| {

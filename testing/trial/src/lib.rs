@@ -2,6 +2,7 @@
 
 pub mod arguments;
 pub mod clock;
+pub mod cluster;
 pub mod cpu;
 pub mod devices;
 pub mod faults;

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures::future::try_join_all;
-use lanternfold::deploy::node::cores;
-use lanternfold_client::{Cause, Class, Client, Course, Device, Error, MAX_PARTS, Options, Profile, Traffic};
+use lanternfold_client::{Cause, Class, Client, Course, Error, MAX_PARTS, Options, Profile, Testing, Traffic};
 use lanternfold_history::{Action, Digest, Micros, Operation, Outcome, Refusal};
+use lanternfold_node::cores;
 use rand::Rng;
 use serde::Serialize;
 use tokio::runtime::Handle;
@@ -89,7 +89,7 @@ impl Clients {
     /// As [`Self::open`], through the nodes' fronts.
     pub async fn open_as_pages(profile: &Profile, readers: Option<u16>) -> anyhow::Result<(Self, u64)> {
         Self::open_with(
-            |options| Ok(Client::open_over(profile, options, Arc::new(Fronts::new(profile)?))?),
+            |options| Ok(Testing::open_over(profile, options, Arc::new(Fronts::new(profile)?))?),
             false,
             readers,
         )
@@ -102,7 +102,7 @@ impl Clients {
         let options = |index| Options { home: usual.home + index, ..usual.clone() };
         let opened = devices.open((0..count.into()).map(options).collect()).await?;
         let (readers, traffic): (Vec<Client>, _) = opened.into_iter().unzip();
-        let snapshot = readers.iter().filter_map(Client::snapshot).max().unwrap_or_default();
+        let snapshot = readers.iter().filter_map(|reader| reader.steps().snapshot()).max().unwrap_or_default();
         Ok((Self { readers, traffic, writer }, snapshot))
     }
 
@@ -124,7 +124,8 @@ impl Clients {
 
     /// Bytes sent and received so far.
     pub fn reader_traffic(&self) -> (u64, u64) {
-        let traffic = || self.readers.iter().map(Client::traffic).chain(self.traffic.iter().map(Arc::as_ref));
+        let traffic =
+            || self.readers.iter().map(|reader| reader.steps().traffic()).chain(self.traffic.iter().map(Arc::as_ref));
         (traffic().map(|bytes| bytes.sent_bytes()).sum(), traffic().map(|bytes| bytes.received_bytes()).sum())
     }
 
@@ -159,7 +160,7 @@ impl Clients {
             let mut devices = HashMap::new();
             for request in requests {
                 let reader = &readers[devices.len() % readers.len()];
-                let device = devices.entry(request.client).or_insert_with(|| reader.device()).clone();
+                let device = devices.entry(request.client).or_insert_with(|| Testing(reader).another_device()).clone();
                 let (writer, record) = (writer.clone(), record.clone());
                 std::thread::sleep(clock.instant(request.at).saturating_duration_since(Instant::now()));
                 runtime.spawn(async move { _ = record.send(perform(request, &device, &writer, clock).await) });
@@ -179,7 +180,7 @@ impl Clients {
 
 async fn perform(
     Request { at, client, name, verb }: Request,
-    device: &Device,
+    device: &Client,
     writer: &Client,
     clock: Clock,
 ) -> (Operation, Option<Course>) {
@@ -189,7 +190,7 @@ async fn perform(
         Verb::GetLong => Action::GetLong,
         Verb::Delete => Action::Delete,
         Verb::Put { size } => {
-            let slot_bytes = writer.scheme().slot_bytes;
+            let slot_bytes = writer.limits().slot_bytes;
             // One byte too many is refused like any more.
             document.resize(size.min(MAX_PARTS * slot_bytes + 1), 0);
             rand::rng().fill_bytes(&mut document);
@@ -225,7 +226,9 @@ fn failure(error: Error) -> Outcome {
     match error {
         Error::Refused(Cause::Overload) => Outcome::Refused { why: Refusal::Overload, message },
         Error::Refused(Cause::Throttled) => Outcome::Refused { why: Refusal::Throttled, message },
-        Error::Refused(Cause::Deadline) => Outcome::Refused { why: Refusal::Deadline, message },
+        Error::Refused(Cause::Deadline | Cause::Behind | Cause::Contention) => {
+            Outcome::Refused { why: Refusal::Deadline, message }
+        }
         Error::Refused(Cause::Unavailable(_)) => Outcome::Refused { why: Refusal::Unavailable, message },
         Error::Long { snapshot } => Outcome::Long { snapshot },
         Error::UnknownOutcome(_) => Outcome::Unknown { message },

@@ -3,8 +3,8 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use lanternfold::deploy::node;
-use lanternfold::deploy::settings::NodeSettings;
+use lanternfold_node as node;
+use lanternfold_node::settings::NodeSettings;
 use lanternfold_trial::arguments::Command;
 use lanternfold_trial::{report, run};
 
@@ -14,6 +14,7 @@ fn main() -> ExitCode {
         Command::Check(check) => report::check_files(check),
         Command::Privacy(privacy) => privacy.run(),
         Command::Follow(follow) => follow.run().map(|()| true),
+        Command::Cluster(cluster) => cluster.run().map(|()| true),
         Command::Lines(lines) => lines.run().map(|()| true).map_err(Into::into),
         Command::Serve { settings } => NodeSettings::load(&settings).and_then(|node| node::run(&node)).map(|()| true),
     };

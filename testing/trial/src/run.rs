@@ -7,12 +7,12 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use lanternfold::deploy::generated::{Generated, Sizes};
-use lanternfold::deploy::local::{Library, Plan};
-use lanternfold::deploy::node::{allow_many_connections, cores, stop_signal};
 use lanternfold_client::{Client, Options, Profile};
 use lanternfold_history::{Costs, Digest, FaultKind, Given, Header, History, Layout, Operation};
+use lanternfold_node::{allow_many_connections, cores, stop_signal};
 use lanternfold_scheme::Scheme;
+use lanternfold_testbed::generated::{Generated, Sizes};
+use lanternfold_testbed::local::{Library, Plan};
 use rayon::prelude::*;
 
 use crate::arguments::{Part, Run, Writes};
@@ -131,7 +131,8 @@ async fn record(run: &Run, mut trace: Trace, network: Option<&Network>, scratch:
         setup,
         shared: clients.describe_sharing(),
     };
-    let generated = generated.map(|recipe| first_contents(recipe, &clients.writer.scheme(), &operations));
+    let generated =
+        generated.map(|recipe| first_contents(recipe, &clients.writer.members().roster.scheme, &operations));
     Ok(History { header, generated: generated.unwrap_or_default(), operations, faults, costs })
 }
 
@@ -183,7 +184,7 @@ fn workload(run: &Run, client: &Client, generated: Option<Generated>, seed: u64)
     let mut generated = generated.context("a rate needs a generated library's names; for this one give a --trace")?;
     generated.documents = generated.documents.min(run.documents.unwrap_or(usize::MAX));
     let writes = run.writes.or(client.can_write().then_some(Writes::USUAL));
-    let slot_bytes = client.scheme().slot_bytes;
+    let slot_bytes = client.limits().slot_bytes;
     Ok(Some(Workload {
         gets_per_s,
         writes_per_s: writes.map_or(0.0, |writes| writes.per_second(gets_per_s)),
@@ -197,7 +198,7 @@ fn workload(run: &Run, client: &Client, generated: Option<Generated>, seed: u64)
 }
 
 pub fn describe(client: &Client, generated: Option<Generated>, direct: bool) -> (Layout, String) {
-    let (roster, scheme) = (&client.members().roster, client.scheme());
+    let (roster, scheme) = (&client.members().roster, client.members().roster.scheme);
     let layout = Layout {
         settles: roster.settling_ms > 0,
         shares: scheme.servers,

@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use lanternfold::deploy::generated::Generated;
 use lanternfold_client::Name;
+use lanternfold_testbed::generated::Generated;
 use rand::rngs::ChaCha8Rng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};

@@ -93,7 +93,7 @@ fn no_log_status_or_debug_string_holds_a_name_slot_or_query(stage: &Stage) {
     let (wanted, missing) = (&stage.names.last, &stage.names.missing);
     let client = Client::open(&stage.reader, Options::default()).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let entry = (0..10).find_map(|_| runtime.block_on(client.fetch_catalog()).ok()).unwrap().get(wanted).unwrap();
+    let entry = (0..10).find_map(|_| runtime.block_on(client.admin().catalog(None)).ok()).unwrap().get(wanted).unwrap();
 
     let reader_log = stage.folder().join("reader.log");
     let logs = tracing_subscriber::fmt().with_max_level(tracing::Level::TRACE).with_ansi(false).without_time();

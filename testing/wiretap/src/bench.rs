@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use itertools::Itertools;
-use lanternfold_client::{About, Class, Client, Delivery, Error, Name, Options, Profile};
+use lanternfold_client::{About, Class, Client, Delivery, Error, Name, Options, Profile, Wanted};
 use lanternfold_net::transport::Dialer;
 use lanternfold_protocol::messages::Request;
 use lanternfold_protocol::timing::NEWS_PAUSE;
@@ -123,10 +123,10 @@ impl<'a> Bench<'a> {
             let found = runtime.block_on(client.search_text(About::Words, words.query()));
             Box::new(move || words.has_failed(found))
         } else {
-            let delivery = runtime.block_on(client.fetch_text(About::Words, words.query()));
+            let delivery = runtime.block_on(client.steps().fetch_text(About::Words, words.query()));
             Box::new(move || words.has_failed(delivery.and_then(|delivery| delivery.open())))
         };
-        client.disconnect();
+        client.steps().disconnect();
         Ok((self.events()?, has_failed))
     }
 
@@ -158,12 +158,14 @@ impl<'a> Bench<'a> {
     fn fetch_and_leave(&self, client: Client, names: &[Name], class: Class) -> Result<Visit> {
         let deliveries = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let mut deliveries = Vec::new();
-            for wanted in client.look_up(names, class) {
-                deliveries.push(client.fetch(wanted).await);
+            // All are hashed before the first message.
+            let wanted: Vec<_> = names.iter().map(|name| Wanted::new(name, class)).collect();
+            for wanted in wanted {
+                deliveries.push(client.steps().fetch(wanted).await);
             }
             deliveries
         });
-        client.disconnect();
+        client.steps().disconnect();
 
         Ok(Visit { events: self.events()?, deliveries })
     }
@@ -177,7 +179,7 @@ impl<'a> Bench<'a> {
             Client::open(&self.profile, Options { state, direct, follow: false, threads: 1, ..Options::default() })?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let outcomes: Vec<_> = names.iter().map(|name| runtime.block_on(client.get_as(name, class))).collect();
-        client.disconnect();
+        client.steps().disconnect();
 
         let failed = outcomes.iter().zip(names).map(|(outcome, name)| self.stage.has_failed(name, class, outcome));
         Ok((self.events()?, failed.map_ok(usize::from).sum::<Result<_>>()?))
@@ -198,7 +200,7 @@ impl<'a> Bench<'a> {
     ) -> Result<(Vec<Event>, bool)> {
         let folder = tempfile::tempdir_in(self.stage.folder())?;
         let profile = folder.path().join("reader.toml");
-        lanternfold::deploy::settings::write(&profile, self.profile.to_toml().as_bytes())?;
+        lanternfold_node::settings::write(&profile, self.profile.to_toml().as_bytes())?;
         let get = program.arg("get");
         get.args(names.iter().map(Name::as_str)).args((self.route == Route::Direct).then_some("--direct"));
         get.args((class != Class::Plain).then(|| format!("--long={}", class.slots())));

@@ -10,15 +10,15 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use indicatif::ProgressBar;
 use itertools::Itertools;
-use lanternfold::deploy::generated::Sizes;
-use lanternfold::deploy::local::{Library, Plan, Process};
-use lanternfold::deploy::settings::{NodeKeys, NodeSettings, read_secret_toml, read_toml, write_toml};
 use lanternfold_client::{Class, Client, Error, Name, Options, Profile, Retrieved};
+use lanternfold_node::settings::{NodeKeys, NodeSettings, read_secret_toml, read_toml, write_toml};
 use lanternfold_protocol::catalog::MAX_EXPANSION;
 use lanternfold_protocol::messages::{Ask, GetStatus, OfferRoster, Queries, Request, Retrieve};
 use lanternfold_protocol::timing::KEY_PERIOD;
 use lanternfold_protocol::trust::{OpeningKey, Role, Roster, Signed, SigningKey};
 use lanternfold_scheme::{Scheme, Settings};
+use lanternfold_testbed::generated::Sizes;
+use lanternfold_testbed::local::{Library, Plan, Process};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
@@ -92,7 +92,7 @@ impl Stage {
     }
 
     fn start_as(program: &Path, slot_bytes: usize, long_documents: bool, key_period: Duration) -> Result<Self> {
-        lanternfold::deploy::node::allow_many_connections();
+        lanternfold_node::allow_many_connections();
         let (runtime, folder) = (Runtime::new()?, tempfile::tempdir()?);
         let mut plan = Plan::new(folder.path().join("library"), DOCUMENTS);
         plan.scheme = Settings { slot_bytes, ..Settings::default() }.try_into()?;
@@ -104,7 +104,7 @@ impl Stage {
             runtime.block_on(Library::start_with(plan, program, &progress, |node| adjust(node, key_period)))?;
 
         let writer = Client::open(&library.writer()?, Options::default())?;
-        let catalog = runtime.block_on(patiently(|| writer.fetch_catalog()))?;
+        let catalog = runtime.block_on(patiently(|| writer.admin().catalog(None)))?;
         let by_slot: BTreeMap<u32, &str> = catalog.iter().map(|(name, entry)| (entry.slot.0, name)).collect();
         let by_slot: Vec<&str> = by_slot.into_values().collect();
         let names = Names {

@@ -17,8 +17,9 @@ pub fn memory_of(process: u32) -> io::Result<Vec<Vec<u8>>> {
         let (start, end) = range.split_once('-')?;
         let (start, end) = (u64::from_str_radix(start, 16).ok()?, u64::from_str_radix(end, 16).ok()?);
         let mut bytes = vec![0; (end - start) as usize];
-        // It may have been unmapped meanwhile.
-        memory.read_exact_at(&mut bytes, start).ok().map(|()| bytes)
+        // A heap may have shrunk meanwhile. What is left of it has been read by then.
+        _ = memory.read_exact_at(&mut bytes, start);
+        Some(bytes)
     };
     Ok(maps.lines().filter_map(read).collect())
 }

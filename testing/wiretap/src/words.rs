@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
-use lanternfold::room::pdf::Sandbox;
-use lanternfold_client::search::{Query, TextPage};
+use lanternfold_client::search::{SearchRequest, TextPage};
 use lanternfold_client::{Client, Error, Options, Profile};
-use lanternfold_indexer::{Goal, Indexer, PURGING, Settings};
+use lanternfold_intake::indexer::{Goal, Indexer, PURGING, Settings};
+use lanternfold_intake::pdf::Sandbox;
 
 const TEXTS: usize = 50;
 /// Each text has so many words of its own, so that the index has several stripes of small blocks.
@@ -27,14 +27,14 @@ pub enum Words {
 }
 
 impl Words {
-    pub fn query(self) -> Query {
+    pub fn query(self) -> SearchRequest {
         let text = match self {
             Self::Rare => "t7w7".into(),
             Self::Common => "counsel".into(),
             Self::Absent => "zymurgy".into(),
             Self::Many => (0..30).map(|text| format!("t{text}w1 ")).collect(),
         };
-        Query { text, ..Query::default() }
+        SearchRequest { text, ..SearchRequest::default() }
     }
 
     /// Whether a search failed. It is an error if it found anything else than it should.
@@ -67,7 +67,10 @@ pub(crate) async fn put_and_index(writer: &Client, folder: &Path) -> Result<()> 
         ignores: Box::new(|listed| !listed.name.starts_with("text ")),
     };
     Indexer::new(admin, &folder.join("indexer"), settings)?.update(Goal::Exact).await?;
-    let blocks: u32 = writer.text_index().await?.generations.iter().map(|generation| generation.blocks).sum();
-    ensure!(blocks as usize > 3 * writer.scheme().seats, "with {blocks} blocks, different words would share too many");
+    let blocks: u32 = writer.steps().text_index().await?.generations.iter().map(|generation| generation.blocks).sum();
+    ensure!(
+        blocks as usize > 3 * writer.members().roster.scheme.seats,
+        "with {blocks} blocks, different words would share too many"
+    );
     Ok(())
 }

@@ -3,7 +3,6 @@
 import type { Handover } from "./handover.ts";
 import { NetworkHalf, type Setup } from "./network/half.ts";
 import type { Store } from "./network/store.ts";
-import { loadZstd } from "./protocol/zstd.ts";
 import { SecretHalf } from "./secret/half.ts";
 import { connect, serve } from "./threads.ts";
 
@@ -12,14 +11,14 @@ export type Start = { caller: MessagePort; other: MessagePort } & (
   { half: "secret" } | { half: "network"; setup: Setup; news: MessagePort }
 );
 
-export function becomeHalf(start: Start, openStore: (setup: Setup) => Promise<Store>) {
+export function becomeHalf(start: Start, zstdLoaded: Promise<void>, openStore: (setup: Setup) => Promise<Store>) {
   if (start.half === "secret") {
-    const half = loadZstd().then(() => new SecretHalf());
+    const half = zstdLoaded.then(() => new SecretHalf());
     serve(start.caller, half);
     serve(start.other, half);
   } else {
     const { setup, news, other } = start;
-    const half = Promise.all([openStore(setup), loadZstd()]).then(([store]) =>
+    const half = Promise.all([openStore(setup), zstdLoaded]).then(([store]) =>
       NetworkHalf.open(setup, store, connect<Handover>(other), (item) => news.postMessage(item)),
     );
     serve(start.caller, half);

@@ -50,7 +50,9 @@ export interface Answered {
 export interface Handover {
   /** Makes a set for some later order. It takes the place of any that is still waiting. */
   prepareAhead(need: Need): Promise<PreparedSet>;
-  /** Gives the order the set that is waiting if it fits, or else a new one. `set` is its number in the retrieval. */
+  /** Makes one more set for a later order of this retrieval. Returns how many are waiting for it. */
+  stock(retrieval: number, need: Need): Promise<number>;
+  /** Gives the order a set that is waiting if one fits, or else a new one. `set` is its number in the retrieval. */
   prepare(order: Order): Promise<PreparedSet & { set: number }>;
   /** Points the set at the wanted slot. */
   aim(retrieval: number, set: number): Promise<Bytes>;

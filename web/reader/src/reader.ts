@@ -6,7 +6,7 @@ import type { TextIndex } from "./catalog/manifest.ts";
 import { checkName, lineOf, startOf } from "./catalog/names.ts";
 import { ReaderError } from "./error.ts";
 import type { Start } from "./halves.ts";
-import { BLOCKS_IN_A_SEARCH, READER_DEADLINE_MS } from "./limits.ts";
+import { BLOCKS_IN_A_SEARCH, CLIENT_DEADLINE_MS } from "./limits.ts";
 import type { NetworkHalf, News } from "./network/half.ts";
 import type { Check } from "./network/upkeep.ts";
 import { type Bytes, utf8 } from "./protocol/bytes.ts";
@@ -89,7 +89,7 @@ export class Reader {
       thread.postMessage(message, [message.caller, message.other, ...ports]);
       signal.addEventListener("abort", () => thread.terminate());
     };
-    const { home = Math.floor(Math.random() * 2 ** 16), deadlineMs = READER_DEADLINE_MS, quietMs = 0 } = options;
+    const { home = Math.floor(Math.random() * 2 ** 16), deadlineMs = CLIENT_DEADLINE_MS, quietMs = 0 } = options;
     const { identity, renewable } = session;
     const setup = { config, identity, renewable, state: state ?? undefined, home, deadlineMs, quietMs };
     start({ half: "network", caller: toNetwork.port2, other: between.port1, news: news.port2, setup }, news.port2);
@@ -156,17 +156,20 @@ export class Reader {
    */
   async searchText(subject: Subject, listing: Listing, filter?: (listed: Listed) => boolean): Promise<TextResults> {
     const delivery = await this.fetchText(subject);
+    // Step 6 of a search.
     return withinPause(RANKING_MS + RANKING_A_DOCUMENT_MS * listing.size, () => rankText(delivery, listing, filter));
   }
 
   /** All of `searchText` that the network sees, for a page that calls `rankText` in a worker and has set `quietMs`. */
   async fetchText(subject: Subject): Promise<TextDelivery> {
     for (let tries = 1; ; tries++) {
+      // Steps 2 and 3 of a search: learn the header, and choose the blocks.
       const index = await this.textIndex();
       if (index.switched === 0) return { subject, switched: 0 };
       const header = parseHeader(index.header);
       const made = await withinPause(CHOOSING_MS, () => plan(header, subject));
       try {
+        // Steps 4 and 5: fetch and verify them.
         const blocks = await this.getBlocks(index, made.blocks);
         return { subject, switched: index.switched, fetched: { header, plan: made, blocks } };
       } catch (error) {

@@ -1,18 +1,14 @@
 // Fetching the blocks of the index of the text: what a relay sees of it, and what a relay can do to it.
 
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { after, afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { nameOfBlock } from "../src/catalog/blocks.ts";
-import { NetworkHalf } from "../src/network/half.ts";
-import { MemoryStore } from "../src/network/store.ts";
-import { type BlockNumber, loadProfile } from "../src/node/index.ts";
+import type { BlockNumber } from "../src/node/index.ts";
 import { utf8 } from "../src/protocol/bytes.ts";
 import { Retrieve } from "../src/protocol/messages.ts";
 import { decode } from "../src/protocol/postcard.ts";
-import { loadZstd } from "../src/protocol/zstd.ts";
-import { SecretHalf } from "../src/secret/half.ts";
+import { openHalves, QUIET_MS } from "./support/halves.ts";
 import { Library } from "./support/library.ts";
 import { spoiling, type Tap } from "./support/tap.ts";
 
@@ -92,25 +88,9 @@ test("an index that has been replaced is refused before any query is sent", asyn
 test("a search neither ends the quiet of a document that is being drawn, nor takes it from one on its way", async ({
   mock,
 }) => {
-  const QUIET_MS = 400;
-  // A real channel would keep this process running.
-  Object.assign(globalThis, {
-    BroadcastChannel: class {
-      postMessage() {}
-    },
-  });
-  await loadZstd();
-  const { config, session } = await loadProfile(join(library.home, "reader.toml"));
-  const setup = { config, identity: session.identity, home: 0, deadlineMs: 4400, quietMs: QUIET_MS };
-  const secret = new SecretHalf();
-  const half = await NetworkHalf.open(setup, new MemoryStore(), secret, () => {});
+  const { secret, half, sentAt } = await openHalves(library, mock);
   const index = await half.textIndex();
 
-  const [send, sentAt] = [fetch, [] as number[]];
-  mock.method(globalThis, "fetch", (url: string, init: RequestInit) => {
-    sentAt.push(performance.now());
-    return send(url, init);
-  });
   const open = (number: number) => {
     void secret.want(number, { name: "text 3", orText: false });
     return half.retrieve(number, 1);

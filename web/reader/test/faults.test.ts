@@ -175,6 +175,20 @@ test("a write whose receipt is lost is applied once, and one that no librarian s
   await assert.rejects(reader.put("once", bytes), { kind: "unavailable" });
 });
 
+test("a librarian that falls silent once it has a long upload is not given the time that uploading it might take", async () => {
+  const { reader, librarians } = await library.reader("writer");
+  let waited = false;
+  const fallSilent = (it: Exchange) => {
+    it.response.writeHead(200).flushHeaders();
+    librarians[0].conduct = { any() {} };
+    // A slow link would need 8 s for it.
+    setTimeout(() => (waited = !it.response.destroyed), 7000).unref();
+  };
+  librarians[0].conduct = { Write: fallSilent };
+  await reader.put("silence", bytes);
+  assert.deepEqual([librarians[0].count("Write"), waited], [1, false]);
+});
+
 test("with 6 servers down, reading and writing go on", async () => {
   const { reader } = await library.reader("writer");
   await withPaused(6, async () => {

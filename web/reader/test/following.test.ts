@@ -169,6 +169,23 @@ test("a receipt for a snapshot that never comes does not keep later writes from 
   await writer.settle((await writer.put("g", noise(9), { provisional: true })).snapshot);
 });
 
+test("a reader moves on from a snapshot that is admitted but dropped, when the next one never settles", async () => {
+  const [{ reader }, { reader: witness }] = [await library.reader(), await library.reader()];
+  const before = await reader.refresh();
+  // The writer gives up on the stopped librarian.
+  const write = library.put("unsettled", full).catch(() => {});
+  while ((await witness.refresh()) === before) await sleep(10);
+  const [{ pid }] = library.nodes("librarian");
+  process.kill(pid, "SIGSTOP");
+  try {
+    await sleep(10_000);
+    assert.equal((await reader.get("full")).outcome, "found");
+  } finally {
+    process.kill(pid, "SIGCONT");
+    await write;
+  }
+});
+
 test("which heads a pin admits", () => {
   const head = (number: number, roster = 2, mark = 0) => {
     const none = new Uint8Array();

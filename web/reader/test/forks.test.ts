@@ -27,7 +27,7 @@ interface Step {
 }
 
 await loadZstd();
-const FORMAT = Uint8Array.of(2);
+const FORMAT = Uint8Array.of(3);
 const cases: { name: string; checkpoint: number; steps: Step[] }[] = JSON.parse(
   readFileSync("../../docs/vectors/forks.json", "utf8"),
 );

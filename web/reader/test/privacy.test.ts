@@ -2,20 +2,16 @@
 
 import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
-import { join } from "node:path";
 import { after, afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Handover } from "../src/handover.ts";
 import { FixedDelay } from "../src/network/fixed-delay.ts";
-import { NetworkHalf } from "../src/network/half.ts";
-import { MemoryStore } from "../src/network/store.ts";
-import { loadProfile, type Slots } from "../src/node/index.ts";
+import type { Slots } from "../src/node/index.ts";
 import { hex } from "../src/protocol/bytes.ts";
 import { Retrieve } from "../src/protocol/messages.ts";
 import { decode } from "../src/protocol/postcard.ts";
-import { loadZstd } from "../src/protocol/zstd.ts";
-import { SecretHalf } from "../src/secret/half.ts";
 import { noise, prose, SLOT } from "./support/documents.ts";
+import { openHalves, QUIET_MS } from "./support/halves.ts";
 import { Library } from "./support/library.ts";
 import { spoiling, type Tap } from "./support/tap.ts";
 
@@ -92,7 +88,8 @@ test("the network half goes on at one of few moments, however long the secret ha
     const [began, seen] = [clock, [] as number[]];
     const release = async () => void seen.push(clock - began);
     const prepare = async () => ({ set: 0, id: new Uint8Array(), sealed: [] });
-    const secret: Handover = { prepareAhead: prepare, prepare, aim: work, unmask: async () => {}, open: work, release };
+    const [stock, unmask] = [async () => 0, async () => {}];
+    const secret: Handover = { prepareAhead: prepare, stock, prepare, aim: work, unmask, open: work, release };
     const delay = new FixedDelay(secret);
     void delay.aim(() => ({ retrieval: 0 }) as never).then(release);
     // It is held up by the first, which must not show in it either.
@@ -110,24 +107,8 @@ test("the network half goes on at one of few moments, however long the secret ha
 });
 
 test("a relay that makes unmasking slow does not use up the quiet that is meant for drawing", async ({ mock }) => {
-  const QUIET_MS = 400;
-  // A real channel would keep this process running.
-  Object.assign(globalThis, {
-    BroadcastChannel: class {
-      postMessage() {}
-    },
-  });
-  await loadZstd();
-  const { config, session } = await loadProfile(join(library.home, "reader.toml"));
-  const setup = { config, identity: session.identity, home: 0, deadlineMs: 4400, quietMs: QUIET_MS };
-  const secret = new SecretHalf();
-  const half = await NetworkHalf.open(setup, new MemoryStore(), secret, () => {});
+  const { secret, half, sentAt } = await openHalves(library, mock);
 
-  const [send, sentAt] = [fetch, [] as number[]];
-  mock.method(globalThis, "fetch", (url: string, init: RequestInit) => {
-    sentAt.push(performance.now());
-    return send(url, init);
-  });
   let [refreshing, releasedAt] = [Promise.resolve(0), Infinity];
   const unmask = secret.unmask.bind(secret);
   mock.method(secret, "unmask", async (...args: Parameters<typeof unmask>) => {

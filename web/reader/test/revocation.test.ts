@@ -7,10 +7,11 @@ import { copyFileSync, mkdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { ROSTER_LIFETIME_MS } from "../src/limits.ts";
 import { loadProfile } from "../src/node/index.ts";
 import { type Bytes, concat, fromBase64, fromHex, hex, sha256 } from "../src/protocol/bytes.ts";
-import { Load, Pin, Settle, Signed, SnapshotId, statement, Write } from "../src/protocol/messages.ts";
-import { decode, encode, uint } from "../src/protocol/postcard.ts";
+import { Load, Pin, type PinRound, Settle, Signed, SnapshotId, statement, Write } from "../src/protocol/messages.ts";
+import { decode, encode, exact, uint } from "../src/protocol/postcard.ts";
 import { openRoster } from "../src/protocol/roster.ts";
 import { assertFound, noise } from "./support/documents.ts";
 import { Library } from "./support/library.ts";
@@ -31,24 +32,27 @@ function signAs(node: string, message: Bytes): Bytes {
   return new Uint8Array(sign(null, message, key));
 }
 
+/** Has the first server of a pin sign what its attestation now says. */
+async function attestAnew({ nonces, attestations: [liar] }: PinRound) {
+  const said = [encode(SnapshotId, liar.head.id), encode(exact, liar.settled), encode(exact, liar.roster)];
+  const attested = [roster.library, await sha256(concat(nonces)), ...said, encode(Load, liar.load)];
+  const message = statement("lanternfold attestation 2", ...attested);
+  liar.signature = signAs(`server-${String(liar.share).padStart(2, "0")}`, message);
+}
+
 /** Has the first server of a pin attest to a head that the librarian's key has forged. */
 async function pinAForgedHead(exchange: Exchange) {
   const round = await exchange.honest(Pin);
   const [id, liar] = [{ number: 2 ** 50, manifest: new Uint8Array(32) }, round.attestations[0]];
   const committed = statement("lanternfold head 1", roster.library, encode(SnapshotId, id), encode(uint, 1));
   liar.head = { id, roster: 1, signer: roster.librarians[0].key, signature: signAs("librarian-00", committed) };
-  const challenge = await sha256(concat(round.nonces));
-  const attested = [
-    challenge,
-    encode(SnapshotId, id),
-    encode(uint, liar.settled),
-    encode(uint, liar.roster),
-    encode(Load, liar.load),
-  ];
-  const message = statement("lanternfold attestation 2", roster.library, ...attested);
-  liar.signature = signAs(`server-${String(liar.share).padStart(2, "0")}`, message);
+  await attestAnew(round);
   exchange.reply(Pin, round);
 }
+
+/** A thief's conduct: it replies once the roster that the writer checked before its call is out of date. */
+const late = (reply: (exchange: Exchange) => void) => (exchange: Exchange) =>
+  sleep(ROSTER_LIFETIME_MS).then(() => reply(exchange));
 
 /** With a tenant's folder that is put together from the files of `up`. */
 function revokeTheLibrarian() {
@@ -80,6 +84,17 @@ async function deviceInMidRetrieval() {
   return { reader, retrieving };
 }
 
+test("a server that attests to numbers which JavaScript would round spoils no pin", async () => {
+  const { reader, relays } = await library.reader("reader");
+  relays[0].conduct.Pin = async (exchange) => {
+    const round = await exchange.honest(Pin);
+    Object.assign(round.attestations[0], { settled: 2n ** 53n + 1n, roster: 2n ** 64n - 1n });
+    await attestAnew(round);
+    exchange.reply(Pin, round);
+  };
+  assert.equal((await reader.get("nothing")).outcome, "missing");
+});
+
 test("after a revocation, devices that stored a forged head read again, and a writer believes no receipt", async () => {
   const [bytes, state] = [noise(10), join(library.dir, "state")];
   await library.put("ruling", bytes);
@@ -94,6 +109,11 @@ test("after a revocation, devices that stored a forged head read again, and a wr
   await assert.rejects(reader.get("ruling"));
 
   const caught = await deviceInMidRetrieval();
+  const [lateWrite, lateSettling] = [await library.reader("writer"), await library.reader("writer")];
+  lateWrite.librarians[0].conduct = { Write: late((it) => it.reply(Write, { snapshot: 9, existed: false })) };
+  lateSettling.librarians[0].conduct = { Settle: late((it) => it.reply(Settle, {})) };
+  const lateOutcomes = Promise.allSettled([lateWrite.reader.put("late", bytes), lateSettling.reader.settle(9)]);
+  while (lateWrite.librarians[0].count("Write") + lateSettling.librarians[0].count("Settle") < 2) await sleep(10);
   revokeTheLibrarian();
   await caught.reader.status();
   await caught.retrieving;
@@ -105,4 +125,5 @@ test("after a revocation, devices that stored a forged head read again, and a wr
   await assert.rejects(writer.put("new", bytes), /no librarian/);
   settling.librarians[0].conduct = { Settle: (it) => it.reply(Settle, {}) };
   await assert.rejects(settling.reader.settle(9), { kind: "unknown-outcome" });
+  for (const { status } of await lateOutcomes) assert.equal(status, "rejected", "a late reply was believed");
 });

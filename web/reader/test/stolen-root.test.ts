@@ -46,7 +46,7 @@ async function thiefsRoster(): Promise<Signed> {
   const [, seed] = /signing = "(\w+)"/.exec(readFileSync(rootKey, "utf8"))!;
   const der = Buffer.from(`302e020100300506032b657004220420${seed}`, "hex");
   const key = createPrivateKey({ key: der, format: "der", type: "pkcs8" });
-  return { encoded, signature: new Uint8Array(sign(null, statement("lanternfold roster 2", encoded), key)) };
+  return { encoded, signature: new Uint8Array(sign(null, statement("lanternfold roster 3", encoded), key)) };
 }
 
 test("devices that took a thief's roster or were away read again, and only the tenant's credentials count", async () => {

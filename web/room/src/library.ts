@@ -33,7 +33,10 @@ const QUIET_MS = 1000;
 const COMMAND_POLL_MS = 1000;
 
 /** Started at once, so that it is ready when the listing is. */
-const catalog = wrap<Catalog>(startWorker("search.js"));
+const searchWorker = startWorker("search.js");
+const catalog = wrap<Catalog>(searchWorker);
+/** Calls to a worker that did not load are never answered. */
+export const searchFailed = new Promise((failed) => (searchWorker.onerror = failed));
 
 /** What the page knows without asking anyone. */
 export interface Overview {

@@ -4,7 +4,7 @@ import { type Config, Session, loadConfig } from "@lanternfold/reader";
 import { startCiting } from "./citing.ts";
 import { byId, input, onClick, setText, showView } from "./dom.ts";
 import { startFinder } from "./finder.ts";
-import { Library } from "./library.ts";
+import { Library, searchFailed } from "./library.ts";
 import { takeLink } from "./links.ts";
 import { Openings } from "./opening.ts";
 import { startStatus } from "./status.ts";
@@ -20,7 +20,11 @@ try {
     showGate("You can close this window", "The reading room is in the window that you came from.");
   else await start();
 } catch (problem) {
-  showGate("The reading room cannot start", "Tell whoever runs your library.", problem as Error);
+  giveUp(problem as Error);
+}
+
+function giveUp(problem: Error) {
+  showGate("The reading room cannot start", "Reload it. If that fails, tell whoever runs your library.", problem);
 }
 
 async function start() {
@@ -31,11 +35,14 @@ async function start() {
 
 async function enter(config: Config, session: Session) {
   const library = new Library(config, session);
+  void searchFailed.then(() => giveUp(new Error("the worker that searches has failed")));
   // The viewer is 2 MB, so it leaves the line and the processor to the catalog first.
   const hasTried = new Promise<void>((done) =>
     library.watch(() => (library.overview.catalog ?? library.overview.refreshProblem) && done()),
   );
   const viewer = Promise.all([library.connected, hasTried]).then(loadViewer);
+  // Whatever keeps it from connecting is reported below.
+  viewer.catch(() => {});
   const openings = new Openings(library, viewer);
   startFinder(library, openings);
   startCiting(library, openings);

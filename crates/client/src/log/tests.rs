@@ -10,14 +10,16 @@ fn write(holder: &str, action: Action, existed: bool) -> LogEntry {
 }
 
 /// A word for each write to one name: the writer's letter, and then `+` for a new document, `=` for a replacement, `-` for
-/// a deletion, `<` for a restoring or `!` for a purge. A closing `?` says that its version is no longer kept.
+/// a deletion, `~` for a change of details, `<` and an entry for a restoring or `!` for a purge.
+/// A closing `?` says that its version is no longer kept.
 fn log_of(words: &str) -> Log {
     let logged = |(number, word): (u64, &str)| {
         let (action, existed) = match &word[1..2] {
             "+" => (Action::Put(1), false),
             "=" => (Action::Put(1), true),
             "-" => (Action::Delete, true),
-            "<" => (Action::Restore(Some(1)), true),
+            "~" => (Action::Describe, true),
+            "<" => (Action::Restore(word[2..].parse().ok()), true),
             _ => (Action::Purge, true),
         };
         let is_kept = existed && !word.ends_with(['?', '!']);
@@ -36,8 +38,8 @@ fn undoing_a_thief_goes_back_to_the_last_that_anyone_else_wrote() {
         ("t+ t-", 1, Undo::Done),
         ("h+ t= h= t=", 1, Undo::Restore(Some(4))),
         ("h+ t= h=", 1, Undo::Overwritten(2)),
-        ("h+ t= a<", 1, Undo::Done),
-        ("h+ t= a< t-", 1, Undo::Restore(Some(4))),
+        ("h+ t= a<2", 1, Undo::Done),
+        ("h+ t= a<2 t-", 1, Undo::Restore(Some(4))),
         ("h+ t=? a!", 1, Undo::Done),
         ("h+ t=? t=", 1, Undo::NotKept),
     ] {
@@ -48,12 +50,27 @@ fn undoing_a_thief_goes_back_to_the_last_that_anyone_else_wrote() {
 }
 
 #[test]
+fn undoing_a_thief_never_passes_over_a_forgery_in_silence() {
+    for (words, expected) in [
+        // Undoing a second thief has brought the first one's document back.
+        ("h+ t= u= a<3", Undo::Restore(Some(2))),
+        ("h+ t= u= a<3 a<2", Undo::Done),
+        ("h+ t= h~ t~", Undo::Overwritten(2)),
+        ("t+ a<", Undo::Done),
+    ] {
+        let log = log_of(words);
+        let undone = log.undo_all(log.by(|person| person.holder == "t", Since::Entry(1)));
+        assert_eq!(Vec::from_iter(undone.into_values()), [expected], "{words}");
+    }
+}
+
+#[test]
 fn restoring_a_name_undoes_its_last_loss_once() {
     for (words, expected) in [
         ("h+", Undo::NotKept),
         ("h+ h= h-", Undo::Restore(Some(3))),
         ("h+ h- h+", Undo::Restore(Some(2))),
-        ("h+ h= a<", Undo::Done),
+        ("h+ h= a<2", Undo::Done),
         ("h+ h=? a!", Undo::NotKept),
     ] {
         assert_eq!(log_of(words).undo_last(&Name::new("a").unwrap()), expected, "{words}");

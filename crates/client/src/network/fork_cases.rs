@@ -14,7 +14,7 @@ use serde::Deserialize;
 use super::mirror::Mirror;
 use super::newest::NewestHead;
 use crate::Error;
-use crate::state::State;
+use crate::state::StateFolder;
 
 #[derive(Deserialize)]
 struct Case {
@@ -83,7 +83,7 @@ struct Process {
 }
 
 impl Process {
-    fn new(state: State) -> Self {
+    fn new(state: StateFolder) -> Self {
         let state = Some(Arc::new(state));
         Self { newest: NewestHead::new(state.clone()), index: Mirror::new(state.clone()), listing: Mirror::new(state) }
     }
@@ -113,7 +113,7 @@ async fn the_reader_refuses_the_forks_that_every_reader_must() {
             if step.head_lost {
                 std::fs::remove_file(folder.path().join(format!("{:.16}/head", key.public()))).unwrap();
             }
-            let start = || Process::new(State::open(folder.path(), &key.public()).unwrap());
+            let start = || Process::new(StateFolder::open(folder.path(), &key.public()).unwrap());
             let process = processes.entry(step.process).or_insert_with(start);
             let pinned = Head::sign(&key.public(), &histories.manifests[&step.pin], &key);
             let source = if step.withheld { &nothing } else { &histories };

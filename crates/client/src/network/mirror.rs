@@ -6,14 +6,16 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use lanternfold_net::gather::history::{self, Progress, Source, Update};
-use lanternfold_protocol::catalog::{Contents, Manifest, ReadersPart, SnapshotId};
+use lanternfold_protocol::catalog::{Contents, Head, Manifest, ReadersPart, SnapshotId};
 use lanternfold_protocol::messages::{GetBlob, GetManifests};
 use lanternfold_protocol::{Refusal, offload};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use crate::state::State;
+use crate::state::StateFolder;
 
+/// Fetching up to this many commits is part of any retrieval. More is a download, which the deadline waits for.
+const SHORT_CATCH_UP: u64 = 32;
 /// Changes in the stored log, which each start of a process must read, before they are merged into the stored catalog.
 const LONGEST_LOG: usize = 4096;
 /// More manifests than this are applied to a copy, so that nobody waits for the lock meanwhile.
@@ -22,7 +24,7 @@ const MOST_APPLIED_IN_PLACE: usize = 32;
 pub struct Mirror<P> {
     /// Never changed while anyone else has the pointer. Nobody searches under this lock.
     current: Arc<Mutex<Option<Arc<P>>>>,
-    state: Option<Arc<State>>,
+    state: Option<Arc<StateFolder>>,
     /// Held by whoever fetches for all.
     fetching: tokio::sync::Mutex<()>,
     /// Held while the copy changes. Counts the changes since its checkpoint.
@@ -38,12 +40,12 @@ pub struct Mirror<P> {
 /// A source whose blobs stay on the device until the download is whole, so that the next can go on from there.
 struct Resuming<'a, P> {
     source: &'a dyn Source,
-    state: Option<Arc<State>>,
+    state: Option<Arc<StateFolder>>,
     part: PhantomData<P>,
 }
 
 impl<P: ReadersPart> Mirror<P> {
-    pub fn new(state: Option<Arc<State>>) -> Self {
+    pub fn new(state: Option<Arc<StateFolder>>) -> Self {
         let (part, changes) = state.as_ref().and_then(|state| state.load()).unzip();
         let updating = Arc::new(changes.unwrap_or(0).into());
         Self {
@@ -64,6 +66,10 @@ impl<P: ReadersPart> Mirror<P> {
 
     pub fn id(&self) -> Option<SnapshotId> {
         self.view().map(|part| part.id())
+    }
+
+    pub fn is_far_behind(&self, head: &Head) -> bool {
+        self.id().is_none_or(|have| head.number() > have.number + SHORT_CATCH_UP)
     }
 
     /// Brings the copy up to `target`, unless it is already there or beyond. Others who need the same wait for this
@@ -191,7 +197,7 @@ impl<P: ReadersPart> Source for Resuming<'_, P> {
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-    use lanternfold_protocol::catalog::{Commit, Head, Index, Name};
+    use lanternfold_protocol::catalog::{Commit, Index, Name};
     use lanternfold_protocol::trust::{Digest, SigningKey};
 
     use super::*;
@@ -277,7 +283,7 @@ mod tests {
             [(&*source.chain[5], Ok(()), 9), (&rival, Err(Refusal::Fork(6)), 4)]
         {
             let folder = tempfile::tempdir().unwrap();
-            let open = || Arc::new(State::open(folder.path(), &key.public()).unwrap());
+            let open = || Arc::new(StateFolder::open(folder.path(), &key.public()).unwrap());
             let (ours, other) = (open(), open());
             let mirror = Mirror { state: Some(ours.clone()), ..new_mirror() };
             let read_at = async |index: usize| {

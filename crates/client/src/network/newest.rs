@@ -2,20 +2,20 @@
 
 use std::sync::Arc;
 
-use lanternfold_protocol::catalog::{Fork, Head};
-use lanternfold_protocol::{Members, offload};
+use lanternfold_protocol::catalog::Head;
+use lanternfold_protocol::{Members, Refusal, offload};
 use parking_lot::Mutex;
 
 use crate::Error;
-use crate::state::State;
+use crate::state::StateFolder;
 
 pub struct NewestHead {
     in_memory: Mutex<Option<Head>>,
-    state: Option<Arc<State>>,
+    state: Option<Arc<StateFolder>>,
 }
 
 impl NewestHead {
-    pub fn new(state: Option<Arc<State>>) -> Self {
+    pub fn new(state: Option<Arc<StateFolder>>) -> Self {
         Self { in_memory: Mutex::default(), state }
     }
 
@@ -40,7 +40,7 @@ impl NewestHead {
         let mut newest = self.in_memory.lock();
         let head = newest.filter(|newest| newest.number() >= stored.number()).unwrap_or(stored);
         if head.number() == pinned.number() && head.id != pinned.id {
-            return Err(Error::Verification(Fork(head.number()).to_string()));
+            return Err(Refusal::Fork(head.number()).into());
         }
         Ok(*newest.insert(head))
     }

@@ -6,6 +6,7 @@
 //! - No one party's word is final. It takes two witnesses to show that the trouble is the library's, which another
 //!   attempt would only add to. A witness is a relay, or for overload also the loads that the servers sign in a pin.
 //! - The servers themselves are the last route. Readers whom an overloaded relay turns away must not fall on them.
+//!   Even a lone witness is waited for while it serves our other retrievals, or its whole queue would be scanned twice.
 
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ const MOST_RELAYS: usize = 5;
 
 /// How far an attempt has come.
 #[derive(Clone, Debug, PartialEq)]
-pub enum Stage {
+pub enum Phase {
     /// Waiting for its pin, before it sends anything that costs a scan.
     Pinning,
     /// Fetching the whole catalog, which takes as long as the reader's link makes it.
@@ -28,8 +29,8 @@ pub enum Stage {
 
 /// What is known of one attempt through a relay.
 pub struct Facts<'a> {
-    pub stage: &'a Stage,
-    /// How long it has been at that stage.
+    pub phase: &'a Phase,
+    /// How long it has been at that phase.
     pub age: Duration,
     /// How long a pin may take. Pins are cheap, so they are hedged early.
     pub pin_patience: Duration,
@@ -61,6 +62,8 @@ pub struct Situation {
     /// A valid pin shows that our roster is current. So does asking the servers.
     pub knows_roster: bool,
     pub servers_are_busy: bool,
+    /// While a relay has the queries and has since served others: how much longer the servers can be left alone.
+    pub time_to_spare: Option<Duration>,
     /// Whether any attempt may yet succeed.
     pub is_any_running: bool,
 }
@@ -79,13 +82,13 @@ pub enum Next {
 pub fn standing(facts: &Facts) -> Standing {
     let until_silent = RELAY_SILENCE.saturating_sub(facts.silence);
     let until_overdue = ATTEMPT_LATE.saturating_sub(facts.age);
-    let until_late = match facts.stage {
-        Stage::Pinning => facts.pin_patience.saturating_sub(facts.age),
-        Stage::Downloading => until_silent,
-        Stage::Working => until_silent.min(until_overdue),
-        Stage::Refused(Refusal::Unavailable(_)) => return Standing::Outage,
-        Stage::Refused(refusal) if is_overload(refusal) && facts.is_believed => return Standing::Overloaded,
-        Stage::Refused(_) => return Standing::Failed,
+    let until_late = match facts.phase {
+        Phase::Pinning => facts.pin_patience.saturating_sub(facts.age),
+        Phase::Downloading => until_silent,
+        Phase::Working => until_silent.min(until_overdue),
+        Phase::Refused(Refusal::Unavailable(_)) => return Standing::Outage,
+        Phase::Refused(refusal) if is_overload(refusal) && facts.is_believed => return Standing::Overloaded,
+        Phase::Refused(_) => return Standing::Failed,
     };
     let until_lost = if facts.is_silence_failure { until_silent } else { Duration::MAX };
     if !until_late.is_zero() {
@@ -116,6 +119,8 @@ pub fn next(attempts: &[Standing], situation: Situation) -> Next {
         Next::Wait(left)
     } else if overloaded > 0 && !situation.knows_roster {
         Next::CheckRoster
+    } else if let Some(left) = situation.time_to_spare.filter(|left| overloaded > 0 && !left.is_zero()) {
+        Next::Wait(left.min(RELAY_SILENCE))
     } else if overloaded == 0 || overloaded + usize::from(situation.servers_are_busy) < WITNESSES {
         Next::TryServers
     } else if situation.is_any_running {
@@ -142,36 +147,36 @@ mod tests {
 
     #[test]
     fn an_attempt_stands_as_its_stage_its_age_and_its_link_say() {
-        let (busy, outage) = (Stage::Refused(Refusal::Busy), Stage::Refused(Refusal::Unavailable(String::new())));
-        // The stage, its age, the silence, whether a silence is a failure, whether the relay is believed.
+        let (busy, outage) = (Phase::Refused(Refusal::Busy), Phase::Refused(Refusal::Unavailable(String::new())));
+        // The phase, its age, the silence, whether a silence is a failure, whether the relay is believed.
         let cases = [
-            (&Stage::Pinning, 10, 10, false, true, Timely(ms(40))),
-            (&Stage::Pinning, 50, 50, false, true, Late(ms(1450))),
-            (&Stage::Pinning, 50, 50, true, true, Late(ms(750))),
-            (&Stage::Pinning, 1500, 0, false, true, Overloaded),
-            (&Stage::Working, 100, 100, false, true, Timely(ms(700))),
-            (&Stage::Working, 1400, 0, false, true, Timely(ms(100))),
-            (&Stage::Working, 900, 800, false, true, Late(ms(600))),
-            (&Stage::Working, 900, 800, true, true, Failed),
-            (&Stage::Working, 1500, 0, false, true, Overloaded),
-            (&Stage::Working, 100, 0, false, false, Timely(ms(800))),
-            (&Stage::Working, 1500, 0, false, false, Failed),
-            (&Stage::Downloading, 60_000, 0, false, true, Timely(ms(800))),
+            (&Phase::Pinning, 10, 10, false, true, Timely(ms(40))),
+            (&Phase::Pinning, 50, 50, false, true, Late(ms(1450))),
+            (&Phase::Pinning, 50, 50, true, true, Late(ms(750))),
+            (&Phase::Pinning, 1500, 0, false, true, Overloaded),
+            (&Phase::Working, 100, 100, false, true, Timely(ms(700))),
+            (&Phase::Working, 1400, 0, false, true, Timely(ms(100))),
+            (&Phase::Working, 900, 800, false, true, Late(ms(600))),
+            (&Phase::Working, 900, 800, true, true, Failed),
+            (&Phase::Working, 1500, 0, false, true, Overloaded),
+            (&Phase::Working, 100, 0, false, false, Timely(ms(800))),
+            (&Phase::Working, 1500, 0, false, false, Failed),
+            (&Phase::Downloading, 60_000, 0, false, true, Timely(ms(800))),
             (&busy, 0, 0, false, true, Overloaded),
             (&busy, 0, 0, false, false, Failed),
             (&outage, 0, 0, false, true, Outage),
-            (&Stage::Refused(Refusal::Malformed), 0, 0, false, true, Failed),
+            (&Phase::Refused(Refusal::Malformed), 0, 0, false, true, Failed),
         ];
-        for (stage, age, silence, is_silence_failure, is_believed, expected) in cases {
+        for (phase, age, silence, is_silence_failure, is_believed, expected) in cases {
             let facts = Facts {
-                stage,
+                phase,
                 age: ms(age),
                 pin_patience: ms(50),
                 silence: ms(silence),
                 is_silence_failure,
                 is_believed,
             };
-            assert_eq!(standing(&facts), expected, "{stage:?} for {age} ms");
+            assert_eq!(standing(&facts), expected, "{phase:?} for {age} ms");
         }
     }
 
@@ -180,7 +185,7 @@ mod tests {
         let last = Situation { knows_roster: true, ..Situation::default() };
         let more = Situation { has_untried_relay: true, ..last };
         let busy = Situation { servers_are_busy: true, ..last };
-        let cases: [(&[Standing], Situation, Next); 15] = [
+        let cases: [(&[Standing], Situation, Next); 16] = [
             (&[], more, Next::TryRelay),
             (&[], last, Next::TryServers),
             (&[Failed, Timely(ms(7))], more, Next::Wait(ms(7))),
@@ -190,6 +195,7 @@ mod tests {
             (&[Outage], more, Next::TryRelay),
             (&[Outage, Outage], more, Next::GiveUp),
             (&[Overloaded], Situation { has_untried_relay: true, ..busy }, Next::TryRelay),
+            (&[Overloaded], Situation { time_to_spare: Some(ms(9)), ..last }, Next::Wait(ms(9))),
             (&[Overloaded], last, Next::TryServers),
             (&[Overloaded], busy, Next::GiveUp),
             (&[Failed], busy, Next::TryServers),

@@ -10,7 +10,7 @@ use crate::{Fields, Listing, Name};
 /// A search, and the page of its results that is wanted. It has no `Debug`, since it tells what a reader is after.
 #[derive(Clone, Deserialize)]
 #[serde(default)]
-pub struct Query {
+pub struct SearchRequest {
     /// What was typed. If it holds no word, every document is found, in name order.
     #[serde(rename = "q")]
     pub text: String,
@@ -27,7 +27,7 @@ pub struct Query {
     pub limit: usize,
 }
 
-impl Default for Query {
+impl Default for SearchRequest {
     fn default() -> Self {
         Self { text: String::new(), court: None, years: None, after: None, offset: 0, limit: 50 }
     }

@@ -37,13 +37,13 @@ fn each_recorded_search_gives_its_results_in_order_and_with_their_marks() {
     #[derive(Deserialize)]
     struct Search {
         #[serde(flatten)]
-        query: Query,
+        query: SearchRequest,
         results: Vec<(String, Option<Near>)>,
         #[serde(default)]
         unconfirmed: Vec<String>,
     }
     let Cases { documents, searches } = serde_json::from_str(include_str!("cases.json")).unwrap();
-    let index = Index::new(listing(documents.into_iter().map(|Document { name, fields }| (name, fields))));
+    let index = NameSearch::new(listing(documents.into_iter().map(|Document { name, fields }| (name, fields))));
     let mut wrong = Vec::new();
     for (behaviour, searches) in searches {
         for Search { query, results, unconfirmed } in searches {
@@ -71,11 +71,11 @@ proptest::proptest! {
         text in "[ab1 ]{0,4}",
         threads in 1..4usize,
     ) {
-        let query = Query { text, limit: 3, ..Query::default() };
-        let mut index = Index::with_threads(titled(&libraries[0]), threads);
+        let query = SearchRequest { text, limit: 3, ..SearchRequest::default() };
+        let mut index = NameSearch::with_threads(titled(&libraries[0]), threads);
         for library in &libraries {
             index = index.updated(titled(library));
-            assert!(index.search(&query) == Index::new(titled(library)).search(&query));
+            assert!(index.search(&query) == NameSearch::new(titled(library)).search(&query));
             assert_eq!(index.documents(), library.len());
         }
     }
@@ -86,12 +86,12 @@ proptest::proptest! {
         text in "[ab1 ]{0,5}",
         limit in 1..6usize,
     ) {
-        let (index, query) = (Index::with_threads(titled(&library), 3), Query { text, limit, ..Query::default() });
-        let whole = index.search(&Query { limit: usize::MAX, ..query.clone() });
+        let (index, query) = (NameSearch::with_threads(titled(&library), 3), SearchRequest { text, limit, ..SearchRequest::default() });
+        let whole = index.search(&SearchRequest { limit: usize::MAX, ..query.clone() });
         let (mut paged, mut after) = (Vec::new(), None);
         loop {
-            let page = index.search(&Query { after, ..query.clone() });
-            assert!(page == index.search(&Query { offset: paged.len(), ..query.clone() }));
+            let page = index.search(&SearchRequest { after, ..query.clone() });
+            assert!(page == index.search(&SearchRequest { offset: paged.len(), ..query.clone() }));
             paged.extend(names(&page));
             let Some(next) = page.next else { break };
             after = Some(next.to_string().parse().unwrap());
@@ -104,9 +104,9 @@ proptest::proptest! {
         staying in btree_map("[a-c]{1,3}", "a [ab ]{0,4}", 0..12),
         passing in proptest::collection::vec(btree_map("[a-c]{1,3}x", "a [ab ]{0,4}", 0..4), 1..5),
     ) {
-        let (mut query, mut paged) = (Query { text: "a".into(), limit: 2, ..Query::default() }, Vec::new());
+        let (mut query, mut paged) = (SearchRequest { text: "a".into(), limit: 2, ..SearchRequest::default() }, Vec::new());
         for others in passing.iter().cycle() {
-            let page = Index::new(titled(&staying.clone().into_iter().chain(others.clone()).collect())).search(&query);
+            let page = NameSearch::new(titled(&staying.clone().into_iter().chain(others.clone()).collect())).search(&query);
             paged.extend(names(&page).into_iter().filter(|name| staying.contains_key(name)));
             let Some(next) = page.next else { break };
             query.after = Some(next);
@@ -117,8 +117,8 @@ proptest::proptest! {
 
     #[test]
     fn any_name_finds_itself(name in "a\\PC{0,80}|(v|No|U|S|d|cv|at|[0-9]{1,4}|2012|[-:.,() ]){1,14}") {
-        let index = Index::new(listing([(name.clone(), Fields::default())]));
-        let page = index.search(&Query { text: name.clone(), ..Query::default() });
+        let index = NameSearch::new(listing([(name.clone(), Fields::default())]));
+        let page = index.search(&SearchRequest { text: name.clone(), ..SearchRequest::default() });
         assert_eq!(names(&page), [name]);
     }
 }

@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::segment::courts_matching;
 use super::typed::Typed;
-use super::{Cursor, Hit, Page, Query, Years};
+use super::{Cursor, Hit, Page, SearchRequest, Years};
 use crate::{Listed, Listing};
 
 /// Bounds the work that depends on the words. Nobody reads further.
@@ -35,7 +35,7 @@ impl TextPage {
 }
 
 /// `documents` are all those of the listing.
-pub(crate) fn page_of(mut found: Vec<Found>, documents: &[Listed], listing: &Listing, query: &Query) -> Page {
+pub(crate) fn page_of(mut found: Vec<Found>, documents: &[Listed], listing: &Listing, query: &SearchRequest) -> Page {
     let details = |found: &Found| documents[found.position as usize].details;
     if let Some(years) = query.years.filter(|years| *years != Years::ANY) {
         found.retain(|found| details(found).date().is_some_and(|date| years.contains(date.year())));

@@ -1,4 +1,4 @@
-//! The folder is locked through a handle of each `State`'s own, so threads here contend as processes would.
+//! The folder is locked through a handle of each `StateFolder`'s own, so threads here contend as processes would.
 
 use lanternfold_protocol::catalog::{Commit, Entry, Listing, Name, Part};
 use lanternfold_protocol::trust::SigningKey;
@@ -26,8 +26,8 @@ impl Fixture {
         Self { folder: tempdir().unwrap(), key: SigningKey::generate(), manifests }
     }
 
-    fn open(&self) -> State {
-        State::open(self.folder.path(), &self.key.public()).unwrap()
+    fn open(&self) -> StateFolder {
+        StateFolder::open(self.folder.path(), &self.key.public()).unwrap()
     }
 
     fn head(&self, number: usize) -> Head {
@@ -141,7 +141,7 @@ fn readers_that_share_a_folder_always_find_a_true_snapshot_in_it() {
 fn libraries_keep_their_states_apart() {
     let fixture = Fixture::new(3);
     fixture.stored("head");
-    let other = State::open(fixture.folder.path(), &SigningKey::generate().public()).unwrap();
+    let other = StateFolder::open(fixture.folder.path(), &SigningKey::generate().public()).unwrap();
     assert!(other.load::<Listing>().is_none());
     assert_eq!(other.raise_head(fixture.head(1)).unwrap().number(), 1);
 }
@@ -154,15 +154,16 @@ fn the_format_of_a_record_stays_as_it_is() {
 #[test]
 fn a_folder_in_another_format_is_refused_untouched_and_both_formats_are_named() {
     // The first format had no mark.
-    for (mark, found) in [(Some("format-9"), "format 9"), (None, "format 1")] {
+    for (mark, found) in [(Some("format-9"), "format 9"), (Some("format-2"), "format 2"), (None, "format 1")] {
         let fixture = Fixture::new(3);
         let folder = fixture.stored("head").0.with_file_name("");
-        _ = fs::remove_file(folder.join("format-2"));
+        _ = fs::remove_file(folder.join("format-3"));
         mark.inspect(|mark| fs::write(folder.join(mark), "").unwrap());
         let names = || fs::read_dir(&folder).unwrap().map(|entry| entry.unwrap().file_name()).collect::<Vec<_>>();
         let before = names();
-        let error = State::open(fixture.folder.path(), &fixture.key.public()).err().expect("it was opened").to_string();
-        assert!(error.contains(found) && error.contains("format 2"), "{error}");
+        let error =
+            StateFolder::open(fixture.folder.path(), &fixture.key.public()).err().expect("it was opened").to_string();
+        assert!(error.contains(found) && error.contains("format 3"), "{error}");
         assert_eq!(names(), before);
     }
 }
@@ -194,4 +195,19 @@ fn a_process_that_has_not_heard_of_a_revocation_stores_no_catalog_over_that_of_o
     unaware.forget_catalog(3).unwrap();
     unaware.keep_checkpoint::<Listing>(&library.checkpoint(5)).unwrap();
     assert_eq!(library.found(), Some(5));
+}
+
+/// One process has heard of the tenant's new root key, and another is then given a thief's roster.
+#[test]
+fn a_stored_roster_is_not_replaced_by_an_earlier_one() {
+    let known: serde_json::Value = serde_json::from_str(include_str!("../../../../docs/vectors/roots.json")).unwrap();
+    let is_wanted = |case: &&serde_json::Value| case["about"] == "the next root key's, after a thief's highest";
+    let case = known["cases"].as_array().unwrap().iter().find(is_wanted).unwrap();
+    let [thiefs, tenants] = ["held", "offered"].map(|name| hex::decode(case[name].as_str().unwrap()).unwrap());
+    let (folder, library) = (tempdir().unwrap(), known["library"].as_str().unwrap().parse().unwrap());
+    let open = || StateFolder::open(folder.path(), &library).unwrap();
+    for roster in [&thiefs, &tenants, &thiefs] {
+        open().keep_roster(&decode(roster).unwrap()).unwrap();
+    }
+    assert!(encode(&open().roster().unwrap()) == tenants);
 }

@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use lanternfold::deploy::local::Process;
-use lanternfold::deploy::settings::{NodeSettings, read_toml, write_toml};
 use lanternfold_net::transport::frame::{Frame, Kind};
 use lanternfold_net::transport::tls;
+use lanternfold_node::settings::{NodeSettings, read_toml, write_toml};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Contents, Manifest, Section};
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Node, Role};
+use lanternfold_testbed::local::Process;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
@@ -89,7 +89,7 @@ async fn garbage_from_a_stranger_is_hung_up_on() {
 
 #[tokio::test]
 async fn strangers_who_hold_connections_open_keep_nobody_out() {
-    lanternfold::deploy::node::allow_many_connections();
+    lanternfold_node::allow_many_connections();
     let attack = async |_: &Tenancy, node: &Node| {
         let mut streams = Vec::new();
         for _ in 0..1200 {
@@ -198,7 +198,7 @@ async fn large_replies_that_are_never_read_do_not_pile_up() {
 
 #[tokio::test]
 async fn garbage_and_endless_requests_at_the_metrics_port_keep_no_scrape_out() {
-    lanternfold::deploy::node::allow_many_connections();
+    lanternfold_node::allow_many_connections();
     // The node's own port, which is known to be free, at another loopback address.
     let monitor_of = |address: &str| address.replace("127.0.0.1", "127.0.0.2");
     let monitored = |node: &mut Process| {

@@ -6,13 +6,13 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use futures::future::join_all;
-use lanternfold::deploy::local::{Process, Signal};
-use lanternfold::deploy::settings::{NodeSettings, read_toml, write_toml};
+use lanternfold_node::settings::{NodeSettings, read_toml, write_toml};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Blob, Contents, Manifest, Section};
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Node, Pass, Role, Roster, Signed, SigningKey, Voucher};
+use lanternfold_testbed::local::{Process, Signal};
 use reqwest::{Certificate, Client, Version};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
@@ -255,7 +255,7 @@ async fn garbage_and_huge_calls_get_an_error() {
 
 #[tokio::test]
 async fn strangers_with_endless_passes_displace_each_other_and_nobody_who_is_signed_in() {
-    lanternfold::deploy::node::allow_many_connections();
+    lanternfold_node::allow_many_connections();
     let attack = async |tenancy: &Tenancy, node: &Node| {
         let (mut page, mut response) = (TcpStream::connect(tenancy.front(node)).await.unwrap(), Vec::new());
         let body = tenancy.body(&tenancy.caller(Role::Reader), node, GetRoster { newer_than: 1 });
@@ -368,7 +368,7 @@ fn calls_without_bodies(headers: usize) -> Vec<u8> {
 /// All the connections are opened first, so that a bound which is checked only for a new one does not help.
 #[tokio::test]
 async fn a_strangers_calls_that_never_begin_take_little_memory_however_many_headers_they_have() {
-    lanternfold::deploy::node::allow_many_connections();
+    lanternfold_node::allow_many_connections();
     let attack = async |tenancy: &Tenancy, node: &Node| {
         let mut streams = Vec::new();
         for headers in [450, 100, 0] {

@@ -10,16 +10,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use indicatif::ProgressBar;
-use lanternfold::deploy::local::{Library, Plan, Process};
-use lanternfold::deploy::settings::{NodeKeys, NodeSettings, read_toml};
 use lanternfold_client::{Client, Options};
 use lanternfold_net::transport::Dialer;
+use lanternfold_node::settings::{NodeKeys, NodeSettings, read_toml};
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{GetStatus, Request};
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Credential, Node, Profile, Role, Roster, SealingKey, Signed, SigningKey};
 use lanternfold_protocol::{Link, Network, Peer, Refusal};
 use lanternfold_scheme::Settings;
+use lanternfold_testbed::local::{Library, Plan, Process};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -50,7 +50,7 @@ impl Tenancy {
 
     /// `prepare` may change each node before it runs.
     async fn start_with(documents: usize, prepare: impl Fn(&mut Process)) -> Self {
-        let folder = tempfile::tempdir().unwrap();
+        let folder = if documents > 100 { folder_in_memory() } else { tempfile::tempdir() }.unwrap();
         let few = Settings { servers: 9, seats: 3, colluders: 2, silent: 1, lanes: 2, axes: 2, ..Settings::default() };
         // Where there are many documents, it is their names that matter.
         let scheme = Settings { slot_bytes: if documents > 100 { 64 } else { few.slot_bytes }, ..few };
@@ -125,6 +125,12 @@ impl Caller {
     fn link(&self, node: &Node) -> Arc<dyn Link> {
         self.dialer().link(node)
     }
+}
+
+/// If there is room. On a disk, making and deleting 200,000 small files takes minutes, and holds up other tests' writes.
+fn folder_in_memory() -> std::io::Result<TempDir> {
+    let has_room = rustix::fs::statvfs("/dev/shm").is_ok_and(|memory| memory.f_bavail * memory.f_frsize > 4 << 30);
+    if has_room { tempfile::tempdir_in("/dev/shm") } else { tempfile::tempdir() }
 }
 
 /// Sends these bytes to a port, and returns all that comes before it hangs up.

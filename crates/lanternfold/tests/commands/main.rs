@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
-use lanternfold::deploy::local::Plan;
+use lanternfold_testbed::local::Plan;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use serde_json::Value;
@@ -166,8 +166,14 @@ impl Node {
     }
 
     fn is_running(&self) -> bool {
-        // One that has ended but has yet to be reaped has no command line.
-        fs::read(format!("/proc/{}/cmdline", self.pid)).is_ok_and(|line| !line.is_empty())
+        let read = |file| fs::read_to_string(format!("/proc/{}/{file}", self.pid)).unwrap_or_default();
+        let (line, status) = (read("cmdline"), read("status"));
+        if !line.is_empty() {
+            // Its id may have gone to another process, or to a thread of one.
+            return line.split_terminator('\0').eq(&self.command);
+        }
+        // Its command line goes before its sockets do. They are closed once only its first thread is left, waiting to be reaped.
+        status.contains("Name:\tlanternfold\n") && !(status.contains("State:\tZ") && status.contains("Threads:\t1\n"))
     }
 
     fn start_again(&self) -> Running {

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use lanternfold::deploy::local::{Library, Plan};
-use lanternfold::room::pdf::Sandbox;
-use lanternfold_client::search::Query;
+use lanternfold_client::search::SearchRequest;
 use lanternfold_client::{About, Client, Name, Options, Profile};
-use lanternfold_indexer::{Goal, Indexer, Settings};
+use lanternfold_intake::indexer::{Goal, Indexer, Settings};
+use lanternfold_intake::pdf::Sandbox;
 use lanternfold_scheme::Settings as Shape;
+use lanternfold_testbed::local::{Library, Plan};
 
 use crate::search::pdf;
 use crate::{Running, User, eventually, free_ports};
@@ -86,7 +86,10 @@ impl Small {
     }
 
     async fn found(&self, text: &str) -> Vec<String> {
-        let found = self.writer.search_text(About::Words, Query { text: text.into(), ..Query::default() }).await;
+        let found = self
+            .writer
+            .search_text(About::Words, SearchRequest { text: text.into(), ..SearchRequest::default() })
+            .await;
         found.unwrap().page.documents.into_iter().map(|hit| hit.name).collect()
     }
 
@@ -94,7 +97,7 @@ impl Small {
     async fn parts(&self) -> Vec<u32> {
         let deadline = Instant::now() + Duration::from_secs(60);
         loop {
-            let catalog = self.writer.fetch_catalog().await.unwrap();
+            let catalog = self.writer.admin().catalog(None).await.unwrap();
             let parts: Vec<u32> = catalog.text_index().generations.iter().map(|part| part.blocks).collect();
             if catalog.blocks().count() as u32 == parts.iter().sum::<u32>() {
                 return parts;
@@ -143,14 +146,14 @@ async fn an_indexer_that_is_killed_while_it_stores_leaves_readers_the_whole_of_t
     let small = Small::start().await;
     let index = ["index", "--profile", &small.admin()];
     small.user.run(&index).succeeds();
-    let (old, before) = (small.writer.text_index().await.unwrap(), small.parts().await);
+    let (old, before) = (small.writer.steps().text_index().await.unwrap(), small.parts().await);
     small.put("new".into(), "eviction").await;
 
     let snapshot = small.writer.refresh().await.unwrap();
     let running = Running(small.user.command(&index).spawn().unwrap());
     while small.writer.refresh().await.unwrap() == snapshot {}
     drop(running);
-    let catalog = small.writer.fetch_catalog().await.unwrap();
+    let catalog = small.writer.admin().catalog(None).await.unwrap();
     assert!(catalog.blocks().count() as u32 > before[0] && catalog.text_index() == &*old, "it was killed halfway");
     assert_eq!(small.found("eviction c7w7 c49w999").await.len(), 2);
 

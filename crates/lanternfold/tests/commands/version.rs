@@ -7,7 +7,7 @@ const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 #[test]
 fn the_build_is_named_after_its_commit_with_git_or_without() {
     let script = r#"
-        rustc --edition 2024 $ROOT/crates/lanternfold/build.rs -o namer
+        rustc --edition 2024 $ROOT/crates/node/build.rs -o namer
         name() { CARGO_PKG_VERSION=1.2.3 CARGO_MANIFEST_DIR=$1/crates/a $HOME/namer | sed -n 's/.*_BUILD=//p'; }
         mkdir -p tree/crates/a/src; cd tree; echo one >crates/a/src/lib.rs
         cp $ROOT/.gitattributes .; echo '$Format:%H$' >.commit
@@ -35,6 +35,7 @@ fn the_build_is_named_after_its_commit_with_git_or_without() {
 #[test]
 fn the_version_names_the_build_and_what_it_speaks() {
     let output = Command::new(env!("CARGO_BIN_EXE_lanternfold")).arg("--version").output().unwrap();
-    let expected = format!("lanternfold {}\nwire version 2, server's folder 2, library format 2\n", lanternfold::BUILD);
+    let expected =
+        format!("lanternfold {}\nwire version 3, server's folder 3, library format 3\n", lanternfold_node::BUILD);
     assert_eq!(String::from_utf8(output.stdout).unwrap(), expected);
 }

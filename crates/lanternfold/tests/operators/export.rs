@@ -2,10 +2,10 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
-use lanternfold::deploy::local::Plan;
 use lanternfold_client::{Client, Name, Options};
 use lanternfold_protocol::trust::Role;
 use lanternfold_scheme::Settings;
+use lanternfold_testbed::local::Plan;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tokio::process::{Child, Command};

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::sync::MutexGuard;
 
-use lanternfold::deploy::local::Plan;
 use lanternfold_client::{Client, Options, Profile};
+use lanternfold_testbed::local::Plan;
 use rustix::process::{Pid, Signal, kill_process_group};
 use tempfile::TempDir;
 
@@ -237,7 +237,7 @@ fn the_metrics_that_the_guide_and_the_alerts_name_exist_and_follow_what_happens(
     for name in words.filter(|word| word.starts_with("lanternfold_") && !word.contains("_certificate_")) {
         assert!(metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "there is no {name}");
     }
-    assert!(metrics.contains(&format!("lanternfold_build_info{{build=\"{}\",wire=\"2\"", lanternfold::BUILD)));
+    assert!(metrics.contains(&format!("lanternfold_build_info{{build=\"{}\",wire=\"3\"", lanternfold_node::BUILD)));
     assert!(!metrics.contains("iqbal") && !metrics.contains("ada"));
 
     // Alone, a server cannot learn the newest head.

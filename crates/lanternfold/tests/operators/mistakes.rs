@@ -96,7 +96,7 @@ fn after_every_slip(before: &[&str], title: &str, check: &str) {
         }
         shell.try_to(check).err().map(|printed| format!("{slip}\n{printed}"))
     };
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(AT_ONCE.min(lanternfold::deploy::node::cores())).build();
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(AT_ONCE.min(lanternfold_node::cores())).build();
     let losses: Vec<_> = pool.unwrap().install(|| slips(title).par_iter().with_max_len(1).filter_map(lost).collect());
     assert!(losses.is_empty(), "{}", losses.join("\n"));
 }

@@ -76,7 +76,10 @@ fn expiry_and_revocation_reach_open_connections_and_outlast_a_restart() {
         expired.await;
         for (client, reason) in [(&temp, "expired"), (&adas[0], "revoked"), (&adas[1], "revoked")] {
             let outcome = client.get(&name).await;
-            assert!(matches!(&outcome, Err(Error::NotAuthorised(why)) if why.contains(reason)), "{outcome:?}");
+            assert!(
+                matches!(&outcome, Err(Error::NotAuthorised(why)) if why.to_string().contains(reason)),
+                "{outcome:?}"
+            );
         }
     });
     shell.run("start server-5; timeout 60 bash -c 'until cmp -s server-5/roster tenant/roster; do sleep 0.1; done'");

@@ -2,12 +2,12 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lanternfold::deploy::generated::Sizes;
-use lanternfold::deploy::local::{Plan, Signal};
 use lanternfold_client::{Client, Options};
 use lanternfold_protocol::messages::{Ask, GetStatus};
 use lanternfold_protocol::queries::{Prepared, Span};
 use lanternfold_protocol::trust::{Role, SealingKeys};
+use lanternfold_testbed::generated::Sizes;
+use lanternfold_testbed::local::{Plan, Signal};
 use tokio::time::sleep;
 
 use crate::{block_on, start, turn};

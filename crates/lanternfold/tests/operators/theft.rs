@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use lanternfold::deploy::settings::NodeSettings;
 use lanternfold_client::Options;
 use lanternfold_net::transport::Dialer;
+use lanternfold_node::settings::NodeSettings;
 use lanternfold_protocol::Peer;
 use lanternfold_protocol::catalog::{Commit, Head, Manifest};
 use lanternfold_protocol::messages::Publish;

@@ -64,22 +64,22 @@ fn every_operator_upgrades_in_turn_and_goes_back_with_no_failed_retrieval_or_wri
     let started = Instant::now();
     shell.follow("Upgrade");
     println!("upgraded in {:?}", started.elapsed());
-    assert_eq!(nodes_with(&mut shell, "2-3   the next release"), 43);
+    assert_eq!(nodes_with(&mut shell, "3-4   the next release"), 43);
 
     // The folders are now ones that the old program must leave alone.
     shell.run("stop server-0; cp -a server-0/data before-refusal");
-    shell.refuses("serve server-0", 1, "it is in format 3, and this version of Lanternfold reads only format 2");
+    shell.refuses("serve server-0", 1, "it is in format 4, and this version of Lanternfold reads only format 3");
     shell.run("diff -r server-0/data before-refusal; PATH=$NEW:$PATH start server-0; lanternfold node wait server-0");
     let formats = "for piece in server-0/data/piece-*; do od -An -tu1 -N1 $piece || true; done 2>/dev/null | sort -u";
-    assert_eq!(shell.run(formats).split_whitespace().collect::<Vec<_>>(), ["2", "3"]);
+    assert_eq!(shell.run(formats).split_whitespace().collect::<Vec<_>>(), ["3", "4"]);
     assert_eq!(shell.run("grep -l 'mending a damaged file' server-*/log || true"), "");
     shell.run("cp -al server-39/data.before kept");
 
     let started = Instant::now();
     shell.follow("Go back");
     println!("went back in {:?}", started.elapsed());
-    assert_eq!(nodes_with(&mut shell, &format!("2     {}", lanternfold::BUILD)), 43);
-    assert_eq!(shell.run(formats).trim(), "2");
+    assert_eq!(nodes_with(&mut shell, &format!("3     {}", lanternfold_node::BUILD)), 43);
+    assert_eq!(shell.run(formats).trim(), "3");
     assert_ne!(shell.run("find server-39/data -name 'piece-*' -links 2"), "", "going back fetched everything anew");
 
     load.over.store(true, SeqCst);
@@ -97,12 +97,12 @@ fn every_operator_upgrades_in_turn_and_goes_back_with_no_failed_retrieval_or_wri
 fn releases_with_no_version_in_common_say_who_must_upgrade() {
     let mut shell = Shell::with_library();
     install(&mut shell, RELEASE_AFTER_NEXT);
-    let operator = "the node speaks wire version 2 and its caller 3-4, so the node's operator must upgrade";
+    let operator = "the node speaks wire version 3 and its caller 4-5, so the node's operator must upgrade";
     for command in ["get iqbal.txt", "get --direct iqbal.txt", "put cases", "status"] {
         shell.prints(&format!("$NEW/lanternfold --profile clerk.toml {command} || true"), operator);
     }
 
-    let caller = "the node speaks wire version 3-4 and its caller 2, so the caller must upgrade";
+    let caller = "the node speaks wire version 4-5 and its caller 3, so the caller must upgrade";
     shell.run(
         "stop server-5; PATH=$NEW:$PATH start server-5; until grep -q 'must upgrade' server-5/log; do sleep 0.1; done",
     );
@@ -130,7 +130,7 @@ fn a_library_in_the_first_format_is_refused_untouched_with_the_way_to_move_it() 
         ("--profile reader.toml get iqbal.txt", 2),
         ("up --dir .", 2),
     ] {
-        shell.refuses(arguments, code, "it is in format 1, and this version of Lanternfold reads only format 2");
+        shell.refuses(arguments, code, "it is in format 1, and this version of Lanternfold reads only format 3");
         shell.refuses(arguments, code, "`lanternfold export` it with that one");
     }
     shell.run(&format!("diff -r {old} ."));

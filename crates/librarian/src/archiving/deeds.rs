@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Action, Archive, Keeping, LogEntry, Name, NameTag, Person};
 
-use crate::seating::{Edit, Plan, Put};
+use crate::seating::{Edit, Put, SeatingPlan};
 
 /// The versions that were read for one commit, by their entries, or why they cannot be restored.
 pub type Fetched = BTreeMap<u64, Result<Put, Refusal>>;
@@ -42,8 +42,13 @@ impl Deeds {
         self.fetched.contains_key(&entry)
     }
 
+    /// How much the archive must take in. Many writes to one name change few stripes, but each displaces a whole document.
+    pub fn displaced_slots(&self) -> usize {
+        self.displaced.iter().map(|(_, put)| put.occupants().count()).sum()
+    }
+
     /// Makes one edit in `plan`, and returns whether the name had a document. A refusal changes nothing.
-    pub fn write(&mut self, plan: &mut Plan, by: &Person, name: &Name, edit: &Edit) -> Result<bool, Refusal> {
+    pub fn write(&mut self, plan: &mut SeatingPlan, by: &Person, name: &Name, edit: &Edit) -> Result<bool, Refusal> {
         let (new, action) = match edit {
             Edit::Put(put) => (Some(put.clone()), Action::Put(put.length())),
             Edit::Delete => (None, Action::Delete),
@@ -82,18 +87,14 @@ impl Deeds {
         Ok(existed)
     }
 
-    fn version(&self, plan: &Plan, name: &Name, entry: u64) -> Result<Put, Refusal> {
+    fn version(&self, plan: &SeatingPlan, name: &Name, entry: u64) -> Result<Put, Refusal> {
         let put = self.fetched[&entry].clone()?;
         if put.name() != name || self.purged.contains(&put.tag()) {
-            return Err(no_such_version(entry));
+            return Err(Refusal::Missing);
         }
         if plan.would_strand(&put) {
             return Err(Refusal::Invalid("this is the text of a PDF that is gone; restore that first".into()));
         }
         Ok(put)
     }
-}
-
-pub fn no_such_version(entry: u64) -> Refusal {
-    Refusal::Invalid(format!("no version of this name is kept from entry {entry}; it may have expired or been purged"))
 }

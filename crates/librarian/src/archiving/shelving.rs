@@ -6,15 +6,14 @@
 use std::sync::Arc;
 
 use lanternfold_protocol::catalog::{Item, Keeping, Volume};
+use lanternfold_protocol::timing::CHORE_PAUSE;
 use lanternfold_scheme::Scheme;
-
-use crate::commit::TICK;
 
 /// How finely expiry is timed: an hour in 30 days.
 const GRAINS: u64 = 720;
 /// The time that a librarian takes to notice another's commit is lost to the library's age. Were a grain shorter than
 /// that, two of them could take turns at marking the time, and it would all but stand still.
-const SHORTEST_GRAIN_MS: u64 = 2 * TICK.as_millis() as u64;
+const SHORTEST_GRAIN_MS: u64 = 2 * CHORE_PAUSE.as_millis() as u64;
 
 #[derive(Clone, Copy)]
 pub struct Shelving {

@@ -4,9 +4,9 @@ use bytes::Bytes;
 use lanternfold_protocol::catalog::{Entry, MAX_PARTS, Name, NameTag, Seated, Version};
 use lanternfold_scheme::{Scheme, Slot};
 
-use super::{Occupant, Plan, Put};
+use super::{Occupant, Put, SeatingPlan};
 
-impl Plan<'_> {
+impl SeatingPlan<'_> {
     /// The document that a write to `name` would displace, as the put that would bring it back.
     pub fn standing(&self, name: &Name) -> Option<Put> {
         let parts: Vec<_> = (0..MAX_PARTS).map_while(|number| self.occupant(name.part(number))).collect();

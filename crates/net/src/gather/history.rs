@@ -121,6 +121,15 @@ pub async fn fetch_sections(
     Ok(fetched)
 }
 
+/// The snapshot with this `number` in the history of `newest`, or `newest` itself if that is no later.
+pub async fn ancestor(source: &dyn Source, mut newest: SnapshotId, number: u64) -> Result<SnapshotId, Refusal> {
+    while newest.number > number {
+        let page = source.manifests(GetManifests { newest, above: number }).await?;
+        newest = page.last().ok_or(Refusal::Missing)?.parent_id();
+    }
+    Ok(newest)
+}
+
 /// Lengthens a chain, newest first, until it ends just above `above`.
 async fn extend(source: &dyn Source, chain: &mut Vec<Arc<Manifest>>, above: u64) -> Result<(), Refusal> {
     while let Some(newest) = chain.last().map(|oldest| oldest.parent_id()).filter(|parent| parent.number > above) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use lanternfold_protocol::timing::{READER_DEADLINE, RELAY_ROUND, SERVER_ROUND};
+use lanternfold_protocol::timing::{CLIENT_DEADLINE, RELAY_ROUND, SERVER_ROUND};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::sync::Semaphore;
@@ -19,7 +19,7 @@ fn admission() -> Queue<u8> {
 }
 
 fn claim(line: u8, ticket: u32) -> Claim<u8> {
-    Claim { line, ticket, is_hedge: false, deadline: Instant::now() + READER_DEADLINE }
+    Claim { line, ticket, is_hedge: false, deadline: Instant::now() + CLIENT_DEADLINE }
 }
 
 /// Finishes retrievals in the order they came, so many each tick.

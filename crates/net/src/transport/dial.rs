@@ -25,8 +25,6 @@ use crate::transport::{Traffic, congestion, tls, version};
 
 /// The longest reply: a page of manifests that ends with a large one, or a fold of the largest slot.
 const REPLY_LIMIT: usize = 4 << 20;
-/// The longest that a device stays away from a node that has no room for its handshake.
-const LONGEST_BACK_OFF: Duration = Duration::from_secs(2);
 
 /// Makes links to nodes, as one identity.
 #[derive(Clone)]
@@ -142,7 +140,7 @@ impl Line {
             // Thousands of devices that come back at once displace each other, so they spread out. A node that is down
             // loses nothing by being dialled, and should be found as soon as it is back.
             back_off = match ending {
-                Ending::Displaced if !self.dialer.is_node => (2 * back_off).clamp(BEAT, LONGEST_BACK_OFF),
+                Ending::Displaced if !self.dialer.is_node => (2 * back_off).clamp(BEAT, LINK_PATIENCE),
                 _ => Duration::ZERO,
             };
             self.calls.hang_up(if let Ending::TurnedAway(why) = ending { Some(why) } else { None }).await;

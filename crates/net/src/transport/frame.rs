@@ -39,7 +39,7 @@ pub struct Frame {
 
 /// The start of a frame, from which its receiver decides whether to take the rest.
 #[derive(Clone, Copy, Debug)]
-pub struct Header {
+pub struct FrameHeader {
     /// What the frame is for.
     pub kind: Kind,
     /// The number of the call that it belongs to.
@@ -64,7 +64,7 @@ impl Frame {
 
     /// Reads a frame with a body of at most `limit` bytes.
     pub async fn read(from: &mut (impl AsyncRead + Unpin), limit: usize) -> io::Result<Self> {
-        let header = Header::read(from, limit).await?;
+        let header = FrameHeader::read(from, limit).await?;
         Ok(Self::new(header.kind, header.call, header.read_body(from).await?))
     }
 
@@ -115,7 +115,7 @@ impl Batch {
     }
 }
 
-impl Header {
+impl FrameHeader {
     /// Fails with [`io::ErrorKind::InvalidData`] for an unknown kind, or a body of more than `limit` bytes.
     pub async fn read(from: &mut (impl AsyncRead + Unpin), limit: usize) -> io::Result<Self> {
         let mut header = [0; HEADER_BYTES];

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use lanternfold_protocol::timing::{BEAT, BODY_LIMIT, DRAIN_LIMIT, SEND_LIMIT};
+use lanternfold_protocol::timing::{BEAT, BODY_LIMIT, CLIENT_DEADLINE, SEND_LIMIT, STRANGER_LIMIT};
 use lanternfold_protocol::trust::SigningKey;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::{AccessControl, Caller, Incompatible, Refusal, Reservation, Versions};
@@ -23,11 +23,10 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
-use crate::transport::frame::{Batch, Frame, Header, Kind};
+use crate::transport::frame::{Batch, Frame, FrameHeader, Kind};
 use crate::transport::socket::{Observer, Socket, TLS_BUFFER_BYTES};
 use crate::transport::{Strangers, congestion, tls, version};
 
-const GREETING_LIMIT: Duration = Duration::from_secs(5);
 const HELLO_BYTES: usize = 4096 + lanternfold_protocol::trust::Charters::MOST_BYTES;
 /// A request up to this long is begun on its connection's own task. A longer one may be work for another thread.
 const SHORT_REQUEST_BYTES: usize = 256;
@@ -70,7 +69,7 @@ pub async fn serve(
                     greet(stream, &acceptor, &access, session.clone()).await
                 });
                 let greeted = tokio::select! {
-                    greeted = timeout(GREETING_LIMIT, greeting) => greeted,
+                    greeted = timeout(STRANGER_LIMIT, greeting) => greeted,
                     () = visitor.hang_up.notified() => return,
                 };
                 drop(visitor);
@@ -86,7 +85,7 @@ pub async fn serve(
     }
     drop(listener);
     stopping.send_replace(true);
-    _ = timeout(DRAIN_LIMIT, stopping.closed()).await;
+    _ = timeout(CLIENT_DEADLINE, stopping.closed()).await;
 }
 
 type Stream = Box<TlsStream<Socket<Arc<Session>>>>;
@@ -173,8 +172,8 @@ impl Session {
     ) -> io::Result<Infallible> {
         let limit = caller.request_limit();
         loop {
-            let header = Header::read(reader, usize::MAX).await?;
-            let Header { kind, call, length } = header;
+            let header = FrameHeader::read(reader, usize::MAX).await?;
+            let FrameHeader { kind, call, length } = header;
             // A newer roster may have raised the limit since the connection began.
             if length > limit && length > caller.request_limit() {
                 return Err(io::ErrorKind::InvalidData.into());

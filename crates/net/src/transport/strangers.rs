@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanternfold_protocol::Allowance;
+use lanternfold_protocol::timing::POLL_PAUSE;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
@@ -18,7 +19,6 @@ const PLACES: usize = 512;
 /// A stranger keeps its place for at least this long, while later ones wait in the system's queue. Otherwise a crowd
 /// that comes back after a restart can displace each of its members before any has finished.
 const GRACE: Duration = Duration::from_millis(250);
-const PAUSE: Duration = Duration::from_millis(10);
 /// Buffers that are freed and taken again on many threads cost up to twice their size, so a flood must keep few of them.
 const BYTES: usize = 4 << 20;
 /// The displaced may hold this much until they are gone. Beyond it, whoever needs more than [`MODEST_BYTES`] goes too.
@@ -69,7 +69,7 @@ impl Strangers {
     /// The next connection. If every place is taken, it gets the oldest stranger's.
     pub async fn accept(self: &Arc<Self>, listener: &TcpListener) -> (TcpStream, Visitor) {
         while !self.state.lock().has_room() {
-            sleep(PAUSE).await;
+            sleep(POLL_PAUSE).await;
         }
         let stream = loop {
             if let Ok((stream, _)) = listener.accept().await {
@@ -77,7 +77,7 @@ impl Strangers {
             }
             // Out of file descriptors, most likely.
             self.state.lock().displace_the_oldest();
-            sleep(PAUSE).await;
+            sleep(POLL_PAUSE).await;
         };
         let (state, hang_up) = (&mut *self.state.lock(), Arc::<Notify>::default());
         if state.places.len() == PLACES {

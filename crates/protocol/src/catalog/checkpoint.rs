@@ -7,9 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Fork, Manifest, SnapshotId};
 use crate::trust::Digest;
-use crate::trust::encoding::{Malformed, decode, encode};
+use crate::trust::encoding::{FORMAT, Malformed, decode, encode};
 
-const FORMAT: u8 = 2;
 /// journal/catalog.md compares the levels.
 const LEVEL: i32 = 6;
 

@@ -1,7 +1,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Manifest;
-use crate::trust::{Digest, Endorsement, Forged, PublicKey, Roster, Signature, SigningKey, Statement};
+use crate::trust::{Charters, Digest, Endorsement, Forged, PublicKey, Roster, Signature, SigningKey, Statement};
 
 /// A snapshot's number and the hash of its manifest. The default is snapshot 0, which has no manifest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -43,10 +43,13 @@ impl Head {
 
     /// Checks that the root key or one of the roster's librarians signed it, or that the tenant endorses what it says.
     pub fn verify(&self, library: &PublicKey, roster: &Roster) -> Result<(), Forged> {
-        // Until a new root key has endorsed a snapshot, the newest head may be the genesis that the old one signed.
+        // Until a new root key has endorsed a snapshot, the newest head may be the genesis that the old one signed,
+        // or one that was committed under a thief's roster. Readers have no other.
         let is_outgoing = roster.has_a_new_root() && roster.charters.former_root() == Some(self.signer);
+        let is_recent = roster.has_a_new_root() && Charters::era_of(self.roster) + 1 == roster.charters.era();
+        let is_disowned = !is_recent && roster.charters.disown(self.roster);
         let has_standing = self.signer == roster.charters.root(library) || is_outgoing || self.signer_is_listed(roster);
-        if !(has_standing || self.is_endorsed(roster)) || roster.charters.disown(self.roster) {
+        if (!has_standing || is_disowned) && !self.is_endorsed(roster) {
             return Err(Forged);
         }
         self.signer.verify(&Committed(library, self.id, self.roster), &self.signature)
@@ -77,7 +80,11 @@ impl Head {
         roster.librarians.iter().any(|librarian| librarian.key == self.signer)
     }
 
+    /// The tenant's head never names a thief's roster. Servers go on attesting to the one that does until they have swapped it.
     fn is_endorsed(&self, roster: &Roster) -> bool {
-        roster.endorsement.is_some_and(|Endorsement { head, .. }| (head.id, head.roster) == (self.id, self.roster))
+        // Only a thief's roster from before the endorsement: a later one would let a cell that is new pass for informed.
+        let is_superseded = |endorsed: Head| roster.charters.disown(self.roster) && self.roster < endorsed.roster;
+        let says_no_more = |endorsed: Head| endorsed.roster == self.roster || is_superseded(endorsed);
+        roster.endorsement.is_some_and(|Endorsement { head, .. }| head.id == self.id && says_no_more(head))
     }
 }

@@ -6,12 +6,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::{ArchiveChanges, CheckpointId, Details, Fork, Name, SnapshotId, Stripe, TextIndex};
 use crate::trust::Digest;
-use crate::trust::encoding::{Malformed, at_most, decode, encode_after};
+use crate::trust::encoding::{FORMAT, Malformed, at_most, decode, encode_after};
 
 /// 25 million documents at 24 to a stripe.
 pub const MAX_STRIPES: u32 = 1 << 20;
 
-const FORMAT: u8 = 2;
 /// Many times the names of the largest commit. Anyone can make up a manifest for a relay to fetch, and an empty item
 /// takes far more memory than bytes.
 const MOST_ITEMS: usize = 4096;
@@ -32,7 +31,7 @@ pub struct Commit {
     /// The hash of the manifest before it.
     pub parent: Digest,
     /// Which librarian's try at this number it is.
-    pub attempt: Attempt,
+    pub attempt: CommitAttempt,
     /// The version of the roster whose cells the librarian waited for. It never goes down.
     pub roster: u64,
     /// Where a newcomer starts.
@@ -66,7 +65,7 @@ pub struct Commit {
 
 /// One try at a commit. By making the next, a librarian gives up this one for good.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Attempt {
+pub struct CommitAttempt {
     /// Drawn at random by a librarian each time it starts.
     pub author: u64,
     /// Rises with each commit that this author stages.
@@ -87,6 +86,19 @@ pub struct Entry {
 /// Drawn at random by a writer, and the same in every retry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct WriteId(pub [u8; 16]);
+
+impl WriteId {
+    /// One that no other write has.
+    pub fn random() -> Self {
+        Self(rand::random())
+    }
+
+    /// The id of one write of several. Knowing some of them tells nobody the others.
+    pub fn derive(&self, number: u64) -> Self {
+        let digest = Digest::of_parts([&self.0[..], &number.to_le_bytes()]);
+        Self(*digest.0.first_chunk().expect("an id is shorter than a digest"))
+    }
+}
 
 /// What became of a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -27,7 +27,7 @@ pub use details::{Date, Details, DetailsError, Fields, Heading};
 pub use head::{Head, SnapshotId};
 pub use index::{Found, Index};
 pub use listing::{Listed, Listing};
-pub use manifest::{Attempt, Commit, Entry, MAX_STRIPES, Manifest, Receipt, WriteId};
+pub use manifest::{Commit, CommitAttempt, Entry, MAX_STRIPES, Manifest, Receipt, WriteId};
 pub use name::{Name, NameError, NameKey};
 pub use packing::{Change, Limits, MAX_EXPANSION, MAX_PARTS, Packed, Unfit, UnpackError, Upload, unpack};
 pub use piece::{Label, Piece, Stripe};

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use lanternfold_scheme::Scheme;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::Attempt;
+use crate::catalog::CommitAttempt;
 use crate::trust::Digest;
 use crate::trust::encoding::encode;
 
@@ -25,7 +25,7 @@ pub struct Stripe {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
     /// With the stripe's number, makes every version's root its own, even when the same documents come back.
-    attempt: Attempt,
+    attempt: CommitAttempt,
     stripe: u32,
     slice: u32,
     pieces: Arc<[Digest]>,
@@ -57,7 +57,7 @@ impl Piece {
     /// [laid out](crate::catalog::Seated::lay_out).
     pub fn encode(
         scheme: &Scheme,
-        attempt: Attempt,
+        attempt: CommitAttempt,
         number: u32,
         slice: usize,
         width: u32,

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use lanternfold_scheme::Scheme;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Attempt, Coded, Details, Name, Piece};
+use crate::catalog::{Coded, CommitAttempt, Details, Name, Piece};
 use crate::trust::PublicKey;
 use crate::trust::encoding::{Malformed, decode, encode};
 
@@ -84,7 +84,7 @@ pub struct Version {
 
 impl Coded {
     /// Codes the volume that is the `nth` of its commit. Returns its pieces too, by slice and then share.
-    pub fn encode(scheme: &Scheme, attempt: Attempt, nth: u32, items: &[Item]) -> (Self, Vec<Vec<Piece>>) {
+    pub fn encode(scheme: &Scheme, attempt: CommitAttempt, nth: u32, items: &[Item]) -> (Self, Vec<Vec<Piece>>) {
         let mut plain = encode(&items);
         let bytes = plain.len() as u32;
         let width = (plain.len().div_ceil(scheme.seats * scheme.capacity(1))).next_multiple_of(64) as u32;

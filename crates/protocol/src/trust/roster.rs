@@ -12,7 +12,7 @@ use crate::trust::encoding::{FORMAT, OtherFormat, decode_start};
 use crate::trust::{Charters, Credential, Digest, Forged, PublicKey, Role, Signed, Statement, Web};
 
 /// A library's settings and nodes. A higher version replaces a lower one everywhere, without a restart.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Roster {
     /// They lead to the root key that signs it. They come first, to be read before that signature is checked.
     pub charters: Charters,
@@ -122,7 +122,7 @@ pub enum RosterError {
 
 impl Statement for Roster {
     /// Ends in the [`FORMAT`].
-    const PURPOSE: &'static str = "lanternfold roster 2";
+    const PURPOSE: &'static str = "lanternfold roster 3";
 
     fn signer(library: &PublicKey, encoded: &[u8]) -> Result<PublicKey, Forged> {
         decode_start::<Charters>(encoded).map_err(|_| Forged)?.verify(library)

@@ -3,7 +3,6 @@
 use std::iter::repeat_n;
 use std::slice;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
@@ -11,6 +10,7 @@ use futures::stream::FuturesUnordered;
 use lanternfold_net::gather::Gathered;
 use lanternfold_protocol::messages::{Ask, Sum};
 use lanternfold_protocol::queries::{Aimed, Span};
+use lanternfold_protocol::timing::{CHORE_PAUSE, CLIENT_DEADLINE, USUAL_CALL};
 use lanternfold_protocol::trust::{Mask, PublicKey};
 use lanternfold_protocol::{Members, Peer, offload};
 use lanternfold_scheme::{Fingerprint, Fingerprinter, Fingerprints};
@@ -18,14 +18,6 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Keys, Probe, seal_all};
 use crate::Relay;
-
-/// An examination does without the servers that take longer than this. It is the wait of a full queue, and a little.
-const ROUND_LIMIT: Duration = Duration::from_secs(4);
-/// Once enough have answered for a verdict, the others get this much longer, in case more than a few are damaged.
-const STRAGGLER_LIMIT: Duration = Duration::from_millis(200);
-/// After an examination that showed nothing, the next one waits this long.
-const REST: Duration = Duration::from_secs(2);
-const REVIEW_PAUSE: Duration = Duration::from_secs(1);
 
 /// Which sums of a probe are in question, and the weights that they are fingerprinted with.
 #[derive(Clone)]
@@ -55,7 +47,7 @@ impl Relay {
             Some(wrong) => wrong.iter().for_each(|share| self.convict(&case.probe.members, senders[share])),
             None => {
                 tracing::error!(case.slice, "some servers answer wrongly, and too few answer rightly to tell which");
-                sleep(REST).await;
+                sleep(CHORE_PAUSE).await;
             }
         }
     }
@@ -64,7 +56,7 @@ impl Relay {
     /// keeps out only the damaged. It is never sent an ordinary probe, which it could point out to its friends.
     pub(super) async fn review_exclusions(&self) {
         loop {
-            sleep(REVIEW_PAUSE).await;
+            sleep(CHORE_PAUSE).await;
             let due = self.probes.exclusions.lock().take_due();
             for key in due {
                 let members = self.membership.members();
@@ -140,11 +132,11 @@ impl Case {
             Some((share, self.fingerprint(&masks[share], sum)))
         };
         let mut calls: FuturesUnordered<_> = servers.into_iter().map(call).collect();
-        let (mut answers, mut deadline) = (Vec::new(), Instant::now() + ROUND_LIMIT);
+        let (mut answers, mut deadline) = (Vec::new(), Instant::now() + CLIENT_DEADLINE);
         while let Ok(Some(answer)) = timeout_at(deadline, calls.next()).await {
             answers.extend(answer);
             if answers.len() >= scheme.seats + 2 * scheme.colluders {
-                deadline = deadline.min(Instant::now() + STRAGGLER_LIMIT);
+                deadline = deadline.min(Instant::now() + USUAL_CALL);
             }
         }
         answers

@@ -18,7 +18,6 @@ mod pace;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
@@ -28,7 +27,7 @@ use lanternfold_net::queue::Claim;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Ask, GetStatus, PinRound};
 use lanternfold_protocol::queries::{Aimed, Span, digest_of_aim, seal};
-use lanternfold_protocol::timing::READER_DEADLINE;
+use lanternfold_protocol::timing::{CLIENT_DEADLINE, QUICK_CALL, WATCH_PAUSE};
 use lanternfold_protocol::trust::{Mask, PublicKey, SealingKey};
 use lanternfold_protocol::{Account, AccountId, Members, Peer, Refusal, offload};
 use lanternfold_scheme::Query;
@@ -36,16 +35,11 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::exclusions::Exclusions;
-use self::pace::{Pace, Timing};
+use self::pace::{ProbeRate, Timing};
 use crate::{Relay, claim};
 
-/// The longest that a reader is held up for the making of a twin, which may have to fetch a manifest.
-const TWIN_LIMIT: Duration = Duration::from_millis(25);
-/// How often the other relays that use our cells are asked whom they have caught.
-const HINT_PAUSE: Duration = Duration::from_secs(1);
-
 pub(crate) struct Probes {
-    pub pace: Mutex<Pace>,
+    pub pace: Mutex<ProbeRate>,
     exclusions: Mutex<Exclusions>,
     /// What the last retrieval that was answered was sealed to.
     readers_keys: Mutex<Option<Keys>>,
@@ -69,7 +63,7 @@ struct Probe {
 impl Probes {
     pub fn new(seed: [u8; 32]) -> Self {
         Self {
-            pace: Mutex::new(Pace::new(seed)),
+            pace: Mutex::new(ProbeRate::new(seed)),
             exclusions: Mutex::default(),
             readers_keys: Mutex::default(),
             is_readers_turn: AtomicBool::default(),
@@ -106,7 +100,8 @@ impl Relay {
         let (timing, twin_goes_first) = self.probes.pace.lock().note_reader(&head, span);
         let twin = match twin_goes_first.filter(|_| !self.is_personal) {
             Some(_) => {
-                timeout(TWIN_LIMIT, self.prepare_probe(head, span, keys.clone())).await.ok().and_then(Result::ok)
+                // The reader is held up meanwhile.
+                timeout(QUICK_CALL, self.prepare_probe(head, span, keys.clone())).await.ok().and_then(Result::ok)
             }
             None => None,
         };
@@ -174,7 +169,7 @@ impl Relay {
     async fn send_visit(&self, visit: &[Timing], probes: Vec<Probe>, from: Instant) {
         let send = async |(probe, timing): (Probe, &Timing)| {
             sleep_until(from + timing.delay).await;
-            self.send_probe(probe, claim(AccountId::default(), READER_DEADLINE)).await
+            self.send_probe(probe, claim(AccountId::default(), CLIENT_DEADLINE)).await
         };
         join_all(probes.into_iter().zip(visit).map(send).collect::<Vec<_>>()).await;
     }
@@ -202,13 +197,13 @@ impl Relay {
                 !caught.contains(key) && cells.iter().flat_map(|&cell| &members.cells[cell]).any(|s| s.node.key == *key)
             };
             let listen = async |relay: &Arc<Peer>| {
-                let Ok(Ok(status)) = timeout(HINT_PAUSE, relay.call(GetStatus)).await else { return };
+                let Ok(Ok(status)) = timeout(WATCH_PAUSE, relay.call(GetStatus)).await else { return };
                 if status.liars.iter().take(members.servers().count()).any(is_news) {
                     self.probes.pace.lock().hint(relay.node.key);
                 }
             };
             let calls: Vec<_> = self.neighbours(&members).into_iter().map(listen).collect();
-            tokio::join!(biased; join_all(calls), sleep(HINT_PAUSE));
+            tokio::join!(biased; join_all(calls), sleep(WATCH_PAUSE));
         }
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::queries::Span;
+use lanternfold_protocol::timing::{LONG_CATCH_UP, WATCH_PAUSE};
 use lanternfold_protocol::trust::{PublicKey, Roster};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -16,9 +17,10 @@ use tokio::time::Instant;
 /// Probes a second for each cell, up to half of them twins. A server that lies to a tenth of them is missed for
 /// 30 s about once in 3 million times. If it lies to a tenth of one kind alone, that is once in 2,000 at worst.
 const BUDGET: f64 = 5.0;
-/// The same for a relay that has had no reader for [`READERS_GONE`]. It is enough to show operators a damaged server.
+/// Those 30 s. A relay keeps its budget for so long after its last reader, and one relay's hints count for so long at a stretch.
+const TIME_TO_CATCH: Duration = Duration::from_secs(30);
+/// The budget of a relay without readers. It is enough to show operators a damaged server.
 const IDLE_BUDGET: f64 = 0.5;
-const READERS_GONE: Duration = Duration::from_secs(30);
 /// However few readers a relay has, it takes this part of an equal share.
 const LEAST_SHARE: f64 = 0.25;
 /// Rates are averages over about this long.
@@ -26,20 +28,15 @@ const MEMORY: Duration = Duration::from_secs(5);
 /// The rate of lone probes is worked out afresh at least this often.
 const RETHINK: Duration = Duration::from_millis(250);
 
-/// A hint gives this relay the whole budget until the next one is due, and a little longer.
-const HINT_LASTS: Duration = Duration::from_secs(2);
-/// One relay's hints count for this long at a stretch, and for a tenth of the time in the long run.
-const HINT_ALLOWANCE: Duration = Duration::from_secs(30);
+/// In the long run one relay's hints count for one part in so many of the time.
 const HINT_RECOVERY: u32 = 10;
 
 /// How many readers' visits, and how many pinned heads, are remembered.
 const REMEMBERED: usize = 64;
 /// Of the retrievals that followed one pin, this many are remembered. It is the slots of the longest document.
 const LONGEST_VISIT: usize = 16;
-/// A reader that took longer than this after its pin would have pinned again.
-const LONGEST_DELAY: Duration = Duration::from_secs(2);
 
-pub struct Pace {
+pub struct ProbeRate {
     rng: StdRng,
     /// The replicas of a slice that this relay uses, and its share of their budgets.
     cells: f64,
@@ -78,7 +75,7 @@ pub struct Timing {
 #[derive(Default)]
 struct Count(Option<(f64, Instant)>);
 
-impl Pace {
+impl ProbeRate {
     pub fn new(seed: [u8; 32]) -> Self {
         let (readers, last_reader, sent, ours, everyones, counters) = Default::default();
         let (hinted_until, hinters, heads, last_pin, visits) = Default::default();
@@ -119,7 +116,7 @@ impl Pace {
         let timing = Timing {
             pin: self.last_pin.map(|(at, _)| at),
             is_beside_pin: self.last_pin.is_some_and(|(_, began)| began),
-            delay: self.last_pin.map_or(Duration::ZERO, |(at, _)| at.elapsed().min(LONGEST_DELAY)),
+            delay: self.last_pin.map_or(Duration::ZERO, |(at, _)| at.elapsed().min(LONG_CATCH_UP)),
             snapshots_behind: self.heads.back().map_or(0, |newest| newest.number().saturating_sub(head.number())),
             span,
         };
@@ -186,11 +183,12 @@ impl Pace {
     /// Another relay says that it has caught a server that this one still uses.
     pub fn hint(&mut self, from: PublicKey) {
         let now = Instant::now();
-        let until = now + HINT_LASTS;
+        // Until the next hint is due, and a little longer.
+        let until = now + 2 * WATCH_PAUSE;
         let gained = until - self.hinted_until.map_or(now, |earlier| earlier.max(now));
         let whole_at = self.hinters.entry(from).or_insert(now);
         let whole_after = now.max(*whole_at) + gained * HINT_RECOVERY;
-        if whole_after <= now + HINT_ALLOWANCE * HINT_RECOVERY {
+        if whole_after <= now + TIME_TO_CATCH * HINT_RECOVERY {
             (*whole_at, self.hinted_until) = (whole_after, Some(until));
         }
     }
@@ -201,7 +199,7 @@ impl Pace {
     }
 
     fn probes_per_second(&self) -> f64 {
-        let has_readers = self.last_reader.is_some_and(|at| at.elapsed() < READERS_GONE);
+        let has_readers = self.last_reader.is_some_and(|at| at.elapsed() < TIME_TO_CATCH);
         let is_hinted = self.hinted_until.is_some_and(|until| Instant::now() < until);
         let budget = if has_readers { BUDGET } else { IDLE_BUDGET };
         budget * self.cells * if is_hinted { 1.0 } else { self.share }
@@ -238,7 +236,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn lone_probes_come_as_many_as_late_and_as_far_behind_as_a_reader_did() {
-        let (key, mut pace) = (SigningKey::generate(), Pace::new([0; 32]));
+        let (key, mut pace) = (SigningKey::generate(), ProbeRate::new([0; 32]));
         let head = |number| Head::sign(&key.public(), &Manifest::new(Commit { number, ..Commit::default() }), &key);
         pace.note_pin(head(7));
         pace.note_pin(head(8));

@@ -6,13 +6,14 @@
 //!                 to siblings
 //! ```
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lanternfold_protocol::messages::{GetOpeningKeys, OpeningKeys, WrappedKey};
-use lanternfold_protocol::trust::{Issue, OpeningKey, Roster, SealingKey};
+use lanternfold_protocol::timing::CHORE_PAUSE;
+use lanternfold_protocol::trust::{Issue, OpeningKey, PublicKey, Roster, SealingKey};
 
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// A key takes a pause for each level of the tree of siblings, and this many levels have room for 255 cells.
 const PAUSES_IN_A_LEAD: u32 = 8;
 
@@ -22,6 +23,10 @@ pub struct Ring {
     keys: Vec<Key>,
     offered: Option<Issue>,
     stands_back: bool,
+    /// The version of the last roster that was noted, and this share's servers in it.
+    siblings: (u64, BTreeSet<PublicKey>),
+    /// Keys made under an earlier roster than this are older than some sibling, and are handed to nobody.
+    joined: u64,
 }
 
 struct Key {
@@ -32,13 +37,25 @@ struct Key {
 }
 
 impl Ring {
-    pub fn new(period: Duration) -> Self {
-        Self { period, series: rand::random(), keys: Vec::new(), offered: None, stands_back: false }
+    pub fn new(period: Duration, roster: &Roster, share: usize) -> Self {
+        let (series, siblings) = (rand::random(), (roster.version, siblings(roster, share)));
+        Self { period, series, keys: Vec::new(), offered: None, stands_back: false, siblings, joined: 0 }
+    }
+
+    /// A thief of the root key can list servers of its own, and could open past queries with the keys that we hold. So
+    /// a new sibling calls for a new key. The roster's own word on when it joined would be the thief's.
+    pub fn note_roster(&mut self, roster: &Roster, share: usize) {
+        if roster.version > self.siblings.0 {
+            let (version, before) = std::mem::replace(&mut self.siblings, (roster.version, siblings(roster, share)));
+            if !self.siblings.1.is_subset(&before) {
+                self.joined = version + 1;
+            }
+        }
     }
 
     /// The longest that may pass between two turns of ageing and following.
     pub fn pause(&self) -> Duration {
-        LONGEST_PAUSE.min(self.period / (4 * PAUSES_IN_A_LEAD))
+        CHORE_PAUSE.min(self.period / (4 * PAUSES_IN_A_LEAD))
     }
 
     pub fn offered(&self) -> Option<Issue> {
@@ -116,7 +133,8 @@ impl Ring {
     /// A sibling with an earlier roster would still let in a server that has been replaced, so it gets no later key.
     pub fn hand_over(&self, GetOpeningKeys { held, wrap_to, roster }: &GetOpeningKeys) -> Option<OpeningKeys> {
         let offered = self.offered.filter(|_| self.can_be_followed())?.key;
-        let wanted = self.keys.iter().filter(|key| !held.contains(&key.issue.key) && key.issue.roster <= *roster);
+        let is_allowed = |key: &&Key| (self.joined..=*roster).contains(&key.issue.roster);
+        let wanted = self.keys.iter().filter(is_allowed).filter(|key| !held.contains(&key.issue.key));
         let wrap = |Key { issue, secret, age }: &Key| WrappedKey {
             issue: *issue,
             age_ms: age.as_millis() as u64 + 1,
@@ -126,7 +144,8 @@ impl Ring {
     }
 
     fn newest_valid(&self, roster: &Roster, share: usize) -> Option<&Key> {
-        self.keys.iter().filter(|key| key.issue.is_valid(roster, share)).min_by_key(|key| key.age)
+        let is_valid = |key: &&Key| key.issue.is_valid(roster, share) && key.issue.roster >= self.joined;
+        self.keys.iter().filter(is_valid).min_by_key(|key| key.age)
     }
 
     fn may_offer(&self, key: &Key, roster: &Roster, share: usize) -> bool {
@@ -148,4 +167,8 @@ impl Ring {
         self.keys.drain(..self.keys.len().saturating_sub(OpeningKeys::MOST));
         self.offered = self.offered.filter(|issue| self.find(&issue.key).is_some());
     }
+}
+
+fn siblings(roster: &Roster, share: usize) -> BTreeSet<PublicKey> {
+    roster.cells.iter().map(|cell| cell.servers[share].key).collect()
 }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::scan::{Scannable, Scanner, Totals, View};
+use crate::scan::{Totals, View};
 
-/// Answers queries over views of a shard. The processor's is [`Scanner`], whose methods say more.
+/// Answers queries over views of a shard. The processor's is [`super::Scanner`], whose methods say more.
 #[async_trait::async_trait]
 pub trait Scan<P>: Send + Sync {
     /// Each lane's sum over `view`, end to end, written over `buffer`. Dropping the future cancels the query.
@@ -17,9 +17,6 @@ pub trait Scan<P>: Send + Sync {
     /// How long a query that came now would take.
     fn expected_turn(&self) -> Duration;
 
-    /// The most queries that it should be given at once.
-    fn largest_batch(&self) -> usize;
-
     /// The threads that the processor may give to a second scan, of the few stripes that hold blocks.
     fn processor_threads(&self) -> usize {
         0
@@ -27,27 +24,4 @@ pub trait Scan<P>: Send + Sync {
 
     /// The work done so far.
     fn totals(&self) -> Totals;
-}
-
-#[async_trait::async_trait]
-impl<P: Scannable> Scan<P> for Scanner<P> {
-    async fn answer_into(&self, view: Arc<View<P>>, coefficients: Vec<Vec<u8>>, buffer: Vec<u8>) -> Vec<u8> {
-        Scanner::answer_into(self, view, coefficients, buffer).await
-    }
-
-    fn expected_turn(&self) -> Duration {
-        Scanner::expected_turn(self)
-    }
-
-    fn largest_batch(&self) -> usize {
-        Scanner::largest_batch(self)
-    }
-
-    fn processor_threads(&self) -> usize {
-        self.threads
-    }
-
-    fn totals(&self) -> Totals {
-        Scanner::totals(self)
-    }
 }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use lanternfold::deploy::scan::ScanWith;
+use lanternfold_node::scan::ScanWith;
 
 use crate::stage::Stage;
 

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use lanternfold_field::multiply_add;
-use lanternfold_protocol::catalog::{Attempt, Piece, Stripe};
+use lanternfold_protocol::catalog::{CommitAttempt, Piece, Stripe};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_scheme::Scheme;
@@ -45,7 +45,8 @@ impl Summariser {
 
         // Only coding a whole stripe makes a label, which for a full library would take minutes.
         let digests = vec![Digest::of_piece(&data); self.scheme.servers];
-        let label = decode(&encode(&(Attempt::default(), number as u32, 0u32, digests))).expect("a label's fields");
+        let label =
+            decode(&encode(&(CommitAttempt::default(), number as u32, 0u32, digests))).expect("a label's fields");
         let piece = Piece { label, data: data.into() };
         let stripe = Stripe { width: width as u32, digest: Digest::default(), roots: Arc::new([piece.label.root()]) };
         (stripe, piece, summaries)

@@ -8,17 +8,17 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use lanternfold::deploy::settings::{NodeKeys, NodeSettings, write, write_toml};
-use lanternfold::deploy::test_library::enlist;
 use lanternfold_disk::{Disk, Folder};
 use lanternfold_net::transport::{Dialer, bind, serve};
-use lanternfold_protocol::catalog::{Attempt, Catalog, Commit, Head, Manifest};
+use lanternfold_node::settings::{NodeKeys, NodeSettings, write, write_toml};
+use lanternfold_protocol::catalog::{Catalog, Commit, CommitAttempt, Head, Manifest};
 use lanternfold_protocol::messages::{Call, GetStatus, Publish, Request, Stage as StageCommit, State, Status};
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Role, SealingKey, Signed, SigningKey};
 use lanternfold_protocol::{AccessControl, Account, Members, Membership, Refusal, Service};
 use lanternfold_scheme::Scheme;
 use lanternfold_server::store::{File, head_file, piece_file};
+use lanternfold_testbed::enlist;
 use rayon::prelude::*;
 use tempfile::TempDir;
 use tokio::net::TcpListener;
@@ -135,7 +135,7 @@ impl Stage {
         let manifest = Manifest::new(Commit {
             number: parent.manifest.number + 1,
             parent: parent.head.id.manifest,
-            attempt: Attempt { author: 1, count: parent.manifest.number },
+            attempt: CommitAttempt { author: 1, count: parent.manifest.number },
             stripes: vec![(number as u32, Some(stripe))],
             ..Commit::clone(&parent.manifest)
         });

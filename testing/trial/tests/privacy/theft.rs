@@ -26,7 +26,9 @@ fn five_robbed_servers_name_recorded_retrievals_at_once_and_open_nothing_two_hou
     let names = [&stage.names.first, &stage.names.busy, &stage.names.last].map(Clone::clone);
     let visit = bench.visit(&names, Arc::new(|_, request, _| Move::pass(request))).unwrap();
     let recorded = Instant::now();
-    let rob = || ROBBED.map(|share| (stage.rob_folder(share).unwrap(), stage.rob_memory(share).unwrap()));
+    // All at once: a key may be erased half an hour after it was last offered.
+    let rob_one = |&share: &usize| (stage.rob_folder(share).unwrap(), stage.rob_memory(share).unwrap());
+    let rob = || ROBBED.par_iter().map(rob_one).collect::<Vec<_>>();
     let early = rob();
     std::thread::sleep((2 * HOUR).saturating_sub(recorded.elapsed()));
     let late = rob();

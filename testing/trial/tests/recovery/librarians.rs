@@ -1,16 +1,19 @@
 //! A librarian that dies or freezes in the middle of a commit.
 
-use lanternfold::deploy::local::Process;
-use lanternfold::deploy::node::membership;
-use lanternfold::deploy::settings::NodeSettings;
 use lanternfold_history::FaultKind;
+use lanternfold_librarian::register::from_text;
+use lanternfold_node::membership;
+use lanternfold_node::settings::NodeSettings;
 use lanternfold_planted::stops;
 use lanternfold_protocol::Refusal;
+use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{GetStatus, Publish};
 use lanternfold_protocol::trust::Role;
+use lanternfold_testbed::local::Process;
 use lanternfold_trial::cpu::is_still;
 
 use super::*;
+use crate::scene::Visitor;
 
 const FIRST: Node = Node::Librarian(0);
 
@@ -26,16 +29,40 @@ pub async fn until_frozen(scene: &mut Scene) {
     assert!(scene.process(FIRST).is_running());
 }
 
+/// Has a new writer put the name `stop`, and strikes the first librarian there. Also returns whether the name existed.
+async fn put_and_strike_at(scene: &mut Scene, stop: &'static str, fault: FaultKind) -> (Visitor, bool) {
+    let (pid, log) = (scene.process(FIRST).pid, scene.process(FIRST).log.clone());
+    let times_given_way = || fs::read_to_string(&log).unwrap().matches(stops::GAVE_WAY).count();
+    for _ in 0..5 {
+        let (writer, before) = (scene.visitor().await, times_given_way());
+        assert!(!is_still(pid), "something other than the put reached {stop}");
+        let existed = {
+            let mut put = std::pin::pin!(writer.puts(stop));
+            tokio::select! {
+                biased;
+                () = until_frozen(scene) => Some(tokio::join!(put, scene.strike(fault, &[FIRST])).0),
+                existed = &mut put => {
+                    assert!(!existed, "the write at {stop} was applied a second time");
+                    assert!(times_given_way() > before, "the write was acknowledged without passing {stop}");
+                    None
+                }
+            }
+        };
+        match existed {
+            Some(existed) => return (writer, existed),
+            // The first librarian kept losing to the second, and sent the writer there. No fault has been tried yet.
+            None => _ = writer.does(Verb::Delete, stop).await,
+        }
+    }
+    panic!("the first librarian never reached {stop}");
+}
+
 async fn at_each_step_of_a_commit(fault: FaultKind, undo: FaultKind) {
     let etcd = Etcd::start().await;
     let adjust = |plan: &mut Plan| (plan.librarians, plan.etcd) = (2, Some(etcd.settings.clone()));
     let mut scene = Scene::start_with(adjust, plant_stops).await;
     for stop in stops::ALL {
-        let writer = scene.visitor().await;
-        let (existed, ()) = tokio::join!(writer.puts(stop), async {
-            until_frozen(&mut scene).await;
-            scene.strike(fault, &[FIRST]).await;
-        });
+        let (writer, existed) = put_and_strike_at(&mut scene, stop, fault).await;
         assert!(!existed, "the retry at {stop} was applied a second time");
         // If the first librarian wakes and finishes what it was doing, the read below finds the older document.
         assert!(writer.puts(stop).await);
@@ -106,14 +133,20 @@ async fn a_librarian_that_wakes_to_a_restored_register_acknowledges_nothing_that
     });
     scene.go_on_for(3).await;
     scene.strike(Kill, &[second]).await;
-    fs::write(&register, old).unwrap();
+    fs::write(&register, &old).unwrap();
 
     scene.strike(Resume, &[FIRST]).await;
     scene.until_in_state(&[FIRST], "blocked").await;
-    // Its writer has left, but one that waited would be acknowledged if the servers took this head.
     let settings = NodeSettings::load(&scene.process(FIRST).settings).unwrap();
-    let members = membership(&settings, &settings.load_keys().unwrap()).unwrap().members();
-    let stray = members.librarians[0].call(GetStatus).await.unwrap().head.unwrap();
+    let keys = settings.load_keys().unwrap();
+    let members = membership(&settings, &keys).unwrap().members();
+    let [before, won] = [old, fs::read(&register).unwrap()].map(|bytes| from_text(&bytes).unwrap().unwrap());
+    assert_eq!(won.number, before.number + 1, "the late swap was meant to win");
+    let signed = members.librarians[0].call(GetStatus).await.unwrap().head.unwrap();
+    assert_ne!(signed.id, won, "it signed a second head for one number");
+
+    // Nor would the servers take that head, and so let a writer that had waited be acknowledged.
+    let stray = Head::sign_for(&members.library, won, signed.roster, &keys.signing);
     for server in members.servers() {
         assert!(matches!(server.call(Publish { head: stray, is_settled: true }).await, Err(Refusal::Unavailable(_))));
     }

@@ -14,8 +14,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use lanternfold::deploy::local::Plan;
 use lanternfold_history::{FaultKind::*, History, Node, Operation, Outcome};
+use lanternfold_testbed::local::Plan;
 use lanternfold_trial::trace::Verb;
 use tokio::time::{Instant, sleep};
 

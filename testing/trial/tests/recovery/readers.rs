@@ -88,7 +88,7 @@ async fn a_direct_reader_corrects_three_liars_and_names_them() {
 #[ignore = "needs the planted build"]
 async fn under_load_a_relay_leaves_out_four_liars_with_four_others_down() {
     const LIARS: [usize; 4] = [2, 11, 19, 33];
-    let plant = |process: &mut lanternfold::deploy::local::Process| {
+    let plant = |process: &mut lanternfold_testbed::local::Process| {
         if process.role == lanternfold_protocol::trust::Role::Server && LIARS.contains(&process.index) {
             process.environment.push(("LANTERNFOLD_PLANT".into(), lanternfold_planted::LYING_SERVER.into()));
         }

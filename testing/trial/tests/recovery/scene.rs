@@ -4,10 +4,10 @@ use std::ffi::OsStr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
-use lanternfold::deploy::local::{Library, Process};
 use lanternfold_client::{Client, LibraryStatus, Options, Profile};
 use lanternfold_history::{Costs, Fault, FaultKind, Given, Header};
 use lanternfold_scheme::Settings;
+use lanternfold_testbed::local::{Library, Process};
 use lanternfold_trial::clock::Clock;
 use lanternfold_trial::cpu::Meter;
 use lanternfold_trial::faults::{Saboteur, role_and_index};
@@ -67,7 +67,7 @@ impl Scene {
     /// The load is light enough for two busy cores. With so few names and clients, reads keep meeting writes.
     pub async fn start_with(adjust: impl FnOnce(&mut Plan), prepare: impl Fn(&mut Process)) -> Self {
         let turn = TURN.lock().await;
-        lanternfold::deploy::node::allow_many_connections();
+        lanternfold_node::allow_many_connections();
         let folder = tempfile::tempdir().unwrap();
         let scheme = Settings { slot_bytes: 8192, ..Settings::default() }.try_into().unwrap();
         let mut plan = Plan { scheme, ..Plan::new(folder.path().join("library"), 100) };

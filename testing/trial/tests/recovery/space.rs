@@ -16,7 +16,7 @@ use lanternfold_server::store::File;
 use super::*;
 
 async fn catalog(scene: &Scene) -> Catalog {
-    scene.operator.fetch_catalog().await.unwrap()
+    scene.operator.admin().catalog(None).await.unwrap()
 }
 
 fn roots(catalog: &Catalog) -> BTreeSet<Digest> {
@@ -59,7 +59,7 @@ async fn a_deleted_documents_bytes_leave_every_server_even_one_that_was_away() {
 
     scene.strike(Kill, &servers(0..3)).await;
     let before = catalog(&scene).await;
-    let (stripe, _) = writer.scheme().stripe_and_seat(before.get(&name).unwrap().slot);
+    let (stripe, _) = writer.members().roster.scheme.stripe_and_seat(before.get(&name).unwrap().slot);
     let root = before.stripes()[stripe].as_ref().unwrap().roots[0];
     assert!(!is_in_no_memory(&scene, root).await);
     writer.delete(name).await.unwrap();

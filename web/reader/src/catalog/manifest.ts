@@ -1,6 +1,6 @@
 /** One commit's changes, and the pieces of a checkpoint. Each is decoded only once it is known to have the right hash. */
 
-import { BLOB_BYTES, MOST_STRIPES } from "../limits.ts";
+import { BLOB_BYTES, FORMAT, MOST_STRIPES } from "../limits.ts";
 import { type Bytes, check, discard, equal, readU32, sha256 } from "../protocol/bytes.ts";
 import { digest, type SnapshotId } from "../protocol/messages.ts";
 import {
@@ -18,7 +18,6 @@ import {
 } from "../protocol/postcard.ts";
 import { decompress } from "../protocol/zstd.ts";
 
-const FORMAT = 2;
 const BLOBS_AT_ONCE = 6;
 /** The most that Zstandard makes of a blob that does not compress. */
 export const MOST_COMPRESSED_BYTES = BLOB_BYTES + BLOB_BYTES / 256;

@@ -1,8 +1,8 @@
-/** Runs the attempts that a `Plan` calls for, side by side, until one succeeds or the deadline passes. */
+/** Runs the attempts that plan.ts calls for, side by side, until one succeeds or the deadline passes. */
 
 import {
-  AFRESH_LIMIT_MS,
-  AGE_OF_A_STATUS_MS,
+  ATTEMPT_LATE_MS,
+  CONNECT_LIMIT_MS,
   LONGEST_DOWNLOAD_MS,
   LONGEST_OVERRUN_MS,
   OUTAGE_CHECK_LIMIT_MS,
@@ -12,13 +12,12 @@ import { GetStatus } from "../protocol/messages.ts";
 import { errorOf, type Reason, reasonOf } from "../protocol/refusal.ts";
 import type { Front } from "./front.ts";
 import type { Membership } from "./membership.ts";
-import { Plan, Progress } from "./plan.ts";
+import { Attempts, Progress } from "./plan.ts";
 import type { Relays } from "./relays.ts";
 import { now, scoped, sleep, unlessRefused, within } from "./waiting.ts";
 
-const SLOWEST_BYTES_PER_MS = 8;
-/** A long retrieval may pass the deadline while its slots keep coming at most this far apart, but not the second limit. */
-export const BETWEEN_SLOTS_MS = 1500;
+/** A slower download counts as stalled. */
+const SLOWEST_BYTES_PER_MS = 16;
 /** How often the plan is consulted while a pin is out, and otherwise. */
 const [PIN_TICK_MS, TICK_MS] = [10, 50];
 const USUAL_AIMING_MS = 500;
@@ -53,9 +52,9 @@ export class Attempt extends Progress {
    * relay how long the device took over a reply, even if that was during a quiet.
    */
   readonly timeLeftMs: number;
-  readonly #plan: Plan;
+  readonly #plan: Attempts;
 
-  constructor(relay: Front, plan: Plan, deadline: number, signal: AbortSignal) {
+  constructor(relay: Front, plan: Attempts, deadline: number, signal: AbortSignal) {
     super(relay);
     this.isFirst = plan.attempts.length === 0;
     this.#plan = plan;
@@ -67,7 +66,7 @@ export class Attempt extends Progress {
   /** The first attempt to pin carries the operation, and the others stand back unless it is late. */
   notePinned() {
     this.#plan.knowsRoster = true;
-    if (this.stage === "pinning" && this.#plan.hasALeader) throw new Overtaken();
+    if (this.phase === "pinning" && this.#plan.hasALeader) throw new Overtaken();
     this.reach("working");
   }
 }
@@ -87,11 +86,11 @@ export async function withFailover<T>(context: Context, turn: number, steps: Ste
 
 function untilOneSucceeds<T>(context: Context, turn: number, steps: Steps<T>): Promise<T> {
   const { relays, membership, deadlineMs } = context;
-  const [plan, receivedBefore] = [new Plan(relays, turn), membership.traffic.received];
+  const [plan, receivedBefore] = [new Attempts(relays, turn), membership.traffic.received];
   let began = now();
   const attempts = plan.attempts as Attempt[];
   const running = new Map<Attempt, Promise<{ value: T } | undefined>>();
-  const isAny = (stage: string) => attempts.some((attempt) => attempt.stage === stage);
+  const isAny = (phase: string) => attempts.some((attempt) => attempt.phase === phase);
   let downloading = 0;
 
   /** So much of the time that has passed counts against neither the deadline nor a relay. */
@@ -112,7 +111,7 @@ function untilOneSucceeds<T>(context: Context, turn: number, steps: Steps<T>): P
     const earned = (membership.traffic.received - receivedBefore) / SLOWEST_BYTES_PER_MS - deadlineMs;
     const due = began + deadlineMs + Math.max(0, Math.min(downloading, earned, LONGEST_DOWNLOAD_MS));
     const progressed = Math.max(...attempts.map(({ progressedAt }) => progressedAt));
-    return Math.max(due, Math.min(progressed + BETWEEN_SLOTS_MS, due + LONGEST_OVERRUN_MS));
+    return Math.max(due, Math.min(progressed + ATTEMPT_LATE_MS, due + LONGEST_OVERRUN_MS));
   };
 
   return scoped(undefined, Infinity, async (signal) => {
@@ -174,12 +173,14 @@ async function persist<T>(context: Context, attempt: Attempt, steps: Steps<T>): 
       if (signal.aborted) return undefined;
       if (error instanceof Overtaken) return void attempt.reach("overtaken");
       const reason = error instanceof Afresh ? undefined : reasonOf(error);
-      if (!reason || reason.kind === "expired" || reason.kind === "unknown-key") {
-        if (tries > 0 && attempt.elapsed > AFRESH_LIMIT_MS) refusal = { kind: "broken" };
+      // History has no such refusals. They would start the attempt afresh, which during a download is never late.
+      const isOutdated = reason?.kind === "expired" || reason?.kind === "unknown-key";
+      if (!reason || (isOutdated && attempt.phase !== "downloading")) {
+        if (tries > 0 && attempt.elapsed > ATTEMPT_LATE_MS) refusal = reason ?? { kind: "broken" };
         else await sleep(10 * tries);
       } else if (reason.kind === "throttled" && tries < 4) {
         await sleep(150);
-      } else if (reason.kind === "broken" && tries === 0 && now() - started < 100 && attempt.stage === "pinning") {
+      } else if (reason.kind === "broken" && tries === 0 && now() - started < 100 && attempt.phase === "pinning") {
         // A connection that was kept open may have been closed at the other end just as it was used.
       } else if (reason.kind !== "retired" || !(await learnsSuccessors())) {
         refusal = reason;
@@ -187,11 +188,7 @@ async function persist<T>(context: Context, attempt: Attempt, steps: Steps<T>): 
       if (!relays.isListed(relay)) refusal ??= { kind: "retired" };
     }
   }
-  if (
-    refusal.kind === "unavailable" &&
-    now() - began >= AGE_OF_A_STATUS_MS &&
-    (await confirmsOutage(relays, attempt))
-  ) {
+  if (refusal.kind === "unavailable" && now() - began >= CONNECT_LIMIT_MS && (await confirmsOutage(relays, attempt))) {
     throw errorOf(refusal);
   }
   attempt.reach("refused");

@@ -35,19 +35,26 @@ export class FixedDelay {
     return this.#steps.run(() => this.#secret.prepareAhead(need));
   }
 
+  /** Likewise, for a retrieval that is waiting. Returns how many sets it then has. */
+  stock(retrieval: number, need: Need): Promise<number> {
+    return this.#whileAiming(() => this.#secret.stock(retrieval, need));
+  }
+
   /** One set of queries and its aim. The order is made when its turn has come, and may throw if it is no longer wanted. */
   aim(makeOrder: () => Order): Promise<PreparedSet & { set: number; aim: Bytes }> {
-    return this.#steps.run(async () => {
+    return this.#whileAiming(async () => {
       const [order, began] = [makeOrder(), now()];
-      this.#aimingSince = began;
-      try {
-        const prepared = await this.#secret.prepare(order);
-        const allowance = allow(AIMING_MS, now() - began);
-        const aim = await atFixedMoment(allowance, () => this.#secret.aim(order.retrieval, prepared.set));
-        return { ...prepared, aim };
-      } finally {
-        [this.#aimedMs, this.#aimingSince] = [this.aimingMs, undefined];
-      }
+      const prepared = await this.#secret.prepare(order);
+      const allowance = allow(AIMING_MS, now() - began);
+      const aim = await atFixedMoment(allowance, () => this.#secret.aim(order.retrieval, prepared.set));
+      return { ...prepared, aim };
+    });
+  }
+
+  #whileAiming<T>(step: () => Promise<T>): Promise<T> {
+    return this.#steps.run(() => {
+      this.#aimingSince = now();
+      return step().finally(() => ([this.#aimedMs, this.#aimingSince] = [this.aimingMs, undefined]));
     });
   }
 

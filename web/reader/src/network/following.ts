@@ -9,11 +9,13 @@
 import { type Manifest, openChain } from "../catalog/manifest.ts";
 import type { Need, PreparedSet } from "../handover.ts";
 import {
+  ATTEMPT_LATE_MS,
+  CLIENT_DEADLINE_MS,
+  KEY_PERIOD_MS,
   LONGEST_BACK_OFF,
   NEWS_PAUSE_MS,
+  PARKING_LIFETIME_MS,
   PIN_LIFETIME_MS,
-  PREPARED_LIFETIME_MS,
-  READER_DEADLINE_MS,
 } from "../limits.ts";
 import { type Bytes, check, equal, Malformed } from "../protocol/bytes.ts";
 import { SealingKeys } from "../protocol/keys.ts";
@@ -26,9 +28,10 @@ import type { Membership } from "./membership.ts";
 import type { Relays } from "./relays.ts";
 import { now, roughly, scoped, sleep, unlessRefused } from "./waiting.ts";
 
-const LONGEST_UNANSWERED_MS = 1500;
 /** A relay that refuses or loses every set must not be able to keep us uploading. */
-const BETWEEN_PARKINGS_MS = 5000;
+const BETWEEN_PARKINGS_MS = PARKING_LIFETIME_MS / 4;
+/** A key that was offered at the last pin lasts for a period more. That must leave time for the parking and the query. */
+const PREPARED_LIFETIME_MS = KEY_PERIOD_MS - 2 * PIN_LIFETIME_MS;
 const BACKGROUND = { isBackground: true };
 
 /** What following needs of the rest of the network half. */
@@ -109,7 +112,7 @@ export class Following {
   get isCurrent(): boolean {
     const { settlingMs } = this.#membership.roster;
     // A relay may be withholding pins because they would tell of new keys.
-    const areKeysInDoubt = this.#rosterAge >= PIN_LIFETIME_MS || (this.#unanswered?.age ?? 0) >= LONGEST_UNANSWERED_MS;
+    const areKeysInDoubt = this.#rosterAge >= PIN_LIFETIME_MS || (this.#unanswered?.age ?? 0) >= ATTEMPT_LATE_MS;
     return (this.#heard?.age ?? Infinity) < settlingMs && !areKeysInDoubt;
   }
 
@@ -172,12 +175,12 @@ export class Following {
       await this.#follower.refresh();
       return true;
     }
-    await scoped(undefined, READER_DEADLINE_MS, (signal) => {
+    await scoped(undefined, CLIENT_DEADLINE_MS, (signal) => {
       const isRosterDue = this.#rumouredRoster > this.#membership.roster.version;
       return Promise.all([
         this.#hear(relay, signal),
         this.#park(relay, signal),
-        isRosterDue && this.#membership.learnFrom(relay, READER_DEADLINE_MS, signal, BACKGROUND),
+        isRosterDue && this.#membership.learnFrom(relay, CLIENT_DEADLINE_MS, signal, BACKGROUND),
       ]);
     });
     await this.#prepare();

@@ -102,7 +102,9 @@ export class Front {
   async #fetch(path: string, body: Bytes | undefined, most: number, outer: AbortSignal, options?: CallOptions) {
     await this.#quiet.pass();
     if (outer.aborted) throw refused("unreachable");
-    const [began, patience] = [now(), LINK_PATIENCE_MS + (body?.length ?? 0) / SLOWEST_BYTES_PER_MS];
+    const began = now();
+    // We cannot see how far an upload has come, so it has the time that a slow link needs, until the response begins.
+    let patience = LINK_PATIENCE_MS + (body?.length ?? 0) / SLOWEST_BYTES_PER_MS;
     const request = new AbortController();
     const abort = () => request.abort();
     let lookedAt = began;
@@ -121,9 +123,14 @@ export class Front {
       const init = { ...PLAIN, method: body ? "POST" : "GET", body, signal: request.signal };
       const response = await fetch(`${this.url}/v1/${path}`, init);
       this.#hear();
+      patience = LINK_PATIENCE_MS;
       const chunks = [];
-      for (let stream = response.body?.getReader(), length = 0; stream;) {
+      const stream = response.body?.getReader();
+      // Node's `fetch` holds the signal weakly, and stops heeding it once memory has been collected.
+      request.signal.addEventListener("abort", () => stream?.cancel().catch(() => {}));
+      for (let length = 0; stream;) {
         let { value: chunk } = await stream.read();
+        request.signal.throwIfAborted();
         if (!chunk) break;
         this.#hear();
         if (length === 0) chunk = withoutBeats(chunk);

@@ -1,7 +1,7 @@
 /** Getting from one snapshot to a later one. Every byte is checked against the later one's hash, so any relay will do. */
 
 import { Contents, type Manifest, MOST_COMPRESSED_BYTES, openBlob, openChain } from "../catalog/manifest.ts";
-import { PAGE_BYTES, SHORT_PAGES_LIMIT_MS } from "../limits.ts";
+import { ATTEMPT_LATE_MS, LARGE_CALL_MS, LINK_PATIENCE_MS, PAGE_BYTES } from "../limits.ts";
 import { type Bytes, check } from "../protocol/bytes.ts";
 import { GetBlob, GetManifests, GetOutline, type SnapshotId } from "../protocol/messages.ts";
 import { decode } from "../protocol/postcard.ts";
@@ -11,10 +11,8 @@ import { firstOf, now, scoped, unlessRefused } from "./waiting.ts";
 
 /** A megabyte's worth, on the slowest link that we expect. */
 const CALL_LIMIT_MS = 120_000;
-/** How long a relay has to itself, for each reply of up to a megabyte that is sharing our link. */
-const PATIENCE_PER_REPLY_MS = 500;
 /** A download has stalled if so long brings fewer bytes than the slowest link that we expect would carry. */
-const STALL = { ms: 2000, bytes: 32 << 10 };
+const STALL = { ms: LINK_PATIENCE_MS, bytes: 32 << 10 };
 
 /**
  * Some relays as the source of one download. The deadline waits for a download, so a relay must not be able to draw one
@@ -78,10 +76,9 @@ export class Source {
   }
 
   async #any<T>(ask: (relay: Front, signal: AbortSignal) => Promise<T>): Promise<T> {
-    if (this.#onShortPages >= SHORT_PAGES_LIMIT_MS) throw refused("broken");
+    if (this.#onShortPages >= ATTEMPT_LATE_MS) throw refused("broken");
     const relays = this.#line.toSorted((a, b) => Number(a.isDoubtful) - Number(b.isDoubtful));
-    const isLate = (relay: Front, waited: number) =>
-      relay.isDoubtful || waited > PATIENCE_PER_REPLY_MS * this.#underWay;
+    const isLate = (relay: Front, waited: number) => relay.isDoubtful || waited > LARGE_CALL_MS * this.#underWay;
     this.#underWay++;
     try {
       return await firstOf(relays, this.#signal, isLate, (relay, signal) => {

@@ -3,9 +3,9 @@
  * All of it follows from the number of slots, from refusals and from the clock. This half never learns which are empty.
  */
 
-import { BENEFIT_OF_THE_DOUBT_MS, SHORTEST_GAP_MS, STANDSTILL_MS } from "../limits.ts";
+import { ATTEMPT_LATE_MS, CLIENT_DEADLINE_MS, RETRY_PAUSE_MS } from "../limits.ts";
 import { Refused } from "../protocol/refusal.ts";
-import { type Attempt, BETWEEN_SLOTS_MS } from "./failover.ts";
+import type { Attempt } from "./failover.ts";
 import { now, scoped, sleep } from "./waiting.ts";
 
 /** Slots asked for at a time. Over HTTP/1.1 a browser has six connections, and asking for signs of life needs some. */
@@ -19,9 +19,12 @@ export function fetchAll<T>(
   fetch: (part: number, signal: AbortSignal) => Promise<T>,
 ): Promise<T[]> {
   // A little slower than the rate, so that every server has room at once although each counts for itself.
-  const [began, gap] = [now(), Math.max(1100 / Math.max(rate, 1), SHORTEST_GAP_MS)];
+  const [began, gap] = [now(), Math.max(1100 / Math.max(rate, 1), RETRY_PAUSE_MS)];
   const [parts, fetched] = [Array(slots).keys(), [] as T[]];
   let [lastCame, nextTurn] = [began, undefined as number | undefined];
+  // A slow device's second try begins past the deadline, and has only its progress to go on.
+  const isSecondTry = attempt.progressedAt > -Infinity;
+  if (isSecondTry) attempt.progressedAt = began;
 
   const persist = async (part: number, signal: AbortSignal): Promise<T> => {
     for (;;) {
@@ -34,7 +37,7 @@ export function fetchAll<T>(
         return await fetch(part, signal);
       } catch (error) {
         const isFull = error instanceof Refused && ["throttled", "busy"].includes(error.reason.kind);
-        if (!isFull || now() - lastCame >= STANDSTILL_MS) throw error;
+        if (!isFull || now() - lastCame >= ATTEMPT_LATE_MS) throw error;
         nextTurn ??= now() + gap;
       }
     }
@@ -44,8 +47,8 @@ export function fetchAll<T>(
       fetched[part] = await persist(part, signal);
       lastCame = now();
       // Slots that come quickly need no more time. If the deadline is near, something else has used it up.
-      if (lastCame - began > BETWEEN_SLOTS_MS) attempt.progressedAt = lastCame;
-      if (lastCame - began < BENEFIT_OF_THE_DOUBT_MS) attempt.since = lastCame;
+      if (isSecondTry || lastCame - began > ATTEMPT_LATE_MS) attempt.progressedAt = lastCame;
+      if (lastCame - began < CLIENT_DEADLINE_MS) attempt.since = lastCame;
     }
   };
   return scoped(outer, Infinity, async (signal) => {

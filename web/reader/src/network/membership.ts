@@ -109,7 +109,11 @@ export class Membership {
         this.#given = this.relays = this.#fronts(roster.relays);
       }
       const held = await raise(this.#store, "roster", { version: roster.version, bytes: encode(Signed, signed) });
-      if (held.version > roster.version) roster = await openRoster(library, decode(Signed, held.bytes));
+      if (held.version > roster.version) {
+        // It may have been stored before this device heard that its recovery keys were replaced.
+        const stored = await openRoster(library, decode(Signed, held.bytes));
+        if (mayFollow(stored, roster)) roster = stored;
+      }
       this.roster = roster;
       const inOffice = roster.librarians.filter(({ key }) => !roster.revoked.some((revoked) => equal(revoked, key)));
       [this.relays, this.librarians] = [this.#fronts(roster.relays), this.#fronts(inOffice)];

@@ -7,7 +7,7 @@
  * - Once two relays are full or at work on it, the trouble is the library's, and a third would only add to it.
  */
 
-import { ATTEMPT_LATE_MS, MOST_RELAYS, RELAY_SILENCE_MS, SECOND_PIN_LATE_MS } from "../limits.ts";
+import { ATTEMPT_LATE_MS, MOST_RELAYS, RELAY_SILENCE_MS, USUAL_CALL_MS } from "../limits.ts";
 import { isOverload, type Reason } from "../protocol/refusal.ts";
 import type { Front } from "./front.ts";
 import { type Relays } from "./relays.ts";
@@ -16,15 +16,15 @@ import { now } from "./waiting.ts";
 const MOST_BUSY_RELAYS = 2;
 
 /** An attempt is `overtaken` if another pinned first and carries on. Its relay may then be tried again. */
-export type Stage = "pinning" | "downloading" | "working" | "overtaken" | "refused" | "done";
+export type Phase = "pinning" | "downloading" | "working" | "overtaken" | "refused" | "done";
 
 export type Next = { try: Front } | { giveUp: Reason } | "wait" | "check-roster";
 
 /** How far one relay has come with the operation. */
 export class Progress {
   readonly relay: Front;
-  stage: Stage = "pinning";
-  /** When it reached that stage. */
+  phase: Phase = "pinning";
+  /** When it reached that phase. */
   since = now();
   refusal?: Reason;
 
@@ -32,9 +32,9 @@ export class Progress {
     this.relay = relay;
   }
 
-  /** Starting afresh within a stage does not restart its clock, or a relay could keep an attempt from being late. */
-  reach(stage: Stage) {
-    if (this.stage !== stage) [this.stage, this.since] = [stage, now()];
+  /** Starting afresh within a phase does not restart its clock, or a relay could keep an attempt from being late. */
+  reach(phase: Phase) {
+    if (this.phase !== phase) [this.phase, this.since] = [phase, now()];
   }
 
   get elapsed(): number {
@@ -42,11 +42,11 @@ export class Progress {
   }
 
   get hasPinned(): boolean {
-    return this.stage === "downloading" || this.stage === "working";
+    return this.phase === "downloading" || this.phase === "working";
   }
 
   get isRunning(): boolean {
-    return this.stage === "pinning" || this.hasPinned;
+    return this.phase === "pinning" || this.hasPinned;
   }
 
   /** Its relay turned it away as an overloaded one would. */
@@ -59,21 +59,21 @@ export class Progress {
   }
 
   get isAtWork(): boolean {
-    return this.stage === "working" && this.isHeard;
+    return this.phase === "working" && this.isHeard;
   }
 
-  /** Whether it has gone on for as long as any stage may. */
+  /** Whether it has gone on for as long as any phase may. */
   get isOverdue(): boolean {
-    return this.stage !== "downloading" && this.elapsed >= ATTEMPT_LATE_MS;
+    return this.phase !== "downloading" && this.elapsed >= ATTEMPT_LATE_MS;
   }
 
   isLate(forAPin: number): boolean {
-    return this.stage === "pinning" ? this.elapsed >= forAPin : this.isOverdue || !this.isHeard;
+    return this.phase === "pinning" ? this.elapsed >= forAPin : this.isOverdue || !this.isHeard;
   }
 }
 
 /** The attempts of one operation so far. */
-export class Plan {
+export class Attempts {
   readonly attempts: Progress[] = [];
   /** A valid pin shows that our roster is current. So does asking the librarians. */
   knowsRoster = false;
@@ -87,17 +87,17 @@ export class Plan {
 
   next(): Next {
     const relays = this.#relays;
-    const attempts = this.attempts.filter(({ stage, relay }) => stage !== "overtaken" && relays.isListed(relay));
+    const attempts = this.attempts.filter(({ phase, relay }) => phase !== "overtaken" && relays.isListed(relay));
     const running = attempts.filter(({ isRunning }) => isRunning);
-    const pinning = running.filter(({ stage }) => stage === "pinning");
-    const patience = Math.max(relays.patience, pinning.length > 1 ? SECOND_PIN_LATE_MS : 0);
+    const pinning = running.filter(({ phase }) => phase === "pinning");
+    const patience = Math.max(relays.patience, pinning.length > 1 ? 2 * USUAL_CALL_MS : 0);
     if (running.some((attempt) => !attempt.isLate(patience))) return "wait";
 
     const outages = this.#refusals().filter(({ kind }) => kind === "unavailable");
     if (outages.length > 1) return { giveUp: outages[1] };
 
     const untried = relays.inOrder(this.#turn).find((relay) => attempts.every((attempt) => attempt.relay !== relay));
-    const busy = attempts.filter((it) => (it.isFull || it.isAtWork) && !relays.isStonewalling(it.relay));
+    const busy = attempts.filter((it) => (it.isFull || it.isAtWork) && !relays.servesNothing(it.relay));
     if (untried && attempts.length < MOST_RELAYS && busy.length < MOST_BUSY_RELAYS) return { try: untried };
     // No relay will pin, and they may no longer be on the roster.
     if (!this.knowsRoster && running.every((attempt) => attempt.isLate(ATTEMPT_LATE_MS))) return "check-roster";

@@ -6,14 +6,20 @@
  * tries again gets another.
  */
 
-import { FIRST_PATIENCE_MS, IN_TURN, LATENESS_MS, SLOW_MS } from "../limits.ts";
+import {
+  ATTEMPT_LATE_MS,
+  FIRST_PATIENCE_MS,
+  IN_TURN,
+  LONGEST_UNSERVED_MS,
+  MOST_UNSERVED,
+  QUICK_CALL_MS,
+  SLOW_MS,
+} from "../limits.ts";
 import type { Front } from "./front.ts";
 import { now } from "./waiting.ts";
 
 /** A relay that fails is passed over for the first of these, and each further time in a row for the next. */
 const PASSED_OVER_MS = [2000, 8000, 30_000, 120_000];
-/** An overloaded relay still serves some. One that has served none of so many, for so long, is not taken for overloaded. */
-const STONEWALLING = { count: 5, ms: 10_000 };
 
 class History {
   /** How long its last retrieval took, or had taken when it was dropped. */
@@ -26,9 +32,9 @@ class History {
     return this.passedOver !== undefined && now() < this.passedOver.until;
   }
 
-  get isStonewalling(): boolean {
+  get servesNothing(): boolean {
     const { unserved } = this;
-    return unserved !== undefined && unserved.count >= STONEWALLING.count && now() - unserved.since >= STONEWALLING.ms;
+    return unserved !== undefined && unserved.count >= MOST_UNSERVED && now() - unserved.since >= LONGEST_UNSERVED_MS;
   }
 
   passOver() {
@@ -83,7 +89,8 @@ export class Relays {
 
   /** How long a pin may take before another relay is asked too. */
   get patience(): number {
-    return this.#quickPin === undefined ? FIRST_PATIENCE_MS : 2 * this.#quickPin + LATENESS_MS;
+    if (this.#quickPin === undefined) return FIRST_PATIENCE_MS;
+    return Math.min(2 * this.#quickPin + QUICK_CALL_MS, ATTEMPT_LATE_MS);
   }
 
   notePin(took: number) {
@@ -101,7 +108,7 @@ export class Relays {
   noteUnserved(relay: Front) {
     const history = this.#of(relay);
     (history.unserved ??= { count: 0, since: now() }).count++;
-    if (history.isStonewalling) history.passOver();
+    if (history.servesNothing) history.passOver();
   }
 
   /** The relay broke, fell silent, or said something that an honest relay in good order does not. */
@@ -119,8 +126,8 @@ export class Relays {
     return isSlow;
   }
 
-  isStonewalling(relay: Front): boolean {
-    return this.#of(relay).isStonewalling;
+  servesNothing(relay: Front): boolean {
+    return this.#of(relay).servesNothing;
   }
 
   /**

@@ -70,8 +70,10 @@ export function errorOf(reason: Reason): ReaderError {
     case "throttled":
       return new ReaderError("throttled", "this sign-in is over its rate limit; slow down");
     case "behind":
-    case "timed-out":
+      return new ReaderError("deadline", "a node is still catching up");
     case "other-librarian":
+      return new ReaderError("deadline", "the librarians did not agree in time which of them commits");
+    case "timed-out":
       return new ReaderError("deadline", "too few servers answered in time");
   }
 }

@@ -5,9 +5,9 @@ import { type Bytes, check, Malformed, readU32 } from "./bytes.ts";
 
 let loading: Promise<void> | undefined;
 
-/** Loads `zstd.wasm` from beside the worker. It is called at the start: loading it on need would tell of a document. */
-export function loadZstd(): Promise<void> {
-  return (loading ??= zstd.init());
+/** Called at the start: loading it on need would tell of a document. In Node the library reads `wasm` by itself. */
+export function loadZstd(wasm?: ArrayBuffer): Promise<void> {
+  return (loading ??= (zstd.init as (wasm?: ArrayBuffer) => Promise<void>)(wasm));
 }
 
 export const compress = (plain: Uint8Array, level: number) => zstd.compress(plain, level) as Bytes;

@@ -38,7 +38,11 @@ interface WantedDocument {
 /** A search wants blocks, by their names in the catalog. */
 type Wanted = WantedDocument | { blocks: string[] };
 
+/** A set that has yet to be aimed. Whoever takes it out may aim it, so it is aimed once. */
+type Waiting = { need: Need; prepared: PreparedSet; secrets: Secrets };
+
 class Retrieval {
+  stock: Waiting[] = [];
   sets: QuerySet[] = [];
   /** For each slot, the set that was answered, and each slice's shares and fold. */
   replies: { set: QuerySet; slices: { steps: number[][]; fold: Bytes }[] }[] = [];
@@ -54,8 +58,8 @@ export class SecretHalf implements Handover {
   readonly #retrievals = new Map<number, Retrieval>();
   #index?: Index;
   #empty?: Bytes;
-  /** Whoever takes it out may aim it. It is nowhere else, not even in another tab, so it is aimed once. */
-  #ahead?: { need: Need; prepared: PreparedSet; secrets: Secrets };
+  /** It is nowhere else, not even in another tab. */
+  #ahead?: Waiting;
 
   constructor() {
     // Code is compiled when it is first run. Otherwise the first compressed document would take longer than others.
@@ -85,13 +89,19 @@ export class SecretHalf implements Handover {
     return this.#ahead.prepared;
   }
 
+  async stock(number: number, need: Need): Promise<number> {
+    return this.#retrieval(number).stock.push({ need, ...(await makeSet(need)) });
+  }
+
   async prepare(order: Order): Promise<PreparedSet & { set: number }> {
     // Only queries for documents are made ahead, and a search leaves them waiting.
     const isForDocuments = order.span === "documents";
     const [index, ahead] = isForDocuments ? [order.index ?? this.#index!, this.#ahead] : [order.index!, undefined];
     if (isForDocuments) [this.#index, this.#ahead] = [index, undefined];
     const fits = ahead?.need.roster === order.roster && ahead.need.side === order.side && !order.isWaitingSetStale;
-    const { prepared, secrets } = fits ? ahead : await makeSet(order);
+    const stocked = this.#retrieval(order.retrieval).stock.pop();
+    const waiting = stocked && isSameNeed(stocked.need, order) ? stocked : fits && ahead;
+    const { prepared, secrets } = waiting || (await makeSet(order));
     this.#empty ??= await emptyDigest(order.scheme);
     const set = this.#retrieval(order.retrieval).sets.push({ order: { ...order, index }, ...secrets }) - 1;
     return { set, ...prepared };
@@ -135,6 +145,11 @@ export class SecretHalf implements Handover {
     if (!this.#retrievals.has(number)) this.#retrievals.set(number, new Retrieval());
     return this.#retrievals.get(number)!;
   }
+}
+
+function isSameNeed(one: Need, other: Need): boolean {
+  const hasSameKeys = equal(concat(one.sealingKeys), concat(other.sealingKeys));
+  return one.roster === other.roster && one.side === other.side && hasSameKeys;
 }
 
 async function makeSet({ library, scheme, sealingKeys, span, side }: Need) {

@@ -25,7 +25,7 @@ export interface Need {
 }
 
 /** It is as secret as the words. */
-export interface Plan {
+export interface SearchPlan {
   /** The first is the roll. */
   blocks: BlockNumber[];
   /** Each need that is met, and for each part of the index which of the blocks meets it. */
@@ -36,7 +36,7 @@ export interface Plan {
 /** With how much it matters, 0 being the most. */
 type Ranked = Omit<Need, "weight"> & { order: number };
 
-export function plan(header: Header, subject: Subject): Plan {
+export function plan(header: Header, subject: Subject): SearchPlan {
   const needs = needsOf(subject);
   const blocksOf = ({ kind, hash }: Pick<Need, "kind" | "hash">) =>
     header.parts.map((part, generation) => {
@@ -46,7 +46,7 @@ export function plan(header: Header, subject: Subject): Plan {
   // The same work for any number of words.
   const wanted = Array.from({ length: MOST_NEEDS }, (_, at) => blocksOf(needs[at] ?? { kind: "word", hash: at }));
 
-  const made: Plan = { blocks: [{ generation: 0, block: blockOfRoll(header) }], needs: [], leftOut: [] };
+  const made: SearchPlan = { blocks: [{ generation: 0, block: blockOfRoll(header) }], needs: [], leftOut: [] };
   const placeOf = ({ generation, block }: BlockNumber) =>
     made.blocks.findIndex((own) => own.generation === generation && own.block === block);
   needs.forEach((need, at) => {

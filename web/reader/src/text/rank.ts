@@ -4,7 +4,7 @@ import type { Bytes } from "../protocol/bytes.ts";
 import { findList, type List, mayHoldPair, readList } from "./blocks.ts";
 import type { Header } from "./header.ts";
 import { GONE, numbering } from "./numbering.ts";
-import type { Plan } from "./plan.ts";
+import type { SearchPlan } from "./plan.ts";
 
 /** How it is known that a typed citation is a document's own. A higher one comes first. */
 export const [NOT_THE_CASE, INFERRED, GIVEN] = [0, 1, 2];
@@ -17,7 +17,7 @@ export interface Found {
 }
 
 /** The documents that are still listed and answer the question, in no order. `keys` are those of the listing's names. */
-export function rank(header: Header, plan: Plan, blocks: Bytes[], keys: Uint32Array): Found[] {
+export function rank(header: Header, plan: SearchPlan, blocks: Bytes[], keys: Uint32Array): Found[] {
   const numbers = numbering(header, blocks[0], keys);
   const terms = plan.needs.filter(({ kind }) => kind !== "pair");
   const pairs = plan.needs.filter(({ kind }) => kind === "pair");

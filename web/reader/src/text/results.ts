@@ -6,7 +6,7 @@ import { type Bytes, utf8 } from "../protocol/bytes.ts";
 import type { Listed, Subject, TextResults } from "../types.ts";
 import { keyOf } from "./hashes.ts";
 import type { Header } from "./header.ts";
-import type { Plan } from "./plan.ts";
+import type { SearchPlan } from "./plan.ts";
 import { best, INFERRED, rank } from "./rank.ts";
 
 /** Nobody reads further. */
@@ -18,7 +18,7 @@ export interface TextDelivery {
   /** The snapshot that switched readers to the index, or 0 if the library has none. Rank with a listing that is no older. */
   switched: number;
   /** @internal */
-  fetched?: { header: Header; plan: Plan; blocks: Bytes[] };
+  fetched?: { header: Header; plan: SearchPlan; blocks: Bytes[] };
 }
 
 /**

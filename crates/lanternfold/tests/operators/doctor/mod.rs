@@ -8,8 +8,8 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::sync::atomic::Ordering::Relaxed;
 
-use lanternfold::deploy::local::Plan;
-use lanternfold::deploy::settings::{NodeSettings, write_toml};
+use lanternfold_node::settings::{NodeSettings, write_toml};
+use lanternfold_testbed::local::Plan;
 use scene::{ON_OWN_DISK, Scene, free_address, until};
 
 use crate::{PROGRAM, block_on, start, turn};

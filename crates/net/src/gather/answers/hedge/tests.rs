@@ -12,13 +12,15 @@ enum Event {
     Refuse(Range<usize>, Refusal),
     /// These servers have been silent since the start.
     Silent(Range<usize>),
+    /// The connections to these servers have just been reset.
+    Reset(Range<usize>),
 }
 use Event::*;
 
 /// What follows the last event, when 38 of 40 servers are asked for one sum each and are expected to take 100 ms.
 fn after(events: &[Event]) -> String {
     let scheme: Scheme = Settings::default().try_into().unwrap();
-    let plan = Plan { asked: 38, widths: [6].into_iter().collect(), expected: Duration::from_millis(100) };
+    let plan = Plan { asked: 38, widths: [6].into_iter().collect(), expected: Duration::from_millis(100), margin: 1.2 };
     let (started, mut health, mut sent) = (Instant::now(), [Health::default(); 40], [None; 40]);
     let (mut hedge, mut now, mut next) = (Hedge::new(scheme, plan, 0..40, started), started, Next::Decode);
     for event in [At(0)].iter().chain(events) {
@@ -29,6 +31,7 @@ fn after(events: &[Event]) -> String {
                 servers.clone().for_each(|at| hedge.note_reply(at, sent[at].unwrap(), Err(why.clone()), now))
             }
             Silent(servers) => servers.clone().for_each(|at| health[at].silence = now - started),
+            Reset(servers) => servers.clone().for_each(|at| health[at].down = true),
         }
         next = hedge.next(&health, now);
         if let Next::Send(requests, _) = &next {
@@ -70,6 +73,16 @@ fn the_table_of_cases() {
             "further sums can be late too",
             &[At(100), Reply(0..34), At(129), At(139), Reply(0..33), At(150)],
             "0 queries, 33 sums, wait for a reply",
+        ),
+        (
+            "old keys are no outage, though some links are in doubt",
+            &[At(301), Silent(9..12), Refuse(0..6, Refusal::Malformed), Refuse(6..9, Refusal::UnknownKey)],
+            "refuse: the servers' keys have changed; try again",
+        ),
+        (
+            "a reset is no reason to start afresh for keys that are not needed",
+            &[Reset(9..12), Refuse(0..6, Refusal::UnknownKey)],
+            "0 queries, 0 sums, wait for a reply",
         ),
         (
             "a retrieval that many shed is refused",

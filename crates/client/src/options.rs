@@ -1,0 +1,42 @@
+use std::path::PathBuf;
+use std::time::Duration;
+
+use lanternfold_protocol::timing::CLIENT_DEADLINE;
+
+/// How a [`Client`](crate::Client) works. The default suits one person, but keeps nothing on disk.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Where to keep the newest head, the catalog and the roster. Without it they last only as long as the client.
+    pub state: Option<PathBuf>,
+    /// Ask the servers themselves, even if the library has relays.
+    pub direct: bool,
+    /// From its first retrieval or refresh on, keep the catalog current, with two small calls a second to a relay. Retrievals
+    /// then take one round trip. A program that makes one retrieval and ends has no use for it.
+    pub follow: bool,
+    /// While following, also leave a set of queries with that relay, so that a retrieval sends 4 KB and not 69.
+    pub prepare: bool,
+    /// Which relay and replica to try first. Random, so that readers spread over them.
+    pub home: usize,
+    /// When to refuse a retrieval, not counting the time that it spends downloading the catalog.
+    pub deadline: Duration,
+    /// How many threads carry messages, and how many others make queries. One of each is enough for a person.
+    pub threads: usize,
+    /// For load generators alone. A retrieval ends with a pause that hides its decoding, and that keeps a core busy.
+    /// Sleeping through it takes as long and spares the core, but lets a peer time the decoding.
+    pub sleep_through_pauses: bool,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            state: None,
+            direct: false,
+            follow: true,
+            prepare: true,
+            home: rand::random::<u16>().into(),
+            deadline: CLIENT_DEADLINE,
+            threads: 2,
+            sleep_through_pauses: false,
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Turning the replies to one set of queries into verified bytes.
+
+use std::fmt;
+
+use lanternfold_protocol::Refusal;
+use lanternfold_protocol::catalog::{Head, Limits, Location};
+use lanternfold_protocol::messages::{Fold, Sum};
+use lanternfold_protocol::trust::Mask;
+use lanternfold_scheme::{OfWidth, Scheme};
+
+use crate::handover::{Answers, Course};
+use crate::{Error, Mismatch};
+
+/// What it takes to read the answers to one set of queries.
+pub struct Opener {
+    pub scheme: Scheme,
+    /// The scheme as wide as each slot that was fetched.
+    pub narrow: Scheme,
+    pub limits: Limits,
+    pub head: Head,
+    /// One for a document, and several for blocks, whose answers lie side by side.
+    pub locations: Vec<Location>,
+    /// One for each share.
+    pub masks: Vec<Mask>,
+}
+
+/// Some shares, each with its sum of one width, unmasked.
+type PlainSums = Vec<(usize, Vec<u8>)>;
+
+/// The verified outcome of a retrieval.
+pub struct Retrieved {
+    /// The snapshot that was read.
+    pub snapshot: u64,
+    /// `None` if the snapshot has no such document.
+    pub bytes: Option<Vec<u8>>,
+    /// The addresses of servers whose wrong answers were corrected.
+    pub liars: Vec<String>,
+    /// Where the time went.
+    pub course: Course,
+}
+
+impl Opener {
+    /// Each slot's outcome, from all the sums of each slice, of which the spare ones correct any that are wrong.
+    pub fn open_answers(&self, slices: &[Answers]) -> Vec<Result<Retrieved, Error>> {
+        let unmask = |(slice, (sums, _)): (usize, &Answers)| -> Vec<_> {
+            let widths = self.scheme.soundest_widths(|width| sums.of_width(width).len());
+            widths.into_iter().map(|w| (w, Sum::unmask_all(&self.masks, slice, w, &sums.of_width(w)))).collect()
+        };
+        let plain: Vec<_> = slices.iter().enumerate().map(unmask).collect();
+        let open = |(position, location): (usize, &Location)| {
+            let corrected = plain.iter().map(|sums| self.correct(sums, position));
+            let (lanes, wrong): (Vec<_>, Vec<_>) = corrected.collect::<Option<_>>().ok_or(Refusal::Malformed)?;
+            // Until the document has verified, liars could be blaming honest servers for one seat alone.
+            let retrieved = self.verify(location, &lanes)?;
+            let liars = slices.iter().zip(&wrong).flat_map(|((_, servers), wrong)| {
+                servers.iter().filter(|(share, _)| wrong[*share]).map(|(_, address)| address.clone())
+            });
+            Ok(Retrieved { liars: liars.collect(), ..retrieved })
+        };
+        self.locations.iter().enumerate().map(open).collect()
+    }
+
+    /// One slice's lanes of the slot in this position, and by share whose sums were wrong.
+    fn correct(&self, sums: &[(usize, PlainSums)], position: usize) -> Option<(Vec<u8>, Vec<bool>)> {
+        let (start, length) = (position * self.narrow.answer_bytes(), self.narrow.answer_bytes());
+        let of_width = sums.iter().map(|(width, sums)| OfWidth {
+            width: *width,
+            answers: sums.iter().map(|(share, sum)| (*share, &sum[start..][..length])).collect(),
+        });
+        let slot = self.locations[position].slot;
+        let corrected = self.narrow.correct(&of_width.collect::<Vec<_>>(), slot, &mut rand::rng());
+        corrected.map(|corrected| (corrected.lanes, corrected.wrong))
+    }
+
+    /// Each slot's outcome, from a relay's fold of each slice's masked answers.
+    pub fn open_folds(&self, folds: &[Fold]) -> Vec<Result<Retrieved, Error>> {
+        let Self { scheme, narrow, masks, .. } = self;
+        let unmask = |(slice, fold): (usize, &Fold)| {
+            let (shares, Fold { steps, masked }) = (fold.shares(), fold);
+            (scheme.are_steps(&shares) && masked.len() == scheme.lanes * scheme.answer_bytes()).then(|| {
+                let (mut fold, widths) = (masked.to_vec(), scheme.widths_of_steps(&shares));
+                scheme.add_fold(&mut fold, &shares, |step, at, keystream| {
+                    let (share, nonce) = &steps[step].0[at];
+                    masks[*share].apply(slice, widths[step], nonce, keystream)
+                });
+                (shares, fold)
+            })
+        };
+        let plain: Option<Vec<_>> = folds.iter().enumerate().take(scheme.slices).map(unmask).collect();
+        let open = |(position, location): (usize, &Location)| {
+            let plain = plain.as_ref().filter(|plain| plain.len() == scheme.slices).ok_or(Refusal::Malformed)?;
+            let unfold = |(shares, fold): &(Vec<_>, Vec<u8>)| {
+                narrow.unfold(shares, &scheme.columns_of(narrow, position, fold), location.slot)
+            };
+            self.verify(location, &plain.iter().map(unfold).collect::<Vec<_>>())
+        };
+        self.locations.iter().enumerate().map(open).collect()
+    }
+
+    /// The one way to a [`Retrieved`]. Its bytes are those of one slot, yet to be unpacked.
+    fn verify(&self, location: &Location, slices: &[Vec<u8>]) -> Result<Retrieved, Error> {
+        let bytes = location
+            .open_narrow(&self.scheme, &self.narrow, slices)
+            .map_err(|_| Error::Verification(Mismatch::Answers))?;
+        Ok(Retrieved { snapshot: self.head.number(), bytes, liars: Vec::new(), course: Default::default() })
+    }
+}
+
+/// Even a length would tell the document.
+impl fmt::Debug for Retrieved {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.debug_struct("Retrieved").field("snapshot", &self.snapshot).finish_non_exhaustive()
+    }
+}

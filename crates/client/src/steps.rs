@@ -1,0 +1,76 @@
+use std::sync::Arc;
+
+use lanternfold_protocol::catalog::{BlockNumber, TextIndex};
+
+use crate::search::SearchRequest;
+use crate::{About, Blocks, Client, Delivery, Error, TextDelivery, Traffic, Wanted};
+
+/// For a program that takes the client's steps itself. The command does, so that its own work on documents does not show
+/// either: it [fetches](Self::fetch) them all, [disconnects](Self::disconnect), and only then [opens](Delivery::open) them.
+#[derive(Clone, Copy)]
+pub struct Steps<'a>(&'a Client);
+
+impl Client {
+    /// The steps of the other calls, one at a time.
+    pub fn steps(&self) -> Steps<'_> {
+        Steps(self)
+    }
+}
+
+impl<'a> Steps<'a> {
+    /// Does from now on what [`Options::follow`](crate::Options::follow) would have.
+    pub fn follow(self) {
+        self.0.follow();
+    }
+
+    /// All of [`Client::get`] that the network sees.
+    pub async fn fetch(self, wanted: Wanted) -> Result<Delivery, Error> {
+        self.0.fetch(wanted).await
+    }
+
+    /// All of [`Client::search_text`] that the network sees.
+    pub async fn fetch_text(self, about: About, query: SearchRequest) -> Result<TextDelivery, Error> {
+        self.0.fetch_text(about, query).await
+    }
+
+    /// The index of the text that readers now search. It is public.
+    pub async fn text_index(self) -> Result<Arc<TextIndex>, Error> {
+        self.0.text_index().await
+    }
+
+    /// Fetches up to [`TextIndex::BLOCKS_IN_A_SEARCH`] blocks. Peers see that a search was made, and neither which
+    /// blocks nor how many. A number that is out of range gives an empty block. It returns as [`Client::get`] does.
+    ///
+    /// After [`Error::Superseded`], which depends on no block, get the [new index](Self::text_index) and ask again.
+    pub async fn get_blocks(self, index: &TextIndex, numbers: &[BlockNumber]) -> Result<Blocks, Error> {
+        let wanted = Wanted::blocks(index, numbers)?;
+        let mut blocks = self.0.fetch_and_open(vec![wanted], Delivery::open_blocks).await.remove(0)?;
+        blocks.truncate(numbers.len());
+        Ok(blocks)
+    }
+
+    /// Whether [`Client::put`] would take a document of this length.
+    pub async fn admit(self, bytes: u64) -> Result<(), Error> {
+        self.0.admit(bytes).await
+    }
+
+    /// Merges the catalog's changes into it, if there are enough to slow the next start. Sends nothing.
+    pub async fn tidy(self) {
+        _ = self.0.ask(|network| async move { network.tidy().await }).await;
+    }
+
+    /// Closes every connection, for all clones and for good. Blocks until they are closed.
+    pub fn disconnect(self) {
+        self.0.threads.disconnect();
+    }
+
+    /// The snapshot of the local index, once there is one.
+    pub fn snapshot(self) -> Option<u64> {
+        self.0.network.index.id().map(|id| id.number)
+    }
+
+    /// The bytes that the client has sent and received.
+    pub fn traffic(self) -> &'a Traffic {
+        &self.0.network.traffic
+    }
+}

@@ -1,0 +1,142 @@
+//! A writer's list of details: CSV with a heading, a JSON array, or JSON lines such as an export's `index.jsonl`.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+
+use lanternfold_client::{Date, Details, Fields};
+use lanternfold_protocol::catalog::DetailsError;
+use regex::Regex;
+use serde_json::{Map, Value};
+
+/// The details of some documents, each checked.
+#[derive(Default)]
+pub struct List {
+    rows: Vec<Row>,
+    by_name: HashMap<String, usize>,
+    by_file: HashMap<PathBuf, usize>,
+}
+
+/// What a list says of one document.
+pub struct Row {
+    /// Its name in the library, if the list gives one.
+    pub name: Option<String>,
+    /// Its details, of which any may be absent.
+    pub fields: Fields,
+}
+
+/// Why a list cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum ListError {
+    /// It is not there, or not readable.
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    /// It is not CSV.
+    #[error(transparent)]
+    Csv(#[from] csv::Error),
+    /// It is not JSON.
+    #[error(transparent)]
+    Json(#[from] serde_json::Error),
+    /// An entry, counted from 1, is wrong.
+    #[error("entry {0}: {1}")]
+    Entry(usize, EntryError),
+}
+
+/// What is wrong with one entry of a list.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum EntryError {
+    #[error("it has no `name` and no `file`")]
+    Unnamed,
+    #[error("an earlier entry is for the same document")]
+    Repeated,
+    #[error("a date is written as 2012-03-21, or as 2012")]
+    Date,
+    #[error(transparent)]
+    Details(#[from] DetailsError),
+}
+
+type Entry = Map<String, Value>;
+
+impl List {
+    /// Reads and checks a whole list. A `file` in it is a path from the list's own folder, or else a document's name.
+    pub fn read(path: &Path) -> Result<Self, ListError> {
+        let (text, mut list) = (std::fs::read_to_string(path)?, Self::default());
+        for (at, entry) in entries(text.trim_start_matches('\u{feff}').trim_start())?.into_iter().enumerate() {
+            let wrong = |why| ListError::Entry(at + 1, why);
+            let (row, file) = row(entry).map_err(wrong)?;
+            let key = row.name.clone().or(file.clone()).ok_or(wrong(EntryError::Unnamed))?;
+            if list.by_name.insert(key, at).is_some() {
+                return Err(wrong(EntryError::Repeated));
+            }
+            list.by_file.extend(file.and_then(|file| Some((resolved(&path.with_file_name(file))?, at))));
+            list.rows.push(row);
+        }
+        Ok(list)
+    }
+
+    /// The row for the file at `path`, which would get `name` without a list.
+    pub fn find(&self, path: &Path, name: Option<&str>) -> Option<&Row> {
+        let by_file = || self.by_file.get(&resolved(path)?);
+        let at = (!self.by_file.is_empty()).then(by_file).flatten().or_else(|| self.by_name.get(name?))?;
+        Some(&self.rows[*at])
+    }
+}
+
+/// A file that is a link stays apart from its target.
+fn resolved(path: &Path) -> Option<PathBuf> {
+    Some(std::path::absolute(path).ok()?.parent()?.canonicalize().ok()?.join(path.file_name()?))
+}
+
+fn entries(text: &str) -> Result<Vec<Entry>, ListError> {
+    match text.chars().next() {
+        Some('[') => Ok(serde_json::from_str(text)?),
+        Some('{') => Ok(serde_json::Deserializer::from_str(text).into_iter().collect::<Result<_, _>>()?),
+        _ => {
+            let mut reader = csv::Reader::from_reader(text.as_bytes());
+            let headings = reader.headers()?.clone();
+            let entry = |cells: csv::StringRecord| {
+                headings.iter().map(String::from).zip(cells.iter().map(Value::from)).collect()
+            };
+            Ok(reader.records().map(|cells| cells.map(entry)).collect::<Result<_, _>>()?)
+        }
+    }
+}
+
+/// The row, and its file. Columns that mean nothing here are ignored, so a list may serve other ends too.
+fn row(entry: Entry) -> Result<(Row, Option<String>), EntryError> {
+    let (mut name, mut file, mut fields) = (None, None, Fields::default());
+    for (key, value) in entry {
+        let Some(text) = text_of(value).filter(|text| !text.is_empty()) else { continue };
+        match &*key.trim().to_lowercase().replace([' ', '-'], "_") {
+            "name" => name = Some(text),
+            "file" | "filename" | "path" => file = Some(text),
+            "title" | "case_name" => fields.title = Some(text),
+            "citation" | "citations" => fields.citations.extend(split_citations(&text)),
+            "docket" | "docket_number" => fields.docket = Some(text),
+            "court" => fields.court = Some(text),
+            "date" | "date_filed" | "year" => {
+                fields.date = fields.date.max(Some(Date::as_written(&text).ok_or(EntryError::Date)?));
+            }
+            _ => {}
+        }
+    }
+    Details::new(&fields)?;
+    Ok((Row { name, fields }, file))
+}
+
+fn text_of(value: Value) -> Option<String> {
+    match value {
+        Value::String(text) => Some(text),
+        Value::Number(number) => Some(number.to_string()),
+        Value::Array(values) => Some(values.into_iter().filter_map(text_of).collect::<Vec<_>>().join("; ")),
+        Value::Null | Value::Bool(_) | Value::Object(_) => None,
+    }
+}
+
+/// Citations that are given as one text have semicolons between them, or commas as in `566 U.S. 156, 132 S. Ct. 1376`.
+pub fn split_citations(text: &str) -> Vec<String> {
+    static BETWEEN: LazyLock<Regex> = LazyLock::new(|| Regex::new(r", (\d+ [A-Z])").expect("the pattern is valid"));
+    let parted = BETWEEN.replace_all(text, ";$1");
+    parted.split(';').map(str::trim).filter(|one| !one.is_empty()).map(String::from).collect()
+}

@@ -1,0 +1,80 @@
+//! Turns a document's bytes into what the index keeps of it.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lanternfold_protocol::offload;
+use lanternfold_protocol::trust::Digest;
+use lanternfold_text::{Extent, Text};
+
+use crate::indexer::cache::Cache;
+use crate::pdf::{self, Sandbox};
+
+/// What one document's bytes came to.
+#[derive(Clone)]
+pub struct Reading {
+    /// The hash of its bytes, under which the cache has its text if it has any words.
+    pub content: Digest,
+    pub extent: Extent,
+    pub is_pdf: bool,
+}
+
+/// `earlier` is what the same name held before. A PDF that could not be read is tried again only after a restart.
+pub async fn read(
+    document: Vec<u8>,
+    earlier: Option<Reading>,
+    cache: Arc<Cache>,
+    pdfs: Arc<Sandbox>,
+) -> io::Result<Reading> {
+    let (document, own_cache) = (Bytes::from(document), cache.clone());
+    let is_pdf = pdf::may_be(&document);
+    let content = Digest::of(&document);
+    if let Some(earlier) = earlier.filter(|earlier| earlier.content == content) {
+        return Ok(earlier);
+    }
+    if let Some(text) = offload(move || own_cache.get(content)).await {
+        return Ok(Reading { content, extent: text.extent().clone(), is_pdf });
+    }
+    let pages = pdfs.inspect(document.clone(), pdf::MAX_PAGES).await.map(|pdf| pdf.pages);
+    offload(move || {
+        let text = match pages {
+            Some(pages) => Text::new(&pages.join("\x0c"), pages.len()),
+            // A text may speak of `%PDF-`, but the source of a PDF that cannot be read is no text.
+            None if document.starts_with(b"%PDF-") => Text::new("", 0),
+            None => Text::new(&as_text(&document), 0),
+        };
+        if text.extent().words > 0 {
+            cache.put(content, &text)?;
+        }
+        Ok(Reading { content, extent: text.extent().clone(), is_pdf })
+    })
+    .await
+}
+
+/// UTF-8, UTF-16 with its mark, or else Latin-1. It is empty if it has more control characters than a text would.
+fn as_text(document: &[u8]) -> String {
+    let utf16 = |units: &[u8], read: fn([u8; 2]) -> u16| {
+        String::from_utf16_lossy(&units.as_chunks().0.iter().copied().map(read).collect::<Vec<_>>())
+    };
+    let text = match document {
+        [0xff, 0xfe, units @ ..] => utf16(units, u16::from_le_bytes),
+        [0xfe, 0xff, units @ ..] => utf16(units, u16::from_be_bytes),
+        _ => str::from_utf8(document).map_or_else(|_| document.iter().copied().map(char::from).collect(), Into::into),
+    };
+    let controls = text.bytes().filter(|byte| byte.is_ascii_control() && !byte.is_ascii_whitespace()).count();
+    if controls * 100 > text.len() { String::new() } else { text }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_is_read_in_the_usual_encodings_and_other_files_have_none() {
+        assert_eq!(as_text("Peña\n".as_bytes()), "Peña\n");
+        assert_eq!(as_text(b"Pe\xf1a"), "Peña");
+        assert_eq!(as_text(b"\xff\xfeP\0e\0\xf1\0a\0"), "Peña");
+        assert_eq!(as_text(&(0..=255).collect::<Vec<u8>>()), "");
+    }
+}

@@ -1,0 +1,66 @@
+//! What a writer wants to know of a PDF before storing it: its metadata and its text.
+
+use hayro::hayro_syntax::Pdf;
+use serde::{Deserialize, Serialize};
+
+use super::text;
+
+/// The most characters kept of a title.
+const FIELD_CHARACTERS: usize = 1000;
+
+/// What a PDF says of itself. Whoever made the PDF chose every word of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inspection {
+    /// The `Title` of its metadata, on one line.
+    pub title: Option<String>,
+    /// The text of each page that was asked for, with a line break after every line.
+    pub pages: Vec<String>,
+}
+
+impl Inspection {
+    /// Runs in the sandbox only.
+    pub(super) fn of(pdf: &Pdf, most_pages: usize) -> Self {
+        let (metadata, pages) = (pdf.metadata(), pdf.pages());
+        Self {
+            title: metadata.title.as_deref().and_then(decode_field),
+            pages: text::of(&pages[..pages.len().min(most_pages)]),
+        }
+    }
+
+    /// All pages as one text, a form feed between two. `None` if they have no words, as in a scan.
+    pub fn text(&self) -> Option<String> {
+        Some(self.pages.join("\x0c")).filter(|text| text.contains(char::is_alphanumeric))
+    }
+}
+
+/// A text string is UTF-16 or UTF-8 if it begins with their mark, and otherwise in PDFDocEncoding (ISO 32000-2, 7.9.2).
+fn decode_field(bytes: &[u8]) -> Option<String> {
+    let text = match bytes {
+        [0xfe, 0xff, units @ ..] => {
+            String::from_utf16_lossy(&units.as_chunks().0.iter().copied().map(u16::from_be_bytes).collect::<Vec<_>>())
+        }
+        [0xef, 0xbb, 0xbf, text @ ..] => String::from_utf8_lossy(text).into(),
+        _ => bytes.iter().copied().map(pdf_doc_character).collect(),
+    };
+    let words: Vec<_> = text.split(|c: char| c.is_whitespace() || c.is_control()).filter(|w| !w.is_empty()).collect();
+    (!words.is_empty()).then(|| words.join(" ").chars().take(FIELD_CHARACTERS).collect())
+}
+
+/// PDFDocEncoding is Latin-1 but for these.
+fn pdf_doc_character(byte: u8) -> char {
+    const FROM_0X80: &str = "•†‡…—–ƒ⁄‹›−‰„“”‘’‚™ﬁﬂŁŒŠŸŽıłœšž €";
+    byte.checked_sub(0x80).and_then(|at| FROM_0X80.chars().nth(at.into())).unwrap_or(byte.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_title_is_read_in_each_encoding_and_put_on_one_line() {
+        assert_eq!(decode_field(b"Comm\x90n \x85 Pe\xf1a\r\n v.\0X \xa0").unwrap(), "Comm’n – Peña v. X €");
+        assert_eq!(decode_field(b"\xfe\xff\0P\0e\0\xf1\0a").unwrap(), "Peña");
+        assert_eq!(decode_field("\u{feff}Peña".as_bytes()).unwrap(), "Peña");
+        assert_eq!(decode_field(b" \t"), None);
+    }
+}

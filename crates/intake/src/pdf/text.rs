@@ -1,0 +1,98 @@
+//! Finds a PDF's lines of text.
+
+use hayro::hayro_interpret::font::{Glyph, GlyphRun};
+use hayro::hayro_interpret::hayro_cmap::BfString;
+use hayro::hayro_interpret::{
+    BlendMode, ClipPath, Context, Device, DrawMode, DrawProps, Image, ImageDrawProps, InterpreterCache, SoftMask,
+    TransformExt, interpret_page,
+};
+use hayro::hayro_syntax::page::Page;
+use hayro::kurbo::{BezPath, Point, Rect};
+
+/// Glyphs are measured in thousandths of their font's size.
+const GLYPH_UNITS: f64 = 1000.0;
+/// Gaps, as parts of the font's size: wider than the first is a space, wider than the second is another column.
+const WORD_GAP: f64 = 0.15;
+const COLUMN_GAP: f64 = 2.0;
+
+struct PageText {
+    lines: Vec<Line>,
+}
+
+/// Lengths are in points, from the top left corner.
+struct Line {
+    text: String,
+    left: f64,
+    right: f64,
+    baseline: f64,
+    size: f64,
+}
+
+pub fn of<'pdf>(pages: &'pdf [Page<'pdf>]) -> Vec<String> {
+    let cache = InterpreterCache::new();
+    let text_of = |page: &'pdf Page<'pdf>| {
+        let (width, height) = page.render_dimensions();
+        let area = Rect::new(0.0, 0.0, width.into(), height.into());
+        let to_page = page.initial_transform(true).to_kurbo();
+        let mut text = PageText { lines: Vec::new() };
+        interpret_page(page, &mut Context::new(to_page, area, &cache, page.xref(), Default::default()), &mut text);
+        text.plain()
+    };
+    pages.iter().map(text_of).collect()
+}
+
+impl PageText {
+    /// The lines alone. A soft hyphen that was drawn is a hyphen.
+    fn plain(&self) -> String {
+        let shown = |character| if character == '\u{ad}' { '-' } else { character };
+        let line =
+            |line: &Line| line.text.trim().chars().filter(|c| !c.is_control()).map(shown).collect::<String>() + "\n";
+        self.lines.iter().map(line).collect()
+    }
+
+    /// Adds one glyph to the line it goes on from, or starts a line with it.
+    fn add(&mut self, glyph: Line) {
+        let goes_on = |line: &&mut Line| {
+            let size = line.size.max(glyph.size);
+            (glyph.baseline - line.baseline).abs() < size / 2.0
+                && (-size..size * COLUMN_GAP).contains(&(glyph.left - line.right))
+        };
+        let Some(line) = self.lines.last_mut().filter(goes_on) else {
+            self.lines.extend((!glyph.text.trim().is_empty()).then_some(glyph));
+            return;
+        };
+        if glyph.left - line.right > glyph.size * WORD_GAP && !line.text.ends_with(' ') && glyph.text != " " {
+            line.text.push(' ');
+        }
+        line.text += &glyph.text;
+        line.right = glyph.right;
+    }
+}
+
+impl Device<'_> for PageText {
+    fn draw_glyph_run(&mut self, run: &GlyphRun<'_, '_>, props: DrawProps<'_>, _: &DrawMode) {
+        for glyph in run.glyphs() {
+            let text = match glyph.as_unicode() {
+                Some(BfString::Char(character)) => character.into(),
+                Some(BfString::String(text)) => text,
+                None => char::REPLACEMENT_CHARACTER.into(),
+            };
+            let advance = match &**glyph {
+                Glyph::Outline(glyph) => glyph.advance_width(),
+                Glyph::Type3(glyph) => glyph.advance_width(),
+            };
+            let to_page = props.transform * glyph.transform();
+            let origin = to_page * Point::ZERO;
+            let right = (to_page * Point::new(advance.map_or(GLYPH_UNITS / 2.0, f64::from), 0.0)).x;
+            let size = (to_page * Point::new(0.0, GLYPH_UNITS)).distance(origin);
+            self.add(Line { text, left: origin.x, right, baseline: origin.y, size });
+        }
+    }
+
+    fn draw_path(&mut self, _: &BezPath, _: DrawProps<'_>, _: &DrawMode) {}
+    fn draw_image(&mut self, _: Image<'_, '_>, _: ImageDrawProps<'_>) {}
+    fn push_clip_path(&mut self, _: &ClipPath) {}
+    fn pop_clip(&mut self) {}
+    fn push_transparency_group(&mut self, _: f32, _: Option<SoftMask<'_>>, _: BlendMode, _: bool, _: bool) {}
+    fn pop_transparency_group(&mut self) {}
+}

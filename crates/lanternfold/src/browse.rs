@@ -1,0 +1,187 @@
+//! Listing and searching, which happen on this device. The servers see that the catalog was brought up to date, and of a
+//! search of the text that it was made.
+
+use std::io::{BufWriter, Write};
+use std::sync::Arc;
+
+use anyhow::Result;
+use lanternfold_client::search::{Cursor, NameSearch, Page, SearchRequest, TextPage, Years};
+use lanternfold_client::{About, Error, Listed, Listing, Name};
+
+use crate::exit::Failure;
+use crate::session::{Session, online};
+use crate::terminal::with_catalog_bar;
+
+const MOST_WARNINGS: usize = 5;
+
+#[derive(clap::Args)]
+pub struct Ls {
+    /// Only names that start with this
+    prefix: Option<String>,
+    /// Only long documents, which take `get --long`
+    #[arg(long)]
+    long: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Search {
+    /// A case's name, a citation, a docket number, or all of them as they are cited. Small typos are forgiven
+    #[arg(required_unless_present_any = ["court", "year", "citing"])]
+    words: Vec<String>,
+    /// Search the documents' text privately, for words, '"quoted phrases"' and citations. `is:scan` lists those without any
+    #[arg(long, requires = "words")]
+    text: bool,
+    /// Search privately for the documents that cite this one
+    #[arg(long, value_name = "NAME", conflicts_with = "words")]
+    citing: Option<Name>,
+    /// Only this court, such as "9th Cir." or "Supreme Court of Ohio"
+    #[arg(long)]
+    court: Option<String>,
+    /// Only this year, or years such as 2010-2014, 2010- or -2014
+    #[arg(long, allow_hyphen_values = true)]
+    year: Option<Years>,
+    /// List near misses after the matches [default: only if nothing matches]
+    #[arg(long)]
+    near: bool,
+    /// The most names to show [default: all]
+    #[arg(long)]
+    limit: Option<usize>,
+    /// How many names to skip
+    #[arg(long, default_value_t = 0)]
+    offset: usize,
+    /// Go on after the page that gave this as `next`, whatever was added or deleted since
+    #[arg(long, value_name = "NEXT")]
+    after: Option<Cursor>,
+    /// Print the results with their details, near misses included and marked, as one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+impl Ls {
+    pub fn run(self, session: &Session) -> Result<()> {
+        let is_shown = |listed: &Listed| !self.long || listed.parts > 1;
+        print(
+            catalog(session)?
+                .starting_with(&self.prefix.unwrap_or_default())
+                .filter(is_shown)
+                .map(|listed| listed.name),
+        )
+    }
+}
+
+impl Search {
+    pub fn run(self, session: &Session) -> Result<()> {
+        let Self { words, text, citing, court, year: years, near, limit, offset, after, json } = self;
+        let query =
+            SearchRequest { text: words.join(" "), court, years, after, offset, limit: limit.unwrap_or(usize::MAX) };
+        if text || citing.is_some() {
+            return search_text(session, citing.map_or(About::Words, About::Citing), query, json);
+        }
+        let index = NameSearch::new(catalog(session)?);
+        let page = index.search(&query);
+        // The process is about to end, which frees it much sooner than dropping each word would.
+        std::mem::forget(index);
+        if json {
+            return print([serde_json::to_string(&page)?.as_str()].into_iter());
+        }
+        print_names(&page, offset, near || page.found == 0)?;
+        if page.found == 0 {
+            eprintln!("Only names, titles, citations and docket numbers were searched. Add --text to search the text.");
+        }
+        Ok(())
+    }
+}
+
+fn search_text(session: &Session, about: About, query: SearchRequest, json: bool) -> Result<()> {
+    let (client, offset) = (session.reader(false)?, query.offset);
+    online(with_catalog_bar(&client, async { futures::try_join!(client.refresh(), client.refresh_listing()) }))??;
+    let traffic = || (client.steps().traffic().sent_bytes(), client.steps().traffic().received_bytes());
+    let before = traffic();
+    let delivery = online(client.steps().fetch_text(about.clone(), query))??;
+    let (sent_bytes, received_bytes) = (traffic().0 - before.0, traffic().1 - before.1);
+    online(client.steps().tidy())?;
+    client.steps().disconnect();
+
+    // A script's next command would show when this one ended, so that is settled now.
+    let delay = delivery.delay();
+    let shown = delivery.open().map_err(Into::into).and_then(|found| match about {
+        About::Citing(name) if client.listing().is_some_and(|all| all.get(name.as_str()).is_none()) => {
+            Err(Failure::not_found())
+        }
+        _ if json => {
+            let mut line = serde_json::to_value(&found)?;
+            (line["sent_bytes"], line["received_bytes"]) = (sent_bytes.into(), received_bytes.into());
+            print([line.to_string().as_str()].into_iter())
+        }
+        _ => print_found(&found, offset),
+    });
+    std::thread::sleep(delay.rest());
+    shown
+}
+
+fn print_found(found: &TextPage, offset: usize) -> Result<()> {
+    if found.indexed.is_none() {
+        eprintln!("This library's text has not been indexed yet. Its tenant does that with `lanternfold index`.");
+        return Ok(());
+    }
+    print_names(&found.page, offset, false)?;
+    for hit in found.page.documents.iter().filter(|hit| hit.inferred) {
+        eprintln!("Inferred: {} is the case that other documents cite in that way.", hit.name);
+    }
+    if !found.left_out.is_empty() {
+        eprintln!("One search has no room for so many words. It left out: {}.", found.left_out.join(", "));
+    }
+    if found.page.total == 0 && found.without_text > 0 {
+        eprintln!("{} documents are scans or have no text. `search --text is:scan` lists them.", found.without_text);
+    }
+    Ok(())
+}
+
+/// Standard output gets names alone. What a person should know about them goes to standard error.
+fn print_names(page: &Page, offset: usize, with_near_misses: bool) -> Result<()> {
+    let (found, near) = page.documents.split_at(page.documents.partition_point(|hit| hit.near.is_none()));
+    print(found.iter().map(|hit| &*hit.name))?;
+    for hit in found.iter().filter(|hit| hit.unconfirmed).take(MOST_WARNINGS) {
+        let year = hit.details.date.map_or(String::new(), |date| format!(" ({})", date.year()));
+        eprintln!(
+            "Not confirmed: {}{year} may be another case. The library does not know it by what you cited.",
+            hit.name
+        );
+    }
+    if let Some(more @ 1..) = found.iter().filter(|hit| hit.unconfirmed).count().checked_sub(MOST_WARNINGS) {
+        eprintln!("Nor are {more} more confirmed. --json marks each.");
+    }
+    if page.total == 0 {
+        eprintln!("Nothing matches.");
+    } else if with_near_misses && !near.is_empty() {
+        eprintln!("{}Near misses:", if page.found == 0 { "Nothing matches exactly. " } else { "" });
+        print(near.iter().map(|hit| &*hit.name))?;
+    }
+    let (all, end) = (if with_near_misses { page.total } else { page.found }, offset + page.documents.len());
+    if page.next.is_some() && end < all {
+        eprintln!("There are {all} in all. For the next ones, use --offset {end}.");
+    }
+    Ok(())
+}
+
+/// The newest catalog, or when the library cannot be reached the one that this device has.
+fn catalog(session: &Session) -> Result<Arc<Listing>> {
+    let client = session.reader(false)?;
+    let refreshed = online(with_catalog_bar(&client, client.refresh_listing()))?;
+    online(client.steps().tidy())?;
+    // How long a search takes would tell of its words.
+    client.steps().disconnect();
+    match (refreshed, client.listing()) {
+        (Err(error @ Error::Refused(_)), Some(catalog)) => {
+            eprintln!("lanternfold: {error}; showing this device's catalog, of snapshot {}", catalog.snapshot());
+            Ok(catalog)
+        }
+        (refreshed, catalog) => Ok(refreshed.map(|_| catalog.expect("a refresh leaves a catalog"))?),
+    }
+}
+
+fn print<'a>(mut names: impl Iterator<Item = &'a str>) -> Result<()> {
+    let mut out = BufWriter::new(std::io::stdout().lock());
+    names.try_for_each(|name| writeln!(out, "{name}"))?;
+    Ok(out.flush()?)
+}

@@ -1,0 +1,104 @@
+//! From an error to the message and exit code that scripts rely on.
+
+use std::io;
+use std::process::ExitCode;
+
+use lanternfold_client::{Error, NameError, ProfileError};
+use lanternfold_front::site::SiteError;
+use lanternfold_node::BadInput;
+use lanternfold_scheme::SettingsError;
+
+pub const HELP: &str = "Exit codes: 0 done, 2 bad usage or input, 3 no such document, 4 refused (too few servers, \
+overload, deadline), 5 failed verification, 6 not authorised, 7 a write whose outcome is unknown, \
+8 a long document, asked for without --long, 1 anything else.";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Code {
+    Other = 1,
+    BadInput = 2,
+    NotFound = 3,
+    Refused = 4,
+    Verification = 5,
+    NotAuthorised = 6,
+    UnknownOutcome = 7,
+    Long = 8,
+}
+
+/// A failure of the command's own.
+#[derive(Debug, thiserror::Error)]
+#[error("{1}")]
+pub struct Failure(pub Code, pub String);
+
+impl Failure {
+    pub fn not_found() -> anyhow::Error {
+        Self(Code::NotFound, "no such document; `lanternfold search` finds names".into()).into()
+    }
+}
+
+/// For `status` and `doctor`, which have found that the library fails some of its users. Trying again is no advice for that.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Outage(pub String);
+
+pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        // Whoever was reading our output has seen enough.
+        Err(error)
+            if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) =>
+        {
+            ExitCode::SUCCESS
+        }
+        Err(error) => {
+            eprintln!("lanternfold: {error:#}");
+            let code = code(&error);
+            match code {
+                Code::Refused if !error.is::<Outage>() => {
+                    eprintln!("Try again shortly. `lanternfold status` shows which nodes are down or behind.")
+                }
+                Code::Verification => {
+                    eprintln!("No unverified byte was kept. Tell the library's tenant; `get --direct` may succeed.")
+                }
+                Code::NotAuthorised => eprintln!("Ask the library's tenant for a profile that allows this."),
+                Code::Long => eprintln!(
+                    "`get --long` retrieves it, and shows the servers that a long retrieval was made. The text of a long \
+                     PDF is an ordinary document, under the same name with .txt added."
+                ),
+                _ => {}
+            }
+            ExitCode::from(code as u8)
+        }
+    }
+}
+
+pub fn code(error: &anyhow::Error) -> Code {
+    match (error.downcast_ref(), error.downcast_ref()) {
+        (Some(Failure(code, _)), _) => *code,
+        (_, Some(Error::Input(_))) => Code::BadInput,
+        (_, Some(Error::Refused(_) | Error::Superseded)) => Code::Refused,
+        (_, Some(Error::Verification(_))) => Code::Verification,
+        (_, Some(Error::NotAuthorised(_))) => Code::NotAuthorised,
+        (_, Some(Error::UnknownOutcome(_))) => Code::UnknownOutcome,
+        (_, Some(Error::Long { .. })) => Code::Long,
+        _ if error.is::<Outage>() => Code::Refused,
+        _ if error.is::<NameError>()
+            || error.is::<ProfileError>()
+            || error.is::<BadInput>()
+            || error.is::<SiteError>()
+            || error.is::<SettingsError>() =>
+        {
+            Code::BadInput
+        }
+        _ => Code::Other,
+    }
+}
+
+/// The outcome of work on several documents, each of whose failures has been reported with its code.
+pub fn summary(codes: &[Code], total: usize) -> anyhow::Result<()> {
+    // The higher codes are the ones that a script can least afford to miss. A long document is no graver than a missing one.
+    let gravity = |&&code: &&Code| if code == Code::Long { (Code::NotFound, true) } else { (code, false) };
+    codes
+        .iter()
+        .max_by_key(gravity)
+        .map_or(Ok(()), |&code| Err(Failure(code, format!("{} of {total} failed", codes.len())).into()))
+}

@@ -1,0 +1,218 @@
+//! The tenant's way out. It reads coded pieces instead of making retrievals, so as few servers will do as a stripe has
+//! seats. They see that everything is read, which tells them nothing.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::StreamExt;
+use lanternfold_client::{Client, Error};
+use lanternfold_node::bad_input;
+use lanternfold_node::settings::{create_folder, require_empty};
+use lanternfold_protocol::catalog::{Catalog, Listed, Listing};
+use lanternfold_protocol::trust::{Digest, Role};
+use serde::Deserialize;
+use serde_json::json;
+
+use crate::exit::{Code, Failure};
+use crate::get::below;
+use crate::session::{Session, online};
+use crate::terminal::{bar, with_catalog_bar};
+
+/// Rounds in a row that may bring no document before the export gives up.
+const FRUITLESS_ROUNDS: u32 = 3;
+
+#[derive(clap::Args)]
+pub struct Export {
+    /// A new folder. It gets documents/, texts/ for the texts of long PDFs, other/ for names that are no paths, and last of all index.jsonl
+    dir: PathBuf,
+    /// An earlier export. What has not changed since is checked there and linked or copied, and only the rest is fetched
+    #[arg(long, value_name = "EARLIER")]
+    from: Option<PathBuf>,
+}
+
+/// The export so far.
+struct Copy<'a> {
+    dir: &'a Path,
+    saved: BTreeMap<String, Saved>,
+}
+
+/// What the next export needs of a line of the index.
+#[derive(Deserialize)]
+struct Earlier {
+    name: String,
+    file: PathBuf,
+    sha256: Digest,
+    stripes: Vec<Digest>,
+}
+
+struct Saved {
+    /// The digests of the stripes that its parts were read from. While those stay, so does the document.
+    stripes: Vec<Digest>,
+    /// `None` if its writer stored what does not expand.
+    file: Option<Written>,
+}
+
+struct Written {
+    /// Within the export's folder.
+    path: PathBuf,
+    bytes: usize,
+    sha256: Digest,
+}
+
+impl Export {
+    pub fn run(self, session: &Session) -> Result<()> {
+        let (profile, shown) = (session.profile()?, self.dir.display());
+        let role = profile.credential.open(&profile.library)?.role;
+        ensure!(
+            role == Role::Admin,
+            Failure(Code::NotAuthorised, format!("this is a {role}'s profile; exporting takes an admin's"))
+        );
+        // Nothing that was there before, such as a link, can then lead a name elsewhere.
+        require_empty(&self.dir)?;
+        let earlier = self.from.as_deref().map(read_index).transpose()?;
+        create_folder(&self.dir)?;
+
+        let mut copy = Copy { dir: &self.dir, saved: BTreeMap::new() };
+        let client = session.reader(true)?;
+        let catalog = online(async {
+            if let Some((from, earlier)) = self.from.as_deref().zip(earlier) {
+                let catalog = with_catalog_bar(&client, client.admin().catalog(None)).await?;
+                copy.take_over(&client, &catalog, from, earlier)?;
+                println!("{} documents are as they were in {}.", copy.saved.len(), from.display());
+            }
+            copy.fill(&client).await
+        })??;
+        let snapshot = catalog.snapshot();
+        copy.write_index(catalog.listing()).with_context(|| format!("cannot write the index in {shown}"))?;
+        println!("Exported and verified snapshot {snapshot}: {} documents, in {shown}.", copy.files().count());
+        match copy.files().filter(|(_, file)| file.path.starts_with("other")).count() {
+            0 => {}
+            odd => println!("{odd} have names that cannot be paths. They are in other/, and index.jsonl names them."),
+        }
+        match copy.files().filter(|(_, file)| file.bytes > client.limits().slot_bytes).count() {
+            0 => {}
+            long => {
+                println!("{long} are longer than a slot. A library needs `tenant allow-long-documents` to import them.")
+            }
+        }
+        let damaged: Vec<_> =
+            copy.saved.iter().filter(|(_, saved)| saved.file.is_none()).map(|(name, _)| name).collect();
+        let why = format!("left out {damaged:?}: as they were uploaded, they do not expand to their declared lengths");
+        ensure!(damaged.is_empty(), Failure(Code::Verification, why));
+        Ok(())
+    }
+}
+
+impl Copy<'_> {
+    /// Makes the copy equal to one snapshot, and returns its catalog. Servers soon drop the stripes that writes replace,
+    /// so if any could not be read, it moves on to the newest snapshot and fetches what that changed.
+    async fn fill(&mut self, client: &Client) -> Result<Catalog> {
+        let mut fruitless = 0;
+        loop {
+            let catalog = with_catalog_bar(client, client.admin().catalog(None)).await?;
+            self.drop_outdated(client, &catalog)?;
+            let before = self.saved.len();
+            let Some(failure) = self.fetch_missing(client, &catalog).await? else { return Ok(catalog) };
+            fruitless = if self.saved.len() > before { 0 } else { fruitless + 1 };
+            if fruitless == FRUITLESS_ROUNDS {
+                let seats = client.members().roster.scheme.seats;
+                return Err(failure)
+                    .context(format!("the export is incomplete; it takes {seats} whole servers of a cell"));
+            }
+            tokio::time::sleep(Duration::from_millis(500) * fruitless).await;
+        }
+    }
+
+    /// Takes from an earlier export the documents whose stripes are unchanged, and whose files there are still sound.
+    fn take_over(&mut self, client: &Client, catalog: &Catalog, from: &Path, earlier: Vec<Earlier>) -> Result<()> {
+        for Earlier { name, file, sha256, stripes } in earlier {
+            let (Some(listed), source) = (catalog.listing().get(&name), from.join(file)) else { continue };
+            if stripes == client.admin().stripes_of(catalog, &name)
+                && !self.saved.contains_key(&name)
+                && let Some(bytes) = fs::read(&source).ok().filter(|bytes| Digest::of(bytes) == sha256)
+            {
+                let file = Some(save(self.dir, listed.is_text, &name, &bytes, Some(&source))?);
+                self.saved.insert(name, Saved { stripes, file });
+            }
+        }
+        Ok(())
+    }
+
+    fn drop_outdated(&mut self, client: &Client, catalog: &Catalog) -> Result<()> {
+        let is_outdated = |name: &String, old: &mut Saved| client.admin().stripes_of(catalog, name) != old.stripes;
+        let mut files = self.saved.extract_if(.., is_outdated).filter_map(|(_, old)| old.file);
+        Ok(files.try_for_each(|file| fs::remove_file(self.dir.join(file.path)))?)
+    }
+
+    /// Returns why a stripe could not be read, if any could not.
+    async fn fetch_missing(&mut self, client: &Client, catalog: &Catalog) -> Result<Option<Error>> {
+        let missing: Vec<_> = catalog.listing().iter().filter(|listed| !self.saved.contains_key(listed.name)).collect();
+        let progress = bar("Exporting", "{percent}%", missing.len() as u64);
+        let (mut documents, mut failure) =
+            (std::pin::pin!(client.admin().read_openly(catalog, missing.into_iter())), None);
+        while let Some(outcome) = documents.next().await {
+            let (Listed { name, is_text, .. }, bytes) = match outcome {
+                Ok(read) => read,
+                Err(error) => {
+                    failure = Some(error);
+                    continue;
+                }
+            };
+            let file = bytes.map(|bytes| save(self.dir, is_text, name, &bytes, None)).transpose()?;
+            self.saved.insert(name.into(), Saved { stripes: client.admin().stripes_of(catalog, name), file });
+            progress.inc(1);
+        }
+        Ok(failure)
+    }
+
+    /// Each document's name and file.
+    fn files(&self) -> impl Iterator<Item = (&str, &Written)> {
+        self.saved.iter().filter_map(|(name, saved)| Some((&**name, saved.file.as_ref()?)))
+    }
+
+    /// Written once everything else is durable, so a folder with an index is a whole export.
+    fn write_index(&self, listing: &Listing) -> std::io::Result<()> {
+        rustix::fs::syncfs(File::open(self.dir)?)?;
+        let line = |(name, Written { path, bytes, sha256 }): (&str, &Written)| {
+            let mut line = json!(listing.get(name).map(|listed| listed.details.fields()).unwrap_or_default());
+            (line["name"], line["file"], line["bytes"]) = (json!(name), json!(path), json!(bytes));
+            (line["sha256"], line["stripes"]) = (json!(sha256), json!(self.saved[name].stripes));
+            line["snapshot"] = listing.snapshot().into();
+            format!("{line}\n")
+        };
+        lanternfold_disk::replace(&self.dir.join("index.jsonl"), self.files().map(line).collect::<String>().as_bytes())
+    }
+}
+
+/// The lines of a whole export's index.
+fn read_index(dir: &Path) -> Result<Vec<Earlier>> {
+    let read = || -> Result<_> {
+        let index = fs::read_to_string(dir.join("index.jsonl"))?;
+        Ok(index.lines().map(serde_json::from_str).collect::<Result<_, _>>()?)
+    };
+    read().map_err(|why| bad_input!("{} is not a whole export: {why}", dir.display()).into())
+}
+
+/// Makes the file, as a link to `same` if there is such a file and the file system allows. A name goes under its hash if
+/// it would lead out of the folder, or if the file system will not have it: too long, the same as another but for case, or
+/// both a file and a folder.
+fn save(dir: &Path, is_text: bool, name: &str, document: &[u8], same: Option<&Path>) -> Result<Written> {
+    let create = |file: PathBuf| {
+        fs::create_dir_all(dir.join(file.with_file_name("")))?;
+        let is_linked = same.is_some_and(|same| !same.is_symlink() && fs::hard_link(same, dir.join(&file)).is_ok());
+        Ok::<_, anyhow::Error>(((!is_linked).then(|| File::create_new(dir.join(&file))).transpose()?, file))
+    };
+    // Putting documents/ into a library makes the texts anew, and ties them to their PDFs again.
+    let folder = if is_text { "texts" } else { "documents" };
+    let by_hash = |_| create(Path::new("other").join(Digest::of(name.as_bytes()).to_string()));
+    let path = below(Path::new(folder), name).and_then(create).or_else(by_hash).and_then(|(handle, file)| {
+        handle.map(|mut handle| handle.write_all(document)).transpose()?;
+        Ok(file)
+    });
+    let path = path.with_context(|| format!("cannot write into {}", dir.display()))?;
+    Ok(Written { path, bytes: document.len(), sha256: Digest::of(document) })
+}

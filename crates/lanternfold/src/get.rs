@@ -1,0 +1,198 @@
+use std::io::Write;
+use std::path::{Component, Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use lanternfold_client::{Cause, Class, Client, Delivery, Error, FixedDelay, Name, Retrieved, Wanted};
+use lanternfold_node::{bad_input, require};
+use lanternfold_protocol::Refusal;
+
+use crate::exit::{self, Failure};
+use crate::session::{Session, online};
+use crate::terminal::with_catalog_bar;
+
+/// Allowed for writing and syncing one file.
+const SAVING: Duration = Duration::from_millis(25);
+
+#[derive(clap::Args)]
+pub struct Get {
+    #[arg(required = true, value_name = "NAME")]
+    names: Vec<String>,
+    /// Write to this file, or with several names into this folder [default: standard output]
+    #[arg(short, long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// Ask the servers themselves instead of a relay
+    #[arg(long)]
+    direct: bool,
+    /// Fetch 16 slots, whatever the document, so that a long one comes whole. Servers see that this was asked for.
+    /// --long=4 fetches 4, which is enough for any document of up to 4 slots
+    #[arg(long, value_name = "SLOTS", num_args = 0..=1, require_equals = true, default_missing_value = "16", value_parser = long_class)]
+    long: Option<Class>,
+    /// Print a line of JSON about each retrieval
+    #[arg(long, requires = "output")]
+    json: bool,
+}
+
+fn long_class(slots: &str) -> Result<Class, &'static str> {
+    slots.parse().ok().and_then(Class::long).ok_or("a long retrieval fetches 4 slots or 16")
+}
+
+struct Fetched {
+    outcome: Result<Delivery, Error>,
+    sent_bytes: u64,
+    received_bytes: u64,
+}
+
+/// Whether the next name is worth its wait. This follows from refusals alone, which come before any decoding, so where
+/// a list is given up says nothing of its names.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Prospects {
+    Good,
+    /// Overload and rate limits often pass in a moment.
+    TurnedAwayOnce,
+    Hopeless,
+}
+
+impl Prospects {
+    fn after(self, failure: Option<&Error>) -> Self {
+        match failure {
+            Some(Error::Refused(Cause::Overload | Cause::Throttled)) if self == Self::Good => Self::TurnedAwayOnce,
+            Some(Error::Refused(_)) => Self::Hopeless,
+            _ => Self::Good,
+        }
+    }
+}
+
+impl Get {
+    pub fn run(self, session: &Session) -> Result<()> {
+        let names = self.names.iter().map(|name| Name::new(name)).collect::<Result<Vec<_>, _>>()?;
+        let paths = self.names.iter().map(|name| self.path_for(name)).collect::<Result<Vec<_>>>()?;
+        let client = session.reader(self.direct)?;
+        // Nothing is decoded or written until the connections are closed: how long that takes would tell a document's
+        // size, or whether liars had spoiled it.
+        let fetched = online(with_catalog_bar(&client, fetch_all(&client, &names, self.long.unwrap_or_default())))?;
+        online(client.steps().tidy())?;
+        client.steps().disconnect();
+
+        // A script's next `get` would show when this one ended, so that is settled now.
+        let deliveries: Vec<_> = fetched.iter().filter_map(|fetched| fetched.outcome.as_ref().ok()).collect();
+        let delay = FixedDelay::for_own_work(&deliveries, SAVING);
+        let mut outcomes: Vec<_> = names
+            .iter()
+            .zip(paths)
+            .zip(fetched)
+            .map(|((name, path), fetched)| self.deliver(name, path, fetched))
+            .collect();
+        std::thread::sleep(delay.rest());
+        if outcomes.len() == 1 {
+            return outcomes.remove(0);
+        }
+        let failures = self.names.iter().zip(outcomes).filter_map(|(name, outcome)| Some((name, outcome.err()?)));
+        let codes: Vec<_> = failures
+            .inspect(|(name, error)| eprintln!("lanternfold: {name}: {error:#}"))
+            .map(|(_, error)| exit::code(&error))
+            .collect();
+        exit::summary(&codes, names.len())
+    }
+
+    fn path_for(&self, name: &str) -> Result<Option<PathBuf>> {
+        match &self.output {
+            output if self.names.len() == 1 => Ok(output.clone()),
+            Some(folder) => below(folder, name).map(Some),
+            None => Err(bad_input!("several documents need a folder to go into; name one with -o").into()),
+        }
+    }
+
+    fn deliver(
+        &self,
+        name: &Name,
+        path: Option<PathBuf>,
+        Fetched { outcome, sent_bytes, received_bytes }: Fetched,
+    ) -> Result<()> {
+        let Retrieved { snapshot, bytes, liars, .. } = outcome?.open()?;
+        if !liars.is_empty() {
+            eprintln!(
+                "lanternfold: corrected wrong answers from the servers at {}; tell the library's tenant",
+                liars.join(", ")
+            );
+        }
+        let bytes = bytes.ok_or_else(Failure::not_found)?;
+        match path {
+            None => std::io::stdout().write_all(&bytes).and_then(|()| std::io::stdout().flush())?,
+            Some(path) => save(&path, &bytes, self.names.len() > 1)?,
+        }
+        if self.json {
+            let line = serde_json::json!({
+                "name": name.as_str(), "bytes": bytes.len(), "snapshot": snapshot,
+                "sent_bytes": sent_bytes, "received_bytes": received_bytes,
+            });
+            writeln!(std::io::stdout(), "{line}")?;
+        }
+        Ok(())
+    }
+}
+
+async fn fetch_all(client: &Client, names: &[Name], class: Class) -> Vec<Fetched> {
+    let (mut fetched, traffic) = (Vec::new(), client.steps().traffic());
+    let mut prospects = Prospects::Good;
+    // All are hashed before the first message.
+    let wanted: Vec<_> = names.iter().map(|name| Wanted::new(name, class)).collect();
+    for wanted in wanted {
+        let (sent, received) = (traffic.sent_bytes(), traffic.received_bytes());
+        let outcome = match prospects {
+            Prospects::Hopeless => {
+                Err(Error::from(Refusal::Unavailable("not asked for, as the one before was refused".into())))
+            }
+            _ => client.steps().fetch(wanted).await,
+        };
+        prospects = prospects.after(outcome.as_ref().err());
+        fetched.push(Fetched {
+            outcome,
+            sent_bytes: traffic.sent_bytes() - sent,
+            received_bytes: traffic.received_bytes() - received,
+        });
+    }
+    fetched
+}
+
+/// The path that a name stands for inside `folder`. A name that could lead anywhere else is refused.
+pub fn below(folder: &Path, name: &str) -> Result<PathBuf> {
+    let is_plain = |part: &str| matches!(Path::new(part).components().next(), Some(Component::Normal(_)));
+    require!(name.split('/').all(is_plain), "{name:?} is not a path inside a folder; get it alone, with -o FILE");
+    Ok(folder.join(name))
+}
+
+/// Writes a file that appears whole or not at all.
+pub fn save(path: &Path, bytes: &[u8], with_folders: bool) -> Result<()> {
+    let write = || {
+        if let Some(folder) = path.parent().filter(|_| with_folders) {
+            std::fs::create_dir_all(folder)?;
+        }
+        match std::fs::metadata(path) {
+            // Such as /dev/null or a pipe, which must not be replaced.
+            Ok(existing) if !existing.is_file() => std::fs::write(path, bytes),
+            _ => lanternfold_disk::replace_with(path, &[bytes], 0o666),
+        }
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_outage_or_being_turned_away_twice_running_ends_a_list() {
+        let ends = |failures: &[Option<Error>]| {
+            let last = failures.iter().fold(Prospects::Good, |prospects, failure| prospects.after(failure.as_ref()));
+            last == Prospects::Hopeless
+        };
+        let refused = |cause| Some(Error::Refused(cause));
+        assert!(ends(&[None, refused(Cause::Deadline)]));
+        assert!(ends(&[Some(Error::from(Refusal::Unavailable("7 servers are down".into())))]));
+        assert!(ends(&[refused(Cause::Overload), refused(Cause::Throttled)]));
+        assert!(!ends(&[refused(Cause::Overload), None, refused(Cause::Throttled)]));
+        let spoiled = || Some(Error::Verification(lanternfold_client::Mismatch::Answers));
+        assert!(!ends(&[spoiled(), spoiled()]));
+    }
+}

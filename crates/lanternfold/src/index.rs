@@ -1,0 +1,105 @@
+//! The indexer, as a command, a service, and a part of `up`.
+
+use std::collections::HashMap;
+use std::io::Write;
+use std::path::Path;
+use std::sync::{Arc, LazyLock};
+
+use anyhow::{Result, ensure};
+use lanternfold_client::{Client, Listed, Options, Profile};
+use lanternfold_intake::indexer::{Error, Goal, Indexer, PURGING, Report, Settings};
+use lanternfold_intake::pdf::Sandbox;
+use lanternfold_node::{cores, stop_signal};
+use lanternfold_protocol::trust::Role;
+use lanternfold_testbed::generated::Generated;
+
+use crate::exit::{Code, Failure};
+use crate::open::pdf_command;
+use crate::serve::start_logging;
+use crate::session::{Session, online};
+
+/// Each may take a gigabyte, if its PDF is hostile.
+const MOST_AT_ONCE: usize = 8;
+/// Another indexer may win the switch, and then this one has to look again.
+const MOST_TRIES: usize = 3;
+
+#[derive(clap::Args)]
+pub struct Index {
+    /// Keep it up to date until stopped, as a service does
+    #[arg(long)]
+    follow: bool,
+    /// Read every document again and make the index anew, even if it seems up to date
+    #[arg(long, conflicts_with = "follow")]
+    rebuild: bool,
+}
+
+impl Index {
+    pub fn run(self, session: &Session) -> Result<()> {
+        let mut indexer = indexer(&session.profile()?, &session.state()?)?;
+        if self.follow {
+            start_logging();
+            // On a thread of its own, so that a signal need not wait for a build. Stopping halfway does no harm.
+            std::thread::spawn(move || online(indexer.follow()));
+            return online(async {
+                stop_signal()?.await;
+                Ok(())
+            })?;
+        }
+        let report = online(update(&mut indexer, if self.rebuild { Goal::Rebuilt } else { Goal::Exact }))??;
+        let Report { snapshot, blocks, with_words, without_text } = report;
+        let mut out = std::io::stdout().lock();
+        let done = if blocks == 0 { "It was up to date".into() } else { format!("Stored {blocks} blocks") };
+        writeln!(out, "The index has the text of {with_words} documents, as of snapshot {snapshot}. {done}.")?;
+        if !without_text.is_empty() {
+            writeln!(out, "These {} are scans or have no text, and cannot be searched:", without_text.len())?;
+            without_text.iter().try_for_each(|name| writeln!(out, "{name}"))?;
+        }
+        Ok(())
+    }
+}
+
+async fn update(indexer: &mut Indexer, goal: Goal) -> Result<Report> {
+    let mut tries = 1;
+    loop {
+        match indexer.update(goal).await {
+            Err(Error::Library(lanternfold_client::Error::Superseded) | Error::Lost(_)) if tries < MOST_TRIES => {
+                tries += 1
+            }
+            // The exit code follows from the client's own error.
+            Err(Error::Library(error)) => return Err(error.into()),
+            outcome => return Ok(outcome?.expect("only a following indexer has nothing to report")),
+        }
+    }
+}
+
+/// For `up`: follows the library in `dir` until the process ends, with its log beside the nodes'.
+pub fn follow_beside(dir: &Path) -> Result<()> {
+    let mut indexer = indexer(&Profile::load(dir.join("admin.toml"))?, &dir.join("data/indexer"))?;
+    let log = std::fs::File::options().create(true).append(true).open(dir.join("logs/indexer.log"))?;
+    let logger = tracing_subscriber::fmt().with_writer(log).json().flatten_event(true).finish();
+    std::thread::spawn(move || tracing::subscriber::with_default(logger, || online(indexer.follow())));
+    Ok(())
+}
+
+fn indexer(profile: &Profile, state: &Path) -> Result<Indexer> {
+    let role = profile.credential.open(&profile.library)?.role;
+    let refusal = format!("this is a {role}'s profile; indexing takes an indexer's or an admin's");
+    ensure!(matches!(role, Role::Indexer | Role::Admin), Failure(Code::NotAuthorised, refusal));
+
+    // It reads from the servers anyway, and so need not depend on a relay.
+    let options = Options { state: Some(state.into()), direct: true, follow: false, ..Options::default() };
+    let client = Client::open(profile, options)?;
+    let generated: Option<Generated> = profile.generated.as_deref().map(str::parse).transpose()?;
+    let (at_once, scheme) = (cores().min(MOST_AT_ONCE), client.members().roster.scheme);
+    let random_bytes = LazyLock::new(move || -> HashMap<_, _> {
+        let each = |all: Generated| (0..all.documents).map(move |at| (all.name(at), all.length(&scheme, at)));
+        generated.into_iter().flat_map(each).collect()
+    });
+    let settings = Settings {
+        pdfs: Arc::new(Sandbox::new(pdf_command()?, at_once)),
+        at_once,
+        purging: PURGING,
+        ignores: Box::new(move |listed: &Listed| random_bytes.get(listed.name) == Some(&(listed.bytes as usize))),
+    };
+    Ok(Indexer::new(client, &state.join(format!("texts-{}", profile.library)), settings)?)
+}

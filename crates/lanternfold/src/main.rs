@@ -1,0 +1,133 @@
+//! The `lanternfold` command.
+
+mod browse;
+mod doctor;
+mod exit;
+mod export;
+mod get;
+mod index;
+mod node;
+mod open;
+mod passphrase;
+mod profile;
+mod put;
+mod recover;
+mod serve;
+mod session;
+mod status;
+mod tenant;
+mod terminal;
+mod undo;
+mod up;
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser, Subcommand};
+use lanternfold_protocol::Versions;
+use lanternfold_protocol::trust::encoding::FORMAT;
+
+/// A document library whose servers cannot tell what is read.
+#[derive(Parser)]
+#[command(name = "lanternfold", version = lanternfold_node::BUILD, long_version = versions(), after_help = exit::HELP)]
+struct Cli {
+    #[command(flatten)]
+    session: session::Session,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a whole library on this machine, to try it or test with it
+    Up(up::Up),
+    /// Retrieve documents privately
+    Get(get::Get),
+    /// Upload files or folders, replacing documents of the same names
+    Put(put::Put),
+    /// Delete a document. An admin can restore it, for 30 days unless the tenant chooses otherwise
+    Rm(put::Rm),
+    /// List names, from the catalog on this device
+    Ls(browse::Ls),
+    /// Find documents by name, title, citation or docket number, in the catalog on this device, or by their --text
+    Search(browse::Search),
+    /// Search, read and add documents in your browser
+    Open(open::Open),
+    /// Parse a PDF for the reading room or for `put`, which start this themselves
+    #[command(hide = true)]
+    InspectPdf,
+    /// Show every node's state, and how many more failures the library can take. Exits with 4 in an outage
+    Status(status::Status),
+    /// Say what is wrong with the library or with one node, and what to do
+    Doctor(doctor::Doctor),
+    /// Show who wrote or deleted what, and when, with an admin's profile
+    Log(undo::Log),
+    /// Undo a deletion or a replacement, or all that one writer did, with an admin's profile
+    Restore(undo::Restore),
+    /// Erase a document and all its earlier versions for good, with an admin's profile
+    Purge(undo::Purge),
+    /// Copy the whole library into a folder, with an admin's profile
+    Export(export::Export),
+    /// Bring the index of the documents' text up to date, with an indexer's profile or an admin's
+    Index(index::Index),
+    /// Make a profile whose secret key only you have seen
+    #[command(subcommand)]
+    Profile(profile::Profile),
+    /// For the tenant: sign and publish the roster, issue and revoke credentials
+    Tenant(tenant::TenantArgs),
+    /// For an operator: set up a server, relay or librarian
+    #[command(subcommand)]
+    Node(node::Node),
+    /// Run one server, relay or librarian
+    Serve(serve::Serve),
+    /// Print a script that completes these commands in a shell
+    Completions { shell: clap_complete::Shell },
+    /// Write a manual page for each command into a folder, for the package
+    #[command(hide = true)]
+    Manuals { folder: PathBuf },
+    /// Set a lost, damaged or stale register from the newest head on the servers, so that writes resume
+    RecoverRegister(recover::RecoverRegister),
+}
+
+fn main() -> ExitCode {
+    let Cli { session, command } = Cli::parse();
+    lanternfold_node::allow_many_connections();
+    exit::report(match command {
+        Command::Up(up) => up.run(),
+        Command::Get(get) => get.run(&session),
+        Command::Put(put) => put.run(&session),
+        Command::Rm(rm) => rm.run(&session),
+        Command::Ls(ls) => ls.run(&session),
+        Command::Search(search) => search.run(&session),
+        Command::Open(open) => open.run(&session),
+        Command::InspectPdf => lanternfold_intake::pdf::run_job().map_err(Into::into),
+        Command::Status(status) => status.run(&session),
+        Command::Doctor(doctor) => doctor.run(&session),
+        Command::Serve(serve) => serve.run(),
+        Command::Log(log) => log.run(&session),
+        Command::Restore(restore) => restore.run(&session),
+        Command::Purge(purge) => purge.run(&session),
+        Command::Export(export) => export.run(&session),
+        Command::Index(index) => index.run(&session),
+        Command::Profile(profile) => profile.run(),
+        Command::Tenant(tenant) => tenant.run(),
+        Command::Node(node) => node.run(),
+        Command::Completions { shell } => completions(shell),
+        Command::Manuals { folder } => clap_mangen::generate_to(Cli::command(), folder).map_err(Into::into),
+        Command::RecoverRegister(recover) => recover.run(),
+    })
+}
+
+/// What an operator compares before an upgrade.
+fn versions() -> &'static str {
+    let (wire, folder) = (Versions::wire(), Versions::folder());
+    format!("{}\nwire version {wire}, server's folder {folder}, library format {FORMAT}", lanternfold_node::BUILD)
+        .leak()
+}
+
+fn completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Cli::command(), "lanternfold", &mut script);
+    Ok(std::io::stdout().write_all(&script)?)
+}

@@ -1,0 +1,79 @@
+use std::collections::BTreeMap;
+use std::io::Write;
+
+use anyhow::{Result, ensure};
+use lanternfold_client::{LibraryStatus, NodeStatus};
+use lanternfold_operations::doctor::{Facts, Severity, diagnose};
+use lanternfold_protocol::trust::unix_seconds;
+
+use crate::doctor::in_words;
+use crate::exit::Outage;
+use crate::session::{Session, online};
+
+#[derive(clap::Args)]
+pub struct Status {
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    /// Ask every node yourself instead of taking a relay's word. The servers then see who asked
+    #[arg(long)]
+    direct: bool,
+}
+
+impl Status {
+    pub fn run(self, session: &Session) -> Result<()> {
+        let status = online(session.reader(self.direct)?.status())??;
+        let printed = if self.json { serde_json::to_string(&status)? } else { table(&status) };
+        let shown = writeln!(std::io::stdout(), "{printed}");
+
+        let facts =
+            Facts { status, own_clock_unix_seconds: unix_seconds(), seen: BTreeMap::new(), provider_failure: None };
+        let outages = diagnose(&facts).into_iter().filter(|finding| finding.severity == Severity::Outage);
+        let outages: String = outages.map(|finding| format!("\n{}", in_words(&finding, usize::MAX))).collect();
+        // Before the outcome of printing, or `status | head` would hide an outage.
+        ensure!(outages.is_empty(), Outage(format!("there is an outage.\n{}", outages.trim_end())));
+        Ok(shown?)
+    }
+}
+
+fn table(status: &LibraryStatus) -> String {
+    let width =
+        status.nodes.iter().filter_map(|node| Some(node.operator.as_ref()?.chars().count())).fold(8, usize::max);
+    let row = |[name, operator, address, state, snapshot, wire, build, remarks]: [&str; 8]| {
+        let row = format!(
+            "{name:<14} {operator:<width$} {address:<22} {state:<12} {snapshot:>8}  {wire:<5} {build:<20}  {remarks}"
+        );
+        format!("{}\n", row.trim_end())
+    };
+    let mut table = row(["NODE", "OPERATOR", "ADDRESS", "STATE", "SNAPSHOT", "WIRE", "BUILD", ""]);
+    for node in &status.nodes {
+        table += &row([
+            &format!("{} {}", node.role, node.index),
+            node.operator.as_deref().unwrap_or("-"),
+            &node.address,
+            node.state,
+            &node.snapshot.map_or("-".into(), |number| number.to_string()),
+            &node.wire.map_or("-".into(), |wire| wire.to_string()),
+            node.build.as_deref().unwrap_or("-"),
+            &remarks(node),
+        ]);
+    }
+    format!("{table}\n{} is at snapshot {}. {}", status.name, status.snapshot, slack(status))
+}
+
+fn remarks(node: &NodeStatus) -> String {
+    let behind = (node.behind > 0).then(|| format!("{} snapshots behind", node.behind));
+    let missing = (node.missing_pieces > 0).then(|| format!("{} pieces to rebuild", node.missing_pieces));
+    // The words are the node's, and a terminal would obey any control characters in them.
+    let trouble = node.trouble.as_ref().map(|trouble| trouble.replace(char::is_control, " "));
+    [behind, missing, trouble].into_iter().flatten().collect::<Vec<_>>().join("; ")
+}
+
+pub fn slack(status: &LibraryStatus) -> String {
+    match status.spare_failures {
+        0 => "It cannot take another server failure.".into(),
+        1 => "It can take 1 more server failure.".into(),
+        spare @ 2.. => format!("It can take {spare} more server failures."),
+        short => format!("Too few servers are ready: {} more must return.", -short),
+    }
+}

@@ -1,0 +1,289 @@
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use lanternfold_node::settings::{write, write_toml};
+use lanternfold_node::{bad_input, require};
+use lanternfold_operations::tenant::{Enrolled, Published, RecoveryPlan, Replaced, Tenant, Terms};
+use lanternfold_protocol::trust::{PublicKey, Role, SigningKey, Web};
+
+use crate::passphrase;
+use crate::session::online;
+
+#[derive(clap::Args)]
+pub struct TenantArgs {
+    /// The tenant's folder
+    #[arg(long, global = true, env = "LANTERNFOLD_TENANT", default_value = "tenant", value_name = "DIR")]
+    dir: PathBuf,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Make the root key, the recovery keys and a description of the library, and print the key that names it
+    Init {
+        /// The library's name, as readers will see it
+        name: String,
+        /// Split every piece over this many cells. It cannot be changed later
+        #[arg(long, default_value_t = 1, value_name = "S")]
+        slices: usize,
+        /// A new folder for the recovery keys, until you have handed them out [default: DIR-recovery]
+        #[arg(long, value_name = "DIR")]
+        recovery: Option<PathBuf>,
+        #[command(flatten)]
+        count: RecoveryCount,
+    },
+    /// Write an invitation for each operator, with which the card that it sends back proves whose it is
+    Invite {
+        /// A line for each: its share's number, and then its name
+        list: PathBuf,
+        /// A new folder
+        #[arg(short, long, value_name = "DIR")]
+        output: PathBuf,
+    },
+    /// Check the cards of invited operators and file them, and say who has yet to answer
+    Enrol {
+        #[arg(value_name = "CARD")]
+        cards: Vec<PathBuf>,
+        /// The cell that their servers are for
+        #[arg(long, default_value_t = 0, value_name = "ID")]
+        cell: u32,
+    },
+    /// Replace a root key that is lost or stolen. Nodes, and the credentials that this folder issued, go on working
+    ReplaceRoot {
+        /// The files of enough recovery keys
+        #[arg(required = true, value_name = "FILE")]
+        recovery: Vec<PathBuf>,
+        /// Any roster that this folder did not publish is a thief's: undo it
+        #[arg(long)]
+        stolen: bool,
+        /// Replace the recovery keys too, and write the new ones into this new folder
+        #[arg(long, value_name = "DIR")]
+        new_recovery: Option<PathBuf>,
+        #[command(flatten)]
+        count: RecoveryCount,
+    },
+    /// Let writers store documents of up to 16 slots, from the next roster on. It cannot be undone
+    AllowLongDocuments,
+    /// Sign a roster from the description and the operators' cards, and show what it changes
+    Sign,
+    /// Put the signed roster in force on the running nodes
+    Publish {
+        /// The retired or replaced servers that cannot be reached will never run again
+        #[arg(long)]
+        gone: bool,
+    },
+    /// Give a person a credential
+    Issue(Issue),
+    /// Shut out a holder's credentials, or one key, at once
+    Revoke {
+        #[arg(value_name = "HOLDER|KEY")]
+        who: String,
+        /// It is instead the subject (`sub`) that the sign-in provider gives a person. This cannot be undone
+        #[arg(long)]
+        subject: bool,
+    },
+    /// Write the reader's page for this library, with the settings for nginx to host it
+    Page {
+        /// A new folder
+        #[arg(value_name = "DIR")]
+        output: PathBuf,
+        /// Also let the page connect to this origin, as it must if the provider's token endpoint is not at its issuer's
+        #[arg(long, value_name = "URL", value_parser = |url: &str| Web::origin(url, false).ok_or("it must be https"))]
+        connect: Vec<String>,
+    },
+}
+
+#[derive(clap::Args)]
+struct RecoveryCount {
+    /// How many new recovery keys to make
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=5), value_name = "N")]
+    recovery_keys: u8,
+    /// How many of them it will take to replace the root key
+    #[arg(long, default_value_t = 2, value_name = "N")]
+    threshold: u8,
+}
+
+impl RecoveryCount {
+    fn in_folder(&self, folder: PathBuf) -> RecoveryPlan {
+        RecoveryPlan { folder, keys: self.recovery_keys.into(), threshold: self.threshold.into() }
+    }
+}
+
+#[derive(clap::Args)]
+struct Issue {
+    holder: String,
+    /// A writer may also put and delete, and an admin may also export. An indexer is for `lanternfold index`
+    #[arg(long, default_value = "reader", value_parser = person())]
+    role: Role,
+    /// The key that the holder made with `profile new`. Then a grant is written, which holds no secret
+    /// [default: make a key, and write a whole profile]
+    #[arg(long)]
+    key: Option<PublicKey>,
+    /// How long until it expires, such as 12h or 30days
+    #[arg(long = "for", default_value = "1year", value_parser = humantime::parse_duration, value_name = "TIME")]
+    lifetime: Duration,
+    /// Retrievals a second, with bursts of five seconds' worth
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: u32,
+    /// A new file
+    #[arg(short, long, value_name = "FILE")]
+    output: PathBuf,
+}
+
+fn person() -> impl TypedValueParser<Value = Role> {
+    let role =
+        |name: String| [Role::Writer, Role::Admin, Role::Indexer].into_iter().find(|role| role.to_string() == name);
+    PossibleValuesParser::new(["reader", "writer", "admin", "indexer"])
+        .map(move |name| role(name).unwrap_or(Role::Reader))
+}
+
+impl TenantArgs {
+    pub fn run(self) -> Result<()> {
+        let locked = || Tenant::open(&self.dir);
+        let tenant = || {
+            warn_of_recovery_keys(&usual_recovery_folder(&self.dir));
+            locked()?.unlock(passphrase::existing)
+        };
+        match self.action {
+            Action::Init { name, slices, recovery, count } => {
+                let plan = count.in_folder(recovery.unwrap_or_else(|| usual_recovery_folder(&self.dir)));
+                println!("{}", Tenant::create(&self.dir, &name, slices, &plan, passphrase::new)?.library());
+                advise_on_recovery_keys(&plan);
+                eprintln!("Next, invite the operators: `lanternfold tenant invite`.");
+                Ok(())
+            }
+            Action::Invite { list, output } => {
+                let list = std::fs::read_to_string(&list)
+                    .map_err(|error| bad_input!("cannot read {}: {error}", list.display()))?;
+                let count = locked()?.invite(&list, &output)?;
+                println!("{} holds {count} invitations. Send each to its operator in private.", output.display());
+                Ok(())
+            }
+            Action::Enrol { cards, cell } => {
+                let Enrolled { refused, awaited } = locked()?.enrol(cell, &cards)?;
+                for (share, operator) in &awaited {
+                    println!("Waiting for share {share}, from {operator}.");
+                }
+                require!(refused.is_empty(), "some cards were left out:\n{}", refused.join("\n"));
+                if awaited.is_empty() {
+                    println!("Every invitation is answered. Next: `lanternfold tenant sign`.");
+                }
+                Ok(())
+            }
+            Action::ReplaceRoot { recovery, stolen, new_recovery, count } => {
+                let plan = new_recovery.map(|folder| count.in_folder(folder));
+                let replacing = Tenant::replace_root(&self.dir, &recovery, plan.as_ref(), stolen, passphrase::new);
+                let (tenant, replaced) = online(replacing)??;
+                report(&replaced);
+                plan.inspect(advise_on_recovery_keys);
+                publish(&tenant, false)
+            }
+            Action::AllowLongDocuments => {
+                locked()?.allow_long_documents()?;
+                println!("The next roster will allow long documents: `lanternfold tenant sign`, and then `publish`.");
+                eprintln!("warning: servers can tell `get --long` from a plain `get`, though not what it was for");
+                Ok(())
+            }
+            Action::Sign => sign(&tenant()?, &self.dir),
+            Action::Publish { gone } => publish(&tenant()?, gone),
+            Action::Issue(issue) => issue.run(&tenant()?),
+            Action::Revoke { who, subject } => {
+                let tenant = tenant()?;
+                if subject { tenant.revoke_subject(&who) } else { tenant.revoke(&who) }?;
+                publish(&tenant, false)
+            }
+            Action::Page { output, connect } => {
+                let mut site = locked()?.site()?;
+                site.connect.extend(connect);
+                site.write(&output)?;
+                println!(
+                    "Serve {} with nginx, and the settings in its folder _nginx. docs/web.md says how.",
+                    output.display()
+                );
+                Ok(())
+            }
+        }
+    }
+}
+
+/// Beside the tenant's folder, so that no backup of that holds them.
+fn usual_recovery_folder(dir: &Path) -> PathBuf {
+    let dir: PathBuf = std::path::absolute(dir).unwrap_or_else(|_| dir.into()).components().collect();
+    format!("{}-recovery", dir.display()).into()
+}
+
+fn advise_on_recovery_keys(RecoveryPlan { folder, keys, threshold }: &RecoveryPlan) {
+    eprintln!(
+        "{} holds {keys} recovery keys, and any {threshold} can take the library over. \
+         Move each to a different safe place, away from this machine.",
+        folder.display()
+    );
+}
+
+fn warn_of_recovery_keys(folder: &Path) {
+    if folder.read_dir().is_ok_and(|mut files| files.next().is_some()) {
+        eprintln!("warning: {} still holds recovery keys; whoever steals them can put you out", folder.display());
+    }
+}
+
+fn report(Replaced { kept, dropped, undone }: &Replaced) {
+    if let Some(changes) = undone {
+        println!("This undoes a roster that this folder did not publish:");
+        changes.iter().for_each(|change| println!("  {change}"));
+    }
+    println!("The root key is replaced. {} credentials from this folder go on working, and no others.", kept.len());
+    for record in kept.iter().filter(|record| record.role != Role::Reader) {
+        println!("  {} {:?}", record.role, record.holder);
+    }
+    for record in dropped {
+        eprintln!("warning: the roster has no room to keep a credential of {:?}; issue it again", record.holder);
+    }
+}
+
+fn sign(tenant: &Tenant, dir: &Path) -> Result<()> {
+    let (roster, changes) = tenant.sign()?;
+    for (operator, shares) in roster.operators_of_several_shares() {
+        let limit = roster.scheme.colluders;
+        eprintln!("warning: {operator} runs {shares} shares, and any {} together can tell what is read", limit + 1);
+    }
+    changes.iter().for_each(|change| println!("{change}"));
+    let (version, file) = (roster.version, dir.join("roster"));
+    print!("Roster {version} is in {}. ", file.display());
+    match version {
+        1 => println!("Send it to every operator, with {}.", dir.join("genesis").display()),
+        _ if changes.is_empty() => println!("It changes nothing."),
+        _ => println!("Send it to the operators of new nodes. Once those run, `lanternfold tenant publish`."),
+    }
+    Ok(())
+}
+
+fn publish(tenant: &Tenant, gone: bool) -> Result<()> {
+    let Published { version, reached, unreached } = online(tenant.publish(gone))??;
+    for (role, address) in &unreached {
+        eprintln!("warning: the {role} at {address} was not reached; it will hear from its peers when it is back");
+    }
+    println!("Roster {version} is in force on {reached} of {} nodes.", reached + unreached.len());
+    eprintln!("Back up the tenant's folder now: recovering from an older backup would undo this.");
+    Ok(())
+}
+
+impl Issue {
+    fn run(self, tenant: &Tenant) -> Result<()> {
+        let Self { holder, role, key, lifetime, rate, output } = self;
+        let shown = output.display();
+        require!(!output.exists(), "{shown} exists; name a new file");
+        let terms = Terms { holder: holder.clone(), role, lifetime, retrievals_per_second: rate };
+        if let Some(key) = key {
+            write_toml(&output, &tenant.issue(key, terms)?)?;
+            println!("Send {shown} to {holder}, for `lanternfold profile accept`.");
+        } else {
+            let secret = SigningKey::generate();
+            write(&output, tenant.issue(secret.public(), terms)?.into_profile(secret)?.to_toml().as_bytes())?;
+            println!("{shown} holds a secret key. Hand it to {holder} in private, and keep no copy.");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,300 @@
+//! An admin's commands: `log`, `restore` and `purge`. docs/undoing.md is their guide.
+
+use std::io::{BufWriter, Write};
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::Result;
+use futures::StreamExt;
+use lanternfold_client::{Client, Logged, Name, Since, Undo};
+use lanternfold_protocol::catalog::{Action, LogEnd, LogEntry, NameTag, Person};
+use lanternfold_protocol::timing::RETENTION;
+use lanternfold_protocol::trust::{Role, unix_seconds};
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+
+use crate::exit::{self, Code, Failure};
+use crate::session::{Session, online};
+use crate::terminal::bar;
+
+/// Few enough for a librarian to take from one person.
+const RESTORED_AT_ONCE: usize = 96;
+/// How long `purge` waits for the next volume to be rid of the document.
+const ERASING_PATIENCE: Duration = Duration::from_secs(30);
+/// The last second that can be printed as a date.
+const LAST_SECOND: u64 = 253_402_300_799;
+
+#[derive(clap::Args)]
+pub struct Log {
+    /// Only the writes to this document
+    name: Option<String>,
+    /// Only this person's writes: their name as the log shows it, or the start of their key
+    #[arg(long, value_name = "WHO")]
+    writer: Option<String>,
+    /// From an entry's number, a time in UTC such as 2027-01-05T09:00:00, or a time ago such as 2h
+    #[arg(long, value_name = "WHEN", value_parser = parse_since)]
+    since: Option<Since>,
+    /// Fail unless the log continues the one that ended so, as an earlier run printed it
+    #[arg(long, value_name = "ENTRIES:HASH", value_parser = parse_end)]
+    continues: Option<LogEnd>,
+    /// Print an object a line
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Restore {
+    /// Undo the last deletion or replacement of this document
+    #[arg(required_unless_present = "writer", conflicts_with = "writer")]
+    name: Option<String>,
+    /// Instead bring it back as it was just before this entry of the log
+    #[arg(long, value_name = "ENTRY", conflicts_with = "writer")]
+    before: Option<u64>,
+    /// Undo all that this person did: their name as the log shows it, or the start of their key
+    #[arg(long, value_name = "WHO", requires = "since")]
+    writer: Option<String>,
+    /// From an entry's number, a time in UTC such as 2027-01-05T09:00:00, or a time ago such as 2h
+    #[arg(long, value_name = "WHEN", value_parser = parse_since, conflicts_with = "name")]
+    since: Option<Since>,
+    /// Only list what would be done
+    #[arg(long, conflicts_with = "name")]
+    dry_run: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Purge {
+    name: String,
+}
+
+impl Log {
+    pub fn run(self, session: &Session) -> Result<()> {
+        let (name, client) = (self.name.as_deref().map(Name::new).transpose()?, session.reader(false)?);
+        let (log, archive) = online(client.admin().log())??;
+        log.continues(self.continues.unwrap_or_default())
+            .map_err(|why| Failure(Code::Verification, why.to_string()))?;
+
+        let is_chosen = |person: &Person| self.writer.as_deref().is_none_or(|who| is_called(person, who));
+        let chosen = log.by(is_chosen, self.since.unwrap_or(Since::Entry(0)));
+        let mut out = BufWriter::new(std::io::stdout().lock());
+        for one in chosen.filter(|one| name.as_ref().is_none_or(|name| one.write.name == *name)) {
+            writeln!(out, "{}", if self.json { as_json(one) } else { as_line(one) })?;
+        }
+        out.flush()?;
+
+        let (LogEnd { entries, hash }, keeping) = (log.end(), client.members().roster.keeping);
+        eprintln!("Verified the whole log. It ends at {entries}:{hash}");
+        eprintln!(
+            "Earlier versions are kept for {} days, and take {:.3} of {} GB.",
+            keeping.days(),
+            archive.weight() as f64 / 1e9,
+            keeping.gigabytes()
+        );
+        Ok(())
+    }
+}
+
+impl Restore {
+    pub fn run(self, session: &Session) -> Result<()> {
+        let client = session.reader(false)?;
+        match (&self.name, self.writer.as_deref().zip(self.since)) {
+            (Some(name), _) => online(restore_one(&client, Name::new(name)?, self.before))?,
+            (_, Some((who, since))) => online(undo_writer(&client, who, since, self.dry_run))?,
+            _ => unreachable!("the arguments were checked"),
+        }
+    }
+}
+
+async fn restore_one(client: &Client, name: Name, before: Option<u64>) -> Result<()> {
+    let undo = match before {
+        Some(entry) => Undo::Restore(Some(entry)),
+        None => client.admin().log().await?.0.undo_last(&name),
+    };
+    match undo {
+        Undo::Restore(Some(entry)) => {
+            client.admin().restore(name, Some(entry)).await?;
+            eprintln!("Restored it as it was before entry {entry} of the log.");
+        }
+        Undo::Done => {
+            settle_all(client, &[]).await?;
+            eprintln!("It is restored already. `lanternfold log NAME` lists other entries, for --before.");
+        }
+        _ => {
+            let why = "no earlier version of that name is kept; `lanternfold log NAME` says what became of it";
+            return Err(Failure(Code::NotFound, why.into()).into());
+        }
+    }
+    Ok(())
+}
+
+async fn undo_writer(client: &Client, who: &str, since: Since, is_dry_run: bool) -> Result<()> {
+    let (log, _) = client.admin().log().await?;
+    let undone = log.undo_all(log.by(|person| is_called(person, who), since));
+    if undone.is_empty() {
+        return Err(Failure(Code::NotFound, format!("the log has no write by {who:?} since then")).into());
+    }
+    let (mut wanted, mut codes) = (Vec::new(), Vec::new());
+    for (&name, &undo) in &undone {
+        let shown = name.as_str();
+        match undo {
+            Undo::Restore(entry) => wanted.push((entry, name)),
+            Undo::Done => {}
+            Undo::Overwritten(entry) => println!("left\t{shown}\tsomebody else wrote it after entry {entry}"),
+            Undo::NotKept => {
+                println!("lost\t{shown}\tits earlier version is no longer kept");
+                codes.push(Code::NotFound);
+            }
+        }
+    }
+    // A PDF's text needs its name free and its PDF back. Beyond that, neighbours in the log lie in one volume.
+    let wave = |&(entry, name): &(Option<u64>, &Name)| entry.map(|_| name.as_str().ends_with(".txt"));
+    wanted.sort_by_key(|one| (wave(one), one.0));
+    if is_dry_run {
+        wanted
+            .iter()
+            .for_each(|(entry, name)| println!("{}\t{}", entry.map_or("remove", |_| "restore"), name.as_str()));
+        return Ok(());
+    }
+
+    // One wait for all to settle, in place of one for each.
+    let (client, mut snapshots) = (&client.provisional(), Vec::new());
+    let progress = bar("Restoring", "{human_pos} of {human_len}", wanted.len() as u64);
+    for wave in wanted.chunk_by(|one, other| wave(one) == wave(other)) {
+        let restore =
+            async |&(entry, name): &(_, &Name)| (name.clone(), client.admin().restore(name.clone(), entry).await);
+        let mut outcomes = futures::stream::iter(wave).map(restore).buffer_unordered(RESTORED_AT_ONCE);
+        while let Some((name, outcome)) = outcomes.next().await {
+            progress.inc(1);
+            match outcome {
+                Ok(receipt) => snapshots.push(receipt.snapshot),
+                Err(error) => {
+                    progress.suspend(|| eprintln!("lanternfold: {}: {error}", name.as_str()));
+                    codes.push(exit::code(&error.into()));
+                }
+            }
+        }
+    }
+    drop(progress);
+    settle_all(client, &snapshots).await?;
+    eprintln!("Put back {} of the {} names that {who} wrote.", snapshots.len(), undone.len());
+    exit::summary(&codes, undone.len())
+}
+
+/// Settles our own `snapshots`, and the one whose log we read. That may hold the work of a run that was killed before it settled.
+async fn settle_all(client: &Client, snapshots: &[u64]) -> Result<()> {
+    let newest = snapshots.iter().copied().chain(client.steps().snapshot()).max();
+    Ok(client.settle(newest.expect("reading the log leaves an index")).await?)
+}
+
+impl Purge {
+    pub fn run(self, session: &Session) -> Result<()> {
+        let (name, client) = (Name::new(&self.name)?, session.reader(false)?);
+        online(async {
+            let tag = NameTag::of(&name);
+            // Only for the message: a purge must not wait on anything that can fail.
+            let (before, receipt) = tokio::join!(client.admin().archive(), client.admin().purge(name));
+            let receipt = receipt?;
+            eprintln!("As of snapshot {}, it can be neither retrieved nor restored.", receipt.snapshot);
+            let erased = until_erased(&client).await?;
+            report_on_servers(&client, erased).await?;
+
+            let was_never_there = before.is_ok_and(|(snapshot, archive)| {
+                let mut versions = archive.volumes().flat_map(|volume| &volume.versions);
+                snapshot < receipt.snapshot && !receipt.existed && !versions.any(|version| version.tag == tag)
+            });
+            let why = "nothing of that name was there to purge; unless it was purged before, check the spelling";
+            if was_never_there { Err(Failure(Code::NotFound, why.into()).into()) } else { Ok(()) }
+        })?
+    }
+}
+
+/// Returns a snapshot whose volumes hold no purged bytes.
+async fn until_erased(client: &Client) -> Result<u64> {
+    let (mut fewest, mut since) = (usize::MAX, Instant::now());
+    loop {
+        let (snapshot, archive) = client.admin().archive().await?;
+        match archive.volumes().filter(|volume| volume.holds_purged).count() {
+            0 => return Ok(snapshot),
+            left if left < fewest => (fewest, since) = (left, Instant::now()),
+            left if since.elapsed() > ERASING_PATIENCE => {
+                let why = format!("{left} volumes still hold purged bytes; the librarian goes on trying to erase them");
+                return Err(Failure(Code::Refused, why).into());
+            }
+            _ => sleep(Duration::from_millis(500)).await,
+        }
+    }
+}
+
+/// Waits until the servers that have snapshot `erased` have let the earlier ones go, and names the others.
+async fn report_on_servers(client: &Client, erased: u64) -> Result<()> {
+    sleep(Duration::from_secs(1)).await;
+    let status = client.status().await?;
+    sleep(RETENTION + Duration::from_secs(1)).await;
+    let servers = status.nodes.iter().filter(|node| node.role == Role::Server);
+    let (done, behind): (Vec<_>, Vec<_>) = servers.partition(|node| node.snapshot.is_some_and(|at| at >= erased));
+    eprintln!("{} servers have had the time to erase their pieces of it.", done.len());
+    for node in behind {
+        eprintln!("The server at {} is down or behind. It erases its pieces when it has caught up.", node.address);
+    }
+    Ok(())
+}
+
+fn is_called(person: &Person, who: &str) -> bool {
+    person.holder == who || who.len() >= 8 && person.key.to_string().starts_with(who)
+}
+
+fn verb(write: &LogEntry) -> &'static str {
+    match write.action {
+        Action::Put(_) if write.existed => "replace",
+        Action::Put(_) => "put",
+        Action::Delete => "delete",
+        Action::Describe => "describe",
+        Action::Restore(Some(_)) => "restore",
+        Action::Restore(None) => "remove",
+        Action::Purge => "purge",
+    }
+}
+
+fn time(one: &Logged) -> impl std::fmt::Display {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(one.unix_seconds.min(LAST_SECOND)))
+}
+
+fn as_line(one: &Logged) -> String {
+    let LogEntry { by: Person { key, holder }, name, .. } = &one.write;
+    // A provider chooses its subjects, and a terminal obeys control characters.
+    let holder = holder.replace(char::is_control, " ");
+    let kept = if one.is_kept { "\trestorable" } else { "" };
+    format!("{}\t{}\t{holder}\t{key:.12}\t{}\t{}{kept}", one.number, time(one), verb(&one.write), name.as_str())
+}
+
+fn as_json(one: &Logged) -> String {
+    let LogEntry { by, name, action, .. } = &one.write;
+    let mut line = json!({
+        "entry": one.number,
+        "time": time(one).to_string(),
+        "snapshot": one.snapshot,
+        "writer": by.holder,
+        "key": by.key.to_string(),
+        "action": verb(&one.write),
+        "name": name.as_str(),
+        "restorable": one.is_kept,
+    });
+    match action {
+        Action::Put(bytes) => line["bytes"] = json!(bytes),
+        Action::Restore(Some(entry)) => line["before"] = json!(entry),
+        _ => {}
+    }
+    line.to_string()
+}
+
+fn parse_since(text: &str) -> Result<Since, &'static str> {
+    let at = |text: &str| humantime::parse_rfc3339_weak(text).ok()?.duration_since(UNIX_EPOCH).ok();
+    let ago = || Some(unix_seconds().saturating_sub(humantime::parse_duration(text).ok()?.as_secs()));
+    let seconds = || at(text).or_else(|| at(&format!("{text}T00:00:00"))).map(|at| at.as_secs()).or_else(ago);
+    let since = text.parse().ok().map(Since::Entry).or_else(|| seconds().map(Since::UnixSeconds));
+    since.ok_or("give an entry's number, a time in UTC such as 2027-01-05T09:00:00, or a time ago such as 2h")
+}
+
+fn parse_end(text: &str) -> Result<LogEnd, &'static str> {
+    let parse =
+        |(entries, hash): (&str, &str)| Some(LogEnd { entries: entries.parse().ok()?, hash: hash.parse().ok()? });
+    text.split_once(':').and_then(parse).ok_or("give it as `lanternfold log` printed it")
+}

@@ -1,0 +1,129 @@
+use std::io::Write;
+use std::path::{PathBuf, absolute};
+
+use anyhow::{Context, Result};
+use axum::serve::ListenerExt;
+use lanternfold_front::site::{Site, host, sign_in_fragment};
+use lanternfold_node::scan::ScanWith;
+use lanternfold_node::settings::{read_toml, write};
+use lanternfold_node::stop_signal;
+use lanternfold_protocol::catalog::Keeping;
+use lanternfold_testbed::Shape;
+use lanternfold_testbed::local::{Library, Plan, WebPlan, supervise};
+
+use crate::session::{default_library, online};
+use crate::terminal::bar;
+
+#[derive(clap::Args)]
+pub struct Up {
+    /// The library's folder. An old one resumes as it was made [default: in your data folder]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// The first of the nodes' ports [default: as last time, or 7400]
+    #[arg(long)]
+    port: Option<u16>,
+    /// What the servers scan with [default: as last time, or the processor]
+    #[arg(long, value_name = "WITH")]
+    scan: Option<ScanWith>,
+    /// How long a new library keeps what is deleted or replaced
+    #[arg(long, default_value_t = Keeping::default().days(), value_name = "DAYS")]
+    restore_days: f64,
+    /// How much of that it keeps before it refuses to delete or replace
+    #[arg(long, default_value_t = Keeping::default().gigabytes(), value_name = "GB")]
+    restore_gigabytes: f64,
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=16), help_heading = "For tests")]
+    librarians: u16,
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(0..=256), help_heading = "For tests")]
+    relays: u16,
+    /// Leave the index of the text to `lanternfold index`, so that nothing is committed unasked
+    #[arg(long, help_heading = "For tests")]
+    no_indexer: bool,
+    /// Also let pages sign in through an OpenID Connect provider: a file like sign-in.toml in docs/web.md
+    #[arg(long, value_name = "FILE", help_heading = "For tests")]
+    sign_in: Option<PathBuf>,
+    /// Have the fronts speak HTTPS, with this self-signed certificate for 127.0.0.1 in PEM
+    #[arg(long, requires = "certificate_key", value_name = "FILE", help_heading = "For tests")]
+    certificate: Option<PathBuf>,
+    /// The certificate's private key, in PEM
+    #[arg(long, requires = "certificate", value_name = "FILE", help_heading = "For tests")]
+    certificate_key: Option<PathBuf>,
+    #[command(flatten)]
+    shape: Shape,
+}
+
+impl Up {
+    pub fn run(self) -> Result<()> {
+        self.scan.unwrap_or_default().check_built()?;
+        let web = WebPlan {
+            sign_in: self.sign_in.as_deref().map(read_toml).transpose()?,
+            certificate: self
+                .certificate
+                .map(absolute)
+                .transpose()?
+                .zip(self.certificate_key.map(absolute).transpose()?),
+        };
+        let plan = Plan {
+            dir: self.dir.map_or_else(default_library, Ok)?,
+            port: self.port,
+            generated: self.shape.generated(rand::random()),
+            scheme: self.shape.scheme()?,
+            long_documents: self.shape.long_documents,
+            settling_ms: self.shape.settling_ms,
+            keeping: Keeping::new(self.restore_days, self.restore_gigabytes),
+            replicas: self.shape.replicas.into(),
+            relays: self.relays.into(),
+            librarians: self.librarians.into(),
+            etcd: self.shape.etcd(),
+            distinct_addresses: false,
+            web,
+            scan: self.scan,
+        };
+        online(run(plan, !self.no_indexer))?
+    }
+}
+
+async fn run(plan: Plan, has_indexer: bool) -> Result<()> {
+    let (mut stop, program) = (std::pin::pin!(stop_signal()?), std::env::current_exe()?);
+    let progress = bar("Generating", "{human_pos} of {human_len} documents", 0);
+    let mut library = tokio::select! {
+        started = Library::start_with(plan, &program, &progress, |_| {}) => started?,
+        () = &mut stop => return Ok(()),
+    };
+    progress.finish_and_clear();
+    let page = serve_page(&library)?;
+    if has_indexer {
+        crate::index::follow_beside(&library.plan.dir)?;
+    }
+    let (nodes, dir) = (&library.nodes, library.plan.dir.display());
+    println!(
+        "ready: {} nodes from {} upward; profiles and nodes.json are in {dir}; Ctrl-C stops them",
+        nodes.len(),
+        nodes[0].address
+    );
+    // Whoever waited for the first line may have stopped reading.
+    _ = writeln!(std::io::stdout(), "{page}");
+    supervise(&mut library.nodes, stop).await;
+    Ok(())
+}
+
+/// Serves the page from now on, and writes the addresses that sign it in. Returns what to tell the user.
+fn serve_page(library: &Library) -> Result<String> {
+    let (reader, address) = (library.reader()?, library.plan.page_address());
+    let listener = lanternfold_net::transport::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+    let url = |profile: &_| sign_in_fragment(profile).map(|fragment| format!("http://{address}/{fragment}\n"));
+    write(&library.plan.dir.join("page.url"), url(&reader)?.as_bytes())?;
+    write(&library.plan.dir.join("writer-page.url"), url(&library.writer()?)?.as_bytes())?;
+    let site = Site::new(reader.library, &reader.roster)?;
+    let news = match site.check_built() {
+        Ok(()) => format!("The page, signed in as a test reader: {}", url(&reader)?.trim_end()),
+        Err(why) => format!("The commands work, but {why}. Then open the address in page.url."),
+    };
+    let authorities = match &library.plan.web.certificate {
+        Some((chain, _)) => reqwest::Certificate::from_pem_bundle(&std::fs::read(chain)?)?,
+        None => Vec::new(),
+    };
+    let routes = host::router(site.fronts.clone(), authorities)?.merge(site.router());
+    let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    Ok(news)
+}

@@ -1,0 +1,195 @@
+//! Running one node as this process: here the roles meet real files and sockets. It has a node's [settings], the
+//! [genesis] that a new library begins with, and what its operator's monitoring sees ([`monitor`]).
+
+#![warn(missing_docs)]
+
+pub mod genesis;
+mod input;
+pub mod monitor;
+pub mod scan;
+pub mod settings;
+
+use std::net::{IpAddr, Ipv4Addr};
+use std::num::NonZero;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::FutureExt;
+use futures::future::{OptionFuture, join};
+use lanternfold_disk::Folder;
+use lanternfold_front::Front;
+use lanternfold_librarian::Librarian;
+use lanternfold_librarian::register::RegisterError;
+use lanternfold_net::transport::Dialer;
+use lanternfold_protocol::timing::{KEY_PERIOD, REGISTER_LOOK_LIMIT};
+use lanternfold_protocol::trust::encoding::encode;
+use lanternfold_protocol::trust::{Role, Roster, Signed, unix_seconds};
+use lanternfold_protocol::{AccessControl, Membership, Service};
+use lanternfold_relay::Relay;
+use lanternfold_server::scan::Scan;
+use lanternfold_server::{KeySchedule, LocalPiece, Server};
+use rustix::process::{Resource, getrlimit, setrlimit};
+use tokio::runtime::Builder;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::timeout;
+
+pub use crate::input::BadInput;
+use crate::monitor::{Gauges, Monitor};
+use crate::settings::{NodeKeys, NodeSettings, read_binary};
+
+/// This program's release and commit, such as `0.1.0 (0123456789ab)`.
+pub const BUILD: &str = env!("LANTERNFOLD_BUILD");
+/// If this is set, the node ends when its standard input does: when whoever started it is gone, however that went.
+pub const TIED_TO_INPUT: &str = "LANTERNFOLD_TIED_TO_INPUT";
+
+/// Runs until SIGTERM or Ctrl-C, and then lets the requests under way finish.
+pub fn run(settings: &NodeSettings) -> Result<()> {
+    let keys = settings.load_keys()?;
+    let membership = membership(settings, &keys)?;
+    // A later roster that leaves the node out may be a thief's. It runs on, as it would have without a restart.
+    let role = membership.given().role_of(&keys.signing.public());
+    let role = role.context("the roster does not list this node's key; ask the tenant for the newest roster")?;
+    ensure!(
+        role != Role::Server || settings.web.is_none(),
+        "pages do not call servers; remove [web] from the settings"
+    );
+    allow_many_connections();
+    lanternfold_net::transport::choose_congestion_control(settings.congestion_control.as_deref());
+    if std::env::var_os(TIED_TO_INPUT).is_some() {
+        std::thread::spawn(|| {
+            _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+            std::process::exit(0);
+        });
+    }
+
+    let threads = settings.message_threads.unwrap_or(if role == Role::Server {
+        message_threads_of_server(cores())
+    } else {
+        cores()
+    });
+    // With one thread there is no work to steal, and the plain scheduler does less for each message.
+    let mut runtime = if threads > 1 { Builder::new_multi_thread() } else { Builder::new_current_thread() };
+    let runtime = runtime.worker_threads(threads.max(1)).max_blocking_threads(32).enable_all().build()?;
+    let outcome = runtime.block_on(async {
+        let stop = stop_signal()?;
+        let bind =
+            |address| lanternfold_net::transport::bind(address).with_context(|| format!("cannot listen on {address}"));
+        let (listener, pages) = (bind(settings.listen)?, settings.monitor.map(bind).transpose()?);
+        let (service, work, scan) = start(role, settings, &keys, &membership).await?;
+        let access = AccessControl::new(membership.clone(), service.clone());
+        let front = settings.web.as_ref().map(|web| {
+            let kept_keys = settings.roster.with_file_name("provider-keys.json");
+            Front::new(web, keys.signing.public(), membership.clone(), service.clone(), access.clone(), kept_keys)
+        });
+        let front = front.transpose()?;
+        let front_listener = settings.web.as_ref().map(|web| bind(web.listen)).transpose()?;
+        let gauges = Gauges::new(settings, role, front.clone());
+        tokio::spawn(gauges.clone().run());
+        access.describe(BUILD, {
+            let gauges = gauges.clone();
+            move || gauges.read()
+        });
+        let monitor = pages.map(|pages| {
+            let monitor = Monitor::new(keys.signing.public(), membership, service, scan, gauges, &access);
+            tokio::spawn(monitor.clone().run(pages));
+            monitor
+        });
+        let stop = async {
+            stop.await;
+            monitor.inspect(|monitor| monitor.note_stopping());
+        }
+        .shared();
+        let front =
+            OptionFuture::from(front.zip(front_listener).map(|(front, listener)| front.serve(listener, stop.clone())));
+        tracing::info!(%role, address = %settings.listen, build = BUILD, "started");
+        tokio::select! {
+            _ = join(lanternfold_net::transport::serve(listener, &keys.signing, access, stop), front) => Ok(()),
+            ended = work => bail!("the node's own work ended: {ended:?}"),
+        }
+    });
+    runtime.shutdown_background();
+    outcome.inspect(|()| tracing::info!("stopped"))
+}
+
+/// The node's roster, with links to the others in its name.
+pub fn membership(settings: &NodeSettings, keys: &NodeKeys) -> Result<Arc<Membership>> {
+    let (signed, roster) = settings.load_roster()?;
+    // A test's node with a loopback address of its own dials from it. From there a real one would reach nobody.
+    let is_own = |ip: &IpAddr| matches!(ip, IpAddr::V4(ip) if ip.is_loopback() && *ip != Ipv4Addr::LOCALHOST);
+    let source = Some(settings.listen.ip()).filter(|ip| roster.test && is_own(ip));
+    let dialer = Dialer::new(keys.signing.clone(), None).with_source(source);
+    let path = settings.roster.clone();
+    let keep = move |roster: &_| lanternfold_disk::replace(&path, &encode(roster));
+    let given = read_binary(&settings.given_roster()).ok();
+    let given = given.filter(|given: &Signed<Roster>| given.open(&settings.library).is_ok());
+    let membership = Membership::new(settings.library, given.unwrap_or(signed.clone()), Arc::new(dialer), keep)?;
+    if !roster.is_draft {
+        membership.resume(signed)?;
+    }
+    Ok(membership)
+}
+
+async fn start(
+    role: Role,
+    settings: &NodeSettings,
+    keys: &NodeKeys,
+    membership: &Arc<Membership>,
+) -> Result<(Arc<dyn Service>, tokio::task::JoinHandle<()>, Option<Arc<dyn Scan<LocalPiece>>>)> {
+    let (key, membership) = (keys.signing.clone(), membership.clone());
+    Ok(match role {
+        Role::Server => {
+            let period = settings.sealing_key_seconds.map_or(KEY_PERIOD, |seconds| Duration::from_secs(seconds.get()));
+            let schedule = KeySchedule { period: period.min(KEY_PERIOD), ..KeySchedule::default() };
+            let disk =
+                Folder::open(&settings.data).with_context(|| format!("cannot use {}", settings.data.display()))?;
+            let scan = scan::open(settings, &membership.members().roster.scheme)?;
+            let server = Server::open(key, schedule, membership, Arc::new(disk), scan.clone())
+                .await
+                .with_context(|| format!("cannot use {}", settings.data.display()))?;
+            (server.clone(), tokio::spawn(server.run()), Some(scan))
+        }
+        Role::Librarian => {
+            // A register that is merely away is waited for later.
+            let register = settings.register()?;
+            if let Ok(Err(error @ RegisterError::Format(_))) = timeout(REGISTER_LOOK_LIMIT, register.read()).await {
+                return Err(error.into());
+            }
+            let (librarian, work) = Librarian::new(key, membership, register, rand::random(), Box::new(unix_seconds));
+            (librarian, tokio::spawn(work), None)
+        }
+        Role::Relay => {
+            let relay = Relay::new(key.public(), membership, rand::random());
+            (relay.clone(), tokio::spawn(relay.run()), None)
+        }
+        other => bail!("a {other} is not a node"),
+    })
+}
+
+/// Resolves at SIGTERM or Ctrl-C. Listening begins now, not when it is first awaited.
+pub fn stop_signal() -> Result<impl Future<Output = ()>> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+/// The usual soft limit of 1,024 open files is less than one large library's nodes.
+pub fn allow_many_connections() {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    _ = setrlimit(Resource::Nofile, limit);
+}
+
+/// The number of cores that this process may use.
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+/// Waking a second thread for each message costs more than a small machine gains from it.
+pub fn message_threads_of_server(cores: usize) -> usize {
+    cores.div_ceil(4).min(4)
+}

@@ -1,0 +1,69 @@
+//! Measuring the machine under a node.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use lanternfold_front::Front;
+use lanternfold_protocol::offload;
+use lanternfold_protocol::trust::{Digest, Role, unix_seconds};
+use lanternfold_protocol::vitals::{DiskSpace, Vitals};
+use parking_lot::Mutex;
+
+use super::cell_health::PAUSE;
+use crate::settings::NodeSettings;
+
+/// Gives a node's vitals without waiting for anything, since its status is asked for many times a second.
+pub struct Gauges {
+    folder: PathBuf,
+    disk: Mutex<Option<DiskSpace>>,
+    front: Option<Arc<Front>>,
+    register: Option<Digest>,
+}
+
+impl Gauges {
+    /// For a node with these settings, and this front.
+    pub fn new(settings: &NodeSettings, role: Role, front: Option<Arc<Front>>) -> Arc<Self> {
+        // A relay writes nothing but its roster.
+        let folder = if settings.data.exists() { &settings.data } else { &settings.roster }.clone();
+        let register = (role == Role::Librarian).then(|| place_of_register(settings));
+        Arc::new(Self { disk: Mutex::new(disk_space(&folder)), folder, front, register })
+    }
+
+    /// Measures the disk now and then, for ever.
+    pub async fn run(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(PAUSE).await;
+            let folder = self.folder.clone();
+            let disk = offload(move || disk_space(&folder)).await;
+            *self.disk.lock() = disk;
+        }
+    }
+
+    /// The latest readings.
+    pub fn read(&self) -> Vitals {
+        Vitals {
+            clock_unix_seconds: unix_seconds(),
+            disk: *self.disk.lock(),
+            certificate_ends_unix_seconds: self.front.as_deref().and_then(Front::certificate_end),
+            lacks_provider: self.front.as_deref().is_some_and(Front::lacks_provider),
+            lacks_congestion_control: lanternfold_net::transport::lacks_congestion_control(),
+            register: self.register,
+        }
+    }
+}
+
+fn disk_space(path: &std::path::Path) -> Option<DiskSpace> {
+    let space = rustix::fs::statvfs(path).ok()?;
+    let mib = |blocks: u64| blocks.saturating_mul(space.f_frsize) >> 20;
+    Some(DiskSpace { free_mib: mib(space.f_bavail), size_mib: mib(space.f_blocks) })
+}
+
+/// A file is shared only by librarians of one machine. Any etcd counts as the same, since one can have many addresses.
+fn place_of_register(settings: &NodeSettings) -> Digest {
+    if settings.etcd.is_some() {
+        return Digest::of(b"etcd");
+    }
+    let machine = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    let folder = settings.data.canonicalize().unwrap_or(settings.data.clone());
+    Digest::of(format!("{machine}{}", folder.display()).as_bytes())
+}

@@ -1,0 +1,97 @@
+//! What can be wrong with the library as a whole. Every outage is here.
+
+use std::collections::BTreeSet;
+
+use lanternfold_client::{LibraryStatus, NodeStatus};
+use lanternfold_protocol::trust::Role;
+
+use crate::doctor::Severity::{Outage, Warning};
+use crate::doctor::node::clock_error;
+use crate::doctor::{Affected, Facts, Finding, Norm, Subject};
+
+/// With so few failures to spare, two operators who restart at once may use them up.
+const FEW_SPARE: i64 = 2;
+
+pub fn findings(facts: &Facts, norm: &Norm) -> Vec<Finding> {
+    let status = &facts.status;
+    let all =
+        [slack(status), writes(status), register(status), pages(facts, norm), own_clock(facts, norm), provider(facts)];
+    all.into_iter().flatten().collect()
+}
+
+fn slack(status: &LibraryStatus) -> Option<Finding> {
+    let (subject, spare) = (Subject::Slack, status.spare_failures);
+    if spare >= 0 {
+        let trouble = format!("Few servers can be spared: with {} more down, the library stops.", spare + 1);
+        let advice = "Restart and upgrade nothing until more are back.";
+        return (spare <= FEW_SPARE).then_some(Finding::warning(subject, trouble, advice));
+    }
+    let refused = if status.serves_retrievals { "Writes are" } else { "Retrievals and writes are" };
+    Some(Finding {
+        severity: Outage,
+        subject,
+        trouble: format!("{refused} refused for want of servers. Of these, {} must return.", -spare),
+        nodes: with_role(status, Role::Server).filter(|server| server.state != "ready").map(with_its_words).collect(),
+        advice: "Call their operators, and delete no disk. If none replies, check this machine's network first.",
+    })
+}
+
+fn writes(status: &LibraryStatus) -> Option<Finding> {
+    if with_role(status, Role::Librarian).any(|librarian| matches!(librarian.state, "ready" | "no-pages")) {
+        return None;
+    }
+    let nodes: Vec<_> = with_role(status, Role::Librarian).map(with_its_words).collect();
+    Some(Finding {
+        // To have none on the roster is the tenant's own doing.
+        severity: if nodes.is_empty() { Warning } else { Outage },
+        subject: Subject::Writes,
+        trouble: "No librarian is ready, so writes are refused.".into(),
+        nodes,
+        advice: "Start one, or do as it says. If it is lost, see \"Replace a librarian\" in the tenant's guide.",
+    })
+}
+
+fn register(status: &LibraryStatus) -> Option<Finding> {
+    let registers: BTreeSet<_> = with_role(status, Role::Librarian).filter_map(|node| node.vitals?.register).collect();
+    (registers.len() > 1).then(|| Finding {
+        severity: Warning,
+        subject: Subject::Writes,
+        trouble: "The librarians do not share one register, so they can fork the library's history.".into(),
+        nodes: with_role(status, Role::Librarian).map(|librarian| Affected::new(librarian, String::new())).collect(),
+        advice: "Stop all but one now. Give each the same [etcd] in node.toml, and run `lanternfold recover-register`.",
+    })
+}
+
+fn pages(facts: &Facts, norm: &Norm) -> Option<Finding> {
+    let fronts = with_role(&facts.status, Role::Relay).filter(|relay| relay.front.is_some());
+    let shut = |relay| Some(Affected::new(relay, norm.case(facts, relay).why_shut_to_pages()?));
+    let nodes = fronts.map(shut).collect::<Option<Vec<_>>>().filter(|nodes| !nodes.is_empty())?;
+    Some(Finding {
+        severity: Outage,
+        subject: Subject::Pages,
+        trouble: "No relay can serve those who read in a browser.".into(),
+        nodes,
+        advice: "Mend any one of these. The command does not need them.",
+    })
+}
+
+fn own_clock(facts: &Facts, norm: &Norm) -> Option<Finding> {
+    let error = clock_error(facts.own_clock_unix_seconds, norm.now)?;
+    let trouble = format!("This machine's clock is {error}, by most servers'.");
+    Some(Finding::warning(Subject::Clock, trouble, "Set it. The credentials that a tenant issues end by it."))
+}
+
+fn provider(facts: &Facts) -> Option<Finding> {
+    let trouble = format!("The sign-in provider's keys cannot be had from here: {}", facts.provider_failure.as_ref()?);
+    let advice =
+        "If the provider is down, nobody can sign in. If it is up, check `issuer` in the tenant's sign-in.toml.";
+    Some(Finding::warning(Subject::Provider, trouble, advice))
+}
+
+fn with_role(status: &LibraryStatus, role: Role) -> impl Iterator<Item = &NodeStatus> {
+    status.nodes.iter().filter(move |node| node.role == role)
+}
+
+fn with_its_words(node: &NodeStatus) -> Affected {
+    Affected::new(node, node.trouble.clone().unwrap_or(node.state.into()))
+}

@@ -1,0 +1,134 @@
+//! Letting people in, and putting them out. Issuing needs no node's help; revoking takes a new roster.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use lanternfold_node::settings::{read_toml_or_default, write_toml};
+use lanternfold_node::{BadInput, bad_input, require};
+use lanternfold_protocol::trust::encoding::armored;
+use lanternfold_protocol::trust::{
+    Credential, Digest, Profile, PublicKey, Role, Roster, Signed, SigningKey, unix_seconds,
+};
+use serde::{Deserialize, Serialize};
+
+use super::Tenant;
+
+const ISSUED: &str = "issued.toml";
+
+/// What a new credential is to allow.
+pub struct Terms {
+    /// Whom it is for, in the tenant's own words.
+    pub holder: String,
+    /// Reader, writer or administrator.
+    pub role: Role,
+    /// How long it lasts.
+    pub lifetime: Duration,
+    /// Its rate limit.
+    pub retrievals_per_second: u32,
+}
+
+/// A profile but for its secret key, so it can travel in the open.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Grant {
+    library: PublicKey,
+    #[serde(with = "armored")]
+    credential: Signed<Credential>,
+    #[serde(with = "armored")]
+    roster: Signed<Roster>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Issued {
+    credential: Vec<Record>,
+}
+
+/// A credential that this folder issued.
+#[derive(Serialize, Deserialize)]
+pub struct Record {
+    /// Whom it is for.
+    pub holder: String,
+    key: PublicKey,
+    /// What its holder may do.
+    pub role: Role,
+    expires_unix_seconds: u64,
+    retrievals_per_second: u32,
+    /// By this a later root key keeps it in force.
+    pub(super) digest: Digest,
+}
+
+impl Tenant {
+    /// Vouches for the holder of `key`. It is on record before it exists, so it can always be revoked by name.
+    pub fn issue(
+        &self,
+        key: PublicKey,
+        Terms { holder, role, lifetime, retrievals_per_second }: Terms,
+    ) -> Result<Grant> {
+        let (signed, roster) = self.in_force()?;
+        require!(role.is_person(), "a {role} is listed in the roster, and needs no credential");
+        require!(!roster.revoked.contains(&key), "this key was revoked; its holder must make a new one");
+        require!(roster.nodes().all(|(_, node)| node.key != key), "this key is a node's");
+        let expires_unix_seconds = unix_seconds().saturating_add(lifetime.as_secs()).min(i64::MAX as u64);
+        let credential = Credential {
+            charters: roster.charters,
+            holder: holder.clone(),
+            key,
+            role,
+            expires_unix_seconds,
+            retrievals_per_second,
+        };
+        let mut issued: Issued = read_toml_or_default(&self.dir.join(ISSUED))?;
+        let digest = credential.digest();
+        issued.credential.push(Record { holder, key, role, expires_unix_seconds, retrievals_per_second, digest });
+        write_toml(&self.dir.join(ISSUED), &issued)?;
+        Ok(Grant { library: self.library(), credential: Signed::new(&credential, self.key()), roster: signed })
+    }
+
+    /// Signs a roster that shuts out every key issued to `who`, or the one key that `who` is. It holds nothing else
+    /// that is new, so that a change which is half prepared neither goes out with it nor holds it up.
+    pub fn revoke(&self, who: &str) -> Result<()> {
+        let record = self.dir.join(ISSUED);
+        let Issued { credential: issued } = read_toml_or_default(&record)?;
+        let named = issued.iter().filter(|credential| credential.holder == who).map(|credential| credential.key);
+        let keys: Vec<PublicKey> = named.chain(who.parse().ok()).collect();
+        require!(!keys.is_empty(), "nothing was issued to {who:?}; see {}", record.display());
+        self.shut_out(keys)
+    }
+
+    /// As [`Self::revoke`], for the person whose tokens from the sign-in provider have this subject.
+    pub fn revoke_subject(&self, subject: &str) -> Result<()> {
+        let sign_in = self.in_force()?.1.web.sign_in;
+        let sign_in = sign_in.ok_or_else(|| bad_input!("this library has no sign-in provider"))?;
+        self.shut_out(vec![sign_in.person(subject)])
+    }
+
+    fn shut_out(&self, keys: Vec<PublicKey>) -> Result<()> {
+        let mut roster = Roster { version: self.next_version()?, ..self.in_force()?.1 };
+        // A revocation cannot be undone, and either of these would cut the library off from its own documents.
+        require!(
+            !keys.contains(&self.library()) && !keys.contains(&self.key().public()),
+            "this is the library's own key or its root key; see `lanternfold tenant replace-root`"
+        );
+        require!(
+            keys.iter().all(|key| roster.cell_and_share(key).is_none()),
+            "this is a server's key; see \"Replace a machine\" in the operators' guide"
+        );
+        roster.revoked.extend(keys);
+        self.draft(&roster)
+    }
+
+    /// Those that are neither revoked nor expired, oldest first.
+    pub(super) fn live_credentials(&self, roster: &Roster) -> Result<Vec<Record>> {
+        let is_live = |it: &Record| it.expires_unix_seconds > unix_seconds() && !roster.revoked.contains(&it.key);
+        Ok(read_toml_or_default::<Issued>(&self.dir.join(ISSUED))?.credential.into_iter().filter(is_live).collect())
+    }
+}
+
+impl Grant {
+    /// Makes a profile of it, with the secret key that it was issued for.
+    pub fn into_profile(self, secret_key: SigningKey) -> Result<Profile, BadInput> {
+        let Self { library, credential, roster } = self;
+        let profile = Profile { library, secret_key, generated: None, credential, roster };
+        Profile::parse(profile.to_toml().as_bytes()).map_err(|why| bad_input!("the grant is of no use: {why}"))
+    }
+}

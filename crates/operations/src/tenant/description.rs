@@ -1,0 +1,187 @@
+//! `library.toml`, which the tenant edits, and the folders of cards that it names.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail, ensure};
+use lanternfold_disk::create_private_folder;
+use lanternfold_node::settings::{port_of, read_toml, write};
+use lanternfold_node::{BadInput, bad_input};
+use lanternfold_protocol::catalog::Keeping;
+use lanternfold_protocol::trust::{Cell, Node, Role, Roster, Share, SignIn, Web};
+use lanternfold_scheme::{Scheme, Settings};
+use serde::Deserialize;
+
+use super::files_in;
+use crate::operator::Card;
+
+pub const FILE: &str = "library.toml";
+/// The provider that people sign in through, if there is one.
+const SIGN_IN: &str = "sign-in.toml";
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Description {
+    name: String,
+    test: bool,
+    #[serde(default)]
+    long_documents: bool,
+    #[serde(default)]
+    settling_ms: u16,
+    restore_days: Option<f64>,
+    restore_gigabytes: Option<f64>,
+    relays: PathBuf,
+    librarians: PathBuf,
+    pub scheme: Scheme,
+    cells: BTreeMap<u32, CellDescription>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CellDescription {
+    slice: usize,
+    servers: PathBuf,
+}
+
+impl Description {
+    /// Writes a description with one cell for each slice, and makes its empty folders.
+    pub fn begin(dir: &Path, name: &str, slices: usize) -> Result<()> {
+        let scheme = toml::to_string(&Scheme::try_from(Settings { slices, ..Settings::default() })?)?;
+        let cell = |id| format!("{id} = {{ slice = {id}, servers = \"cards/cell-{id}\" }}\n");
+        let (name, cells) = (toml::Value::from(name), (0..slices).map(cell).collect::<String>());
+        let settling_ms = Roster::USUAL_SETTLING_MS;
+        let (days, gigabytes) = (Keeping::default().days(), Keeping::default().gigabytes());
+        let text = format!(
+            "name = {name}\n\
+             # A test library lets one operator run enough shares to tell what is read.\n\
+             test = false\n\
+             # Take documents of up to 16 slots. Servers can tell that a reader fetches one. It cannot be turned off again.\n\
+             long_documents = false\n\
+             # Uploads wait this long to be acknowledged, so that reads take one round trip. At 0, reads take two or three.\n\
+             settling_ms = {settling_ms}\n\
+             # What is deleted or replaced can be restored for this long. Lowering it erases older versions at once.\n\
+             restore_days = {days}\n\
+             # When those versions come to this much, deleting and replacing are refused. Each server holds a 24th of it.\n\
+             restore_gigabytes = {gigabytes}\n\n\
+             # Folders of the operators' cards. Writers try the librarians in the order of the cards' names.\n\
+             relays = \"cards/relays\"\n\
+             librarians = \"cards/librarians\"\n\n\
+             # Fixed once the first roster is signed.\n\
+             [scheme]\n{scheme}\n\
+             # A line for each cell, by its id: add one for a new replica, or delete one to retire it.\n\
+             [cells]\n{cells}"
+        );
+        write(&dir.join(FILE), text.as_bytes())?;
+        let Self { relays, librarians, cells, .. } = Self::load(dir)?;
+        let mut folders = cells.into_values().map(|cell| cell.servers).chain([relays, librarians]);
+        Ok(folders.try_for_each(|folder| create_private_folder(&dir.join(folder)))?)
+    }
+
+    pub fn load(dir: &Path) -> Result<Self> {
+        Ok(read_toml(&dir.join(FILE)).map_err(|error| bad_input!("{error:#}"))?)
+    }
+
+    /// The folder of a cell's cards, within the tenant's.
+    pub fn cards_of(mut self, cell: u32) -> Result<PathBuf, BadInput> {
+        let missing = || bad_input!("{FILE} has no cell {cell}; add its line first");
+        self.cells.remove(&cell).map(|cell| cell.servers).ok_or_else(missing)
+    }
+
+    /// Turns long documents on, and leaves the rest of the file as the tenant wrote it.
+    pub fn allow_long_documents(dir: &Path) -> Result<()> {
+        Self::load(dir)?;
+        let text = std::fs::read_to_string(dir.join(FILE))?;
+        let (mut lines, setting): (Vec<_>, _) = (text.lines().collect(), "long_documents = true");
+        match lines.iter().position(|line| line.trim_start().starts_with("long_documents")) {
+            Some(at) => lines[at] = setting,
+            None => lines.insert(0, setting),
+        }
+        write(&dir.join(FILE), (lines.join("\n") + "\n").as_bytes())
+    }
+
+    /// The roster as it would be if it were the library's first.
+    pub fn roster(self, dir: &Path) -> Result<Roster> {
+        let (mut shares, mut cells): (Vec<Share>, _) = (Vec::new(), Vec::new());
+        for (id, CellDescription { slice, servers }) in self.cells {
+            let (of_cell, servers) = cell(&dir.join(servers), self.scheme.servers)?;
+            if let Some(share) = shares.iter().zip(&of_cell).position(|(one, other)| one != other) {
+                bail!("share {share} has another operator in cell {id}; one operator runs all the servers of a share");
+            }
+            shares = of_cell;
+            cells.push(Cell { id, slice, since: 1, servers });
+        }
+        let relays = cards(&dir.join(self.relays), Role::Relay)?;
+        let librarians = cards(&dir.join(self.librarians), Role::Librarian)?;
+        if let Some(card) = librarians.iter().find(|card| card.own_register && librarians.len() > 1) {
+            bail!(
+                "the librarian at {} keeps its register in a file of its own, so with another it would fork the \
+                 library's history; give each the same [etcd] in node.toml, and then remove own_register from its card",
+                card.address
+            );
+        }
+        let fronts = relays.iter().chain(&librarians).filter_map(|card| Some((card.key, card.web.clone()?))).collect();
+        let sign_in: Option<SignIn> = dir.join(SIGN_IN).exists().then(|| read_toml(&dir.join(SIGN_IN))).transpose()?;
+        let web = Web { fronts, sign_in };
+        let (relays, librarians) = (relays.iter().map(node).collect(), librarians.iter().map(node).collect());
+        let Self { name, test, scheme, long_documents, settling_ms, .. } = self;
+        let days = self.restore_days.unwrap_or(Keeping::default().days());
+        let gigabytes = self.restore_gigabytes.unwrap_or(Keeping::default().gigabytes());
+        ensure!(
+            days >= 0.0 && gigabytes > 0.0,
+            "restore_days cannot be negative, and restore_gigabytes must be positive"
+        );
+        let roster = Roster {
+            name,
+            version: 1,
+            test,
+            scheme,
+            long_documents,
+            settling_ms,
+            keeping: Keeping::new(days, gigabytes),
+            shares,
+            cells,
+            relays,
+            librarians,
+            web,
+            ..Roster::default()
+        };
+        roster.validate()?;
+        Ok(roster)
+    }
+}
+
+/// The one card of each share in `folder`.
+fn cell(folder: &Path, shares: usize) -> Result<(Vec<Share>, Vec<Node>)> {
+    let (cards, shown) = (cards(folder, Role::Server)?, folder.display());
+    let mut by_share = BTreeMap::new();
+    for card in &cards {
+        let Some(share) = card.share.filter(|&share| share < shares) else {
+            bail!("in {shown}, the card of {} needs a share below {shares}", card.address);
+        };
+        // One operator must not pass for two by a capital letter or a space.
+        let operator = card.operator.split_whitespace().collect::<Vec<_>>().join(" ").to_lowercase();
+        let is_first = by_share.insert(share, (Share { operator, keys_since: 0 }, node(card))).is_none();
+        ensure!(is_first, "{shown} has two cards for share {share}; remove the old one");
+    }
+    let missing: Vec<_> = (0..shares).filter(|share| !by_share.contains_key(share)).collect();
+    ensure!(missing.is_empty(), "{shown} lacks the cards of shares {missing:?}");
+    Ok(by_share.into_values().unzip())
+}
+
+fn cards(folder: &Path, role: Role) -> Result<Vec<Card>> {
+    let read = |path: &PathBuf| {
+        let (card, shown): (Card, _) = (read_toml(path)?, path.display());
+        ensure!(card.role == role, "{shown} is a {}'s card, in the folder for {role}s", card.role);
+        // Both are printed on the tenant's terminal, and on every reader's.
+        let is_plain = |text: &str| !text.trim().is_empty() && text.len() <= 255 && !text.contains(char::is_control);
+        ensure!(is_plain(&card.operator), "{shown} lacks a plain name for its operator");
+        ensure!(is_plain(&card.address) && port_of(&card.address).is_some(), "{shown} lacks an address, as HOST:PORT");
+        ensure!(card.key.is_sound(), "{shown} has a key that `node init` did not make");
+        Ok(card)
+    };
+    files_in(folder)?.iter().map(read).collect()
+}
+
+fn node(card: &Card) -> Node {
+    Node { address: card.address.clone(), key: card.key }
+}

@@ -1,0 +1,148 @@
+//! Enrolling operators without comparing keys by hand. Each gets a key that works once, and signs its card with it. So
+//! cards can come back by any route, and the tenant's command can tell whose they are.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use lanternfold_node::settings::{create_folder, read_toml, read_toml_or_default, write, write_toml};
+use lanternfold_node::{BadInput, bad_input, require};
+use lanternfold_protocol::trust::encoding::armored;
+use lanternfold_protocol::trust::{PublicKey, Role, Signature, SigningKey, Statement};
+use serde::{Deserialize, Serialize};
+
+use super::Tenant;
+use super::description::Description;
+use crate::operator::Card;
+
+const INVITED: &str = "invited.toml";
+
+/// What the tenant sends an operator, in private.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Invitation {
+    /// The key that names the library.
+    pub library: PublicKey,
+    /// The share that the operator is to hold.
+    pub share: usize,
+    /// The tenant's name for the operator.
+    pub operator: String,
+    secret_key: SigningKey,
+}
+
+/// An invitation's signature on the rest of a card.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proof(#[serde(with = "armored")] Signature);
+
+#[derive(Serialize)]
+struct Accepted(Card);
+
+impl Statement for Accepted {
+    const PURPOSE: &'static str = "lanternfold card 1";
+}
+
+/// The newest invitation for each share, without its secret.
+#[derive(Default, Serialize, Deserialize)]
+struct Invited {
+    share: BTreeMap<usize, Sent>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Sent {
+    operator: String,
+    key: PublicKey,
+    /// The key of the server that it enrolled, and that server's cell.
+    used_by: Option<(PublicKey, u32)>,
+}
+
+/// How enrolling some cards went.
+pub struct Enrolled {
+    /// Why each of the others was left out.
+    pub refused: Vec<String>,
+    /// The shares and operators whose invitations no card has answered.
+    pub awaited: Vec<(usize, String)>,
+}
+
+impl Invitation {
+    /// Shows that `card` was made by whoever was sent this.
+    pub fn sign(&self, card: Card) -> Card {
+        let unsigned = Accepted(Card { proof: None, ..card });
+        Card { proof: Some(Proof(self.secret_key.sign(&unsigned))), ..unsigned.0 }
+    }
+}
+
+impl Tenant {
+    /// Writes an invitation into the new folder `to` for each line of `list`, which has a share's number and then its
+    /// operator's name. Earlier invitations for those shares stop working. Returns how many there are.
+    pub fn invite(&self, list: &str, to: &Path) -> Result<usize> {
+        let (shares, mut operators) = (Description::load(&self.dir)?.scheme.servers, BTreeMap::new());
+        for line in list.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#')) {
+            let parsed =
+                line.split_once(char::is_whitespace).and_then(|(share, name)| Some((share.parse().ok()?, name)));
+            let wrong = || bad_input!("{line:?} is not a share below {shares}, and then an operator's name");
+            let (share, name): (usize, _) = parsed.filter(|&(share, _)| share < shares).ok_or_else(wrong)?;
+            require!(operators.insert(share, name.trim()).is_none(), "share {share} is listed twice");
+        }
+        require!(!to.exists(), "{} exists; name a new folder", to.display());
+        create_folder(to)?;
+
+        let mut invited: Invited = read_toml_or_default(&self.dir.join(INVITED))?;
+        for (&share, &operator) in &operators {
+            let secret_key = SigningKey::generate();
+            invited.share.insert(share, Sent { operator: operator.into(), key: secret_key.public(), used_by: None });
+            let body =
+                toml::to_string(&Invitation { library: self.library, share, operator: operator.into(), secret_key })?;
+            let text = format!("# For `lanternfold node init --invitation`. Keep it secret until it is used.\n{body}");
+            write(&to.join(format!("{share}.toml")), text.as_bytes())?;
+        }
+        write_toml(&self.dir.join(INVITED), &invited).map(|()| operators.len())
+    }
+
+    /// Files each card that answers an invitation among those of `cell`, in the place of its share's old one.
+    pub fn enrol(&self, cell: u32, files: &[PathBuf]) -> Result<Enrolled> {
+        let folder = self.dir.join(Description::load(&self.dir)?.cards_of(cell)?);
+        let mut invited: Invited = read_toml_or_default(&self.dir.join(INVITED))?;
+        create_folder(&folder)?;
+        let (mut refused, mut cards) = (Vec::new(), BTreeMap::<usize, Vec<Card>>::new());
+        for file in files {
+            match read_toml(file).and_then(|card| Ok((invited.share_of(&card)?, card))) {
+                Ok((share, card)) => cards.entry(share).or_default().push(card),
+                Err(why) => refused.push(format!("{}: {why:#}", file.display())),
+            }
+        }
+        for (share, cards) in cards {
+            let (sent, card) = (invited.share.get_mut(&share).expect("it was just found"), &cards[0]);
+            let file = folder.join(format!("{share}.toml"));
+            let mut claims = cards.iter().map(|card| (card.key, cell)).chain(sent.used_by);
+            if claims.any(|claim| claim != (card.key, cell)) {
+                // The card that came first may be the thief's. Without it, `sign` refuses until this is settled.
+                if read_toml::<Card>(&file).is_ok_and(|filed| sent.used_by == Some((filed.key, cell))) {
+                    std::fs::remove_file(&file).with_context(|| format!("cannot remove {}", file.display()))?;
+                }
+                let operator = &sent.operator;
+                refused.push(format!(
+                    "the invitation for share {share} was used twice, so someone else may have read it; \
+                     ask {operator}, and invite them again"
+                ));
+                continue;
+            }
+            sent.used_by = Some((card.key, cell));
+            write_toml(&self.dir.join(INVITED), &invited)?;
+            write_toml(&file, card)?;
+        }
+        let unused = invited.share.into_iter().filter(|(_, sent)| sent.used_by.is_none());
+        Ok(Enrolled { refused, awaited: unused.map(|(share, sent)| (share, sent.operator)).collect() })
+    }
+}
+
+impl Invited {
+    fn share_of(&self, card: &Card) -> Result<usize, BadInput> {
+        let answers = |share: &usize| {
+            let (Some(sent), Some(Proof(signature))) = (self.share.get(share), &card.proof) else { return false };
+            let is_signed = sent.key.verify(&Accepted(Card { proof: None, ..card.clone() }), signature).is_ok();
+            is_signed && card.role == Role::Server && card.operator == sent.operator
+        };
+        let why = "it was not made with the newest invitation for its share, or has been changed since";
+        card.share.filter(answers).ok_or_else(|| bad_input!("{why}"))
+    }
+}

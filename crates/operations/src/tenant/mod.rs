@@ -1,0 +1,229 @@
+//! The tenant's folder: its key, the description that it edits, and a record of what it has signed.
+//!
+//! A roster is signed as a draft first and published later, because new nodes need it before they can start. Each new
+//! one is worked out from the last that was published, so one that was signed and then abandoned leaves no trace.
+
+mod credentials;
+mod description;
+mod invitations;
+mod key_file;
+mod new_root;
+mod publish;
+mod succession;
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+pub use credentials::{Grant, Record, Terms};
+pub use invitations::{Enrolled, Invitation, Proof};
+pub use key_file::RecoveryPlan;
+use lanternfold_disk::take_turn;
+use lanternfold_front::site::Site;
+use lanternfold_node::genesis::Genesis;
+use lanternfold_node::settings::{create_folder, read_roster, read_toml, write_binary, write_toml};
+use lanternfold_node::{bad_input, require};
+use lanternfold_protocol::trust::encoding::encode;
+use lanternfold_protocol::trust::{Charter, Charters, PublicKey, Roster, Signed, SigningKey};
+pub use new_root::Replaced;
+pub use publish::Published;
+
+use self::description::Description;
+use self::key_file::KeyFile;
+
+const KEYS: &str = "tenant.toml";
+/// The newest signed roster, for operators.
+const ROSTER: &str = "roster";
+/// Every roster that may have reached a running node.
+const PUBLISHED: &str = "published";
+
+/// A tenant's folder, opened.
+pub struct Tenant {
+    dir: PathBuf,
+    library: PublicKey,
+    /// They lead to `key`.
+    charters: Charters,
+    /// The root key, unless the folder was opened for something that signs nothing.
+    key: Option<SigningKey>,
+    /// Two commands at once could sign two rosters of one version.
+    _turn: File,
+}
+
+impl Tenant {
+    /// Makes the root key, the recovery keys, and a description to fill in.
+    pub fn create(
+        dir: &Path,
+        name: &str,
+        slices: usize,
+        recovery: &RecoveryPlan,
+        passphrase: impl FnOnce() -> Result<String>,
+    ) -> Result<Self> {
+        require!(!dir.join(KEYS).exists(), "{} already holds a tenant's key", dir.display());
+        refuse_if_key_is_missing(dir)?;
+        // The library's own key signs the first charter and is never stored, so nobody can sign another first one.
+        let (own, root) = (SigningKey::generate(), SigningKey::generate());
+        let (library, (keys, secrets)) = (own.public(), recovery.generate()?);
+        let charters =
+            Charters::default().then(&library, Charter { root: root.public(), after: 0, recovery: keys }, &[own]);
+        let charters = charters.map_err(|error| bad_input!("{error}"))?;
+        let file = KeyFile::encrypt(library, charters, &root, &passphrase()?)?;
+
+        create_folder(&dir.join(PUBLISHED))?;
+        Description::begin(dir, name, slices)?;
+        recovery.write(library, secrets)?;
+        write_toml(&dir.join(KEYS), &file)?;
+        Ok(Self { key: Some(root), ..Self::open(dir)? })
+    }
+
+    /// Opens a folder that was set up earlier. To sign anything, [unlock](Self::unlock) it.
+    pub fn open(dir: &Path) -> Result<Self> {
+        refuse_if_key_is_missing(dir)?;
+        require!(
+            dir.join(KEYS).exists(),
+            "{} is not a tenant's folder; make one with `lanternfold tenant init`",
+            dir.display()
+        );
+        let _turn = take_turn(dir)?;
+        let (library, charters) = read_toml::<KeyFile>(&dir.join(KEYS))?.public();
+        Ok(Self { dir: dir.into(), library, charters, key: None, _turn })
+    }
+
+    /// Decrypts the root key.
+    pub fn unlock(self, passphrase: impl FnOnce() -> Result<String>) -> Result<Self> {
+        let key = read_toml::<KeyFile>(&self.dir.join(KEYS))?.decrypt(passphrase)?;
+        Ok(Self { key: Some(key), ..self })
+    }
+
+    /// The key that names the library.
+    pub fn library(&self) -> PublicKey {
+        self.library
+    }
+
+    fn key(&self) -> &SigningKey {
+        self.key.as_ref().expect("the folder was unlocked")
+    }
+
+    /// Signs the roster that the description and its cards now add up to. Returns it, and how it differs from the one
+    /// in force. The first comes with the genesis, and is in force from the start.
+    pub fn sign(&self) -> Result<(Roster, Vec<String>)> {
+        let (published, described) = (self.published()?, Description::load(&self.dir)?);
+        let described = described.roster(&self.dir).map_err(|error| bad_input!("{error:#}"))?;
+        let described = Roster {
+            version: self.charters.era() * Charters::VERSIONS + 1,
+            charters: self.charters.clone(),
+            ..described
+        };
+        let Some((_, in_force)) = published.last() else {
+            require!(
+                !self.dir.join(ROSTER).exists() && self.charters.era() == 0,
+                "this folder has signed before, but {} is empty, and signing now would found a second library under \
+                     the same key; restore it from your backup, or copy a node's `roster` file into it",
+                self.dir.join(PUBLISHED).display()
+            );
+            let genesis = Genesis::new(&self.library, self.key(), Vec::new(), Vec::new());
+            write_binary(&self.dir.join("genesis"), &genesis)?;
+            self.release(&described)?;
+            return Ok((described, Vec::new()));
+        };
+        let earlier: Vec<_> = published.iter().map(|(_, roster)| roster).collect();
+        let follow = |version| succession::follow(&earlier, described.clone(), version);
+        let signed = self.signed()?;
+        let is_current = signed.version > in_force.version || encode(&signed) == encode(in_force);
+        let roster = match follow(signed.version)? {
+            same if encode(&same) == encode(&signed) && is_current => same,
+            _ => follow(self.next_version()?)?,
+        };
+        // The file stays the published one if nothing has changed, since that is also of use to people.
+        if roster.version > in_force.version {
+            self.draft(&roster)?;
+        }
+        let changes = succession::changes(in_force, &roster);
+        Ok((roster, changes))
+    }
+
+    /// The page, for the roster in force.
+    pub fn site(&self) -> Result<Site> {
+        let (signed, roster) = self.in_force()?;
+        let has_front = roster.relays.iter().any(|relay| roster.web.fronts.contains_key(&relay.key));
+        let advice = "docs/web.md says what to add; then sign and publish";
+        require!(has_front, "no relay in the roster has a web address; {advice}");
+        require!(roster.web.sign_in.is_some(), "the roster names no sign-in provider; {advice}");
+        Site::new(self.library(), &signed)
+    }
+
+    /// Has the next roster that is signed allow long documents.
+    pub fn allow_long_documents(&self) -> Result<()> {
+        // This refuses a folder of another format, which must not be changed.
+        self.published()?;
+        Description::allow_long_documents(&self.dir)
+    }
+
+    /// Writes a draft for new nodes to start with. No running node takes it.
+    fn draft(&self, roster: &Roster) -> Result<()> {
+        write_binary(&self.dir.join(ROSTER), &Signed::new(&Roster { is_draft: true, ..roster.clone() }, self.key()))
+    }
+
+    /// Signs the roster that nodes take, and records that they may have it. The same roster comes out the same again.
+    fn release(&self, roster: &Roster) -> Result<Signed<Roster>> {
+        let signed = Signed::new(roster, self.key());
+        write_binary(&self.dir.join(PUBLISHED).join(format!("roster-{}", roster.version)), &signed)?;
+        write_binary(&self.dir.join(ROSTER), &signed).map(|()| signed)
+    }
+
+    fn next_version(&self) -> Result<u64> {
+        Ok(self.signed()?.version.max(self.in_force()?.1.version) + 1)
+    }
+
+    /// The roster that was signed last, as it would be published.
+    fn signed(&self) -> Result<Roster> {
+        let (in_force, signed) = (self.in_force()?.1, read_roster(&self.dir.join(ROSTER), &self.library)?.1);
+        Ok(if signed.charters == self.charters { Roster { is_draft: false, ..signed } } else { in_force })
+    }
+
+    fn in_force(&self) -> Result<(Signed<Roster>, Roster)> {
+        let (signed, roster) = self.last_published()?;
+        let why = "this folder's root key is not the one that signed its last roster; restore the newer tenant.toml, \
+                   or run `lanternfold tenant replace-root`";
+        require!(roster.charters == self.charters, "{why}");
+        Ok((signed, roster))
+    }
+
+    fn last_published(&self) -> Result<(Signed<Roster>, Roster)> {
+        Ok(self
+            .published()?
+            .pop()
+            .ok_or_else(|| bad_input!("there is no roster yet; run `lanternfold tenant sign`"))?)
+    }
+
+    /// Oldest first.
+    fn published(&self) -> Result<Vec<(Signed<Roster>, Roster)>> {
+        let files = files_in(&self.dir.join(PUBLISHED))?;
+        let mut rosters = files.iter().map(|file| read_roster(file, &self.library)).collect::<Result<Vec<_>>>()?;
+        // A new node's file may be one, and may have been copied here.
+        rosters.retain(|(_, roster)| !roster.is_draft);
+        rosters.sort_by_key(|(_, roster)| roster.version);
+        Ok(rosters)
+    }
+}
+
+/// A new first key would be another library, which no node or reader of this one accepts.
+fn refuse_if_key_is_missing(dir: &Path) -> Result<()> {
+    let was_begun = [description::FILE, ROSTER].iter().any(|file| dir.join(file).exists());
+    require!(
+        !was_begun || dir.join(KEYS).exists(),
+        "{} is missing: restore it from your backup. If it is lost, see \"If the root key is lost\" in \
+             docs/disasters.md",
+        dir.join(KEYS).display()
+    );
+    Ok(())
+}
+
+/// In the order of their names, and without the hidden ones.
+fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
+    let entries = folder.read_dir().and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    let entries = entries.with_context(|| format!("cannot read {}", folder.display()))?;
+    let shown = entries.iter().filter(|entry| !entry.file_name().as_encoded_bytes().starts_with(b"."));
+    let mut files: Vec<_> = shown.map(|entry| entry.path()).collect();
+    files.sort();
+    Ok(files)
+}

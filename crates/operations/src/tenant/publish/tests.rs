@@ -1,0 +1,182 @@
+use bytes::Bytes;
+use lanternfold_protocol::catalog::{Commit, Manifest};
+use lanternfold_protocol::messages::{Call, Request, State};
+use lanternfold_protocol::timing::LINK_PATIENCE;
+use lanternfold_protocol::trust::encoding::decode;
+use lanternfold_protocol::{Health, Link};
+use parking_lot::Mutex;
+
+use super::*;
+
+/// Stands for every node at once. All are ready under roster 2, and the first commit under that comes at `commit`.
+#[derive(Clone)]
+struct Nodes {
+    commit: Instant,
+    /// Those that run, but have yet to fetch their shards, and those that do not run.
+    rebuilding: Arc<BTreeSet<PublicKey>>,
+    stopped: Arc<BTreeSet<PublicKey>>,
+    /// Those whose packets vanish.
+    cut_off: Arc<BTreeSet<PublicKey>>,
+    /// Those that deny the tenant's credential.
+    denying: Arc<BTreeSet<PublicKey>>,
+    /// The one that a link leads to.
+    key: Option<PublicKey>,
+    offered: Arc<Mutex<Option<Signed<Roster>>>>,
+}
+
+impl Nodes {
+    fn committing_at(commit: Instant) -> Self {
+        Self {
+            commit,
+            rebuilding: Arc::default(),
+            stopped: Arc::default(),
+            cut_off: Arc::default(),
+            denying: Arc::default(),
+            key: None,
+            offered: Arc::default(),
+        }
+    }
+}
+
+impl Network for Nodes {
+    fn link(&self, node: &Node) -> Arc<dyn Link> {
+        Arc::new(Self { key: Some(node.key), ..self.clone() })
+    }
+}
+
+#[async_trait::async_trait]
+impl Link for Nodes {
+    async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
+        let is_among = |keys: &BTreeSet<_>| self.key.is_some_and(|key| keys.contains(&key));
+        match decode(&request)? {
+            _ if is_among(&self.stopped) => Err(Refusal::Unreachable),
+            _ if is_among(&self.denying) => Err(Refusal::Denied("no".into())),
+            _ if is_among(&self.cut_off) => {
+                sleep(LINK_PATIENCE).await;
+                Err(Refusal::Broken)
+            }
+            Request::GetStatus(_) if is_among(&self.rebuilding) => {
+                GetStatus::reply(Ok(Status { state: State::CatchingUp, roster: 2, ..Status::default() }))
+            }
+            Request::GetStatus(_) => {
+                let (key, roster) = (SigningKey::generate(), if Instant::now() < self.commit { 1 } else { 2 });
+                let head = Head::sign(&key.public(), &Manifest::new(Commit { roster, ..Commit::default() }), &key);
+                GetStatus::reply(Ok(Status { state: State::Ready, roster: 2, head: Some(head), ..Status::default() }))
+            }
+            Request::OfferRoster(OfferRoster(roster)) => {
+                *self.offered.lock() = Some(roster);
+                OfferRoster::reply(Ok(3))
+            }
+            Request::GetRoster(_) => GetRoster::reply(Ok(self.offered.lock().clone())),
+            other => panic!("the tenant sent {}", other.name()),
+        }
+    }
+
+    fn health(&self) -> Health {
+        Health::default()
+    }
+}
+
+/// With the key of a test library, whose rosters need no charter.
+fn test_tenant(dir: &std::path::Path) -> Tenant {
+    let key = crate::tenant::KeyFile::Test { signing: SigningKey::generate() };
+    lanternfold_node::settings::write_toml(&dir.join("tenant.toml"), &key).unwrap();
+    std::fs::create_dir(dir.join(PUBLISHED)).unwrap();
+    Tenant::open(dir).unwrap().unlock(|| unreachable!()).unwrap()
+}
+
+/// Publishes roster 3, which retires cell 0 in favour of the cell that roster 2 added. Also says if any node got it.
+async fn retire_when_the_commit_comes_after(wait: Duration) -> (Result<Published>, bool) {
+    let dir = tempfile::tempdir().unwrap();
+    let tenant = test_tenant(dir.path());
+    let roles = std::iter::repeat_n(Role::Server, 80).chain([Role::Librarian]);
+    let nodes: Vec<_> = roles.map(|role| (role, "host:1".into())).collect();
+    let mut both = Roster { version: 2, ..lanternfold_testbed::enlist("Test", Default::default(), &nodes).0 };
+    both.cells[1].since = 2;
+    tenant.release(&both).unwrap();
+    tenant.draft(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both }).unwrap();
+
+    let nodes = Nodes::committing_at(Instant::now() + wait);
+    (tenant.publish_over(Arc::new(nodes.clone()), false).await, nodes.offered.lock().is_some())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cell_can_be_retired_right_after_its_successor_became_ready() {
+    let (outcome, _) = retire_when_the_commit_comes_after(Duration::from_secs(1)).await;
+    assert_eq!(outcome.unwrap().reached, 41);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cell_is_not_retired_for_a_successor_that_no_commit_lets_speak() {
+    let (outcome, was_offered) = retire_when_the_commit_comes_after(Duration::from_secs(60)).await;
+    assert!(outcome.is_err_and(|error| error.to_string().contains("cell 0 cannot retire")) && !was_offered);
+}
+
+#[tokio::test(start_paused = true)]
+async fn servers_that_are_cut_off_are_waited_for_once_in_each_of_three_rounds() {
+    let dir = tempfile::tempdir().unwrap();
+    let tenant = test_tenant(dir.path());
+    let roles = std::iter::repeat_n(Role::Server, 40).chain([Role::Librarian]);
+    let nodes: Vec<_> = roles.map(|role| (role, "host:1".into())).collect();
+    let old = Roster { version: 2, ..lanternfold_testbed::enlist("Test", Default::default(), &nodes).0 };
+    tenant.release(&old).unwrap();
+    tenant.draft(&Roster { version: 3, ..old.clone() }).unwrap();
+
+    let (cut_off, began) = (old.cells[0].servers[..6].iter().map(|server| server.key), Instant::now());
+    let nodes = Nodes { cut_off: Arc::new(cut_off.collect()), ..Nodes::committing_at(began) };
+    assert_eq!(tenant.publish_over(Arc::new(nodes), false).await.unwrap().unreached.len(), 6);
+    assert_eq!(began.elapsed(), 3 * LINK_PATIENCE);
+}
+
+/// Publishes a roster that replaces the first 6 servers, while the last ones have yet to fetch their shards.
+async fn replace_six(rebuilding: usize, old_ones_run: bool, gone: bool) -> Result<(), String> {
+    let dir = tempfile::tempdir().unwrap();
+    let tenant = test_tenant(dir.path());
+    let roles = std::iter::repeat_n(Role::Server, 40).chain([Role::Librarian]);
+    let nodes: Vec<_> = roles.map(|role| (role, "host:1".into())).collect();
+    let old = Roster { version: 2, ..lanternfold_testbed::enlist("Test", Default::default(), &nodes).0 };
+    let mut new = Roster { version: 3, ..old.clone() };
+    new.cells[0].servers[..6].iter_mut().for_each(|server| server.key = SigningKey::generate().public());
+    tenant.release(&old).unwrap();
+    tenant.draft(&new).unwrap();
+
+    let keys = |servers: &[Node]| servers.iter().map(|server| server.key).collect::<BTreeSet<_>>();
+    let (old, new) = (&old.cells[0].servers, &new.cells[0].servers);
+    let nodes = Nodes {
+        rebuilding: Arc::new(&keys(&new[..6]) | &keys(&new[40 - rebuilding..])),
+        stopped: Arc::new(keys(if old_ones_run { &[] } else { &old[..6] })),
+        ..Nodes::committing_at(Instant::now())
+    };
+    let outcome = tenant.publish_over(Arc::new(nodes.clone()), gone).await;
+    assert_eq!(outcome.is_ok(), nodes.offered.lock().is_some());
+    outcome.map(drop).map_err(|error| error.to_string())
+}
+
+#[tokio::test(start_paused = true)]
+async fn servers_are_not_replaced_while_earlier_replacements_hold_nothing() {
+    assert_eq!(replace_six(0, true, false).await, Ok(()));
+    for old_ones_run in [true, false] {
+        assert!(replace_six(6, old_ones_run, false).await.unwrap_err().contains("only 28 servers that hold"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn servers_that_are_gone_for_good_are_replaced_while_the_others_can_rebuild_them() {
+    assert_eq!(replace_six(10, false, true).await, Ok(()));
+    assert!(replace_six(11, false, true).await.is_err());
+    assert!(replace_six(1, true, true).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn four_shares_and_the_relays_cannot_keep_the_root_key_from_being_replaced() {
+    let dir = tempfile::tempdir().unwrap();
+    let roles = std::iter::repeat_n(Role::Server, 80).chain([Role::Relay, Role::Librarian]);
+    let nodes: Vec<_> = roles.map(|role| (role, "host:1".into())).collect();
+    let (tenant, roster) = (test_tenant(dir.path()), lanternfold_testbed::enlist("Test", Default::default(), &nodes).0);
+    for (shares, goes_on) in [(4, true), (5, false)] {
+        let denying = roster.cells.iter().flat_map(|cell| &cell.servers[..shares]).chain(&roster.relays);
+        let denying = Arc::new(denying.map(|node| node.key).collect());
+        let network: Arc<dyn Network> = Arc::new(Nodes { denying, ..Nodes::committing_at(Instant::now()) });
+        assert_eq!(tenant.unknown_roster(&network, &roster).await.is_ok(), goes_on);
+    }
+}

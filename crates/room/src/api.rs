@@ -1,0 +1,181 @@
+//! The routes of `docs/openapi.yaml`.
+
+use std::sync::Arc;
+
+use axum::extract::rejection::{BytesRejection, JsonRejection, QueryRejection};
+use axum::extract::{DefaultBodyLimit, Query, State};
+use axum::handler::Handler;
+use axum::http::Method;
+use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{MethodRouter, on};
+use axum::{Json, Router};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
+use lanternfold_client::{Class, Date, EarlierDetails, Error, Fields, Name, Retrieved};
+use lanternfold_intake::details::split_citations;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::backend::Backend;
+use crate::problem::{Kind, Problem};
+
+pub const OPENAPI: &str = include_str!("../../../docs/openapi.yaml");
+const MAX_RESULTS: usize = 1000;
+const MAX_NAMES_AT_ONCE: usize = 16;
+/// Enough for the longest list of names, however small a library's slots are.
+const NAMES_LIMIT_BYTES: usize = 64 << 10;
+
+type Route = (Method, &'static str, MethodRouter<Arc<Backend>>);
+
+/// A list, where a router would do, so that a test can hold the description against it.
+pub fn routes() -> [Route; 9] {
+    fn route<T: 'static>(method: Method, path: &'static str, handler: impl Handler<T, Arc<Backend>>) -> Route {
+        (method.clone(), path, on(method.try_into().expect("a standard method"), handler))
+    }
+    [
+        route(Method::GET, "/v1/search", search),
+        route(Method::GET, "/v1/document", get),
+        route(Method::PUT, "/v1/document", put),
+        route(Method::DELETE, "/v1/document", delete),
+        route(Method::POST, "/v1/retrievals", get_several.layer(DefaultBodyLimit::max(NAMES_LIMIT_BYTES))),
+        route(Method::GET, "/v1/status", status),
+        route(Method::GET, "/v1/overview", async |State(backend): State<Arc<Backend>>| Json(backend.overview())),
+        route(Method::POST, "/v1/refresh", refresh),
+        route(Method::GET, "/v1/openapi.yaml", async || ([(CONTENT_TYPE, "application/yaml")], OPENAPI)),
+    ]
+}
+
+/// The routes, each below `root`.
+pub fn router(root: &str, backend: Arc<Backend>, body_bytes: usize) -> Router {
+    let add = |router: Router<Arc<Backend>>, (_, path, handler): Route| router.route(&format!("{root}{path}"), handler);
+    routes().into_iter().fold(Router::new(), add).layer(DefaultBodyLimit::max(body_bytes)).with_state(backend)
+}
+
+type Parameters<T> = Result<Query<T>, QueryRejection>;
+type Body = Result<Bytes, BytesRejection>;
+type Reply = Result<Response, Problem>;
+
+async fn search(
+    State(backend): State<Arc<Backend>>,
+    query: Parameters<lanternfold_client::search::SearchRequest>,
+) -> Reply {
+    let mut query = query?.0;
+    query.limit = query.limit.min(MAX_RESULTS);
+    Ok(Json(backend.search(query).await?).into_response())
+}
+
+#[derive(Deserialize)]
+struct Document {
+    name: Name,
+    /// The slots of a long retrieval.
+    long: Option<usize>,
+}
+
+/// Always whole and always as plain bytes, so that no browser shows it, runs it or comes back for ranges of it.
+async fn get(State(backend): State<Arc<Backend>>, document: Parameters<Document>) -> Reply {
+    let Document { name, long, .. } = document?.0;
+    let class = long.map_or(Some(Class::Plain), Class::long);
+    let class = class.ok_or_else(|| Problem::new(Kind::BadInput, "A long retrieval fetches 4 slots or 16."))?;
+    let (snapshot, bytes) = found(backend.get_all(vec![name], class).await?.remove(0))?;
+    let headers = [(CONTENT_TYPE, "application/octet-stream"), (CONTENT_DISPOSITION, "attachment")];
+    Ok((headers, [("lanternfold-snapshot", snapshot)], bytes).into_response())
+}
+
+fn found(retrieved: Result<Retrieved, Error>) -> Result<(u64, Vec<u8>), Problem> {
+    let Retrieved { snapshot, bytes, .. } = retrieved?;
+    bytes.map(|bytes| (snapshot, bytes)).ok_or_else(|| missing(snapshot))
+}
+
+fn missing(snapshot: u64) -> Problem {
+    Problem::new(Kind::NotFound, format!("The library holds no document of this name at snapshot {snapshot}."))
+}
+
+#[derive(Deserialize)]
+struct Names {
+    names: Vec<Name>,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Outcome {
+    Verified {
+        name: Name,
+        snapshot: u64,
+        base64: String,
+    },
+    Failed {
+        name: Name,
+        #[serde(flatten)]
+        problem: Problem,
+    },
+}
+
+async fn get_several(State(backend): State<Arc<Backend>>, names: Result<Json<Names>, JsonRejection>) -> Reply {
+    let names = names?.0.names;
+    if names.len() > MAX_NAMES_AT_ONCE {
+        return Err(Problem::new(Kind::BadInput, format!("Ask for at most {MAX_NAMES_AT_ONCE} names at once.")));
+    }
+    let outcome = |(retrieved, name)| match found(retrieved) {
+        Ok((snapshot, bytes)) => Outcome::Verified { name, snapshot, base64: BASE64_STANDARD.encode(bytes) },
+        Err(problem) => Outcome::Failed { name, problem },
+    };
+    let outcomes: Vec<_> =
+        backend.get_all(names.clone(), Class::Plain).await?.into_iter().zip(names).map(outcome).collect();
+    Ok(Json(json!({ "documents": outcomes })).into_response())
+}
+
+#[derive(Deserialize)]
+struct Upload {
+    name: Name,
+    replace: Option<bool>,
+    #[serde(default)]
+    clear_details: bool,
+    title: Option<String>,
+    #[serde(default)]
+    citations: String,
+    docket: Option<String>,
+    court: Option<String>,
+    date: Option<Date>,
+}
+
+async fn put(State(backend): State<Arc<Backend>>, upload: Parameters<Upload>, body: Body) -> Reply {
+    let Upload { name, replace, clear_details, title, citations, docket, court, date } = upload?.0;
+    let given = Fields { title, citations: split_citations(&citations), docket, court, date };
+    let earlier = if clear_details { EarlierDetails::Clear } else { EarlierDetails::Keep };
+    Ok(Json(backend.put(name, body?, given, earlier, replace.unwrap_or(true)).await?).into_response())
+}
+
+async fn delete(State(backend): State<Arc<Backend>>, document: Parameters<Document>) -> Reply {
+    let receipt = backend.delete(document?.0.name).await?;
+    if receipt.existed { Ok(Json(receipt).into_response()) } else { Err(missing(receipt.snapshot)) }
+}
+
+async fn status(State(backend): State<Arc<Backend>>) -> Reply {
+    Ok(Json(backend.status().await?).into_response())
+}
+
+async fn refresh(State(backend): State<Arc<Backend>>) -> Reply {
+    backend.refresh().await?;
+    Ok(Json(backend.overview()).into_response())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use serde_json::Value;
+
+    use super::*;
+
+    #[test]
+    fn the_description_lists_exactly_the_routes() {
+        let description: Value = yaml_serde::from_str(OPENAPI).unwrap();
+        let mut described = BTreeSet::new();
+        for (path, item) in description["paths"].as_object().unwrap() {
+            let methods = item.as_object().unwrap().keys().filter(|key| *key != "parameters");
+            described.extend(methods.map(|method| format!("{} {path}", method.to_uppercase())));
+        }
+        assert_eq!(described, routes().map(|(method, path, _)| format!("{method} {path}")).into());
+    }
+}

@@ -1,0 +1,151 @@
+//! Everything that the reading room sends to the library starts here.
+//!
+//! There are three causes: the clock, a request for a status, a refresh or a write, and an opening, which is one
+//! retrieval and nothing else. None looks at a name that is read, or at how a retrieval ended.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use lanternfold_client::search::{Page, SearchRequest};
+use lanternfold_client::{Class, Details, EarlierDetails, Error, Fields, Name, Receipt, Retrieved};
+use lanternfold_intake::pdf::Sandbox;
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::task::{JoinHandle, spawn_blocking};
+
+use crate::library::{Library, Status};
+use crate::problem::{Kind, Problem};
+use crate::search_index::{Indexed, SearchIndex};
+
+/// Until there is a catalog nothing can be searched, so the first one is tried for more often.
+const FIRST_CATALOG_RETRY: Duration = Duration::from_secs(5);
+/// So that the page does not go on reporting an outage long after its end.
+const OUTAGE_RETRY: Duration = Duration::from_secs(30);
+
+pub struct Backend {
+    library: Arc<dyn Library>,
+    pdfs: Sandbox,
+    search_index: SearchIndex,
+    last_status: Mutex<Option<(Instant, Status)>>,
+    refresh_problem: Mutex<Option<Problem>>,
+}
+
+/// What the room knows without asking anyone.
+#[derive(Serialize)]
+pub struct Overview {
+    catalog: Option<Indexed>,
+    download: Option<Download>,
+    refresh_problem: Option<Problem>,
+    can_write: bool,
+    slot_bytes: usize,
+    document_bytes: usize,
+    test: bool,
+    status: Option<Status>,
+    status_age_seconds: Option<u64>,
+}
+
+#[derive(Serialize)]
+struct Download {
+    parts_done: u64,
+    parts: u64,
+}
+
+impl Backend {
+    pub fn new(library: Arc<dyn Library>, pdfs: Sandbox) -> Arc<Self> {
+        let (last_status, refresh_problem) = Default::default();
+        Arc::new(Self { library, pdfs, search_index: SearchIndex::default(), last_status, refresh_problem })
+    }
+
+    /// Refreshes the catalog and the status now and at every `period`, whether or not a page is open. Never ends.
+    pub async fn keep_current(self: Arc<Self>, period: Duration) {
+        // A catalog kept from last time can be searched while the library is out of reach.
+        self.update().await;
+        loop {
+            let (refreshed, status) = tokio::join!(self.refresh(), self.status());
+            self.library.tidy().await;
+            let answering = refreshed.is_ok() && status.is_ok_and(|status| status.shares_up >= status.shares_needed);
+            let wait = match self.search_index.indexed() {
+                None => FIRST_CATALOG_RETRY,
+                Some(_) if !answering => OUTAGE_RETRY,
+                Some(_) => period,
+            };
+            tokio::time::sleep(wait.min(period)).await;
+        }
+    }
+
+    pub fn overview(&self) -> Overview {
+        let (asked, status) = self.last_status.lock().clone().unzip();
+        Overview {
+            catalog: self.search_index.indexed(),
+            download: self.library.progress().map(|(parts_done, parts)| Download { parts_done, parts }),
+            refresh_problem: self.refresh_problem.lock().clone(),
+            can_write: self.library.can_write(),
+            slot_bytes: self.library.limits().slot_bytes,
+            document_bytes: self.library.limits().document_bytes(),
+            test: self.library.is_test(),
+            status,
+            status_age_seconds: asked.map(|asked| asked.elapsed().as_secs()),
+        }
+    }
+
+    pub async fn search(self: Arc<Self>, query: SearchRequest) -> Result<Page, Problem> {
+        let results = spawn_blocking(move || self.search_index.search(&query)).await?;
+        results.ok_or_else(|| Problem::new(Kind::NoCatalog, "The catalog has not arrived yet. Try again shortly."))
+    }
+
+    pub async fn refresh(self: &Arc<Self>) -> Result<(), Problem> {
+        let outcome = self.library.refresh().await.map(drop).map_err(Problem::from);
+        *self.refresh_problem.lock() = outcome.clone().err();
+        self.update().await;
+        outcome
+    }
+
+    pub async fn status(&self) -> Result<Status, Error> {
+        let status = self.library.status().await;
+        *self.last_status.lock() = status.as_ref().ok().map(|status| (Instant::now(), status.clone()));
+        status
+    }
+
+    /// Starts one retrieval for each name, repeats too. They run to their end even if the caller leaves: only the
+    /// network may cut one short.
+    pub fn get_all(self: &Arc<Self>, names: Vec<Name>, class: Class) -> JoinHandle<Vec<Result<Retrieved, Error>>> {
+        let backend = self.clone();
+        tokio::spawn(async move { backend.library.get_all(&names, class).await })
+    }
+
+    pub async fn put(
+        self: &Arc<Self>,
+        name: Name,
+        bytes: Bytes,
+        given: Fields,
+        earlier: EarlierDetails,
+        may_replace: bool,
+    ) -> Result<Receipt, Problem> {
+        self.library.limits().admit(bytes.len() as u64).map_err(|unfit| Problem::new(Kind::TooLarge, unfit))?;
+        let details = Details::new(&given).map_err(|why| Problem::new(Kind::BadInput, why))?;
+        if !may_replace {
+            self.library.refresh().await?;
+            if self.library.listing().is_some_and(|listing| listing.get(name.as_str()).is_some()) {
+                return Err(Problem::new(Kind::Exists, "The library already holds a document of this name."));
+            }
+        }
+        Ok(self.show(self.library.put(name, bytes, details, earlier, &self.pdfs).await?).await)
+    }
+
+    pub async fn delete(self: &Arc<Self>, name: Name) -> Result<Receipt, Problem> {
+        Ok(self.show(self.library.delete(name).await?).await)
+    }
+
+    /// Lets the next search see a write. It is acknowledged already, so a refresh that fails does not fail it.
+    async fn show(self: &Arc<Self>, receipt: Receipt) -> Receipt {
+        let _kept_for_the_overview = self.refresh().await;
+        receipt
+    }
+
+    async fn update(self: &Arc<Self>) {
+        let backend = self.clone();
+        // This fails only when the runtime is stopping.
+        let _ = spawn_blocking(move || backend.search_index.update(&*backend.library)).await;
+    }
+}

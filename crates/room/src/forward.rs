@@ -1,0 +1,131 @@
+//! Stands in for the nodes' fronts, and passes the page's calls on over the client's own connections. So the profile's
+//! key stays out of the browser, and the page works with a library that has no fronts.
+//!
+//! A page can only speak to relays. For a reader who is to ask the servers themselves, a relay runs in this process.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use axum::Router;
+use axum::body::Body;
+use axum::extract::{Path, RawQuery, State};
+use axum::http::StatusCode;
+use axum::response::Response;
+use axum::routing::{get, post};
+use bytes::Bytes;
+use lanternfold_client::{Client, Profile};
+use lanternfold_front::respond::{self, Rejection};
+use lanternfold_front::site::Site;
+use lanternfold_front::site::host::REQUEST_BYTES;
+use lanternfold_front::{Upload, check_version};
+use lanternfold_net::transport::Dialer;
+use lanternfold_protocol::messages::{GetRoster, Request};
+use lanternfold_protocol::timing::BEAT;
+use lanternfold_protocol::trust::Pass;
+use lanternfold_protocol::trust::encoding::encode;
+use lanternfold_protocol::{AccessControl, Caller, Membership, Peer, Refusal};
+use lanternfold_relay::Relay;
+
+struct Forwarder {
+    client: Arc<Client>,
+    /// Whether every relay's calls go to our own.
+    direct: bool,
+    profile: Profile,
+    /// Started at first use, since it keeps in touch with every server.
+    own_relay: tokio::sync::OnceCell<Arc<Caller>>,
+}
+
+#[derive(Clone)]
+enum Callee {
+    Node(Arc<Peer>),
+    OwnRelay(Arc<Caller>),
+}
+
+/// The page's files, signed in as the client is.
+pub fn site(client: &Client) -> Result<Site> {
+    let members = client.members();
+    let mut site = Site::new(members.library, &members.signed)?;
+    site.connect.clear();
+    site.config["signIn"].take();
+    site.config["via"] = "nodes/".into();
+    site.config["role"] = if client.can_write() { "writer" } else { "reader" }.into();
+    Ok(site)
+}
+
+/// The routes that [`site`] tells the page of. `client` must be that of `profile`.
+pub fn router(client: Arc<Client>, profile: Profile, direct: bool) -> Router {
+    let routes = Router::new().route("/nodes/{node}/v1/call", post(call)).route("/nodes/{node}/v1/alive", get(alive));
+    routes.with_state(Arc::new(Forwarder { client, direct, profile, own_relay: Default::default() }))
+}
+
+async fn call(
+    State(forwarder): State<Arc<Forwarder>>,
+    Path(node): Path<String>,
+    RawQuery(query): RawQuery,
+    body: Body,
+) -> Response {
+    let mut upload = Upload::new(body);
+    let read = async {
+        check_version(query.as_deref())?;
+        let pass = upload.length(Pass::MOST_BYTES).await?;
+        upload.bytes(pass).await?;
+        let length = upload.length(REQUEST_BYTES).await?;
+        Ok::<_, Rejection>((upload.last_bytes(length).await?, forwarder.callee(&node).await?))
+    };
+    match read.await {
+        Ok((request, callee)) => {
+            respond::stream(callee.clone().call(request), move || callee.is_alive(), (), Arc::default())
+        }
+        Err(rejection) => upload.reject(rejection).await,
+    }
+}
+
+async fn alive(State(forwarder): State<Arc<Forwarder>>, Path(node): Path<String>) -> StatusCode {
+    let nothing_new = encode(&Request::from(GetRoster { newer_than: u64::MAX }));
+    match async { forwarder.callee(&node).await?.call(nothing_new.into()).await }.await {
+        Err(Refusal::Unreachable | Refusal::Broken) => StatusCode::BAD_GATEWAY,
+        _ => StatusCode::NO_CONTENT,
+    }
+}
+
+impl Forwarder {
+    async fn callee(&self, node: &str) -> Result<Callee, Refusal> {
+        let (members, key) = (self.client.members(), node.parse().ok());
+        let among = |peers: &[Arc<Peer>]| peers.iter().find(|peer| Some(peer.node.key) == key).cloned();
+        match (among(&members.librarians), among(&members.relays)) {
+            (Some(librarian), _) => Ok(Callee::Node(librarian)),
+            (_, Some(relay)) if !self.direct => Ok(Callee::Node(relay)),
+            _ if self.direct || node == "direct" => {
+                Ok(Callee::OwnRelay(self.own_relay.get_or_try_init(async || self.start_relay()).await?.clone()))
+            }
+            _ => Err(Refusal::Unreachable),
+        }
+    }
+
+    fn start_relay(&self) -> Result<Arc<Caller>, Refusal> {
+        let Profile { library, secret_key, credential, .. } = &self.profile;
+        let dialer = Arc::new(Dialer::new(secret_key.clone(), Some(credential.clone())));
+        let membership = Membership::new(*library, self.client.members().signed.clone(), dialer, |_| Ok(()))?;
+        let relay = Relay::for_one_reader(secret_key.public(), membership.clone());
+        let caller = AccessControl::new(membership, relay.clone()).admit_vouched(credential.open(library)?)?;
+        tokio::spawn(relay.run());
+        Ok(caller.into())
+    }
+}
+
+impl Callee {
+    async fn call(self, request: Bytes) -> Result<Bytes, Refusal> {
+        match self {
+            Self::Node(peer) => peer.call_encoded(request).await,
+            Self::OwnRelay(caller) => caller.call(request).await,
+        }
+    }
+
+    /// Only a node's own signs of life are passed on.
+    fn is_alive(&self) -> bool {
+        match self {
+            Self::Node(peer) => peer.health().unheard < 2 * BEAT,
+            Self::OwnRelay(_) => true,
+        }
+    }
+}

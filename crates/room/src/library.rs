@@ -1,0 +1,131 @@
+//! All that the reading room asks of a library: a [`Client`], or in tests something that records each call.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use lanternfold_client::{
+    Class, Client, Details, EarlierDetails, Error, LibraryStatus, Limits, Listing, Name, Receipt, Retrieved,
+};
+use lanternfold_intake::details;
+use lanternfold_intake::pdf::Sandbox;
+use serde::Serialize;
+
+/// Only `refresh`, `status`, `get_all`, `put` and `delete` use the network. [`Client`] describes them.
+#[async_trait]
+pub trait Library: Send + Sync + 'static {
+    /// See [`Client::listing`].
+    fn listing(&self) -> Option<Arc<Listing>>;
+    /// See [`Client::progress`].
+    fn progress(&self) -> Option<(u64, u64)>;
+    /// See [`Client::can_write`].
+    fn can_write(&self) -> bool;
+    /// How large a document may be.
+    fn limits(&self) -> Limits;
+    /// Whether the roster waives the rule that no operator runs too many shares.
+    fn is_test(&self) -> bool;
+
+    /// Brings what the device knows of the catalog up to the newest snapshot, and returns that one's number.
+    async fn refresh(&self) -> Result<u64, Error>;
+    /// See [`lanternfold_client::Steps::tidy`].
+    async fn tidy(&self);
+    /// See [`Client::status`].
+    async fn status(&self) -> Result<Status, Error>;
+    /// See [`Client::get_all`].
+    async fn get_all(&self, names: &[Name], class: Class) -> Vec<Result<Retrieved, Error>>;
+    /// Stores a document. The text of a PDF is extracted in `pdfs`.
+    async fn put(
+        &self,
+        name: Name,
+        bytes: Bytes,
+        details: Details,
+        earlier: EarlierDetails,
+        pdfs: &Sandbox,
+    ) -> Result<Receipt, Error>;
+    /// Removes a document.
+    async fn delete(&self, name: Name) -> Result<Receipt, Error>;
+}
+
+/// What `lanternfold status` reports, and what that means for a reader.
+#[derive(Clone, Serialize)]
+pub struct Status {
+    /// How many shares the library has.
+    pub shares: usize,
+    /// How many of them a retrieval needs.
+    pub shares_needed: usize,
+    /// In the slice with the fewest. A share is up if any replica of it is ready.
+    pub shares_up: usize,
+    /// Each node's state.
+    #[serde(flatten)]
+    pub library: LibraryStatus,
+}
+
+#[async_trait]
+impl Library for Client {
+    fn listing(&self) -> Option<Arc<Listing>> {
+        self.listing()
+    }
+
+    fn progress(&self) -> Option<(u64, u64)> {
+        self.progress()
+    }
+
+    fn can_write(&self) -> bool {
+        self.can_write()
+    }
+
+    fn limits(&self) -> Limits {
+        self.limits()
+    }
+
+    fn is_test(&self) -> bool {
+        self.members().roster.test
+    }
+
+    async fn refresh(&self) -> Result<u64, Error> {
+        // The index first, so that a document can be opened by its name while the larger listing is on its way.
+        self.refresh().await?;
+        self.refresh_listing().await
+    }
+
+    async fn tidy(&self) {
+        self.steps().tidy().await;
+    }
+
+    async fn status(&self) -> Result<Status, Error> {
+        let library = self.status().await?;
+        let members = self.members();
+        let scheme = members.roster.scheme;
+        let up_in = |slice| {
+            let cells: Vec<_> =
+                members.replicas(slice).into_iter().map(|at| Some(members.roster.cells[at].id)).collect();
+            let ready = library.nodes.iter().filter(|node| node.state == "ready" && cells.contains(&node.cell));
+            ready.map(|node| node.share).collect::<BTreeSet<_>>().len()
+        };
+        let shares_up = (0..scheme.slices).map(up_in).min().unwrap_or(0);
+        Ok(Status { shares: scheme.servers, shares_needed: scheme.write_quorum(), shares_up, library })
+    }
+
+    async fn get_all(&self, names: &[Name], class: Class) -> Vec<Result<Retrieved, Error>> {
+        // Not before, since a page follows the library by itself and never comes here.
+        self.steps().follow();
+        self.get_all(names, class).await
+    }
+
+    async fn put(
+        &self,
+        name: Name,
+        bytes: Bytes,
+        details: Details,
+        earlier: EarlierDetails,
+        pdfs: &Sandbox,
+    ) -> Result<Receipt, Error> {
+        let heading = details::heading(&bytes, pdfs).await;
+        self.put_with(name, bytes.clone(), details, heading, earlier, pdfs.text(bytes)).await
+    }
+
+    async fn delete(&self, name: Name) -> Result<Receipt, Error> {
+        self.delete(name).await
+    }
+}

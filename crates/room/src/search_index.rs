@@ -1,0 +1,49 @@
+//! A searchable copy of the catalog. It holds no handle to the library, so typing can send nothing.
+
+use std::sync::Arc;
+
+use lanternfold_client::search::{NameSearch, Page, SearchRequest};
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use crate::library::Library;
+
+#[derive(Default)]
+pub struct SearchIndex {
+    /// Locked only to copy or replace the pointer, so that no search waits for an update.
+    index: Mutex<Option<Arc<NameSearch>>>,
+    updating: Mutex<()>,
+}
+
+#[derive(Clone, Copy, Serialize)]
+pub struct Indexed {
+    pub snapshot: u64,
+    pub documents: usize,
+}
+
+impl SearchIndex {
+    pub fn indexed(&self) -> Option<Indexed> {
+        self.index().map(|index| Indexed { snapshot: index.snapshot(), documents: index.documents() })
+    }
+
+    /// Follows the library's local catalog, if that has moved on. Blocks.
+    pub fn update(&self, library: &dyn Library) {
+        let (_turn, old) = (self.updating.lock(), self.index());
+        let indexed = old.as_ref().map(|index| index.snapshot());
+        let Some(listing) = library.listing().filter(|listing| Some(listing.snapshot()) > indexed) else { return };
+        let new = match &old {
+            Some(old) => old.updated(listing),
+            None => NameSearch::new(listing),
+        };
+        *self.index.lock() = Some(Arc::new(new));
+    }
+
+    /// `None` until there is a catalog. Blocks.
+    pub fn search(&self, query: &SearchRequest) -> Option<Page> {
+        Some(self.index()?.search(query))
+    }
+
+    fn index(&self) -> Option<Arc<NameSearch>> {
+        self.index.lock().clone()
+    }
+}

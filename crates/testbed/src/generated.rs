@@ -1,0 +1,112 @@
+//! Test libraries that follow from a short recipe, so that any machine can make or check any document.
+
+mod cases;
+mod coding;
+
+use std::fmt;
+use std::str::FromStr;
+
+use anyhow::{Context, Result, bail};
+use aws_lc_rs::cipher::{AES_128, EncryptingKey, EncryptionContext, UnboundCipherKey};
+use clap::ValueEnum;
+use lanternfold_protocol::catalog::{Details, Fields, Name};
+use lanternfold_protocol::trust::Digest;
+use lanternfold_scheme::Scheme;
+use serde::{Deserialize, Serialize};
+
+/// Written as `documents:sizes:seed`, such as `20000:full:7`, and then `:cases` for case names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Generated {
+    /// How many documents there are.
+    pub documents: usize,
+    /// How long they are.
+    pub sizes: Sizes,
+    /// Decides every document's bytes.
+    pub seed: u64,
+    /// Names and details as long and as varied as real ones, which make the catalog its true size.
+    #[serde(default)]
+    pub case_names: bool,
+}
+
+/// The lengths of generated documents.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Sizes {
+    /// Evenly from empty to a whole slot. Padding is not scanned, so this is about half the work of `Full`.
+    #[default]
+    Mixed,
+    /// Every document fills its slot: the worst case.
+    Full,
+}
+
+impl Generated {
+    /// The name of document number `index`.
+    pub fn name(&self, index: usize) -> Name {
+        let name = if self.case_names { self.case(index).0 } else { format!("doc-{index:06}") };
+        Name::new(&name).expect("a valid name")
+    }
+
+    /// Its title, citations and so on, which it has only if the documents are named like cases.
+    pub fn details(&self, index: usize) -> Details {
+        let fields = if self.case_names { self.case(index).1 } else { Fields::default() };
+        Details::new(&fields).expect("valid details")
+    }
+
+    fn case(&self, index: usize) -> (String, Fields) {
+        cases::case(index, u64::from_le_bytes(self.secret(index).0.as_chunks().0[2]))
+    }
+
+    /// Its length in bytes.
+    pub fn length(&self, scheme: &Scheme, index: usize) -> usize {
+        let [.., a, b, c, d] = self.secret(index).0;
+        match self.sizes {
+            Sizes::Mixed => u32::from_le_bytes([a, b, c, d]) as usize % (scheme.slot_bytes + 1),
+            Sizes::Full => scheme.slot_bytes,
+        }
+    }
+
+    /// Its bytes.
+    pub fn document(&self, scheme: &Scheme, index: usize) -> Vec<u8> {
+        let mut bytes = vec![0; self.length(scheme, index)];
+        let key = UnboundCipherKey::new(&AES_128, &self.secret(index).0[..16]).and_then(EncryptingKey::ctr);
+        key.and_then(|key| key.less_safe_encrypt(&mut bytes, EncryptionContext::Iv128([0; 16].into())))
+            .expect("AES-CTR takes any length");
+        bytes
+    }
+
+    fn secret(&self, index: usize) -> Digest {
+        Digest::of([self.seed, index as u64].map(u64::to_le_bytes).as_flattened())
+    }
+}
+
+impl fmt::Display for Generated {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}:{}:{}{}", self.documents, self.sizes, self.seed, if self.case_names { ":cases" } else { "" })
+    }
+}
+
+impl FromStr for Generated {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let numbers = text.strip_suffix(":cases");
+        let [documents, sizes, seed] = numbers.unwrap_or(text).split(':').collect::<Vec<_>>()[..] else {
+            bail!("expected DOCUMENTS:SIZES:SEED")
+        };
+        Ok(Self {
+            documents: documents.parse().context("the number of documents")?,
+            sizes: Sizes::from_str(sizes, false).map_err(anyhow::Error::msg)?,
+            seed: seed.parse().context("the seed")?,
+            case_names: numbers.is_some(),
+        })
+    }
+}
+
+impl fmt::Display for Sizes {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(match self {
+            Self::Mixed => "mixed",
+            Self::Full => "full",
+        })
+    }
+}

@@ -1,0 +1,59 @@
+use lanternfold_protocol::trust::Roster;
+use lanternfold_scheme::{Scheme, Settings, SettingsError};
+
+use crate::generated::{Generated, Sizes};
+use crate::local::EtcdSettings;
+
+/// What a test library is like, on one machine or many.
+#[derive(clap::Args)]
+pub struct Shape {
+    /// Fill a new library with this many generated documents, named doc-000000 and so on
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    documents: usize,
+    /// Take documents of up to 16 slots, which `get --long` retrieves
+    #[arg(long)]
+    pub long_documents: bool,
+    /// How long a new library's writes wait before they are acknowledged, so that open readers need not pin first
+    #[arg(long, default_value_t = Roster::USUAL_SETTLING_MS, value_name = "MS", value_parser = clap::value_parser!(u16).range(..=5000))]
+    pub settling_ms: u16,
+    /// Split every piece over this many cells of 40 servers
+    #[arg(long, default_value_t = 1, value_name = "S")]
+    slices: usize,
+    /// Run this many cells for each slice
+    #[arg(long, default_value_t = 1, value_name = "C", value_parser = clap::value_parser!(u16).range(1..=64))]
+    pub replicas: u16,
+    /// Keep the register in etcd, at these members' client URLs [default: in a file]
+    #[arg(long, value_delimiter = ',', value_name = "URL,...")]
+    etcd: Option<Vec<String>>,
+    /// The generated documents' sizes
+    #[arg(long, default_value_t, help_heading = "For tests")]
+    sizes: Sizes,
+    /// Give the generated documents names, titles and citations like those of real cases
+    #[arg(long, help_heading = "For tests")]
+    case_names: bool,
+    #[arg(long, default_value_t = Settings::default().slot_bytes, help_heading = "For tests")]
+    slot_bytes: usize,
+    #[arg(long, default_value_t = Settings::default().lanes, help_heading = "For tests")]
+    lanes: usize,
+    #[arg(long, default_value_t = Settings::default().axes, help_heading = "For tests")]
+    axes: usize,
+}
+
+impl Shape {
+    /// The documents that it begins with.
+    pub fn generated(&self, seed: u32) -> Generated {
+        let &Self { documents, sizes, case_names, .. } = self;
+        Generated { documents, sizes, seed: seed.into(), case_names }
+    }
+
+    /// Where its register is, if not in a file.
+    pub fn etcd(&self) -> Option<EtcdSettings> {
+        self.etcd.clone().map(|endpoints| EtcdSettings { endpoints, ..EtcdSettings::default() })
+    }
+
+    /// Its parameters, if they fit together.
+    pub fn scheme(&self) -> Result<Scheme, SettingsError> {
+        let &Self { slices, slot_bytes, lanes, axes, .. } = self;
+        Settings { slices, slot_bytes, lanes, axes, ..Settings::default() }.try_into()
+    }
+}

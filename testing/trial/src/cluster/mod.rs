@@ -1,0 +1,184 @@
+//! A test library over many machines. One [`Plan`] becomes a folder that is copied to all of them, and each starts its
+//! own part as a [`Host`]. The folder holds every key, so it makes no claim to privacy.
+
+mod host;
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use host::Host;
+use indicatif::ProgressBar;
+use lanternfold_disk::create_private_folder;
+use lanternfold_node::settings::{NodeKeys, NodeSettings, require_empty, write_binary, write_toml};
+use lanternfold_node::{BadInput, bad_input, require};
+use lanternfold_protocol::trust::{Role, SigningKey};
+use lanternfold_scheme::Scheme;
+use lanternfold_testbed::generated::Generated;
+use lanternfold_testbed::local::DEFAULT_PORT;
+use lanternfold_testbed::{Shape, enlist, hand_out};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+#[derive(clap::Subcommand)]
+pub enum Cluster {
+    /// Make the roster, keys, settings, profiles and genesis, in a folder to copy to every host
+    Plan(Box<Plan>),
+    /// Run one host's nodes. The first time, build their part of the library in place
+    Run(Host),
+}
+
+#[derive(clap::Args)]
+pub struct Plan {
+    /// A new folder
+    plan: PathBuf,
+    /// The hosts to spread the servers over. If they are fewer than the servers, each gets several
+    #[arg(long, required = true, num_args = 1.., value_delimiter = ',', value_name = "HOST")]
+    servers: Vec<String>,
+    /// A host for each relay. A host may be named more than once
+    #[arg(long, num_args = 1.., value_delimiter = ',', value_name = "HOST")]
+    relays: Vec<String>,
+    /// A host for each librarian
+    #[arg(long, required = true, num_args = 1.., value_delimiter = ',', value_name = "HOST")]
+    librarians: Vec<String>,
+    /// The first port on every host
+    #[arg(long, default_value_t = DEFAULT_PORT, value_parser = clap::value_parser!(u16).range(1..))]
+    port: u16,
+    /// What the generated documents follow from
+    #[arg(long, default_value_t = 1)]
+    seed: u32,
+    #[command(flatten)]
+    shape: Shape,
+}
+
+/// One host's nodes, in `hosts/HOST/nodes.toml`.
+#[derive(Serialize, Deserialize)]
+struct Part {
+    generated: Generated,
+    nodes: Vec<Planned>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Planned {
+    role: Role,
+    index: usize,
+    settings: NodeSettings,
+    keys: NodeKeys,
+}
+
+impl Cluster {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Self::Plan(plan) => plan.write(),
+            Self::Run(host) => {
+                let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+                let outcome = runtime.block_on(host.run());
+                // Or a stop would wait for the documents that are being generated.
+                runtime.shutdown_background();
+                outcome
+            }
+        }
+    }
+}
+
+impl Plan {
+    /// The time goes into coding every document once, for the genesis.
+    fn write(&self) -> Result<()> {
+        let (dir, scheme, generated) = (&self.plan, self.shape.scheme()?, self.shape.generated(self.seed));
+        let assignments = self.assignments(&scheme)?;
+        require_empty(dir)?;
+        let addresses: Vec<_> =
+            assignments.iter().map(|(role, _, host, port)| (*role, format!("{host}:{port}"))).collect();
+        let (tenant, (mut roster, keys)) = (SigningKey::generate(), enlist("Test cluster", scheme, &addresses));
+        (roster.long_documents, roster.settling_ms) = (self.shape.long_documents, self.shape.settling_ms);
+        create_private_folder(dir)?;
+        write_toml(&dir.join("tenant.toml"), &NodeKeys { signing: tenant.clone() })?;
+        write_binary(&dir.join("roster"), &hand_out(dir, &tenant, &roster, generated)?)?;
+
+        let mut parts: BTreeMap<&str, Part> = BTreeMap::new();
+        for ((role, index, host, port), keys) in assignments.into_iter().zip(keys) {
+            let listen = SocketAddr::from((Ipv4Addr::UNSPECIFIED, port));
+            let etcd = self.shape.etcd().filter(|_| role == Role::Librarian);
+            let settings =
+                NodeSettings { etcd, ..lanternfold_testbed::node_settings(tenant.public(), role, index, listen) };
+            let part = parts.entry(host).or_insert(Part { generated, nodes: Vec::new() });
+            part.nodes.push(Planned { role, index, settings, keys });
+        }
+        parts.par_iter().try_for_each(|(host, part)| {
+            create_private_folder(&part_file(dir, host).with_file_name(""))?;
+            write_toml(&part_file(dir, host), part)
+        })?;
+        let progress = ProgressBar::new(generated.documents as u64);
+        let genesis = generated.genesis(&tenant, &scheme, &|_, _| Ok(()), &progress)?;
+        write_binary(&dir.join("genesis"), &genesis)?;
+        println!("Copy {0} to every host, and there: lanternfold-trial cluster run {0} HOST --data DIR", dir.display());
+        Ok(())
+    }
+
+    /// Each node's role, index, host and port, in the roster's order.
+    fn assignments(&self, scheme: &Scheme) -> Result<Vec<(Role, usize, &str, u16)>, BadInput> {
+        let (shares, cells) = (scheme.servers, scheme.slices * usize::from(self.shape.replicas));
+        let (servers, hosts) = (shares * cells, self.servers.len());
+        require!((1..=servers).contains(&hosts), "{servers} servers cannot be spread over {hosts} hosts");
+        require!(
+            self.shape.etcd().is_some() || self.librarians.iter().all(|host| *host == self.librarians[0]),
+            "librarians on several hosts need a register that they share; name one with --etcd"
+        );
+        // Dealt out share by share, so that a host gets two servers of one cell only if it gets more than there are
+        // cells, and its loss costs each cell as few shares as can be.
+        let host_of = |index: usize| &self.servers[(index % shares * cells + index / shares) * hosts / servers];
+        let roles = [
+            (Role::Server, (0..servers).map(host_of).collect::<Vec<_>>()),
+            (Role::Relay, self.relays.iter().collect()),
+            (Role::Librarian, self.librarians.iter().collect()),
+        ];
+        let (mut assignments, mut next_port) = (Vec::new(), BTreeMap::new());
+        for (role, hosts) in roles {
+            for (index, host) in hosts.into_iter().enumerate() {
+                let is_plain = host.starts_with(char::is_alphanumeric) && !host.contains(['/', ':', ' ']);
+                require!(is_plain, "`{host}` is not a host's name or IPv4 address");
+                let port = next_port.entry(host).or_insert(self.port..=u16::MAX).next();
+                let port = port.ok_or_else(|| bad_input!("{host} runs out of ports; choose a lower --port"))?;
+                assignments.push((role, index, host.as_str(), port));
+            }
+        }
+        Ok(assignments)
+    }
+}
+
+fn part_file(plan: &Path, host: &str) -> PathBuf {
+    plan.join("hosts").join(host).join("nodes.toml")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use clap::Parser;
+
+    use super::*;
+    use crate::arguments::Command;
+
+    #[test]
+    fn losing_a_host_costs_each_cell_as_few_shares_as_can_be() {
+        for (replicas, hosts) in [(1, 40), (1, 7), (4, 40), (6, 100), (25, 1000), (25, 333), (3, 8)] {
+            let servers = (0..hosts).map(|host| format!("host-{host}")).collect::<Vec<_>>().join(",");
+            let words = format!(
+                "trial cluster plan plan --relays host-0 --librarians host-0 --replicas {replicas} --servers {servers}"
+            );
+            let Command::Cluster(Cluster::Plan(plan)) = Command::parse_from(words.split(' ')) else { unreachable!() };
+            let assignments = plan.assignments(&Scheme::default()).unwrap();
+            let mut lost: BTreeMap<_, usize> = BTreeMap::new();
+            for (_, index, host, _) in assignments.iter().filter(|(role, ..)| *role == Role::Server) {
+                *lost.entry((host, index / 40)).or_default() += 1;
+            }
+            assert_eq!(lost.values().max(), Some(&40usize.div_ceil(hosts)), "{replicas} cells on {hosts} hosts");
+            assert_eq!(assignments.iter().map(|assigned| assigned.2).collect::<BTreeSet<_>>().len(), hosts);
+            assert_eq!(
+                assignments.iter().map(|assigned| (assigned.2, assigned.3)).collect::<BTreeSet<_>>().len(),
+                assignments.len()
+            );
+        }
+    }
+}
