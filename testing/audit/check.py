@@ -10,7 +10,7 @@ import sys
 from collections import Counter, defaultdict
 
 INF = math.inf
-GRACE = 5  # seconds that a node may count as down after it is back, as docs/trial.md says
+GRACE = 5  # seconds that a node may take to start if nobody waited for it, and that writes may take to resume
 NOTICE, RECOVERY = 2, 3  # seconds until an outage is refused as one, and from its end until reads are not refused
 STALL = 30  # the longest that any operation may take
 PROMPT, IN_DOUBT = 5, 17  # the longest wait while too many are down, and that of a write that lost its librarian too
@@ -39,15 +39,22 @@ class Outages:
                 for undone in UNDOES.get(kind, ()):
                     for span in begun.pop((node, undone), []):
                         span["may"][1], span["sure"][1] = late, early
+                        span["starting"] = GRACE * fault.get("starting", False)
 
-    def may(self, op, grace=GRACE):
+    def may(self, op):
         spans = (s for s in self.spans if s["kind"] != "sever" or not op["client"].endswith("-direct"))
-        return {s["node"] for s in spans if s["may"][0] <= op["end"] and op["start"] <= s["may"][1] + grace}
+        return {s["node"] for s in spans if s["may"][0] <= op["end"] and op["start"] <= s["may"][1] + s.get("starting", 0)}
 
-    def moments(self, op):
-        """Who may have been down, at each moment of the operation that could be the worst."""
-        starts = {op["start"]} | {s["may"][0] for s in self.spans if op["start"] < s["may"][0] <= op["end"]}
-        return (self.may(op | {"start": at, "end": at}) for at in starts)
+    def moments(self, op, before):
+        """Who may have been down, at each moment that could be the worst, of the operation and of some seconds before it.
+        Those seconds are the time to recover from too many being down at once. No single node is granted any."""
+        first = op["start"] - before
+        starts = {first} | {s["may"][0] for s in self.spans if first < s["may"][0] <= op["end"]}
+        return [self.may(op | {"start": at, "end": at}) for at in starts]
+
+    def spoiled(self, op):
+        """Whether a disk was damaged or a server lied meanwhile."""
+        return any(s["kind"] in ("spoil", "lie") and s["may"][0] <= op["end"] and op["start"] <= s["may"][1] for s in self.spans)
 
     def lying(self, op):
         """Whether a server had begun to lie so lately that it may still spoil the read."""
@@ -99,7 +106,7 @@ def check_snapshots(ops):
                 yield "4: never an older snapshot", op
 
 
-def check_name(ops, is_linearizable):
+def check_name(ops, is_linearizable, seen):
     """Every read of one name must be explained by a write that nothing had surely replaced."""
     reads = [op for op in ops if op["op"] == "get" and op["outcome"] in ANSWERED]
     first_read, held, previous, gone = {}, {}, None, set()
@@ -148,6 +155,8 @@ def check_name(ops, is_linearizable):
             yield "2: exact bytes", read
         elif replaced([w for w in writes if w["end"] < read["start"]]):
             yield "4: sees what was acknowledged", read
+        elif replaced([w for w in writes if w["high"] <= seen[read["client"]].at(read["start"])]):
+            yield "4: never an older snapshot", read  # also of a "not found" that names none
         elif is_linearizable and all(source["high"] < shown.at(read["start"]) for source in sources):
             yield "one name's operations are linearizable", read
 
@@ -203,8 +212,9 @@ def check_progress(ops, outages, slices, replicas, librarians, relays, figures):
 
     for op in ops:
         wait, answered = op["end"] - op["start"], op["outcome"] in ANSWERED
-        may, surely = outages.may(op), outages.surely(op)
         is_get = op["op"] == "get"
+        moments, surely = outages.moments(op, RECOVERY if is_get else GRACE), outages.surely(op)
+        may = set().union(*moments)
         in_doubt = not is_get and op["outcome"] != "refused" and "refused" not in op and any(role == "librarians" for role, _ in may)
         stretches = outages.stretches(op, IN_DOUBT if in_doubt else PROMPT)
         if wait > STALL:
@@ -217,7 +227,7 @@ def check_progress(ops, outages, slices, replicas, librarians, relays, figures):
             if op["outcome"] == "ok" and max(down(surely)) > 6:
                 yield "4: acknowledged only with 34 servers", op
             figures["writes acknowledged with 6 down"] += op["outcome"] == "ok" and max(down(surely)) == 6
-            able = max(down(may)) <= 6 and any(("librarians", i) not in may for i in range(librarians))
+            able = all(max(down(nodes)) <= 6 for nodes in moments) and any(("librarians", i) not in may for i in range(librarians))
             if ("load", 0) in may and op["outcome"] in ("refused", "unknown_outcome"):
                 figures["writes that failed in overload"] += 1
             elif able and not answered and op["outcome"] != "closed":
@@ -233,20 +243,23 @@ def check_progress(ops, outages, slices, replicas, librarians, relays, figures):
                 yield "an outage is reported as one", op
         elif answered:
             figures["reads completed with 6 down"] += max(down(surely)) >= 6
-        elif ("load", 0) in outages.may(op, RECOVERY) and op["outcome"] == "refused":
+        elif ("load", 0) in may and op["outcome"] == "refused":
             figures["reads refused in overload"] += 1
+            if OUTAGE.search(op.get("message", "")) and all(map(readable, moments)):
+                yield "an outage is reported only if there is one", op
         elif op["outcome"] == "verification" and outages.lying(op):
             figures["reads spoiled by a liar"] += 1
         elif op["outcome"] == "refused" and no_front(op, may):
             figures["reads refused for want of a front"] += 1
-        elif op["outcome"] != "closed" and all(map(readable, outages.moments(op))):
-            yield "3: completes with up to 6 down", op
-        elif op["outcome"] != "closed" and covered(may):
+        elif op["outcome"] != "closed" and all(map(readable, moments)):
+            was_out = not all(map(readable, outages.moments(op, GRACE)))
+            yield "recovers within 3 s" if was_out else "3: completes with up to 6 down", op
+        elif op["outcome"] != "closed" and all(map(covered, moments)):
             yield "any replica answers for its share", op
-        elif op["outcome"] != "closed" and readable(outages.may(op, RECOVERY)):
-            yield "recovers within 3 s", op
-        elif op["outcome"] != "closed" and readable(outages.may(op, grace=0)):
-            figures["reads refused within the grace"] += 1
+        elif op["outcome"] == "verification" and not outages.spoiled(op):
+            yield "verification fails only if somebody lied", op
+        elif op["outcome"] != "closed" and all(map(readable, outages.moments(op, 0))):
+            figures["reads refused in the 3 s after an outage"] += 1
 
 
 def check_wire(visits):
@@ -282,8 +295,9 @@ def check(lines, slack=0):
     broken = list(check_snapshots(ops))
     # With replicas, or where writes settle, two readers may differ over a write until it is acknowledged.
     is_linearizable = replicas == 1 and not shape.get("settling_ms") and not any("settling_changes" in line for line in lines)
+    seen = {own[0]["client"]: floor_of(own) for own in grouped(ops, "client")}
     for same in grouped([op for op in ops if "must" not in op], "name"):
-        broken += check_story(same) if same[0]["name"].startswith("story/") else check_name(same, is_linearizable)
+        broken += check_story(same) if same[0]["name"].startswith("story/") else check_name(same, is_linearizable, seen)
     searches = [op for op in ops if "must" in op]
     broken += check_searches(searches)
     figures["searches among the gets"] = len(searches)

@@ -12,12 +12,12 @@ def kill(**who):
     return {"fault": "kill", "at": 10, **who}
 
 
-def broken(op, outcome, *faults):
+def broken(op, outcome, *faults, message="only 33 of 40 servers are available"):
     """One cell and two librarians. A write and a read succeed, then come the faults and one operation more."""
     put = {"op": "put", "client": "a", "name": "first", "outcome": "ok", "sha256": "a", "snapshot": 2, "start": 1, "end": 2}
     get = {**put, "op": "get", "start": 3, "end": 4}
     last = {"op": op, "client": "a", "name": "second", "outcome": outcome, "start": 20, "end": 21}
-    last["message"] = "only 33 of 40 servers are available"
+    last["message"] = message
     return [promise for promise, _ in check([{"slices": 1, "replicas": 1, "librarians": 2}, put, get, *faults, last])[0]]
 
 
@@ -33,7 +33,26 @@ class Excuses(unittest.TestCase):
     def test_overload_excuses_a_refusal_and_no_failed_verification(self):
         self.assertEqual(broken("get", "verification", OVERLOAD), ["3: completes with up to 6 down"])
         self.assertEqual(broken("put", "verification", OVERLOAD), [WRITES])
-        self.assertEqual(broken("get", "refused", OVERLOAD) + broken("put", "refused", OVERLOAD), [])
+        self.assertEqual(broken("get", "refused", OVERLOAD, message="busy") + broken("put", "refused", OVERLOAD), [])
+
+    def test_overload_excuses_no_word_of_an_outage(self):
+        self.assertEqual(broken("get", "refused", OVERLOAD), ["an outage is reported only if there is one"])
+        self.assertEqual(broken("get", "refused", OVERLOAD, kill(servers=range(7))), [])
+
+    def test_six_that_keep_changing_excuse_nothing(self):
+        moving = [{"fault": fault, "at": 10 + 2 * turn + late, "servers": range(6 * turn, 6 * turn + 6)}
+                  for turn in range(6) for fault, late in (("pause", 0.01), ("resume", 2))]
+        self.assertEqual(broken("get", "refused", *moving), ["3: completes with up to 6 down"])
+        self.assertEqual(broken("get", "verification", *moving), ["3: completes with up to 6 down"])
+        self.assertEqual(broken("put", "refused", *moving), [WRITES])
+
+    def test_the_end_of_an_outage_excuses_a_refusal_for_3_s_and_no_failed_verification(self):
+        def over_at(at, **more):
+            return kill(servers=range(7)), {"fault": "start", "at": at, "servers": range(7), **more}
+
+        self.assertEqual(broken("get", "refused", *over_at(17.5)), [])
+        self.assertEqual(broken("get", "refused", *over_at(16.5)), ["recovers within 3 s"])
+        self.assertEqual(broken("get", "verification", *over_at(17.5)), ["verification fails only if somebody lied"])
 
     def test_two_outages_of_six_excuse_a_slow_read_only_if_they_overlap(self):
         def back_at(at):
@@ -53,15 +72,18 @@ class Excuses(unittest.TestCase):
         self.assertIn("3: never stalls", broken("get", "not_found", ahead, {**expired, "end": 60}))
 
 
-def seen_and_then_unseen(settling_ms, acknowledged):
+def seen_and_then_unseen(settling_ms, acknowledged, second="c"):
     """One reader sees a write, and then another does not."""
     put = {"op": "put", "client": "a", "name": "n", "outcome": "ok", "sha256": "a", "snapshot": 2, "start": 1, "end": acknowledged}
     seen = {**put, "op": "get", "client": "b", "start": 2, "end": 3}
-    unseen = {"op": "get", "client": "c", "name": "n", "outcome": "not_found", "start": 5, "end": 6}
+    unseen = {"op": "get", "client": second, "name": "n", "outcome": "not_found", "start": 5, "end": 6}
     return [promise for promise, _ in check([{"slices": 1, "replicas": 1, "settling_ms": settling_ms}, put, seen, unseen])[0]]
 
 
 class Settling(unittest.TestCase):
+    def test_one_reader_that_has_seen_a_document_is_never_told_that_it_is_missing(self):
+        self.assertEqual(seen_and_then_unseen(1000, acknowledged=9, second="b"), ["4: never an older snapshot"])
+
     def test_readers_may_differ_only_where_writes_settle_and_only_until_the_acknowledgment(self):
         self.assertEqual(seen_and_then_unseen(1000, acknowledged=9), [])
         self.assertEqual(seen_and_then_unseen(0, acknowledged=9), ["one name's operations are linearizable"])

@@ -157,14 +157,17 @@ impl Outages {
             report::violation(format!("PromptRefusal: {} waited over 5 s in an outage of servers alone", what()));
         }
         let is_excused = match is_get {
-            true => {
-                self.between(*called, *returned).any(|then| then.readable_with.is_none_or(|needed| roster < needed))
-            }
+            true => self.excuse_read(*called, *returned, roster),
             false => self.excuse_write(operation),
         };
         if !is_excused && !operation.is_answered() && *outcome != Outcome::NotKept {
             report::violation(format!("Completion: {} failed with no outage to excuse it: {outcome:?}", what()));
         }
+    }
+
+    /// Whether a reader with that version of the roster met an outage.
+    pub fn excuse_read(&self, from: Micros, until: Micros, roster: u64) -> bool {
+        self.between(from, until).any(|then| then.readable_with.is_none_or(|needed| roster < needed))
     }
 
     fn between(&self, from: Micros, until: Micros) -> impl Iterator<Item = &Condition> {

@@ -137,12 +137,15 @@ async fn keep_indexing(load: &Load, end: Instant, acknowledged: &Cell<u64>) {
 async fn keep_searching(load: &Load, end: Instant, acknowledged: &Cell<u64>) {
     let reader = load.person(Role::Reader).client;
     while Instant::now() < end {
-        let due = acknowledged.get();
+        let (due, began, roster) = (acknowledged.get(), report::now(), reader.members().roster.version);
         match search(&reader).await {
             Ok(used) if used < due => report::violation(format!("Visible: a search used index {used} after {due}")),
             Ok(_) => report::count("searches"),
             Err(Error::Verification(why)) => report::violation(format!("WholeIndex: nobody lied, but {why}")),
-            Err(_) => {}
+            // `Client::search_text` would begin again with the new index.
+            Err(Error::Superseded) => {}
+            Err(_) if load.library.outages.lock().excuse_read(began, report::now(), roster) => {}
+            Err(why) => report::violation(format!("Completion: a search failed with no outage to excuse it: {why}")),
         }
         sleep(dice::millis(0..=2000)).await;
     }

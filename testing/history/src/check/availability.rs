@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use super::outages::{Outages, Spans};
+use super::outages::{Outages, REJOIN, Spans};
 use super::{Case, Promise, Verdict};
 use crate::{Layout, Micros, Node, Operation, Outcome, Refusal, SECOND};
 
@@ -22,13 +22,15 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
         let unjudged = if case.within_capacity { "refusals for an outage" } else { "refusals" };
         verdict.notes.push(format!("{unjudged} were counted but not judged: nothing says which nodes were down when"));
     }
-    let may_refuse_reads = outages.maybe.when(|down| layout.may_refuse_reads(down));
-    let may_refuse_writes = outages.maybe.when(|down| layout.cannot_write(down));
-    let faulty = outages.maybe.when(|down| !down.is_empty());
+    // Reads get time to resume only after too many were down at once, or six that keep changing would excuse them all.
+    let may_refuse_reads = outages.maybe.when(|down| layout.may_refuse_reads(down)).prolonged(REJOIN);
+    let rejoining = outages.maybe.prolonged(REJOIN);
+    let may_refuse_writes = rejoining.when(|down| layout.cannot_write(down));
+    let faulty = rejoining.when(|down| !down.is_empty());
     let unreadable = outages.surely.when(|down| layout.cannot_read(down));
     let unwritable = outages.surely.when(|down| layout.cannot_write(down));
     let librarians: Vec<_> =
-        (0..layout.librarians).map(|at| outages.maybe.when(|down| down.contains(&Node::Librarian(at)))).collect();
+        (0..layout.librarians).map(|at| rejoining.when(|down| down.contains(&Node::Librarian(at)))).collect();
     let shed = |op: &&Operation| matches!(op.outcome, Outcome::Refused { why: Refusal::Overload, .. });
     let shedding = Spans::new(case.operations().filter(shed).map(|op| op.called..op.returned).collect());
     let mut put_down_to_load = 0;

@@ -9,7 +9,7 @@ use std::ops::Range;
 use crate::{Fault, FaultKind, Micros, Node, SECOND};
 
 /// How long the others may take to find a node that is serving again.
-const REJOIN: Micros = 5 * SECOND;
+pub(super) const REJOIN: Micros = 5 * SECOND;
 /// A node that was started counts as up after this long even if nobody saw it serve: it had to rebuild by then.
 const REBUILD: Micros = 120 * SECOND;
 const FOREVER: Micros = Micros::MAX / 2;
@@ -47,7 +47,7 @@ impl Outages {
                     }
                     _ => undo.done,
                 });
-                maybe.push((node, fault.began - clock_error..serving + REJOIN + clock_error));
+                maybe.push((node, fault.began - clock_error..serving + clock_error));
                 surely.push((node, fault.done + clock_error..undo.map_or(FOREVER, |undo| undo.began) - clock_error));
             }
         }
@@ -56,6 +56,11 @@ impl Outages {
 }
 
 impl Downtime {
+    /// As if each node had been down for `time` longer.
+    pub fn prolonged(&self, time: Micros) -> Self {
+        Self(self.0.iter().map(|(node, span)| (*node, span.start..span.end + time)).collect())
+    }
+
     /// The times when the set of nodes that were down satisfied `condition`.
     pub fn when(&self, condition: impl Fn(&BTreeSet<Node>) -> bool) -> Spans {
         let edges: BTreeSet<Micros> = self.0.iter().flat_map(|(_, span)| [span.start, span.end]).collect();
@@ -84,6 +89,11 @@ impl Spans {
             joins
         });
         Self(spans)
+    }
+
+    /// As if each had lasted for `time` longer.
+    pub fn prolonged(self, time: Micros) -> Self {
+        Self::new(self.0.into_iter().map(|span| span.start..span.end + time).collect())
     }
 
     /// The longest unbroken overlap with `from..=until`, if they meet at all.

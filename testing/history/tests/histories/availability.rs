@@ -26,6 +26,14 @@ fn six_down_excuse_no_refusal_and_seven_do() {
 }
 
 #[test]
+fn six_that_keep_changing_excuse_no_refusal() {
+    let moving = [fault(1000, Pause, 0..6), fault(3000, Resume, 0..6), fault(3200, Pause, 6..12)];
+    assert_eq!(under(&moving, failed_get(4000..4100, Refusal::Unavailable)), [Promise::Completion]);
+    let overlapping = [fault(1000, Pause, 0..6), fault(2800, Pause, 6..12), fault(3000, Resume, 0..6)];
+    assert_eq!(under(&overlapping, failed_get(4000..4100, Refusal::Unavailable)), FINE);
+}
+
+#[test]
 fn an_outage_excuses_a_refusal_and_no_other_error() {
     let failed = || Outcome::Failed { message: "verification failed".into() };
     for down in [0, 7] {
