@@ -208,3 +208,10 @@ test("with 7 servers known to be down, a retrieval is refused", { timeout: 30_00
     for (let turn = 0; turn < 3; turn++) await assert.rejects(reader.get("ruling"), { kind: "unavailable" });
   });
 });
+
+test("a reader completes with all 40 servers up while every relay is out", { todo: "bug 55" }, async () => {
+  const { reader, relays } = await library.reader();
+  await reads(reader);
+  for (const relay of relays) await relay.close();
+  await reads(reader);
+});
