@@ -64,7 +64,7 @@ retrieval, at 13 a second, which is more than 2 cores have. One run of `482c121`
 | The keyboard opened a document that cannot be shown | A generated case, which holds random bytes, drew a title with the word that the test searches for | The page's message names it | The test searches for a word of its own |
 | A test of the card passed, and then crashed as it exited | The scan's thread could still be closing the driver | By reading | Dropping the scan waits for its thread |
 
-**Not mended.** `a_trial_that_is_killed_leaves_no_node_behind_even_paused_or_cut_off` failed once in five whole runs, and it was right: the paused server was still there 7 minutes later.
+**Not mended at the time** (see [bug 56](bug-56-tests-that-fail-by-chance.md)). `a_trial_that_is_killed_leaves_no_node_behind_even_paused_or_cut_off` failed once in five whole runs, and it was right: the paused server was still there 7 minutes later.
 We first guessed at a reused id and rewrote the test, and took that back when we saw the process. A paused node ends because Linux wakes and hangs up on a stopped group that loses its parent.
 We suppose that the trial was killed when only some of the node's threads had stopped, so that Linux did not yet count it as stopped. A signal on the parent's death would close that gap,
 but it also fires when the thread that started the node ends, which could undo a pause in other tests.
