@@ -12,6 +12,7 @@ use lanternfold_intake::pdf::Sandbox;
 use lanternfold_node::{bad_input, require};
 use lanternfold_protocol::WRITES_UNDER_WAY;
 use lanternfold_protocol::catalog::Limits;
+use lanternfold_protocol::trust::Digest;
 use tokio::sync::Semaphore;
 use walkdir::WalkDir;
 
@@ -50,6 +51,8 @@ struct Upload {
     bytes: u64,
     /// What the list says of it, if it is in the list.
     given: Option<Fields>,
+    /// What the list says that its bytes hash to.
+    sha256: Option<Digest>,
     earlier: EarlierDetails,
 }
 
@@ -129,6 +132,13 @@ impl Put {
                 }
             }
         }
+        let folders = self.paths.iter().filter(|root| root.is_dir());
+        for row in folders.flat_map(|root| details.into_iter().flat_map(|list| list.expected_of(root))) {
+            if row.name.as_deref().and_then(|name| Name::new(name).ok()).is_some_and(|name| names.insert(name)) {
+                let why = bad_input!("the export's index lists it, but it is not among the files to upload");
+                codes.push(complain(Path::new(row.file.as_deref().unwrap_or_default()), &why.into()));
+            }
+        }
         (uploads, codes)
     }
 
@@ -138,9 +148,11 @@ impl Put {
         let row = details.and_then(|list| list.find(path, self.name.as_deref().or(own.to_str())));
         let name = self.name.as_deref().or(row.and_then(|row| row.name.as_deref())).or(own.to_str());
         let name = name.ok_or_else(|| bad_input!("its name is not Unicode; give it one with --name"))?;
-        let given = row.map(|row| row.fields.clone());
+        let is_stray = row.is_none() && details.is_some_and(|list| list.is_in_export(path));
+        require!(!is_stray, "the export's index does not list it, so it cannot be checked; the index may be cut short");
+        let (given, sha256) = (row.map(|row| row.fields.clone()), row.and_then(|row| row.sha256));
         let earlier = if self.clear_details { EarlierDetails::Clear } else { EarlierDetails::Keep };
-        Ok(Upload { path: path.into(), name: Name::new(name)?, bytes: path.metadata()?.len(), given, earlier })
+        Ok(Upload { path: path.into(), name: Name::new(name)?, bytes: path.metadata()?.len(), given, sha256, earlier })
     }
 }
 
@@ -155,6 +167,8 @@ impl Upload {
         let read = std::fs::File::open(&self.path)
             .and_then(|file| file.take((MAX_PARTS * slot_bytes) as u64 + 1).read_to_end(&mut document));
         read.map_err(|why| bad_input!("{why}")).context("cannot read it")?;
+        let is_sound = self.sha256.is_none_or(|sha256| sha256 == Digest::of(&document));
+        require!(is_sound, "it is damaged or was changed: its SHA-256 is not the one in the list");
         let document = Bytes::from(document);
         let details = Details::new(&self.given.clone().unwrap_or_default())?;
         let heading = details::heading(&document, pdfs).await;

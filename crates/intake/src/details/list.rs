@@ -6,6 +6,7 @@ use std::sync::LazyLock;
 
 use lanternfold_client::{Date, Details, Fields};
 use lanternfold_protocol::catalog::DetailsError;
+use lanternfold_protocol::trust::Digest;
 use regex::Regex;
 use serde_json::{Map, Value};
 
@@ -15,6 +16,8 @@ pub struct List {
     rows: Vec<Row>,
     by_name: HashMap<String, usize>,
     by_file: HashMap<PathBuf, usize>,
+    /// The list's own folder, if it is an export's index.
+    export: Option<PathBuf>,
 }
 
 /// What a list says of one document.
@@ -23,6 +26,10 @@ pub struct Row {
     pub name: Option<String>,
     /// Its details, of which any may be absent.
     pub fields: Fields,
+    /// Its file, as the list has it.
+    pub file: Option<String>,
+    /// The hash that its bytes must have.
+    pub sha256: Option<Digest>,
 }
 
 /// Why a list cannot be used.
@@ -52,6 +59,8 @@ pub enum EntryError {
     Repeated,
     #[error("a date is written as 2012-03-21, or as 2012")]
     Date,
+    #[error("`sha256` takes 64 hexadecimal digits")]
+    Hash,
     #[error(transparent)]
     Details(#[from] DetailsError),
 }
@@ -64,7 +73,11 @@ impl List {
         let (text, mut list) = (std::fs::read_to_string(path)?, Self::default());
         for (at, entry) in entries(text.trim_start_matches('\u{feff}').trim_start())?.into_iter().enumerate() {
             let wrong = |why| ListError::Entry(at + 1, why);
-            let (row, file) = row(entry).map_err(wrong)?;
+            if entry.contains_key("stripes") && entry.contains_key("snapshot") && list.export.is_none() {
+                list.export = resolved(path).and_then(|path| Some(path.parent()?.into()));
+            }
+            let row = row(entry).map_err(wrong)?;
+            let file = row.file.clone();
             let key = row.name.clone().or(file.clone()).ok_or(wrong(EntryError::Unnamed))?;
             if list.by_name.insert(key, at).is_some() {
                 return Err(wrong(EntryError::Repeated));
@@ -80,6 +93,22 @@ impl List {
         let by_file = || self.by_file.get(&resolved(path)?);
         let at = (!self.by_file.is_empty()).then(by_file).flatten().or_else(|| self.by_name.get(name?))?;
         Some(&self.rows[*at])
+    }
+
+    /// Whether this is an export's index, and `path` lies in that export.
+    pub fn is_in_export(&self, path: &Path) -> bool {
+        self.export.as_ref().zip(resolved(path)).is_some_and(|(export, path)| path.starts_with(export))
+    }
+
+    /// The rows of an export that importing `folder` is meant to bring back. That is all of them, unless it is some
+    /// lesser part of the export. The texts of long PDFs are made anew.
+    pub fn expected_of(&self, folder: &Path) -> impl Iterator<Item = &Row> {
+        let within = self.export.as_ref().zip(folder.canonicalize().ok());
+        let part = within.and_then(|(export, folder)| Some(folder.strip_prefix(export).ok()?.to_owned()));
+        let part = part.filter(|part| part != Path::new("documents")).unwrap_or_default();
+        let is_expected = move |file: &Path| file.starts_with(&part) && !file.starts_with("texts");
+        let rows = self.rows.iter().filter(|_| self.export.is_some());
+        rows.filter(move |row| row.file.as_ref().is_some_and(|file| is_expected(Path::new(file))))
     }
 }
 
@@ -103,14 +132,15 @@ fn entries(text: &str) -> Result<Vec<Entry>, ListError> {
     }
 }
 
-/// The row, and its file. Columns that mean nothing here are ignored, so a list may serve other ends too.
-fn row(entry: Entry) -> Result<(Row, Option<String>), EntryError> {
-    let (mut name, mut file, mut fields) = (None, None, Fields::default());
+/// Columns that mean nothing here are ignored, so a list may serve other ends too.
+fn row(entry: Entry) -> Result<Row, EntryError> {
+    let (mut name, mut file, mut sha256, mut fields) = (None, None, None, Fields::default());
     for (key, value) in entry {
         let Some(text) = text_of(value).filter(|text| !text.is_empty()) else { continue };
         match &*key.trim().to_lowercase().replace([' ', '-'], "_") {
             "name" => name = Some(text),
             "file" | "filename" | "path" => file = Some(text),
+            "sha256" => sha256 = Some(text.to_lowercase().parse().map_err(|_| EntryError::Hash)?),
             "title" | "case_name" => fields.title = Some(text),
             "citation" | "citations" => fields.citations.extend(split_citations(&text)),
             "docket" | "docket_number" => fields.docket = Some(text),
@@ -122,7 +152,7 @@ fn row(entry: Entry) -> Result<(Row, Option<String>), EntryError> {
         }
     }
     Details::new(&fields)?;
-    Ok((Row { name, fields }, file))
+    Ok(Row { name, fields, file, sha256 })
 }
 
 fn text_of(value: Value) -> Option<String> {

@@ -143,3 +143,25 @@ fn the_reader_builds_without_server_code() {
     assert!(uses("scheme"));
     assert!(!["server", "relay", "librarian"].into_iter().any(uses));
 }
+
+#[test]
+fn an_import_takes_nothing_damaged_from_a_backup_and_names_what_is_missing() {
+    let user = User::with_library(0);
+    let names = ["sound", "altered", "cut", "absent", "deep/one"];
+    names.iter().for_each(|name| user.write(&format!("cases/{name}"), "The landlord shall pay 1000 dollars."));
+    user.run(&["put", "cases"]).succeeds();
+    user.run(&["put", "cases/sound", "--name", "../odd"]).succeeds();
+    user.run(&["--profile", &user.library("admin.toml"), "export", "backup"]).succeeds();
+    let import = |paths: &[&str]| user.run(&[&["put", "--details", "backup/index.jsonl"], paths].concat());
+    import(&["backup/documents", "backup/other"]).succeeds();
+    import(&["backup/documents"]).fails(2, &["other/", "not among the files", "1 of 6 failed"]);
+
+    user.write("backup/documents/altered", "The landlord shall pay 9000 dollars.");
+    user.write("backup/documents/cut", "The landlord");
+    user.write("backup/documents/stray", "Nobody exported this.");
+    std::fs::remove_file(user.path("backup/documents/absent")).unwrap();
+    let words = ["altered: it is damaged", "cut: it is damaged", "absent: the export's", "stray: the", "4 of 7 failed"];
+    import(&["backup/documents", "backup/other"]).fails(2, &words);
+    assert_eq!(user.run(&["get", "altered"]).bytes(), b"The landlord shall pay 1000 dollars.");
+    import(&["backup/documents/deep", "backup/documents/sound"]).succeeds();
+}
