@@ -56,7 +56,7 @@ impl Server {
                         failures += 1;
                         tracing::debug!(%refusal, "cannot rebuild a piece yet");
                         if let Some(gap) = self.inventory.lock().gaps.get_mut(&root) {
-                            gap.due = Instant::now() + RETRY_PAUSE;
+                            (gap.due, gap.has_failed) = (Instant::now() + RETRY_PAUSE, true);
                         }
                     }
                 }

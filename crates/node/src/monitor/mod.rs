@@ -93,6 +93,10 @@ impl Monitor {
             State::Starting => status.trouble.as_ref().map_or("starting".into(), |why| format!("starting: {why}")),
             State::CatchingUp => format!("catching up, with {} pieces to go", status.missing_pieces),
             State::Blocked => format!("blocked: {}", status.trouble.as_deref().unwrap_or("see the log")),
+            // It answers queries, but whoever waits for it before replacing the next disk must go on waiting.
+            State::Ready if status.lacks_volumes() => {
+                format!("catching up, with {} pieces of the archive to go", status.missing_pieces)
+            }
             State::Ready => format!("not for pages: {}", self.gauges.read().front_trouble()?),
         })
     }

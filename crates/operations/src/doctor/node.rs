@@ -66,7 +66,8 @@ pub const RULES: &[Rule] = &[
         check: |Case { node, .. }| match node.state {
             "starting" => Some(node.trouble.clone().unwrap_or("starting".into())),
             "catching-up" => {
-                Some(format!("{} snapshots behind, {} pieces to rebuild", node.behind, node.missing_pieces))
+                let figures = format!("{} snapshots behind, {} pieces to rebuild", node.behind, node.missing_pieces);
+                Some(node.trouble.as_ref().map_or(figures.clone(), |trouble| format!("{figures}; {trouble}")))
             }
             _ => None,
         },
