@@ -1,0 +1,81 @@
+"""Falsifies a real record in many ways, and requires the checker to notice each."""
+import copy
+
+from checker import check
+
+
+def doctor(lines):
+    """Each falsification must add a finding of the check that it is aimed at."""
+    before = {name: len(cases) for name, cases in check(lines)[0].items()}
+    troubles = [line for line in lines if "trouble" in line]
+
+    def find(lines, calm=False, **fields):
+        fitting = [op for op in lines if all(op.get(k) == v or v is ... and k in op for k, v in fields.items())]
+        fitting = [op for op in fitting if not calm or not any(s["may"][0] < op["end"] + 1 and op["start"] < s["may"][1] + 6 for s in troubles)]
+        return fitting[len(fitting) // 2]
+
+    def log(lines):
+        return find(lines, log=...)["log"]
+
+    def entry_of(lines, op):
+        return next(entry for entry in log(lines) if (entry["name"], entry.get("bytes")) == (op["name"], op["bytes"]))
+
+    def read(lines, **fields):
+        return find(lines, op="get", outcome="ok", name="hot-0", **fields)
+
+    def put(lines, **fields):
+        return find(lines, op="put", outcome="ok", snapshot=..., existed=..., **fields)
+
+    def stale(lines, device):
+        first = next(op for op in lines if op.get("op") == "get" and op["outcome"] == "ok" and op["name"] == "hot-0")
+        lines.append(first | {"device": device or first["device"], "start": lines[-1]["at"] + 1, "end": lines[-1]["at"] + 2})
+
+    def seven_down(lines, op):
+        for index in range(lines[0]["slices"] * lines[0]["replicas"] * 40):
+            span = [op["start"] - 3, op["end"] + 10]
+            lines += [{"trouble": 1, "kind": "kill", "role": "server", "index": index, "may": span, "sure": span}] * (index % 40 < 7)
+        return op
+
+    def slow(op):
+        op.update(outcome="refused", end=op["start"] + 6)
+
+    ways = [
+        ("exact", "other bytes", lambda l: read(l).update(sha="0")),
+        ("exact", "another name's document", lambda l: read(l).update(name="hot-1")),
+        ("exact", "right bytes of another snapshot", lambda l: read(l).update(snapshot=1)),
+        ("exact", "a long document cut short", lambda l: find(l, op="get", outcome="long").update(outcome="ok", sha="0")),
+        ("visible", "a replaced version, on a new device", lambda l: stale(l, "somebody")),
+        ("visible", "an acknowledged name that is not found", lambda l: l.append(
+            {"op": "get", "device": "x", "name": "last", "slots": 1, "outcome": "not_found", "start": l[-1]["at"], "end": l[-1]["at"] + 1})),
+        ("never-older", "a device goes back", lambda l: stale(l, None)),
+        ("kept", "an acknowledged put leaves the history", lambda l: log(l).remove(entry_of(l, put(l)))),
+        ("at-most-once", "a put is applied again", lambda l: log(l).append(entry_of(l, put(l)) | {"snapshot": 10**6})),
+        ("refused-vanish", "a put that was applied is called refused", lambda l: put(l).update(outcome="refused")),
+        ("log", "a receipt names another snapshot", lambda l: put(l).update(snapshot=1)),
+        ("receipt", "a receipt denies the name", lambda l: (op := put(l)).update(existed=not op["existed"])),
+        ("export", "an export lacks a document", lambda l: [line for line in l if "export" in line][-1]["export"].pop("last")),
+        ("on-disk", "33 disks", lambda l: (op := put(l, calm=True, disks=...)).update(disks=op["disks"][:33])),
+        ("quorum", "an acknowledgment with 7 down", lambda l: seven_down(l, put(l, calm=True))),
+        ("refused", "an answer with 7 down", lambda l: seven_down(l, read(l, calm=True))),
+        ("told", "an outage called overload", lambda l: seven_down(l, read(l, calm=True)).update(outcome="refused", message="overloaded")),
+        ("prompt", "a refusal after 6 s", lambda l: slow(seven_down(l, read(l, calm=True)))),
+        ("completes", "a refusal with all up", lambda l: read(l, calm=True).update(outcome="refused")),
+        ("writes-complete", "a lost write with all up", lambda l: put(l, calm=True).update(outcome="unknown_outcome")),
+        ("false-alarm", "a failed verification", lambda l: read(l).update(outcome="verification")),
+        ("status", "all is said to be well with 7 down", lambda l: seven_down(l, find(l, status=0))),
+        ("explicit", "a crash", lambda l: read(l).update(outcome="exit 101")),
+    ]
+    missed = 0
+    for name, what, falsify in ways:
+        falsified = copy.deepcopy(lines)
+        try:
+            falsify(falsified)
+        except (IndexError, StopIteration):
+            print(f"MISSED, since the record has nothing to falsify: {what}")
+            missed += 1
+            continue
+        noticed = len(check(falsified)[0].get(name, [])) > before.get(name, 0)
+        missed += not noticed
+        print(f"{'noticed' if noticed else 'MISSED'} by {name}: {what}")
+    print(f"the checker noticed {len(ways) - missed} of {len(ways)} doctored records")
+    return int(bool(missed))

@@ -1,0 +1,220 @@
+"""A library in which every node is a process of its own, and the faults of single nodes."""
+import contextlib
+import http.client
+import itertools
+import json
+import random
+import shutil
+import signal
+import subprocess
+import threading
+from pathlib import Path
+
+from common import INF, PATIENCE, PROGRAM, ask, note, now, run, sleep
+
+
+class Node:
+    def __init__(self, listed, number):
+        self.role, self.index, self.command, self.data = listed["role"], listed["index"], listed["command"], Path(listed["data"])
+        self.ports = ",".join(address.rsplit(":")[-1] for address in (listed["address"], listed.get("front")) if address)
+        self.group, self.monitor, self.process, self.span, self.rules = 41000 + number, 9000 + number, None, None, []
+        self.log, self.image = open(listed["log"], "a"), None
+        settings = Path(listed["settings"])
+        settings.write_text(f'monitor = "127.0.0.1:{self.monitor}"\n' + settings.read_text())
+
+    def start(self):
+        self.process = subprocess.Popen(self.command, stdout=self.log, stderr=self.log, group=self.group)
+
+    def is_ready(self):
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            return ask(f"127.0.0.1:{self.monitor}", "GET", "/ready", timeout=1)[0] == 200
+
+
+class Library:
+    SILENT = ("kill", "pause", "cut", "unreachable", "mute", "reset")  # such a node surely answers nobody
+    UNSURE = ("cannot call", "stranded", "full disk", "slow", "lossy")  # such a node may still do some of its work
+
+    def __init__(self, work, given):
+        self.work, self.home, self.cells, self.etcd = work, work / "library", given.slices * given.replicas, None
+        words = ["up", "--dir", self.home, "--port", 7000, "--no-indexer", "--long-documents"]
+        for option in "slices", "replicas", "relays", "librarians", "slot_bytes", "settling_ms":
+            words += ["--" + option.replace("_", "-"), getattr(given, option)]
+        if given.etcd:
+            self.etcd = subprocess.Popen(["etcd", "--data-dir", work / "etcd"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+            words += ["--etcd", "http://localhost:2379"]
+            sleep(3)
+        with subprocess.Popen([PROGRAM, *map(str, words)], stdout=subprocess.PIPE, text=True) as up:
+            assert up.stdout.readline().startswith("ready"), "`up` did not become ready"
+            up.terminate()
+        self.nodes = [Node(listed, number) for number, listed in enumerate(json.loads((self.home / "nodes.json").read_text()))]
+        self.servers, self.relays, self.librarians = ([n for n in self.nodes if n.role == role] for role in ("server", "relay", "librarian"))
+        for node in self.servers:
+            node.data.rename(moved := work / "moved")
+            node.data.mkdir()
+            run("mount", "-t", "tmpfs", "-o", "size=1g", "tmpfs", node.data, check=True)
+            shutil.copytree(moved, node.data, dirs_exist_ok=True)
+            shutil.rmtree(moved)
+        run("nft", "-f", "-", check=True, input="add table ip t\nadd chain ip t out { type filter hook output priority 0; }\n"
+            "add chain ip t in { type filter hook input priority 0; }\n")
+        for node in self.nodes:
+            node.start()
+        assert self.await_ready(self.nodes), "the nodes did not become ready"
+        threading.Thread(target=self.watch, daemon=True).start()
+
+    def watch(self):
+        """Ends the trouble of a restarted node when it says that it is ready."""
+        while True:
+            for node in self.nodes:
+                span, process = node.span, node.process
+                if span and span.get("restarted") and node.is_ready() and node.span is span:
+                    span["may"][1], node.span = now(), None
+                if process and process.poll() is not None and node.process is process:
+                    note(broken="alive", at=now(), node=f"{node.role} {node.index}", code=process.returncode)
+                    node.start()
+            sleep(0.03)
+
+    def await_ready(self, nodes, seconds=45):
+        deadline = now() + seconds
+        while (nodes := [node for node in nodes if node.span or not node.is_ready()]) and now() < deadline:
+            sleep(0.05)
+        if nodes:
+            status = run(PROGRAM, "status", "--direct", "--profile", self.home / "reader.toml", "--state", self.work / "status", timeout=PATIENCE)
+            note(broken="heals", at=now(), nodes=[f"{node.role} {node.index}" for node in nodes], status=status.stdout[-6000:])
+        return not nodes
+
+    def firewall(self):
+        rules = ["out tcp sport 9000-9999 accept"] + [rule for node in self.nodes for rule in node.rules]
+        run("nft", "-f", "-", check=True, input="flush table ip t\n" + "".join(f"add rule ip t {rule}\n" for rule in rules))
+
+    def fail(self, troubles):
+        """Takes (node, kind) pairs, and returns what `mend` takes."""
+        began, dying, spans = now(), [], []
+        for node, kind in troubles:
+            if node.span:  # it was still starting
+                node.span["restarted"], node.span["may"][1] = False, began
+            node.span = note(trouble=1, role=node.role, index=node.index, kind=kind, may=[began, INF])
+            spans.append(node.span)
+            to, of = f"in tcp dport {{ {node.ports} }}", f"in tcp sport {{ {node.ports} }}"
+            calls = f"out meta skgid {node.group} tcp sport != {{ {node.ports} }}"
+            others = ",".join(str(n.group) for n in self.servers + self.librarians if n is not node)
+            node.rules = {
+                "cut": [f"{to} drop", f"{of} drop", f"{calls} drop"], "unreachable": [f"{to} drop"], "mute": [f"{of} drop"],
+                "reset": [f"{to} reject with tcp reset", f"{calls} drop"], "cannot call": [f"{calls} drop"],
+                "lossy": [f"{to} numgen random mod 100 < 30 drop", f"{of} numgen random mod 100 < 30 drop"],
+                "stranded": [f"{calls} drop", f"out meta skgid {{ {others} }} tcp dport {{ {node.ports} }} drop"],
+            }.get(kind, [])
+            if kind in ("kill", "wipe", "old disk", "sigterm"):
+                process, node.process = node.process, None
+                process.send_signal(signal.SIGTERM if kind == "sigterm" else signal.SIGKILL)
+                dying.append((node, kind, process))
+            elif kind == "pause":
+                node.process.send_signal(signal.SIGSTOP)
+            elif kind == "slow":
+                threading.Thread(target=self.stutter, args=[node.process, node.span], daemon=True).start()
+            elif kind == "full disk":
+                used = shutil.disk_usage(node.data).used
+                run("mount", "-o", f"remount,size={used + (4 << 20)}", node.data)
+                threading.Thread(target=self.keep_full, args=[node, node.span], daemon=True).start()
+        if any(node.rules for node, _ in troubles):
+            self.firewall()
+        for node, kind, process in dying:
+            if process.wait() != 0 and kind == "sigterm" or kind == "sigterm" and now() - began > 5:
+                note(broken="sigterm", at=began, node=f"{node.role} {node.index}", code=process.returncode, took=now() - began)
+            if kind in ("wipe", "old disk"):
+                run("find", node.data, "-mindepth", 1, "-delete", check=True)
+            if kind == "old disk":
+                shutil.copytree(node.image, node.data, dirs_exist_ok=True)
+        for span in spans:
+            span["sure"] = None if span["kind"] in self.UNSURE else [now() + 0.02, INF]
+        return [node for node, _ in troubles]
+
+    def stutter(self, process, span):
+        """It shows a sign of life often enough never to count as silent."""
+        while span["may"][1] == INF:
+            process.send_signal(signal.SIGSTOP)
+            for _ in range(random.choice([5, 20, 60])):
+                sleep(0.01 * (span["may"][1] == INF))
+            process.send_signal(signal.SIGCONT)
+            sleep(0.005)
+
+    def keep_full(self, node, span):
+        with open(node.data / "ballast", "ab", buffering=0) as ballast:
+            while span["may"][1] == INF and not span.get("mending"):
+                try:
+                    ballast.write(bytes(4096))
+                except OSError:
+                    sleep(0.02)
+
+    def mend(self, nodes):
+        began, had_rules = now(), any(node.rules for node in nodes)
+        for node in nodes:
+            node.rules = []
+        if had_rules:
+            self.firewall()
+        for node in nodes:
+            span = node.span
+            if span["sure"]:
+                span["sure"][1] = began
+            if not node.process:
+                node.start()
+                span["restarted"] = True
+                continue
+            if span["kind"] == "full disk":
+                span["mending"] = True
+                run("mount", "-o", "remount,size=1g", node.data, check=True)
+                (node.data / "ballast").unlink(missing_ok=True)
+            node.process.send_signal(signal.SIGCONT)
+            span["may"][1], node.span = now(), None
+
+    def copy_disks(self, nodes):
+        """Each image is of one instant."""
+        for node in nodes:
+            self.fail([(node, "pause")])
+            sleep(0.02)
+            shutil.rmtree(image := self.work / f"image-{node.role}-{node.index}", ignore_errors=True)
+            node.image = shutil.copytree(node.data, image)
+            self.mend([node])
+
+    def holders(self, name, snapshot):
+        """The servers whose disks have every piece of that name in that commit, by the formats in docs/protocol.md."""
+        best, tried = [], set()
+        for file in (file for node in random.sample(self.servers, 12) for file in node.data.glob("manifest-*")):
+            if file.name in tried or not (number := file.name.split("-")[1]).isdigit() or int(number) != snapshot:
+                continue
+            with contextlib.suppress(OSError, IndexError):
+                slots, roots = read_manifest(file.read_bytes())
+                tried.add(file.name)
+                wanted = [roots[slot // 24] for part, slot in slots.items() if part.split("\x01")[0] == name]
+                have = [n.index for n in self.servers if all((n.data / f"piece-{each[n.index // 40 % len(each)].hex()}").exists() for each in wanted)]
+                best = max(best, have * bool(wanted), key=len)
+        return best
+
+
+def read_manifest(data):
+    at = 1
+
+    def take(count):
+        nonlocal at
+        at += count
+        return data[at - count:at]
+
+    def uint():
+        value = 0
+        for shift in itertools.count(0, 7):
+            value |= ((byte := take(1)[0]) & 127) << shift
+            if byte < 128:
+                return value
+
+    uint(), take(32), [uint() for _ in range(4)], take(32), [uint() for _ in range(5)]
+    slots, roots = {}, {}
+    for _ in range(uint()):
+        name = take(uint()).decode()
+        if uint():
+            slots[name], _, _ = uint(), uint(), uint()
+    [take(uint()) for _ in range(uint())], [uint() for _ in range(uint())]
+    for _ in range(uint()):
+        stripe = uint()
+        if uint():
+            uint(), take(32)
+            roots[stripe] = [take(32) for _ in range(uint())]
+    return slots, roots
