@@ -115,15 +115,22 @@ function licences() {
 }
 
 const SEARCH_VERSION = JSON.stringify(sha256((await bundle({ search: "src/search/worker.ts" }))[0][1]));
-const files = [
-  ...(await bundle({ room: "src/main.ts" }, { splitting: true, chunkNames: "[name]-[hash]" })),
-  ...(await bundle({ room: "src/style/room.css" })),
+/** Those that the page fetches for itself, and checks. */
+const fetched = [
   ...(await bundle(
     { search: "src/search/worker.ts", network: "@lanternfold/reader/worker" },
-    { define: { SEARCH_VERSION } },
+    // A worker's own address is a blob's, against which Zstandard's loader cannot resolve another.
+    { define: { SEARCH_VERSION, "import.meta.url": "location.origin" } },
   )),
   ["viewer.bin", pack(await bundle({ worker: "src/viewer/pdf-worker.ts" }))],
   ["zstd.wasm", readFileSync(join(here, "../node_modules/@bokuweb/zstd-wasm/dist/web/zstd.wasm"))],
+];
+const HASHES = JSON.stringify(Object.fromEntries(fetched.map(([name, bytes]) => [name, sha256(bytes)])));
+const files = [
+  ...fetched,
+  // In one piece, since a browser does not ask again for a module that has failed to arrive.
+  ...(await bundle({ room: "src/main.ts" }, { define: { HASHES } })),
+  ...(await bundle({ room: "src/style/room.css" })),
   ["index.html", readFileSync(join(here, "src/index.html"))],
   ["csp.txt", readFileSync(join(here, "csp.txt"))],
   ["licences.txt", licences()],

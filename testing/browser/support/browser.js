@@ -63,7 +63,7 @@ export const texts = (page, selector) =>
 export function sees(page, selector, wanted = "") {
   const shows = (text) => (typeof wanted === "string" ? text.includes(wanted) : wanted.test(text));
   const now = (selector) => texts(page, selector).catch(() => []);
-  const explain = async () => `${selector} never showed ${wanted}, but ${await now(selector)}. ${await now(".notice, #banner, #gate, #arrival")} ${page.surprises}`;
+  const explain = async () => `${selector} never showed ${wanted}, but ${await now(selector)}. ${await now(".notice, #delay, #banner, #gate, #arrival")} ${page.surprises}`;
   return until(async () => (await now(selector)).some(shows), explain);
 }
 
@@ -107,7 +107,11 @@ export async function open(page, typed) {
 
 /** Waits until the page has loaded all that it ever will, and knows the library's status. */
 export async function settled(page) {
-  await until(() => page.evaluate(() => performance.getEntriesByName("viewer loaded").length > 0));
+  const explain = async () => {
+    const fetched = await page.evaluate(() => performance.getEntriesByType("resource").slice(0, 20).map((it) => `${it.name} ${it.responseStatus}`));
+    return `the viewer never loaded at ${page.url()}. ${await texts(page, "#delay, #banner, #gate, #arrival, #health, #count")} ${page.surprises} ${fetched}`;
+  };
+  await until(() => page.evaluate(() => performance.getEntriesByName("viewer loaded").length > 0), explain);
   await sees(page, "#count", /document|match|empty/);
   await sees(page, "#health", "shares up");
   await linger();

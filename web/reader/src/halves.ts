@@ -7,7 +7,7 @@ import { SecretHalf } from "./secret/half.ts";
 import { connect, serve } from "./threads.ts";
 
 /** `caller` leads to the reader's own thread, and `other` to the other half. */
-export type Start = { caller: MessagePort; other: MessagePort } & (
+export type Start = { caller: MessagePort; other: MessagePort; zstd?: ArrayBuffer } & (
   { half: "secret" } | { half: "network"; setup: Setup; news: MessagePort }
 );
 

@@ -24,10 +24,13 @@ export { reporterOf } from "./text/words.ts";
 export { rankText, type TextDelivery } from "./text/results.ts";
 export type * from "./types.ts";
 
+/** The file is small, but shares the line with the rest of a page. */
+const CONFIG_PATIENCE_MS = 20_000;
+
 /** Reads `config.json`, from a host that passes calls on at `nodes/` beside it. */
 export async function loadConfig(url: string | URL): Promise<Config> {
   try {
-    const response = await fetch(url, { cache: "no-cache" });
+    const response = await fetch(url, { cache: "no-cache", signal: AbortSignal.timeout(CONFIG_PATIENCE_MS) });
     const config: Config = await response.json();
     if (!response.ok || !config.library || !config.roster) throw new Error();
     const beside = (path: string) => new URL(path, response.url).href;

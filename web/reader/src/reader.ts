@@ -58,6 +58,8 @@ export interface Options {
   state?: string | null;
   /** Starts `@lanternfold/reader/worker`, for a program that bundles it under a name of its own. It is called twice. */
   worker?: () => Thread;
+  /** The bytes of `zstd.wasm`, for a page that has fetched them. Otherwise each worker fetches the file beside it. */
+  zstd?: ArrayBuffer;
   onProgress?: (progress: Progress) => void;
   /** When to refuse a retrieval, not counting the time that it spends downloading the catalog. */
   deadlineMs?: number;
@@ -80,13 +82,13 @@ export class Reader {
   readonly #secret: Remote<SecretHalf>;
   readonly #ended = new AbortController();
 
-  private constructor({ config, session, state = "lanternfold", onProgress, worker, ...options }: Options) {
+  private constructor({ config, session, state = "lanternfold", onProgress, worker, zstd, ...options }: Options) {
     const { signal } = this.#ended;
     const [toNetwork, toSecret, between, news] = Array.from({ length: 4 }, () => new MessageChannel());
     const start = (message: Start, ...ports: MessagePort[]) => {
       const thread = worker?.() ?? new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
       thread.onerror = () => this.#ended.abort(new ReaderError("unavailable", "the reader's worker has failed"));
-      thread.postMessage(message, [message.caller, message.other, ...ports]);
+      thread.postMessage({ ...message, zstd }, [message.caller, message.other, ...ports]);
       signal.addEventListener("abort", () => thread.terminate());
     };
     const { home = Math.floor(Math.random() * 2 ** 16), deadlineMs = CLIENT_DEADLINE_MS, quietMs = 0 } = options;

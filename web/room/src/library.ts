@@ -12,6 +12,7 @@ import {
   type Details,
   type LibraryStatus,
   type ListingUpdate,
+  type Options,
   type Progress,
   type PutOptions,
   type Retrieved,
@@ -22,7 +23,9 @@ import {
   Reader,
   ReaderError,
 } from "@lanternfold/reader";
-import { transfer, wrap } from "comlink";
+import { type Remote, transfer, wrap } from "comlink";
+import { sleep } from "./dom.ts";
+import { type Programs, showDelay } from "./loading.ts";
 import type { Hit } from "./search/index.ts";
 import type { Catalog } from "./search/worker.ts";
 import { startWorker } from "./workers.ts";
@@ -31,12 +34,8 @@ const REFRESH_SECONDS = 300;
 /** The first pages of an ordinary document are drawn well within this time, in which nothing is sent. */
 const QUIET_MS = 1000;
 const COMMAND_POLL_MS = 1000;
-
-/** Started at once, so that it is ready when the listing is. */
-const searchWorker = startWorker("search.js");
-const catalog = wrap<Catalog>(searchWorker);
-/** Calls to a worker that did not load are never answered. */
-export const searchFailed = new Promise((failed) => (searchWorker.onerror = failed));
+/** For what needs only this computer: starting workers, opening the browser's storage, and asking the command. */
+const LOCAL_PATIENCE_MS = 15_000;
 
 /** What the page knows without asking anyone. */
 export interface Overview {
@@ -53,30 +52,36 @@ export interface Overview {
 }
 
 export class Library {
-  readonly search = catalog.search;
+  readonly search: Remote<Catalog>["search"];
   /** Sends nothing, so a search's blocks can be ranked again for other filters or a further page. */
-  readonly rank = catalog.rank;
-  readonly lookUp = catalog.get;
+  readonly rank: Remote<Catalog>["rank"];
+  readonly lookUp: Remote<Catalog>["get"];
+  /** Calls to a worker that has failed are never answered. */
+  readonly searchFailed: Promise<unknown>;
   overview: Overview = {};
   /** Until then only names can be searched. */
   readonly connected: Promise<void>;
+  #catalog: Remote<Catalog>;
   #reader!: Reader;
   #watchers: (() => void)[] = [];
   #listingUpdates: Promise<unknown> = Promise.resolve();
   #nextRefresh?: Promise<ReaderError | undefined>;
 
-  constructor(config: Config & { refreshSeconds?: number }, session: Session) {
+  constructor(config: Config & { refreshSeconds?: number }, session: Session, programs: Programs) {
+    const worker = startWorker(programs.search);
+    const catalog = (this.#catalog = wrap<Catalog>(worker));
+    [this.search, this.rank, this.lookUp] = [catalog.search, catalog.rank, catalog.get];
+    this.searchFailed = new Promise((failed) => (worker.onerror = failed));
     // `lanternfold open` has a new address each time, where nothing that was kept would be found again.
     if (!config.via) this.#inTurn(async () => this.#note({ catalog: await catalog.restore(config.library) }));
-    this.connected = this.#connect(config, session);
+    this.connected = this.#connect(config, session, programs);
     // A catalog kept from last time can be searched while the library is out of reach.
     this.#inTurn(() => this.connected.then(() => this.#indexKept())).catch(() => {});
   }
 
-  async #connect(config: Config & { refreshSeconds?: number }, session: Session) {
+  async #connect(config: Config & { refreshSeconds?: number }, session: Session, programs: Programs) {
     const onProgress = (download: Progress) => download.of === "listing" && this.#note({ download });
-    const worker = () => startWorker("network.js");
-    this.#reader = await Reader.open({ config, session, onProgress, worker, quietMs: QUIET_MS });
+    this.#reader = await openReader({ config, session, onProgress, quietMs: QUIET_MS }, programs);
     const everyMs = 1000 * (config.refreshSeconds ?? REFRESH_SECONDS);
     await this.#reader.keepCurrent(everyMs, (check) => this.#noteCheck(check));
     await this.#reader.follow();
@@ -190,8 +195,9 @@ export class Library {
     this.#noteExpiry(problem);
     if (check.of === "status") return this.#noteStatus(problem ?? check.status!);
     this.#inTurn(async () => {
-      if (!problem) await this.#indexKept();
-      this.#note({ refreshProblem: problem, download: undefined });
+      const failed = (error: Error) => new ReaderError("unavailable", `the list of names cannot be read: ${error}`);
+      const refreshProblem = problem ?? (await this.#indexKept().then(() => undefined, failed));
+      this.#note({ refreshProblem, download: undefined });
     });
   }
 
@@ -207,7 +213,7 @@ export class Library {
 
   /** The command remembers heads across its starts, which a page at a new port cannot. Asking it sends nothing further. */
   async #askCommand() {
-    const overview = await fetch("v1/overview")
+    const overview = await fetch("v1/overview", { signal: AbortSignal.timeout(LOCAL_PATIENCE_MS) })
       .then((reply) => (reply.ok ? reply.json() : null))
       .catch(() => null);
     const problem = overview?.refresh_problem;
@@ -223,7 +229,7 @@ export class Library {
   }
 
   async #index(update: ListingUpdate | undefined) {
-    if (update) this.#note({ catalog: await catalog.update(transfer(update, update.transfer)) });
+    if (update) this.#note({ catalog: await this.#catalog.update(transfer(update, update.transfer)) });
   }
 
   /** Each update of the listing builds on the one before. */
@@ -246,6 +252,19 @@ export class Library {
   #note(news: Overview) {
     this.overview = { ...this.overview, ...news };
     for (const watcher of this.#watchers) watcher();
+  }
+}
+
+/** Starts the reader's workers anew for as long as they neither answer nor fail. They have sent nothing by then. */
+async function openReader(options: Options, { network, zstd }: Programs): Promise<Reader> {
+  for (let patience = LOCAL_PATIENCE_MS; ; patience *= 2) {
+    const workers: Worker[] = [];
+    const worker = () => (workers.push(startWorker(network)), workers.at(-1)!);
+    const reader = await Promise.race([Reader.open({ ...options, worker, zstd }), sleep(patience)]);
+    if (!reader || patience > LOCAL_PATIENCE_MS)
+      showDelay(reader ? undefined : "The browser has not started the page’s workers, or not opened its storage.");
+    if (reader) return reader;
+    for (const silent of workers) silent.terminate();
   }
 }
 

@@ -4,8 +4,9 @@ import { type Config, Session, loadConfig } from "@lanternfold/reader";
 import { startCiting } from "./citing.ts";
 import { byId, input, onClick, setText, showView } from "./dom.ts";
 import { startFinder } from "./finder.ts";
-import { Library, searchFailed } from "./library.ts";
+import { Library } from "./library.ts";
 import { takeLink } from "./links.ts";
+import { type Programs, loadPrograms, loadViewerFiles, showDelay, tryAFewTimes } from "./loading.ts";
 import { Openings } from "./opening.ts";
 import { startStatus } from "./status.ts";
 import { loadViewer } from "./viewer/index.ts";
@@ -13,8 +14,12 @@ import { startWriter } from "./writer.ts";
 
 const arrivedBy = takeLink();
 const reload = () => location.reload();
+let hasGivenUp = false;
+let viewerFiles: Promise<ArrayBuffer> | undefined;
+const fetchViewer = () => (viewerFiles ??= loadViewerFiles());
 
 try {
+  showDelay(undefined);
   if (!isSecureContext) throw new Error("The page must be served over HTTPS.");
   if (Session.handBack())
     showGate("You can close this window", "The reading room is in the window that you came from.");
@@ -24,25 +29,33 @@ try {
 }
 
 function giveUp(problem: Error) {
+  hasGivenUp = true;
   showGate("The reading room cannot start", "Reload it. If that fails, tell whoever runs your library.", problem);
 }
 
 async function start() {
-  const config = await loadConfig("config.json");
-  const session = await Session.resume(config).catch((refusal: Error) => refusal);
-  await enter(config, session instanceof Session ? session : await askToSignIn(config, session));
+  const [[config, session], programs] = await Promise.all([signIn(), loadPrograms()]);
+  await enter(config, session, programs);
 }
 
-async function enter(config: Config, session: Session) {
-  const library = new Library(config, session);
-  void searchFailed.then(() => giveUp(new Error("the worker that searches has failed")));
+async function signIn(): Promise<[Config, Session]> {
+  const config = await tryAFewTimes(() => loadConfig("config.json"));
+  const session = await Session.resume(config).catch((refusal: Error) => refusal);
+  if (session instanceof Session) return [config, session];
+  // A tab may wait here until the host has another version of the page.
+  if (config.signIn) void fetchViewer();
+  return [config, await askToSignIn(config, session)];
+}
+
+async function enter(config: Config, session: Session, programs: Programs) {
+  const library = new Library(config, session, programs);
+  void library.searchFailed.then(() => giveUp(new Error("the worker that searches has failed")));
   // The viewer is 2 MB, so it leaves the line and the processor to the catalog first.
   const hasTried = new Promise<void>((done) =>
     library.watch(() => (library.overview.catalog ?? library.overview.refreshProblem) && done()),
   );
-  const viewer = Promise.all([library.connected, hasTried]).then(loadViewer);
-  // Whatever keeps it from connecting is reported below.
-  viewer.catch(() => {});
+  const viewer = Promise.all([library.connected, hasTried]).then(fetchViewer).then(loadViewer);
+  viewer.catch(giveUp);
   const openings = new Openings(library, viewer);
   startFinder(library, openings);
   startCiting(library, openings);
@@ -86,6 +99,7 @@ function startAccount(config: Config, session: Session, library: Library) {
 /** Resolves once the person has signed in, after however many tries. */
 function askToSignIn(config: Config, refusal?: Error): Promise<Session> {
   return new Promise((resolve) => {
+    if (hasGivenUp) return;
     if (!config.signIn) {
       const detail = "This library has no sign-in provider. Use the whole address that you were given.";
       return showGate("You are not signed in", detail, refusal);
@@ -93,7 +107,7 @@ function askToSignIn(config: Config, refusal?: Error): Promise<Session> {
     const purpose = arrivedBy ? "open the document that your link leads to" : "search and read";
     showGate("No server learns what you read.", `Sign in with your work account to ${purpose}.`, refusal);
     const letIn = (session: Session) => {
-      hideGate();
+      if (!hasGivenUp) hideGate();
       resolve(session);
     };
     const showProblem = (problem: Error) => setText("gate-problem", problem.message);

@@ -6,3 +6,6 @@ const rules: Policy = { createScriptURL: (address) => address };
 const policy = trustedTypes?.createPolicy("workers", rules) ?? rules;
 
 export const startWorker = (address: string) => new Worker(policy.createScriptURL(address), { type: "module" });
+
+/** For a script that is at hand, so that starting it needs nothing of the host. */
+export const addressOf = (script: BlobPart) => URL.createObjectURL(new Blob([script], { type: "text/javascript" }));

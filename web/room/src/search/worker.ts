@@ -12,6 +12,8 @@ import { Segment } from "./segment.ts";
 const FEWEST_ROWS_KEPT = 5000;
 /** What can wait is done so long after the first results, which it would hold up. */
 const AFTER_RESULTS_MS = 50;
+/** Every update waits for what was kept, and a browser may never answer for its storage. */
+const KEPT_PATIENCE_MS = 15_000;
 
 let kept: ReturnType<typeof readKept> | undefined = readKept();
 /** The library whose listing the device keeps, if it keeps any. */
@@ -35,7 +37,8 @@ function reindex() {
 const catalog = {
   /** Takes up the listing of the last visit, if that was kept, and has this visit's kept in turn. */
   async restore(library: string) {
-    const earlier = await kept?.(library);
+    const tooLate = new Promise<undefined>((resolve) => setTimeout(resolve, KEPT_PATIENCE_MS));
+    const earlier = await Promise.race([kept?.(library), tooLate]);
     [kept, keptFor] = [undefined, library];
     if (!earlier) return;
     [listing, base] = [earlier.listing, new Segment(earlier.listing.table, earlier.cut)];

@@ -1,11 +1,8 @@
-/** Shows a document's bytes. Nothing in this folder sends anything once `loadViewer` has resolved. */
+/** Shows a document's bytes. Nothing in this folder sends anything. */
 
-import { sleep } from "../dom.ts";
 import type { OnCitation } from "./links.ts";
 import type { Inspection } from "./pdf.ts";
 import { decode, showText, whole } from "./text.ts";
-
-const RETRY_MS = 3000;
 
 export interface Viewer {
   /** Resolves to `undefined` for a document that cannot be shown. */
@@ -56,10 +53,11 @@ export const isPdf = (bytes: Uint8Array) =>
     .trimStart()
     .startsWith("%PDF-");
 
-/** Loads all that any document could need. Loading some of it later would tell the host what kind had been opened. */
-export async function loadViewer(): Promise<Viewer> {
-  const [{ Pdfs }, files] = await Promise.all([import("./pdf.ts"), fetchFiles()]);
-  const pdfs = new Pdfs(files);
+/** `pack` has all that any document could need. Loading some of it later would tell the host what kind had been opened. */
+export async function loadViewer(pack: ArrayBuffer): Promise<Viewer> {
+  // It is part of this script, and is only run now.
+  const { Pdfs } = await import("./pdf.ts");
+  const pdfs = new Pdfs(unpack(pack));
   performance.mark("viewer loaded");
   return {
     async show(bytes, place, form) {
@@ -72,15 +70,10 @@ export async function loadViewer(): Promise<Viewer> {
 }
 
 /** PDF.js's worker, fonts, character maps and image decoders, as build.js packs them. */
-async function fetchFiles(): Promise<Map<string, Uint8Array<ArrayBuffer>>> {
-  for (; ; await sleep(RETRY_MS)) {
-    const arriving = fetch("viewer.bin", { priority: "low" }).then((reply) => (reply.ok ? reply.arrayBuffer() : null));
-    const pack = await arriving.catch(() => null);
-    if (!pack) continue;
-    let at = 0;
-    const take = (bytes: number) => new Uint8Array(pack, (at += bytes) - bytes, bytes);
-    const tableBytes = new DataView(take(4).buffer).getUint32(0, true);
-    const table: [string, number][] = JSON.parse(new TextDecoder().decode(take(tableBytes)));
-    return new Map(table.map(([name, bytes]) => [name, take(bytes)]));
-  }
+function unpack(pack: ArrayBuffer): Map<string, Uint8Array<ArrayBuffer>> {
+  let at = 0;
+  const take = (bytes: number) => new Uint8Array(pack, (at += bytes) - bytes, bytes);
+  const tableBytes = new DataView(take(4).buffer).getUint32(0, true);
+  const table: [string, number][] = JSON.parse(new TextDecoder().decode(take(tableBytes)));
+  return new Map(table.map(([name, bytes]) => [name, take(bytes)]));
 }
