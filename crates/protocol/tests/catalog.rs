@@ -167,12 +167,21 @@ fn a_blob_that_swells_past_the_limit_does_not_open() {
 }
 
 #[test]
-fn a_blob_that_is_padded_past_the_limit_does_not_open() {
+fn a_blob_that_is_padded_does_not_open() {
     let padded = |length: u32| {
         let skipped = [&0x184d_2a50u32.to_le_bytes()[..], &length.to_le_bytes(), &vec![0; length as usize]].concat();
         Blob { digest: Digest::of(b"x"), compressed: [zstd::bulk::compress(b"x", 3).unwrap(), skipped].concat().into() }
     };
-    assert!(padded(10).open().is_ok() && padded(2 << 20).open().is_err());
+    assert!(padded(10).open().is_err() && padded(2 << 20).open().is_err());
+}
+
+/// A relay would keep it, and no page could open it.
+#[test]
+fn a_blob_in_a_frame_of_zstandard_0_7_does_not_open() {
+    let old = vec![0x27, 0xb5, 0x2f, 0xfd, 0, 0, 0x40, 0, 1, b'x', 0xc0, 0, 0];
+    for frames in [old.clone(), [zstd::bulk::compress(b"", 3).unwrap(), old].concat()] {
+        assert!(Blob { digest: Digest::of(b"x"), compressed: frames.into() }.open().is_err());
+    }
 }
 
 #[test]

@@ -10,8 +10,19 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { ROSTER_LIFETIME_MS } from "../src/limits.ts";
 import { loadProfile } from "../src/node/index.ts";
 import { type Bytes, concat, fromBase64, fromHex, hex, sha256 } from "../src/protocol/bytes.ts";
-import { Load, Pin, type PinRound, Settle, Signed, SnapshotId, statement, Write } from "../src/protocol/messages.ts";
+import {
+  Issue,
+  Load,
+  Pin,
+  type PinRound,
+  Settle,
+  Signed,
+  SnapshotId,
+  statement,
+  Write,
+} from "../src/protocol/messages.ts";
 import { decode, encode, exact, uint } from "../src/protocol/postcard.ts";
+import { SealingKeys } from "../src/protocol/keys.ts";
 import { openRoster } from "../src/protocol/roster.ts";
 import { assertFound, noise } from "./support/documents.ts";
 import { Library } from "./support/library.ts";
@@ -93,6 +104,14 @@ test("a server that attests to numbers which JavaScript would round spoils no pi
     exchange.reply(Pin, round);
   };
   assert.equal((await reader.get("nothing")).outcome, "missing");
+});
+
+test("a key that is offered with such a number is sealed to, as a relay's probes are", async () => {
+  const issue = { key: noise(32), series: noise(8), roster: 2n ** 53n + 1n };
+  const offered = statement("lanternfold sealing key 1", roster.library, encode(uint, 0), encode(Issue, issue));
+  const offer = { issue: decode(Issue, encode(Issue, issue)), cell: 0, signature: signAs("server-00", offered) };
+  const keys = await new SealingKeys().with(roster, [{ share: 0, offer }]);
+  assert.deepEqual(keys.byShare(roster)[0], issue.key);
 });
 
 test("after a revocation, devices that stored a forged head read again, and a writer believes no receipt", async () => {

@@ -145,6 +145,12 @@ impl Blob {
         if self.compressed.len() > zstd::zstd_safe::compress_bound(Self::MAX_BYTES) {
             return Err(Malformed);
         }
+        // This library also reads the frames of its own drafts, and a page's does not. A relay must keep none of those.
+        let is_one_frame = self.compressed.starts_with(&zstd::zstd_safe::MAGICNUMBER.to_le_bytes())
+            && zstd::zstd_safe::find_frame_compressed_size(&self.compressed) == Ok(self.compressed.len());
+        if !is_one_frame {
+            return Err(Malformed);
+        }
         let plain = zstd::bulk::decompress(&self.compressed, Self::MAX_BYTES).map_err(|_| Malformed)?;
         if Digest::of(&plain) == self.digest { Ok(plain) } else { Err(Malformed) }
     }

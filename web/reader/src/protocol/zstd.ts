@@ -1,7 +1,7 @@
 /** Zstandard, by the reference library as WebAssembly. Relays and writers choose these bytes, so expanding is bounded. */
 
 import * as zstd from "@bokuweb/zstd-wasm";
-import { type Bytes, check, Malformed, readU32 } from "./bytes.ts";
+import { type Bytes, concat, Malformed } from "./bytes.ts";
 
 let loading: Promise<void> | undefined;
 
@@ -12,21 +12,17 @@ export function loadZstd(wasm?: ArrayBuffer): Promise<void> {
 
 export const compress = (plain: Uint8Array, level: number) => zstd.compress(plain, level) as Bytes;
 
+/**
+ * A frame of no bytes that does not say how long it is. The library reserves the room that the first frame asks for, so
+ * this one goes first. No header need then be read here, and whatever frame a relay has found good opens.
+ */
+const EMPTY_FRAME = Uint8Array.of(0x28, 0xb5, 0x2f, 0xfd, 0, 0, 1, 0, 0);
+
 /** Throws `Malformed` if the bytes are damaged or would expand to more than `most`. */
 export function decompress(compressed: Bytes, most: number): Bytes {
-  check(declaredLength(compressed) <= most);
   try {
-    return zstd.decompress(compressed, { defaultHeapSize: most }) as Bytes;
+    return zstd.decompress(concat([EMPTY_FRAME, compressed]), { defaultHeapSize: most }) as Bytes;
   } catch {
     throw new Malformed();
   }
-}
-
-/** What the first frame's header says (RFC 8878, 3.1.1.1), which is the room that the library will reserve. */
-function declaredLength(frame: Bytes): number {
-  check(readU32(frame, 0) === 0xfd2fb528);
-  const [sizeFlag, isOneSegment, dictionaryFlag] = [frame[4] >> 6, (frame[4] >> 5) & 1, frame[4] & 3];
-  check(dictionaryFlag === 0);
-  const field = frame.subarray(6 - isOneSegment).subarray(0, [isOneSegment, 2, 4, 8][sizeFlag]);
-  return field.reduceRight((length, byte) => 256 * length + byte, 0) + (sizeFlag === 1 ? 256 : 0);
 }
