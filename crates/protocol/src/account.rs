@@ -172,6 +172,11 @@ impl Account {
         Ok(self.reservation(own, common))
     }
 
+    /// As [`Self::reserve`], whatever other people have taken.
+    pub(crate) fn reserve_apart(self: &Arc<Self>, bytes: usize) -> Result<Reservation, Refusal> {
+        Ok(self.reservation(take_memory(&self.call_kibibytes, bytes).ok_or(Refusal::Busy)?, None))
+    }
+
     fn take_one(self: &Arc<Self>, of: &Arc<Semaphore>) -> Result<Reservation, Refusal> {
         let permit = of.clone().try_acquire_owned().map_err(|_| Refusal::Throttled)?;
         Ok(self.reservation(permit, None))
