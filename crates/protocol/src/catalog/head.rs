@@ -46,7 +46,8 @@ impl Head {
         // Until a new root key has endorsed a snapshot, the newest head may be the genesis that the old one signed,
         // or one that was committed under a thief's roster. Readers have no other.
         let is_outgoing = roster.has_a_new_root() && roster.charters.former_root() == Some(self.signer);
-        let is_recent = roster.has_a_new_root() && Charters::era_of(self.roster) + 1 == roster.charters.era();
+        let endorsed_era = roster.endorsement.map_or(0, |it| Charters::era_of(it.since));
+        let is_recent = roster.has_a_new_root() && Charters::era_of(self.roster) >= endorsed_era;
         let is_disowned = !is_recent && roster.charters.disown(self.roster);
         let has_standing = self.signer == roster.charters.root(library) || is_outgoing || self.signer_is_listed(roster);
         if (!has_standing || is_disowned) && !self.is_endorsed(roster) {
