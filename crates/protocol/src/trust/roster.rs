@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Head, Keeping};
 use crate::timing::{LONGEST_SETTLING, USUAL_SETTLING};
-use crate::trust::encoding::{FORMAT, OtherFormat, decode_start};
+use crate::trust::encoding::{FORMAT, OtherFormat, decode_start, encode};
 use crate::trust::{Charters, Credential, Digest, Forged, PublicKey, Role, Signed, Statement, Web};
 
 /// A library's settings and nodes. A higher version replaces a lower one everywhere, without a restart.
@@ -84,6 +84,23 @@ pub struct Cell {
     pub servers: Vec<Node>,
 }
 
+/// Where a server serves, and so what it holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    /// The id of its cell.
+    pub cell: u32,
+    /// That cell's slice.
+    pub slice: usize,
+    /// Its share.
+    pub share: usize,
+}
+
+impl std::fmt::Display for Place {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "share {} of slice {}, in cell {}", self.share, self.slice, self.cell)
+    }
+}
+
 /// A node, as the roster lists it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Node {
@@ -139,6 +156,8 @@ impl Signed<Roster> {
 }
 
 impl Roster {
+    /// Well within a reply, so that the tenant can fetch any roster that a node has taken from a thief.
+    pub const MOST_BYTES: usize = 2 << 20;
     /// For a new library.
     pub const USUAL_SETTLING_MS: u16 = USUAL_SETTLING.as_millis() as u16;
 
@@ -148,6 +167,7 @@ impl Roster {
         let Self { scheme, cells, .. } = self;
         require(Charters::era_of(self.version) == self.charters.era(), "its version is not one of its root key's")?;
         require(self.endorsement.is_none_or(|it| it.since <= self.version), "its endorsement is a later roster's")?;
+        require(encode(self).len() <= Self::MOST_BYTES, "it is longer than 2 MiB")?;
         require(self.shares.len() == scheme.servers, "it must list every share")?;
         require(cells.iter().all(|cell| cell.servers.len() == scheme.servers), "a cell has one server for each share")?;
         require(cells.iter().all(|cell| cell.slice < scheme.slices), "a cell holds a slice that the library lacks")?;
@@ -208,6 +228,11 @@ impl Roster {
         let servers = self.cells.iter().flat_map(|cell| &cell.servers).map(|node| (Role::Server, node));
         let relays = self.relays.iter().map(|node| (Role::Relay, node));
         servers.chain(relays).chain(self.librarians.iter().map(|node| (Role::Librarian, node)))
+    }
+
+    /// The place of the server with this key.
+    pub fn place_of(&self, key: &PublicKey) -> Option<Place> {
+        self.cell_and_share(key).map(|(cell, share)| Place { cell: cell.id, slice: cell.slice, share })
     }
 
     /// The cell and share of the server with this key.
