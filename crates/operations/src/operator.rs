@@ -11,7 +11,9 @@ use futures::future::join_all;
 use lanternfold_disk::claim;
 use lanternfold_node::genesis::{Founders, Genesis, has_moved_on};
 use lanternfold_node::membership;
-use lanternfold_node::settings::{NodeKeys, NodeSettings, create_folder, read_binary, write_binary, write_toml};
+use lanternfold_node::settings::{
+    NodeKeys, NodeSettings, create_folder, read_binary, read_roster, write_binary, write_toml,
+};
 use lanternfold_node::{bad_input, require};
 use lanternfold_protocol::messages::{GetStatus, State, Status};
 use lanternfold_protocol::timing::NODE_PATIENCE;
@@ -74,6 +76,17 @@ pub async fn join(settings: &NodeSettings, roster: &Path, genesis: Option<&Path>
     let is_usurped = own.as_ref().is_some_and(|own| !is_older && !new.charters.follow(&own.charters));
     ensure!(!is_usurped, bad("has a root key that this node's recovery keys did not appoint"));
     ensure!(!is_older, bad("is older than the roster that this node has"));
+    if let Some(own) = own.as_ref().filter(|own| !own.is_draft && own.nodes().any(|(_, node)| node.key == key)) {
+        let why = "is a draft, which is for new nodes alone: this one would act on changes that are not in force. \
+                   Ask the tenant for the file once it has run `lanternfold tenant publish`";
+        ensure!(!new.is_draft, bad(why));
+        // In another place a server would drop its shard, and fetch another.
+        let started_for = read_roster(&settings.given_roster(), &settings.library).ok().map(|it| it.1.place_of(&key));
+        if let Some(served) = own.place_of(&key).filter(|place| started_for == Some(Some(*place))) {
+            let why = format!("would move this server, which holds {served}; for another place, make a new node");
+            ensure!(new.place_of(&key) == Some(served), bad(&why));
+        }
+    }
     create_folder(&settings.data)?;
     write_binary(&settings.given_roster(), &signed)?;
     if own.is_none_or(|own| rank(&new) >= rank(&own)) {
