@@ -87,8 +87,8 @@ The guide again, with a tenth of the documents of 200 KB and the rest of 500 byt
 
 - A new cell must fetch the catalog before the first write after `publish` can end. At 400,000 names that is unmeasured;
   if it takes over 3.5 s, writes are refused meanwhile. A librarian could go on under the old roster until then.
-- The limit of 16 servers that leave without being told is counted for each roster by itself. Machines that were dead when
-  they were replaced, over many rosters, must never be started again.
+- Machines that the tenant has declared `--gone` must never be started again. Others that leave without being told are
+  [counted over all rosters](bug-60-interrupted-publish.md).
 - A librarian's key can be refused by every node, but heads that it signed still verify. The tenant's key cannot be
   changed, except by exporting into a new library.
 - Operators are told apart by the names on their cards, which the tenant has to check.

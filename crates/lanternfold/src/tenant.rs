@@ -5,7 +5,7 @@ use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use lanternfold_node::settings::{write, write_toml};
 use lanternfold_node::{bad_input, require};
-use lanternfold_operations::tenant::{Enrolled, Published, RecoveryPlan, Replaced, Tenant, Terms};
+use lanternfold_operations::tenant::{Enrolled, Published, RecoveryPlan, Replaced, Tenant, Terms, Theft};
 use lanternfold_protocol::trust::{PublicKey, Role, SigningKey, Web};
 
 use crate::passphrase;
@@ -59,6 +59,9 @@ enum Action {
         /// Any roster that this folder did not publish is a thief's: undo it
         #[arg(long)]
         stolen: bool,
+        /// Even if such a roster retired this folder's servers, go back to them, and give up what they do not hold
+        #[arg(long, requires = "stolen")]
+        abandon_writes: bool,
         /// Replace the recovery keys too, and write the new ones into this new folder
         #[arg(long, value_name = "DIR")]
         new_recovery: Option<PathBuf>,
@@ -173,9 +176,10 @@ impl TenantArgs {
                 }
                 Ok(())
             }
-            Action::ReplaceRoot { recovery, stolen, new_recovery, count } => {
+            Action::ReplaceRoot { recovery, stolen, abandon_writes, new_recovery, count } => {
+                let theft = stolen.then_some(Theft { abandon_writes });
                 let plan = new_recovery.map(|folder| count.in_folder(folder));
-                let replacing = Tenant::replace_root(&self.dir, &recovery, plan.as_ref(), stolen, passphrase::new);
+                let replacing = Tenant::replace_root(&self.dir, &recovery, plan.as_ref(), theft, passphrase::new);
                 let (tenant, replaced) = online(replacing)??;
                 report(&replaced);
                 plan.inspect(advise_on_recovery_keys);
@@ -248,6 +252,9 @@ fn sign(tenant: &Tenant, dir: &Path) -> Result<()> {
     for (operator, shares) in roster.operators_of_several_shares() {
         let limit = roster.scheme.colluders;
         eprintln!("warning: {operator} runs {shares} shares, and any {} together can tell what is read", limit + 1);
+    }
+    if tenant.is_unfinished()? {
+        eprintln!("warning: retired servers have not been told, and may serve old documents; run `tenant publish`");
     }
     changes.iter().for_each(|change| println!("{change}"));
     let (version, file) = (roster.version, dir.join("roster"));

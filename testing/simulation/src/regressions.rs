@@ -7,7 +7,7 @@ use futures::future::join_all;
 use lanternfold_client::{Cause, Error, Options};
 use lanternfold_history::{Action, Outcome};
 use lanternfold_protocol::catalog::{Head, Manifest};
-use lanternfold_protocol::messages::{OfferRoster, Publish, Request, State};
+use lanternfold_protocol::messages::{Attest, OfferRoster, Publish, Request, State};
 use lanternfold_protocol::trust::{Role, Roster, Signed};
 use lanternfold_protocol::{Peer, Service};
 use lanternfold_scheme::Settings;
@@ -466,6 +466,32 @@ fn writes_are_refused_while_a_lost_replica_cannot_be_told_that_it_retires() {
             .await;
         sleep(6 * SECOND).await;
         assert!(matches!(write().await, Outcome::Acknowledged { .. }));
+    });
+}
+
+/// The tenant's command is killed as soon as one server has the roster, which spreads from there to the librarians.
+#[test]
+fn a_replica_stops_attesting_though_only_one_of_its_servers_was_told_that_it_retires() {
+    holds(Shape { replicas: 2, ..Shape::small() }, async |load| {
+        let (library, mut roster) = (&load.library, Roster::clone(&load.library.roster()));
+        let leaving = library.machines_of(&roster.cells.remove(0).servers);
+        roster.version += 1;
+        sleep(SECOND).await;
+        let (offer, network) = (OfferRoster(library.issue(roster)), library.network_of(Role::Admin).1);
+        let (away, first) = (&leaving[1], &leaving[0]);
+        inject(library, away, MachineFault::PowerLoss);
+        Peer::new(first.node(), network).call(offer).await.unwrap();
+        let attest = async |machine: &Arc<Machine>| {
+            let service = machine.state.lock().service.clone().expect("it runs");
+            service.handle(Attest(Default::default()).into()).await.err()
+        };
+        sleep(SECOND).await;
+        for machine in &leaving[2..] {
+            assert_eq!(attest(machine).await, Some(lanternfold_protocol::Refusal::Retired), "{}", machine.name);
+        }
+        restore(library, away);
+        sleep(10 * SECOND).await;
+        assert_eq!(attest(away).await, Some(lanternfold_protocol::Refusal::Retired));
     });
 }
 

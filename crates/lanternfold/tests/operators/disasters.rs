@@ -6,6 +6,7 @@ use lanternfold_protocol::trust::encoding::decode;
 
 use crate::block_on;
 use crate::guide::{DISASTERS, Shell};
+use crate::mistakes::small_library;
 
 #[test]
 fn the_guide_to_disasters_works_from_top_to_bottom() {
@@ -83,11 +84,11 @@ fn a_roster_that_was_signed_and_not_published_cannot_be_put_in_force() {
         async { shell.client("ada.toml", Options::default()).members().cells[0][0].call(OfferRoster(draft)).await };
     assert!(block_on(offer).is_err_and(|refusal| refusal.to_string().contains("draft")));
     shell.refuses("profile update ada.toml tenant/roster", 2, "a draft");
+    shell.refuses("node join server-1 tenant/roster", 2, "a draft");
 
-    // Nor does it spread from a node that was given it.
-    shell.run(
-        "stop server-1; lanternfold node join server-1 tenant/roster; start server-1; lanternfold node wait server-1",
-    );
+    // Nor does it spread from a node that has it all the same.
+    shell.run("stop server-1; cp tenant/roster server-1/roster; cp tenant/roster server-1/roster.given");
+    shell.run("start server-1; lanternfold node wait server-1");
     shell.run("lanternfold --profile ada.toml status --direct");
     shell.run("sleep 2; for node in server-[02-9] server-??; do cmp $node/roster tenant/published/roster-1; done");
     shell.run("lanternfold tenant publish; cmp server-1/roster tenant/published/roster-2");
@@ -116,4 +117,23 @@ fn only_a_card_that_was_made_with_its_invitation_is_enrolled() {
     shell.run("for n in 3 5; do lanternfold node init new-$n --invitation anew/$n.toml --address a:$n; done");
     shell.prints("lanternfold tenant enrol new-*/card.toml", "Every invitation is answered");
     shell.run("lanternfold tenant sign");
+}
+
+/// Of 9 servers, 1 may be replaced at a time, and a write takes 8.
+#[test]
+fn more_machines_are_lost_with_their_keys_than_two_rosters_can_replace() {
+    let mut shell = small_library(&[]);
+    shell.run("for node in server-*; do lanternfold node wait $node; done");
+    shell.run("for node in server-{0..2}; do stop $node; rm -r $node; done");
+    shell.run(
+        r#"for share in 0 1 2; do
+          lanternfold node init new-$share --library $LIBRARY --share $share --operator "Operator $share" --address localhost:$((PORT + 40 + share))
+          cp new-$share/card.toml tenant/cards/cell-0/$share.toml; lanternfold tenant sign
+          lanternfold node join new-$share tenant/roster; start new-$share
+          until [[ $(lanternfold node wait new-$share --for 1s 2>&1) = *waiting* ]]; do :; done
+          lanternfold tenant publish --gone; lanternfold node wait new-$share
+        done
+        lanternfold node wait relay; lanternfold node wait librarian"#,
+    );
+    shell.prints("lanternfold --profile ada.toml get iqbal.txt", "Dismissed.");
 }

@@ -9,7 +9,7 @@ use crate::guide::Shell;
 
 const AT_ONCE: usize = 12;
 const FOUNDING: [&str; 3] = ["Set up across operators", "Issue credentials", "Import a library"];
-const FEW_SERVERS: &str = "sed -i -E 's/^servers = 40/servers = 9/; s/^seats = .*/seats = 3/; s/^colluders = .*/colluders = 2/; \
+pub const FEW_SERVERS: &str = "sed -i -E 's/^servers = 40/servers = 9/; s/^seats = .*/seats = 3/; s/^colluders = .*/colluders = 2/; \
                            s/^silent = .*/silent = 1/; s/^lanes = .*/lanes = 2/; s/^settling_ms = .*/settling_ms = 0/' tenant/library.toml";
 
 /// Ends whatever runs, starts every server that has a disk, and exports.
@@ -52,6 +52,21 @@ fn recipe(title: &str) -> Vec<String> {
         .replace("until lanternfold tenant publish; do sleep 1; done", "lanternfold tenant publish")
         .replace("Legal Aid\")", &format!("Legal Aid\"); {FEW_SERVERS}"));
     commands.lines().filter(|line| !line.trim().is_empty()).map(String::from).collect()
+}
+
+/// A library of 9 servers that runs, after these recipes.
+pub fn small_library(then: &[&str]) -> Shell {
+    let mut shell = Shell::new();
+    for title in FOUNDING.iter().chain(then) {
+        shell.run(&patient(title));
+    }
+    shell
+}
+
+/// As [`recipe`], in one piece. It waits for new servers to start, as the guide does.
+pub fn patient(title: &str) -> String {
+    let publish = "for _ in $(seq 20); do lanternfold tenant publish && break; done\nfor node in replica-*";
+    recipe(title).join("\n").replace("lanternfold tenant publish\nfor node in replica-*", publish)
 }
 
 /// The recipe as it is, and then each way to get one step wrong, with descriptions.

@@ -84,8 +84,8 @@ impl Tenant {
         Ok(Grant { library: self.library(), credential: Signed::new(&credential, self.key()), roster: signed })
     }
 
-    /// Signs a roster that shuts out every key issued to `who`, or the one key that `who` is. It holds nothing else
-    /// that is new, so that a change which is half prepared neither goes out with it nor holds it up.
+    /// Signs a roster that shuts out every key issued to `who`, or the one key that `who` is. Only revocations
+    /// are new in it, so that a change which is half prepared neither goes out with it nor holds it up.
     pub fn revoke(&self, who: &str) -> Result<()> {
         let record = self.dir.join(ISSUED);
         let Issued { credential: issued } = read_toml_or_default(&record)?;
@@ -113,7 +113,7 @@ impl Tenant {
             keys.iter().all(|key| roster.cell_and_share(key).is_none()),
             "this is a server's key; see \"Replace a machine\" in the operators' guide"
         );
-        roster.revoked.extend(keys);
+        roster.revoked.extend(keys.into_iter().chain(self.pending_revocations()));
         self.draft(&roster)
     }
 

@@ -1,9 +1,11 @@
 //! The tenant's folder: its key, the description that it edits, and a record of what it has signed.
 //!
 //! A roster is signed as a draft first and published later, because new nodes need it before they can start. Each new
-//! one is worked out from the last that was published, so one that was signed and then abandoned leaves no trace.
+//! one is worked out from the last that was published, so one that was signed and then abandoned leaves no trace but
+//! its revocations.
 
 mod credentials;
+mod departures;
 mod description;
 mod invitations;
 mod key_file;
@@ -11,6 +13,7 @@ mod new_root;
 mod publish;
 mod succession;
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
@@ -25,9 +28,10 @@ use lanternfold_node::settings::{create_folder, read_roster, read_toml, write_bi
 use lanternfold_node::{bad_input, require};
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Charter, Charters, PublicKey, Roster, Signed, SigningKey};
-pub use new_root::Replaced;
+pub use new_root::{Replaced, Theft};
 pub use publish::Published;
 
+use self::departures::Departures;
 use self::description::Description;
 use self::key_file::KeyFile;
 
@@ -126,8 +130,12 @@ impl Tenant {
             return Ok((described, Vec::new()));
         };
         let earlier: Vec<_> = published.iter().map(|(_, roster)| roster).collect();
-        let follow = |version| succession::follow(&earlier, described.clone(), version);
-        let signed = self.signed()?;
+        let (signed, pending) = (self.signed()?, self.pending_revocations());
+        let follow = |version| {
+            let mut roster = succession::follow(&earlier, described.clone(), version)?;
+            roster.revoked.extend(&pending);
+            anyhow::Ok(roster)
+        };
         let is_current = signed.version > in_force.version || encode(&signed) == encode(in_force);
         let roster = match follow(signed.version)? {
             same if encode(&same) == encode(&signed) && is_current => same,
@@ -139,6 +147,14 @@ impl Tenant {
         }
         let changes = succession::changes(in_force, &roster);
         Ok((roster, changes))
+    }
+
+    /// Whether a roster was filed that retires servers, and too few of those were told.
+    pub fn is_unfinished(&self) -> Result<bool> {
+        let published = self.published()?;
+        let Some(((_, last), earlier)) = published.split_last() else { return Ok(false) };
+        let earlier = earlier.iter().map(|(_, roster)| roster).collect();
+        Ok(Departures::load(&self.dir, earlier, last)?.unfinished().is_some())
     }
 
     /// The page, for the roster in force.
@@ -168,6 +184,12 @@ impl Tenant {
         let signed = Signed::new(roster, self.key());
         write_binary(&self.dir.join(PUBLISHED).join(format!("roster-{}", roster.version)), &signed)?;
         write_binary(&self.dir.join(ROSTER), &signed).map(|()| signed)
+    }
+
+    /// What the draft revokes. A `revoke` that was interrupted or refused has left it nowhere else.
+    fn pending_revocations(&self) -> BTreeSet<PublicKey> {
+        let signed = read_roster(&self.dir.join(ROSTER), &self.library).ok().map(|(_, signed)| signed);
+        signed.filter(|signed| signed.is_draft).map(|draft| draft.revoked).unwrap_or_default()
     }
 
     fn next_version(&self) -> Result<u64> {

@@ -9,8 +9,9 @@ use anyhow::{Result, bail, ensure};
 use lanternfold_disk::take_turn;
 use lanternfold_node::settings::write_toml;
 use lanternfold_node::{bad_input, require};
-use lanternfold_protocol::messages::GetRoster;
-use lanternfold_protocol::trust::{Charter, Charters, PublicKey, Recovery, Roster, SigningKey};
+use lanternfold_protocol::messages::{GetRoster, GetStatus};
+use lanternfold_protocol::trust::encoding::encode;
+use lanternfold_protocol::trust::{Cell, Charter, Charters, Node, Recovery, Roster, SigningKey};
 use lanternfold_protocol::{Network, Peer, Refusal};
 
 use super::credentials::Record;
@@ -29,6 +30,22 @@ pub struct Replaced {
     pub dropped: Vec<Record>,
     /// How the newest roster that a node held, and that this folder did not publish, differed from this folder's.
     pub undone: Option<Vec<String>>,
+}
+
+/// The tenant's word that a roster which this folder does not know of is a thief's.
+#[derive(Clone, Copy)]
+pub struct Theft {
+    /// Even one that retired this folder's servers, which may lack whatever was written afterwards.
+    pub abandon_writes: bool,
+}
+
+/// What the nodes hold that this folder did not publish.
+pub(super) struct Unknown {
+    newest: Option<Roster>,
+    /// The ids of our cells that later commits may not have waited for.
+    left_behind: Vec<u32>,
+    /// Whether enough servers of each slice reply to hold the documents.
+    is_held: bool,
 }
 
 impl Tenant {
@@ -60,19 +77,37 @@ impl Tenant {
     }
 
     /// Puts a new root key into the folder, and signs its first roster. [`Self::publish`] comes next.
-    /// `is_stolen` is the tenant's word that a roster which this folder does not know of is a thief's.
     pub async fn replace_root(
         dir: &Path,
         recovery: &[PathBuf],
         new_recovery: Option<&RecoveryPlan>,
-        is_stolen: bool,
+        theft: Option<Theft>,
         passphrase: impl FnOnce() -> Result<String>,
     ) -> Result<(Self, Replaced)> {
         let (tenant, new_keys) = Self::with_new_root(dir, recovery, new_recovery)?;
-        let old = tenant.last_published()?.1;
-        let undone =
-            tenant.unknown_roster(&tenant.dialer(), &old).await?.map(|unknown| succession::changes(&old, &unknown));
-        if let Some(changes) = undone.as_ref().filter(|_| !is_stolen) {
+        let mut old = tenant.last_published()?.1;
+        let Unknown { newest, left_behind, is_held } = tenant.unknown_roster(&tenant.dialer(), &old).await?;
+        let undone = newest.map(|unknown| succession::changes(&old, &unknown));
+        require!(
+            left_behind.is_empty() || theft.is_some_and(|theft| theft.abandon_writes),
+            "nothing was changed: a later roster than this folder's has retired or replaced the servers of cells \
+             {left_behind:?}, and going back to them could lose everything that was written since.\n{}\n\
+             If you made that change, use a newer backup, or copy the last roster that you published into {}: the \
+             `roster` file of a server that it retired is that one. Only if a thief made it, add --stolen --abandon-writes",
+            undone.unwrap_or_default().join("\n"),
+            dir.join(PUBLISHED).display()
+        );
+        ensure!(
+            is_held,
+            crate::unavailable(format!(
+                "nothing was changed: fewer than {} servers of this folder's roster reply. If they are only down, try \
+                 again when they are up. If you have retired them since this backup, leave them off, and use a newer \
+                 backup, or copy the last roster that you published into {}",
+                old.scheme.seats,
+                dir.join(PUBLISHED).display()
+            ))
+        );
+        if let Some(changes) = undone.as_ref().filter(|_| theft.is_none()) {
             bail!(bad_input!(
                 "nothing was changed: the nodes hold a roster that this folder did not publish.\n{}\n\
                  If that is yours, copy a node's `roster` file into {}. If it is a thief's, add --stolen",
@@ -81,6 +116,7 @@ impl Tenant {
             ));
         }
 
+        old.revoked.extend(tenant.pending_revocations());
         let mut kept = tenant.live_credentials(&old)?;
         let dropped = kept.drain(..kept.len().saturating_sub(MOST_KEPT)).collect();
         let mut roster = Roster {
@@ -89,7 +125,13 @@ impl Tenant {
             kept_credentials: kept.iter().map(|record| record.digest).collect(),
             ..old
         };
-        if is_stolen {
+        // Where the slice has a cell that is current, one that was left behind speaks only after the next commit.
+        let is_behind = |cell: &Cell| left_behind.contains(&cell.id);
+        let current: Vec<_> = roster.cells.iter().filter(|cell| !is_behind(cell)).map(|cell| cell.slice).collect();
+        for cell in roster.cells.iter_mut().filter(|cell| is_behind(cell) && current.contains(&cell.slice)) {
+            cell.since = roster.version;
+        }
+        if theft.is_some() {
             // The thief's roster may have listed servers of its own, and ours would have given those their keys.
             roster.shares.iter_mut().for_each(|share| share.keys_since = roster.version);
         }
@@ -102,17 +144,16 @@ impl Tenant {
         Ok((tenant, Replaced { kept, dropped, undone }))
     }
 
-    /// The newest roster at any of our nodes that is later than `ours`.
-    pub(super) async fn unknown_roster(&self, network: &Arc<dyn Network>, ours: &Roster) -> Result<Option<Roster>> {
-        let newer = async |peer: &Peer| match peer.call(GetRoster { newer_than: ours.version }).await {
-            Err(Refusal::Denied(_)) => Ok(Err(())),
-            reply => Ok(Ok(reply?.and_then(|signed| signed.open(&self.library).ok()))),
+    /// Asks our nodes for any roster that is later than `ours`.
+    pub(super) async fn unknown_roster(&self, network: &Arc<dyn Network>, ours: &Roster) -> Result<Unknown> {
+        let version = async |peer: &Peer| match peer.call(GetStatus).await {
+            Err(Refusal::Denied(_)) => Ok(None),
+            reply => Ok(Some(reply?.roster)),
         };
-        let replies = ask(network, ours.nodes().map(|(_, node)| node), newer).await;
+        let replies = ask(network, ours.nodes().map(|(_, node)| node), version).await;
         // By share, since relays are trusted with nothing and one operator has a server in every cell.
-        let denies = |share: &usize| {
-            ours.cells.iter().any(|cell| replies.get(&cell.servers[*share].key).is_some_and(Result::is_err))
-        };
+        let denies =
+            |share: &usize| ours.cells.iter().any(|cell| replies.get(&cell.servers[*share].key) == Some(&None));
         let denials = (0..ours.scheme.servers).filter(denies).count();
         require!(
             denials <= ours.scheme.colluders,
@@ -120,23 +161,27 @@ impl Tenant {
              restore a newer backup, or copy a node's `roster` file into {}",
             self.dir.join(PUBLISHED).display()
         );
-        let replies: BTreeMap<PublicKey, _> =
-            replies.into_iter().filter_map(|(key, it)| Some((key, it.ok()?))).collect();
+        let version_at = |node: &Node| replies.get(&node.key).copied().flatten();
+        let is_ahead = |node: &Node| version_at(node).is_some_and(|version| version > ours.version);
+        let newer = async |peer: &Peer| peer.call(GetRoster { newer_than: ours.version }).await;
+        let shown = ask(network, ours.nodes().map(|(_, node)| node).filter(|node| is_ahead(node)), newer).await;
+        let distinct: BTreeMap<_, _> = shown.values().flatten().map(|signed| (encode(signed), signed)).collect();
+        let opened = distinct.into_values().filter_map(|signed| self.open_published(signed, &ours.charters));
+        let later: Vec<_> = opened.filter(|roster| roster.version > ours.version).collect();
 
-        // An old backup may list servers that have long been replaced, and the new key would put them back.
-        let (seats, mut slices) = (ours.scheme.seats, 0..ours.scheme.slices);
-        let is_held = |slice| {
-            let mut cells = ours.cells.iter().filter(|cell| cell.slice == slice);
-            cells.any(|cell| cell.servers.iter().filter(|node| replies.contains_key(&node.key)).count() >= seats)
+        // An old backup may list servers that have long been replaced, and the new key would put them back. A write is
+        // on a quorum of the servers of its day, and enough of those must be ours.
+        let has_left = |node: &&Node| {
+            let hides_its_roster = is_ahead(node) && !shown.contains_key(&node.key);
+            hides_its_roster || later.iter().any(|roster| roster.place_of(&node.key) != ours.place_of(&node.key))
         };
-        ensure!(
-            slices.all(is_held),
-            crate::unavailable(format!(
-                "nothing was changed: fewer than {seats} servers of this folder's roster reply; \
-                 bring them back, or restore a newer backup"
-            ))
-        );
-        let later = replies.into_values().flatten().filter(|roster| roster.version > ours.version && !roster.is_draft);
-        Ok(later.max_by_key(|roster| roster.version))
+        let (seats, quorum) = (ours.scheme.seats, ours.scheme.write_quorum());
+        let is_left_behind = |cell: &&Cell| cell.servers.iter().filter(has_left).count() + seats > quorum;
+        let left_behind = ours.cells.iter().filter(is_left_behind).map(|cell| cell.id).collect();
+        let is_held = (0..ours.scheme.slices).all(|slice| {
+            let mut cells = ours.cells.iter().filter(|cell| cell.slice == slice);
+            cells.any(|cell| cell.servers.iter().filter_map(version_at).count() >= seats)
+        });
+        Ok(Unknown { newest: later.into_iter().max_by_key(|roster| roster.version), left_behind, is_held })
     }
 }

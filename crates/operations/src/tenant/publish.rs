@@ -24,6 +24,7 @@ use lanternfold_protocol::{Membership, Network, Peer, Refusal};
 use lanternfold_scheme::Scheme;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::departures::Departures;
 use super::succession::{cell_of, departed};
 use super::{PUBLISHED, Tenant};
 use crate::operator::holds_its_shard;
@@ -72,10 +73,12 @@ impl Tenant {
         let (new, published) = (self.signed()?, self.published()?);
         let signed = Signed::new(&new, self.key());
         let old = published.iter().rfind(|(_, old)| old.version < new.version).map_or(&new, |(_, old)| old);
+        let earlier = published.iter().map(|(_, roster)| roster).filter(|roster| roster.version < new.version);
+        let mut departures = Departures::load(&self.dir, earlier.collect(), &new)?;
         let started = Instant::now();
         let statuses = loop {
-            let servers = old.cells.iter().chain(&new.cells).flat_map(|cell| &cell.servers);
-            let statuses = ask(&network, servers, async |peer| peer.call(GetStatus).await).await;
+            let nodes = old.nodes().chain(new.nodes()).map(|(_, node)| node).chain(departures.untold());
+            let statuses = ask(&network, nodes, async |peer| peer.call(GetStatus).await).await;
             // A cell that was just added is ready a moment before the librarian's first commit lets it speak for the library.
             if check_cells(old, &new, gone, &statuses).is_ok() || started.elapsed() > NODE_PATIENCE {
                 break statuses;
@@ -86,29 +89,37 @@ impl Tenant {
         let ahead = ahead.filter(|node| statuses.get(&node.key).is_some_and(|status| status.roster >= new.version));
         self.holders(&network, ahead, &signed, new.version).await?;
         // An old copy of this folder may have signed so often that its versions have overtaken the real ones.
-        let servers = old.cells.iter().flat_map(|cell| &cell.servers);
-        let ahead = servers.filter(|node| statuses.get(&node.key).is_some_and(|status| status.roster > old.version));
+        let nodes = old.nodes().map(|(_, node)| node);
+        let ahead = nodes.filter(|node| statuses.get(&node.key).is_some_and(|status| status.roster > old.version));
         self.holders(&network, ahead, &signed, old.version + 1).await?;
+        check_places(old, &new, &statuses)?;
         check_cells(old, &new, gone, &statuses)?;
-        check_departures(old, &new, gone, |key| statuses.contains_key(key))?;
+        // This roster would also put in force what an interrupted command left undone.
+        if let Some(before) = departures.unfinished().filter(|_| !gone) {
+            check_cells(before, &new, gone, &statuses)?;
+        }
+        departures.begin(old);
+        departures.check(gone, |key| statuses.contains_key(key), "nothing was published")?;
 
+        departures.save()?;
         self.release(&new)?;
         let offer = async |peer: &Peer| peer.call(OfferRoster(signed.clone())).await;
         // These first: they must stop attesting before a librarian stops waiting for them.
-        let leaving = old.cells.iter().flat_map(|cell| departed(cell, cell_of(&new, cell.id)));
-        let told = ask(&network, leaving, offer).await;
-        check_departures(old, &new, gone, |key| told.get(key).is_some_and(|&held| held >= new.version))?;
+        let told = ask(&network, departures.untold().filter(|node| statuses.contains_key(&node.key)), offer).await;
+        let knows = |key: &PublicKey| told.get(key).is_some_and(|&held| held >= new.version);
+        departures.check(gone, knows, "this roster is filed, and some nodes may have it, but it is not in force")?;
+        departures.end(|key| gone || knows(key))?;
         // Librarians last: they commit under it at once, which takes servers that have let the new nodes in.
         let servers = new.cells.iter().flat_map(|cell| &cell.servers);
         ask(&network, servers, offer).await;
         ask(&network, new.relays.iter().chain(&new.librarians).chain(&old.relays), offer).await;
 
         let holders = self.holders(&network, new.nodes().map(|(_, node)| node), &signed, new.version).await?;
-        for Cell { id, servers, .. } in &new.cells {
+        for cell @ Cell { id, servers, .. } in &new.cells {
             let reached = servers.iter().filter(|node| holders.contains(&node.key)).count();
             let why = format!("only {reached} servers of cell {id} have roster {} so far", new.version);
             let again = crate::unavailable(format!("{why}; run `lanternfold tenant publish` when more are up"));
-            ensure!(reached >= new.scheme.write_quorum(), again);
+            ensure!(reached >= fewest_running(old, cell, gone), again);
         }
         let unreached = new.nodes().filter(|(_, node)| !holders.contains(&node.key));
         let unreached = unreached.map(|(role, node)| (role, node.address.clone())).collect();
@@ -130,7 +141,8 @@ impl Tenant {
             let is_ours = encode(&held) == ours;
             // What an earlier root key signed is about to be replaced, whoever held that key.
             let lowest = version.max(self.charters.era() * Charters::VERSIONS);
-            let is_rival = !is_ours && held.open(&self.library()).map(|it| it.version >= lowest && !it.is_draft)?;
+            let rival = self.open_published(&held, &self.charters).filter(|it| it.version >= lowest);
+            let is_rival = !is_ours && rival.is_some();
             Ok((is_ours, is_rival.then(|| peer.node.address.clone())))
         };
         let replies = ask(network, nodes, compare).await;
@@ -143,6 +155,13 @@ impl Tenant {
             .into());
         }
         Ok(replies.into_iter().filter(|(_, (is_ours, _))| *is_ours).map(|(key, _)| key).collect())
+    }
+
+    /// What a node shows, if a node under these `charters` would take it. Any key that was ever the root, and any
+    /// recovery keys that were replaced, can sign something that merely opens.
+    pub(super) fn open_published(&self, shown: &Signed<Roster>, charters: &Charters) -> Option<Roster> {
+        let roster = shown.open(&self.library()).ok()?;
+        (roster.validate().is_ok() && !roster.is_draft && roster.charters.follow(charters)).then_some(roster)
     }
 
     /// Under a key and credential made for the occasion, so that the tenant's own key signs no handshake.
@@ -160,18 +179,41 @@ impl Tenant {
     }
 }
 
+/// A new server keeps the place that its draft gave it until it is joined and started again.
+fn check_places(old: &Roster, new: &Roster, statuses: &BTreeMap<PublicKey, Status>) -> Result<()> {
+    let newcomers = new.cells.iter().flat_map(|cell| departed(cell, cell_of(old, cell.id)));
+    let places = |node: &'_ Node| Some((statuses.get(&node.key)?.place?, new.place_of(&node.key)?));
+    let misplaced: Vec<_> = newcomers.filter(|node| places(node).is_some_and(|(own, due)| own != due)).collect();
+    let Some((own, due)) = misplaced.first().and_then(|node| places(node)) else { return Ok(()) };
+    Err(crate::unavailable(format!(
+        "nothing was published: the server at {} was started with an earlier draft, for {own}, and would not hold \
+         {due}. Have these run `lanternfold node join` with the newest roster, and restart: {}",
+        misplaced[0].address,
+        misplaced.iter().map(|node| node.address.as_str()).collect::<Vec<_>>().join(", ")
+    ))
+    .into())
+}
+
+/// How many of a cell's servers must take a roster. One that has lost more machines than may be replaced at once comes
+/// back to a write quorum only over several rosters.
+fn fewest_running(old: &Roster, cell: &Cell, gone: bool) -> usize {
+    let replaces_some = cell_of(old, cell.id).is_some_and(|before| departed(before, Some(cell)).next().is_some());
+    if gone && replaces_some { old.scheme.seats } else { old.scheme.write_quorum() }
+}
+
 /// Every commit will wait for each new cell, and a slice that loses one must have another that is whole.
 fn check_cells(old: &Roster, new: &Roster, gone: bool, statuses: &BTreeMap<PublicKey, Status>) -> Result<()> {
     let quorum = new.scheme.write_quorum();
     let heard = |cell: &Cell| cell.servers.iter().filter_map(|node| statuses.get(&node.key)).collect::<Vec<_>>();
     for cell in &new.cells {
+        if let Some(before) = cell_of(old, cell.id) {
+            check_replacements(&new.scheme, before, cell, gone, statuses)?;
+        }
         let (id, running) = (cell.id, heard(cell).len());
         let why = format!("only {running} servers of cell {id} are running, and every write would wait for {quorum}");
         let has_newcomers = cell_of(old, id).is_none_or(|before| before.servers != cell.servers);
-        ensure!(!has_newcomers || running >= quorum, crate::unavailable(format!("{why}; start the new ones first")));
-        if let Some(before) = cell_of(old, id) {
-            check_replacements(&new.scheme, before, cell, gone, statuses)?;
-        }
+        let are_enough = !has_newcomers || running >= fewest_running(old, cell, gone);
+        ensure!(are_enough, crate::unavailable(format!("{why}; start the new ones first")));
     }
     let is_whole = |cell: &Cell| {
         let speaks = |status: &Status| status.head.is_some_and(|head| head.roster >= cell.since);
@@ -212,23 +254,6 @@ fn check_replacements(
         after.id
     ))
     .into())
-}
-
-/// A server that has left without knowing it goes on attesting to an ever older head, and readers who have not heard
-/// of the new roster believe it. Too few of them may be left to make a pin, even with the colluders' help.
-fn check_departures(old: &Roster, new: &Roster, gone: bool, knows: impl Fn(&PublicKey) -> bool) -> Result<()> {
-    for cell in old.cells.iter().filter(|_| !gone) {
-        let unaware = departed(cell, cell_of(new, cell.id)).filter(|node| !knows(&node.key)).count();
-        ensure!(
-            unaware + old.scheme.colluders < old.scheme.pin_quorum(),
-            crate::unavailable(format!(
-                "{unaware} servers of cell {} cannot be told that they retire, and could pass an old snapshot off as \
-                 the newest; bring them back, or if they will never run again, publish with --gone",
-                cell.id
-            ))
-        );
-    }
-    Ok(())
 }
 
 /// The replies of those nodes that give one.

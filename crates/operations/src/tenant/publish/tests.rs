@@ -19,6 +19,10 @@ struct Nodes {
     cut_off: Arc<BTreeSet<PublicKey>>,
     /// Those that deny the tenant's credential.
     denying: Arc<BTreeSet<PublicKey>>,
+    /// Those that give their status, and are gone before a roster comes.
+    fading: Arc<BTreeSet<PublicKey>>,
+    /// Those that were offered one.
+    told: Arc<Mutex<BTreeSet<PublicKey>>>,
     /// The one that a link leads to.
     key: Option<PublicKey>,
     offered: Arc<Mutex<Option<Signed<Roster>>>>,
@@ -32,6 +36,8 @@ impl Nodes {
             stopped: Arc::default(),
             cut_off: Arc::default(),
             denying: Arc::default(),
+            fading: Arc::default(),
+            told: Arc::default(),
             key: None,
             offered: Arc::default(),
         }
@@ -63,9 +69,11 @@ impl Link for Nodes {
                 let head = Head::sign(&key.public(), &Manifest::new(Commit { roster, ..Commit::default() }), &key);
                 GetStatus::reply(Ok(Status { state: State::Ready, roster: 2, head: Some(head), ..Status::default() }))
             }
+            Request::OfferRoster(_) if is_among(&self.fading) => Err(Refusal::Unreachable),
             Request::OfferRoster(OfferRoster(roster)) => {
                 *self.offered.lock() = Some(roster);
-                OfferRoster::reply(Ok(3))
+                self.told.lock().extend(self.key);
+                OfferRoster::reply(Ok(u64::MAX))
             }
             Request::GetRoster(_) => GetRoster::reply(Ok(self.offered.lock().clone())),
             other => panic!("the tenant sent {}", other.name()),
@@ -178,5 +186,60 @@ async fn four_shares_and_the_relays_cannot_keep_the_root_key_from_being_replaced
         let denying = Arc::new(denying.map(|node| node.key).collect());
         let network: Arc<dyn Network> = Arc::new(Nodes { denying, ..Nodes::committing_at(Instant::now()) });
         assert_eq!(tenant.unknown_roster(&network, &roster).await.is_ok(), goes_on);
+    }
+}
+
+fn keys_of(servers: &[Node]) -> Arc<BTreeSet<PublicKey>> {
+    Arc::new(servers.iter().map(|server| server.key).collect())
+}
+
+/// Has published roster 2, with this many servers.
+fn tenant_of(dir: &std::path::Path, servers: usize) -> (Tenant, Roster) {
+    let roles = std::iter::repeat_n(Role::Server, servers).chain([Role::Librarian]);
+    let nodes: Vec<_> = roles.map(|role| (role, "host:1".into())).collect();
+    let roster = Roster { version: 2, ..lanternfold_testbed::enlist("Test", Default::default(), &nodes).0 };
+    let tenant = test_tenant(dir);
+    tenant.release(&roster).unwrap();
+    (tenant, roster)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cell_that_an_interrupted_command_did_not_tell_is_told_before_any_later_roster_is_in_force() {
+    let dir = tempfile::tempdir().unwrap();
+    let (tenant, both) = tenant_of(dir.path(), 80);
+    let (retiring, all_up) = (keys_of(&both.cells[0].servers), || Nodes::committing_at(Instant::now()));
+    tenant.draft(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both }).unwrap();
+    assert!(tenant.publish_over(Arc::new(Nodes { fading: retiring.clone(), ..all_up() }), false).await.is_err());
+    assert_eq!(tenant.in_force().unwrap().1.version, 3);
+
+    tenant.revoke(&SigningKey::generate().public().to_string()).unwrap();
+    let nodes = Nodes { stopped: retiring.clone(), ..all_up() };
+    assert!(tenant.publish_over(Arc::new(nodes.clone()), false).await.is_err() && nodes.told.lock().is_empty());
+    let nodes = all_up();
+    tenant.publish_over(Arc::new(nodes.clone()), false).await.unwrap();
+    assert!(nodes.told.lock().is_superset(&retiring));
+
+    // From then on they may be switched off.
+    tenant.revoke(&SigningKey::generate().public().to_string()).unwrap();
+    tenant.publish_over(Arc::new(Nodes { stopped: retiring, ..all_up() }), false).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn servers_that_were_replaced_without_being_told_are_counted_over_all_rosters() {
+    let dir = tempfile::tempdir().unwrap();
+    let (tenant, first) = tenant_of(dir.path(), 40);
+    let mut roster = first.clone();
+    for round in 1..=3 {
+        let replaced = &mut roster.cells[0].servers[6 * (round - 1)..6 * round];
+        replaced.iter_mut().for_each(|server| server.key = SigningKey::generate().public());
+        roster.version += 1;
+        tenant.draft(&roster).unwrap();
+        let stopped = keys_of(&first.cells[0].servers[..6 * round]);
+        let nodes = || Arc::new(Nodes { stopped: stopped.clone(), ..Nodes::committing_at(Instant::now()) });
+        if round == 3 {
+            let outcome = tenant.publish_over(nodes(), false).await;
+            assert!(outcome.is_err_and(|error| error.to_string().contains("18 servers of cell 0 cannot be told")));
+        }
+        tenant.publish_over(nodes(), round == 3).await.unwrap();
     }
 }

@@ -1,0 +1,36 @@
+//! The tenant works from a backup of its folder that is older than a change of machines.
+
+use crate::mistakes::{patient, small_library};
+
+const REPLACE: &str = "tenant replace-root --stolen safe-1/key.toml safe-2/key.toml";
+
+#[test]
+fn a_new_root_key_does_not_take_the_library_back_to_a_retired_cell() {
+    let mut shell = small_library(&["Be ready", "Add a replica"]);
+    shell.run("cp -a tenant both-cells");
+    shell.run(&patient("Retire a replica"));
+    shell.run("echo New. >iqbal.txt; lanternfold --profile clerk.toml put iqbal.txt");
+    shell.run("mv tenant tenant.suspect; tar xzf tenant-backup.tgz; cp tenant/tenant.toml old-key");
+
+    shell.run("for node in server-*; do start $node; done");
+    shell.run("for node in server-*; do until [[ $(lanternfold node wait $node --for 1s 2>&1) != *connect* ]]; do :; done; done");
+    shell.refuses(REPLACE, 2, "could lose everything that was written since");
+    shell.refuses(&format!("{REPLACE} --dir both-cells"), 2, "could lose everything that was written since");
+    shell.run("cmp tenant/tenant.toml old-key");
+
+    // As it advises.
+    shell.run(&format!("cp server-0/roster tenant/published/ours; lanternfold {REPLACE}"));
+    shell.prints("lanternfold --profile ada.toml get iqbal.txt", "New.");
+}
+
+#[test]
+fn the_tenant_can_go_back_to_servers_that_a_thief_retired() {
+    let mut shell = small_library(&["Be ready", "Add a replica"]);
+    shell.run("sed -i '/cards.cell-0/d' tenant/library.toml; lanternfold tenant sign; lanternfold tenant publish");
+    shell.run("mv tenant loot; tar xzf tenant-backup.tgz");
+    shell.refuses(REPLACE, 2, "Only if a thief made it, add --stolen --abandon-writes");
+    shell.run(&format!("lanternfold {REPLACE} --abandon-writes"));
+    shell.run("for node in server-*; do lanternfold node wait $node; done; lanternfold recover-register librarian");
+    shell.run("lanternfold node wait librarian; lanternfold --profile clerk.toml put cases");
+    shell.prints("lanternfold --profile ada.toml get iqbal.txt", "Dismissed.");
+}

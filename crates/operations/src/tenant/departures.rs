@@ -1,0 +1,86 @@
+//! The servers that have left the roster, and may not know it. They go on attesting to an ever older head, and readers
+//! who have not heard of the new roster believe them. So the tenant's folder has a list of them, which outlasts a command
+//! that is interrupted, and every later roster is offered to them too.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail};
+use lanternfold_node::settings::{read_toml_or_default, write_toml};
+use lanternfold_protocol::trust::{Cell, Node, PublicKey, Roster};
+use serde::{Deserialize, Serialize};
+
+const FILE: &str = "untold.toml";
+
+#[derive(Default, Serialize, Deserialize)]
+struct Untold {
+    servers: BTreeSet<PublicKey>,
+}
+
+pub struct Departures<'a> {
+    file: PathBuf,
+    untold: Untold,
+    /// A reader may still hold any of these.
+    earlier: Vec<&'a Roster>,
+    new: &'a Roster,
+}
+
+impl<'a> Departures<'a> {
+    /// Those from the `earlier` rosters, as they stand when `new` is about to be published.
+    pub fn load(dir: &Path, earlier: Vec<&'a Roster>, new: &'a Roster) -> Result<Self> {
+        let file = dir.join(FILE);
+        let mut untold: Untold = read_toml_or_default(&file)?;
+        untold.servers.retain(|key| new.cell_and_share(key).is_none());
+        Ok(Self { file, untold, earlier, new })
+    }
+
+    /// Adds the servers of `old` that the new roster lacks.
+    pub fn begin(&mut self, old: &Roster) {
+        let keys = old.cells.iter().flat_map(|cell| &cell.servers).map(|node| node.key);
+        self.untold.servers.extend(keys.filter(|key| self.new.cell_and_share(key).is_none()));
+    }
+
+    pub fn save(&self) -> Result<()> {
+        if self.untold.servers.is_empty() && !self.file.exists() {
+            Ok(())
+        } else {
+            write_toml(&self.file, &self.untold)
+        }
+    }
+
+    /// Takes those off the list that need no more telling.
+    pub fn end(mut self, is_done: impl Fn(&PublicKey) -> bool) -> Result<()> {
+        self.untold.servers.retain(|key| !is_done(key));
+        self.save()
+    }
+
+    /// At every address that each has had.
+    pub fn untold(&self) -> impl Iterator<Item = &Node> {
+        let servers = self.earlier.iter().flat_map(|roster| &roster.cells).flat_map(|cell| &cell.servers);
+        servers.filter(|node| self.untold.servers.contains(&node.key))
+    }
+
+    /// The last roster, if any, whose successor was filed and then not put in force.
+    pub fn unfinished(&self) -> Option<&'a Roster> {
+        self.too_many(|_| false).map(|(roster, ..)| roster)
+    }
+
+    /// Fails if enough are left that neither `know` nor are `gone` to make a pin, with the colluders' help.
+    /// `so` is how things then stand.
+    pub fn check(&self, gone: bool, know: impl Fn(&PublicKey) -> bool, so: &str) -> Result<()> {
+        let Some((_, cell, unaware)) = self.too_many(know).filter(|_| !gone) else { return Ok(()) };
+        bail!(crate::unavailable(format!(
+            "{unaware} servers of cell {} cannot be told that they retire, and could pass an old snapshot off as the \
+             newest. So {so}, and that goes for any revocation in it. Bring them back and run `lanternfold tenant \
+             publish`, or if they will never run again, publish with --gone",
+            cell.id
+        )))
+    }
+
+    fn too_many(&self, know: impl Fn(&PublicKey) -> bool) -> Option<(&'a Roster, &'a Cell, usize)> {
+        let is_unaware = |node: &&Node| self.untold.servers.contains(&node.key) && !know(&node.key);
+        let cells = self.earlier.iter().rev().flat_map(|&roster| roster.cells.iter().map(move |cell| (roster, cell)));
+        let mut counts = cells.map(|(roster, cell)| (roster, cell, cell.servers.iter().filter(is_unaware).count()));
+        counts.find(|(_, _, unaware)| unaware + self.new.scheme.colluders >= self.new.scheme.pin_quorum())
+    }
+}

@@ -1,0 +1,18 @@
+# Bug 05: `replace-root --stolen` from an old backup took the library back to a retired cell
+
+**Fixed.** The library had moved to a new cell since the backup. The command advised bringing the old servers back, counted them as holding the documents, and endorsed their stale snapshot.
+Acknowledged uploads vanished.
+
+**Cause.** The guard counted servers that reply, even if a later roster had retired them.
+
+**Fix.** The command looks at every later roster that any node of the backup's shows. If those have taken more than 10 servers from one of its cells, fewer than 24 of the rest
+need have an acknowledged write. It then refuses, says so, and says which file to copy. A thief can retire the tenant's servers too, and the two cannot be told apart, so
+`--abandon-writes` goes ahead. A cell that is put back so, beside one that stayed, speaks for the library only after the next commit. The advice to bring old servers back is gone.
+`publish` and `revoke` now also look for an unknown roster at relays and librarians, which may be all that an old backup still knows.
+
+**Tests.** `a_new_root_key_does_not_take_the_library_back_to_a_retired_cell` fails with the program from before the fix, and `the_tenant_can_go_back_to_servers_that_a_thief_retired`
+shows the way out. Both are in `crates/lanternfold/tests/operators/backups.rs`. In the first case the command is refused both times, and both uploads are still there.
+
+**Cost.** One more round of calls, and one more option after a theft of that kind.
+
+**Limit.** Servers that were declared `--gone` and are started all the same know of no later roster. If no relay or librarian of the backup's is left either, nobody can tell the command.
