@@ -4,6 +4,7 @@
 //! library begins by an operator's explicit act: installing the genesis.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -59,7 +60,7 @@ impl Genesis {
 /// The nodes of one machine that are to begin a library.
 pub struct Founders {
     /// With each one's slice and share.
-    servers: Vec<(usize, usize, Folder)>,
+    servers: Vec<(usize, usize, Arc<Folder>)>,
     librarians: Vec<NodeSettings>,
 }
 
@@ -71,7 +72,7 @@ impl Founders {
         for node in nodes {
             let key = node.load_keys()?.signing.public();
             if let Some((cell, share)) = roster.cell_and_share(&key) {
-                let folder = Folder::open(&node.data).with_context(|| format!("cannot use {}", node.data.display()))?;
+                let folder = crate::open_shard(node, &roster, key).await?;
                 let is_used = folder.list().await?.iter().any(|name| matches!(File::parse(name), Some(File::Head(_))));
                 if !is_used {
                     founders.servers.push((cell.slice, share, folder));

@@ -24,11 +24,11 @@ use lanternfold_librarian::register::RegisterError;
 use lanternfold_net::transport::Dialer;
 use lanternfold_protocol::timing::{KEY_PERIOD, REGISTER_LOOK_LIMIT};
 use lanternfold_protocol::trust::encoding::encode;
-use lanternfold_protocol::trust::{Role, Roster, Signed, unix_seconds};
+use lanternfold_protocol::trust::{PublicKey, Role, Roster, Signed, unix_seconds};
 use lanternfold_protocol::{AccessControl, Membership, Service};
 use lanternfold_relay::Relay;
 use lanternfold_server::scan::Scan;
-use lanternfold_server::{KeySchedule, LocalPiece, Server};
+use lanternfold_server::{KeySchedule, LocalPiece, Mark, Server};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
@@ -141,10 +141,9 @@ async fn start(
         Role::Server => {
             let period = settings.sealing_key_seconds.map_or(KEY_PERIOD, |seconds| Duration::from_secs(seconds.get()));
             let schedule = KeySchedule { period: period.min(KEY_PERIOD), ..KeySchedule::default() };
-            let disk =
-                Folder::open(&settings.data).with_context(|| format!("cannot use {}", settings.data.display()))?;
+            let disk = open_shard(settings, &membership.given().roster, key.public()).await?;
             let scan = scan::open(settings, &membership.members().roster.scheme)?;
-            let server = Server::open(key, schedule, membership, Arc::new(disk), scan.clone())
+            let server = Server::open(key, schedule, membership, disk, scan.clone())
                 .await
                 .with_context(|| format!("cannot use {}", settings.data.display()))?;
             (server.clone(), tokio::spawn(server.run()), Some(scan))
@@ -164,6 +163,16 @@ async fn start(
         }
         other => bail!("a {other} is not a node"),
     })
+}
+
+/// The folder of the server with this key, unless it holds something other than that server's shard.
+async fn open_shard(settings: &NodeSettings, roster: &Roster, server: PublicKey) -> Result<Arc<Folder>> {
+    let (cell, _) = roster.cell_and_share(&server).context("the roster has no server with this key")?;
+    let open = async {
+        let folder = Arc::new(Folder::open(&settings.data)?);
+        Mark { library: settings.library, slice: cell.slice, server }.put_on(folder.clone()).await.map(|()| folder)
+    };
+    open.await.with_context(|| format!("cannot use {}", settings.data.display()))
 }
 
 /// Resolves at SIGTERM or Ctrl-C. Listening begins now, not when it is first awaited.

@@ -19,6 +19,7 @@ use lanternfold_protocol::messages::{GetStatus, State, Status};
 use lanternfold_protocol::timing::NODE_PATIENCE;
 use lanternfold_protocol::trust::{Node, PublicKey, Role, Roster, Signed};
 use lanternfold_protocol::{Members, Peer, Refusal};
+use lanternfold_server::Mark;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -141,6 +142,11 @@ pub async fn discard(settings: &NodeSettings, copy: Option<&str>) -> Result<()> 
         ErrorKind::ResourceBusy => bad_input!("a server is running on {}; stop it first", folder.display()),
         _ => bad_input!("cannot use {}: {error}", folder.display()),
     })?;
+    // What this library can do without says nothing of any other folder.
+    let marks = std::fs::read_dir(&folder)?.filter_map(|file| Mark::parse(file.ok()?.file_name().to_str()?));
+    let is_own = marks.map(|mark| (mark.library, mark.server)).eq([(settings.library, key)]);
+    let is_empty = std::fs::read_dir(&folder)?.next().is_none();
+    require!(is_own || is_empty, "nothing was deleted: {} is not marked as this server's folder", folder.display());
 
     let members = membership(settings, &keys)?.members();
     let deadline = Instant::now() + NODE_PATIENCE;

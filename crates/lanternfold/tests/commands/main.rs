@@ -3,6 +3,7 @@
 mod bad_input;
 mod documents;
 mod exit_codes;
+mod folders;
 mod long;
 mod running;
 mod search;

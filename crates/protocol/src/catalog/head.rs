@@ -56,6 +56,11 @@ impl Head {
         self.signer.verify(&Committed(library, self.id, self.roster), &self.signature)
     }
 
+    /// Whether it was signed for this library, by whatever key.
+    pub fn is_of(&self, library: &PublicKey) -> bool {
+        self.signer.verify(&Committed(library, self.id, self.roster), &self.signature).is_ok()
+    }
+
     /// A server takes no such head, even while its signer is still listed. Replacing the root key revokes that key, and
     /// every librarian that a thief may have appointed with it. An honest one counts as revoked for what it signed under a
     /// thief's roster, which may have had it commit to the thief's servers alone.
