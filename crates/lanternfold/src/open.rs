@@ -42,8 +42,9 @@ impl Open {
         let fixed_token = fixed_token.transpose().map_err(|why| bad_input!("{why}"))?;
         let is_for_browsers = fixed_token.is_none();
         let client = Arc::new(session.reader(self.direct)?);
-        let (mut site, calls) =
-            (forward::site(&client)?, forward::router(client.clone(), session.profile()?, self.direct));
+        let secret = forward::Secret::random();
+        let mut site = forward::site(&client, secret)?;
+        let calls = forward::router(client.clone(), session.profile()?, self.direct, secret);
         site.config["refreshSeconds"] = self.refresh_seconds.into();
         if let Err(why) = site.check_built() {
             eprintln!("Only the HTTP API is served, since {why}.");

@@ -6,10 +6,12 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use aws_lc_rs::hmac;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
+use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use axum::routing::{get, post};
 use bytes::Bytes;
@@ -41,21 +43,46 @@ enum Callee {
     OwnRelay(Arc<Caller>),
 }
 
+/// What tells this room from whoever listens at its address later. The token cannot, since every request gives that away.
+/// The page reads this once, in `config.json`, and never sends it.
+#[derive(Clone, Copy)]
+pub struct Secret([u8; 32]);
+
+impl Secret {
+    /// A new one.
+    pub fn random() -> Self {
+        Self(rand::random())
+    }
+}
+
 /// The page's files, signed in as the client is.
-pub fn site(client: &Client) -> Result<Site> {
+pub fn site(client: &Client, secret: Secret) -> Result<Site> {
     let members = client.members();
     let mut site = Site::new(members.library, &members.signed)?;
     site.connect.clear();
     site.config["signIn"].take();
     site.config["via"] = "nodes/".into();
+    site.config["viaSecret"] = hex::encode(secret.0).into();
     site.config["role"] = if client.can_write() { "writer" } else { "reader" }.into();
     Ok(site)
 }
 
 /// The routes that [`site`] tells the page of. `client` must be that of `profile`.
-pub fn router(client: Arc<Client>, profile: Profile, direct: bool) -> Router {
+pub fn router(client: Arc<Client>, profile: Profile, direct: bool, secret: Secret) -> Router {
     let routes = Router::new().route("/nodes/{node}/v1/call", post(call)).route("/nodes/{node}/v1/alive", get(alive));
+    let routes = routes.layer(from_fn_with_state(secret, prove));
     routes.with_state(Arc::new(Forwarder { client, direct, profile, own_relay: Default::default() }))
+}
+
+/// Answers the challenge that comes with each of the page's calls.
+async fn prove(State(secret): State<Secret>, request: axum::extract::Request, next: Next) -> Response {
+    let key = hmac::Key::new(hmac::HMAC_SHA256, &secret.0);
+    let proof = request.headers().get("lanternfold-challenge").map(|challenge| hmac::sign(&key, challenge.as_bytes()));
+    let mut response = next.run(request).await;
+    if let Some(proof) = proof {
+        response.headers_mut().insert("lanternfold-proof", hex::encode(proof).parse().expect("it is hexadecimal"));
+    }
+    response
 }
 
 async fn call(

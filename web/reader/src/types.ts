@@ -14,6 +14,8 @@ export interface Config {
   host?: string;
   /** An absolute address that forwards calls to the nodes, as `lanternfold open` does. */
   via?: string;
+  /** In hexadecimal. A reply from `via` counts only if it proves knowledge of this, which is never sent. */
+  viaSecret?: string;
   /** The role of whoever is behind `via`. */
   role?: Role;
 }

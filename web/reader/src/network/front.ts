@@ -5,6 +5,7 @@ import { type Bytes, check, concat, hex, Malformed, readU32, u32 } from "../prot
 import { type Call, encodeRequest, Refusal } from "../protocol/messages.ts";
 import { decode } from "../protocol/postcard.ts";
 import { Refused, refused } from "../protocol/refusal.ts";
+import type { Fetch } from "./forwarder.ts";
 import type { Quiet } from "./quiet.ts";
 import { now, roughly, scoped } from "./waiting.ts";
 
@@ -37,13 +38,15 @@ export class Front {
   readonly #pass: () => Promise<Bytes>;
   readonly #traffic: Traffic;
   readonly #quiet: Quiet;
+  readonly #send: Fetch;
   #heardAt = -Infinity;
   /** When the oldest request was made that nothing at all has been heard since. */
   #unansweredSince?: number;
   #underWay = 0;
   #isProbing = false;
 
-  constructor(key: Bytes, url: string, pass: () => Promise<Bytes>, traffic: Traffic, quiet: Quiet) {
+  constructor(key: Bytes, url: string, pass: () => Promise<Bytes>, traffic: Traffic, quiet: Quiet, send?: Fetch) {
+    this.#send = send ?? ((url, init) => fetch(url, init));
     this.key = key;
     this.url = url;
     this.#pass = pass;
@@ -92,7 +95,7 @@ export class Front {
     if (this.#isProbing) return;
     this.#isProbing = true;
     await this.#quiet.pass();
-    const alive = (signal: AbortSignal) => fetch(`${this.url}/v1/alive`, { ...PLAIN, cache: "no-store", signal });
+    const alive = (signal: AbortSignal) => this.#send(`${this.url}/v1/alive`, { ...PLAIN, cache: "no-store", signal });
     const response = await scoped(undefined, LINK_PATIENCE_MS, alive).catch(() => undefined);
     if (response?.status === 204) this.#hear();
     this.#isProbing = false;
@@ -121,7 +124,7 @@ export class Front {
     if (this.#underWay++ === 0) this.#unansweredSince = began;
     try {
       const init = { ...PLAIN, method: body ? "POST" : "GET", body, signal: request.signal };
-      const response = await fetch(`${this.url}/v1/${path}`, init);
+      const response = await this.#send(`${this.url}/v1/${path}`, init);
       this.#hear();
       patience = LINK_PATIENCE_MS;
       const chunks = [];

@@ -8,6 +8,7 @@ import { decode, encode, uint } from "../protocol/postcard.ts";
 import { mayFollow, type Node, openRoster, type Roster } from "../protocol/roster.ts";
 import type { Identity } from "../session/identity.ts";
 import type { Config } from "../types.ts";
+import { fetchFromHolderOf } from "./forwarder.ts";
 import { type CallOptions, Front, type Traffic } from "./front.ts";
 import type { Quiet } from "./quiet.ts";
 import type { Held, Store, Versioned } from "./store.ts";
@@ -135,7 +136,9 @@ export class Membership {
   }
 
   #newFront(node: Bytes, url: string): Front {
-    return new Front(node, url, () => this.#passFor(node), this.traffic, this.quiet);
+    const { viaSecret } = this.#config;
+    const send = viaSecret ? fetchFromHolderOf(viaSecret) : undefined;
+    return new Front(node, url, () => this.#passFor(node), this.traffic, this.quiet, send);
   }
 
   #addressOf(node: Bytes): string | undefined {

@@ -1,0 +1,16 @@
+# Bug 09: whoever listened at a stopped room's address received uploads and acknowledged them
+
+**Fixed.** A tab that stayed open after `lanternfold open` had ended went on calling its address. Another user of the computer could listen there, read an upload, and answer
+it with a receipt.
+
+**Cause.** The only secret was in the path, so every request gave it away.
+
+**Fix.** `config.json` has a second secret, which is read once and never sent. Each call has a random challenge, and a response without its HMAC counts as a broken
+connection. A writer asks for the status before each write, so the upload is not sent either.
+
+**Test.** `web/reader/test/stopped-room.test.ts`, which is the first case, and now also demands that the impostor does not see the document. It failed without the fix.
+
+**What remains.** If the room stops in the instant between that status and the write, the impostor gets the upload, whose outcome is then reported as unknown. A tab that is
+reloaded at a stopped room's address shows whatever is served there, as it would at any address.
+
+**Cost.** One HMAC at each end of each call.
