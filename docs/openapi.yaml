@@ -100,6 +100,8 @@ paths:
         Needs a writer's profile. Writes are not private. The text of a long PDF is stored in the same commit, under
         its name with `.txt` added, unless another document has that name. Replacing or deleting the PDF takes its text along.
         Details that are not given here are read from the document itself, as far as they can be.
+        The body is the whole document, with a length or in chunks. A range, an encoding, a form, an `If-` header, a
+        parameter that is not listed here and one that is not UTF-8 each give 400.
       parameters:
         - { name: title, in: query, schema: { type: string, maxLength: 400 } }
         - { name: citations, in: query, schema: { type: string }, description: "Up to 6, with semicolons between them" }

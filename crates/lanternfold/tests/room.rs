@@ -1,7 +1,7 @@
 //! The room over real HTTP, in front of a library that records each call and can be made to fail.
 //! `testing/browser` covers the page, and a real library.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -10,6 +10,7 @@ use lanternfold_client::{
     Catalog, Class, Details, Doubt, Entry, Error, LibraryStatus, Limits, Listing, Mismatch, Name, Receipt, Retrieved,
 };
 use lanternfold_intake::pdf::Sandbox;
+use lanternfold_protocol::catalog::{Commit, Manifest, Part};
 use lanternfold_room::{Library, Room, Settings, Status};
 use lanternfold_scheme::Slot;
 use serde_json::{Value, json};
@@ -22,6 +23,8 @@ const CATALOG: [(&str, &[u8]); 2] = [("Reyes-v-Alder.txt", b"affirmed"), ("spoil
 
 struct Recorder {
     has_catalog: bool,
+    /// In place of the usual one.
+    listing: Mutex<Option<Arc<Listing>>>,
     calls: mpsc::UnboundedSender<&'static str>,
     /// Each call of `get_all` waits for a permit between its two records.
     answers: Semaphore,
@@ -42,7 +45,8 @@ impl Library for Recorder {
                 (Entry { slot: Slot(0), length: bytes.len() as u32, is_text: false }, Details::default()),
             )
         };
-        self.has_catalog.then(|| Catalog::founding(CATALOG.map(document).into(), Vec::new()).listing().clone().into())
+        let usual = || Catalog::founding(CATALOG.map(document).into(), Vec::new()).listing().clone().into();
+        self.listing.lock().unwrap().clone().or_else(|| self.has_catalog.then(usual))
     }
     fn progress(&self) -> Option<(u64, u64)> {
         (!self.has_catalog).then_some((1, 4))
@@ -127,7 +131,12 @@ impl Visit {
     /// Returns once the room has made the calls it makes at its start.
     async fn start(has_catalog: bool, answers: usize) -> Self {
         let (sender, calls) = mpsc::unbounded_channel();
-        let library = Arc::new(Recorder { has_catalog, calls: sender, answers: Semaphore::new(answers) });
+        let library = Arc::new(Recorder {
+            has_catalog,
+            listing: Mutex::default(),
+            calls: sender,
+            answers: Semaphore::new(answers),
+        });
         let (token, refresh_period) = (TOKEN.parse().unwrap(), Duration::from_secs(3600));
         let page = axum::Router::new().route("/", axum::routing::get(async || "the page"));
         let settings = Settings {
@@ -322,4 +331,53 @@ async fn a_long_retrieval_is_made_only_when_it_is_asked_for_and_then_for_any_doc
     assert_eq!(visit.ask("GET", "document?name=Reyes-v-Alder.txt&long=16", "").await.body, "affirmed");
     visit.expect(&["long query", "answer"]).await;
     visit.expect_no_more().await;
+}
+
+#[tokio::test]
+async fn a_request_that_would_be_taken_for_another_is_refused() {
+    let mut visit = Visit::start(true, 9).await;
+    for (method, query, header) in [
+        ("PUT", "name=M%FCller.txt", ""),
+        ("GET", "name=M%FCller.txt", ""),
+        ("DELETE", "name=M%FCller.txt", ""),
+        ("PUT", "name=a&title=M%FCller", ""),
+        ("PUT", "name=Smith&Sons.txt", ""),
+        ("GET", "name=Smith&Sons.txt", ""),
+        ("DELETE", "name=Smith&Sons.txt", ""),
+        ("PUT", "name=a", "\r\ncontent-range: bytes 10-15/16"),
+        ("PUT", "name=a", "\r\ncontent-encoding: gzip"),
+        ("PUT", "name=a", "\r\ncontent-type: multipart/form-data; boundary=x"),
+        ("PUT", "name=a", "\r\nif-none-match: *"),
+        ("DELETE", "name=a", "\r\nif-match: \"7\""),
+    ] {
+        let (path, headers) = (format!("/{TOKEN}/v1/document?{query}"), format!("host: {}{header}", visit.host));
+        assert_eq!(reply(visit.send(method, &path, &headers, "").await).await.status, 400, "{method} {query} {header}");
+    }
+    let put = async |framing: &str, body: &str| {
+        let mut stream = TcpStream::connect(&visit.host).await.unwrap();
+        let start = format!("PUT /{TOKEN}/v1/document?name=M%C3%BCller.txt HTTP/1.1\r\nhost: {}", visit.host);
+        stream.write_all(format!("{start}\r\nconnection: close{framing}\r\n\r\n{body}").as_bytes()).await.unwrap();
+        reply(stream).await.status
+    };
+    assert_eq!(put("", "").await, 400);
+    assert_eq!(put("\r\ntransfer-encoding: chunked", "1\r\nx\r\n0\r\n\r\n").await, 200);
+    visit.expect(&["put"]).await;
+}
+
+/// As after `replace-root --stolen`, which takes the library back from a thief's snapshots.
+#[tokio::test]
+async fn a_search_follows_the_catalog_to_another_of_the_same_or_a_lower_number() {
+    let visit = Visit::start(true, 0).await;
+    let first = visit.library.listing().unwrap();
+    for (name, commits) in [("forged.txt", 3), ("other.txt", 3), ("genuine.txt", 1)] {
+        let (mut listing, entry) = (Listing::clone(&first), Entry { slot: Slot(0), length: 1, is_text: false });
+        for number in 1..=commits {
+            let (names, parent) = (vec![(Name::new(name).unwrap(), Some(entry))], listing.id().manifest);
+            listing.apply(&Manifest::new(Commit { number, parent, names, ..Commit::default() })).unwrap();
+        }
+        *visit.library.listing.lock().unwrap() = Some(listing.into());
+        assert_eq!(visit.ask("POST", "refresh", "").await.status, 200);
+        let found = visit.ask("GET", "search", "").await;
+        assert!(found.body.contains(name) && found.json()["total"] == 3, "{name} in {}", found.body);
+    }
 }

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use axum::extract::rejection::{BytesRejection, JsonRejection, QueryRejection};
-use axum::extract::{DefaultBodyLimit, Query, State};
+use axum::extract::rejection::{BytesRejection, JsonRejection};
+use axum::extract::{DefaultBodyLimit, State};
 use axum::handler::Handler;
 use axum::http::Method;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::backend::Backend;
+use crate::exact::{Parameters, Unconditional, WholeBody};
 use crate::problem::{Kind, Problem};
 
 pub const OPENAPI: &str = include_str!("../../../docs/openapi.yaml");
@@ -52,7 +53,6 @@ pub fn router(root: &str, backend: Arc<Backend>, body_bytes: usize) -> Router {
     routes().into_iter().fold(Router::new(), add).layer(DefaultBodyLimit::max(body_bytes)).with_state(backend)
 }
 
-type Parameters<T> = Result<Query<T>, QueryRejection>;
 type Body = Result<Bytes, BytesRejection>;
 type Reply = Result<Response, Problem>;
 
@@ -60,12 +60,14 @@ async fn search(
     State(backend): State<Arc<Backend>>,
     query: Parameters<lanternfold_client::search::SearchRequest>,
 ) -> Reply {
-    let mut query = query?.0;
+    let mut query = query.0;
     query.limit = query.limit.min(MAX_RESULTS);
     Ok(Json(backend.search(query).await?).into_response())
 }
 
+/// A stray parameter may be the rest of a name whose `&` was not escaped.
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Document {
     name: Name,
     /// The slots of a long retrieval.
@@ -74,7 +76,7 @@ struct Document {
 
 /// Always whole and always as plain bytes, so that no browser shows it, runs it or comes back for ranges of it.
 async fn get(State(backend): State<Arc<Backend>>, document: Parameters<Document>) -> Reply {
-    let Document { name, long, .. } = document?.0;
+    let Document { name, long, .. } = document.0;
     let class = long.map_or(Some(Class::Plain), Class::long);
     let class = class.ok_or_else(|| Problem::new(Kind::BadInput, "A long retrieval fetches 4 slots or 16."))?;
     let (snapshot, bytes) = found(backend.get_all(vec![name], class).await?.remove(0))?;
@@ -126,6 +128,7 @@ async fn get_several(State(backend): State<Arc<Backend>>, names: Result<Json<Nam
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Upload {
     name: Name,
     replace: Option<bool>,
@@ -139,15 +142,21 @@ struct Upload {
     date: Option<Date>,
 }
 
-async fn put(State(backend): State<Arc<Backend>>, upload: Parameters<Upload>, body: Body) -> Reply {
-    let Upload { name, replace, clear_details, title, citations, docket, court, date } = upload?.0;
+async fn put(
+    State(backend): State<Arc<Backend>>,
+    upload: Parameters<Upload>,
+    _: Unconditional,
+    _: WholeBody,
+    body: Body,
+) -> Reply {
+    let Upload { name, replace, clear_details, title, citations, docket, court, date } = upload.0;
     let given = Fields { title, citations: split_citations(&citations), docket, court, date };
     let earlier = if clear_details { EarlierDetails::Clear } else { EarlierDetails::Keep };
     Ok(Json(backend.put(name, body?, given, earlier, replace.unwrap_or(true)).await?).into_response())
 }
 
-async fn delete(State(backend): State<Arc<Backend>>, document: Parameters<Document>) -> Reply {
-    let receipt = backend.delete(document?.0.name).await?;
+async fn delete(State(backend): State<Arc<Backend>>, document: Parameters<Document>, _: Unconditional) -> Reply {
+    let receipt = backend.delete(document.0.name).await?;
     if receipt.existed { Ok(Json(receipt).into_response()) } else { Err(missing(receipt.snapshot)) }
 }
 

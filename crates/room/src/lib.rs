@@ -8,6 +8,7 @@
 
 mod api;
 mod backend;
+mod exact;
 pub mod forward;
 mod guard;
 mod library;

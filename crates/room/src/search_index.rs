@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use lanternfold_client::Listing;
 use lanternfold_client::search::{NameSearch, Page, SearchRequest};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -26,11 +27,12 @@ impl SearchIndex {
         self.index().map(|index| Indexed { snapshot: index.snapshot(), documents: index.documents() })
     }
 
-    /// Follows the library's local catalog, if that has moved on. Blocks.
+    /// Follows the library's local catalog, if that has changed. Blocks.
     pub fn update(&self, library: &dyn Library) {
         let (_turn, old) = (self.updating.lock(), self.index());
-        let indexed = old.as_ref().map(|index| index.snapshot());
-        let Some(listing) = library.listing().filter(|listing| Some(listing.snapshot()) > indexed) else { return };
+        // Not only a higher number: the library goes back when a thief's snapshots are disowned.
+        let is_new = |listing: &Arc<Listing>| old.as_ref().is_none_or(|old| !old.is_of(listing));
+        let Some(listing) = library.listing().filter(is_new) else { return };
         let new = match &old {
             Some(old) => old.updated(listing),
             None => NameSearch::new(listing),

@@ -1,0 +1,60 @@
+//! Refuses the requests that would otherwise be carried out as something else than their sender meant.
+
+use axum::extract::{FromRequestParts, Query};
+use axum::http::header::{self, HeaderName};
+use axum::http::request::Parts;
+use percent_encoding::percent_decode_str;
+use serde::de::DeserializeOwned;
+
+use crate::problem::{Kind, Problem};
+
+/// A query, all of which is UTF-8. `Query` alone makes one character of all other bytes, and so one name of two.
+pub struct Parameters<T>(pub T);
+
+/// The request sets no condition that we would ignore.
+pub struct Unconditional;
+
+/// The request's body is a whole document, as it is to be stored.
+pub struct WholeBody;
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Parameters<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(request: &mut Parts, _: &S) -> Result<Self, Problem> {
+        let is_utf8 = percent_decode_str(request.uri.query().unwrap_or_default()).decode_utf8().is_ok();
+        require(is_utf8, "Names and other parameters must be in UTF-8.")?;
+        Ok(Self(Query::try_from_uri(&request.uri)?.0))
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for Unconditional {
+    type Rejection = Problem;
+
+    async fn from_request_parts(request: &mut Parts, _: &S) -> Result<Self, Problem> {
+        let conditions = [header::IF_MATCH, header::IF_NONE_MATCH, header::IF_UNMODIFIED_SINCE];
+        let has_none = !conditions.iter().any(|name| request.headers.contains_key(name));
+        require(has_none, "A write takes no If- header. To keep a name that is taken, add replace=false.")?;
+        Ok(Self)
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for WholeBody {
+    type Rejection = Problem;
+
+    async fn from_request_parts(Parts { headers, .. }: &mut Parts, _: &S) -> Result<Self, Problem> {
+        let has = |name: HeaderName| headers.contains_key(name);
+        let values = |name| headers.get_all(name).into_iter().map(|value| value.as_bytes().to_ascii_lowercase());
+        let has_length = has(header::CONTENT_LENGTH) || has(header::TRANSFER_ENCODING);
+        require(has_length, "Send Content-Length, or the body in chunks.")?;
+        require(!has(header::CONTENT_RANGE) && !has(header::RANGE), "Send the whole document, not a range of it.")?;
+        let is_plain = values(header::CONTENT_ENCODING).all(|value| value == b"identity")
+            && values(header::TRANSFER_ENCODING).all(|value| value == b"chunked")
+            && !values(header::CONTENT_TYPE).any(|value| value.starts_with(b"multipart/form-data"));
+        require(is_plain, "Send the document's own bytes, neither encoded nor in a form.")?;
+        Ok(Self)
+    }
+}
+
+fn require(holds: bool, otherwise: &str) -> Result<(), Problem> {
+    holds.then_some(()).ok_or_else(|| Problem::new(Kind::BadInput, otherwise))
+}
