@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use lanternfold_protocol::messages::{GetOpeningKeys, OpeningKeys, WrappedKey};
 use lanternfold_protocol::timing::CHORE_PAUSE;
-use lanternfold_protocol::trust::{Issue, OpeningKey, PublicKey, Roster, SealingKey};
+use lanternfold_protocol::trust::encoding::encode;
+use lanternfold_protocol::trust::{Digest, Issue, OpeningKey, Roster, SealingKey};
 
 /// A key takes a pause for each level of the tree of siblings, and this many levels have room for 255 cells.
 const PAUSES_IN_A_LEAD: u32 = 8;
@@ -23,14 +24,14 @@ pub struct Ring {
     keys: Vec<Key>,
     offered: Option<Issue>,
     stands_back: bool,
-    /// The version of the last roster that was noted, and this share's servers in it.
-    siblings: (u64, BTreeSet<PublicKey>),
-    /// Keys made under an earlier roster than this are older than some sibling, and are handed to nobody.
-    joined: u64,
+    /// The hash of this share's servers, in the last roster that was noted.
+    siblings: Digest,
 }
 
 struct Key {
     issue: Issue,
+    /// The siblings when it was made. It is handed over only while they are the same.
+    made_for: Digest,
     /// Never copied, so that dropping it erases it.
     secret: Arc<OpeningKey>,
     age: Duration,
@@ -38,19 +39,14 @@ struct Key {
 
 impl Ring {
     pub fn new(period: Duration, roster: &Roster, share: usize) -> Self {
-        let (series, siblings) = (rand::random(), (roster.version, siblings(roster, share)));
-        Self { period, series, keys: Vec::new(), offered: None, stands_back: false, siblings, joined: 0 }
+        let (series, siblings) = (rand::random(), siblings(roster, share));
+        Self { period, series, keys: Vec::new(), offered: None, stands_back: false, siblings }
     }
 
     /// A thief of the root key can list servers of its own, and could open past queries with the keys that we hold. So
-    /// a new sibling calls for a new key. The roster's own word on when it joined would be the thief's.
+    /// other siblings call for a new key. Versions would not do: the thief chooses them, and a restart forgets the last.
     pub fn note_roster(&mut self, roster: &Roster, share: usize) {
-        if roster.version > self.siblings.0 {
-            let (version, before) = std::mem::replace(&mut self.siblings, (roster.version, siblings(roster, share)));
-            if !self.siblings.1.is_subset(&before) {
-                self.joined = version + 1;
-            }
-        }
+        self.siblings = siblings(roster, share);
     }
 
     /// The longest that may pass between two turns of ageing and following.
@@ -93,7 +89,7 @@ impl Ring {
         if self.newest_valid(roster, share).is_none_or(|key| key.age >= self.period) {
             let secret = Arc::new(OpeningKey::generate());
             let issue = Issue { key: secret.public(), series: self.series, roster: roster.version };
-            self.keys.push(Key { issue, secret, age: Duration::ZERO });
+            self.keys.push(Key { issue, made_for: self.siblings, secret, age: Duration::ZERO });
             self.erase();
         }
         let newest = self.newest_valid(roster, share).filter(|key| self.may_offer(key, roster, share));
@@ -120,10 +116,16 @@ impl Ring {
     ) {
         self.stands_back = false;
         // A thief of that sibling could otherwise give us a key that stays valid after the sibling has been replaced.
-        for WrappedKey { issue, age_ms, wrapped } in keys.into_iter().filter(|key| key.issue.roster <= roster) {
+        for WrappedKey { issue, made_for, age_ms, wrapped } in keys.into_iter().filter(|key| key.issue.roster <= roster)
+        {
             let secret = wrapper.unwrap(&wrapped).ok().filter(|secret| secret.public() == issue.key);
             if let Some(secret) = secret.filter(|_| self.find(&issue.key).is_none()) {
-                self.keys.push(Key { issue, secret: Arc::new(secret), age: Duration::from_millis(age_ms) + took });
+                self.keys.push(Key {
+                    issue,
+                    made_for,
+                    secret: Arc::new(secret),
+                    age: Duration::from_millis(age_ms) + took,
+                });
             }
         }
         self.offered = self.find(&offered).map(|key| key.issue).or(self.offered);
@@ -133,10 +135,11 @@ impl Ring {
     /// A sibling with an earlier roster would still let in a server that has been replaced, so it gets no later key.
     pub fn hand_over(&self, GetOpeningKeys { held, wrap_to, roster }: &GetOpeningKeys) -> Option<OpeningKeys> {
         let offered = self.offered.filter(|_| self.can_be_followed())?.key;
-        let is_allowed = |key: &&Key| (self.joined..=*roster).contains(&key.issue.roster);
+        let is_allowed = |key: &&Key| key.made_for == self.siblings && key.issue.roster <= *roster;
         let wanted = self.keys.iter().filter(is_allowed).filter(|key| !held.contains(&key.issue.key));
-        let wrap = |Key { issue, secret, age }: &Key| WrappedKey {
+        let wrap = |Key { issue, made_for, secret, age }: &Key| WrappedKey {
             issue: *issue,
+            made_for: *made_for,
             age_ms: age.as_millis() as u64 + 1,
             wrapped: wrap_to.wrap(secret),
         };
@@ -144,7 +147,7 @@ impl Ring {
     }
 
     fn newest_valid(&self, roster: &Roster, share: usize) -> Option<&Key> {
-        let is_valid = |key: &&Key| key.issue.is_valid(roster, share) && key.issue.roster >= self.joined;
+        let is_valid = |key: &&Key| key.issue.is_valid(roster, share) && key.made_for == self.siblings;
         self.keys.iter().filter(is_valid).min_by_key(|key| key.age)
     }
 
@@ -169,6 +172,6 @@ impl Ring {
     }
 }
 
-fn siblings(roster: &Roster, share: usize) -> BTreeSet<PublicKey> {
-    roster.cells.iter().map(|cell| cell.servers[share].key).collect()
+fn siblings(roster: &Roster, share: usize) -> Digest {
+    Digest::of(&encode(&roster.cells.iter().map(|cell| cell.servers[share].key).collect::<BTreeSet<_>>()))
 }
