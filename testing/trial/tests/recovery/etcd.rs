@@ -186,3 +186,21 @@ async fn over_https_both_ends_must_show_the_right_certificate() {
     assert!(new_register(&EtcdSettings { identity: None, ..etcd.settings.clone() }).read().await.is_err());
     assert!(new_register(&EtcdSettings { ca: other_ca, ..etcd.settings.clone() }).read().await.is_err());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn etcd_does_not_keep_the_registers_earlier_values_for_ever() {
+    let etcd = Etcd::start().await;
+    let (register, mut number) = (new_register(&etcd.settings), 0);
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let first_value = json!({ "key": BASE64.encode("any"), "revision": 2 });
+    until("etcd forgot the first value", async || {
+        // Snapshots as they come after a while, without the wait for those in between.
+        number += 128;
+        if let Ok(held) = register.read().await {
+            _ = register.swap(held, snapshot(number)).await;
+        }
+        let asked = http.post(format!("{}/v3/kv/range", etcd.settings.endpoints[0])).json(&first_value);
+        asked.send().await.unwrap().text().await.unwrap().contains("has been compacted")
+    })
+    .await;
+}
