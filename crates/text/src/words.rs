@@ -101,7 +101,9 @@ pub fn of_document(text: &str) -> Vec<Word> {
     for (word, is_broken) in words.into_iter().zip(broken) {
         match mended.last_mut().filter(|_| goes_on) {
             Some(last) => {
-                last.text += &word.text;
+                // Cut as a word on one line is. Each citation may copy it, and the stemmer's time is quadratic.
+                let room = MOST_CHARACTERS.saturating_sub(last.text.chars().count());
+                last.text.extend(word.text.chars().take(room));
                 last.gap = word.gap;
             }
             None => mended.push(word),

@@ -281,3 +281,8 @@ fn the_shared_cases_hold() {
     }
     assert_eq!(cases, recorded);
 }
+
+#[test]
+fn a_word_that_goes_on_over_many_lines_is_cut_as_one_on_a_single_line_is() {
+    assert_eq!(stems(&["bcd"; 1000].join("-\n")), stems(&"bcd".repeat(1000)));
+}
