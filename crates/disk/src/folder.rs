@@ -20,7 +20,7 @@ struct Held {
 impl Folder {
     /// Opens or creates the folder. It removes nothing, not even drafts: the folder may be another version's.
     pub fn open(path: &Path) -> io::Result<Self> {
-        crate::create_private_folder(path)?;
+        crate::create_folder_for_owner(path)?;
         let handle = crate::claim(path)?;
         // A process that was killed may have renamed files without syncing the folder, and we will vouch for them.
         handle.sync_all()?;
@@ -69,10 +69,12 @@ impl Disk for Folder {
 
     async fn write(&self, files: Vec<(String, Bytes)>) -> io::Result<()> {
         self.blocking(move |held| {
+            let folder = held.handle.metadata()?;
             for group in files.chunks(64) {
                 let mut drafts = Vec::new();
                 for (_, bytes) in group {
                     let draft = Draft::new(&held.path, &[bytes], 0o600)?;
+                    crate::give_to_owner(&draft.file, &folder)?;
                     // Starts the writing, so that the group's syncs wait for the device together and not in turn.
                     fadvise(&draft.file, 0, None, Advice::DontNeed)?;
                     drafts.push(draft);

@@ -4,13 +4,14 @@
 
 mod folder;
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, Metadata, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::Path;
 
 use bytes::Bytes;
 pub use folder::Folder;
+use rustix::fs::{Mode, OFlags};
 
 /// A flat folder of files.
 #[async_trait::async_trait]
@@ -45,11 +46,37 @@ pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
 
 /// As [`replace`], from several parts and with the permissions `mode`, less the umask.
 pub fn replace_with(path: &Path, parts: &[&[u8]], mode: u32) -> io::Result<()> {
-    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    let draft = Draft::new(folder, parts, mode)?;
-    draft.file.sync_data()?;
-    draft.finish(path)?;
-    File::open(folder)?.sync_all()
+    Draft::new(folder_of(path), parts, mode)?.finish_durably(path)
+}
+
+/// As [`replace`], for a node's file. If root writes it, it is for the folder's owner, as whom the node runs.
+pub fn replace_for_owner(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let draft = Draft::new(folder_of(path), &[bytes], 0o600)?;
+    give_to_owner(&draft.file, &folder_of(path).metadata()?)?;
+    draft.finish_durably(path)
+}
+
+/// As [`create_private_folder`], for a node's. If root makes it, it is for the owner of the folder that it is in.
+pub fn create_folder_for_owner(path: &Path) -> io::Result<()> {
+    if path.is_dir() {
+        return Ok(());
+    }
+    if path.file_name().is_some() {
+        create_folder_for_owner(folder_of(path))?;
+    }
+    create_private_folder(path)?;
+    // That owner could have put a link here since.
+    let made = rustix::fs::open(path, OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?;
+    give_to_owner(&made.into(), &folder_of(path).metadata()?)
+}
+
+fn give_to_owner(file: &File, folder: &Metadata) -> io::Result<()> {
+    let is_roots_alone = folder.uid() != 0 && file.metadata()?.uid() == 0;
+    if is_roots_alone { fchown(file, Some(folder.uid()), Some(folder.gid())) } else { Ok(()) }
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
 /// Creates a folder, and its parents, that only its owner may enter.
@@ -91,6 +118,12 @@ impl Draft {
         let mut draft = Self { file: File::options().write(true).create_new(true).mode(mode).open(&path)?, path };
         parts.iter().try_for_each(|part| draft.file.write_all(part))?;
         Ok(draft)
+    }
+
+    fn finish_durably(self, path: &Path) -> io::Result<()> {
+        self.file.sync_data()?;
+        self.finish(path)?;
+        File::open(folder_of(path))?.sync_all()
     }
 
     fn finish(mut self, path: &Path) -> io::Result<()> {

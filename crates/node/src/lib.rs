@@ -120,7 +120,7 @@ pub fn membership(settings: &NodeSettings, keys: &NodeKeys) -> Result<Arc<Member
     let source = Some(settings.listen.ip()).filter(|ip| roster.test && is_own(ip));
     let dialer = Dialer::new(keys.signing.clone(), None).with_source(source);
     let path = settings.roster.clone();
-    let keep = move |roster: &_| lanternfold_disk::replace(&path, &encode(roster));
+    let keep = move |roster: &_| lanternfold_disk::replace_for_owner(&path, &encode(roster));
     let given = read_binary(&settings.given_roster()).ok();
     let given = given.filter(|given: &Signed<Roster>| given.open(&settings.library).is_ok());
     let membership = Membership::new(settings.library, given.unwrap_or(signed.clone()), Arc::new(dialer), keep)?;

@@ -8,15 +8,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use lanternfold_disk::claim;
+use lanternfold_disk::{claim, create_folder_for_owner, replace_for_owner};
 use lanternfold_node::genesis::{Founders, Genesis, has_moved_on};
 use lanternfold_node::membership;
-use lanternfold_node::settings::{
-    NodeKeys, NodeSettings, create_folder, read_binary, read_roster, write_binary, write_toml,
-};
+use lanternfold_node::settings::{NodeKeys, NodeSettings, create_folder, read_binary, read_roster, write_toml};
 use lanternfold_node::{bad_input, require};
 use lanternfold_protocol::messages::{GetStatus, State, Status};
 use lanternfold_protocol::timing::NODE_PATIENCE;
+use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Node, PublicKey, Role, Roster, Signed};
 use lanternfold_protocol::{Members, Peer, Refusal};
 use lanternfold_server::Mark;
@@ -88,10 +87,13 @@ pub async fn join(settings: &NodeSettings, roster: &Path, genesis: Option<&Path>
             ensure!(new.place_of(&key) == Some(served), bad(&why));
         }
     }
-    create_folder(&settings.data)?;
-    write_binary(&settings.given_roster(), &signed)?;
+    create_folder_for_owner(&settings.data).with_context(|| format!("cannot create {}", settings.data.display()))?;
+    let keep = |path: &Path| {
+        replace_for_owner(path, &encode(&signed)).with_context(|| format!("cannot write {}", path.display()))
+    };
+    keep(&settings.given_roster())?;
     if own.is_none_or(|own| rank(&new) >= rank(&own)) {
-        write_binary(&settings.roster, &signed)?;
+        keep(&settings.roster)?;
     }
 
     let Some(genesis) = genesis else { return Ok(role) };

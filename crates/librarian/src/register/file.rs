@@ -22,7 +22,7 @@ impl FileRegister {
     ) -> Result<T, RegisterError> {
         let folder = self.0.clone();
         let outcome = tokio::task::spawn_blocking(move || {
-            lanternfold_disk::create_private_folder(&folder)?;
+            lanternfold_disk::create_folder_for_owner(&folder)?;
             // Not a blocking wait, as the holder may be paused for any length of time.
             let claim = (0..500).find_map(|_| {
                 lanternfold_disk::claim(&folder).map_err(|_| std::thread::sleep(Duration::from_millis(2))).ok()
@@ -55,9 +55,9 @@ impl Register for FileRegister {
         self.alone(move |path, value| {
             if value == from {
                 if value.is_none() && path.exists() {
-                    lanternfold_disk::replace(&path.with_extension("damaged"), &std::fs::read(path)?)?;
+                    lanternfold_disk::replace_for_owner(&path.with_extension("damaged"), &std::fs::read(path)?)?;
                 }
-                lanternfold_disk::replace(path, to_text(to).as_bytes())?;
+                lanternfold_disk::replace_for_owner(path, to_text(to).as_bytes())?;
             }
             Ok(value == from)
         })
