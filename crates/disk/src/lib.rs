@@ -8,6 +8,7 @@ use std::fs::{self, File, Metadata, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 pub use folder::Folder;
@@ -96,11 +97,17 @@ pub fn claim(folder: &Path) -> io::Result<File> {
     }
 }
 
-/// Waits for a turn at `folder`, which lasts until the result is dropped.
-pub fn take_turn(folder: &Path) -> io::Result<File> {
-    let handle = File::open(folder)?;
-    handle.lock()?;
-    Ok(handle)
+/// As [`claim`], but waits for up to `patience`. The holder may be suspended for any length of time.
+pub fn take_turn(folder: &Path, patience: Duration) -> io::Result<File> {
+    let began = Instant::now();
+    loop {
+        match claim(folder) {
+            Err(error) if error.kind() == io::ErrorKind::ResourceBusy && began.elapsed() < patience => {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            outcome => return outcome,
+        }
+    }
 }
 
 /// Begins the name of a file that is being written, or that a crash left half written.

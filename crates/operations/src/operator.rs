@@ -110,7 +110,7 @@ pub async fn join(settings: &NodeSettings, roster: &Path, genesis: Option<&Path>
 /// Asks a node of this machine for its status until it is ready.
 pub async fn until_ready(settings: &NodeSettings, patience: Duration) -> Result<Status> {
     let peer = own_node(settings)?;
-    let deadline = Instant::now() + patience;
+    let began = Instant::now();
     loop {
         let why = match timeout(NODE_PATIENCE, peer.call(GetStatus)).await {
             Ok(Ok(status)) if holds_its_shard(&status) => return Ok(status),
@@ -120,7 +120,7 @@ pub async fn until_ready(settings: &NodeSettings, patience: Duration) -> Result<
             Ok(Err(refusal)) => format!("{}: {refusal}", settings.listen),
             Err(_) => "it does not reply".into(),
         };
-        ensure!(Instant::now() < deadline, crate::unavailable(format!("the node is not ready: {why}")));
+        ensure!(began.elapsed() < patience, crate::unavailable(format!("the node is not ready: {why}")));
         sleep(Duration::from_millis(100)).await;
     }
 }

@@ -211,3 +211,13 @@ fn a_stored_roster_is_not_replaced_by_an_earlier_one() {
     }
     assert!(encode(&open().roster().unwrap()) == tenants);
 }
+
+#[test]
+fn storing_a_roster_gives_up_while_another_process_keeps_the_folder() {
+    let fixture = Fixture::new(0);
+    let state = fixture.open();
+    let _kept = lanternfold_disk::claim(&state.folder).unwrap();
+    // Its contents do not matter before its turn: no bytes, and a signature of zeros.
+    let roster = decode(&[0; 65]).unwrap();
+    assert_eq!(state.keep_roster(&roster).unwrap_err().kind(), ErrorKind::ResourceBusy);
+}

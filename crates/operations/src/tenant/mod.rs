@@ -21,7 +21,6 @@ use anyhow::{Context, Result};
 pub use credentials::{Grant, Record, Terms};
 pub use invitations::{Enrolled, Invitation, Proof};
 pub use key_file::RecoveryPlan;
-use lanternfold_disk::take_turn;
 use lanternfold_front::site::Site;
 use lanternfold_node::genesis::Genesis;
 use lanternfold_node::settings::{create_folder, read_roster, read_toml, write_binary, write_toml};
@@ -226,6 +225,20 @@ impl Tenant {
         rosters.sort_by_key(|(_, roster)| roster.version);
         Ok(rosters)
     }
+}
+
+/// Holds the folder for this command. A revocation should not give up behind another command, so it says why it waits.
+fn take_turn(dir: &Path) -> std::io::Result<std::fs::File> {
+    lanternfold_disk::claim(dir).or_else(|error| {
+        if error.kind() != std::io::ErrorKind::ResourceBusy {
+            return Err(error);
+        }
+        eprintln!(
+            "Waiting for another command that is using {}: `up`, or one that asks for the passphrase.",
+            dir.display()
+        );
+        lanternfold_disk::take_turn(dir, std::time::Duration::MAX)
+    })
 }
 
 /// A new first key would be another library, which no node or reader of this one accepts.

@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
-use lanternfold_disk::take_turn;
 use lanternfold_node::settings::write_toml;
 use lanternfold_node::{bad_input, require};
 use lanternfold_protocol::messages::{GetRoster, GetStatus};
@@ -60,7 +59,7 @@ impl Tenant {
             dir.display()
         );
         let mut tenant =
-            Self { dir: dir.into(), library, charters: Charters::default(), key: None, _turn: take_turn(dir)? };
+            Self { dir: dir.into(), library, charters: Charters::default(), key: None, _turn: super::take_turn(dir)? };
         let Roster { charters: old, version: after, .. } = tenant.last_published()?.1;
         let signers = Vec::from_iter(files.into_iter().map(|file| file.recovery_key));
         let then = |old: &Charters, charter| old.then(&library, charter, &signers).map_err(|it| bad_input!("{it}"));

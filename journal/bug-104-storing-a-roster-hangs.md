@@ -1,0 +1,9 @@
+# Bug 104: storing a roster waited for the folder's lock without limit, on a network thread
+
+**Fixed.** With a suspended `get` on the same folder, a new roster blocked an open room's network threads, so that not even a write's deadline fired. It came with `1c2d224`.
+
+**Fix.** As for [bug 41](bug-41-waiting-for-a-lock.md), with a patience of one second. The roster is then not taken, and is offered again when it is next heard of.
+
+**Test.** `storing_a_roster_gives_up_while_another_process_keeps_the_folder`. FAILED104
+
+**Cost.** While the folder is kept, each try holds one network thread for that second.
