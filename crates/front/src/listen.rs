@@ -12,7 +12,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use lanternfold_net::transport::{Strangers, Visitor};
-use lanternfold_protocol::timing::{CLIENT_DEADLINE, STRANGER_LIMIT};
+use lanternfold_protocol::timing::{STRAGGLER_LIMIT, STRANGER_LIMIT};
 use lanternfold_protocol::{Caller, Refusal, Reservation};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -119,7 +119,7 @@ pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, front: Arc<F
     }
     drop(listener);
     stopping.send_replace(true);
-    _ = timeout(CLIENT_DEADLINE, stopping.closed()).await;
+    _ = timeout(STRAGGLER_LIMIT, stopping.closed()).await;
 }
 
 async fn greet(
@@ -165,5 +165,5 @@ async fn talk(
         _ = stopping.wait_for(|&stopping| stopping) => {}
     }
     serving.as_mut().graceful_shutdown();
-    _ = timeout(CLIENT_DEADLINE, serving).await;
+    _ = timeout(STRAGGLER_LIMIT, serving).await;
 }

@@ -422,3 +422,16 @@ async fn a_first_call_follows_the_handshake_without_waiting_for_a_greeting() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_stopping_node_waits_less_than_four_seconds_for_a_call_that_never_ends() {
+    let node = Running::on(own_address());
+    let mut stream = node.raw().await;
+    call(2, 0).write(&mut stream).await.unwrap();
+    node.until_holding(1).await;
+    pause();
+    let began = tokio::time::Instant::now();
+    node.stop.send(()).unwrap();
+    node.task.await.unwrap();
+    assert!(began.elapsed() < Duration::from_secs(4), "{:?}", began.elapsed());
+}

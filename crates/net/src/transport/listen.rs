@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use lanternfold_protocol::timing::{BEAT, BODY_LIMIT, CLIENT_DEADLINE, SEND_LIMIT, STRANGER_LIMIT};
+use lanternfold_protocol::timing::{BEAT, BODY_LIMIT, SEND_LIMIT, STRAGGLER_LIMIT, STRANGER_LIMIT};
 use lanternfold_protocol::trust::SigningKey;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::{AccessControl, Caller, Incompatible, Refusal, Reservation, Versions};
@@ -85,7 +85,7 @@ pub async fn serve(
     }
     drop(listener);
     stopping.send_replace(true);
-    _ = timeout(CLIENT_DEADLINE, stopping.closed()).await;
+    _ = timeout(STRAGGLER_LIMIT, stopping.closed()).await;
 }
 
 type Stream = Box<TlsStream<Socket<Arc<Session>>>>;
