@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use lanternfold_client::search::{Cursor, NameSearch, Page, SearchRequest, TextPage, Years};
-use lanternfold_client::{About, Error, Listed, Listing, Name};
+use lanternfold_client::{About, Error, FixedDelay, Listed, Listing, Name};
 
 use crate::exit::Failure;
 use crate::session::{Session, online};
@@ -78,18 +78,25 @@ impl Search {
             return search_text(session, citing.map_or(About::Words, About::Citing), query, json);
         }
         let index = NameSearch::new(catalog(session)?);
-        let page = index.search(&query);
+        // A script's next command would show when this one ended, and so how long its words took to find.
+        let delay = FixedDelay::for_search_by_name(index.documents());
+        let shown = print_page(&index.search(&query), offset, near, json);
         // The process is about to end, which frees it much sooner than dropping each word would.
         std::mem::forget(index);
-        if json {
-            return print([serde_json::to_string(&page)?.as_str()].into_iter());
-        }
-        print_names(&page, offset, near || page.found == 0)?;
-        if page.found == 0 {
-            eprintln!("Only names, titles, citations and docket numbers were searched. Add --text to search the text.");
-        }
-        Ok(())
+        std::thread::sleep(delay.rest());
+        shown
     }
+}
+
+fn print_page(page: &Page, offset: usize, near: bool, json: bool) -> Result<()> {
+    if json {
+        return print([serde_json::to_string(page)?.as_str()].into_iter());
+    }
+    print_names(page, offset, near || page.found == 0)?;
+    if page.found == 0 {
+        eprintln!("Only names, titles, citations and docket numbers were searched. Add --text to search the text.");
+    }
+    Ok(())
 }
 
 fn search_text(session: &Session, about: About, query: SearchRequest, json: bool) -> Result<()> {

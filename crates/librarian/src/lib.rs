@@ -11,6 +11,7 @@ mod checkpoints;
 mod commit;
 mod delivery;
 mod guessing;
+mod memory;
 mod recovery;
 pub mod register;
 mod seating;
@@ -19,6 +20,7 @@ mod stripes;
 mod text_index;
 mod watch;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -27,7 +29,7 @@ use lanternfold_protocol::messages::{
     Call, GetPiece, GetStatus, IndexChange, Request, Settle, State, Status, Write, WriteIndex,
 };
 use lanternfold_protocol::timing::REGISTER_LIMIT;
-use lanternfold_protocol::trust::{Digest, SigningKey};
+use lanternfold_protocol::trust::{Digest, PublicKey, SigningKey};
 use lanternfold_protocol::{Account, Membership, Recent, Refusal, Reservation, Service};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -61,6 +63,8 @@ pub struct Librarian {
     /// Pieces that did not reach their servers, by root and share. A server that returns can fetch one of these
     /// instead of a whole stripe's worth from its peers. Each goes once its server has caught up.
     undelivered: Mutex<Recent<(Digest, usize), Undelivered>>,
+    /// How much memory each server last said that it has, in KiB.
+    memories: Mutex<BTreeMap<PublicKey, u64>>,
 }
 
 /// A write and its waiting writer.
@@ -108,6 +112,7 @@ impl Librarian {
             settling: Settling::default(),
             register_asked: Mutex::default(),
             undelivered,
+            memories: Mutex::default(),
         });
         let (committer, this) = (Committer::new(librarian.clone(), register, author, calendar), librarian.clone());
         (librarian, async move {

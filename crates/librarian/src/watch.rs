@@ -28,7 +28,7 @@ impl Librarian {
             let members = self.membership.members();
             let is_due = |&cell: &usize| cell == turn % members.cells.len() || is_short(&members, cell);
             let servers = (0..members.cells.len()).filter(is_due).flat_map(|cell| &members.cells[cell]);
-            let whole = look_at(servers.collect()).await;
+            let whole = self.look_at(servers.collect()).await;
             self.undelivered.lock().retain(|_, kept| whole.get(&kept.server).is_none_or(|&at| at < kept.snapshot));
         }
     }
@@ -38,8 +38,19 @@ impl Librarian {
         loop {
             self.status_asked.notified().await;
             let members = self.membership.members();
-            look_at(members.servers().filter(|peer| peer.health().unheard > WATCH_PAUSE).collect()).await;
+            self.look_at(members.servers().filter(|peer| peer.health().unheard > WATCH_PAUSE).collect()).await;
         }
+    }
+
+    /// Takes a whole pause, and returns the snapshots of those that lack no piece. Who is up is kept by the links.
+    async fn look_at(&self, servers: Vec<&Arc<Peer>>) -> BTreeMap<PublicKey, u64> {
+        let look = async |peer: &Arc<Peer>| {
+            let status = timeout(WATCH_PAUSE, peer.call(GetStatus)).await.ok()?.ok()?;
+            self.memories.lock().extend(status.vitals.and_then(|vitals| Some((peer.node.key, vitals.memory_kib?))));
+            (status.missing_pieces == 0).then_some((peer.node.key, status.applied))
+        };
+        let calls: Vec<_> = servers.into_iter().map(look).collect();
+        tokio::join!(biased; join_all(calls), sleep(WATCH_PAUSE)).0.into_iter().flatten().collect()
     }
 }
 
@@ -72,14 +83,4 @@ pub async fn until_servers_are_lost(members: &Members, started: Instant) -> Refu
 fn is_lost(health: Health) -> bool {
     let was_unwatched = health.unheard.saturating_sub(health.silence) > LINK_PATIENCE;
     health.is_lost() || (was_unwatched && health.silence > CONNECT_LIMIT)
-}
-
-/// Takes a whole pause, and returns the snapshots of those that lack no piece. Who is up is kept by the links.
-async fn look_at(servers: Vec<&Arc<Peer>>) -> BTreeMap<PublicKey, u64> {
-    let look = async |peer: &Arc<Peer>| {
-        let status = timeout(WATCH_PAUSE, peer.call(GetStatus)).await.ok()?.ok()?;
-        (status.missing_pieces == 0).then_some((peer.node.key, status.applied))
-    };
-    let calls: Vec<_> = servers.into_iter().map(look).collect();
-    tokio::join!(biased; join_all(calls), sleep(WATCH_PAUSE)).0.into_iter().flatten().collect()
 }

@@ -20,6 +20,8 @@ pub struct Vitals {
     pub lacks_congestion_control: bool,
     /// For a librarian, where its register is. Librarians that share one give the same value.
     pub register: Option<Digest>,
+    /// The most memory that it may use, if that is known. It does not change while the node runs.
+    pub memory_kib: Option<u64>,
 }
 
 /// The room on a file system.

@@ -7,8 +7,10 @@ use futures::future::join_all;
 use lanternfold_client::{Change, Testing};
 use lanternfold_history::Outcome;
 use lanternfold_protocol::catalog::{Details, MAX_PARTS, Name, Packed, WriteId};
+use lanternfold_protocol::messages::{Call, GetStatus, Request, Status};
 use lanternfold_protocol::trust::Role;
 use lanternfold_protocol::trust::encoding::{decode, encode};
+use lanternfold_protocol::vitals::Vitals;
 use tokio::time::sleep;
 
 use crate::attacks::holds_once;
@@ -68,4 +70,36 @@ fn a_document_that_does_not_expand_is_refused_and_never_meets_a_reader() {
         let written = Testing(&writer).change(WriteId([1; 16]), load.name(0), Change::Put(packed.into())).await;
         assert!(written.unwrap_err().to_string().contains("do not agree with its declared length"));
     });
+}
+
+#[test]
+fn a_writer_cannot_outgrow_the_servers_memory_and_a_few_servers_cannot_say_that_it_has() {
+    const MEMORY_KIB: u64 = 4;
+    for small in [Shape::small().scheme.silent, Shape::small().scheme.servers] {
+        holds_once(Shape { librarians: 1, ..Shape::small() }, async |load| {
+            let (scheme, writer) = (load.library.shape.scheme, load.person(Role::Writer).client);
+            for server in &load.library.cells()[0][..small] {
+                server.misbehave(|honest, request| async move {
+                    let is_status = matches!(request, Request::GetStatus(_));
+                    let reply = honest.handle(request).await?;
+                    let vitals = Some(Vitals { memory_kib: Some(MEMORY_KIB), ..Vitals::default() });
+                    if is_status { GetStatus::reply(Ok(Status { vitals, ..decode(&reply)? })) } else { Ok(reply) }
+                });
+            }
+            sleep(Duration::from_secs(3)).await;
+            let name = |number: usize| Name::new(&format!("filler-{number}")).unwrap();
+            let (too_many, mut stored) = (((MEMORY_KIB as usize) << 10) * scheme.seats / scheme.slot_bytes, 0);
+            while stored < too_many && writer.put(name(stored), dice::bytes(scheme.slot_bytes)).await.is_ok() {
+                stored += 1;
+            }
+            if small == scheme.silent {
+                return assert_eq!(stored, too_many);
+            }
+            assert!((1..too_many / 2).contains(&stored), "{stored} were stored, and {too_many} fill the memory");
+            for number in 0..stored {
+                writer.delete(name(number)).await.unwrap();
+            }
+            writer.put(name(0), dice::bytes(scheme.slot_bytes)).await.unwrap();
+        });
+    }
 }

@@ -114,3 +114,14 @@ fn an_upload_through_the_api_gets_the_details_given_and_the_rest_from_its_pdf() 
     ask("PUT", "document?name=a&clear_details=true", &document);
     assert_eq!(ask("GET", "search?q=132+S.Ct.+1376", "")["total"], 0);
 }
+
+/// A slow machine can only hide a missing pause, never fail the test.
+#[test]
+fn a_search_by_name_lasts_a_fixed_pause_however_little_it_has_to_do() {
+    let user = User::with_library(1);
+    for words in ["doc", "nothing"].repeat(5) {
+        let began = std::time::Instant::now();
+        user.run(&["search", words]).succeeds();
+        assert!(began.elapsed().as_millis() >= 100, "{:?}", began.elapsed());
+    }
+}

@@ -19,3 +19,20 @@ fn what_root_writes_into_a_nodes_folder_is_its_owners() {
     );
     assert_eq!(shell.run("find relay librarian server-0 ! -uid 65534"), "");
 }
+
+#[test]
+fn a_card_with_a_persons_key_is_refused_and_blocks_no_revocation() {
+    let mut shell = Shell::new();
+    shell.follow("Set up across operators");
+    shell.run(
+        r#"lanternfold tenant issue mallory --role writer -o mallory.toml
+        CARD=$(grep -rl "$(grep ^key server-7/card.toml)" tenant/cards); cp $CARD card.before
+        sed -i "s/^key = .*/$(grep ^key tenant/issued.toml)/" $CARD"#,
+    );
+    shell.refuses("tenant sign", 2, "was issued to \"mallory\"");
+
+    // As if the roster had been signed first.
+    shell.run("mv tenant/issued.toml .; lanternfold tenant sign; lanternfold tenant publish; mv issued.toml tenant");
+    shell.run("lanternfold tenant revoke mallory");
+    shell.refuses("--profile mallory.toml ls", 6, "revoked");
+}

@@ -1,6 +1,7 @@
 //! Measuring the machine under a node.
 
-use std::path::PathBuf;
+use std::fs::read_to_string;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use lanternfold_front::Front;
@@ -8,6 +9,7 @@ use lanternfold_protocol::offload;
 use lanternfold_protocol::trust::{Digest, Role, unix_seconds};
 use lanternfold_protocol::vitals::{DiskSpace, Vitals};
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 
 use super::cell_health::PAUSE;
 use crate::settings::NodeSettings;
@@ -18,6 +20,7 @@ pub struct Gauges {
     disk: Mutex<Option<DiskSpace>>,
     front: Option<Arc<Front>>,
     register: Option<Digest>,
+    memory_kib: Option<u64>,
 }
 
 impl Gauges {
@@ -26,7 +29,7 @@ impl Gauges {
         // A relay writes nothing but its roster.
         let folder = if settings.data.exists() { &settings.data } else { &settings.roster }.clone();
         let register = (role == Role::Librarian).then(|| place_of_register(settings));
-        Arc::new(Self { disk: Mutex::new(disk_space(&folder)), folder, front, register })
+        Arc::new(Self { disk: Mutex::new(disk_space(&folder)), folder, front, register, memory_kib: memory_kib() })
     }
 
     /// Measures the disk now and then, for ever.
@@ -48,14 +51,26 @@ impl Gauges {
             lacks_provider: self.front.as_deref().is_some_and(Front::lacks_provider),
             lacks_congestion_control: lanternfold_net::transport::lacks_congestion_control(),
             register: self.register,
+            memory_kib: self.memory_kib,
         }
     }
 }
 
-fn disk_space(path: &std::path::Path) -> Option<DiskSpace> {
+fn disk_space(path: &Path) -> Option<DiskSpace> {
     let space = rustix::fs::statvfs(path).ok()?;
     let mib = |blocks: u64| blocks.saturating_mul(space.f_frsize) >> 20;
     Some(DiskSpace { free_mib: mib(space.f_bavail), size_mib: mib(space.f_blocks) })
+}
+
+/// The least of the machine's memory, and the limits of this process and of its control groups.
+fn memory_kib() -> Option<u64> {
+    let field =
+        |file, name| Some(read_to_string(file).ok()?.lines().find_map(|line| line.strip_prefix(name))?.to_owned());
+    let machine = field("/proc/meminfo", "MemTotal:").and_then(|rest| rest.split_whitespace().next()?.parse().ok());
+    let group = Path::new("/sys/fs/cgroup").join(field("/proc/self/cgroup", "0::/").unwrap_or_default());
+    let limit = |group: &Path| read_to_string(group.join("memory.max")).ok()?.trim().parse().ok();
+    let limits = group.ancestors().filter_map(limit).chain(getrlimit(Resource::Data).current);
+    limits.map(|bytes: u64| bytes >> 10).chain(machine).min()
 }
 
 /// A file is shared only by librarians of one machine. Any etcd counts as the same, since one can have many addresses.
@@ -63,7 +78,7 @@ fn place_of_register(settings: &NodeSettings) -> Digest {
     if settings.etcd.is_some() {
         return Digest::of(b"etcd");
     }
-    let machine = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    let machine = read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
     let folder = settings.data.canonicalize().unwrap_or(settings.data.clone());
     Digest::of(format!("{machine}{}", folder.display()).as_bytes())
 }

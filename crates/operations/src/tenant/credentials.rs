@@ -92,6 +92,12 @@ impl Tenant {
         let named = issued.iter().filter(|credential| credential.holder == who).map(|credential| credential.key);
         let keys: Vec<PublicKey> = named.chain(who.parse().ok()).collect();
         require!(!keys.is_empty(), "nothing was issued to {who:?}; see {}", record.display());
+        // A person is shut out even if some operator's card has their key.
+        let roster = self.in_force()?.1;
+        require!(
+            keys.iter().all(|key| roster.cell_and_share(key).is_none() || issued.iter().any(|it| it.key == *key)),
+            "this is a server's key; see \"Replace a machine\" in the operators' guide"
+        );
         self.shut_out(keys)
     }
 
@@ -109,12 +115,17 @@ impl Tenant {
             !keys.contains(&self.library()) && !keys.contains(&self.key().public()),
             "this is the library's own key or its root key; see `lanternfold tenant replace-root`"
         );
-        require!(
-            keys.iter().all(|key| roster.cell_and_share(key).is_none()),
-            "this is a server's key; see \"Replace a machine\" in the operators' guide"
-        );
         roster.revoked.extend(keys.into_iter().chain(self.pending_revocations()));
         self.draft(&roster)
+    }
+
+    /// A card proves nothing about its key, so an operator could give a person's.
+    pub(super) fn refuse_peoples_keys(&self, roster: &Roster) -> Result<()> {
+        for Record { holder, key, .. } in read_toml_or_default::<Issued>(&self.dir.join(ISSUED))?.credential {
+            let node = roster.nodes().find(|(_, node)| node.key == key);
+            require!(node.is_none(), "a card has the key {key}, which was issued to {holder:?}; ask for a new card");
+        }
+        Ok(())
     }
 
     /// Those that are neither revoked nor expired, oldest first.

@@ -111,6 +111,7 @@ impl Tenant {
     pub fn sign(&self) -> Result<(Roster, Vec<String>)> {
         let (published, described) = (self.published()?, Description::load(&self.dir)?);
         let described = described.roster(&self.dir).map_err(|error| bad_input!("{error:#}"))?;
+        self.refuse_peoples_keys(&described)?;
         let described = Roster {
             version: self.charters.era() * Charters::VERSIONS + 1,
             charters: self.charters.clone(),

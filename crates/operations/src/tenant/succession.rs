@@ -72,7 +72,9 @@ pub fn departed<'a>(before: &'a Cell, after: Option<&'a Cell>) -> impl Iterator<
 pub fn changes(old: &Roster, new: &Roster) -> Vec<String> {
     let (before, after) = (lines(old, new), lines(new, old));
     let removed = before.difference(&after).map(|line| format!("- {line}"));
-    removed.chain(after.difference(&before).map(|line| format!("+ {line}"))).collect()
+    let all = removed.chain(after.difference(&before).map(|line| format!("+ {line}")));
+    // The words may be a thief's, and a terminal would obey any control characters in them.
+    all.map(|line| line.replace(char::is_control, " ")).collect()
 }
 
 /// A cell that the `other` roster lacks takes one line, not one for each server.
@@ -124,6 +126,19 @@ mod tests {
         let third = follow(&[&roster(&[0]), &second], roster(&[0, 1, 2]), 5).unwrap();
         assert_eq!(third.cells.iter().map(|cell| cell.since).collect::<Vec<_>>(), [1, 4, 5]);
         assert_eq!(changes(&second, &third), ["+ cell 2, holding slice 0"]);
+    }
+
+    #[test]
+    fn a_thiefs_words_neither_reach_a_terminal_nor_make_a_valid_roster() {
+        let (old, escape) = (with_cells()(&[0]), "\u{1b}[2J");
+        let forgeries: [fn(&mut Roster) -> &mut String; 3] =
+            [|it| &mut it.shares[0].operator, |it| &mut it.librarians[0].address, |it| &mut it.name];
+        for words in forgeries {
+            let mut new = old.clone();
+            words(&mut new).push_str(escape);
+            assert!(changes(&old, &new).iter().all(|line| !line.contains(char::is_control)));
+            assert!(old.validate().is_ok() && new.validate().is_err());
+        }
     }
 
     #[test]

@@ -176,6 +176,10 @@ impl Roster {
         require(!self.librarians.is_empty() || self.endorsement.is_some(), "it names no librarian")?;
         require(self.settling() <= LONGEST_SETTLING, "settling_ms is at most 5000")?;
         require(self.settling_ms == 0 || scheme.can_settle(), "settling_ms must be 0 with so few servers")?;
+        // `status` and `doctor` print these, and whoever signed may be a thief.
+        let operators = self.shares.iter().map(|share| &share.operator);
+        let mut words = operators.chain(self.nodes().map(|(_, node)| &node.address)).chain([&self.name]);
+        require(!words.any(|words| words.contains(char::is_control)), "a name or address has a control character")?;
         self.web.check(self.test).map_err(RosterError::Web)?;
         if !distinct(self.nodes().map(|(_, node)| node.key)) {
             return Err(RosterError::SharedKey);
