@@ -6,15 +6,17 @@ The cell went on attesting to its last snapshot, and serving revoked readers.
 **Cause.** The folder took "filed" for "told". And a retired server cannot learn by itself, since every node that has the new roster shuts it out.
 
 **Fix.** Before a roster is filed, the servers that leave go into `untold.toml`, and each comes off when it has been told or is declared `--gone`. Every later `publish` or `revoke` offers its roster to
-them first, and refuses while enough of any earlier roster's cell are left to make a pin. `sign` warns of that. If the command dies when only some have been told, the roster spreads from those
-to the librarians. So a retired server now passes it on to the others of its cell that were retired, at once, and then every second until each has it.
+them first, and refuses while enough of any earlier roster's cell are left to make a pin. `sign` warns of that. If the command died when only some had been told, the roster used to spread from those
+to the librarians. Now a retired server keeps it from librarians and from servers that stay, until one of those shows that it has it from the tenant, and `tenant/roster` stays a draft
+until enough are told. In case it gets out all the same, a retired server passes it on to the others of its cell that were retired, at once, and then every second until each has it.
 
 The list also ends an older limit: servers that were down when they were replaced were counted for each roster alone, so that over several rosters enough could gather to make a pin.
 
 **Tests.** `a_cell_that_an_interrupted_command_did_not_tell_is_told_before_any_later_roster_is_in_force` and `servers_that_were_replaced_without_being_told_are_counted_over_all_rosters`, in
-`crates/operations/src/tenant/publish/tests.rs`, and `a_replica_stops_attesting_though_only_one_of_its_servers_was_told_that_it_retires` in the simulation. Each fails without its fix. The first case passes, both ways.
+`crates/operations/src/tenant/publish/tests.rs`, and `a_replica_stops_attesting_though_only_one_of_its_servers_was_told_that_it_retires` and
+`commits_wait_for_a_retiring_replica_until_the_tenant_has_told_the_others` in the simulation. Each fails without its fix. The first case passes, both ways.
 
 **Cost.** A revocation is refused while such a cell cannot be reached, until it is back or declared `--gone`: to go on would put the retirement in force. Untold servers are asked at every `publish`, which
 takes up to 2 s longer if their packets vanish.
 
-**Limit.** If the command dies after telling a few, and the rest are just then cut off from those few but not from readers, they are stale until that ends or `publish` is run again.
+**Limit.** A retiring server that is hostile can hand the roster to a librarian early. The rest of its cell is then stale for as long as the tenant's command, and every honest server that it has told, fail to reach them.

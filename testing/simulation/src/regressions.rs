@@ -469,7 +469,37 @@ fn writes_are_refused_while_a_lost_replica_cannot_be_told_that_it_retires() {
     });
 }
 
-/// The tenant's command is killed as soon as one server has the roster, which spreads from there to the librarians.
+/// The tenant's command is killed as soon as one server has the roster, and the rest of that replica is cut off.
+#[test]
+fn commits_wait_for_a_retiring_replica_until_the_tenant_has_told_the_others() {
+    holds(Shape { replicas: 2, ..Shape::small() }, async |load| {
+        let (library, mut roster) = (&load.library, Roster::clone(&load.library.roster()));
+        let leaving = library.machines_of(&roster.cells.remove(0).servers);
+        roster.version += 1;
+        sleep(SECOND).await;
+        let (signed, network) = (library.issue(roster), library.network_of(Role::Admin).1);
+        let tell = async |machine: &Machine| {
+            Peer::new(machine.node(), network.clone()).call(OfferRoster(signed.clone())).await.unwrap();
+        };
+        let version_at = |machine: &Arc<Machine>| {
+            let stored = machine.state.lock().roster.clone().expect("every node has one");
+            stored.open(&library.root().public()).unwrap().version
+        };
+        let others: Vec<_> = library.nodes().into_iter().filter(|node| node.role != Role::Relay).collect();
+        leaving[1..].iter().for_each(|server| inject(library, server, MachineFault::Island));
+        tell(&leaving[0]).await;
+        sleep(120 * SECOND).await;
+        assert!(others.iter().all(|node| version_at(node) == 1), "the roster spread from a retired server");
+
+        leaving[1..].iter().for_each(|server| restore(library, server));
+        sleep(10 * SECOND).await;
+        tell(&library.cells()[0][0]).await;
+        sleep(60 * SECOND).await;
+        assert!(others.iter().chain(&leaving).all(|node| version_at(node) == 2));
+    });
+}
+
+/// As above, but most can be reached.
 #[test]
 fn a_replica_stops_attesting_though_only_one_of_its_servers_was_told_that_it_retires() {
     holds(Shape { replicas: 2, ..Shape::small() }, async |load| {

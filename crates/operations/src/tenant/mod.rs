@@ -181,9 +181,14 @@ impl Tenant {
 
     /// Signs the roster that nodes take, and records that they may have it. The same roster comes out the same again.
     fn release(&self, roster: &Roster) -> Result<Signed<Roster>> {
-        let signed = Signed::new(roster, self.key());
-        write_binary(&self.dir.join(PUBLISHED).join(format!("roster-{}", roster.version)), &signed)?;
+        let signed = self.file(roster)?;
         write_binary(&self.dir.join(ROSTER), &signed).map(|()| signed)
+    }
+
+    /// As [`Self::release`], but does not yet put it where the tenant finds it to hand out.
+    fn file(&self, roster: &Roster) -> Result<Signed<Roster>> {
+        let signed = Signed::new(roster, self.key());
+        write_binary(&self.dir.join(PUBLISHED).join(format!("roster-{}", roster.version)), &signed).map(|()| signed)
     }
 
     /// What the draft revokes. A `revoke` that was interrupted or refused has left it nowhere else.

@@ -60,9 +60,18 @@ impl Tenant {
         );
         let mut tenant =
             Self { dir: dir.into(), library, charters: Charters::default(), key: None, _turn: super::take_turn(dir)? };
-        let Roster { charters: old, version: after, .. } = tenant.last_published()?.1;
+        let last_published = tenant.last_published()?.1;
+        let advice = match last_published.has_a_new_root() {
+            true => {
+                ". The last change of root key was interrupted: finish it with `lanternfold tenant publish`. If it \
+                 made new recovery keys, those are the only valid ones"
+            }
+            false => "",
+        };
+        let Roster { charters: old, version: after, .. } = last_published;
         let signers = Vec::from_iter(files.into_iter().map(|file| file.recovery_key));
-        let then = |old: &Charters, charter| old.then(&library, charter, &signers).map_err(|it| bad_input!("{it}"));
+        let then =
+            |old: &Charters, charter| old.then(&library, charter, &signers).map_err(|it| bad_input!("{it}{advice}"));
         // A test library begins without a charter.
         let implied = Charter { root: library, after: 0, recovery: Recovery { keys: vec![library], threshold: 1 } };
         let old = if old.last().is_some() { old } else { then(&old, implied)? };

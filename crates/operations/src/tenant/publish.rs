@@ -102,13 +102,14 @@ impl Tenant {
         departures.check(gone, |key| statuses.contains_key(key), "nothing was published")?;
 
         departures.save()?;
-        self.release(&new)?;
+        self.file(&new)?;
         let offer = async |peer: &Peer| peer.call(OfferRoster(signed.clone())).await;
         // These first: they must stop attesting before a librarian stops waiting for them.
         let told = ask(&network, departures.untold().filter(|node| statuses.contains_key(&node.key)), offer).await;
         let knows = |key: &PublicKey| told.get(key).is_some_and(|&held| held >= new.version);
-        departures.check(gone, knows, "this roster is filed, and some nodes may have it, but it is not in force")?;
+        departures.check(gone, knows, "this roster is filed, but it is not in force")?;
         departures.end(|key| gone || knows(key))?;
+        self.release(&new)?;
         // Librarians last: they commit under it at once, which takes servers that have let the new nodes in.
         let servers = new.cells.iter().flat_map(|cell| &cell.servers);
         ask(&network, servers, offer).await;

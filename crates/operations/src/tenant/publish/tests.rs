@@ -211,6 +211,8 @@ async fn a_cell_that_an_interrupted_command_did_not_tell_is_told_before_any_late
     tenant.draft(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both }).unwrap();
     assert!(tenant.publish_over(Arc::new(Nodes { fading: retiring.clone(), ..all_up() }), false).await.is_err());
     assert_eq!(tenant.in_force().unwrap().1.version, 3);
+    let handed_out = lanternfold_node::settings::read_roster(&dir.path().join("roster"), &tenant.library());
+    assert!(handed_out.unwrap().1.is_draft);
 
     tenant.revoke(&SigningKey::generate().public().to_string()).unwrap();
     let nodes = Nodes { stopped: retiring.clone(), ..all_up() };
