@@ -6,6 +6,7 @@ Most of it had been mended already: under the first roster, a head of the era be
 another key, so that the head is two eras old. Both readers now accept a head of any era from the last endorsement's on, until the next endorsement.
 
 **Test.** `reads_go_on_however_long_a_new_root_key_waits_for_its_second_roster`, in `testing/simulation/src/roots.rs`, begins with the first case. Without this change it fails at the second key.
+`web/reader/test/roots.test.ts` has the same rule, and fails without it.
 
 **Cost.** None. In that time the old key can already sign a head that names an earlier roster.
 

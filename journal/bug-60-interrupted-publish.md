@@ -14,7 +14,8 @@ The list also ends an older limit: servers that were down when they were replace
 
 **Tests.** `a_cell_that_an_interrupted_command_did_not_tell_is_told_before_any_later_roster_is_in_force` and `servers_that_were_replaced_without_being_told_are_counted_over_all_rosters`, in
 `crates/operations/src/tenant/publish/tests.rs`, and `a_replica_stops_attesting_though_only_one_of_its_servers_was_told_that_it_retires` and
-`commits_wait_for_a_retiring_replica_until_the_tenant_has_told_the_others` in the simulation. Each fails without its fix. The first case passes, both ways.
+`commits_wait_for_a_retiring_replica_until_the_tenant_has_told_the_others` in the simulation. Each fails without its fix. The first case passes, both ways, and also when
+it kills the command one rename later, which is now the one after filing.
 
 **Cost.** A revocation is refused while such a cell cannot be reached, until it is back or declared `--gone`: to go on would put the retirement in force. Untold servers are asked at every `publish`, which
 takes up to 2 s longer if their packets vanish.

@@ -8,9 +8,9 @@ import type { Front } from "../src/network/front.ts";
 import { Quiet } from "../src/network/quiet.ts";
 import { MemoryStore } from "../src/network/store.ts";
 import { fromHex } from "../src/protocol/bytes.ts";
-import { Signed } from "../src/protocol/messages.ts";
+import { type Head, Signed } from "../src/protocol/messages.ts";
 import { decode } from "../src/protocol/postcard.ts";
-import { openRoster } from "../src/protocol/roster.ts";
+import { isVoid, openRoster, type Roster } from "../src/protocol/roster.ts";
 
 const known = JSON.parse(readFileSync(new URL("../../../docs/vectors/roots.json", import.meta.url), "utf8"));
 
@@ -33,4 +33,14 @@ test("a stored roster from recovery keys that were replaced gives way to the con
   const config = { library: known.library, roster: Buffer.from(held, "hex").toString("base64") };
   const membership = await Membership.open(config, store, new Quiet(0), () => {});
   assert.equal(membership.roster.version, await versionOf(held));
+});
+
+test("a head that names a thief's roster stands until the next endorsement, however many root keys come first", () => {
+  const [root, signer] = [new Uint8Array(32), new Uint8Array(32).fill(1)];
+  const head = { id: { number: 2, manifest: root }, roster: 2, signer } as Head;
+  const charters = [0, 1, 1_000_001].map((after) => ({ charter: { root, after } }));
+  const roster = { root, charters, librarians: [{ key: signer }], revoked: [] } as unknown as Roster;
+  assert.equal(isVoid(roster, head), false);
+  const endorsement = { since: 1_000_002, head: { ...head, id: { number: 1, manifest: root } } };
+  assert.equal(isVoid({ ...roster, endorsement }, head), true);
 });
