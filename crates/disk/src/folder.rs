@@ -99,10 +99,10 @@ impl Disk for Folder {
 
     async fn remove(&self, names: Vec<String>) -> io::Result<()> {
         self.blocking(move |held| {
-            names.iter().try_for_each(|name| match fs::remove_file(held.path.join(name)) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-                outcome => outcome,
-            })
+            // One that cannot be removed must not keep the others.
+            let failures = names.iter().filter_map(|name| fs::remove_file(held.path.join(name)).err());
+            let failures: Vec<_> = failures.filter(|error| error.kind() != io::ErrorKind::NotFound).collect();
+            failures.into_iter().next().map_or(Ok(()), Err)
         })
         .await
     }

@@ -1,5 +1,6 @@
 //! An admin's commands: `log`, `restore` and `purge`. docs/undoing.md is their guide.
 
+use std::collections::BTreeSet;
 use std::io::{BufWriter, Write};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -8,7 +9,7 @@ use futures::StreamExt;
 use lanternfold_client::{Client, Logged, Name, Since, Undo};
 use lanternfold_protocol::catalog::{Action, LogEnd, LogEntry, NameTag, Person};
 use lanternfold_protocol::timing::RETENTION;
-use lanternfold_protocol::trust::{Role, unix_seconds};
+use lanternfold_protocol::trust::{Cell, unix_seconds};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
@@ -18,7 +19,7 @@ use crate::terminal::bar;
 
 /// Few enough for a librarian to take from one person.
 const RESTORED_AT_ONCE: usize = 96;
-/// How long `purge` waits for the next volume to be rid of the document.
+/// How long `purge` waits for the next volume to be rid of the document, and then for the servers.
 const ERASING_PATIENCE: Duration = Duration::from_secs(30);
 /// The last second that can be printed as a date.
 const LAST_SECOND: u64 = 253_402_300_799;
@@ -223,16 +224,35 @@ async fn until_erased(client: &Client) -> Result<u64> {
     }
 }
 
-/// Waits until the servers that have snapshot `erased` have let the earlier ones go, and names the others.
+/// Waits until each server that is up says that it has erased what came before snapshot `erased`, and names the others.
 async fn report_on_servers(client: &Client, erased: u64) -> Result<()> {
-    sleep(Duration::from_secs(1)).await;
-    let status = client.status().await?;
-    sleep(RETENTION + Duration::from_secs(1)).await;
-    let servers = status.nodes.iter().filter(|node| node.role == Role::Server);
-    let (done, behind): (Vec<_>, Vec<_>) = servers.partition(|node| node.snapshot.is_some_and(|at| at >= erased));
-    eprintln!("{} servers have had the time to erase their pieces of it.", done.len());
-    for node in behind {
-        eprintln!("The server at {} is down or behind. It erases its pieces when it has caught up.", node.address);
+    let (mut done, deadline) = (BTreeSet::new(), Instant::now() + RETENTION + ERASING_PATIENCE);
+    sleep(RETENTION).await;
+    let (down, late) = loop {
+        let (mut down, mut late) = (Vec::new(), Vec::new());
+        for (address, reply) in client.admin().erased().await? {
+            match reply {
+                _ if done.contains(&address) => {}
+                Ok(up_to) if up_to >= erased => _ = done.insert(address),
+                Err(refusal) if refusal.is_passing() => down.push(address),
+                _ => late.push(address),
+            }
+        }
+        if late.is_empty() || Instant::now() > deadline {
+            break (down, late);
+        }
+        sleep(Duration::from_millis(500)).await;
+    };
+    eprintln!("{} servers have erased their pieces of it.", done.len());
+    down.iter().for_each(|at| eprintln!("The server at {at} is down. It erases its pieces when it has caught up."));
+    late.iter().for_each(|at| eprintln!("The server at {at} has not erased its pieces yet. It goes on trying."));
+    let roster = &client.members().roster;
+    let is_mostly_down =
+        |cell: &Cell| cell.servers.iter().filter(|node| down.contains(&node.address)).count() > roster.scheme.silent;
+    if !late.is_empty() || roster.cells.iter().any(is_mostly_down) {
+        let why = "it is not erased yet: a server removes a piece once enough others hold what replaces it, and its disk \
+                   lets it; see `lanternfold status`, and purge again when that is mended";
+        return Err(Failure(Code::Refused, why.into()).into());
     }
     Ok(())
 }

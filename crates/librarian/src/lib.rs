@@ -183,7 +183,10 @@ impl Service for Librarian {
     async fn handle_for(self: Arc<Self>, account: &Arc<Account>, request: Request) -> Result<Bytes, Refusal> {
         match request {
             Request::GetStatus(_) => {
-                self.status_asked.notify_one();
+                // A server asks only for the head, and is not about to write.
+                if !account.is_a_servers() {
+                    self.status_asked.notify_one();
+                }
                 GetStatus::reply(Ok(self.status()))
             }
             Request::Write(write) => {

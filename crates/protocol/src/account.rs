@@ -125,6 +125,11 @@ impl Account {
         self.id
     }
 
+    /// Whether it is a server's.
+    pub fn is_a_servers(&self) -> bool {
+        matches!(self.holder, Holder::Server { .. })
+    }
+
     /// For a person, the rate that the tenant allows them. It is the measure of their share of anything else.
     pub fn retrievals_per_second(&self) -> Option<u32> {
         if let Holder::Person { retrievals_per_second } = self.holder { Some(retrievals_per_second) } else { None }

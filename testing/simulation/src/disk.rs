@@ -44,6 +44,8 @@ pub enum Ailment {
     Full,
     /// Writes show, but report an error and are not durable.
     FailingSync,
+    /// Nothing can be removed.
+    FailingRemoval,
 }
 
 impl Drive {
@@ -271,6 +273,9 @@ impl Disk for Mounted {
         let drive = self.drive.clone();
         self.run(async move {
             drive.take_time().await;
+            if drive.ailment() == Some(Ailment::FailingRemoval) {
+                return Err(io::ErrorKind::ReadOnlyFilesystem.into());
+            }
             names.into_iter().for_each(|name| drive.0.lock().set(name, None));
             Ok(())
         })

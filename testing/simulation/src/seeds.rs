@@ -11,7 +11,7 @@ use tracing_subscriber::fmt::format::Writer;
 
 use crate::report::{self, Report};
 use crate::run::{at_random, with_changing_keys, with_long_documents, with_many_relays, with_open_readers};
-use crate::{hostile, roots, text_index, undoing};
+use crate::{attrition, hostile, roots, text_index, undoing};
 
 /// One kind of run.
 struct Family {
@@ -32,8 +32,9 @@ const STOLEN_ROOT_KEY: Family = Family { name: "stolen-root-key", run: roots::wi
 const TEXT_INDEX: Family = Family { name: "text-index", run: text_index::at_random, seeds: 60 };
 const CHANGING_KEYS: Family = Family { name: "changing-keys", run: with_changing_keys, seeds: 100 };
 const ADMINS: Family = Family { name: "admins", run: undoing::at_random, seeds: 100 };
+const ATTRITION: Family = Family { name: "attrition", run: attrition::at_random, seeds: 60 };
 
-const FAMILIES: [Family; 11] = [
+const FAMILIES: [Family; 12] = [
     USUAL,
     MANY_RELAYS,
     HOSTILE,
@@ -45,6 +46,7 @@ const FAMILIES: [Family; 11] = [
     TEXT_INDEX,
     CHANGING_KEYS,
     ADMINS,
+    ATTRITION,
 ];
 
 #[test]
@@ -148,6 +150,11 @@ fn seeds_with_admins_keep_the_promises() {
         "versions purged",
     ];
     ADMINS.search().reaches(10, &rare);
+}
+
+#[test]
+fn seeds_with_every_disk_lost_in_time_keep_the_promises() {
+    ATTRITION.search().reaches(10, &["disks replaced while a commit waited", "heads that surfaced late"]);
 }
 
 /// Each seed belongs to one family, and gets a line whether it fails or not. `scripts/seeds` runs this.

@@ -27,6 +27,8 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (GetBlob { checkpoint: 0, digest }.into(), EVERYONE),
         (GetOutline(head.id).into(), EVERYONE),
         (GetHeld.into(), EVERYONE),
+        (GetHoldings(head.id).into(), &[Server, Librarian]),
+        (GetErased.into(), &[Admin]),
         (Attest(digest).into(), &[Reader, Writer, Admin, Relay]),
         (Ask::new(head, "".into(), "".into(), 0, [1].into_iter().collect()).into(), &[Reader, Writer, Admin, Relay]),
         (Pin::new([0; 16]).into(), &[Reader, Writer, Admin]),

@@ -1,5 +1,7 @@
 //! One commit's changes.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use lanternfold_scheme::Slot;
 use serde::{Deserialize, Serialize};
@@ -153,6 +155,12 @@ impl Manifest {
     /// Its encoding, which is what is hashed, stored and sent.
     pub fn bytes(&self) -> &Bytes {
         &self.bytes
+    }
+
+    /// The roots, one for each slice, of the stripes and then of the volumes that it writes. Pieces are staged in this order.
+    pub fn coded(&self) -> impl Iterator<Item = &Arc<[Digest]>> {
+        let stripes = self.stripes.iter().filter_map(|(_, stripe)| stripe.as_ref());
+        stripes.map(|stripe| &stripe.roots).chain(self.archive.written().map(|coded| &coded.roots))
     }
 
     /// Whoever knows this snapshot or a later one can catch up from manifests alone.

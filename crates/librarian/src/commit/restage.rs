@@ -1,0 +1,71 @@
+//! Seeing that a commit which has waited to be published is still on enough disks.
+//!
+//! This keeps reads going and acknowledgments true. It is not what keeps documents safe: a head can be held up after any
+//! check that is made here, so servers remove nothing on a head's word.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use lanternfold_net::gather::quorum::of_cell;
+use lanternfold_net::gather::stripe_pieces;
+use lanternfold_protocol::catalog::{Manifest, Piece};
+use lanternfold_protocol::messages::GetHoldings;
+use lanternfold_protocol::timing::LINK_PATIENCE;
+use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::{Members, Peer, Refusal, offload};
+use tokio::time::timeout;
+
+use super::Committer;
+use crate::delivery;
+
+impl Committer {
+    /// Returns once a write quorum of every cell holds the pieces of `manifest`, or its head is out anyway.
+    pub(super) async fn see_that_it_is_staged(&self, members: &Members, manifest: &Manifest) -> Result<(), Refusal> {
+        let is_fresh = self.staged.is_some_and(|(id, at)| id == manifest.id() && at.elapsed() < LINK_PATIENCE);
+        if is_fresh || is_staged(members, manifest).await {
+            return Ok(());
+        }
+        let of_slices = |roots: &Arc<[Digest]>| {
+            try_join_all(roots.iter().enumerate().map(|(slice, &root)| every_piece(members, slice, root)))
+        };
+        let outcome = match try_join_all(Vec::from_iter(manifest.coded().map(of_slices))).await {
+            Ok(pieces) => delivery::stage(&self.librarian, members, manifest, &pieces).await,
+            Err(Refusal::Missing) => Err(Refusal::Unavailable(format!(
+                "writes are stopped: too few servers hold the pieces of snapshot {}, which was never acknowledged; if \
+                 none can be brought back, stop the librarians, empty the register and run `lanternfold recover-register`",
+                manifest.number
+            ))),
+            Err(refusal) => Err(refusal),
+        };
+        // Its author may have published it meanwhile, and gone on.
+        if outcome.is_err() && self.check_for_a_rival(members, manifest.id()).await?.number >= manifest.number {
+            return Ok(());
+        }
+        outcome
+    }
+}
+
+async fn is_staged(members: &Members, manifest: &Manifest) -> bool {
+    let in_cell = async |servers: &Vec<Arc<Peer>>| {
+        let holds = async |share: usize| {
+            let holdings = servers[share].call(GetHoldings(manifest.parent_id())).await?;
+            holdings.staged.contains(&manifest.id()).then_some(()).ok_or(Refusal::Missing)
+        };
+        of_cell(servers, members.roster.scheme.write_quorum(), None, holds).await
+    };
+    matches!(timeout(LINK_PATIENCE, try_join_all(Vec::from_iter(members.cells.iter().map(in_cell)))).await, Ok(Ok(_)))
+}
+
+/// Every share's piece under `root`, rebuilt from those that the servers have.
+async fn every_piece(members: &Members, slice: usize, root: Digest) -> Result<Vec<Piece>, Refusal> {
+    let (scheme, pieces) = (members.roster.scheme, stripe_pieces(members, &members.replicas(slice), root).await?);
+    let rebuild = move || {
+        let known: Vec<_> = pieces.iter().map(|(share, piece)| (*share, &piece.data[..])).collect();
+        let piece = |share| match pieces.iter().find(|(other, _)| *other == share) {
+            Some((_, piece)) => piece.clone(),
+            None => Piece { label: pieces[0].1.label.clone(), data: scheme.rebuild(&known, share).into() },
+        };
+        (0..scheme.servers).map(piece).collect()
+    };
+    Ok(offload(rebuild).await)
+}

@@ -1,0 +1,81 @@
+//! What a server can say of its own disk.
+
+use lanternfold_protocol::catalog::{Manifest, SnapshotId};
+use lanternfold_protocol::messages::Holdings;
+
+use super::{Inventory, Snapshot};
+use crate::store::File;
+
+impl Inventory {
+    /// What we tell others about snapshot `id`. Nothing, while the shard is still being loaded.
+    pub fn holdings(&self, id: SnapshotId) -> Option<Holdings> {
+        self.applied()?;
+        let snapshot = self.snapshots.iter().find(|snapshot| snapshot.id == id && !snapshot.lacks_a_volume);
+        let whole_since = snapshot.map(|snapshot| self.newest_lacking(snapshot).map_or(0, |number| number + 1));
+        Some(Holdings { whole_since, staged: self.staged_after(id) })
+    }
+
+    /// The commits that could follow `id`, and that are on disk here with all of their pieces.
+    pub fn staged_after(&self, id: SnapshotId) -> Vec<SnapshotId> {
+        let is_saved = |file| self.has(file) && !self.unsaved.contains(&file);
+        let is_whole = |staged: &Manifest| {
+            let mut files = self.pieces_of(staged).chain([File::Manifest(staged.id())]);
+            !self.being_staged.contains(&staged.id()) && files.all(is_saved)
+        };
+        let next = self.numbered(id.number.saturating_add(1)..id.number.saturating_add(2));
+        let whole = next.filter(|staged| staged.parent_id() == id && is_whole(staged));
+        whole.map(|staged| staged.id()).take(Holdings::MOST_STAGED).collect()
+    }
+
+    pub fn has_applied(&self, id: SnapshotId) -> bool {
+        self.snapshots.iter().any(|snapshot| snapshot.id == id)
+    }
+
+    /// The newest snapshot, and the leftovers that wait for evidence of it, if there are any.
+    pub fn waiting_leftovers(&self) -> Option<(SnapshotId, Vec<(File, u64)>)> {
+        let files: Vec<_> = self.leftovers.waiting().filter(|&(file, _)| !self.needs(file)).collect();
+        self.applied().filter(|_| !files.is_empty()).map(|applied| (applied, files))
+    }
+
+    /// No piece is left here that only snapshots before this one need.
+    pub fn erased_up_to(&self) -> u64 {
+        self.leftovers.erased_up_to(|file| self.needs(file))
+    }
+
+    /// Our pieces of what a commit writes.
+    pub fn pieces_of(&self, manifest: &Manifest) -> impl Iterator<Item = File> {
+        let stripes = manifest.stripes.iter().filter_map(|(_, stripe)| self.root_of(stripe));
+        let volumes = manifest.archive.written().filter_map(|coded| coded.roots.get(self.slice).copied());
+        stripes.map(File::Piece).chain(volumes.map(File::Volume))
+    }
+
+    /// The newest commit that may have written something of `snapshot` that is not on disk here.
+    fn newest_lacking(&self, snapshot: &Snapshot) -> Option<u64> {
+        let gaps = self.gaps.iter().filter(|(root, gap)| gap.is_in(root, &snapshot.view));
+        let files = gaps.map(|(&root, _)| File::Piece(root)).chain(self.volumes.lacking().map(File::Volume));
+        let written = files.chain(self.unsaved.iter().copied()).map(|file| match file {
+            File::Manifest(id) => id.number,
+            _ => self.leftovers.seen_at(file),
+        });
+        let written = written.chain(self.being_staged.iter().map(|id| id.number));
+        written.filter(|&number| number <= snapshot.id.number).max()
+    }
+
+    fn has(&self, file: File) -> bool {
+        match file {
+            File::Piece(root) => self.local_pieces.get(&root).is_some_and(|local_piece| local_piece.has_come()),
+            File::Volume(root) => self.volumes.is_saved(&root),
+            _ => self.needs(file),
+        }
+    }
+
+    /// Whether it is held or awaited.
+    pub(super) fn needs(&self, file: File) -> bool {
+        match file {
+            File::Manifest(id) => self.manifests.contains_key(&id),
+            File::Piece(root) => self.local_pieces.contains_key(&root),
+            File::Volume(root) => self.volumes.needs(&root),
+            File::Head(_) | File::Blob(..) => true,
+        }
+    }
+}

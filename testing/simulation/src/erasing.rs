@@ -1,0 +1,63 @@
+//! What commits have displaced does leave the disks.
+
+use std::time::Duration;
+
+use lanternfold_protocol::catalog::Shelf;
+use lanternfold_protocol::trust::Role;
+use lanternfold_server::store::File;
+use tokio::time::sleep;
+
+use crate::disk::Ailment;
+use crate::faults::{MachineFault, inject, restore};
+use crate::late_heads::{first_piece, holders, tell};
+use crate::shape::Shape;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[test]
+fn a_removal_that_failed_is_tried_again() {
+    tell(6, Shape::small(), async |load| {
+        let (server, old) = (load.library.machine("server-0.0"), first_piece(load).await);
+        let admin = load.person(Role::Admin).client;
+        let purged = admin.admin().purge(load.name(0)).await.unwrap().snapshot;
+        let have_erased = async || {
+            let replies = admin.admin().erased().await.unwrap();
+            replies.into_iter().filter(|(_, reply)| reply.as_ref().is_ok_and(|&up_to| up_to >= purged)).count()
+        };
+        server.drive.ail(Some(Ailment::FailingRemoval));
+        for _ in 0..200 {
+            assert!(have_erased().await + holders(load, old) <= 10, "a server says too soon that it has erased");
+            sleep(SECOND / 10).await;
+        }
+        assert_eq!((holders(load, old), have_erased().await), (1, 9));
+        server.drive.ail(None);
+        sleep(2 * SECOND).await;
+        assert_eq!(holders(load, old), 0, "the purged piece is gone");
+        assert_eq!(have_erased().await, 10);
+    });
+}
+
+/// No server is whole then, and yet the library runs on.
+#[test]
+fn disks_do_not_grow_for_ever_after_a_volume_was_lost() {
+    tell(2, Shape::small(), async |load| {
+        let (library, servers, writer) = (&load.library, &load.library.cells()[0], load.person(Role::Writer).client);
+        writer.put(load.name(0), vec![1]).await.unwrap();
+        let (_, archive) = load.person(Role::Admin).client.admin().archive().await.unwrap();
+        let lost = File::Volume(archive.shelf(Shelf::Versions)[0].coded.roots[0]).to_string();
+        for server in library.nodes() {
+            inject(library, &server, MachineFault::Kill);
+            server.drive.replace(server.drive.files().into_iter().filter(|(name, _)| *name != lost).collect());
+        }
+        library.nodes().iter().for_each(|machine| restore(library, machine));
+        sleep(5 * SECOND).await;
+        for round in 0..30 {
+            writer.put(load.name(0), vec![round]).await.unwrap();
+        }
+        sleep(20 * SECOND).await;
+        for server in servers {
+            let pieces = server.drive.files().into_keys().filter(|name| name.starts_with("piece")).count();
+            assert!(pieces <= 4, "two stripes take {pieces} pieces");
+        }
+    });
+}
