@@ -100,24 +100,30 @@ fn an_open_reader_sends_only_a_pin_and_an_aim_and_sends_them_together() {
     });
 }
 
+/// An open reader hears no news, and reads each of three writes as soon as it is acknowledged.
+pub async fn read_with_the_news_withheld(load: &Load) -> Reader {
+    let first = Arc::new(Mutex::new(None));
+    let reader = Reader::open(load, move |request, reply| {
+        let (Request::GetNews(_), first) = (request, first.clone()) else { return reply };
+        let stale = async move {
+            let news: News = decode(&reply.await?)?;
+            let head = *first.lock().get_or_insert(news.head);
+            GetNews::reply(Ok(News { head, manifests: Page(Vec::new()), ..news }))
+        };
+        stale.boxed()
+    })
+    .await;
+    for _ in 0..3 {
+        load.write(&load.person(Role::Writer), load.name(0), true).await;
+        load.get(&reader.person, load.name(0)).await;
+    }
+    reader
+}
+
 #[test]
 fn a_relay_that_withholds_the_news_cannot_hide_an_acknowledged_write() {
     holds(shape(1), async |load| {
-        let first = Arc::new(Mutex::new(None));
-        let reader = Reader::open(load, move |request, reply| {
-            let (Request::GetNews(_), first) = (request, first.clone()) else { return reply };
-            let stale = async move {
-                let news: News = decode(&reply.await?)?;
-                let head = *first.lock().get_or_insert(news.head);
-                GetNews::reply(Ok(News { head, manifests: Page(Vec::new()), ..news }))
-            };
-            stale.boxed()
-        })
-        .await;
-        for _ in 0..3 {
-            load.write(&load.person(Role::Writer), load.name(0), true).await;
-            load.get(&reader.person, load.name(0)).await;
-        }
+        let reader = read_with_the_news_withheld(load).await;
         assert_eq!(reader.count("Retrieve"), 6, "each is sent beside its pin, and then again");
     });
 }

@@ -10,8 +10,9 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 
 use crate::report::{self, Report};
-use crate::run::{at_random, with_changing_keys, with_long_documents, with_many_relays, with_open_readers};
-use crate::{attrition, hostile, roots, text_index, undoing};
+use crate::run::{at_random, run, with_changing_keys, with_long_documents, with_many_relays, with_open_readers};
+use crate::shape::Shape;
+use crate::{attrition, following, hostile, roots, text_index, undoing};
 
 /// One kind of run.
 struct Family {
@@ -212,7 +213,11 @@ fn planted_bugs_in_settling_are_caught() {
     for bug in [planted::UNSETTLED_ACKNOWLEDGMENT, planted::UNCHECKED_NEWS] {
         let _bug = planted::plant(bug);
         let is_stale = |violation: &String| violation.starts_with("Visibility");
-        assert!((0..40).any(|seed| with_open_readers(seed).violations.iter().any(is_stale)), "{bug} went unnoticed");
+        let shape = || Shape { relays: 1, ..Shape::small() }.followed();
+        for seed in 0..6 {
+            let report = run(seed, shape, async |load| _ = following::read_with_the_news_withheld(load).await);
+            assert!(report.violations.iter().any(is_stale), "{bug} went unnoticed: {:?}", report.violations);
+        }
     }
 }
 
