@@ -75,7 +75,7 @@ impl Put {
         uploads.sort_by_key(|upload| upload.bytes);
 
         let rate = profile.credential.open(&profile.library)?.retrievals_per_second;
-        let at_once = (rate as usize).clamp(48, WRITES_UNDER_WAY);
+        let at_once = writes_at_once(rate);
         let progress = bar("Uploading", "{bytes} of {total_bytes}", uploads.iter().map(|upload| upload.bytes).sum());
         let pdfs = Sandbox::new(pdf_command()?, lanternfold_node::cores().min(PDFS_AT_ONCE));
         let (free_slots, mut stored) = (Semaphore::new(at_once), 0);
@@ -186,5 +186,18 @@ impl Rm {
     pub fn run(self, session: &Session) -> Result<()> {
         let (name, client) = (Name::new(&self.name)?, session.writer()?);
         if online(client.delete(name))??.existed { Ok(()) } else { Err(Failure::not_found()) }
+    }
+}
+
+/// Any beyond a writer's places at a librarian would only ask again and again, and some in vain.
+fn writes_at_once(rate: u32) -> usize {
+    (rate as usize).clamp(48, WRITES_UNDER_WAY)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn no_more_files_are_sent_at_once_than_a_librarian_has_places_for() {
+        assert!(super::writes_at_once(10_000) <= lanternfold_protocol::WRITES_UNDER_WAY);
     }
 }

@@ -10,7 +10,8 @@ use lanternfold_protocol::timing::REFUSAL_DUE;
 use lanternfold_protocol::trust::Role;
 use tokio::time::{Instant, sleep};
 
-use crate::faults::{MachineFault, inject};
+use crate::attacks::holds_once;
+use crate::faults::{MachineFault, inject, restore};
 use crate::library::Library;
 use crate::outages::observe;
 use crate::regressions::holds;
@@ -70,6 +71,31 @@ fn while_too_many_servers_are_out_and_all_librarians_but_the_last_are_silent() {
             lose_too_many_servers(library, MachineFault::Pause);
             let librarians = library.machines_of(&library.roster().librarians);
             librarians.iter().rev().skip(1).for_each(|librarian| inject(library, librarian, MachineFault::Pause));
+        });
+    }
+}
+
+/// It says that it hears from the servers, since it has yet to find them silent. The writer turns to it too late.
+#[test]
+fn a_librarian_that_has_just_woken_does_not_put_off_the_refusal_of_a_write() {
+    for wakes_after in (3300..4000).step_by(100).map(Duration::from_millis) {
+        holds_once(Shape::small(), async |load| {
+            let (library, writer) = (&load.library, load.person(Role::Writer).client);
+            let librarian = library.machine("librarian-0");
+            sleep(Duration::from_millis(1500)).await;
+            inject(library, &librarian, MachineFault::Pause);
+            library.cells()[0].iter().for_each(|server| inject(library, server, MachineFault::Pause));
+            let write = async {
+                let began = Instant::now();
+                assert!(writer.delete(load.name(0)).await.is_err());
+                began.elapsed()
+            };
+            let wake = async {
+                sleep(wakes_after).await;
+                restore(library, &librarian);
+            };
+            let (took, ()) = tokio::join!(biased; write, wake);
+            assert!(took <= Duration::from_secs(5), "the write was refused after {took:?}");
         });
     }
 }
