@@ -8,7 +8,7 @@ use anyhow::Result;
 use lanternfold_client::search::{Cursor, NameSearch, Page, SearchRequest, TextPage, Years};
 use lanternfold_client::{About, Error, FixedDelay, Listed, Listing, Name};
 
-use crate::exit::Failure;
+use crate::exit::{Code, Failure};
 use crate::session::{Session, online};
 use crate::terminal::with_catalog_bar;
 
@@ -60,12 +60,9 @@ pub struct Search {
 impl Ls {
     pub fn run(self, session: &Session) -> Result<()> {
         let is_shown = |listed: &Listed| !self.long || listed.parts > 1;
-        print(
-            catalog(session)?
-                .starting_with(&self.prefix.unwrap_or_default())
-                .filter(is_shown)
-                .map(|listed| listed.name),
-        )
+        let (catalog, refreshed) = catalog(session)?;
+        print(catalog.starting_with(&self.prefix.unwrap_or_default()).filter(is_shown).map(|listed| listed.name))?;
+        refreshed
     }
 }
 
@@ -77,14 +74,15 @@ impl Search {
         if text || citing.is_some() {
             return search_text(session, citing.map_or(About::Words, About::Citing), query, json);
         }
-        let index = NameSearch::new(catalog(session)?);
+        let (catalog, refreshed) = catalog(session)?;
+        let index = NameSearch::new(catalog);
         // A script's next command would show when this one ended, and so how long its words took to find.
         let delay = FixedDelay::for_search_by_name(index.documents());
         let shown = print_page(&index.search(&query), offset, near, json);
         // The process is about to end, which frees it much sooner than dropping each word would.
         std::mem::forget(index);
         std::thread::sleep(delay.rest());
-        shown
+        shown.and(refreshed)
     }
 }
 
@@ -171,8 +169,9 @@ fn print_names(page: &Page, offset: usize, with_near_misses: bool) -> Result<()>
     Ok(())
 }
 
-/// The newest catalog, or when the library cannot be reached the one that this device has.
-fn catalog(session: &Session) -> Result<Arc<Listing>> {
+/// The newest catalog, or when the library cannot be reached the one that this device has. That may be out of date, so it
+/// comes with the refusal that the command is to end with.
+fn catalog(session: &Session) -> Result<(Arc<Listing>, Result<()>)> {
     let client = session.reader(false)?;
     let refreshed = online(with_catalog_bar(&client, client.refresh_listing()))?;
     online(client.steps().tidy())?;
@@ -180,10 +179,10 @@ fn catalog(session: &Session) -> Result<Arc<Listing>> {
     client.steps().disconnect();
     match (refreshed, client.listing()) {
         (Err(error @ Error::Refused(_)), Some(catalog)) => {
-            eprintln!("lanternfold: {error}; showing this device's catalog, of snapshot {}", catalog.snapshot());
-            Ok(catalog)
+            let why = format!("{error}; that was this device's catalog, of snapshot {}", catalog.snapshot());
+            Ok((catalog, Err(Failure(Code::Refused, why).into())))
         }
-        (refreshed, catalog) => Ok(refreshed.map(|_| catalog.expect("a refresh leaves a catalog"))?),
+        (refreshed, catalog) => Ok(refreshed.map(|_| (catalog.expect("a refresh leaves a catalog"), Ok(())))?),
     }
 }
 

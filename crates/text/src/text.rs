@@ -84,3 +84,15 @@ impl Text {
         pairs[from..].iter().map(|&bytes| u32::from_le_bytes(bytes))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the last word is not indexed")]
+    fn known_bug_21_a_word_at_the_end_of_a_very_long_text_is_indexed() {
+        let text = Text::new(&("court ".repeat(MOST_WORDS) + "estoppel"), 0);
+        assert_eq!(text.stems().count(), 2, "the last word is not indexed");
+    }
+}

@@ -281,3 +281,25 @@ fn a_purge_that_is_never_committed_makes_no_restore_find_its_version_gone() {
         tokio::join!(biased; purge, restore_seen(load, &admin, seen));
     });
 }
+
+/// The standby finds in the register the very snapshot that it has, and so never asks the servers.
+#[test]
+fn a_librarian_that_is_behind_a_register_which_was_set_back_does_not_call_a_version_gone() {
+    holds(Shape::small(), async |load| {
+        let (library, name) = (&load.library, load.name(0));
+        let (writer, admin) = (load.person(Role::Writer), load.person(Role::Admin));
+        load.write(&writer, name.clone(), true).await;
+        sleep(Duration::from_secs(3)).await;
+        let (before, standby) = (library.register.lock().value, library.machine("librarian-1"));
+
+        standby.set_paused(true);
+        load.write(&writer, name.clone(), false).await;
+        let entry = log_of(&admin).await.entries.last().unwrap().number;
+        library.register.lock().value = before;
+        inject(library, &library.machine("librarian-0"), MachineFault::Kill);
+        standby.set_paused(false);
+
+        let told = Testing(&admin.client).change(WriteId(dice::array()), name, Change::Restore(Some(entry))).await;
+        assert!(!matches!(told, Err(Error::Input(_))), "the servers hold the version, but the admin was told {told:?}");
+    });
+}

@@ -109,8 +109,15 @@ fn nodes_end_with_an_up_that_is_killed_and_resume_on_other_ports() {
     eventually("the nodes end", || !nodes.iter().any(|node| node.is_running()));
 
     user.run(&["get", "doc-000001"]).fails(4, &["refused"]);
-    assert_eq!(user.run(&["ls"]).lines(), ["doc-000000", "doc-000001"], "the catalog is on the device");
-    assert_eq!(user.run(&["search", "000001"]).lines()[0], "doc-000001");
+    // The catalog is on the device, but a script must not take it for the newest.
+    let shown = |words: &[&str]| {
+        let output = user.run(words).0;
+        assert_eq!(output.status.code(), Some(4));
+        assert!(String::from_utf8_lossy(&output.stderr).contains("this device's catalog"));
+        String::from_utf8(output.stdout).unwrap()
+    };
+    assert_eq!(shown(&["ls"]), "doc-000000\ndoc-000001\n");
+    assert!(shown(&["search", "000001"]).starts_with("doc-000001\n"));
 
     user.up(&["--port", &free_ports()]);
     assert!(user.run(&["get", "doc-000001"]).bytes() == expected);

@@ -1,0 +1,16 @@
+# Bug 21: `ls` exited with 0 on an old catalog, and other false words
+
+**Partly fixed.** The search of very long texts is open. The page's "Not stored" has an entry of its own.
+
+| What was said | Cause | Now | Test |
+| --- | --- | --- | --- |
+| `ls` and `search` exited with 0 when their refresh was refused | They only warned | They still show the device's catalog, and exit with 4 | `nodes_end_with_an_up_that_is_killed…`, which asserted 0 before |
+| "The servers have lost a snapshot", of history that was collected during a download | The reader started afresh only on its first try, and the page never | It starts afresh whenever the head is another than the one that it last missed, and the page does so once | `a_newcomer_starts_afresh_each_time…`, and `lateness.test.ts` |
+| "Expired or purged", of a version that is kept | A standby trusted a register that had been set back | [Mended before](a-long-search.md#the-three-worst-bugs). Both stories of `restore-is-told-the-wrong-thing.patch` passed before this change | `a_librarian_that_is_behind_a_register…` |
+
+Both tests of the history were seen to fail without their fixes.
+
+**Open:** only the first 500,000 words of a text, and 50,000 different ones, are indexed, and a search does not say so. Those limits bound what one hostile document adds to
+everybody's index, so they were not simply removed. Naming such documents needs a mark in the index's format, which we did not attempt. `known_bug_21_…` in `crates/text` shows it.
+
+**The cost.** A script that lists a library which is out of reach now sees a failure.
