@@ -26,6 +26,8 @@ pub struct Ring {
     stands_back: bool,
     /// The hash of this share's servers, in the last roster that was noted.
     siblings: Digest,
+    /// A sibling has keys of its own making, and cannot be given the one that we offer.
+    is_split: bool,
 }
 
 struct Key {
@@ -40,7 +42,7 @@ struct Key {
 impl Ring {
     pub fn new(period: Duration, roster: &Roster, share: usize) -> Self {
         let (series, siblings) = (rand::random(), siblings(roster, share));
-        Self { period, series, keys: Vec::new(), offered: None, stands_back: false, siblings }
+        Self { period, series, keys: Vec::new(), offered: None, stands_back: false, siblings, is_split: false }
     }
 
     /// A thief of the root key can list servers of its own, and could open past queries with the keys that we hold. So
@@ -94,6 +96,7 @@ impl Ring {
         }
         let newest = self.newest_valid(roster, share).filter(|key| self.may_offer(key, roster, share));
         self.offered = newest.map(|key| key.issue).or(self.offered);
+        self.is_split = false;
     }
 
     /// Leaves the next change to the siblings.
@@ -132,6 +135,13 @@ impl Ring {
         self.erase();
     }
 
+    /// Takes note of the keys that a sibling holds. If only the next key can be common to us, it is offered without delay.
+    pub fn note_held(&mut self, held: &[SealingKey]) {
+        let offered = self.offered.and_then(|issue| self.find(&issue.key));
+        let is_beyond_it = offered.is_some_and(|key| key.made_for != self.siblings && !held.contains(&key.issue.key));
+        self.is_split |= is_beyond_it && held.iter().any(|key| self.find(key).is_none());
+    }
+
     /// A sibling with an earlier roster would still let in a server that has been replaced, so it gets no later key.
     pub fn hand_over(&self, GetOpeningKeys { held, wrap_to, roster }: &GetOpeningKeys) -> Option<OpeningKeys> {
         let offered = self.offered.filter(|_| self.can_be_followed())?.key;
@@ -152,7 +162,7 @@ impl Ring {
     }
 
     fn may_offer(&self, key: &Key, roster: &Roster, share: usize) -> bool {
-        key.age >= self.lead_time() || self.offered.is_none_or(|issue| !issue.is_valid(roster, share))
+        self.is_split || key.age >= self.lead_time() || self.offered.is_none_or(|issue| !issue.is_valid(roster, share))
     }
 
     fn lead_time(&self) -> Duration {
