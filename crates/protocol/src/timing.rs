@@ -132,6 +132,8 @@ fit!(PARKING_LIFETIME, within PIN_LIFETIME);
 /// A queue, at a relay or at a server, holds no more than can be done in this time. A burst of twice the capacity for 2 s
 /// takes less.
 pub const QUEUE_WAIT: Duration = ms(3000);
+/// At a relay, the end of a burst may wait for this long.
+pub const RELAY_WAIT: Duration = ms(3300);
 /// Under overload a relay lets in so many retrievals that each spends about this long with the servers.
 pub const RELAY_ROUND: Duration = ms(750);
 /// A relay asks its servers for their status this often, and gives them as long to reply.
@@ -140,7 +142,8 @@ pub const RELAY_WATCH_PAUSE: Duration = ms(500);
 pub const SURVEY_LIMIT: Duration = ms(1200);
 
 // A retrieval at the end of a full queue has a round to spare.
-fit!(QUEUE_WAIT + RELAY_ROUND, within CLIENT_DEADLINE);
+fit!(QUEUE_WAIT, within RELAY_WAIT);
+fit!(RELAY_WAIT + RELAY_ROUND + USUAL_CALL, within CLIENT_DEADLINE);
 // When a relay declares an outage, the others' statuses are newer than the retrieval, so they can confirm it. A status is
 // one round old when it is set, and stays for the next round.
 fit!(RELAY_WATCH_PAUSE + RELAY_WATCH_PAUSE + USUAL_CALL, within CONNECT_LIMIT);

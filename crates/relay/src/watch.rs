@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::FutureExt;
 use futures::future::join_all;
+use lanternfold_net::gather::keeps_up;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{GetStatus, State, Status};
 use lanternfold_protocol::timing::{BEAT, RELAY_WATCH_PAUSE};
@@ -96,8 +97,13 @@ impl Relay {
     async fn look_at(&self, share: usize, peer: &Peer, deadline: Instant, known_ready: &Ready) -> Option<Status> {
         let status = timeout_at(deadline, peer.call(GetStatus)).await.ok().and_then(Result::ok);
         self.records.note_state(peer, status.as_ref().map(|status| status.state));
-        if let Some(offer) = status.as_ref().and_then(|status| status.sealing_key) {
-            _ = self.keys.lock().take(&self.membership.members(), share, offer);
+        let members = self.membership.members();
+        let is_ready_sibling =
+            |other: &Peer| other.node.key != peer.node.key && known_ready.lock().contains(&other.node.key);
+        let is_best =
+            |status: &&Status| keeps_up(status) || !members.cells.iter().any(|cell| is_ready_sibling(&cell[share]));
+        if let Some(offer) = status.as_ref().filter(is_best).and_then(|status| status.sealing_key) {
+            _ = self.keys.lock().take(&members, share, offer);
         }
         let status = status.filter(|status| status.state == State::Ready);
         match status {

@@ -10,8 +10,8 @@ use lanternfold_history::Outcome;
 use lanternfold_protocol::catalog::{SnapshotId, WriteId};
 use lanternfold_protocol::messages::{Call, GetStatus, Publish, Request, Status};
 use lanternfold_protocol::timing::REFUSAL_DUE;
-use lanternfold_protocol::trust::Role;
 use lanternfold_protocol::trust::encoding::decode;
+use lanternfold_protocol::trust::{Role, Roster};
 use lanternfold_protocol::{Refusal, Service};
 use lanternfold_scheme::Settings;
 use tokio::time::{Instant, sleep, timeout};
@@ -19,10 +19,11 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::attacks::{holds_once, real_code};
 use crate::dice;
 use crate::ending::heal;
-use crate::faults::{MachineFault, inject, restore};
+use crate::faults::{MachineFault, inject, publish, restore};
 use crate::load::{Load, NAMES};
-use crate::machine::Step;
+use crate::machine::{Cable, Step};
 use crate::regressions::holds;
+use crate::run::run;
 use crate::shape::Shape;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -360,5 +361,100 @@ fn a_swap_that_lost_is_not_repeated_once_the_register_has_been_lowered() {
         library.register.lock().value = Some(before);
         sleep(5 * SECOND).await;
         assert_eq!(library.register.lock().value, Some(before));
+    });
+}
+
+/// Tells a story in a library of two slices, whose cells could not reach each other as they started.
+fn after_making_keys_apart(relays: usize, story: impl AsyncFn(&Load)) {
+    let scheme = Settings { slices: 2, slot_bytes: 100, ..Settings::default() }.try_into().unwrap();
+    let whole = async |load: &Load| {
+        for (island, cell) in load.library.cells().iter().enumerate() {
+            let part = |cable: &mut Cable| (cable.deaf_to, cable.island) = (vec![Role::Server], Some(island));
+            cell.iter().for_each(|server| server.replug(part));
+        }
+        sleep(3 * SECOND).await;
+        story(load).await;
+    };
+    let report = run(0, || Shape { scheme, ..real_code(100, relays) }, whole);
+    assert!(report.violations.is_empty(), "{:#?}", report.violations);
+}
+
+#[test]
+fn siblings_that_made_keys_apart_and_are_joined_by_a_third_soon_have_one_in_common() {
+    after_making_keys_apart(0, async |load| {
+        let (library, servers) = (&load.library, load.library.cells().concat());
+        let mut roster = Roster::clone(&library.roster());
+        roster.version += 1;
+        roster.cells.push(library.new_cell(2, 1, 2));
+        publish(library, roster).await;
+        servers.iter().for_each(|server| restore(library, server));
+        sleep(3 * SECOND).await;
+        library.client(Role::Reader, Options::default()).get(&load.name(0)).await.unwrap();
+    });
+}
+
+#[test]
+fn keys_are_not_taken_from_servers_that_are_cut_off_from_their_siblings_and_behind() {
+    for relays in [0, 1] {
+        after_making_keys_apart(relays, async |load| {
+            let (library, cells) = (&load.library, load.library.cells());
+            cells.concat().iter().for_each(|server| restore(library, server));
+            for server in cells[0][..6].iter().chain(&cells[1][6..12]) {
+                inject(library, server, MachineFault::CutFrom(&[Role::Librarian, Role::Server]));
+            }
+            load.write(&load.person(Role::Writer), load.name(0), true).await;
+            sleep(3 * SECOND).await;
+            for _ in 0..4 {
+                library.client(Role::Reader, Options::default()).get(&load.name(0)).await.unwrap();
+            }
+        });
+    }
+}
+
+#[test]
+fn a_long_retrieval_whose_first_slots_come_late_is_still_refused_in_time() {
+    holds(Shape { long_documents: true, relays: 1, ..Shape::small() }, async |load| {
+        let library = &load.library;
+        let reader = library.client(Role::Reader, Options::default());
+        reader.get(&load.name(0)).await.unwrap();
+        library.cells()[0].iter().for_each(|server| inject(library, server, MachineFault::CutFrom(&[Role::Reader])));
+        let (began, name) = (Instant::now(), load.name(0));
+        library.machine("relay-0").misbehave(move |honest, request| async move {
+            let is_slot = matches!(request, Request::Retrieve(_));
+            let wait = if began.elapsed() < SECOND { SECOND * 39 / 10 } else { 60 * SECOND };
+            let reply = honest.handle(request).await;
+            sleep(if is_slot { wait } else { Duration::ZERO }).await;
+            reply
+        });
+        timeout(REFUSAL_DUE, reader.get_as(&name, Class::Sixteen))
+            .await
+            .expect("it was not refused in time")
+            .unwrap_err();
+    });
+}
+
+#[test]
+fn a_newcomer_starts_afresh_each_time_that_history_is_removed_under_it_though_one_server_stalls() {
+    holds(Shape { librarians: 1, ..Shape::small() }, async |load| {
+        let (library, writer) = (&load.library, load.person(Role::Writer));
+        let until = Instant::now() + 2 * SECOND;
+        for (share, server) in library.cells()[0].iter().enumerate() {
+            server.misbehave(move |honest, request| async move {
+                match request {
+                    _ if Instant::now() > until => honest.handle(request).await,
+                    Request::GetOutline(_) if share == 0 => std::future::pending().await,
+                    Request::GetOutline(_) => Err(Refusal::Missing),
+                    _ => honest.handle(request).await,
+                }
+            });
+        }
+        let keep_writing = async {
+            for _ in 0..15 {
+                sleep(SECOND / 5).await;
+                load.write(&writer, load.name(1), true).await;
+            }
+        };
+        let (reader, name) = (library.client(Role::Reader, Options::default()), load.name(0));
+        tokio::join!(biased; reader.get(&name), keep_writing).0.unwrap();
     });
 }

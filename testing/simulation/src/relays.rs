@@ -101,3 +101,20 @@ fn asking_for_history_that_nobody_has_costs_the_servers_no_more_calls_than_retri
         });
     }
 }
+
+#[test]
+fn relays_that_have_lost_their_way_to_some_servers_do_not_overrule_one_that_has_not() {
+    for relays in [3, 5] {
+        crate::regressions::holds(Shape { relays, ..Shape::small() }, async |load| {
+            let library = &load.library;
+            for relay in &library.machines_of(&library.roster().relays)[1..] {
+                relay.replug(|cable| (cable.deaf_to, cable.island) = (vec![Role::Server], Some(1)));
+            }
+            library.cells()[0][3..].iter().for_each(|server| server.replug(|cable| cable.island = Some(1)));
+            sleep(Duration::from_secs(4)).await;
+            for _ in 0..5 {
+                library.client(Role::Reader, Options::default()).get(&load.name(0)).await.unwrap();
+            }
+        });
+    }
+}

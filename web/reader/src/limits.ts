@@ -106,6 +106,11 @@ export const HEADER_BYTES = 8;
 // The blocks of a search index are so narrow that this many fit side by side in an answer.
 export const BLOCKS_IN_AN_ANSWER = 4;
 
+// From crates/net/src/gather/peers.rs.
+
+// Bytes a second, on the slowest line that we expect.
+export const LEAST_RATE = 16 << 10;
+
 // From crates/net/src/transport/dial.rs.
 
 // The longest reply: a page of manifests that ends with a large one, or a fold of the largest slot.
@@ -119,8 +124,13 @@ export const HEADS_REMEMBERED = 256;
 
 // Downloading the catalog does not count against the deadline while its bytes keep coming, up to this long.
 export const LONGEST_DOWNLOAD_MS = 600 * 1000;
-// A long retrieval may pass the deadline while its slots keep coming, by up to this long.
+// A retrieval may pass the deadline while its slots keep coming, or its replies fill a slow line, by up to this long.
 export const LONGEST_OVERRUN_MS = 15 * 1000;
+
+// From crates/client/src/network/line.rs.
+
+// Bytes a second, on the slowest line that a fold is waited for on. A relay that poses as one gains some 6 s for each fold.
+export const SLOWEST_LINE = 48 << 10;
 
 // From crates/client/src/network/pin.rs.
 

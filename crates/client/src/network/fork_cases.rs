@@ -93,7 +93,7 @@ impl Process {
             Err(Error::Verification(_)) => return "fork".into(),
             raised => raised.unwrap(),
         };
-        match mirror.advance(source, head.id, Duration::from_secs(60)).await {
+        match mirror.advance(source, head.id, tokio::time::sleep(Duration::from_secs(60))).await {
             Ok(()) => source.manifests.iter().find(|(_, one)| Some(one.id()) == mirror.id()).unwrap().0.clone(),
             Err(Refusal::Fork(_)) => "fork".into(),
             Err(_) => "refused".into(),

@@ -3,14 +3,12 @@
 use std::marker::PhantomData;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::time::Duration;
 
 use lanternfold_net::gather::history::{self, Progress, Source, Update};
 use lanternfold_protocol::catalog::{Contents, Head, Manifest, ReadersPart, SnapshotId};
 use lanternfold_protocol::messages::{GetBlob, GetManifests};
 use lanternfold_protocol::{Refusal, offload};
 use parking_lot::Mutex;
-use tokio::time::timeout;
 
 use crate::state::StateFolder;
 
@@ -73,8 +71,13 @@ impl<P: ReadersPart> Mirror<P> {
     }
 
     /// Brings the copy up to `target`, unless it is already there or beyond. Others who need the same wait for this
-    /// fetch, but no longer than `patience`: their sources may be quicker.
-    pub async fn advance(&self, source: &dyn Source, target: SnapshotId, patience: Duration) -> Result<(), Refusal> {
+    /// fetch, but only until `patience` ends: their sources may be quicker.
+    pub async fn advance(
+        &self,
+        source: &dyn Source,
+        target: SnapshotId,
+        patience: impl Future<Output = ()>,
+    ) -> Result<(), Refusal> {
         let is_current = |have: Option<SnapshotId>| match have {
             Some(have) if have.number == target.number && have != target => Err(Refusal::Fork(have.number)),
             _ => Ok(have.is_some_and(|have| have.number >= target.number)),
@@ -96,9 +99,10 @@ impl<P: ReadersPart> Mirror<P> {
         let target = target.max(std::mem::take(&mut self.awaited.lock()));
         let source = Resuming { source, state: self.state.clone(), part: PhantomData::<P> };
         let mut fetch = std::pin::pin!(history::fetch(&source, have, target, &self.progress));
-        let update = match timeout(patience, &mut fetch).await {
-            Ok(update) => update,
-            Err(_) => {
+        let update = tokio::select! {
+            biased;
+            update = &mut fetch => update,
+            () = patience => {
                 drop(turn);
                 fetch.await
             }
@@ -196,13 +200,19 @@ impl<P: ReadersPart> Source for Resuming<'_, P> {
 #[cfg(test)]
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    use std::time::Duration;
 
     use lanternfold_protocol::catalog::{Commit, Index, Name};
     use lanternfold_protocol::trust::{Digest, SigningKey};
+    use tokio::time::{sleep, timeout};
 
     use super::*;
 
     const SECOND: Duration = Duration::from_secs(1);
+
+    async fn patience() {
+        sleep(SECOND).await;
+    }
 
     struct Counting {
         chain: Vec<Arc<Manifest>>,
@@ -242,7 +252,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn retrievals_that_queue_behind_an_update_share_the_next() {
         let (mirror, source) = (new_mirror(), twenty_commits(SECOND / 2));
-        let advances = source.chain.iter().map(|manifest| mirror.advance(&source, manifest.id(), SECOND));
+        let advances = source.chain.iter().map(|manifest| mirror.advance(&source, manifest.id(), patience()));
         futures::future::try_join_all(advances).await.unwrap();
         assert_eq!(source.round_trips.load(Relaxed), 2);
     }
@@ -253,8 +263,8 @@ mod tests {
             let (mirror, stalled, quick) = (new_mirror(), twenty_commits(60 * SECOND), twenty_commits(Duration::ZERO));
             let (first, second) = tokio::join!(
                 biased;
-                mirror.advance(&stalled, stalled.chain[stalled_target].id(), SECOND),
-                timeout(2 * SECOND, mirror.advance(&quick, quick.chain[quick_target].id(), SECOND)),
+                mirror.advance(&stalled, stalled.chain[stalled_target].id(), patience()),
+                timeout(2 * SECOND, mirror.advance(&quick, quick.chain[quick_target].id(), patience())),
             );
             assert!(first.is_ok() && matches!(second, Ok(Ok(()))));
             assert_eq!(mirror.id(), Some(quick.chain[19].id()));
@@ -269,7 +279,7 @@ mod tests {
             mirror.forget().await;
             *mirror.current.lock() = Some(Arc::default());
         };
-        _ = tokio::join!(biased; mirror.advance(&slow, slow.chain[19].id(), SECOND), start_afresh);
+        _ = tokio::join!(biased; mirror.advance(&slow, slow.chain[19].id(), patience()), start_afresh);
         assert_eq!(mirror.id(), Some(SnapshotId::default()));
     }
 
@@ -288,7 +298,7 @@ mod tests {
             let mirror = Mirror { state: Some(ours.clone()), ..new_mirror() };
             let read_at = async |index: usize| {
                 let target = ours.raise_head(head(&source.chain[index])).unwrap().id;
-                mirror.advance(&source, target, SECOND).await
+                mirror.advance(&source, target, patience()).await
             };
             read_at(4).await.unwrap();
             other.raise_head(head(seen_by_the_other)).unwrap();
@@ -296,7 +306,7 @@ mod tests {
             assert_eq!([read_at(8).await, read_at(9).await], [outcome.clone(), outcome.clone()]);
             assert_eq!(mirror.id(), Some(source.chain[reached].id()));
             let restarted = Mirror { state: Some(open()), ..new_mirror() };
-            assert_eq!(restarted.advance(&source, source.chain[9].id(), SECOND).await, outcome);
+            assert_eq!(restarted.advance(&source, source.chain[9].id(), patience()).await, outcome);
         }
     }
 
@@ -308,7 +318,7 @@ mod tests {
         std::thread::scope(|scope| {
             // The locks stop it after it has found the copy behind, and before it asks for anything.
             let turn = mirror.fetching.blocking_lock();
-            let advance = scope.spawn(|| runtime().block_on(mirror.advance(&source, source.chain[9].id(), SECOND)));
+            let advance = scope.spawn(|| runtime().block_on(mirror.advance(&source, source.chain[9].id(), patience())));
             while mirror.awaited.lock().number == 0 {
                 pause();
             }

@@ -12,6 +12,7 @@ mod following;
 mod fork_cases;
 mod half;
 mod history;
+mod line;
 mod long;
 mod mirror;
 mod newest;

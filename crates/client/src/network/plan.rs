@@ -32,6 +32,8 @@ pub struct Facts<'a> {
     pub phase: &'a Phase,
     /// How long it has been at that phase.
     pub age: Duration,
+    /// How much longer the operation can afford to wait for it alone.
+    pub grace: Duration,
     /// How long a pin may take. Pins are cheap, so they are hedged early.
     pub pin_patience: Duration,
     /// How long the relay has owed a sign of life.
@@ -81,10 +83,10 @@ pub enum Next {
 
 pub fn standing(facts: &Facts) -> Standing {
     let until_silent = RELAY_SILENCE.saturating_sub(facts.silence);
-    let until_overdue = ATTEMPT_LATE.saturating_sub(facts.age);
+    let until_overdue = ATTEMPT_LATE.saturating_sub(facts.age).min(facts.grace);
     let until_late = match facts.phase {
-        Phase::Pinning => facts.pin_patience.saturating_sub(facts.age),
-        Phase::Downloading => until_silent,
+        Phase::Pinning => facts.pin_patience.saturating_sub(facts.age).min(facts.grace),
+        Phase::Downloading => until_silent.min(facts.grace),
         Phase::Working => until_silent.min(until_overdue),
         Phase::Refused(Refusal::Unavailable(_)) => return Standing::Outage,
         Phase::Refused(refusal) if is_overload(refusal) && facts.is_believed => return Standing::Overloaded,
@@ -171,6 +173,7 @@ mod tests {
             let facts = Facts {
                 phase,
                 age: ms(age),
+                grace: Duration::MAX,
                 pin_patience: ms(50),
                 silence: ms(silence),
                 is_silence_failure,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use lanternfold_protocol::timing::{CLIENT_DEADLINE, RELAY_ROUND, SERVER_ROUND};
+use lanternfold_protocol::timing::{CLIENT_DEADLINE, QUEUE_WAIT, RELAY_ROUND, RELAY_WAIT, SERVER_ROUND};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::sync::Semaphore;
@@ -15,7 +15,7 @@ use super::*;
 const TICK: Duration = Duration::from_millis(10);
 
 fn admission() -> Queue<u8> {
-    Queue::new(Limits { round: RELAY_ROUND, first_places: 64, most_places: usize::MAX })
+    Queue::new(Limits { round: RELAY_ROUND, longest_wait: RELAY_WAIT, first_places: 64, most_places: usize::MAX })
 }
 
 fn claim(line: u8, ticket: u32) -> Claim<u8> {
@@ -84,6 +84,13 @@ async fn a_burst_of_twice_the_capacity_for_two_seconds_is_refused_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_burst_that_can_just_be_served_before_the_deadline_is_refused_nothing() {
+    let library = Library::new(1000);
+    let (burst, after) = (library.offer(3000, 2).await, library.offer(0, 6).await);
+    assert!(burst.refused + after.refused == 0 && after.longest_wait < CLIENT_DEADLINE, "{burst:?} {after:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn at_three_times_capacity_the_library_stays_busy_and_the_wait_settles() {
     for capacity in [200, 600, 6000] {
         let library = Library::new(capacity);
@@ -139,7 +146,8 @@ struct Server {
 }
 
 fn server(turn_ms: u64) -> Arc<Server> {
-    let queue = Queue::new(Limits { round: SERVER_ROUND, first_places: 64, most_places: 100 });
+    let queue =
+        Queue::new(Limits { round: SERVER_ROUND, longest_wait: QUEUE_WAIT, first_places: 64, most_places: 100 });
     Arc::new(Server { queue, turn: Duration::from_millis(turn_ms) })
 }
 

@@ -11,6 +11,7 @@ import {
 import { GetStatus } from "../protocol/messages.ts";
 import { errorOf, type Reason, reasonOf } from "../protocol/refusal.ts";
 import type { Front } from "./front.ts";
+import { Line } from "./line.ts";
 import type { Membership } from "./membership.ts";
 import { Attempts, Progress } from "./plan.ts";
 import type { Relays } from "./relays.ts";
@@ -45,6 +46,8 @@ export class Attempt extends Progress {
   readonly signal: AbortSignal;
   /** When a slot of a long retrieval last came. */
   progressedAt = -Infinity;
+  /** The bytes of the folds that it has asked for. */
+  dueBytes = 0;
   /** Whether nothing has been tried before, by this relay or another. */
   isFirst: boolean;
   /**
@@ -92,6 +95,7 @@ function untilOneSucceeds<T>(context: Context, turn: number, steps: Steps<T>): P
   const running = new Map<Attempt, Promise<{ value: T } | undefined>>();
   const isAny = (phase: string) => attempts.some((attempt) => attempt.phase === phase);
   let downloading = 0;
+  const line = new Line(membership.traffic);
 
   /** So much of the time that has passed counts against neither the deadline nor a relay. */
   const excuse = (ms: number) => {
@@ -111,7 +115,7 @@ function untilOneSucceeds<T>(context: Context, turn: number, steps: Steps<T>): P
     const earned = (membership.traffic.received - receivedBefore) / SLOWEST_BYTES_PER_MS - deadlineMs;
     const due = began + deadlineMs + Math.max(0, Math.min(downloading, earned, LONGEST_DOWNLOAD_MS));
     const progressed = Math.max(...attempts.map(({ progressedAt }) => progressedAt));
-    return Math.max(due, Math.min(progressed + ATTEMPT_LATE_MS, due + LONGEST_OVERRUN_MS));
+    return Math.min(Math.max(due + line.delayMs, progressed + ATTEMPT_LATE_MS), due + LONGEST_OVERRUN_MS);
   };
 
   return scoped(undefined, Infinity, async (signal) => {
@@ -142,6 +146,9 @@ function untilOneSucceeds<T>(context: Context, turn: number, steps: Steps<T>): P
         const outcome = await within(Math.min(tick, deadline() - from), Promise.race(awaited));
         if (outcome) return outcome.value;
         if (isAny("downloading")) downloading += now() - from;
+        // A second try would only share a line that is full, so that time counts against no relay.
+        const filled = line.look(Math.max(0, ...attempts.map((it) => (it.phase === "working" ? it.dueBytes : 0))));
+        for (const attempt of attempts) attempt.since = Math.min(attempt.since + filled, now());
       }
       throw errorOf(plan.reason());
     } finally {
@@ -180,16 +187,24 @@ async function persist<T>(context: Context, attempt: Attempt, steps: Steps<T>): 
         else await sleep(10 * tries);
       } else if (reason.kind === "throttled" && tries < 4) {
         await sleep(150);
+      } else if (reason.kind === "missing" && tries === 0) {
+        // The servers may have removed a checkpoint while it was being fetched.
       } else if (reason.kind === "broken" && tries === 0 && now() - started < 100 && attempt.phase === "pinning") {
         // A connection that was kept open may have been closed at the other end just as it was used.
       } else if (reason.kind !== "retired" || !(await learnsSuccessors())) {
         refusal = reason;
       }
       if (!relays.isListed(relay)) refusal ??= { kind: "retired" };
+      // A download is never late, so the next pin must not pass for one.
+      if (attempt.phase === "downloading") attempt.reach("pinning");
     }
   }
-  if (refusal.kind === "unavailable" && now() - began >= CONNECT_LIMIT_MS && (await confirmsOutage(relays, attempt))) {
-    throw errorOf(refusal);
+  if (refusal.kind === "unavailable") {
+    const failedAt = now();
+    const opinion = await secondOpinion(relays, attempt);
+    // A status that is older than the retrieval may speak of an outage that has ended.
+    if (opinion === "outage" && failedAt - began >= CONNECT_LIMIT_MS) throw errorOf(refusal);
+    if (typeof opinion === "object") attempt.dissenter = opinion;
   }
   attempt.reach("refused");
   attempt.refusal = refusal;
@@ -198,14 +213,18 @@ async function persist<T>(context: Context, attempt: Attempt, steps: Steps<T>): 
   return undefined;
 }
 
-/** Whether another relay also finds too few servers, which is quicker to ask than a second attempt is to make. */
-function confirmsOutage(relays: Relays, { relay, signal }: Attempt): Promise<boolean> {
+/** A relay that finds enough servers, or else whether any finds too few. That is quicker than a second attempt. */
+function secondOpinion(relays: Relays, { relay, signal }: Attempt): Promise<Front | "outage" | undefined> {
   return scoped(signal, OUTAGE_CHECK_LIMIT_MS, async (signal) => {
-    const confirms = async (other: Front) => {
+    let agreement: "outage" | undefined;
+    const dissents = async (other: Front) => {
       const status = await unlessRefused(other.call(GetStatus, {}, signal));
       // A relay that is cut off finds too few servers whatever the truth is.
-      return (status?.reachesServers && status.state === "blocked") || Promise.reject();
+      if (status?.reachesServers && status.state !== "blocked") return other;
+      if (status?.reachesServers) agreement = "outage";
+      return Promise.reject();
     };
-    return Promise.any(relays.others(relay).map(confirms)).catch(() => false);
+    const others = relays.inOrder(0).filter((other) => other !== relay);
+    return Promise.any(others.map(dissents)).catch(() => agreement);
   });
 }

@@ -1,7 +1,7 @@
 /** Getting from one snapshot to a later one. Every byte is checked against the later one's hash, so any relay will do. */
 
 import { Contents, type Manifest, MOST_COMPRESSED_BYTES, openBlob, openChain } from "../catalog/manifest.ts";
-import { ATTEMPT_LATE_MS, LARGE_CALL_MS, LINK_PATIENCE_MS, PAGE_BYTES } from "../limits.ts";
+import { ATTEMPT_LATE_MS, LARGE_CALL_MS, LEAST_RATE, LINK_PATIENCE_MS, PAGE_BYTES, QUICK_CALL_MS } from "../limits.ts";
 import { type Bytes, check } from "../protocol/bytes.ts";
 import { GetBlob, GetManifests, GetOutline, type SnapshotId } from "../protocol/messages.ts";
 import { decode } from "../protocol/postcard.ts";
@@ -26,6 +26,8 @@ export class Source {
   readonly #hasBlobs: boolean;
   #underWay = 0;
   #onShortPages = 0;
+  /** The most bytes a second that have come in during a call. */
+  #bestRate = 0;
 
   constructor(relays: Front[], traffic: Traffic, hasBlobs: boolean, signal: AbortSignal) {
     this.#line = relays;
@@ -78,13 +80,25 @@ export class Source {
   async #any<T>(ask: (relay: Front, signal: AbortSignal) => Promise<T>): Promise<T> {
     if (this.#onShortPages >= ATTEMPT_LATE_MS) throw refused("broken");
     const relays = this.#line.toSorted((a, b) => Number(a.isDoubtful) - Number(b.isDoubtful));
-    const isLate = (relay: Front, waited: number) => relay.isDoubtful || waited > LARGE_CALL_MS * this.#underWay;
+    const [began, before] = [now(), this.#traffic.received];
+    let full = { until: began, counted: before };
+    // A second copy would only share a line that is full. A relay that drips gains nothing once another has shown what
+    // the line can carry.
+    const isLate = (relay: Front, waited: number) => {
+      const { received } = this.#traffic;
+      if (received >= full.counted + Math.max(LEAST_RATE, this.#bestRate / 4))
+        full = { until: now() + 2 * LARGE_CALL_MS, counted: received };
+      return relay.isDoubtful || (waited > LARGE_CALL_MS * this.#underWay && now() > full.until);
+    };
     this.#underWay++;
     try {
-      return await firstOf(relays, this.#signal, isLate, (relay, signal) => {
+      const reply = await firstOf(relays, this.#signal, isLate, (relay, signal) => {
         this.#line = [...this.#line.filter((other) => other !== relay), relay];
         return scoped(signal, CALL_LIMIT_MS, (signal) => this.#unlessStalled(ask(relay, signal)));
       });
+      const rate = (1000 * (this.#traffic.received - before)) / Math.max(now() - began, QUICK_CALL_MS);
+      this.#bestRate = Math.max(this.#bestRate, rate);
+      return reply;
     } finally {
       this.#underWay--;
     }

@@ -27,6 +27,8 @@ export class Progress {
   /** When it reached that phase. */
   since = now();
   refusal?: Reason;
+  /** A relay that finds enough servers, where this one did not. */
+  dissenter?: Front;
 
   constructor(relay: Front) {
     this.relay = relay;
@@ -96,7 +98,10 @@ export class Attempts {
     const outages = this.#refusals().filter(({ kind }) => kind === "unavailable");
     if (outages.length > 1) return { giveUp: outages[1] };
 
-    const untried = relays.inOrder(this.#turn).find((relay) => attempts.every((attempt) => attempt.relay !== relay));
+    const dissenters = attempts.flatMap(({ dissenter }) => dissenter ?? []).filter((relay) => relays.isListed(relay));
+    const untried = [...dissenters, ...relays.inOrder(this.#turn)].find((relay) =>
+      attempts.every((attempt) => attempt.relay !== relay),
+    );
     const busy = attempts.filter((it) => (it.isFull || it.isAtWork) && !relays.servesNothing(it.relay));
     if (untried && attempts.length < MOST_RELAYS && busy.length < MOST_BUSY_RELAYS) return { try: untried };
     // No relay will pin, and they may no longer be on the roster.

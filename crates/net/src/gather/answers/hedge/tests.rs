@@ -1,5 +1,6 @@
 use std::ops::Range;
 
+use lanternfold_protocol::timing::CONNECT_LIMIT;
 use lanternfold_scheme::Settings;
 
 use super::*;
@@ -33,7 +34,7 @@ fn after(events: &[Event]) -> String {
             Silent(servers) => servers.clone().for_each(|at| health[at].silence = now - started),
             Reset(servers) => servers.clone().for_each(|at| health[at].down = true),
         }
-        next = hedge.next(&health, now);
+        next = hedge.next(&health, now - started > CONNECT_LIMIT, now);
         if let Next::Send(requests, _) = &next {
             requests.iter().for_each(|&(at, request)| sent[at] = Some(request));
         }

@@ -1,0 +1,10 @@
+# Bug 44: two relays overruled a sound third
+
+**Fixed.** Two relays of three had lost their way to 7 servers, and most reads were refused with all 40 up.
+
+A reader took the first other relay that agreed with an accuser for proof of an outage, even if one had just disagreed. Both readers now ask every other relay for its
+status, and believe in an outage only if none finds enough servers. One that does is tried next.
+
+`relays_that_have_lost_their_way_to_some_servers…` shows it with three relays and five, and `lateness.test.ts` for the page. Both failed without the fix. The first case now has 0 of 20 reads refused.
+
+**The cost.** In a real outage a reader calls every relay once, and waits up to 0.4 s for one that is silent. A relay that falsely says that all is well gets a try, and so can put off the refusal until the deadline.

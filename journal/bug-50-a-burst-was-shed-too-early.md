@@ -1,0 +1,10 @@
+# Bug 50: a burst was shed although it would have been served in time
+
+**Fixed** in the simulation. [An earlier change](even-queues.md#the-burst) had removed most of it, but with four relays one seed in about 20 still had one read of 439 refused.
+
+That read had waited for 3 s at its relay, with 1.4 s left before its deadline. While no more are waiting than can be served in 6 s, a relay now lets them wait for 3.3. Lasting overload is refused as before.
+With that, 32 seeds with four relays refused nothing, the one that had failed among them. Holding second tries back for twice as long changed nothing. Allowing 3.3 s always broke the test that no wait in an overload reaches 4 s.
+
+`a_burst_that_can_just_be_served_before_the_deadline_is_refused_nothing` shows it without dice.
+
+**The cost.** At up to twice the capacity the first refusals come 0.3 s later.

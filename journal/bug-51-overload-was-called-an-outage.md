@@ -1,0 +1,12 @@
+# Bug 51: overload, or a reader's own stall, was called an outage
+
+**Fixed.** The page's false "failed verification" has an entry of its own.
+
+**Overload.** When servers shed a retrieval, seven links that had been silent for 0.3 s turned that into "only 33 of 40 servers are available". Now they must be lost, which takes 2 s.
+
+**A stall.** Silence is measured on the gatherer's clock, so a reader that was held up for 2 s found every server lost. Work gives servers 1.4 s to show themselves before it counts any as lost, and it looks several times a second.
+If two looks are over a second apart, that time now begins anew (`Vigil`). This holds for relays, librarians and servers too. The page's reader never counts servers.
+
+`servers_that_are_full_and_slow_to_be_heard…` and `a_reader_that_is_held_up…` both failed without their fixes. On real processes 0 of 20 readers that were held up were told of an outage.
+
+**The cost.** A gatherer that is held up in a real outage reports it up to 1.4 s later, or reports its deadline.

@@ -1,0 +1,213 @@
+//! Lateness that is nobody's failure: a slow line, or a reader that is held up. And a relay that is late on purpose.
+
+use std::collections::BTreeSet;
+use std::future::pending;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use lanternfold_client::{Class, Client, Options};
+use lanternfold_protocol::messages::Request;
+use lanternfold_protocol::trust::encoding::decode;
+use lanternfold_protocol::trust::{Node, Role};
+use lanternfold_protocol::{Health, Link, Network, Refusal};
+use lanternfold_scheme::Settings;
+use parking_lot::Mutex;
+use tokio::time::{Instant, advance, sleep, timeout};
+
+use crate::attacks::holds_once;
+use crate::faults::{MachineFault, inject};
+use crate::load::Load;
+use crate::regressions::holds;
+use crate::shape::Shape;
+
+const SECOND: Duration = Duration::from_secs(1);
+const PACKET: usize = 1400;
+
+/// A reader's line, on which the replies take turns packet by packet.
+struct Line {
+    network: Arc<dyn Network>,
+    bytes_a_second: AtomicU64,
+    wire: tokio::sync::Mutex<()>,
+    received: AtomicU64,
+    requests: Mutex<Vec<Request>>,
+    /// Whether the first relay keeps back the end of each fold.
+    is_cheated: AtomicBool,
+}
+
+struct OverLine(Arc<Line>);
+struct LinkOverLine(Arc<Line>, Arc<dyn Link>, String);
+
+impl Network for OverLine {
+    fn link(&self, node: &Node) -> Arc<dyn Link> {
+        Arc::new(LinkOverLine(self.0.clone(), self.0.network.link(node), node.address.clone()))
+    }
+
+    fn received_bytes(&self) -> Option<u64> {
+        Some(self.0.received.load(Relaxed))
+    }
+}
+
+#[async_trait::async_trait]
+impl Link for LinkOverLine {
+    async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
+        let (Self(line, link, address), kind) = (self, decode::<Request>(&request)?);
+        let is_endless = line.is_cheated.load(Relaxed) && address == "relay-0" && matches!(kind, Request::Retrieve(_));
+        line.requests.lock().push(kind);
+        let reply = link.call(request).await?;
+        for packet in
+            reply.chunks(PACKET).cycle().take(if is_endless { usize::MAX } else { reply.len().div_ceil(PACKET) })
+        {
+            let _turn = line.wire.lock().await;
+            sleep(SECOND.mul_f64(packet.len() as f64 / line.bytes_a_second.load(Relaxed) as f64)).await;
+            line.received.fetch_add(packet.len() as u64, Relaxed);
+        }
+        Ok(reply)
+    }
+
+    fn health(&self) -> Health {
+        self.1.health()
+    }
+}
+
+fn reader_on_a_line(load: &Load, kilobits: u64) -> (Client, Arc<Line>) {
+    let (profile, network) = load.library.network_of(Role::Reader);
+    let (wire, received, requests, is_cheated) = Default::default();
+    let line =
+        Arc::new(Line { network, bytes_a_second: (kilobits * 125).into(), wire, received, requests, is_cheated });
+    let options = Options { home: 0, ..Options::default() };
+    (load.library.open_at_home(&profile, options, Arc::new(OverLine(line.clone()))), line)
+}
+
+fn full_slots(relays: usize) -> Shape {
+    let (lanes, axes, slices, slot_bytes) = (3, 2, 1, 256 << 10);
+    let settings = Settings { servers: 10, seats: 4, colluders: 1, silent: 2, lanes, axes, slices, slot_bytes };
+    Shape { scheme: settings.try_into().unwrap(), relays, documents: 4, long_documents: true, ..Shape::small() }
+}
+
+#[test]
+fn no_second_try_begins_while_the_first_is_filling_a_slow_line() {
+    for (relays, class, slots, kilobits) in
+        [(1, Class::Plain, 1, 600), (3, Class::Plain, 1, 500), (1, Class::Sixteen, 16, 5000)]
+    {
+        holds_once(full_slots(relays), async |load| {
+            let (reader, line) = reader_on_a_line(load, kilobits);
+            reader.get_as(&load.name(0), class).await.unwrap();
+            let is_query = |request: &&Request| matches!(request, Request::Retrieve(_) | Request::Ask(_));
+            assert_eq!(line.requests.lock().iter().filter(is_query).count(), slots, "at {kilobits} kbit/s");
+        });
+    }
+}
+
+#[test]
+fn a_relay_that_poses_as_a_slow_line_is_waited_for_only_until_a_fold_should_have_come() {
+    holds_once(full_slots(2), async |load| {
+        let (reader, line) = reader_on_a_line(load, 600);
+        line.is_cheated.store(true, Relaxed);
+        let speed_up = async {
+            while line.requests.lock().iter().filter(|request| matches!(request, Request::Retrieve(_))).count() < 2 {
+                sleep(SECOND / 100).await;
+            }
+            line.bytes_a_second.store(10 << 20, Relaxed);
+        };
+        let name = load.name(0);
+        let read = timeout(7 * SECOND, async { tokio::join!(biased; reader.get(&name), speed_up).0 });
+        read.await.expect("the second relay was not asked in time").unwrap();
+    });
+}
+
+#[test]
+fn a_download_that_fills_a_slow_line_is_not_asked_of_other_relays_too() {
+    holds_once(Shape { relays: 3, documents: 4000, ..Shape::small() }, async |load| {
+        let (reader, line) = reader_on_a_line(load, 400);
+        reader.refresh().await.unwrap();
+        let requests = line.requests.lock();
+        let digest =
+            |request: &Request| if let Request::GetBlob(wanted) = request { Some(wanted.digest) } else { None };
+        let digests: Vec<_> = requests.iter().filter_map(digest).collect();
+        assert!(line.received.load(Relaxed) > 50_000, "the catalog was meant to take seconds");
+        assert_eq!(digests.len(), BTreeSet::from_iter(&digests).len());
+    });
+}
+
+#[test]
+fn a_reader_that_is_held_up_does_not_take_that_for_an_outage() {
+    holds_once(Shape::small(), async |load| {
+        let library = &load.library;
+        for after in (1..40).map(Duration::from_millis) {
+            let (profile, network) = library.network_of(Role::Reader);
+            let machine = library.machine(&profile.credential.open(&profile.library).unwrap().holder);
+            let (reader, name) = (library.open(&profile, Options::default(), network), load.name(0));
+            let mut read = pin!(reader.get(&name));
+            if timeout(after, &mut read).await.is_err() {
+                machine.set_paused(true);
+                advance(SECOND * 22 / 10).await;
+                // Its links may well be the last to run again.
+                let wake = sleep(SECOND / 20).map(|()| machine.set_paused(false));
+                tokio::join!(biased; read, wake).0.unwrap_or_else(|error| panic!("held up after {after:?}: {error}"));
+            }
+        }
+    });
+}
+
+/// Each step stays within its own limit. The servers are far away, and so need more than what those limits would leave.
+#[test]
+fn a_relay_that_is_nearly_late_at_every_step_leaves_time_for_the_servers() {
+    for held in ["Retrieve", "GetOutline"] {
+        holds(Shape { relays: 1, ..Shape::small() }, async |load| {
+            load.library.machine("relay-0").misbehave(move |honest, request| async move {
+                match request.name() {
+                    "Pin" => sleep(SECOND * 14 / 10).await,
+                    name if name == held => pending().await,
+                    _ => {}
+                }
+                honest.handle(request).await
+            });
+            for server in &load.library.cells()[0] {
+                server.misbehave(async |honest, request| {
+                    sleep(SECOND * if matches!(request, Request::Ask(_)) { 16 } else { 0 } / 10).await;
+                    honest.handle(request).await
+                });
+            }
+            load.library.client(Role::Reader, Options::default()).get(&load.name(0)).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_relay_that_throttles_a_download_cannot_then_hold_the_next_pin_for_ever() {
+    holds(Shape { relays: 1, ..Shape::small() }, async |load| {
+        let has_refused = Arc::new(AtomicBool::new(false));
+        load.library.machine("relay-0").misbehave(move |honest, request| {
+            let is_outline = matches!(request, Request::GetOutline(_));
+            let is_holding = has_refused.fetch_or(is_outline, Relaxed);
+            async move {
+                match (is_holding, is_outline) {
+                    (true, _) => pending().await,
+                    (_, true) => Err(Refusal::Throttled),
+                    _ => honest.handle(request).await,
+                }
+            }
+        });
+        load.library.client(Role::Reader, Options::default()).get(&load.name(0)).await.unwrap();
+    });
+}
+
+#[test]
+fn a_replica_that_falls_silent_just_after_a_pin_is_not_asked_for_history_server_by_server() {
+    holds_once(Shape { replicas: 2, ..crate::attacks::real_code(100, 0) }, async |load| {
+        let (library, started) = (&load.library, Instant::now());
+        let (silent, heard) = (library.cells()[0].clone(), library.clone());
+        let reader = crate::readers::tapped(load, true, move |_, request, reply| {
+            if matches!(request, Request::GetOutline(_)) {
+                silent.iter().for_each(|server| inject(&heard, server, MachineFault::Pause));
+            }
+            reply
+        });
+        reader.get(&load.name(0)).await.unwrap();
+        assert!(started.elapsed() < 3 * SECOND, "{:?}", started.elapsed());
+    });
+}
