@@ -4,6 +4,7 @@ import { nameOfBlock } from "./catalog/blocks.ts";
 import type { Listing, ListingUpdate } from "./catalog/listing.ts";
 import type { TextIndex } from "./catalog/manifest.ts";
 import { checkName, lineOf, startOf } from "./catalog/names.ts";
+import { type DetailsAt, RecentCommits } from "./catalog/recent.ts";
 import { ReaderError } from "./error.ts";
 import type { Start } from "./halves.ts";
 import { BLOCKS_IN_A_SEARCH, CLIENT_DEADLINE_MS } from "./limits.ts";
@@ -77,6 +78,7 @@ export class Reader {
   #about!: About;
   #retrievals = 0;
   #onCheck?: (check: Check) => void;
+  readonly #recent = new RecentCommits();
   readonly #session: Session;
   readonly #network: Remote<NetworkHalf>;
   readonly #secret: Remote<SecretHalf>;
@@ -103,6 +105,7 @@ export class Reader {
     news.port1.onmessage = ({ data }: MessageEvent<News>) => {
       if ("about" in data) this.#about = data.about;
       if ("check" in data) this.#onCheck?.(data.check);
+      if ("commit" in data) this.#recent.note(data.commit, data.changes);
       if ("progress" in data) onProgress?.(data.progress);
       if ("renewed" in data) session.note(config, data.renewed);
     };
@@ -150,6 +153,14 @@ export class Reader {
     ]);
     if (opened!.outcome === "failed") throw new ReaderError("verification", opened!.why);
     return opened as Retrieved;
+  }
+
+  /**
+   * The details that a document had in the snapshot that `get` found it in, given those in a listing of any snapshot, where
+   * the name may have been another case's. It sends nothing, and gives `undefined` if the two are too far apart to tell.
+   */
+  detailsAt(name: string, snapshot: number, listed?: DetailsAt): Details | undefined {
+    return this.#recent.detailsAt(name, snapshot, listed);
   }
 
   /**

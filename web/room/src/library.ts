@@ -114,6 +114,11 @@ export class Library {
     return new ReaderError("verification", "the library shows an older snapshot than this computer has seen");
   }
 
+  /** Those of the document that was retrieved at `at`, if they are known. It sends nothing, and waits for nothing. */
+  detailsAt({ name, snapshot, details }: Pick<Hit, "name"> & Partial<Hit>, at: number): Details | undefined {
+    return this.#reader.detailsAt(name, at, details && snapshot !== undefined ? { snapshot, details } : undefined);
+  }
+
   /** One private search of the text, whatever its subject. Its results come from `rank`. */
   async searchText(subject: Subject): Promise<TextDelivery | ReaderError> {
     const { objection } = this.overview.command ?? {};

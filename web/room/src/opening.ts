@@ -3,7 +3,7 @@
  * So do Back and Forward. Nothing here asks the library anything else, least of all after a failure: only a person may try again.
  */
 
-import { ReaderError, type Retrieved, type Slots } from "@lanternfold/reader";
+import { type Details, ReaderError, type Retrieved, type Slots } from "@lanternfold/reader";
 import {
   type Child,
   type Tone,
@@ -37,6 +37,8 @@ const LINK_DELAY_MS = 150;
 const WHAT_THE_ORIGINAL_SHOWS =
   "The library’s servers will be able to tell that you asked for a long document, though not which one. " +
   "Long documents are a small part of most libraries, so that narrows down what you may be reading.";
+const CHANGED = "This document has changed since the list of names was made. Check that it is the one that you wanted.";
+const UNLISTED = "The list of names is out of date, so only this document’s name is shown. Check its heading.";
 
 /** So many documents stay open for Back and Forward. Each has at most 16 slots. */
 const MOST_OPEN = 12;
@@ -57,6 +59,8 @@ interface Opening extends Start {
   /** It is absent before the retrieval has been sent, and once too many other documents have been opened. */
   outcome?: Promise<Retrieved | ReaderError>;
   position?: Position;
+  /** How the list of names differed from what was retrieved, if it did. */
+  caution?: string;
 }
 
 interface Notice {
@@ -162,9 +166,12 @@ export class Openings {
   }
 
   async #present(opening: Opening, signal: AbortSignal) {
-    const { choice, slots } = opening;
     const retrieved = await opening.outcome!;
     if (signal.aborted) return;
+    if (!(retrieved instanceof ReaderError) && retrieved.outcome !== "missing") this.#date(opening, retrieved.snapshot);
+    const { choice, slots, caution = "" } = opening;
+    setText("caution", caution);
+    byId("caution").hidden = !caution;
     // Only now. Some titles take 20 ms longer than others to lay out, which would show in when the retrieval left.
     showCaption(choice);
     this.#showWayBack();
@@ -214,6 +221,17 @@ export class Openings {
     if (!signal.aborted) announce(`${title} is open, verified at snapshot ${snapshot}.${doubt}`);
   }
 
+  /** The list of names is not of the retrieval's snapshot, and meanwhile the name may have gone to another case. */
+  #date(opening: Opening, snapshot: number) {
+    const { choice } = opening;
+    const details = this.#library.detailsAt(choice, snapshot);
+    const caption = (details?: Details) => JSON.stringify(describe(choice.name, details));
+    if (!details) opening.caution = UNLISTED;
+    else if (!choice.details) opening.caution = undefined;
+    else if (caption(details) !== caption(choice.details)) opening.caution = CHANGED;
+    opening.choice = { ...choice, snapshot, details };
+  }
+
   #notePosition(position: Position) {
     this.#current!.position = position;
     this.#positions.set(this.name!, position);
@@ -239,7 +257,7 @@ export class Openings {
     byId("read").classList.toggle("reading", Boolean(opening));
     byId("welcome").hidden = Boolean(opening);
     byId("heading").hidden = byId("desk").hidden = !opening;
-    for (const id of ["seal", "as-text", "no-text", "cited-by", "back"]) byId(id).hidden = true;
+    for (const id of ["seal", "caution", "as-text", "no-text", "cited-by", "back"]) byId(id).hidden = true;
     byId("inferred").hidden = !opening?.choice.inferred;
     byId("unconfirmed").hidden = !opening?.choice.unconfirmed || !byId("inferred").hidden;
     // On a phone, focusing the search would cover the results with the keyboard.

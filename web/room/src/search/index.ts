@@ -41,10 +41,13 @@ export interface Hit extends Listed {
   inferred?: boolean;
   /** For a long PDF, the name of the document that holds its text. */
   text?: string;
+  /** Of the listing that it is from. */
+  snapshot?: number;
 }
 
 /** What an index needs of a listing. */
 export interface Source {
+  snapshot?: number;
   table: Rows;
   changes: ReadonlyMap<string, Listed | undefined>;
   get(name: string): Listed | undefined;
@@ -124,6 +127,7 @@ export class Index {
     const text = `${listed.name}.txt`;
     return {
       ...listed,
+      snapshot: this.#listing.snapshot,
       near,
       unconfirmed,
       text: this.#listing.get(text)?.isText && listed.parts > 1 ? text : undefined,

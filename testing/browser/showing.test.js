@@ -1,0 +1,33 @@
+// What the page shows beside a document is true of it, and it says so when it cannot show all of it.
+
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { click, fill, open, sees, settled, texts } from "./support/browser.js";
+import { RULINGS } from "./support/documents.js";
+import { suite } from "./support/suite.js";
+
+const { library, enter } = await suite(RULINGS);
+
+async function put(name, text, details) {
+  writeFileSync(join(library.dir, name), text);
+  writeFileSync(join(library.dir, "details.csv"), `name,title,citations,date\n${name},${details}\n`);
+  await library.command("put", join(library.dir, name), "--details", join(library.dir, "details.csv"));
+}
+
+test("a name that has gone to another case since it was listed opens under that case's title, and is quoted so", async () => {
+  await put("order.txt", "The eviction is reversed.", "Marlow v. Birch Court,310 F.3d 41,2021");
+  const page = await enter();
+  await settled(page);
+  await page.evaluate(() => void (navigator.clipboard.writeText = async (text) => void (window.copied = text)));
+  await fill(page, "#query", "marlow");
+  await sees(page, "#count", "1 document found");
+  await put("order.txt", "The eviction is affirmed.", "Quill v. New Mill,12 F.3d 7,2012");
+  await page.keyboard.press("Enter");
+  await sees(page, ".sheet", "affirmed");
+  assert.deepEqual(await texts(page, "#title"), ["Quill v. New Mill"]);
+  await sees(page, "#caution", "has changed");
+  await click(page, "Quote");
+  assert.equal(await page.evaluate(() => window.copied), "Quill v. New Mill, 12 F.3d 7 (2012)");
+});
