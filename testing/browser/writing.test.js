@@ -52,6 +52,34 @@ test("files and folders dragged onto the page are acknowledged, and can be found
   await sees(page, ".sheet", "read from Imani");
 });
 
+test("what cannot be read in a dropped folder is reported, and the rest is stored", { skip }, async () => {
+  const paths = ["march/locked.txt", "march/sound.txt", "april/lost.txt", "last.txt"].map((name) => file(name, `read from ${name}`));
+  const page = await enter(library.page("writer"));
+  await sees(page, "#write-tab");
+  await page.evaluate(() => {
+    const { webkitGetAsEntry } = DataTransferItem.prototype;
+    const fail = (_, failed) => failed(new DOMException("", "NotReadableError"));
+    const spoil = (entry) => {
+      if (entry.name === "locked.txt") entry.file = fail;
+      if (!entry.isDirectory) return entry;
+      const reader = entry.createReader();
+      const readEntries = entry.name === "april" ? fail : (found) => reader.readEntries((batch) => found(batch.map(spoil)));
+      return Object.assign(entry, { createReader: () => ({ readEntries }) });
+    };
+    DataTransferItem.prototype.webkitGetAsEntry = function () {
+      return spoil(webkitGetAsEntry.call(this));
+    };
+  });
+  const mouse = await page.createCDPSession();
+  const data = { items: [], files: [dirname(paths[0]), dirname(paths[2]), paths[3]], dragOperationsMask: 1 };
+  for (const type of ["dragEnter", "dragOver", "drop"]) await mouse.send("Input.dispatchDragEvent", { type, x: 600, y: 400, data });
+
+  await sees(page, "#batch-count", "2 of 4 changes acknowledged, 2 to look at");
+  await sees(page, "#writes li", /locked\.txt.*Not stored: the browser could not read it/);
+  await sees(page, "#writes li", /april\/.*Not stored: the browser could not read all of this folder/);
+  assert.deepEqual([await stored("sound.txt"), await stored("last.txt")], ["read from march/sound.txt", "read from last.txt"]);
+});
+
 test("a PDF uploaded through `open` is listed under its own title, and comes back exactly", async () => {
   const page = await enterToWrite((await library.room("writer")).address);
   const pdf = rulingPdf("Ibarra v. Holt", "22-9", 3, "22-9 Ibarra v. Holt \\(03/21/2022\\)");

@@ -25,22 +25,38 @@ export function catchDrops(accept?: (files: Named[]) => void) {
     document.body.classList.remove("dragging");
     if (!caught(event) || !accept) return;
     const items = [...event.dataTransfer!.items].filter(({ kind }) => kind === "file");
-    for (const [entry, file] of items.map((item) => [item.webkitGetAsEntry(), item.getAsFile()!] as const)) {
-      accept(entry?.isDirectory ? await Array.fromAsync(filesIn(entry)) : [named(file)]);
+    for (const [entry, file] of items.map((item) => [item.webkitGetAsEntry(), item.getAsFile()] as const)) {
+      if (entry?.isDirectory) accept(await Array.fromAsync(filesIn(entry)));
+      else accept([file ? named(file) : unreadable(entry?.name ?? "A file", "it")]);
     }
   });
+}
+
+/** It takes its turn like any other file and then fails, so that it is reported as not stored. */
+function unreadable(name: string, what: string): Named {
+  const arrayBuffer = () => Promise.reject(new Error(`the browser could not read ${what}.`));
+  return { name, file: Object.assign(new File([], name), { arrayBuffer }) };
 }
 
 /** As `lanternfold put` names them: a folder's files by their paths below it. Hidden ones stay out. */
 async function* filesIn(entry: FileSystemEntry, prefix?: string): AsyncGenerator<Named> {
   if (entry.isFile) {
-    const file = await new Promise<File>((found, failed) => (entry as FileSystemFileEntry).file(found, failed));
-    return yield { name: prefix + entry.name, file };
+    const name = prefix + entry.name;
+    const reading = new Promise<File>((found, failed) => (entry as FileSystemFileEntry).file(found, failed));
+    return yield reading.then(
+      (file) => ({ name, file }),
+      () => unreadable(name, "it"),
+    );
   }
   const below = prefix === undefined ? "" : `${prefix}${entry.name}/`;
   const folder = (entry as FileSystemDirectoryEntry).createReader();
   const next = () => new Promise<FileSystemEntry[]>((found, failed) => folder.readEntries(found, failed));
-  for (let batch; (batch = await next()).length > 0;) {
-    for (const child of batch) if (!child.name.startsWith(".")) yield* filesIn(child, below);
+  try {
+    for (let batch; (batch = await next()).length > 0;) {
+      for (const child of batch) if (!child.name.startsWith(".")) yield* filesIn(child, below);
+    }
+  } catch {
+    const what = "all of this folder. Files of it that are not listed here were left out; look for an odd name";
+    yield unreadable(below || `${entry.name}/`, what);
   }
 }
