@@ -31,3 +31,13 @@ test("a name that has gone to another case since it was listed opens under that 
   await click(page, "Quote");
   assert.equal(await page.evaluate(() => window.copied), "Quill v. New Mill, 12 F.3d 7 (2012)");
 });
+
+test("a citation does not open a case that has its words on the wrong sides", async () => {
+  await put("memo.txt", "So it was held in Dale v. Harrow, 5 F. 3d 9 (2009).", "Memorandum,,2020");
+  await put("appeal.txt", "Affirmed.", "Harrow v. Dale,,2009");
+  const page = await enter(library.page("reader"), { isNew: true });
+  await open(page, "memorandum");
+  await click(page, "Dale v. Harrow", ".citation");
+  await sees(page, "#cases", "may be another case");
+  assert.deepEqual(await texts(page, "#title"), ["Memorandum"]);
+});

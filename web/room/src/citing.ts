@@ -10,10 +10,13 @@ import { type Child, button, byId, counted, fill, make, onClick, setText } from 
 import type { Library } from "./library.ts";
 import { describe } from "./names.ts";
 import type { Openings } from "./opening.ts";
+import { isSameCase } from "./same-case.ts";
 import type { Hit } from "./search/index.ts";
 import type { Citation } from "./viewer/citations.ts";
 
 const MOST_CANDIDATES = 5;
+/** So many are looked through for a second case of the same name and year. */
+const MOST_COMPARED = 200;
 
 export function startCiting(library: Library, openings: Openings) {
   const dialog = byId<HTMLDialogElement>("cases");
@@ -84,15 +87,16 @@ export function startCiting(library: Library, openings: Openings) {
 }
 
 /** A case is `sure` if it is listed under the citation, or is the only one of that name and year. */
-async function resolve(library: Library, { reported, parties, year }: Citation) {
+async function resolve(library: Library, citation: Citation) {
+  const { reported, parties, year } = citation;
   const find = async (text: string) =>
-    library.overview.catalog ? (await library.search({ text, limit: MOST_CANDIDATES })).documents : [];
+    library.overview.catalog ? (await library.search({ text, limit: MOST_COMPARED })).documents : [];
   const listed = reported ? (await find(reported)).filter(({ near, unconfirmed }) => !near && !unconfirmed) : [];
   if (listed.length === 1) return { sure: listed[0], possible: [] };
-  if (listed.length > 1 || !parties) return { possible: listed };
+  if (listed.length > 1 || !parties) return { possible: listed.slice(0, MOST_CANDIDATES) };
 
   const named = await find([parties, reported].filter(Boolean).join(", ") + (year ? ` (${year})` : ""));
   const possible = named.filter(({ near }) => !near || near === "words").map((hit) => ({ ...hit, unconfirmed: true }));
-  const ofYear = possible.filter(({ near, details }) => !near && year && details.date?.startsWith(year));
-  return { sure: ofYear.length === 1 ? ofYear[0] : undefined, possible };
+  const same = possible.filter((hit) => !hit.near && isSameCase(citation, hit));
+  return { sure: same.length === 1 ? same[0] : undefined, possible: possible.slice(0, MOST_CANDIDATES) };
 }

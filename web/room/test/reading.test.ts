@@ -3,6 +3,7 @@ import { test } from "node:test";
 import { reporterOf } from "@lanternfold/reader";
 import shared from "../../../crates/text/cases.json" with { type: "json" };
 import { citationOf, fileName } from "../src/names.ts";
+import { isSameCase } from "../src/same-case.ts";
 import { findCitations } from "../src/viewer/citations.ts";
 import { reflow } from "../src/viewer/reflow.ts";
 
@@ -131,4 +132,23 @@ test("a document is cited, and saved, by what is known of it", () => {
   assert.equal(fileName("us/lafler.pdf", lafler), "lafler.pdf");
   assert.equal(fileName("1.txt", { title: "../Evil: run.exe" }), ".. Evil  run.exe.txt");
   assert.equal(fileName("1", { title: "Evil.exe" }), "1");
+});
+
+test("a citation is taken for a case only if each party is on its own side, and the court and the page may be its own", () => {
+  const SUPREME = "Supreme Court of the United States";
+  const cases: [string, string, boolean, string?, string?][] = [
+    ["Vance v. Old Mill Housing Assn., 12 F. 3d 7", "Vance v. Old Mill Housing Association, Inc.", true],
+    ["Peña v. Dept. of Labor, 12 U. S. 7", "PENA v. DEPARTMENT OF LABOR et al.", true, SUPREME, "9 S. Ct. 1"],
+    ["In re Holt, 12 F. 3d 7", "In re Holt", true],
+    ["United States v. Holt, 12 U. S. 7", "Alder USA Inc. v. Holt", false, SUPREME],
+    ["Holt v. Vance, 12 F. 3d 7", "Vance v. Holt", false],
+    ["Holt v. Ohio, 12 F. 3d 7", "Holt v. Ohio Gas", false],
+    ["Holt v. Vance, 12 F. 3d 7", "Holton v. Vance", false],
+    ["Holt v. Vance, 12 F. 3d 7", "Holt v. Vance", false, SUPREME],
+    ["Holt v. Vance, 12 F. 3d 7", "Holt v. Vance", false, undefined, "14 F.3d 90"],
+  ];
+  for (const [cited, title, isSame, court, own] of cases) {
+    const details = { title, court, date: "2012", citations: own ? [own] : [] };
+    assert.equal(isSameCase(findCitations(`${cited} (2012)`)[0], { name: "a", details }), isSame, `${cited}: ${title}`);
+  }
 });

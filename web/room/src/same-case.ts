@@ -1,0 +1,50 @@
+/** Whether a listed case may be taken for the one that a citation names. A wrong authority is worse than one more click. */
+
+import { type Listed, reporterOf } from "@lanternfold/reader";
+import { describe } from "./names.ts";
+import { type Citation, findCitations } from "./viewer/citations.ts";
+
+/** They tell no party from another. */
+const FILLERS = new Set("the of and inc co corp llc llp ltd lp et al".split(" "));
+const SUPREME_COURT_REPORTERS = ["us", "sct", "led", "led2d"];
+
+/** The parties must agree side by side, and so must the year, the kind of court, and any page in the same reporter. */
+export function isSameCase({ parties, reported, year }: Citation, { name, details }: Pick<Listed, "name" | "details">) {
+  if (!parties || !year || !details.date?.startsWith(year)) return false;
+  const [cited, titled] = [parties, describe(name, details).title].map(sidesOf);
+  const isSameSide = (words: string[], at: number) =>
+    words.length === titled[at].length && words.every((word, place) => standsFor(word, titled[at][place]));
+  if (cited.length !== titled.length || !cited.every(isSameSide)) return false;
+  if (!reported) return true;
+
+  const isSupreme = SUPREME_COURT_REPORTERS.includes(reporterIn(reported)!);
+  if (details.court && isSupreme !== (/supreme/i.test(details.court) && /united states/i.test(details.court)))
+    return false;
+  // Had it been the same page, the case would have been found by it.
+  const own = (details.citations ?? []).flatMap(findCitations).flatMap((found) => found.reported ?? []);
+  return !own.some((other) => reporterIn(other) === reporterIn(reported));
+}
+
+const reporterIn = (reported: string) => reporterOf(reported.toLowerCase().replace(/^\d+|\d+$|\W/g, ""));
+
+/** The words of each party. One that is cut short keeps its period or apostrophe. */
+function sidesOf(title: string): string[][] {
+  const plain = title.normalize("NFKD").replace(/\p{M}/gu, "").toLowerCase();
+  const wordsOf = (side: string) => side.replace(/\bl\. ?l\. ?[cp]\./g, "").match(/[\p{L}\p{N}'’]+\.?/gu) ?? [];
+  return plain.split(/ vs?\.? /).map((side) => wordsOf(side).filter((word) => !FILLERS.has(lettersOf(word))));
+}
+
+const lettersOf = (word: string) => word.replace(/[.'’]/g, "");
+
+/** As `Assn.` or `Ass’n` does for `Association`, on either side. */
+function standsFor(one: string, other: string): boolean {
+  const shortens = (short: string, whole: string) => {
+    let at = -1;
+    return (
+      short !== lettersOf(short) &&
+      short[0] === whole[0] &&
+      [...lettersOf(short)].every((letter) => (at = whole.indexOf(letter, at + 1)) >= 0)
+    );
+  };
+  return lettersOf(one) === lettersOf(other) || shortens(one, other) || shortens(other, one);
+}
