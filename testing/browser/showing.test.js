@@ -5,10 +5,10 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { click, fill, open, sees, settled, texts } from "./support/browser.js";
-import { RULINGS } from "./support/documents.js";
+import { RULINGS, appendixPdf } from "./support/documents.js";
 import { suite } from "./support/suite.js";
 
-const { library, enter } = await suite(RULINGS);
+const { library, enter } = await suite({ ...RULINGS, "appendix.pdf": appendixPdf() });
 
 async function put(name, text, details) {
   writeFileSync(join(library.dir, name), text);
@@ -40,4 +40,42 @@ test("a citation does not open a case that has its words on the wrong sides", as
   await click(page, "Dale v. Harrow", ".citation");
   await sees(page, "#cases", "may be another case");
   assert.deepEqual(await texts(page, "#title"), ["Memorandum"]);
+});
+
+test("the page says so when a scan is too large to draw, and when reflowing leaves it out", async () => {
+  const page = await enter();
+  await open(page, "appendix");
+  await sees(page, "#announcer", "is open");
+  assert.deepEqual(await texts(page, "#only-text"), []);
+  await fill(page, "#page", "5");
+  await page.keyboard.press("Enter");
+  await sees(page, "#gap", "cannot be shown");
+  await click(page, "Reflow text");
+  await sees(page, "#only-text", "scanned pages");
+  await sees(page, "[data-page='5'] .little-text");
+  assert.equal((await texts(page, ".little-text")).length, 1);
+});
+
+test("the time that a tab spends behind another does not count against a PDF", async () => {
+  const page = await enter();
+  await settled(page);
+  // As in a hidden tab, no frame comes. And the test says when half a minute has passed.
+  await page.evaluate(() => {
+    const [{ requestAnimationFrame: frame, setTimeout: set, clearTimeout: clear }, frames, timers] = [window, [], new Map()];
+    Object.defineProperty(document, "hidden", { value: true, configurable: true });
+    window.requestAnimationFrame = (draw) => frames.push(draw);
+    window.setTimeout = (wake, ms, ...rest) => ((timer) => (ms === 30_000 && timers.set(timer, wake), timer))(set(wake, ms, ...rest));
+    window.clearTimeout = (timer) => (timers.delete(timer), clear(timer));
+    window.comeBack = () => {
+      timers.forEach((wake) => wake());
+      delete document.hidden;
+      document.dispatchEvent(new Event("visibilitychange"));
+      window.requestAnimationFrame = frame;
+      for (const draw of frames) frame(draw);
+    };
+  });
+  await open(page, "reyes");
+  await sees(page, "#announcer", "is open");
+  await page.evaluate(() => window.comeBack());
+  await sees(page, ".textLayer", "We reverse");
 });

@@ -15,6 +15,12 @@ const sha256 = (bytes) => createHash("sha256").update(bytes).digest("hex");
 const WORKER_PATCHES = [
   // A small stream can unpack to gigabytes and end the tab, which a relay would see as its connection closing.
   ["  ensureBuffer(requested) {\n", "  ensureBuffer(requested) {\n    globalThis.limitUnpacking(requested);\n"],
+  // It leaves out a picture that is too large or that it cannot decode, and draws the rest as if that were all.
+  ...[
+    'const msg = "Image exceeded maximum allowed size',
+    "const msg = `Unable to decode inline image",
+    'warn(`Unable to decode image "${objId}"',
+  ].map((start) => [start, `postMessage("incomplete"); ${start}`]),
   // Many opinions end a line with a soft hyphen, often one of no width. PDF.js drops them, and the word stays broken.
   // Here one that ends a line is kept. One within a line becomes a hyphen if it takes up room, and otherwise goes.
   [

@@ -90,6 +90,13 @@ export function citingPdf() {
 /** A scan's only text is a clerk's stamp. */
 export const scannedPdf = () => pages([stream(line(90, 770, "Case 1:19-cv-01234 Document 7 Filed 03/21/19 Page 1 of 1"))]);
 
+/** Four pages of text, and then one that is a picture of more pixels than the viewer draws. */
+export function appendixPdf() {
+  const text = stream(OPINION.map((words, at) => line(90, 700 - 19 * at, words)).join(""));
+  const scan = stream("", "/Subtype /Image /Width 10200 /Height 13200 /BitsPerComponent 1 /ColorSpace /DeviceGray");
+  return pages([...Array(4).fill(text), stream("612 0 0 792 0 0 cm /Scan Do")], { resources: "/XObject << /Scan 3 0 R >>", more: [scan] });
+}
+
 /** A comment after its end makes a PDF long, and leaves it a PDF. */
 export function lengthened(pdf) {
   const padding = Buffer.from(`%${randomBytes(600_000).toString("base64")}\n`);

@@ -209,11 +209,20 @@ export class Openings {
     };
     // A PDF's own pages are too small to read on a phone.
     const form = this.#forms[kind] ?? (kind === "pdf" && !isNarrow() ? "original" : "reflowed");
-    const place = { desk: byId("sheets"), signal, onTrouble, onCitation: this.onCitation, ...this.#toolbar.listeners };
+    const onGap = () => void (signal.aborted || (byId("gap").hidden = false));
+    const place = {
+      desk: byId("sheets"),
+      signal,
+      onTrouble,
+      onGap,
+      onCitation: this.onCitation,
+      ...this.#toolbar.listeners,
+    };
     const shown = await (await this.#viewer).show(bytes, place, form);
     if (signal.aborted) return;
     if (!shown) return onTrouble();
     byId("no-text").hidden = shown.form === form;
+    byId("only-text").hidden = kind !== "pdf" || shown.form !== "reflowed";
     const asked = opening.page ? { page: opening.page, part: 0 } : undefined;
     const position = opening.position ?? asked ?? (opening.find ? undefined : this.#positions.get(choice.name));
     await this.#toolbar.attach(shown, position, position ? undefined : opening.find);
@@ -257,7 +266,8 @@ export class Openings {
     byId("read").classList.toggle("reading", Boolean(opening));
     byId("welcome").hidden = Boolean(opening);
     byId("heading").hidden = byId("desk").hidden = !opening;
-    for (const id of ["seal", "caution", "as-text", "no-text", "cited-by", "back"]) byId(id).hidden = true;
+    for (const id of ["seal", "caution", "as-text", "no-text", "only-text", "gap", "cited-by", "back"])
+      byId(id).hidden = true;
     byId("inferred").hidden = !opening?.choice.inferred;
     byId("unconfirmed").hidden = !opening?.choice.unconfirmed || !byId("inferred").hidden;
     // On a phone, focusing the search would cover the results with the keyboard.

@@ -26,6 +26,8 @@ export interface Place extends Listeners {
   signal: AbortSignal;
   /** Called if the document proves too much to draw, which may be after it was first shown. */
   onTrouble(): void;
+  /** Called if a part of it is left out, such as a picture that is too large. */
+  onGap(): void;
   /** Called when a person follows a citation, and never otherwise. */
   onCitation: OnCitation;
 }

@@ -33,7 +33,11 @@ export function whole(text: string): Pages {
 export const isScan = (pages: string[]) =>
   pages.join("").replace(/\s+/g, "").length < FEWEST_CHARACTERS_A_PAGE * pages.length;
 
-export function showText(pages: Pages, { desk, signal, onPage, onMatches, onCitation }: Place, form: Form): Shown {
+export function showText(
+  pages: Pages,
+  { desk, signal, onPage, onMatches, onCitation, onGap }: Place,
+  form: Form,
+): Shown {
   const sheets = Array.from({ length: pages.count }, (_, at) =>
     make("div", { class: "sheet text", role: "group", "aria-label": `Page ${at + 1}`, "data-page": `${at + 1}` }),
   );
@@ -51,7 +55,11 @@ export function showText(pages: Pages, { desk, signal, onPage, onMatches, onCita
         ? reflow(texts).map((blocks) => blocks.map((block) => elementOf(block, withLinks)))
         : asWritten(texts, all).map((pre) => [pre]);
     // The last page so far is made again, since a word that it broke can now be completed.
-    for (let at = Math.max(0, filled - 1); at < texts.length; at++) sheets[at].replaceChildren(...contents[at]);
+    for (let at = Math.max(0, filled - 1); at < texts.length; at++) {
+      sheets[at].replaceChildren(...contents[at]);
+      // The style sheet has its words, so that they are neither found nor quoted.
+      if (pages.all && isScan([texts[at]])) sheets[at].append(make("p", { class: "little-text" }));
+    }
     filled = texts.length;
   };
   fillIn(pages.first);
@@ -60,7 +68,7 @@ export function showText(pages: Pages, { desk, signal, onPage, onMatches, onCita
   performance.mark("drawn");
 
   let completing: Promise<void> | undefined;
-  const complete = pages.all && (() => (completing ??= pages.all!().then(fillIn, () => {})));
+  const complete = pages.all && (() => (completing ??= pages.all!().then(fillIn, onGap)));
   if (complete) desk.addEventListener("scroll", () => desk.scrollTop > 0 && complete(), { signal });
 
   let wentTo = -1;
