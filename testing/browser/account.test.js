@@ -108,3 +108,26 @@ test("signing out closes the document in every tab, and leaves no token", async 
     assert.deepEqual(await page.evaluate(() => [sessionStorage.length, /So ordered/.test(document.body.textContent)]), [0, false]);
   }
 });
+
+test("signing out clears the screen before the provider has answered, and an upload does not hold it up", async () => {
+  const page = await signIn("clara");
+  await open(page, "lindqvist");
+  await sees(page, ".sheet", "So ordered");
+  await page.evaluate(() => {
+    // Neither the upload nor the provider ever gets anywhere, and no time limit passes.
+    File.prototype.arrayBuffer = () => new Promise(() => (window.isUploading = true));
+    window.fetch = () => new Promise((_, failed) => (window.failProvider = failed));
+    const chosen = new DataTransfer();
+    chosen.items.add(new File(["text"], "late.txt"));
+    Object.assign(document.getElementById("files"), { files: chosen.files }).dispatchEvent(new Event("change"));
+  });
+  await click(page, "Library");
+  await until(() => page.evaluate(() => window.isUploading));
+  await click(page, "Sign out");
+  await page.keyboard.press("/");
+  assert.equal(await page.evaluate(() => document.body.innerText.trim()), "Signing out…");
+  assert.equal(await page.evaluate(() => dispatchEvent(new Event("beforeunload", { cancelable: true }))), true);
+  await until(() => page.evaluate(() => Boolean(window.failProvider)));
+  await page.evaluate(() => void setTimeout(() => window.failProvider(new TypeError("no answer"))));
+  await sees(page, "#gate", "Sign in with your work account");
+});

@@ -61,8 +61,8 @@ async function enter(config: Config, session: Session, programs: Programs) {
   startCiting(library, openings);
   await library.connected;
   startStatus(library);
-  startWriter(library, viewer);
   if (!config.via) startAccount(config, session, library);
+  startWriter(library, viewer);
 
   for (const name of ["read", "write", "status"] as const) {
     document.querySelector(`[data-view=${name}]`)!.addEventListener("click", () => showView(name));
@@ -85,7 +85,17 @@ async function enter(config: Config, session: Session, programs: Programs) {
 function startAccount(config: Config, session: Session, library: Library) {
   const otherTabs = new BroadcastChannel(`lanternfold sign-out ${config.library}`);
   // Reloading ends the workers, and with them every copy of the key and of what was open.
-  const signOut = () => session.signOut().finally(reload);
+  const signOut = () => {
+    if (!byId("signing-out").hidden) return;
+    // The provider may take seconds to answer, and the person has walked away by then.
+    document.body.classList.add("signed-out");
+    for (const dialog of document.querySelectorAll("dialog")) dialog.close();
+    byId("signing-out").hidden = false;
+    byId("close").click();
+    void session.signOut().finally(reload);
+  };
+  // It comes before the writer's, which would let whoever sits down next cancel the reload.
+  addEventListener("beforeunload", (event) => byId("signing-out").hidden || event.stopImmediatePropagation());
   otherTabs.onmessage = signOut;
   onClick("sign-out", () => (otherTabs.postMessage(null), signOut()));
   onClick("sign-in-again", signOut);
