@@ -4,11 +4,12 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { click, fill, open, sees, settled, texts } from "./support/browser.js";
-import { RULINGS, appendixPdf } from "./support/documents.js";
+import { click, fill, isFirefox, open, sees, settled, texts, until } from "./support/browser.js";
+import { RULINGS, appendixPdf, dictionariesPdf, stripsPdf } from "./support/documents.js";
 import { suite } from "./support/suite.js";
 
-const { library, enter } = await suite({ ...RULINGS, "appendix.pdf": appendixPdf() });
+const PDFS = { "appendix.pdf": appendixPdf(), "dictionaries.pdf": dictionariesPdf(), "strips.pdf": stripsPdf() };
+const { library, enter } = await suite({ ...RULINGS, ...PDFS });
 
 async function put(name, text, details) {
   writeFileSync(join(library.dir, name), text);
@@ -78,4 +79,21 @@ test("the time that a tab spends behind another does not count against a PDF", a
   await sees(page, "#announcer", "is open");
   await page.evaluate(() => window.comeBack());
   await sees(page, ".textLayer", "We reverse");
+});
+
+test("a PDF is given up if a later page parses to too much, and the next document opens", async () => {
+  const page = await enter();
+  await open(page, "dictionaries");
+  await sees(page, ".notice", "cannot be shown here");
+  await open(page, "reyes");
+  await sees(page, ".textLayer", "We reverse");
+});
+
+const known = { todo: "bug 25", skip: isFirefox && "one browser is enough to show it" };
+test("pages that each keep within the limits do not add up to ever more of the tab's memory", known, async () => {
+  const page = await enter();
+  await open(page, "strips");
+  const count = (selector) => page.$$eval(selector, (found) => found.length);
+  await until(async () => (await count(".endOfContent")) === 16 || (await count(".notice h3")) > (await count("progress[aria-label=Retrieving]")));
+  assert.ok((await count(".textLayer span")) < 8 * 2500, "every page that is in sight is kept, however many there are");
 });

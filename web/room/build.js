@@ -11,10 +11,19 @@ const here = dirname(fileURLToPath(import.meta.url));
 const pdfjs = dirname(fileURLToPath(import.meta.resolve("pdfjs-dist/package.json")));
 const sha256 = (bytes) => createHash("sha256").update(bytes).digest("hex");
 
+const after = (text, added) => [text, text + added];
+
 /** Changes to PDF.js's worker. The build fails if a new version no longer has the text that one replaces. */
 const WORKER_PATCHES = [
   // A small stream can unpack to gigabytes and end the tab, which a relay would see as its connection closing.
-  ["  ensureBuffer(requested) {\n", "  ensureBuffer(requested) {\n    globalThis.limitUnpacking(requested);\n"],
+  after("  ensureBuffer(requested) {\n", "globalThis.limitUnpacking(requested, this.buffer.byteLength);"),
+  // So can what is parsed from a stream, or the pictures of one page.
+  after("  getObj(cipherTransform = null) {\n", "globalThis.limitParsing(this.buf1, this.allowStreams);"),
+  after("      warn(msg);\n      return;\n    }\n    let optionalContent;\n", "globalThis.limitPicture(w * h);"),
+  ...["GetOperatorList", "GetTextContent"].map((request) => [
+    `handler.on("${request}", function (`,
+    `((name, serve) => handler.on(name, (...given) => (globalThis.notePage(), serve(...given))))("${request}", function (`,
+  ]),
   // It leaves out a picture that is too large or that it cannot decode, and draws the rest as if that were all.
   ...[
     'const msg = "Image exceeded maximum allowed size',

@@ -168,6 +168,19 @@ export function bombPdf() {
   return pages([stream(runs.toString("latin1"), "/Filter [/FlateDecode /RunLengthDecode]")]);
 }
 
+/** An ordinary page, and one that the viewer prepares by itself: an array of a million dictionaries, each of a few bytes. */
+export function dictionariesPdf() {
+  const packed = deflateSync(`[${"<<>>".repeat(1e6)}] 0 d`).toString("latin1");
+  return pages([stream(line(90, 700, "Brief for the appellee")), stream(packed, "/Filter /FlateDecode")]);
+}
+
+/** Pages so low that all are in sight at once, each with 2,500 pieces of text. */
+export function stripsPdf() {
+  const words = Array.from({ length: 2500 }, (_, at) => line(at % 2 ? 9 : 300, 1 + (at % 2) * 8, "a", "/R 2")).join("");
+  const strip = stream(deflateSync(words).toString("latin1"), "/Filter /FlateDecode");
+  return pages(Array(16).fill(strip), { page: "/CropBox [0 0 612 14]" });
+}
+
 /** A few kilobytes of patterns, each painted with the next, that would take years to draw. */
 export function nestedPatternsPdf(depth = 12) {
   const painted = "/Pattern cs /P scn 0 0 600 600 re f\n".repeat(10);
