@@ -4,12 +4,12 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { click, fill, isFirefox, open, sees, settled, texts, until } from "./support/browser.js";
+import { click, fill, isFirefox, linger, open, sees, settled, texts, until } from "./support/browser.js";
 import { RULINGS, appendixPdf, dictionariesPdf, stripsPdf } from "./support/documents.js";
 import { suite } from "./support/suite.js";
 
 const PDFS = { "appendix.pdf": appendixPdf(), "dictionaries.pdf": dictionariesPdf(), "strips.pdf": stripsPdf() };
-const { library, enter } = await suite({ ...RULINGS, ...PDFS });
+const { library, enter, proxy } = await suite({ ...RULINGS, ...PDFS });
 
 async function put(name, text, details) {
   writeFileSync(join(library.dir, name), text);
@@ -96,4 +96,20 @@ test("pages that each keep within the limits do not add up to ever more of the t
   const count = (selector) => page.$$eval(selector, (found) => found.length);
   await until(async () => (await count(".endOfContent")) === 16 || (await count(".notice h3")) > (await count("progress[aria-label=Retrieving]")));
   assert.ok((await count(".textLayer span")) < 8 * 2500, "every page that is in sight is kept, however many there are");
+});
+
+test("in WebKit, whose workers wait for the page's thread, nothing is sent by the clock while a document is on the desk", async () => {
+  const [room, page] = [await library.room("reader", { refreshSeconds: 1 }), await enter("about:blank")];
+  await page.evaluateOnNewDocument(() => Object.defineProperty(navigator, "vendor", { value: "Apple Computer, Inc." }));
+  const from = proxy.exchanges.length;
+  await page.goto(room.address);
+  await open(page, "lindqvist");
+  await sees(page, ".sheet", "So ordered");
+  const calls = (from) => proxy.exchanges.slice(from).filter(({ request }) => request);
+  const shown = proxy.exchanges.length;
+  for (let waits = 0; waits < 3; waits++) await linger();
+  assert.deepEqual(calls(shown), []);
+  await page.$eval("#close", (close) => close.click());
+  await until(() => calls(shown).some(({ kind }) => kind === "Pin"));
+  assert.ok(!calls(from).some(({ kind }) => kind === "GetNews"));
 });

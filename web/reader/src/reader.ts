@@ -237,6 +237,14 @@ export class Reader {
   }
 
   /**
+   * Stops `keepCurrent`, or lets it go on, and resolves once it has nothing under way. In WebKit a worker's requests wait for
+   * the page's thread. So a page there must not `follow`, and must hold the clock from before a `get` until it stops drawing.
+   */
+  holdClock(isHeld: boolean): Promise<void> {
+    return this.#network.holdClock(isHeld);
+  }
+
+  /**
    * The way to the newest listing. The first update of a reader holds the whole listing, and later ones only what has
    * changed, so every one must be given to `Listing.updated`, in order. With `stored`, it sends nothing and gives what
    * the device has kept, or `undefined`. Peers see that this device lists, so never let the call depend on what was read.

@@ -36,6 +36,11 @@ const QUIET_MS = 1000;
 const COMMAND_POLL_MS = 1000;
 /** For what needs only this computer: starting workers, opening the browser's storage, and asking the command. */
 const LOCAL_PATIENCE_MS = 15_000;
+/**
+ * In WebKit a worker's requests wait for this thread, so any that the clock sent would show a relay how long a document
+ * holds it. There the page asks for no news, and for no refresh while a document is on the desk.
+ */
+const IS_WEBKIT = navigator.vendor.startsWith("Apple");
 
 /** What the page knows without asking anyone. */
 export interface Overview {
@@ -84,7 +89,7 @@ export class Library {
     this.#reader = await openReader({ config, session, onProgress, quietMs: QUIET_MS }, programs);
     const everyMs = 1000 * (config.refreshSeconds ?? REFRESH_SECONDS);
     await this.#reader.keepCurrent(everyMs, (check) => this.#noteCheck(check));
-    await this.#reader.follow();
+    if (!IS_WEBKIT) await this.#reader.follow();
     if (config.via) {
       await this.#askCommand();
       setInterval(() => this.#askCommand(), COMMAND_POLL_MS);
@@ -103,6 +108,11 @@ export class Library {
   watch(watcher: () => void) {
     this.#watchers.push(watcher);
     watcher();
+  }
+
+  /** Resolves once a document may be asked for or drawn. It sends nothing. */
+  async noteDesk(isTaken: boolean) {
+    if (IS_WEBKIT) await this.connected.then(() => this.#reader.holdClock(isTaken)).catch(() => {});
   }
 
   async retrieve(name: string, slots: Slots, orText: boolean): Promise<Retrieved | ReaderError> {

@@ -82,6 +82,7 @@ export class Openings {
   #current?: Opening;
   /** Aborts when something else takes the desk. */
   #showing = new AbortController();
+  #deskNoted?: Promise<void>;
   /** Those that hold their bytes, with the most recently shown last. */
   #open: Opening[] = [];
   /** Where each document of this visit was left. */
@@ -147,7 +148,7 @@ export class Openings {
     const signal = this.#begin(opening);
     this.#showWaiting();
     // Whatever the document is, so that nothing has to be loaded because of what it turns out to be.
-    await this.#viewer;
+    await Promise.all([this.#viewer, this.#deskNoted]);
     if (signal.aborted) return;
     opening.outcome = this.#library.retrieve(choice.name, slots, slots === 1 && Boolean(choice.text));
     await this.#present(opening, signal);
@@ -166,7 +167,7 @@ export class Openings {
   }
 
   async #present(opening: Opening, signal: AbortSignal) {
-    const retrieved = await opening.outcome!;
+    const [retrieved] = await Promise.all([opening.outcome!, this.#deskNoted]);
     if (signal.aborted) return;
     if (!(retrieved instanceof ReaderError) && retrieved.outcome !== "missing") this.#date(opening, retrieved.snapshot);
     const { choice, slots, caution = "" } = opening;
@@ -258,6 +259,11 @@ export class Openings {
     this.#showing.abort();
     this.#showing = new AbortController();
     this.#current = opening;
+    // The viewer comes after the first catalog, which a link in the address must not keep the clock from fetching.
+    this.#deskNoted = this.#viewer.then(
+      () => this.#library.noteDesk(Boolean(this.#current)),
+      () => {},
+    );
     this.#keepOpen(opening);
     this.#toolbar.hold(undefined);
     setText("title", opening ? "Opening…" : "");

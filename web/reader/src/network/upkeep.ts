@@ -28,6 +28,8 @@ export interface Chores {
 export class Upkeep {
   readonly #chores: Chores;
   readonly #tell: (check: Check) => void;
+  #isHeld = false;
+  #round?: Promise<unknown>;
 
   constructor(chores: Chores, tell: (check: Check) => void) {
     this.#chores = chores;
@@ -36,16 +38,27 @@ export class Upkeep {
 
   async run(everyMs: number): Promise<never> {
     for (;;) {
-      const isFirstVisit = !(await this.#chores.hasListing());
-      const listing = this.checkListing();
-      // On a first visit the index, which only retrievals need, leaves the line to the listing.
-      const index = (isFirstVisit ? listing : Promise.resolve()).then(() => this.#chores.refreshIndex());
-      const [isCurrent, isAnswering] = await Promise.all([listing, this.#checkStatus(), index.catch(() => {})]);
-
-      let wait = isCurrent && isAnswering ? everyMs : OUTAGE_RETRY_MS;
+      while (this.#isHeld) await sleep(roughly(Math.min(OUTAGE_RETRY_MS, everyMs)));
+      let wait = (await (this.#round = this.#checkAll())) ? everyMs : OUTAGE_RETRY_MS;
       if (!(await this.#chores.hasListing())) wait = FIRST_LISTING_RETRY_MS;
       await sleep(roughly(Math.min(wait, everyMs)));
     }
+  }
+
+  /** While it is held the clock starts nothing. Resolves once what it had started is over. */
+  async hold(isHeld: boolean) {
+    this.#isHeld = isHeld;
+    await this.#round;
+  }
+
+  /** Returns whether all is well. */
+  async #checkAll(): Promise<boolean> {
+    const isFirstVisit = !(await this.#chores.hasListing());
+    const listing = this.checkListing();
+    // On a first visit the index, which only retrievals need, leaves the line to the listing.
+    const index = (isFirstVisit ? listing : Promise.resolve()).then(() => this.#chores.refreshIndex());
+    const [isCurrent, isAnswering] = await Promise.all([listing, this.#checkStatus(), index.catch(() => {})]);
+    return isCurrent && isAnswering;
   }
 
   /** Returns whether the listing is now current. */
