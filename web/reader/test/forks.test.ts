@@ -85,6 +85,24 @@ function startProcess(store: FolderStore) {
   return { newest, index: mirrorOf("index"), listing: mirrorOf("listing") };
 }
 
+test("a stored catalog in another version's format is downloaded anew, once", async (t) => {
+  const folder = mkdtempSync(join(tmpdir(), "lanternfold-forks-"));
+  t.after(() => rmSync(folder, { recursive: true }));
+  const [store, { snapshots, relay }] = [new FolderStore(folder), await historiesWith(2)];
+  const [{ copy }, section] = [startProcess(store).listing, new Uint8Array(41).fill(FORMAT[0] - 1, 0, 1)];
+  copy.keepBlob(await sha256(section), compress(section, 1));
+  copy.keepCheckpoint([await sha256(section)]);
+  await copy.flush();
+
+  for (const from of [relay, withholding]) {
+    const { listing } = startProcess(store);
+    await listing.load();
+    await listing.advance(new Source([from], { received: 0 }, false, t.signal), snapshots.get("6")!, 60_000);
+    assert.equal(listing.id!.number, 6);
+    await listing.copy.flush();
+  }
+});
+
 for (const { name, checkpoint, steps } of cases) {
   test(name, async (t) => {
     const folder = mkdtempSync(join(tmpdir(), "lanternfold-forks-"));

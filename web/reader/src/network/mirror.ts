@@ -58,7 +58,8 @@ export class Mirror {
       (await this.copy.log(base)).forEach((manifest) => this.#apply(manifest));
       if (this.copy.isLong) this.#replaces = base.number;
     };
-    return (this.#loading ??= load());
+    // A copy in another version's format counts as none, and the next download takes its place.
+    return (this.#loading ??= load().catch(() => (this.id = undefined)));
   }
 
   /** Whether reaching this snapshot takes more than a few commits. */
