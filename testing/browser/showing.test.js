@@ -113,3 +113,22 @@ test("in WebKit, whose workers wait for the page's thread, nothing is sent by th
   await until(() => calls(shown).some(({ kind }) => kind === "Pin"));
   assert.ok(!calls(from).some(({ kind }) => kind === "GetNews"));
 });
+
+test("through `open`, a snapshot that the command hears of before the page does fails no verification", async () => {
+  const page = await enter((await library.room("reader")).address);
+  await settled(page);
+  await page.evaluate(() => {
+    const { fetch } = window;
+    window.looks = [];
+    window.fetch = async (...asked) => {
+      const overview = await (await fetch(...asked)).json();
+      if (overview.catalog) window.looks.push((overview.catalog.snapshot += window.looks.length < 2 ? 0 : 1));
+      return Response.json(overview);
+    };
+  });
+  await until(() => page.evaluate(() => window.looks.length > 3));
+  await open(page, "lindqvist");
+  await sees(page, ".sheet, .notice[data-tone]");
+  await sees(page, "#announcer", /is open|failed/);
+  assert.deepEqual(await texts(page, ".notice"), []);
+});

@@ -233,7 +233,9 @@ export class Library {
       .catch(() => null);
     const problem = overview?.refresh_problem;
     const objection = problem?.error === "verification" ? problem.message : undefined;
-    const command = { hasStopped: !overview, snapshot: overview?.catalog?.snapshot, objection };
+    // Only the first. A later one may not have settled, and a retrieval is then right to use the one before.
+    const snapshot = this.overview.command?.snapshot ?? overview?.catalog?.snapshot;
+    const command = { hasStopped: !overview, snapshot, objection };
     if (JSON.stringify(command) !== JSON.stringify(this.overview.command)) this.#note({ command });
   }
 
