@@ -4,15 +4,20 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
+import { LONG_CATCH_UP_MS } from "../src/limits.ts";
 import { type Context, withFailover } from "../src/network/failover.ts";
 import { Front } from "../src/network/front.ts";
 import { Quiet } from "../src/network/quiet.ts";
 import { Relays } from "../src/network/relays.ts";
 import { now, sleep } from "../src/network/waiting.ts";
-import { Settle } from "../src/protocol/messages.ts";
+import { Retrieve, Settle } from "../src/protocol/messages.ts";
+import { decode } from "../src/protocol/postcard.ts";
+import type { Retrieved } from "../src/types.ts";
 import { assertFound, noise, SLOT } from "./support/documents.ts";
+import { openHalves } from "./support/halves.ts";
 import { Library } from "./support/library.ts";
+import { Tap } from "./support/tap.ts";
 
 const frontAt = (url: string) =>
   new Front(new Uint8Array(), url, async () => new Uint8Array(), { received: 0 }, new Quiet(0));
@@ -45,25 +50,56 @@ test("a front whose reply came while the thread stood still is not taken for sil
   await front.call(Settle, 0, new AbortController().signal).finally(() => server.close().closeAllConnections());
 });
 
-test("a device that seals 16 sets more slowly than snapshots expire still reads a long document, with no set twice", async (t) => {
-  const library = await Library.start(["--documents", "30", "--long-documents"]);
+/**
+ * A long read, of which the relay refuses a slot as the servers would if `hasExpired`. So no test waits for a snapshot
+ * to be dropped. `since` counts from the last pin.
+ */
+async function readWhileSnapshotsExpire(
+  t: TestContext,
+  sealingMs: number,
+  hasExpired: (since: { sealed: number; slots: number }) => boolean,
+) {
+  const library = await Library.start(["--documents", "30", "--long-documents", "--relays", "1"]);
   t.after(() => library.stop());
   const bytes = noise(5 * SLOT);
   await library.put("long", bytes);
-  const { reader, relays } = await library.reader("reader", {}, 400);
+  const { secret, half } = await openHalves(library, t.mock, sealingMs ? 120_000 : undefined);
 
-  let isDone = false;
-  const keepWriting = async () => {
-    while (!isDone) await library.put("other", noise(10));
+  let since = { sealed: 0, slots: 0 };
+  const encrypt = crypto.subtle.encrypt.bind(crypto.subtle);
+  t.mock.method(crypto.subtle, "encrypt", async (...given: Parameters<typeof encrypt>) => {
+    if ((given[0] as Algorithm).name === "AES-GCM") await sleep(sealingMs).then(() => (since.sealed += 1 / 40));
+    return encrypt(...given);
+  });
+  const tap = await Tap.before(`http://${library.nodes("relay")[0].front}`);
+  t.after(() => tap.close());
+  tap.conduct.Pin = (it) => ((since = { sealed: 0, slots: 0 }), it.pass());
+  tap.conduct.Retrieve = (it) => {
+    since.slots++;
+    return hasExpired(since)
+      ? it.refuse({ kind: "expired", head: decode(Retrieve.request, it.request).head })
+      : it.pass();
   };
-  const [retrieved] = await Promise.all([
-    reader.get("long", { slots: 16 }).finally(() => (isDone = true)),
-    keepWriting(),
-  ]);
-  assertFound(retrieved, bytes);
+  const send = fetch;
+  const viaTap = (url: string, init: RequestInit) => send(init.redirect ? url.replace(tap.front, tap.url) : url, init);
+  globalThis.fetch = viaTap as typeof fetch;
 
-  const sent = relays.flatMap(({ seen }) => seen).filter(({ kind }) => kind === "Retrieve");
+  const [, { opened }] = await Promise.all([half.retrieve(0, 16), secret.want(0, { name: "long", orText: false })]);
+  assertFound(opened as Retrieved, bytes);
+  return tap.seen.filter(({ kind }) => kind === "Retrieve");
+}
+
+test("a device that seals 16 sets more slowly than snapshots expire still reads a long document, with no set twice", async (t) => {
+  const sent = await readWhileSnapshotsExpire(t, LONG_CATCH_UP_MS / 10, ({ sealed }) => sealed > 10.5);
   const sets = sent.map(({ request }) => Buffer.from(request.subarray(400, 500)).toString("hex"));
   assert.ok(sets.length > 16, "the snapshot never expired");
   assert.equal(new Set(sets).size, sets.length);
 });
+
+test(
+  "a line that carries 16 slots more slowly than snapshots expire still brings a long document",
+  { todo: "bug 49" },
+  async (t) => {
+    await readWhileSnapshotsExpire(t, 0, ({ slots }) => slots > 10);
+  },
+);

@@ -12,7 +12,7 @@ import type { Library } from "./library.ts";
 export const QUIET_MS = 400;
 
 /** `sentAt` gathers the moment of each request. */
-export async function openHalves(library: Library, mock: TestContext["mock"]) {
+export async function openHalves(library: Library, mock: TestContext["mock"], deadlineMs = 4400) {
   // A real channel would keep this process running.
   Object.assign(globalThis, {
     BroadcastChannel: class {
@@ -21,7 +21,7 @@ export async function openHalves(library: Library, mock: TestContext["mock"]) {
   });
   await loadZstd();
   const { config, session } = await loadProfile(join(library.home, "reader.toml"));
-  const setup = { config, identity: session.identity, home: 0, deadlineMs: 4400, quietMs: QUIET_MS };
+  const setup = { config, identity: session.identity, home: 0, deadlineMs, quietMs: QUIET_MS };
   const secret = new SecretHalf();
   const half = await NetworkHalf.open(setup, new MemoryStore(), secret, () => {});
 

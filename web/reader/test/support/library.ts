@@ -87,8 +87,8 @@ export class Library {
     await this.command("put", join(this.dir, name));
   }
 
-  /** A reader that tries relay 0 first, with a tap before each relay and librarian. Sealing can be made slow. */
-  async reader(role: Role = "reader", options: Partial<Options> = {}, sealingMs = 0) {
+  /** A reader that tries relay 0 first, with a tap before each relay and librarian. */
+  async reader(role: Role = "reader", options: Partial<Options> = {}) {
     const tapsOf = (role: Process["role"]) =>
       Promise.all(this.nodes(role).map(({ front }) => Tap.before(`http://${front}`)));
     const [relays, librarians] = await Promise.all([tapsOf("relay"), tapsOf("librarian")]);
@@ -97,7 +97,7 @@ export class Library {
     const reader: Reader = await openReader({
       ...profile,
       home: 0,
-      worker: () => detouredWorker(detours, sealingMs),
+      worker: () => detouredWorker(detours),
       ...options,
     });
     this.#closing.push(...[...relays, ...librarians].map((tap) => () => tap.close()), () => reader.close());
@@ -106,16 +106,13 @@ export class Library {
 }
 
 /** The real worker, whose requests for each front go to another address instead. The roster cannot be changed. */
-function detouredWorker(detours: string[][], sealingMs: number): Thread {
+function detouredWorker(detours: string[][]): Thread {
   const code = `
-    const { workerData: { detours, worker, sealingMs } } = require("node:worker_threads");
+    const { workerData: { detours, worker } } = require("node:worker_threads");
     const direct = fetch;
     const detour = ({ origin, pathname }) => (new Map(detours).get(origin) ?? origin) + pathname;
     globalThis.fetch = (url, init) => direct(detour(new URL(url)), init);
-    const [encrypt, timers] = [crypto.subtle.encrypt.bind(crypto.subtle), require("node:timers/promises")];
-    const slowly = async (how, ...rest) => (how.name === "AES-GCM" && (await timers.setTimeout(sealingMs)), encrypt(how, ...rest));
-    if (sealingMs) crypto.subtle.encrypt = slowly;
     import(worker);`;
   const worker = new URL("./node-worker.js", import.meta.url).href;
-  return new Worker(code, { eval: true, workerData: { detours, worker, sealingMs } }) as unknown as Thread;
+  return new Worker(code, { eval: true, workerData: { detours, worker } }) as unknown as Thread;
 }
