@@ -93,7 +93,7 @@ const known = { todo: "bug 25", skip: isFirefox && "one browser is enough to sho
 test("pages that each keep within the limits do not add up to ever more of the tab's memory", known, async () => {
   const page = await enter();
   await open(page, "strips");
-  const count = (selector) => page.$$eval(selector, (found) => found.length);
+  const count = (selector) => page.evaluate((selector) => document.querySelectorAll(selector).length, selector);
   await until(async () => (await count(".endOfContent")) === 16 || (await count(".notice h3")) > (await count("progress[aria-label=Retrieving]")));
   assert.ok((await count(".textLayer span")) < 8 * 2500, "every page that is in sight is kept, however many there are");
 });
