@@ -189,3 +189,10 @@ test("a device that is far behind catches up, to the listing that a newcomer rea
     await names(),
   );
 });
+
+test("every call names the version of its messages, so that a later front does not take it for its own", async () => {
+  const { reader, relays } = await library.reader();
+  await reader.refresh();
+  const calls = relays.flatMap(({ seen }) => seen).filter(({ body }) => body.length > 0);
+  assert.deepEqual([...new Set(calls.map(({ incoming }) => incoming.url))], ["/v1/call?wire=3"]);
+});

@@ -2,7 +2,7 @@
 
 import { BEAT_MS, LINK_PATIENCE_MS, LONGEST_REPLY_BYTES } from "../limits.ts";
 import { type Bytes, check, concat, hex, Malformed, readU32, u32 } from "../protocol/bytes.ts";
-import { type Call, encodeRequest, Refusal } from "../protocol/messages.ts";
+import { type Call, encodeRequest, Refusal, WIRE } from "../protocol/messages.ts";
 import { decode } from "../protocol/postcard.ts";
 import { Refused, refused } from "../protocol/refusal.ts";
 import type { Fetch } from "./forwarder.ts";
@@ -74,7 +74,7 @@ export class Front {
   ): Promise<Reply> {
     const [pass, encoded] = [await this.#pass(), encodeRequest(call, request)];
     const body = concat([u32(pass.length), pass, u32(encoded.length), encoded]);
-    const { status, bytes } = await this.#fetch("call", body, MOST_REPLY_BYTES, signal, options);
+    const { status, bytes } = await this.#fetch(`call?wire=${WIRE}`, body, MOST_REPLY_BYTES, signal, options);
     const isWhole = bytes.length >= 5 && readU32(bytes, 1) === bytes.length - 5;
     if (!isWhole || !OUR_STATUSES.includes(status)) throw refused("broken");
     if (status === 200 && bytes[0] === REPLY) return decode(call.reply, bytes.subarray(5));

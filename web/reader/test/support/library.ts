@@ -110,7 +110,7 @@ function detouredWorker(detours: string[][]): Thread {
   const code = `
     const { workerData: { detours, worker } } = require("node:worker_threads");
     const direct = fetch;
-    const detour = ({ origin, pathname }) => (new Map(detours).get(origin) ?? origin) + pathname;
+    const detour = ({ origin, pathname, search }) => (new Map(detours).get(origin) ?? origin) + pathname + search;
     globalThis.fetch = (url, init) => direct(detour(new URL(url)), init);
     import(worker);`;
   const worker = new URL("./node-worker.js", import.meta.url).href;
