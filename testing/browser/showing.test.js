@@ -95,7 +95,7 @@ test("pages that each keep within the limits do not add up to ever more of the t
   await open(page, "strips");
   const count = (selector) => page.evaluate((selector) => document.querySelectorAll(selector).length, selector);
   await until(async () => (await count(".endOfContent")) === 16 || (await count(".notice h3")) > (await count("progress[aria-label=Retrieving]")));
-  assert.ok((await count(".textLayer span")) < 8 * 2500, "every page that is in sight is kept, however many there are");
+  assert.ok((await count(".textLayer span")) < 8 * 600, "every page that is in sight is kept, however many there are");
 });
 
 test("in WebKit, whose workers wait for the page's thread, nothing is sent by the clock while a document is on the desk", async () => {

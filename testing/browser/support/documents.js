@@ -174,9 +174,9 @@ export function dictionariesPdf() {
   return pages([stream(line(90, 700, "Brief for the appellee")), stream(packed, "/Filter /FlateDecode")]);
 }
 
-/** Pages so low that all are in sight at once, each with 2,500 pieces of text. */
+/** Pages so low that all are in sight at once, each with 600 pieces of text. */
 export function stripsPdf() {
-  const words = Array.from({ length: 2500 }, (_, at) => line(at % 2 ? 9 : 300, 1 + (at % 2) * 8, "a", "/R 2")).join("");
+  const words = Array.from({ length: 600 }, (_, at) => line(at % 2 ? 9 : 300, 1 + (at % 2) * 8, "a", "/R 2")).join("");
   const strip = stream(deflateSync(words).toString("latin1"), "/Filter /FlateDecode");
   return pages(Array(16).fill(strip), { page: "/CropBox [0 0 612 14]" });
 }

@@ -45,7 +45,7 @@ async function* filesIn(entry: FileSystemEntry, prefix?: string): AsyncGenerator
     const reading = new Promise<File>((found, failed) => (entry as FileSystemFileEntry).file(found, failed));
     return yield reading.then(
       (file) => ({ name, file }),
-      () => unreadable(name, "it"),
+      () => unreadable(entry.name ? name : `${prefix}(a file with an odd name)`, "it"),
     );
   }
   const below = prefix === undefined ? "" : `${prefix}${entry.name}/`;
