@@ -4,9 +4,9 @@
 
 **The cause.** Servers drop a snapshot 8 s after the next is published, and all 16 slots must be of one snapshot. A slow device spent that time on sealing, and began again from nothing.
 
-**The fix** came with `1c2d224`: after such a try the TypeScript reader seals all 16 sets before it pins again, and then only has to aim them.
+**The fix** came with `1c2d224`: after such a try the TypeScript reader seals all 16 sets before it pins again, and then only has to aim them. [Bug 106](bug-106-a-very-slow-device.md) has the rest.
 
-**Tests.** The last two of [`slow-device.test.ts`](../web/reader/test/slow-device.test.ts). The first used to wait for real snapshots to expire. Now a relay refuses by the number of sets sealed since the pin, so the machine's speed
+**Tests.** Two in [`slow-device.test.ts`](../web/reader/test/slow-device.test.ts). The first used to wait for real snapshots to expire. Now a relay refuses by the number of sets sealed since the pin, so the machine's speed
 decides nothing. It fails without the fix. The second refuses by the number of slots, and is expected to fail.
 
 **What is open.** A reader could keep the slots that it has and fetch the rest at the next snapshot, if the manifests between leave the name alone. We did not try: a slip there would join two versions of a document, where today it is refused.

@@ -56,14 +56,14 @@ test("a front whose reply came while the thread stood still is not taken for sil
  */
 async function readWhileSnapshotsExpire(
   t: TestContext,
-  sealingMs: number,
+  { sealingMs = 0, deadlineMs = 4400 },
   hasExpired: (since: { sealed: number; slots: number }) => boolean,
 ) {
   const library = await Library.start(["--documents", "30", "--long-documents", "--relays", "1"]);
   t.after(() => library.stop());
   const bytes = noise(5 * SLOT);
   await library.put("long", bytes);
-  const { secret, half } = await openHalves(library, t.mock, sealingMs ? 120_000 : undefined);
+  const { secret, half } = await openHalves(library, t.mock, deadlineMs);
 
   let since = { sealed: 0, slots: 0 };
   const encrypt = crypto.subtle.encrypt.bind(crypto.subtle);
@@ -90,7 +90,11 @@ async function readWhileSnapshotsExpire(
 }
 
 test("a device that seals 16 sets more slowly than snapshots expire still reads a long document, with no set twice", async (t) => {
-  const sent = await readWhileSnapshotsExpire(t, LONG_CATCH_UP_MS / 10, ({ sealed }) => sealed > 10.5);
+  const sent = await readWhileSnapshotsExpire(
+    t,
+    { sealingMs: LONG_CATCH_UP_MS / 10, deadlineMs: 120_000 },
+    ({ sealed }) => sealed > 10.5,
+  );
   const sets = sent.map(({ request }) => Buffer.from(request.subarray(400, 500)).toString("hex"));
   assert.ok(sets.length > 16, "the snapshot never expired");
   assert.equal(new Set(sets).size, sets.length);
@@ -100,6 +104,10 @@ test(
   "a line that carries 16 slots more slowly than snapshots expire still brings a long document",
   { todo: "bug 49" },
   async (t) => {
-    await readWhileSnapshotsExpire(t, 0, ({ slots }) => slots > 10);
+    await readWhileSnapshotsExpire(t, {}, ({ slots }) => slots > 10);
   },
 );
+
+test("a device that needs longer for 16 sets than any deadline allows still reads a long document", async (t) => {
+  await readWhileSnapshotsExpire(t, { sealingMs: 1500 }, () => false);
+});

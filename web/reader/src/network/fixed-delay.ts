@@ -9,6 +9,8 @@ import { now, Queue, sleep } from "./waiting.ts";
 
 /** The least time allowed for aiming one set of queries. */
 const AIMING_MS = 8;
+/** The same for a set that was sealed beforehand. All 16 must be aimed while a snapshot lasts. */
+const STOCKED_AIMING_MS = 100;
 /** The least time allowed for opening: so much, and so much more for each 256 KiB that was fetched. */
 const OPENING_MS = 6;
 const OPENING_A_SLOT_MS = 4;
@@ -18,6 +20,8 @@ export class FixedDelay {
   /** One step at a time, its pause included. Otherwise one retrieval could be timed by how long it holds up another. */
   readonly #steps = new Queue();
 
+  /** The retrievals that have sealed their sets beforehand. Their devices are slow, though a set takes no time to fetch. */
+  readonly #stocked = new Set<number>();
   #aimedMs = 0;
   #aimingSince?: number;
 
@@ -37,6 +41,7 @@ export class FixedDelay {
 
   /** Likewise, for a retrieval that is waiting. Returns how many sets it then has. */
   stock(retrieval: number, need: Need): Promise<number> {
+    this.#stocked.add(retrieval);
     return this.#whileAiming(() => this.#secret.stock(retrieval, need));
   }
 
@@ -45,7 +50,7 @@ export class FixedDelay {
     return this.#whileAiming(async () => {
       const [order, began] = [makeOrder(), now()];
       const prepared = await this.#secret.prepare(order);
-      const allowance = allow(AIMING_MS, now() - began);
+      const allowance = allow(this.#stocked.has(order.retrieval) ? STOCKED_AIMING_MS : AIMING_MS, now() - began);
       const aim = await atFixedMoment(allowance, () => this.#secret.aim(order.retrieval, prepared.set));
       return { ...prepared, aim };
     });
@@ -69,6 +74,7 @@ export class FixedDelay {
         const allowance = allow(OPENING_MS + (OPENING_A_SLOT_MS * bytes) / (256 << 10), now() - began);
         await atFixedMoment(allowance, () => this.#secret.open(retrieval));
       } finally {
+        this.#stocked.delete(retrieval);
         await this.#secret.release(retrieval);
       }
     });
