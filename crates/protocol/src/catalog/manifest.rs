@@ -135,6 +135,9 @@ impl Manifest {
         {
             return Err(Malformed);
         }
+        if commit.earlier_checkpoints.iter().any(|&earlier| earlier > commit.checkpoint.number) {
+            return Err(Malformed);
+        }
         Ok(Self { commit, digest: Digest::of(&bytes), bytes })
     }
 
