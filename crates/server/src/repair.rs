@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use lanternfold_net::gather::quorum::any_of;
 use lanternfold_net::gather::{fetch_piece, stripe_pieces};
 use lanternfold_protocol::catalog::Piece;
-use lanternfold_protocol::timing::{LARGE_CALL, RETRY_PAUSE, USUAL_CALL};
+use lanternfold_protocol::timing::{CLIENT_DEADLINE, LARGE_CALL, RETRY_PAUSE, USUAL_CALL};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Refusal, offload};
 use tokio::time::{Instant, sleep, timeout};
@@ -31,7 +31,9 @@ impl Server {
         let mut failures = 0;
         let mut rested_at = Instant::now();
         loop {
-            let leisure = running.len() < AT_ONCE && rested_at <= Instant::now();
+            // Readers who are being refused wait for all of it, as much as a query that is kept waiting does.
+            let is_awaited = self.inventory.lock().turned_a_query_away.is_some_and(|at| at.elapsed() < CLIENT_DEADLINE);
+            let leisure = is_awaited || running.len() < AT_ONCE && rested_at <= Instant::now();
             if running.len() < AT_ONCE_WHILE_A_QUERY_WAITS
                 && let Some(root) = self.next_gap(&started, leisure)
             {
@@ -67,8 +69,11 @@ impl Server {
     fn next_gap(&self, started: &BTreeSet<Digest>, leisure: bool) -> Option<Digest> {
         let (inventory, now) = (self.inventory.lock(), Instant::now());
         let urgent = inventory.gaps.iter().filter(|(_, gap)| gap.urgent);
-        let mut wanted = urgent.chain(leisure.then(|| inventory.current_gaps()).into_iter().flatten());
-        wanted.find(|(root, gap)| gap.due <= now && !started.contains(root)).map(|(&root, _)| root)
+        let wanted = urgent.chain(leisure.then(|| inventory.current_gaps()).into_iter().flatten());
+        let mut due = wanted.filter(|(root, gap)| gap.due <= now && !started.contains(root)).peekable();
+        // Pieces that are lost are always due again, and must not keep the others from being rebuilt.
+        let first = *due.peek()?;
+        Some(*due.find(|(_, gap)| !gap.has_failed).unwrap_or(first).0)
     }
 
     /// Our piece under `root`, checked, and the bytes that it took to get it. After `failures`, other cells have their turn.
