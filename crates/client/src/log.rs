@@ -12,8 +12,21 @@ use crate::Mismatch;
 pub struct Log {
     /// The first is number 1.
     pub entries: Vec<Logged>,
+    /// What is missing, if an admin has given up pages that the servers had lost.
+    pub gap: Option<Gap>,
     /// Where the log ended after each commit.
     ends: Vec<LogEnd>,
+}
+
+/// Lost pages break the chain of hashes, so the entries that are left from before the loss rest on a librarian's word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Gap {
+    /// How many entries are lost.
+    pub lost: u64,
+    /// None up to this one is.
+    pub intact: u64,
+    /// The chain of hashes goes on after this one.
+    pub resumed: u64,
 }
 
 /// One entry of the [`Log`].
@@ -57,8 +70,16 @@ impl Log {
     /// From the items of all the log's volumes, in order. They must lead to the hash that the manifests lead to.
     pub fn verify(archive: &Archive, pages: impl Iterator<Item = Item>) -> Result<Self, Mismatch> {
         let kept: BTreeSet<_> = archive.volumes().flat_map(|volume| &volume.versions).map(|kept| kept.entry).collect();
-        let mut log = Self { entries: Vec::new(), ends: Vec::new() };
-        for Item { bytes, .. } in pages {
+        let (mut log, pages) = (Self { entries: Vec::new(), gap: None, ends: Vec::new() }, Vec::from_iter(pages));
+        let last_mark = pages.iter().rposition(|item| item.entry == Item::AFTER_A_LOSS);
+        for (at, Item { entry, bytes }) in pages.into_iter().enumerate() {
+            if entry == Item::AFTER_A_LOSS {
+                log.skip_to(decode(&bytes).map_err(|_| Mismatch::LogPages)?, archive)?;
+                continue;
+            }
+            if Some(at) < last_mark && entry != log.end().entries + 1 {
+                log.skip_to(LogEnd { entries: entry.saturating_sub(1), ..LogEnd::default() }, archive)?;
+            }
             let LogPage { snapshot, unix_seconds, entries } = decode(&bytes).map_err(|_| Mismatch::LogPages)?;
             let before = log.end();
             log.ends.push(before.after(entries.len() as u32, Digest::of(&bytes)));
@@ -67,6 +88,23 @@ impl Log {
             log.entries.extend((before.entries + 1..).zip(entries).map(logged));
         }
         if log.end() == archive.log { Ok(log) } else { Err(Mismatch::LogPages) }
+    }
+
+    fn skip_to(&mut self, end: LogEnd, archive: &Archive) -> Result<(), Mismatch> {
+        let intact = self.end().entries;
+        if !(intact..=archive.log.entries).contains(&end.entries) {
+            return Err(Mismatch::LogPages);
+        }
+        let gap = self.gap.get_or_insert(Gap { lost: 0, intact, resumed: 0 });
+        (gap.lost, gap.resumed) = (gap.lost + (end.entries - intact), end.entries);
+        self.ends.push(end);
+        Ok(())
+    }
+
+    /// As [`Self::continues`], but an end that lies in the [gap](Self::gap) passes, since nothing can tell any more.
+    pub(crate) fn may_continue(&self, earlier: LogEnd) -> Result<(), Mismatch> {
+        let is_in_gap = self.gap.is_some_and(|gap| (gap.intact + 1..gap.resumed).contains(&earlier.entries));
+        if is_in_gap { Ok(()) } else { self.continues(earlier) }
     }
 
     /// Where it ends. Whoever notes this down can later tell whether the log has only grown.

@@ -5,6 +5,7 @@ mod doctor;
 mod exit;
 mod export;
 mod get;
+mod give_up;
 mod index;
 mod node;
 mod open;
@@ -69,6 +70,8 @@ enum Command {
     Purge(undo::Purge),
     /// Copy the whole library into a folder, with an admin's profile
     Export(export::Export),
+    /// Name the documents that too few disks hold, and with --yes go on without them, with an admin's profile
+    GiveUp(give_up::GiveUp),
     /// Bring the index of the documents' text up to date, with an indexer's profile or an admin's
     Index(index::Index),
     /// Make a profile whose secret key only you have seen
@@ -109,6 +112,7 @@ fn main() -> ExitCode {
         Command::Restore(restore) => restore.run(&session),
         Command::Purge(purge) => purge.run(&session),
         Command::Export(export) => export.run(&session),
+        Command::GiveUp(give_up) => give_up.run(&session),
         Command::Index(index) => index.run(&session),
         Command::Profile(profile) => profile.run(),
         Command::Tenant(tenant) => tenant.run(),

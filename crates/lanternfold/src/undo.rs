@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use futures::StreamExt;
-use lanternfold_client::{Client, Logged, Name, Since, Undo};
+use lanternfold_client::{Client, Gap, Logged, Name, Since, Undo};
 use lanternfold_protocol::catalog::{Action, LogEnd, LogEntry, NameTag, Person};
 use lanternfold_protocol::timing::RETENTION;
 use lanternfold_protocol::trust::{Cell, unix_seconds};
@@ -82,7 +82,10 @@ impl Log {
         out.flush()?;
 
         let (LogEnd { entries, hash }, keeping) = (log.end(), client.members().roster.keeping);
-        eprintln!("Verified the whole log. It ends at {entries}:{hash}");
+        match log.gap {
+            None => eprintln!("Verified the whole log. It ends at {entries}:{hash}"),
+            Some(gap) => eprintln!("{} The rest is verified. It ends at {entries}:{hash}", in_words(gap)),
+        }
         eprintln!(
             "Earlier versions are kept for {} days, and take {:.3} of {} GB.",
             keeping.days(),
@@ -128,6 +131,7 @@ async fn restore_one(client: &Client, name: Name, before: Option<u64>) -> Result
 
 async fn undo_writer(client: &Client, who: &str, since: Since, is_dry_run: bool) -> Result<()> {
     let (log, _) = client.admin().log().await?;
+    log.gap.into_iter().for_each(|gap| eprintln!("{} What they did is not undone.", in_words(gap)));
     let undone = log.undo_all(log.by(|person| is_called(person, who), since));
     if undone.is_empty() {
         return Err(Failure(Code::NotFound, format!("the log has no write by {who:?} since then")).into());
@@ -255,6 +259,12 @@ async fn report_on_servers(client: &Client, erased: u64) -> Result<()> {
         return Err(Failure(Code::Refused, why.into()).into());
     }
     Ok(())
+}
+
+fn in_words(Gap { lost, intact, resumed }: Gap) -> String {
+    format!(
+        "Warning: entries up to {resumed} cannot be verified, since {lost} after entry {intact} were given up as lost."
+    )
 }
 
 fn is_called(person: &Person, who: &str) -> bool {

@@ -48,6 +48,14 @@ pub struct Archived {
     pub pieces: Vec<Vec<Vec<Piece>>>,
 }
 
+/// What is left of a volume that the servers have lost.
+pub struct Remains {
+    pub volume: Arc<Volume>,
+    pub items: Vec<Item>,
+    /// Whether those are all that it had.
+    pub is_all: bool,
+}
+
 /// Those changes in the making.
 struct Draft<'a> {
     archivist: &'a Archivist,
@@ -90,7 +98,7 @@ impl Archivist {
     pub async fn fetch(&self, members: &Members, archive: &Archive, entries: BTreeSet<u64>) -> Fetched {
         let (mut fetched, mut wanted) = (Fetched::new(), BTreeMap::<Digest, (&Volume, Vec<u64>)>::new());
         for entry in entries {
-            match archive.holder_of(entry) {
+            match archive.holder_of(entry).filter(|volume| !volume.coded.roots.is_empty()) {
                 None => _ = fetched.insert(entry, Err(Refusal::Missing)),
                 Some(volume) => wanted.entry(volume.coded.roots[0]).or_insert((volume, Vec::new())).1.push(entry),
             }
@@ -123,7 +131,7 @@ impl Archivist {
         sources: &Sources,
         housekeeping: bool,
     ) -> Archived {
-        let Deeds { first_entry, entries, displaced, purged, .. } = deeds;
+        let Deeds { first_entry, entries, displaced, purged, remains, .. } = deeds;
         let (age_ms, count) = (self.age_ms(catalog.archive()), entries.len() as u32);
         let page = LogPage { snapshot: catalog.snapshot() + 1, unix_seconds: (self.calendar)(), entries };
         let page = (count > 0).then(|| Item { entry: first_entry, bytes: encode(&page).into() });
@@ -147,12 +155,22 @@ impl Archivist {
         };
         draft.archive.apply(&draft.archived.changes);
         draft.drop_expired();
-        draft.append(Shelf::Log, page.into_iter().collect(), &BTreeMap::new()).await;
+        let mut has_lost_pages = false;
+        for remains in remains {
+            has_lost_pages |= draft.replace_lost(remains).await;
+        }
+        let mark = || Item { entry: Item::AFTER_A_LOSS, bytes: encode(&catalog.archive().log).into() };
+        draft.append(Shelf::Log, has_lost_pages.then(mark).into_iter().chain(page).collect(), &BTreeMap::new()).await;
         draft.append(Shelf::Versions, versions, &tags).await;
         if housekeeping || !draft.archived.changes.purged.is_empty() {
             draft.erase_purged().await;
         }
         draft.archived
+    }
+
+    /// A volume's items, if we wrote or read it lately.
+    pub fn remembered(&self, volume: &Volume) -> Option<Vec<Item>> {
+        Some(self.cache.lock().get(volume.coded.roots.first()?)?.to_vec())
     }
 
     /// The library's age now.
@@ -163,7 +181,7 @@ impl Archivist {
 
     /// A volume's items, without those that are purged.
     async fn read(&self, members: &Members, volume: &Volume) -> Result<Vec<Item>, Refusal> {
-        let cached = self.cache.lock().get(&volume.coded.roots[0]);
+        let cached = self.cache.lock().get(volume.coded.roots.first().ok_or(Refusal::Malformed)?);
         let items = match cached {
             Some(items) => items,
             None => self.remember(&volume.coded, read_volume(members, &volume.coded).await?),
@@ -192,6 +210,23 @@ impl Draft<'_> {
         if expired > 0 {
             self.splice(Shelf::Versions, 0..expired, None, Vec::new());
         }
+    }
+
+    /// Puts what is left of a volume in its place. Returns whether the log is the shorter for it.
+    async fn replace_lost(&mut self, Remains { volume, mut items, is_all }: Remains) -> bool {
+        let position = |shelf| Some((shelf, self.archive.shelf(shelf).iter().position(|it| it.coded == volume.coded)?));
+        let Some((shelf, at)) = position(Shelf::Log).or_else(|| position(Shelf::Versions)) else { return false };
+        items.retain(|item| shelf == Shelf::Log || volume.has_version(item.entry));
+        let coded = if items.is_empty() { None } else { Some(self.encode(items.clone()).await) };
+        if is_all || coded.is_none() {
+            self.splice(shelf, at..at + 1, coded, Vec::new());
+        } else {
+            // In two steps, or the new volume would list the lost versions too.
+            let is_left = |kept: &&KeptVersion| items.iter().any(|item| item.entry == kept.entry);
+            self.splice(shelf, at..at + 1, None, Vec::new());
+            self.splice(shelf, at..at, coded, volume.versions.iter().filter(is_left).copied().collect());
+        }
+        shelf == Shelf::Log && !is_all
     }
 
     /// Puts new items at the end of a shelf. Those that are versions have `tags`, by their entries.

@@ -11,6 +11,7 @@ mod checkpoints;
 mod commit;
 mod delivery;
 mod guessing;
+mod losses;
 mod memory;
 mod recovery;
 pub mod register;
@@ -84,6 +85,7 @@ struct Pending {
 enum Subject {
     Document { by: Person, name: Name, edit: Edit },
     Index(IndexWrite),
+    GiveUp { by: Person, roots: Vec<Digest> },
 }
 
 impl Subject {
@@ -145,6 +147,9 @@ impl Librarian {
             Change::Describe(details) => Edit::Describe(details),
             Change::Restore(entry) => Edit::Restore(entry),
             Change::Purge => Edit::Purge,
+            Change::GiveUp(roots) => {
+                return self.enqueue(write.id, write.after, Subject::GiveUp { by, roots }, place).await;
+            }
             Change::Put(mut upload) => {
                 let put = account.offload(move || {
                     if let Some(heading) = upload.heading.take() {

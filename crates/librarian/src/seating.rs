@@ -2,12 +2,13 @@
 //!
 //! A stripe seats only documents of its own width, so that servers neither store nor scan padding.
 
+mod losses;
 mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternfold_protocol::catalog::{
-    Catalog, Details, Entry, Fork, MAX_PARTS, Manifest, Name, Packed, Part, Seated, TextIndex, Upload,
+    Catalog, Details, Entry, Fork, MAX_PARTS, Manifest, Name, NameKey, Packed, Part, Seated, TextIndex, Upload,
 };
 use lanternfold_scheme::{Scheme, Slot};
 
@@ -91,26 +92,38 @@ impl Seating {
         let mut names = vec![BTreeMap::new(); catalog.stripes().len()];
         for (name, entry) in catalog.iter() {
             let (stripe, seat) = scheme.stripe_and_seat(entry.slot);
-            names[stripe].insert(seat, Name::stored(name).expect("a committed name is valid"));
+            if let (Some(seats), Ok(name)) = (names.get_mut(stripe), Name::stored(name)) {
+                seats.insert(seat, name);
+            }
         }
-        let keys = names.iter().flat_map(BTreeMap::values).map(|name| name.key().short()).collect();
+        let keys = catalog.iter().map(|(name, _)| NameKey::of(name).short()).collect();
         Self { scheme, catalog, names, keys }
     }
 
+    /// The manifest may be a thief's, which stays when the key is revoked. So this goes by the catalog alone, and a name
+    /// that lies outside the library, or in another's seat, is one that has no seat.
     pub fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
+        let vacated: Vec<_> = manifest.names.iter().filter_map(|(name, _)| self.seat_of(name)).collect();
         self.catalog.apply(manifest)?;
-        for (stripe, seat) in manifest.vacated.iter().map(|&slot| self.scheme.stripe_and_seat(slot)) {
-            if let Some(name) = self.names[stripe].remove(&seat) {
-                self.keys.remove(&name.key().short());
-            }
-        }
+        vacated.into_iter().for_each(|(stripe, seat)| _ = self.names[stripe].remove(&seat));
         self.names.resize(manifest.stripe_count as usize, BTreeMap::new());
-        for (name, entry) in manifest.names.iter().filter_map(|(name, entry)| Some((name, (*entry)?))) {
+        for (name, _) in &manifest.names {
+            let Some(entry) = self.catalog.get(name) else {
+                self.keys.remove(&name.key().short());
+                continue;
+            };
             let (stripe, seat) = self.scheme.stripe_and_seat(entry.slot);
-            self.names[stripe].insert(seat, name.clone());
+            if let Some(seats) = self.names.get_mut(stripe) {
+                seats.insert(seat, name.clone());
+            }
             self.keys.insert(name.key().short());
         }
         Ok(())
+    }
+
+    fn seat_of(&self, name: &Name) -> Option<(usize, usize)> {
+        let (stripe, seat) = self.scheme.stripe_and_seat(self.catalog.get(name)?.slot);
+        (self.names.get(stripe)?.get(&seat) == Some(name)).then_some((stripe, seat))
     }
 
     pub fn documents(&self) -> usize {
@@ -204,8 +217,9 @@ impl SeatingPlan<'_> {
     /// Replaces a document's details. Returns whether it exists. The text of a long PDF has no details, and gets none.
     pub fn describe(&mut self, name: &Name, details: Details) -> bool {
         let Some(entry) = self.entry(name).filter(|entry| !entry.is_text) else { return false };
+        let Some((stripe, _)) = self.seat_of(name) else { return false };
         // A manifest's names must lie in its stripes, so this is planned as a move to the same seat.
-        self.row(self.seating.scheme.stripe_and_seat(entry.slot).0);
+        self.row(stripe);
         self.names.insert(name.clone(), Some(entry));
         self.described.insert(name.clone(), details);
         true
@@ -226,12 +240,23 @@ impl SeatingPlan<'_> {
         self.names.get(name).copied().unwrap_or_else(|| self.seating.catalog.get(name))
     }
 
+    /// Its stripe and seat, as the plan so far leaves them.
+    fn seat_of(&self, name: &Name) -> Option<(usize, usize)> {
+        match self.names.get(name) {
+            Some(entry) => entry.map(|entry| self.seating.scheme.stripe_and_seat(entry.slot)),
+            None => self.seating.seat_of(name),
+        }
+    }
+
     /// Frees the seat of one entry. Returns whether there was one.
     pub fn remove(&mut self, name: &Name) -> bool {
         self.described.remove(name);
-        let Some(entry) = self.entry(name) else { return false };
-        let (stripe, seat) = self.seating.scheme.stripe_and_seat(entry.slot);
-        self.row(stripe).seats.remove(&seat);
+        if self.entry(name).is_none() {
+            return false;
+        }
+        if let Some((stripe, seat)) = self.seat_of(name) {
+            self.row(stripe).seats.remove(&seat);
+        }
         self.names.insert(name.clone(), None);
         true
     }
@@ -250,7 +275,8 @@ impl SeatingPlan<'_> {
 
     /// Where the names that the plan changes lay before it.
     pub fn vacated(&self) -> Vec<Slot> {
-        self.names.keys().filter_map(|name| Some(self.seating.catalog.get(name)?.slot)).collect()
+        let seats = self.names.keys().filter_map(|name| self.seating.seat_of(name));
+        seats.map(|(stripe, seat)| self.seating.scheme.slot(stripe, seat)).collect()
     }
 
     /// Empties one stripe into others, if deletions have left many seats of some width free. Returns whether it did.

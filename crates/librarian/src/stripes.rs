@@ -43,8 +43,11 @@ impl Sources {
         let old = occupants.into_iter().filter(|occupant| occupant.document.is_none());
         let numbers: BTreeSet<usize> = old.map(|occupant| scheme.stripe_and_seat(occupant.entry.slot).0).collect();
         let read = async |number: usize| {
-            let stripe = seating.catalog.stripes()[number].as_ref().expect("a stripe with a document has a version");
-            let documents = match stripe_cache.get(&(number, stripe.roots[0])) {
+            // Only a thief seats a name in a stripe that has no version.
+            let Some(stripe) = &seating.catalog.stripes()[number] else {
+                return Ok((number, vec![None; scheme.seats].into()));
+            };
+            let documents = match stripe.roots.first().and_then(|&root| stripe_cache.get(&(number, root))) {
                 Some(documents) => documents,
                 None => read_stripe(members, stripe).await?.into(),
             };
@@ -61,7 +64,9 @@ impl Sources {
 
 /// Drops the stripes that were replaced, and those of commits that lost to another librarian's.
 pub fn keep_only(stripe_cache: &mut StripeCache, stripes: &[Option<Stripe>]) {
-    stripe_cache.retain(|&(number, root), _| matches!(stripes.get(number), Some(Some(now)) if now.roots[0] == root));
+    stripe_cache.retain(
+        |&(number, root), _| matches!(stripes.get(number), Some(Some(now)) if now.roots.first() == Some(&root)),
+    );
 }
 
 pub async fn encode(
@@ -76,7 +81,7 @@ pub async fn encode(
         let documents: Arc<[Option<Seated>]> =
             (0..scheme.seats).map(|seat| row.seats.get(&seat).and_then(document_of)).collect();
         let (number, width, slices) =
-            (number as u32, row.width as u32, if row.seats.is_empty() { 0 } else { scheme.slices });
+            (number as u32, row.width.max(1) as u32, if row.seats.is_empty() { 0 } else { scheme.slices });
         encodings.push(async move {
             let seated = documents.clone();
             let (digest, seats) = offload(move || Seated::lay_out(&scheme, width, &seated)).await;

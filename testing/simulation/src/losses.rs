@@ -3,15 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
+use lanternfold_client::{Class, Client, Error, Name, Undo};
 use lanternfold_protocol::messages::State;
 use lanternfold_protocol::trust::Role;
 use lanternfold_server::store::File;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::attacks::{holds_once, real_code};
+use crate::dice;
 use crate::faults::{MachineFault, inject, restore};
 use crate::load::Load;
 use crate::machine::Machine;
+use crate::shape::Shape;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -60,5 +64,241 @@ fn a_server_that_lacks_a_volume_says_so_and_answers_all_the_same() {
         let status = servers[0].state.lock().server.as_ref().unwrap().status();
         assert!(status.state == State::Ready && status.lacks_volumes());
         assert!(writer.get(&load.name(0)).await.unwrap().bytes.is_some());
+    });
+}
+
+/// As `lanternfold give-up --read-all --yes` does it. Returns the names that are gone.
+pub async fn give_up(load: &Load) -> Result<Vec<String>, Error> {
+    let (client, mut named) = (load.person(Role::Admin).client, std::collections::BTreeSet::new());
+    loop {
+        let catalog = client.admin().catalog(None).await?;
+        let losses = client.admin().losses(&catalog, &client.admin().spoiled(&catalog).await?.0).await?;
+        if losses.roots.is_empty() {
+            let gone = named.into_iter().filter(|name| catalog.get(name).is_none());
+            return Ok(gone.map(|name: Name| name.as_str().into()).collect());
+        }
+        named.extend(losses.documents);
+        client.admin().give_up(losses.roots).await?;
+    }
+}
+
+fn name(text: &str) -> Name {
+    text.parse().unwrap()
+}
+
+async fn put(load: &Load, text: &str, byte: u8) {
+    load.person(Role::Writer).client.put(name(text), vec![byte; 50]).await.unwrap();
+}
+
+async fn read(client: &Client, text: &str) -> Option<Vec<u8>> {
+    client.get(&name(text)).await.unwrap().bytes
+}
+
+/// Of ten servers any four determine a stripe, so it is lost with seven.
+fn small() -> Shape {
+    Shape { documents: 0, ..Shape::small() }
+}
+
+/// Waits until all servers have the last write, and have removed what it displaced.
+async fn rest() {
+    sleep(15 * SECOND).await;
+}
+
+#[test]
+fn a_lost_stripe_costs_its_own_documents_and_no_others() {
+    holds_once(real_code(100, 1), async |load| {
+        let (admin, scheme) = (load.person(Role::Admin).client, load.library.shape.scheme);
+        put(load, "new", 1).await;
+        put(load, "newer", 2).await;
+        rest().await;
+        let before = admin.admin().log().await.unwrap().0.end();
+        let (stripes, volumes) = last_written(load);
+        lose(load, &load.library.cells()[0][..17], &[stripes, volumes].concat()).await;
+        assert!(admin.get(&load.name(0)).await.is_err());
+
+        assert_eq!(give_up(load).await.unwrap(), ["new", "newer"]);
+        for index in 0..24 {
+            let bytes = admin.get(&load.name(index)).await.unwrap().bytes;
+            assert_eq!(bytes, Some(load.library.generated.document(&scheme, index)));
+        }
+        assert_eq!(read(&admin, "new").await, None);
+        put(load, "new", 3).await;
+        assert_eq!(read(&admin, "new").await, Some(vec![3; 50]));
+
+        let log = admin.admin().log().await.unwrap().0;
+        let entries = log.entries.iter().map(|one| (one.number, one.write.name.as_str()));
+        assert_eq!(Vec::from_iter(entries), [(3, "new"), (4, "newer"), (5, "new")]);
+        assert!(log.gap.is_some_and(|gap| gap.lost == 2) && log.continues(before).is_ok());
+        rest().await;
+        assert!(admin.status().await.unwrap().nodes.iter().all(|it| it.state == "ready" && it.missing_pieces == 0));
+    });
+}
+
+#[test]
+fn nothing_is_given_up_that_anyone_may_still_hold() {
+    holds_once(Shape { replicas: 2, ..small() }, async |load| {
+        let (library, admin) = (&load.library, load.person(Role::Admin).client);
+        put(load, "new", 1).await;
+        rest().await;
+        let (cells, stripes) = (library.cells(), last_written(load).0);
+        let File::Piece(root) = stripes[0] else { unreachable!() };
+        let refused = async |words: &str| {
+            let refusal = admin.admin().give_up(vec![root]).await.unwrap_err().to_string();
+            assert!(refusal.contains(words), "{refusal}");
+            assert!(give_up(load).await.unwrap().is_empty());
+        };
+        refused("can still be rebuilt").await;
+
+        // Three shares are in sight, and the fourth is on one silent server of the other replica.
+        inject(library, &cells[1][6], MachineFault::Pause);
+        lose(load, &[&cells[0][..7], &cells[1][..6]].concat(), &stripes).await;
+        refused("do not say").await;
+        restore(library, &cells[1][6]);
+        rest().await;
+        assert_eq!(read(&admin, "new").await, Some(vec![1; 50]));
+
+        // A librarian may have pieces that it could not deliver.
+        lose(load, &[&cells[0][..7], &cells[1][..7]].concat(), &stripes).await;
+        inject(library, &library.machine("librarian-1"), MachineFault::Pause);
+        refused("librarian-1").await;
+        restore(library, &library.machine("librarian-1"));
+        rest().await;
+        assert_eq!(give_up(load).await.unwrap(), ["new"]);
+    });
+}
+
+#[test]
+fn what_earlier_stripes_and_volumes_still_hold_is_saved() {
+    holds_once(small(), async |load| {
+        let (servers, admin) = (&load.library.cells()[0], load.person(Role::Admin).client);
+        for (text, byte) in [("untouched", 1), ("replaced", 2)] {
+            put(load, text, byte).await;
+        }
+        put(load, "replaced", 3).await;
+        rest().await;
+        put(load, "replaced", 4).await;
+        let (stripes, volumes) = last_written(load);
+        lose(load, &servers[..7], &[stripes, volumes].concat()).await;
+        rest().await;
+
+        assert_eq!(give_up(load).await.unwrap(), ["replaced"]);
+        rest().await;
+        assert_eq!(read(&admin, "untouched").await, Some(vec![1; 50]));
+        let log = admin.admin().log().await.unwrap().0;
+        let entries = log.entries.iter().map(|one| (one.number, one.is_kept));
+        assert_eq!(Vec::from_iter(entries), [(1, false), (2, false), (3, true), (5, true)]);
+        assert_eq!(log.undo_last(&name("replaced")), Undo::Restore(Some(5)));
+        for (entry, byte) in [(5, 3), (3, 2)] {
+            admin.admin().restore(name("replaced"), Some(entry)).await.unwrap();
+            assert_eq!(read(&admin, "replaced").await, Some(vec![byte; 50]));
+        }
+    });
+}
+
+#[test]
+fn a_stripe_that_the_librarian_remembers_is_written_anew() {
+    holds_once(small(), async |load| {
+        let (library, admin) = (&load.library, load.person(Role::Admin).client);
+        put(load, "new", 1).await;
+        rest().await;
+        for server in &library.cells()[0][..7] {
+            inject(library, server, MachineFault::Kill);
+        }
+        for server in &library.cells()[0][..7] {
+            let is_kept = |(file, _): &(String, _)| !file.starts_with("piece") && !file.starts_with("volume");
+            server.drive.replace(server.drive.files().into_iter().filter(is_kept).collect());
+            restore(library, server);
+        }
+        rest().await;
+        assert!(admin.get(&name("new")).await.is_err() && give_up(load).await.unwrap().is_empty());
+        assert_eq!(read(&admin, "new").await, Some(vec![1; 50]));
+        assert_eq!(admin.admin().log().await.unwrap().0.gap, None);
+    });
+}
+
+#[test]
+fn many_lost_stripes_with_long_documents_across_them_are_all_given_up() {
+    holds_once(Shape { long_documents: true, ..small() }, async |load| {
+        let (writer, admin) = (load.person(Role::Writer).client, load.person(Role::Admin).client);
+        let document = |at: usize| (0..50 + at % 4 * 100).map(|_| dice::below(256) as u8).collect::<Vec<_>>();
+        let documents: Vec<_> = (0..120).map(|at| (name(&format!("{at:03}")), document(at))).collect();
+        for some in documents.chunks(10) {
+            let receipts = join_all(some.iter().map(|(name, bytes)| writer.put(name.clone(), bytes.clone()))).await;
+            assert!(receipts.iter().all(Result::is_ok));
+        }
+        rest().await;
+        let catalog = admin.admin().catalog(None).await.unwrap();
+        let stripes = catalog.stripes().iter().flatten().enumerate().filter(|(at, _)| at % 5 < 3);
+        let (files, digests): (Vec<_>, Vec<_>) = stripes.map(|(_, it)| (File::Piece(it.roots[0]), it.digest)).unzip();
+        lose(load, &load.library.cells()[0][..7], &files).await;
+
+        let gone = give_up(load).await.unwrap();
+        assert!(files.len() > 24 && gone.len() < documents.len());
+        for (name, bytes) in documents {
+            let is_lost = admin.admin().stripes_of(&catalog, name.as_str()).iter().any(|it| digests.contains(it));
+            assert_eq!(gone.iter().any(|it| it == name.as_str()), is_lost);
+            assert_eq!(admin.get_as(&name, Class::Four).await.unwrap().bytes, (!is_lost).then_some(bytes));
+        }
+    });
+}
+
+#[test]
+fn losing_blocks_costs_only_the_index_of_the_text() {
+    holds_once(real_code(1024, 0), async |load| {
+        let client = load.person(Role::Admin).client;
+        let (admin, id) = (client.admin(), || lanternfold_protocol::catalog::WriteId(dice::array()));
+        let index = async || {
+            let generation = admin.store_generation(id(), vec![vec![1; 20].into(); 3]).await.unwrap();
+            let lies_in = last_written(load).0;
+            admin.switch_text_index(id(), &Default::default(), vec![1].into(), vec![generation]).await.unwrap();
+            lies_in
+        };
+        let stripes = index().await;
+        lose(load, &load.library.cells()[0][..17], &stripes).await;
+        assert!(give_up(load).await.unwrap().is_empty());
+        assert_eq!(admin.catalog(None).await.unwrap().text_index().switched, 0);
+        assert!(client.get(&load.name(0)).await.unwrap().bytes.is_some());
+        index().await;
+    });
+}
+
+/// Six servers return with empty disks as six others go. Returns how long retrievals were refused.
+async fn wait_after_an_outage_moves(load: &Load) -> Duration {
+    let (library, reader) = (&load.library, load.person(Role::Reader).client);
+    let servers = &library.cells()[0];
+    reader.get(&load.name(0)).await.unwrap();
+    servers[..12].iter().for_each(|server| inject(library, server, MachineFault::Kill));
+    for server in &servers[..6] {
+        server.drive.replace(Default::default());
+        server.replug(|cable| cable.delay = 40);
+        restore(library, server);
+    }
+    let started = Instant::now();
+    let mut refused_until = started;
+    while reader.get(&load.name(0)).await.is_err() {
+        sleep(SECOND / 10).await;
+        refused_until = Instant::now();
+    }
+    refused_until - started
+}
+
+fn with_a_backlog() -> Shape {
+    Shape { documents: 24 * 2000, ..real_code(100, 1) }
+}
+
+#[test]
+fn servers_rebuild_without_resting_while_readers_wait_for_them() {
+    holds_once(with_a_backlog(), async |load| {
+        let waited = wait_after_an_outage_moves(load).await;
+        // By the simulated clock. Three pieces at a time take nearly two minutes.
+        assert!(waited < 60 * SECOND, "{waited:?}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "retrievals were refused")]
+fn known_bug_53_retrievals_complete_at_once_when_an_outage_moves() {
+    holds_once(with_a_backlog(), async |load| {
+        assert!(wait_after_an_outage_moves(load).await.is_zero(), "retrievals were refused");
     });
 }

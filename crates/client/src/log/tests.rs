@@ -25,7 +25,7 @@ fn log_of(words: &str) -> Log {
         let is_kept = existed && !word.ends_with(['?', '!']);
         Logged { number, snapshot: number, unix_seconds: 0, write: write(&word[..1], action, existed), is_kept }
     };
-    Log { entries: (1..).zip(words.split(' ')).map(logged).collect(), ends: Vec::new() }
+    Log { entries: (1..).zip(words.split(' ')).map(logged).collect(), gap: None, ends: Vec::new() }
 }
 
 #[test]

@@ -53,6 +53,8 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (write(Change::Describe(Default::default())), &[Writer]),
         (write(Change::Restore(None)), &[Admin]),
         (write(Change::Purge), &[Admin]),
+        (write(Change::GiveUp(Vec::new())), &[Admin]),
+        (GetLacking.into(), &[Admin]),
         (Settle(1).into(), &[Writer, Admin]),
         (GetNews { after: 0, parked: None }.into(), &[Reader, Writer, Admin]),
         (GetCatchUp { after: 0, part: 0 }.into(), &[Reader, Writer, Admin]),

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Action, Archive, Keeping, LogEntry, Name, NameTag, Person};
 
+use super::Remains;
 use crate::seating::{Edit, Put, SeatingPlan};
 
 /// The versions that were read for one commit, by their entries, or why they cannot be restored.
@@ -18,6 +19,8 @@ pub struct Deeds {
     /// The documents that were replaced or deleted, each with the number of the entry that did it.
     pub displaced: Vec<(u64, Put)>,
     pub purged: Vec<NameTag>,
+    /// Of the volumes that are given up.
+    pub remains: Vec<Remains>,
     fetched: Fetched,
     keeps_versions: bool,
     is_full: bool,
@@ -31,6 +34,7 @@ impl Deeds {
             entries: Vec::new(),
             displaced: Vec::new(),
             purged: Vec::new(),
+            remains: Vec::new(),
             fetched,
             keeps_versions,
             is_full: keeps_versions && archive.weight() >= keeping.bytes,
@@ -85,6 +89,13 @@ impl Deeds {
             self.displaced.extend(old.map(|old| (entry, old)));
         }
         Ok(existed)
+    }
+
+    /// Logs a document that was given up as deleted, and keeps the `earlier` version of it that was found.
+    pub fn note_lost(&mut self, by: &Person, name: Name, earlier: Option<Put>) {
+        let number = self.first_entry + self.entries.len() as u64;
+        self.entries.push(LogEntry { by: by.clone(), name, action: Action::Delete, existed: true });
+        self.displaced.extend(earlier.filter(|_| self.keeps_versions).map(|earlier| (number, earlier)));
     }
 
     fn version(&self, plan: &SeatingPlan, name: &Name, entry: u64) -> Result<Put, Refusal> {

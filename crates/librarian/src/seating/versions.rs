@@ -20,8 +20,7 @@ impl SeatingPlan<'_> {
     }
 
     fn occupant(&self, name: Name) -> Option<Occupant> {
-        let entry = self.entry(&name)?;
-        let (stripe, seat) = self.seating.scheme.stripe_and_seat(entry.slot);
+        let (entry, (stripe, seat)) = (self.entry(&name)?, self.seat_of(&name)?);
         let planned = self.rows.get(&stripe).map(|row| row.seats[&seat].clone());
         Some(planned.unwrap_or(Occupant { name, entry, document: None }))
     }

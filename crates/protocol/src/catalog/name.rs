@@ -77,6 +77,11 @@ impl Name {
         if number == 0 { self.clone() } else { Self(format!("{}{PART_MARK}{number:x}", self.0).into()) }
     }
 
+    /// The name of the document that this is a [part](Self::part) of.
+    pub fn whole(&self) -> Self {
+        self.0.split_once(PART_MARK).map_or_else(|| self.clone(), |(whole, _)| Self(whole.into()))
+    }
+
     /// Where the text of a long PDF of this name is stored, unless that name would be too long.
     pub fn of_text(&self) -> Option<Self> {
         Self::new(&format!("{}.txt", self.0)).ok()

@@ -13,6 +13,8 @@ use lanternfold_scheme::Scheme;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Details, Heading};
+use crate::messages::Lacking;
+use crate::trust::Digest;
 use crate::trust::Role;
 use crate::trust::encoding::at_most;
 
@@ -48,6 +50,9 @@ pub enum Change {
     Restore(Option<u64>),
     /// Erases the document and all its earlier versions.
     Purge,
+    /// Goes on without the stripes and volumes that have these first roots, or without the first few of them. The
+    /// librarian finds out for itself that they are lost. It concerns no one name, and the write's is ignored.
+    GiveUp(#[serde(deserialize_with = "crate::trust::encoding::at_most::<{ Lacking::MOST }, _, _>")] Vec<Digest>),
 }
 
 impl Change {
@@ -55,7 +60,7 @@ impl Change {
     pub fn role(&self) -> Role {
         match self {
             Self::Delete | Self::Put(_) | Self::Describe(_) => Role::Writer,
-            Self::Restore(_) | Self::Purge => Role::Admin,
+            Self::Restore(_) | Self::Purge | Self::GiveUp(_) => Role::Admin,
         }
     }
 }

@@ -17,6 +17,12 @@ pub struct Item {
     pub bytes: Bytes,
 }
 
+impl Item {
+    /// In place of an entry's number, marks an item of the log that is no page. Some pages before it were lost, and its
+    /// bytes are the [`LogEnd`](crate::catalog::LogEnd) from which the hashes go on.
+    pub const AFTER_A_LOSS: u64 = u64::MAX;
+}
+
 /// One commit's part of the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LogPage {

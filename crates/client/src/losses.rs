@@ -1,0 +1,119 @@
+//! Finding out what the servers have lost for good, and going on without it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::StreamExt;
+use lanternfold_net::gather::{Past, Salvaged, is_lost, is_spoiled, scarce_roots};
+use lanternfold_protocol::catalog::{Catalog, Change, GenerationId, Name, Receipt, Shelf, SnapshotId, Stripe, unpack};
+use lanternfold_protocol::messages::Lacking;
+use lanternfold_protocol::trust::{Digest, Role};
+use lanternfold_protocol::{Members, Refusal};
+
+use crate::{Admin, Error};
+
+const CHECKED_AT_ONCE: usize = 8;
+
+/// What the servers show to be lost of one snapshot.
+#[derive(Default)]
+pub struct Losses {
+    /// The first root of each stripe and volume.
+    pub roots: Vec<Digest>,
+    /// The documents that lie in those stripes.
+    pub documents: BTreeSet<Name>,
+    /// Whether blocks of the index of the text lie there too.
+    pub has_blocks: bool,
+    /// Whether some of the volumes hold the log.
+    pub has_log: bool,
+    /// How many earlier versions the others hold.
+    pub versions: usize,
+    /// If there is more that cannot be read now, why it does not count as lost.
+    pub doubt: Option<Refusal>,
+}
+
+/// A document as it lay in a stripe that has since been replaced.
+pub struct Remnant {
+    /// Its verified bytes.
+    pub bytes: Vec<u8>,
+    /// Whether no write has named it since.
+    pub is_current: bool,
+}
+
+impl Admin<'_> {
+    /// Asks the servers what they lack of this catalog's snapshot, and then each of them for its piece of that. Stripes
+    /// that were found [`spoiled`](Self::spoiled) count too.
+    pub async fn losses(self, catalog: &Catalog, spoiled: &BTreeSet<Digest>) -> Result<Losses, Error> {
+        self.0.require(Role::Admin, "looking for what is lost")?;
+        let stripes = catalog.stripes().iter().flatten().map(|stripe| stripe.roots.clone());
+        let all = stripes.chain(catalog.archive().volumes().map(|volume| volume.coded.roots.clone())).collect();
+        let (mut roots, doubt) = self.0.ask(|network| lost_among(network.members(), all)).await?;
+        let firsts = catalog.stripes().iter().flatten().filter_map(|stripe| stripe.roots.first());
+        roots.extend(firsts.filter(|root| spoiled.contains(root)));
+        let is_gone = |of_slices: &[Digest]| of_slices.first().is_some_and(|root| roots.contains(root));
+
+        let (mut losses, scheme) = (Losses { doubt, ..Losses::default() }, self.0.members().roster.scheme);
+        for (name, entry) in catalog.iter() {
+            let stripe = catalog.stripes().get(scheme.stripe_and_seat(entry.slot).0).and_then(Option::as_ref);
+            if stripe.is_some_and(|stripe| is_gone(&stripe.roots)) {
+                match GenerationId::of_block(name) {
+                    Some(_) => losses.has_blocks = true,
+                    None => losses.documents.extend(Name::stored(name).map(|part| part.whole())),
+                }
+            }
+        }
+        let volumes = |shelf| catalog.archive().shelf(shelf).iter().filter(|volume| is_gone(&volume.coded.roots));
+        losses.has_log = volumes(Shelf::Log).next().is_some();
+        losses.versions = volumes(Shelf::Versions).map(|volume| volume.versions.len()).sum();
+        Ok(Losses { roots: roots.into_iter().take(Lacking::MOST).collect(), ..losses })
+    }
+
+    /// Reads every stripe, and returns the first roots of those that were coded wrongly, and how many could not be read.
+    pub async fn spoiled(self, catalog: &Catalog) -> Result<(BTreeSet<Digest>, usize), Error> {
+        self.0.require(Role::Admin, "looking for what is lost")?;
+        let stripes = catalog.stripes().iter().flatten().cloned().collect();
+        self.0.ask(|network| spoiled_among(network.members(), stripes)).await
+    }
+
+    /// What earlier stripes still hold of documents that cannot be read at `snapshot`, as far as those can be read now.
+    pub async fn remnants(self, snapshot: SnapshotId, names: BTreeSet<Name>) -> Result<BTreeMap<Name, Remnant>, Error> {
+        let salvage = |members: Arc<Members>| async move {
+            let found = Past::fetch(&members, snapshot).await?.documents(&members, &names).await;
+            let open = |(name, salvaged): (Name, Result<Salvaged, _>)| {
+                let Salvaged { version, is_current } = salvaged.ok()?;
+                let bytes = unpack(members.roster.scheme.slot_bytes, &version.parts).ok()?;
+                Some((name, Remnant { bytes, is_current }))
+            };
+            Ok::<_, Refusal>(found.into_iter().filter_map(open).collect())
+        };
+        Ok(self.0.ask(|network| salvage(network.members())).await??)
+    }
+
+    /// Has a librarian go on without these [roots](Losses::roots), or without the first few if they are many. It saves what
+    /// it can of them, and refuses unless the servers tell it too that they are lost. The receipt's `existed` says whether
+    /// the library still had any of them.
+    pub async fn give_up(self, roots: Vec<Digest>) -> Result<Receipt, Error> {
+        self.0.change(Name::new("-").expect("that is a name"), Change::GiveUp(roots)).await
+    }
+}
+
+/// The first roots of those of `all` that are lost, and why others may be.
+async fn lost_among(members: Arc<Members>, mut all: Vec<Arc<[Digest]>>) -> (BTreeSet<Digest>, Option<Refusal>) {
+    let scarce = scarce_roots(&members).await;
+    all.retain(|roots| roots.iter().any(|root| scarce.contains(root)));
+    let check = |roots: Arc<[Digest]>| {
+        let members = members.clone();
+        async move { (roots[0], is_lost(&members, &roots).await) }
+    };
+    let verdicts: Vec<_> = futures::stream::iter(all).map(check).buffered(CHECKED_AT_ONCE).collect().await;
+    let lost = verdicts.iter().filter(|(_, verdict)| *verdict == Ok(true)).map(|&(root, _)| root).collect();
+    (lost, verdicts.into_iter().find_map(|(_, verdict)| verdict.err()))
+}
+
+async fn spoiled_among(members: Arc<Members>, stripes: Vec<Stripe>) -> (BTreeSet<Digest>, usize) {
+    let check = |stripe: Stripe| {
+        let members = members.clone();
+        async move { is_spoiled(&members, &stripe).await.map(|is_so| is_so.then(|| stripe.roots[0])) }
+    };
+    let verdicts: Vec<_> = futures::stream::iter(stripes).map(check).buffered(CHECKED_AT_ONCE).collect().await;
+    (verdicts.iter().flatten().flatten().copied().collect(), verdicts.iter().filter(|it| it.is_err()).count())
+}

@@ -1,0 +1,112 @@
+//! An admin's way to go on when more disks were lost than the code allows for. It is never automatic: a disk may come back.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::Write;
+
+use anyhow::{Result, bail};
+use lanternfold_client::{Catalog, Client, Losses, Name};
+use lanternfold_protocol::trust::Digest;
+
+use crate::exit::Outage;
+use crate::session::{Session, online};
+use crate::terminal::with_catalog_bar;
+
+#[derive(clap::Args)]
+pub struct GiveUp {
+    /// Do it. The servers then remove what is left of the lost stripes, so a disk that turns up later no longer helps
+    #[arg(long)]
+    yes: bool,
+    /// Also read the whole library, to find stripes that a stolen or faulty librarian coded wrongly
+    #[arg(long)]
+    read_all: bool,
+}
+
+impl GiveUp {
+    pub fn run(self, session: &Session) -> Result<()> {
+        let client = session.reader(true)?;
+        online(async {
+            let catalog = with_catalog_bar(&client, client.admin().catalog(None)).await?;
+            let (spoiled, unread) =
+                if self.read_all { client.admin().spoiled(&catalog).await? } else { Default::default() };
+            if unread > 0 {
+                eprintln!("{unread} stripes could not be read, and so were not checked for their coding.");
+            }
+            let losses = client.admin().losses(&catalog, &spoiled).await?;
+            if losses.roots.is_empty() {
+                require_no_doubt(&losses)?;
+                eprintln!("The servers report nothing that cannot be rebuilt, so there is nothing to give up.");
+                return Ok(());
+            }
+            if self.yes {
+                return go_on_without(&client, catalog, losses, &spoiled).await;
+            }
+            list(&fates(&client, &catalog, &losses).await?)?;
+            describe(&losses);
+            require_no_doubt(&losses)?;
+            let advice =
+                "nothing was changed. If no disk with these pieces can be brought back, repeat this with --yes";
+            bail!(Outage(advice.into()))
+        })?
+    }
+}
+
+async fn go_on_without(
+    client: &Client,
+    mut catalog: Catalog,
+    mut losses: Losses,
+    spoiled: &BTreeSet<Digest>,
+) -> Result<()> {
+    describe(&losses);
+    while !losses.roots.is_empty() {
+        let mut fates = fates(client, &catalog, &losses).await?;
+        client.admin().give_up(losses.roots).await?;
+        catalog = client.admin().catalog(Some(catalog)).await?;
+        losses = client.admin().losses(&catalog, spoiled).await?;
+        // After each commit, so that a later failure hides none. The librarian may have had more than the servers.
+        fates.retain(|name, _| !losses.documents.contains(name));
+        for (name, fate) in &mut fates {
+            *fate = if catalog.get(name).is_some() {
+                "saved"
+            } else if *fate == "lost" {
+                "lost"
+            } else {
+                "older"
+            };
+        }
+        list(&fates)?;
+    }
+    require_no_doubt(&losses)?;
+    eprintln!("The library goes on from snapshot {}. Put the lost documents back from an export.", catalog.snapshot());
+    Ok(())
+}
+
+/// `saved` if an earlier stripe has the document as it is, `older` if it has an earlier version, and otherwise `lost`.
+async fn fates(client: &Client, catalog: &Catalog, losses: &Losses) -> Result<BTreeMap<Name, &'static str>> {
+    let remnants = client.admin().remnants(catalog.id(), losses.documents.clone()).await?;
+    let fate = |name| remnants.get(name).map_or("lost", |remnant| if remnant.is_current { "saved" } else { "older" });
+    Ok(losses.documents.iter().map(|name| (name.clone(), fate(name))).collect())
+}
+
+fn list(fates: &BTreeMap<Name, &str>) -> Result<()> {
+    let lines: String = fates.iter().map(|(name, fate)| format!("{fate}\t{}\n", name.as_str())).collect();
+    // Not as an error of I/O: a closed pipe would end the command half done, and pass for success.
+    std::io::stdout().write_all(lines.as_bytes()).or_else(|error| bail!("cannot print the names: {error}"))
+}
+
+fn describe(losses: &Losses) {
+    eprintln!("The stripes of {} documents cannot be rebuilt.", losses.documents.len());
+    if losses.has_blocks {
+        eprintln!("Nor can part of the index of the text, which `lanternfold index` makes anew.");
+    }
+    if losses.has_log {
+        eprintln!("Nor can part of the log.");
+    }
+    if losses.versions > 0 {
+        eprintln!("Nor can up to {} earlier versions.", losses.versions);
+    }
+}
+
+fn require_no_doubt(losses: &Losses) -> Result<()> {
+    let Some(doubt) = &losses.doubt else { return Ok(()) };
+    bail!(Outage(format!("some pieces are out of reach, and do not count as lost: {doubt}")))
+}

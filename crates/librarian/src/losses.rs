@@ -1,0 +1,135 @@
+//! Going on without stripes and volumes that are lost, when an admin asks for it.
+//!
+//! The admin's word only says where to look. The commit makes the library whole, and so lets the servers remove what
+//! they have kept of earlier stripes. Whatever those still hold therefore goes into it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt};
+use lanternfold_net::gather::{Past, Salvaged, is_lost, is_spoiled, read_spoiled};
+use lanternfold_protocol::catalog::{GenerationId, Name, Person, Seated, TextIndex};
+use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::{Members, Refusal};
+
+use crate::archiving::{Archivist, Deeds, Remains};
+use crate::seating::{Put, Seating, SeatingPlan};
+use crate::stripes::StripeCache;
+
+/// A commit takes no further stripe once it has this many documents, or stripes. The admin asks again for the rest.
+const NAMES_IN_A_COMMIT: usize = 96;
+const STRIPES_IN_A_COMMIT: usize = 24;
+const VOLUMES_IN_A_COMMIT: usize = 4;
+const CHECKED_AT_ONCE: usize = 8;
+
+/// What one commit gives up, and what it saves.
+#[derive(Default)]
+pub struct Losses {
+    stripes: BTreeSet<usize>,
+    /// Stripes that the servers have lost and we have not, since we wrote them.
+    remembered: BTreeSet<usize>,
+    /// Stripes that were coded wrongly, and whose documents could be read all the same.
+    mended: BTreeMap<usize, Vec<Option<Seated>>>,
+    /// The documents and blocks in `stripes`.
+    names: BTreeMap<Name, Option<Salvaged>>,
+    volumes: Vec<Remains>,
+}
+
+impl Losses {
+    /// Of those with these first `roots`. It fails unless the servers themselves show each to be lost or spoiled.
+    pub async fn establish(
+        members: &Members,
+        seating: &Seating,
+        stripe_cache: &StripeCache,
+        archivist: &Archivist,
+        roots: &[Digest],
+    ) -> Result<Self, Refusal> {
+        let (catalog, claimed) = (&seating.catalog, BTreeSet::from_iter(roots));
+        let is_claimed = |roots: &[Digest]| roots.first().is_some_and(|root| claimed.contains(root));
+        let stripes = catalog.stripes().iter().enumerate().filter_map(|(at, one)| Some((at, &one.as_ref()?.roots)));
+        let stripes: BTreeMap<_, _> = stripes.filter(|(_, roots)| is_claimed(roots)).collect();
+        let volumes = catalog.archive().volumes().filter(|volume| is_claimed(&volume.coded.roots));
+        let volumes: Vec<_> = volumes.take(VOLUMES_IN_A_COMMIT).cloned().collect();
+
+        let mut losses = Self::default();
+        for &number in stripes.keys() {
+            let taken = losses.stripes.len() + losses.remembered.len();
+            if losses.names.len() < NAMES_IN_A_COMMIT && taken < STRIPES_IN_A_COMMIT {
+                losses.take(number, seating, stripe_cache, &stripes);
+            }
+        }
+
+        let of_stripes = losses.stripes.iter().chain(&losses.remembered).map(|&at| (stripes[&at].clone(), Some(at)));
+        let checks: Vec<_> = of_stripes.chain(volumes.iter().map(|it| (it.coded.roots.clone(), None))).collect();
+        let check = |(roots, number): (Arc<[Digest]>, Option<usize>)| async move {
+            let stripe = number.and_then(|number| Some((number, catalog.stripes()[number].as_ref()?)));
+            match stripe {
+                _ if is_lost(members, &roots).await? => Ok(None),
+                Some((number, stripe)) if is_spoiled(members, stripe).await? => {
+                    Ok(read_spoiled(members, stripe).await?.map(|seats| (number, seats)))
+                }
+                _ => Err(Refusal::Invalid("nothing was given up, since some of it can still be rebuilt".into())),
+            }
+        };
+        let mended: Vec<_> = futures::stream::iter(checks).map(check).buffered(CHECKED_AT_ONCE).try_collect().await?;
+        losses.mended = mended.into_iter().flatten().filter(|(number, seats)| seating.is_in(*number, seats)).collect();
+        losses.stripes.retain(|number| !losses.mended.contains_key(number));
+        losses.names.retain(|name, _| seating.stripes_of(name).any(|number| losses.stripes.contains(&number)));
+
+        let unknown = |refusal| Refusal::Unavailable(format!("cannot read the library's history: {refusal}"));
+        let past = Past::fetch(members, catalog.id()).await.map_err(unknown)?;
+        for (name, salvaged) in past.documents(members, &losses.names.keys().cloned().collect()).await {
+            losses.names.insert(name, Some(salvaged?));
+        }
+        for volume in volumes {
+            let (is_all, items) = match archivist.remembered(&volume) {
+                Some(items) => (true, items),
+                None => (false, past.items(members, &volume.coded).await?),
+            };
+            losses.volumes.push(Remains { volume, items, is_all });
+        }
+        Ok(losses)
+    }
+
+    /// Takes in a stripe. Removing a long document rewrites every stripe that it lies in, so those that are lost come too.
+    fn take(&mut self, first: usize, seating: &Seating, cache: &StripeCache, lost: &BTreeMap<usize, &Arc<[Digest]>>) {
+        let mut numbers = vec![first];
+        while let Some(number) = numbers.pop() {
+            let Some(roots) = lost.get(&number) else { continue };
+            if cache.get(&(number, roots[0])).is_some() {
+                self.remembered.insert(number);
+            } else if self.stripes.insert(number) {
+                for name in seating.names_in(number).map(Name::whole) {
+                    numbers.extend(seating.stripes_of(&name));
+                    self.names.insert(name, None);
+                }
+            }
+        }
+    }
+
+    /// Adds it to a commit that has nothing else. Returns whether that changes anything.
+    pub fn add_to(self, plan: &mut SeatingPlan, deeds: &mut Deeds, members: &Members, by: &Person) -> bool {
+        self.stripes.iter().chain(&self.remembered).for_each(|&number| plan.rewrite(number));
+        self.mended.into_iter().for_each(|(number, seats)| plan.rewrite_with(number, &seats));
+        for (name, salvaged) in self.names {
+            let current = salvaged.as_ref().filter(|salvaged| salvaged.is_current);
+            if current.is_some_and(|current| plan.refill(&current.version, &self.stripes)) {
+                continue;
+            }
+            plan.remove_parts(&name);
+            match GenerationId::of_block(name.as_str()) {
+                // An indexer makes it anew.
+                Some((generation, _)) if plan.text_index().uses(generation) => {
+                    plan.switched_to = Some(TextIndex::default())
+                }
+                Some(_) => {}
+                None => {
+                    let earlier = salvaged.and_then(|it| Put::of_version(&members.roster.scheme, it.version));
+                    deeds.note_lost(by, name, earlier);
+                }
+            }
+        }
+        deeds.remains = self.volumes;
+        !(plan.rows.is_empty() && deeds.remains.is_empty())
+    }
+}

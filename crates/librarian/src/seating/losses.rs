@@ -1,0 +1,61 @@
+//! What [`crate::losses`] needs. None of it gives a document a new seat, which might be in a stripe that cannot be read.
+
+use std::collections::BTreeSet;
+
+use lanternfold_protocol::catalog::{MAX_PARTS, Name, Seated, Version};
+
+use super::{Seating, SeatingPlan};
+
+impl Seating {
+    pub fn names_in(&self, stripe: usize) -> impl Iterator<Item = &Name> {
+        self.names[stripe].values()
+    }
+
+    /// Whether every name of a stripe is in these seats, and in its own.
+    pub fn is_in(&self, stripe: usize, seats: &[Option<Seated>]) -> bool {
+        self.names[stripe].iter().all(|(&seat, name)| seats[seat].as_ref().is_some_and(|it| it.name == name.key()))
+    }
+
+    pub fn stripes_of(&self, name: &Name) -> impl Iterator<Item = usize> {
+        let entries = (0..MAX_PARTS).filter_map(|number| self.catalog.get(&name.part(number)));
+        entries.map(|entry| self.scheme.stripe_and_seat(entry.slot).0)
+    }
+}
+
+impl SeatingPlan<'_> {
+    /// Has a stripe coded anew, even if nothing in it changes.
+    pub fn rewrite(&mut self, stripe: usize) {
+        self.row(stripe);
+    }
+
+    /// The same without reading it back.
+    pub fn rewrite_with(&mut self, stripe: usize, seats: &[Option<Seated>]) {
+        self.row(stripe).seats.iter_mut().for_each(|(&seat, occupant)| occupant.document = seats[seat].clone());
+    }
+
+    /// Gives their bytes back to those parts of a document that lie in `lost` stripes. Returns `false` if they do not fit
+    /// what the catalog says, and the document must then be removed.
+    pub fn refill(&mut self, version: &Version, lost: &BTreeSet<usize>) -> bool {
+        let (scheme, name) = (self.seating.scheme, &version.name);
+        let is_as_listed = self.seating.stripes_of(name).count() == version.parts.len()
+            && self.entry(name).is_some_and(|entry| entry.length == version.length);
+        is_as_listed
+            && version.parts.iter().enumerate().all(|(number, bytes)| {
+                let part = name.part(number);
+                let Some((stripe, seat)) = self.seat_of(&part) else { return false };
+                if !lost.contains(&stripe) {
+                    return true;
+                }
+                let row = self.row(stripe);
+                let fits = scheme.binding_bytes() + bytes.len() <= scheme.capacity(row.width as u32);
+                let document = fits.then(|| Seated::new(&scheme, part.key(), bytes.clone()));
+                row.seats.get_mut(&seat).expect("it has that seat").document = document;
+                fits
+            })
+    }
+
+    /// Removes a document, and leaves its text, which may well be readable.
+    pub fn remove_parts(&mut self, name: &Name) {
+        (0..MAX_PARTS).for_each(|number| _ = self.remove(&name.part(number)));
+    }
+}

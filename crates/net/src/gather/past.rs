@@ -1,0 +1,171 @@
+//! What the predecessors of an unreadable stripe or volume still hold. Servers keep those for as long as what replaced
+//! them is not whole on enough disks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lanternfold_protocol::catalog::{
+    Catalog, Coded, Item, MAX_PARTS, Manifest, Name, NameTag, Part, Seated, SnapshotId, Stripe, Version,
+};
+use lanternfold_protocol::trust::Digest;
+use lanternfold_protocol::{Members, Refusal};
+use lanternfold_scheme::Scheme;
+
+use crate::gather::history::{self, Peers, Progress, Update};
+use crate::gather::{is_lost, read_stripe, read_volume};
+
+/// The history that servers keep of a snapshot: from the checkpoint before its own, if they still have that.
+pub struct Past {
+    start: Catalog,
+    /// Oldest first.
+    manifests: Vec<Arc<Manifest>>,
+}
+
+/// A document as an earlier stripe has it.
+pub struct Salvaged {
+    /// Without the text of a long PDF, which is salvaged by its own name.
+    pub version: Version,
+    /// Whether no write has named it since.
+    pub is_current: bool,
+}
+
+/// Where a document once lay.
+struct Place {
+    /// Without its bytes.
+    found: Salvaged,
+    /// Each part's stripe and seat.
+    parts: Vec<(Stripe, usize)>,
+}
+
+/// The seats of stripes by their roots, with `None` for one that is lost.
+type Read = BTreeMap<Arc<[Digest]>, Result<Option<Vec<Option<Seated>>>, Refusal>>;
+
+impl Past {
+    /// Downloads it.
+    pub async fn fetch(members: &Members, newest: SnapshotId) -> Result<Self, Refusal> {
+        let (peers, progress) = (Peers::new(members.servers(), newest.number as usize), Progress::default());
+        let of = |Update { checkpoint, manifests, .. }: Update<Catalog>| Self {
+            start: checkpoint.expect("who has nothing gets a checkpoint"),
+            manifests,
+        };
+        let recent = of(history::fetch(&peers, None, newest, &progress).await?);
+        if recent.start.snapshot() == 0 {
+            return Ok(recent);
+        }
+        match history::fetch(&peers, None, recent.start.id(), &progress).await.map(of) {
+            Ok(Self { start, manifests }) => Ok(Self { start, manifests: [manifests, recent.manifests].concat() }),
+            Err(Refusal::Missing) => Ok(recent),
+            Err(refusal) => Err(refusal),
+        }
+    }
+
+    /// The newest that can be read of each name, from before the stripes that it lies in now. A name is left out if
+    /// nothing is left of it, and has an error if that cannot be told.
+    pub async fn documents(
+        &self,
+        members: &Members,
+        names: &BTreeSet<Name>,
+    ) -> BTreeMap<Name, Result<Salvaged, Refusal>> {
+        let (mut read, mut salvaged) = (Read::new(), BTreeMap::new());
+        for (name, places) in self.places(&members.roster.scheme, names) {
+            for place in places.into_iter().rev() {
+                if let Some(outcome) = place.read(members, &mut read).await.transpose() {
+                    salvaged.insert(name, outcome);
+                    break;
+                }
+            }
+        }
+        salvaged
+    }
+
+    /// The items of the volumes that this one took in, in order, as far as those are not lost too.
+    pub async fn items(&self, members: &Members, coded: &Coded) -> Result<Vec<Item>, Refusal> {
+        let (mut archive, mut taken_in) = (self.start.archive().clone(), BTreeMap::new());
+        for splice in self.manifests.iter().flat_map(|manifest| &manifest.archive.splices) {
+            let gone = archive.splice(splice);
+            taken_in.extend(splice.with.as_ref().map(|new| (new.roots.clone(), gone)));
+        }
+        let (mut unread, mut items) = (taken_in.remove(&coded.roots).unwrap_or_default(), Vec::new());
+        while let Some(volume) = unread.pop() {
+            match unless_lost(members, &volume.coded.roots, read_volume(members, &volume.coded).await).await? {
+                Some(found) => items.push(found),
+                None => unread.extend(taken_in.remove(&volume.coded.roots).unwrap_or_default()),
+            }
+        }
+        Ok(items.into_iter().rev().flatten().collect())
+    }
+
+    /// Where each name lay before each commit that touched it or its stripes, oldest first.
+    fn places(&self, scheme: &Scheme, names: &BTreeSet<Name>) -> BTreeMap<Name, Vec<Place>> {
+        let (mut catalog, mut places) = (self.start.clone(), BTreeMap::<Name, Vec<Place>>::new());
+        let mut by_stripe = BTreeMap::<usize, BTreeSet<&Name>>::new();
+        let mut moved: Vec<&Name> = names.iter().collect();
+        for manifest in &self.manifests {
+            for name in moved {
+                for entry in (0..MAX_PARTS).map_while(|number| catalog.get(&name.part(number))) {
+                    by_stripe.entry(scheme.stripe_and_seat(entry.slot).0).or_default().insert(name);
+                }
+            }
+            moved = manifest.names.iter().filter_map(|(name, _)| names.get(&name.whole())).collect();
+            let beside = manifest.stripes.iter().filter_map(|(number, _)| by_stripe.get(&(*number as usize)));
+            for &name in BTreeSet::from_iter(beside.flatten().chain(&moved)) {
+                places.entry(name.clone()).or_default().extend(Place::of(scheme, &catalog, name));
+            }
+            // A commit that logs nothing has only moved them.
+            for name in moved.iter().filter(|_| manifest.archive.page.is_some()) {
+                places.get_mut(*name).into_iter().flatten().for_each(|place| place.found.is_current = false);
+            }
+            for tag in &manifest.archive.purged {
+                places.values_mut().for_each(|places| places.retain(|place| place.tag() != *tag));
+            }
+            catalog.apply(manifest).expect("the chain of hashes was checked");
+        }
+        places
+    }
+}
+
+impl Place {
+    fn of(scheme: &Scheme, catalog: &Catalog, name: &Name) -> Option<Self> {
+        let entries = (0..MAX_PARTS).map_while(|number| catalog.get(&name.part(number)));
+        let parts = entries.map(|entry| scheme.stripe_and_seat(entry.slot));
+        let parts = parts.map(|(stripe, seat)| Some((catalog.stripes().get(stripe)?.clone()?, seat)));
+        let (parts, first) = (parts.collect::<Option<_>>()?, catalog.get(name)?);
+        let details = catalog.listing().get(name.as_str()).map(|listed| listed.details.owned()).unwrap_or_default();
+        let (name, length, is_text) = (name.clone(), first.length, first.is_text);
+        let version = Version { name, details, length, is_text, parts: Vec::new(), text: None };
+        Some(Self { found: Salvaged { version, is_current: true }, parts })
+    }
+
+    /// The text of a long PDF is purged with that PDF.
+    fn tag(&self) -> NameTag {
+        let Version { name, is_text, .. } = &self.found.version;
+        let pdf = name.as_str().strip_suffix(".txt").filter(|_| *is_text).and_then(|pdf| Name::new(pdf).ok());
+        NameTag::of(pdf.as_ref().unwrap_or(name))
+    }
+
+    async fn read(mut self, members: &Members, read: &mut Read) -> Result<Option<Salvaged>, Refusal> {
+        for (number, (stripe, seat)) in self.parts.iter().enumerate() {
+            if !read.contains_key(&stripe.roots) {
+                let seats = unless_lost(members, &stripe.roots, read_stripe(members, stripe).await).await;
+                read.insert(stripe.roots.clone(), seats);
+            }
+            let key = self.found.version.name.part(number).key();
+            let seated = read[&stripe.roots].as_ref().map_err(Refusal::clone)?.as_ref().map(|seats| &seats[*seat]);
+            let Some(seated) = seated.and_then(Option::as_ref).filter(|seated| seated.name == key) else {
+                return Ok(None);
+            };
+            self.found.version.parts.push(Bytes::clone(&seated.bytes));
+        }
+        Ok(Some(self.found))
+    }
+}
+
+/// What was read, or `None` if it is lost.
+async fn unless_lost<T>(members: &Members, roots: &[Digest], read: Result<T, Refusal>) -> Result<Option<T>, Refusal> {
+    match read {
+        Ok(read) => Ok(Some(read)),
+        Err(_) if is_lost(members, roots).await? => Ok(None),
+        Err(_) => Err(Refusal::Unavailable("an earlier stripe or volume could not be read just now".into())),
+    }
+}
