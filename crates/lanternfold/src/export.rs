@@ -1,7 +1,7 @@
 //! The tenant's way out. It reads coded pieces instead of making retrievals, so as few servers will do as a stripe has
 //! seats. They see that everything is read, which tells them nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
-use lanternfold_client::{Client, Error};
+use lanternfold_client::{Client, Error, Name, Remnant};
 use lanternfold_node::bad_input;
 use lanternfold_node::settings::{create_folder, require_empty};
 use lanternfold_protocol::catalog::{Catalog, Listed, Listing};
@@ -22,7 +22,7 @@ use crate::get::below;
 use crate::session::{Session, online};
 use crate::terminal::{bar, with_catalog_bar};
 
-/// Rounds in a row that may bring no document before the export gives up.
+/// Rounds in a row that may bring none of the documents that the round before could not read.
 const FRUITLESS_ROUNDS: u32 = 3;
 
 #[derive(clap::Args)]
@@ -78,7 +78,7 @@ impl Export {
 
         let mut copy = Copy { dir: &self.dir, saved: BTreeMap::new() };
         let client = session.reader(true)?;
-        let catalog = online(async {
+        let (catalog, failure) = online(async {
             if let Some((from, earlier)) = self.from.as_deref().zip(earlier) {
                 let catalog = with_catalog_bar(&client, client.admin().catalog(None)).await?;
                 copy.take_over(&client, &catalog, from, earlier)?;
@@ -87,7 +87,16 @@ impl Export {
             copy.fill(&client).await
         })??;
         let snapshot = catalog.snapshot();
-        copy.write_index(catalog.listing()).with_context(|| format!("cannot write the index in {shown}"))?;
+        let index = if failure.is_some() { "index.partial.jsonl" } else { "index.jsonl" };
+        copy.write_index(index, catalog.listing()).with_context(|| format!("cannot write the index in {shown}"))?;
+        if let Some(failure) = failure {
+            let missing = copy.missing(&catalog).inspect(|listed| eprintln!("missing\t{}", listed.name)).count();
+            let (saved, seats) = (copy.files().count(), client.members().roster.scheme.seats);
+            return Err(failure).context(format!(
+                "the export is incomplete; it takes {seats} whole servers of a cell. {missing} documents are missing, \
+                 and {index} lists the {saved} that were saved"
+            ));
+        }
         println!("Exported and verified snapshot {snapshot}: {} documents, in {shown}.", copy.files().count());
         match copy.files().filter(|(_, file)| file.path.starts_with("other")).count() {
             0 => {}
@@ -108,23 +117,48 @@ impl Export {
 }
 
 impl Copy<'_> {
-    /// Makes the copy equal to one snapshot, and returns its catalog. Servers soon drop the stripes that writes replace,
-    /// so if any could not be read, it moves on to the newest snapshot and fetches what that changed.
-    async fn fill(&mut self, client: &Client) -> Result<Catalog> {
-        let mut fruitless = 0;
+    /// Makes the copy equal to one snapshot, and returns its catalog, with why some of it is missing if it is. Servers soon
+    /// drop the stripes that writes replace, so if any could not be read, it moves on to the newest snapshot and fetches
+    /// what that changed.
+    async fn fill(&mut self, client: &Client) -> Result<(Catalog, Option<Error>)> {
+        let (mut fruitless, mut fewest, mut unread) = (0, usize::MAX, BTreeMap::<Name, Vec<Digest>>::new());
         loop {
             let catalog = with_catalog_bar(client, client.admin().catalog(None)).await?;
             self.drop_outdated(client, &catalog)?;
-            let before = self.saved.len();
-            let Some(failure) = self.fetch_missing(client, &catalog).await? else { return Ok(catalog) };
-            fruitless = if self.saved.len() > before { 0 } else { fruitless + 1 };
-            if fruitless == FRUITLESS_ROUNDS {
-                let seats = client.members().roster.scheme.seats;
-                return Err(failure)
-                    .context(format!("the export is incomplete; it takes {seats} whole servers of a cell"));
+            let Some(failure) = self.fetch_missing(client, &catalog).await? else { return Ok((catalog, None)) };
+            let place = |name: &str| Some((Name::new(name).ok()?, client.admin().stripes_of(&catalog, name)));
+            let now: BTreeMap<_, _> = self.missing(&catalog).filter_map(|listed| place(listed.name)).collect();
+            // New uploads are no progress, or they would keep this going for ever beside a stripe that is lost.
+            let has_gained = unread.keys().any(|name| !now.contains_key(name));
+            let has_stuck = unread.iter().any(|(name, stripes)| now.get(name) == Some(stripes));
+            fruitless = if has_gained && (now.len() < fewest || !has_stuck) { 0 } else { fruitless + 1 };
+            (fewest, unread) = (fewest.min(now.len()), now);
+            if fruitless > FRUITLESS_ROUNDS {
+                self.salvage(client, &catalog, unread.into_keys().collect()).await?;
+                let is_whole = self.missing(&catalog).next().is_none();
+                return Ok((catalog, (!is_whole).then_some(failure)));
             }
-            tokio::time::sleep(Duration::from_millis(500) * fruitless).await;
+            tokio::time::sleep(Duration::from_millis(500) * fruitless.saturating_sub(1)).await;
         }
+    }
+
+    /// Takes what it can from the stripes that the unreadable ones replaced. An earlier version goes into older/.
+    async fn salvage(&mut self, client: &Client, catalog: &Catalog, names: BTreeSet<Name>) -> Result<()> {
+        let remnants = client.admin().remnants(catalog.id(), names).await.unwrap_or_default();
+        for (name, Remnant { bytes, is_current }) in remnants {
+            let (is_text, name) = (catalog.get(&name).is_some_and(|entry| entry.is_text), name.as_str());
+            if is_current {
+                let file = Some(save(self.dir, is_text, name, &bytes, None)?);
+                self.saved.insert(name.into(), Saved { stripes: client.admin().stripes_of(catalog, name), file });
+            } else {
+                save(&self.dir.join("older"), is_text, name, &bytes, None)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn missing<'a>(&self, catalog: &'a Catalog) -> impl Iterator<Item = Listed<'a>> {
+        catalog.listing().iter().filter(|listed| !self.saved.contains_key(listed.name))
     }
 
     /// Takes from an earlier export the documents whose stripes are unchanged, and whose files there are still sound.
@@ -150,7 +184,7 @@ impl Copy<'_> {
 
     /// Returns why a stripe could not be read, if any could not.
     async fn fetch_missing(&mut self, client: &Client, catalog: &Catalog) -> Result<Option<Error>> {
-        let missing: Vec<_> = catalog.listing().iter().filter(|listed| !self.saved.contains_key(listed.name)).collect();
+        let missing: Vec<_> = self.missing(catalog).collect();
         let progress = bar("Exporting", "{percent}%", missing.len() as u64);
         let (mut documents, mut failure) =
             (std::pin::pin!(client.admin().read_openly(catalog, missing.into_iter())), None);
@@ -174,8 +208,8 @@ impl Copy<'_> {
         self.saved.iter().filter_map(|(name, saved)| Some((&**name, saved.file.as_ref()?)))
     }
 
-    /// Written once everything else is durable, so a folder with an index is a whole export.
-    fn write_index(&self, listing: &Listing) -> std::io::Result<()> {
+    /// Written once everything else is durable, so a folder with index.jsonl is a whole export.
+    fn write_index(&self, file: &str, listing: &Listing) -> std::io::Result<()> {
         rustix::fs::syncfs(File::open(self.dir)?)?;
         let line = |(name, Written { path, bytes, sha256 }): (&str, &Written)| {
             let mut line = json!(listing.get(name).map(|listed| listed.details.fields()).unwrap_or_default());
@@ -184,7 +218,7 @@ impl Copy<'_> {
             line["snapshot"] = listing.snapshot().into();
             format!("{line}\n")
         };
-        lanternfold_disk::replace(&self.dir.join("index.jsonl"), self.files().map(line).collect::<String>().as_bytes())
+        lanternfold_disk::replace(&self.dir.join(file), self.files().map(line).collect::<String>().as_bytes())
     }
 }
 

@@ -106,7 +106,8 @@ impl List {
         let within = self.export.as_ref().zip(folder.canonicalize().ok());
         let part = within.and_then(|(export, folder)| Some(folder.strip_prefix(export).ok()?.to_owned()));
         let part = part.filter(|part| part != Path::new("documents")).unwrap_or_default();
-        let is_expected = move |file: &Path| file.starts_with(&part) && !file.starts_with("texts");
+        let is_text = |file: &Path| file.starts_with("texts") || file.starts_with("other-texts");
+        let is_expected = move |file: &Path| file.starts_with(&part) && !is_text(file);
         let rows = self.rows.iter().filter(|_| self.export.is_some());
         rows.filter(move |row| row.file.as_ref().is_some_and(|file| is_expected(Path::new(file))))
     }

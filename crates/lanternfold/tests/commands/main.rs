@@ -6,6 +6,7 @@ mod exit_codes;
 mod folders;
 mod locks;
 mod long;
+mod losses;
 mod running;
 mod search;
 mod text;
