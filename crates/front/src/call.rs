@@ -72,7 +72,7 @@ impl Front {
 /// Checks the `wire=N` in a call's address. A call that names no version is of the first that had a front.
 pub fn check_version(query: Option<&str>) -> Result<(), Refusal> {
     let named = query.unwrap_or_default().split('&').find_map(|pair| pair.strip_prefix("wire="));
-    let (node, version) = (Versions::wire(), named.map_or(Ok(3), str::parse).map_err(|_| Refusal::Malformed)?);
+    let (node, version) = (Versions::wire(), named.map_or(Ok(2), str::parse).map_err(|_| Refusal::Malformed)?);
     let mismatch = Refusal::Incompatible(Incompatible { node, caller: Versions::only(version) });
     if node.contains(version) { Ok(()) } else { Err(mismatch) }
 }
