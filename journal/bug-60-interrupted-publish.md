@@ -17,7 +17,9 @@ The list also ends an older limit: servers that were down when they were replace
 `commits_wait_for_a_retiring_replica_until_the_tenant_has_told_the_others` in the simulation. Each fails without its fix. The first case passes, both ways, and also when
 it kills the command one rename later, which is now the one after filing.
 
+**Tried.** At first any denial counted as that sign. A review made within the project, apart from the code, found that a new server denies the retiring ones from its draft on. The last test now has one.
+
 **Cost.** A revocation is refused while such a cell cannot be reached, until it is back or declared `--gone`: to go on would put the retirement in force. Untold servers are asked at every `publish`, which
 takes up to 2 s longer if their packets vanish.
 
-**Limit.** A retiring server that is hostile can hand the roster to a librarian early. The rest of its cell is then stale for as long as the tenant's command, and every honest server that it has told, fail to reach them.
+**Limit.** A hostile server can get the roster to a librarian early. The rest of the retiring cell is then stale for as long as the tenant's command, and every honest server that it has told, fail to reach them.

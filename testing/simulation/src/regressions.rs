@@ -476,6 +476,9 @@ fn commits_wait_for_a_retiring_replica_until_the_tenant_has_told_the_others() {
         let (library, mut roster) = (&load.library, Roster::clone(&load.library.roster()));
         let leaving = library.machines_of(&roster.cells.remove(0).servers);
         roster.version += 1;
+        // A new server denies the retiring ones from the start, whether or not the roster is in force.
+        let newcomer = library.add_machine("server-1.1-v2".into(), Role::Server);
+        roster.cells[0].servers[1] = newcomer.node();
         sleep(SECOND).await;
         let (signed, network) = (library.issue(roster), library.network_of(Role::Admin).1);
         let tell = async |machine: &Machine| {
@@ -485,7 +488,8 @@ fn commits_wait_for_a_retiring_replica_until_the_tenant_has_told_the_others() {
             let stored = machine.state.lock().roster.clone().expect("every node has one");
             stored.open(&library.root().public()).unwrap().version
         };
-        let others: Vec<_> = library.nodes().into_iter().filter(|node| node.role != Role::Relay).collect();
+        let stays = |node: &Arc<Machine>| node.role != Role::Relay && node.name != newcomer.name;
+        let others: Vec<_> = library.nodes().into_iter().filter(stays).collect();
         leaving[1..].iter().for_each(|server| inject(library, server, MachineFault::Island));
         tell(&leaving[0]).await;
         sleep(120 * SECOND).await;
