@@ -70,6 +70,7 @@ pub struct Librarian {
 
 /// A write and its waiting writer.
 struct Pending {
+    /// As a manifest lists it.
     id: WriteId,
     /// See [`Write::after`].
     after: u64,
@@ -178,7 +179,7 @@ impl Librarian {
     /// Queues a write for the task that commits, and waits for its receipt.
     async fn enqueue(&self, id: WriteId, after: u64, subject: Subject, place: Reservation) -> Result<Receipt, Refusal> {
         let (reply, outcome) = oneshot::channel();
-        _ = self.queue.send(Pending { id, after, subject, in_doubt: false, place, reply });
+        _ = self.queue.send(Pending { id: id.listed(), after, subject, in_doubt: false, place, reply });
         outcome.await.unwrap_or(Err(Refusal::Broken))
     }
 }

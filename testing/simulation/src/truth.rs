@@ -65,7 +65,7 @@ impl Truth {
     }
 
     pub fn note_refused(&mut self, write: WriteId) {
-        self.refused.insert(write);
+        self.refused.insert(write.listed());
     }
 
     pub fn newest(&self) -> Arc<Manifest> {
@@ -88,7 +88,7 @@ impl Truth {
 /// cell must still have its head, and likewise its manifest and those of its pieces that nothing has replaced since.
 pub fn check_acknowledgment(library: &Library, write: WriteId, receipt: Receipt) {
     let (mut truth, number, when) = (library.truth.lock(), receipt.snapshot, seconds(now()));
-    if truth.applied.get(&write) != Some(&receipt) {
+    if truth.applied.get(&write.listed()) != Some(&receipt) {
         return report::violation(format!(
             "Durability: at {when}, {receipt:?} is for a write that was not committed so"
         ));

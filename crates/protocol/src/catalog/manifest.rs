@@ -56,7 +56,7 @@ pub struct Commit {
     /// `None` is a stripe with no documents left.
     #[serde(deserialize_with = "at_most::<MOST_ITEMS, _, _>")]
     pub stripes: Vec<(u32, Option<Stripe>)>,
-    /// The writes that this commit applies, and whether each one's name existed before it.
+    /// The writes that this commit applies, [as they are listed](WriteId::listed), and whether each one's name existed before it.
     #[serde(deserialize_with = "at_most::<MOST_ITEMS, _, _>")]
     pub writes: Vec<(WriteId, bool)>,
     /// The index of the documents' text that this commit switches readers to, if it does.
@@ -99,6 +99,12 @@ impl WriteId {
     pub fn derive(&self, number: u64) -> Self {
         let digest = Digest::of_parts([&self.0[..], &number.to_le_bytes()]);
         Self(*digest.0.first_chunk().expect("an id is shorter than a digest"))
+    }
+
+    /// What a manifest lists in its place. Servers see the manifests of commits that are never made, and whoever knew
+    /// the id of a write that is still to be tried again could earn its receipt with another.
+    pub fn listed(&self) -> Self {
+        Self(*Digest::of(&self.0).0.first_chunk().expect("an id is shorter than a digest"))
     }
 }
 
