@@ -142,6 +142,8 @@ pub enum Doubt {
     /// Some try may have taken effect, and this ended the last.
     #[error(transparent)]
     LastTry(Refusal),
+    #[error("a librarian gave a receipt, but did not show that the servers hold it")]
+    Unproven,
     #[error("it is stored, but may not be visible yet: {0}")]
     Unsettled(Refusal),
     #[error("this client has been disconnected")]

@@ -13,6 +13,7 @@ mod delivery;
 mod guessing;
 mod losses;
 mod memory;
+mod proving;
 mod recovery;
 pub mod register;
 mod seating;
@@ -27,7 +28,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{Change, Limits, Name, Person, Receipt, WriteId};
 use lanternfold_protocol::messages::{
-    Call, GetPiece, GetStatus, IndexChange, Request, Settle, State, Status, Write, WriteIndex,
+    Call, GetManifests, GetPiece, GetProof, GetStatus, IndexChange, Request, Settle, State, Status, Write, WriteIndex,
 };
 use lanternfold_protocol::timing::REGISTER_LIMIT;
 use lanternfold_protocol::trust::{Digest, PublicKey, SigningKey};
@@ -38,6 +39,7 @@ use tokio::time::Instant;
 
 use crate::commit::Committer;
 use crate::delivery::Undelivered;
+use crate::proving::Proving;
 pub use crate::recovery::{Recovered, RecoveryError, recover_register};
 use crate::register::Register;
 use crate::seating::{Edit, Put};
@@ -59,6 +61,7 @@ pub struct Librarian {
     /// Signals that somebody has asked for the status, and so may be about to write.
     status_asked: Notify,
     settling: Settling,
+    proving: Proving,
     /// When the call that the register has yet to answer was made.
     register_asked: Mutex<Option<Instant>>,
     /// Pieces that did not reach their servers, by root and share. A server that returns can fetch one of these
@@ -113,6 +116,7 @@ impl Librarian {
             status: Mutex::default(),
             status_asked: Notify::new(),
             settling: Settling::default(),
+            proving: Proving::new(),
             register_asked: Mutex::default(),
             undelivered,
             memories: Mutex::default(),
@@ -205,6 +209,8 @@ impl Service for Librarian {
             }
             Request::WriteIndex(write) => WriteIndex::reply(self.write_index(account, write).await),
             Request::Settle(Settle(snapshot)) => Settle::reply(self.settle(snapshot).await),
+            Request::GetProof(GetProof { snapshot }) => GetProof::reply(self.prove(account, snapshot).await),
+            Request::GetManifests(wanted) => GetManifests::reply(self.proving.page(&wanted)),
             Request::GetPiece(GetPiece { root, share }) => {
                 let kept = self.undelivered.lock().get(&(root, share));
                 GetPiece::reply(kept.map(|kept| kept.piece).ok_or(Refusal::Missing))

@@ -34,7 +34,7 @@ fn requests_keep_their_bytes() {
     };
     let widths = [6, 3].into_iter().collect();
     let ask = Ask { finished: vec![[0xee; 16]], ..Ask::new(head, "abc".into(), "de".into(), 128, widths) };
-    let known: [(Request, &str); 19] = [
+    let known: [(Request, &str); _] = [
         (GetStatus.into(), "00"),
         (GetRoster { newer_than: 2 }.into(), "01 02"),
         (GetManifests { newest, above: 5 }.into(), "03 ac02 aa*32 05"),
@@ -56,6 +56,7 @@ fn requests_keep_their_bytes() {
         (Prepare { id: [0xdd; 16], sealed: vec!["abc".into()], warm_up: true }.into(), "15 dd*16 01 03 616263 01"),
         (GetCatchUp { after: 9, part: 2 }.into(), "17 09 02"),
         (Settle(300).into(), "16 ac02"),
+        (GetProof { snapshot: Some(300) }.into(), "1a 01 ac02"),
         (AwaitPiece(digest).into(), "0f aa*32"),
     ];
     for (request, expected) in known {

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use lanternfold_client::{Name, Testing};
+use lanternfold_client::{Error, Name, Testing};
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::Manifest;
-use lanternfold_protocol::messages::{Request, Stage};
+use lanternfold_protocol::catalog::{Manifest, Receipt};
+use lanternfold_protocol::messages::{Call, Request, Settle, Stage, Write};
 use lanternfold_protocol::trust::Role;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -17,6 +17,8 @@ use tokio::time::sleep;
 
 use crate::attacks::{holds_once, real_code};
 use crate::faults::{MachineFault, inject};
+use crate::regressions::holds;
+use crate::shape::Shape;
 
 /// Six servers are down, so a hostile one can fail one try at a commit. Its accomplice, a writer, then deletes a name
 /// that does not exist under the id that was staged. That is logged nowhere.
@@ -53,5 +55,42 @@ fn a_write_is_not_acknowledged_because_another_writer_used_its_id() {
 
         let read = load.person(Role::Reader).client.get(&name).await.unwrap();
         assert_eq!(put.is_ok(), read.bytes.is_some(), "the put ended in {put:?}");
+    });
+}
+
+/// The thief names a snapshot that another write made, and then one that does not exist.
+#[test]
+fn a_receipt_for_a_write_that_the_servers_do_not_hold_is_not_believed() {
+    for (librarians, ahead) in [(1, 0), (1, 1), (2, 0)] {
+        holds(Shape { librarians, ..Shape::small() }, async |load| {
+            let (writer, name) = (load.person(Role::Writer).client, Name::new("ruling").unwrap());
+            let snapshot = writer.put(Name::new("other").unwrap(), "Granted.").await.unwrap().snapshot + ahead;
+            load.library.machine("librarian-0").misbehave(move |honest, request| match request {
+                Request::Write(_) => ready(Write::reply(Ok(Receipt { snapshot, existed: false }))).boxed(),
+                request => honest.handle(request),
+            });
+            for writer in [writer.provisional(), writer] {
+                let put = writer.put(name.clone(), "Dismissed.").await;
+                match librarians {
+                    1 => assert!(matches!(put, Err(Error::UnknownOutcome(_))), "{put:?}"),
+                    _ => assert!(put.unwrap().snapshot > snapshot),
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn a_librarians_word_that_a_write_has_settled_is_not_believed() {
+    holds(Shape { librarians: 1, settling_ms: 1000, ..Shape::small() }, async |load| {
+        let (writer, name) = (load.person(Role::Writer).client, Name::new("ruling").unwrap());
+        load.library.machine("librarian-0").misbehave(move |honest, request| match request {
+            Request::Write(write) => honest.handle(Write { is_provisional: true, ..write }.into()),
+            Request::Settle(_) => ready(Settle::reply(Ok(()))).boxed(),
+            request => honest.handle(request),
+        });
+        let stored = writer.provisional().put(name.clone(), "Dismissed.").await.unwrap();
+        assert!(matches!(writer.settle(stored.snapshot).await, Err(Error::UnknownOutcome(_))));
+        assert!(matches!(writer.put(name, "Granted.").await, Err(Error::UnknownOutcome(_))));
     });
 }

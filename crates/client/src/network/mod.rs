@@ -19,6 +19,7 @@ mod newest;
 mod outage;
 mod pin;
 mod plan;
+mod proof;
 mod relays;
 mod retrieval;
 mod roster;

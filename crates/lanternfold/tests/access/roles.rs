@@ -29,7 +29,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (GetHeld.into(), EVERYONE),
         (GetHoldings(head.id).into(), &[Server, Librarian]),
         (GetErased.into(), &[Admin]),
-        (Attest(digest).into(), &[Reader, Writer, Admin, Relay]),
+        (Attest(digest).into(), &[Reader, Writer, Admin, Relay, Librarian]),
         (Ask::new(head, "".into(), "".into(), 0, [1].into_iter().collect()).into(), &[Reader, Writer, Admin, Relay]),
         (Pin::new([0; 16]).into(), &[Reader, Writer, Admin]),
         (
@@ -56,6 +56,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (write(Change::GiveUp(Vec::new())), &[Admin]),
         (GetLacking.into(), &[Admin]),
         (Settle(1).into(), &[Writer, Admin]),
+        (GetProof { snapshot: None }.into(), &[Writer, Admin]),
         (GetNews { after: 0, parked: None }.into(), &[Reader, Writer, Admin]),
         (GetCatchUp { after: 0, part: 0 }.into(), &[Reader, Writer, Admin]),
         (Prepare { id: [0; 16], sealed: Vec::new(), warm_up: false }.into(), &[Reader, Writer, Admin]),

@@ -23,6 +23,7 @@ export class Exchange {
   readonly response: ServerResponse;
   readonly body: Bytes;
   readonly #front: string;
+  #beats?: NodeJS.Timeout;
 
   constructor(front: string, incoming: IncomingMessage, body: Bytes, response: ServerResponse) {
     const call = body.subarray(8 + readU32(body, 0));
@@ -60,14 +61,16 @@ export class Exchange {
     this.#end(status, 2, encode(messages.Refusal, refusal));
   }
 
-  /** Shows signs of life for ever, and never replies. */
+  /** Shows signs of life until there is a reply, or for ever. */
   hold() {
-    const beats = setInterval(() => this.response.write(Uint8Array.of(0)), 100);
-    this.response.on("close", () => clearInterval(beats));
+    this.#beats = setInterval(() => this.response.write(Uint8Array.of(0)), 100);
+    this.response.on("close", () => clearInterval(this.#beats));
   }
 
   #end(status: number, kind: number, bytes: Bytes) {
-    this.response.writeHead(status).end(concat([Uint8Array.of(kind), u32(bytes.length), bytes]));
+    clearInterval(this.#beats);
+    if (!this.response.headersSent) this.response.writeHead(status);
+    this.response.end(concat([Uint8Array.of(kind), u32(bytes.length), bytes]));
   }
 }
 

@@ -1,0 +1,67 @@
+/** Holding a librarian's word against the servers' signatures, since whoever has stolen its key can say anything. */
+
+import { type Manifest, openChain } from "../catalog/manifest.ts";
+import { WRITER_CALL_LIMIT_MS, WRITER_SHORT_PATIENCE_MS } from "../limits.ts";
+import { type Bytes, check, equal, hex, sha256 } from "../protocol/bytes.ts";
+import { GetManifests, GetProof, type SnapshotId } from "../protocol/messages.ts";
+import { verifyAttestations, vouchesFor } from "../protocol/roster.ts";
+import type { Receipt } from "../types.ts";
+import type { Front } from "./front.ts";
+import type { Membership } from "./membership.ts";
+import { scoped, unlessRefused } from "./waiting.ts";
+
+/** It need not be fresh, since the id of the write is. */
+const CHALLENGE = new Uint8Array(32);
+
+export class Proofs {
+  readonly #membership: Membership;
+  /** The last proof that was asked for, which the writes of one commit share. */
+  #last?: { claim: string; manifest: Promise<Manifest | undefined> };
+
+  constructor(membership: Membership) {
+    this.#membership = membership;
+  }
+
+  /** Whether the servers hold the commit that `receipt` names, and it lists this write. */
+  async confirm(librarian: Front, id: Bytes, { snapshot, existed }: Receipt, isSettled: boolean): Promise<boolean> {
+    const claim = [hex(librarian.key), snapshot, isSettled].join();
+    const prove = (signal: AbortSignal) => this.#manifest(librarian, snapshot, isSettled, signal);
+    if (this.#last?.claim !== claim)
+      this.#last = { claim, manifest: unlessRefused(scoped(undefined, WRITER_CALL_LIMIT_MS, prove)) };
+    const proof = this.#last;
+    const [manifest, listed] = [await proof.manifest, (await sha256(id)).subarray(0, id.length)];
+    const isListed = manifest?.writes.some((write) => equal(write.id, listed) && write.existed === existed) ?? false;
+    if (!isListed && this.#last === proof) this.#last = undefined;
+    return isListed;
+  }
+
+  /** Throws unless `librarian` can show that the servers have settled this snapshot. */
+  async confirmSettled(librarian: Front, snapshot: number, signal: AbortSignal) {
+    const { pin } = await this.#proof(librarian, undefined, signal);
+    check(vouchesFor(this.#membership.roster, pin, snapshot));
+  }
+
+  async #proof(librarian: Front, snapshot: number | undefined, signal: AbortSignal) {
+    const proof = await librarian.call(GetProof, snapshot, signal);
+    if (proof.attestations.some(({ roster }) => roster > this.#membership.roster.version))
+      await this.#membership.learnFrom(librarian, WRITER_SHORT_PATIENCE_MS, signal);
+    return { pin: await verifyAttestations(this.#membership.roster, proof, CHALLENGE), firstPage: proof.manifests };
+  }
+
+  /** The manifest of a snapshot. Throws unless `librarian` can show that the servers hold it. */
+  async #manifest(librarian: Front, snapshot: number, isSettled: boolean, signal: AbortSignal): Promise<Manifest> {
+    const { pin, firstPage } = await this.#proof(librarian, snapshot, signal);
+    const [above, heads] = [Math.max(0, snapshot - 1), [] as SnapshotId[]];
+    for (let [newest, page] = [pin.head.id, firstPage]; ;) {
+      check(page.length > 0 && page.length <= newest.number - above);
+      const chain = await openChain(newest, page);
+      heads.push(...chain.map(({ id }) => id));
+      newest = chain.at(-1)!.parentId;
+      if (newest.number === above) {
+        check(vouchesFor(this.#membership.roster, pin, isSettled ? snapshot : 0, heads));
+        return chain.at(-1)!;
+      }
+      page = await librarian.call(GetManifests, { newest, above }, signal);
+    }
+  }
+}

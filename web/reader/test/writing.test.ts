@@ -1,0 +1,45 @@
+// What a writer is told is what became of its write.
+
+import assert from "node:assert/strict";
+import { after, afterEach, test } from "node:test";
+import { GetProof, Settle, Write } from "../src/protocol/messages.ts";
+import { assertFound, noise } from "./support/documents.ts";
+import { Library } from "./support/library.ts";
+import type { Exchange } from "./support/tap.ts";
+
+const library = await Library.start(["--documents", "10", "--relays", "1", "--librarians", "2"]);
+const bytes = noise(10);
+afterEach(() => library.closeReaders());
+after(() => library.stop());
+
+test("a receipt for a write that the servers do not hold is not believed, and the next librarian stores it", async () => {
+  const { reader, librarians } = await library.reader("writer");
+  const { snapshot } = await reader.put("other", bytes);
+  librarians[0].conduct = { Write: (it) => it.reply(Write, { snapshot, existed: false }) };
+  assert.ok((await reader.put("ruling", bytes)).snapshot > snapshot);
+  assertFound(await reader.get("ruling"), bytes);
+});
+
+test("a librarian's word that a write has settled is not believed", async () => {
+  const { reader, librarians } = await library.reader("writer");
+  const { snapshot } = await reader.put("unsettled", bytes, { provisional: true });
+  for (const librarian of librarians) librarian.conduct = { Settle: (it) => it.reply(Settle, {}) };
+  await assert.rejects(reader.settle(snapshot), { kind: "unknown-outcome" });
+});
+
+test("a proof is followed over several pages of manifests", async () => {
+  const { reader, librarians } = await library.reader("writer");
+  const cutShort = async (it: Exchange) => {
+    const proof = await it.honest(GetProof);
+    it.reply(GetProof, { ...proof, manifests: proof.manifests.slice(0, 1) });
+  };
+  const overtake = async (it: Exchange) => {
+    it.hold();
+    const receipt = await it.honest(Write);
+    await library.put("later", bytes);
+    it.reply(Write, receipt);
+  };
+  for (const librarian of librarians) librarian.conduct = { Write: overtake, GetProof: cutShort };
+  await reader.put("earlier", bytes);
+  assert.ok(librarians.some((librarian) => librarian.count("GetManifests") > 0));
+});
