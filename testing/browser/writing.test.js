@@ -146,6 +146,50 @@ test("of two files with one name that are chosen together, the second does not r
   assert.equal(await stored("order.txt"), "the first");
 });
 
+test("a colleague's upload is not replaced, deleted or corrected by someone who has not seen it", async () => {
+  const name = "contested.txt";
+  await library.put(name, "the first");
+  const page = await enterToWrite();
+  await fill(page, "#change-query", "contested");
+  await click(page, `Delete ${name}`);
+  await library.put(name, "the second");
+  await click(page, "Delete");
+  await sees(page, "#writes li", "Not deleted: it has been changed since you looked");
+
+  await click(page, `Correct ${name}`);
+  await library.put(name, "the third");
+  await fill(page, "#correct-title", "Of the second");
+  await page.keyboard.press("Enter");
+  await sees(page, "#writes li", "Not corrected: it has been changed since you looked");
+
+  await choose(page, `Replace ${name}`, [file("mine.txt", "mine")]);
+  await sees(page, "dialog", "Replace this document?");
+  await library.put(name, "the fourth");
+  await click(page, "Replace");
+  await sees(page, "#writes li", "Not stored: it has been changed since you looked");
+  assert.equal(await stored(name), "the fourth");
+  await click(page, "Replace it");
+  await sees(page, "#writes li", "Replaced. Acknowledged");
+  assert.equal(await stored(name), "mine");
+});
+
+test("a name that a colleague takes while a file is on its way is not replaced unasked", async () => {
+  const page = await enterToWrite();
+  // The page has found the name free by the time that it reads the file.
+  await page.evaluate(() => {
+    const { arrayBuffer } = File.prototype;
+    File.prototype.arrayBuffer = function () {
+      return new Promise((goOn) => Object.assign(window, { goOn })).then(() => arrayBuffer.call(this));
+    };
+  });
+  await choose(page, "Choose files", [file("raced.txt", "mine")]);
+  await page.waitForFunction(() => "goOn" in window, { polling: 50 });
+  await library.put("raced.txt", "a colleague's");
+  await page.evaluate(() => window.goOn());
+  await sees(page, "#writes li", "this name is taken");
+  assert.equal(await stored("raced.txt"), "a colleague's");
+});
+
 test("replacing and deleting ask first, and retrieve nothing", async () => {
   const page = await enterToWrite();
   await fill(page, "#change-query", "reyes");

@@ -77,6 +77,9 @@ pub enum Cause {
     /// Time ran out while each librarian left the write to another.
     #[error("the librarians did not agree in time which of them commits")]
     Contention,
+    /// The write was decided on a snapshot, and its name may have been written since.
+    #[error("{}", Refusal::Changed)]
+    Changed,
     /// Something that it needs is down, broken or not there yet.
     #[error(transparent)]
     Unavailable(Outage),
@@ -172,6 +175,7 @@ impl From<Refusal> for Error {
             Refusal::TimedOut => Self::Refused(Cause::Deadline),
             Refusal::Behind => Self::Refused(Cause::Behind),
             Refusal::OtherLibrarian => Self::Refused(Cause::Contention),
+            Refusal::Changed => Self::Refused(Cause::Changed),
             Refusal::Missing => Outage::SnapshotLost.into(),
             _ => Outage::Reported(refusal).into(),
         }

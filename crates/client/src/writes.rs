@@ -67,6 +67,12 @@ impl Client {
         Self { is_provisional: true, ..self.clone() }
     }
 
+    /// For writes that were decided on what this snapshot held: a client whose writes are refused as
+    /// [`Changed`](crate::Cause::Changed) if their names have been written since.
+    pub fn having_seen(&self, snapshot: u64) -> Self {
+        Self { seen: Some(snapshot), ..self.clone() }
+    }
+
     /// Returns once every retrieval that starts later sees the writes up to the snapshot that a receipt names.
     pub async fn settle(&self, snapshot: u64) -> Result<(), Error> {
         let settled = self.ask(|network| async move { network.settle(snapshot).await }).await;
@@ -80,7 +86,8 @@ impl Client {
     /// Step 2 of a write: the network half sends it to a librarian.
     pub(crate) async fn change_as(&self, id: WriteId, name: Name, change: Change) -> Result<Receipt, Error> {
         self.require(change.role(), if change.role() == Role::Writer { "writing" } else { "restoring or purging" })?;
-        let write = Write { id, after: 0, name, change, is_provisional: self.is_provisional, by: None };
+        let write =
+            Write { id, after: 0, name, change, is_provisional: self.is_provisional, seen: self.seen, by: None };
         let written = self.ask(|network| async move { network.write(write).await }).await;
         written.unwrap_or(Err(Error::UnknownOutcome(Doubt::Disconnected)))
     }

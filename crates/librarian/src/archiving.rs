@@ -2,6 +2,7 @@
 
 mod deeds;
 mod shelving;
+mod written;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

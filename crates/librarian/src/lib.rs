@@ -87,7 +87,7 @@ struct Pending {
 
 /// What a write asks for, checked and hashed.
 enum Subject {
-    Document { by: Person, name: Name, edit: Edit },
+    Document { by: Person, name: Name, edit: Edit, seen: Option<u64> },
     Index(IndexWrite),
     GiveUp { by: Person, roots: Vec<Digest> },
 }
@@ -95,6 +95,10 @@ enum Subject {
 impl Subject {
     fn version_to_restore(&self) -> Option<u64> {
         if let Self::Document { edit: Edit::Restore(entry), .. } = self { *entry } else { None }
+    }
+
+    fn seen(&self) -> Option<u64> {
+        if let Self::Document { seen, .. } = self { *seen } else { None }
     }
 }
 
@@ -165,7 +169,8 @@ impl Librarian {
                 Edit::Put(put.await.map_err(|unfit| Refusal::Invalid(unfit.to_string()))?)
             }
         };
-        self.enqueue(write.id, write.after, Subject::Document { by, name: write.name, edit }, place).await
+        self.enqueue(write.id, write.after, Subject::Document { by, name: write.name, edit, seen: write.seen }, place)
+            .await
     }
 
     async fn write_index(self: &Arc<Self>, account: &Arc<Account>, write: WriteIndex) -> Result<Receipt, Refusal> {

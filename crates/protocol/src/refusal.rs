@@ -64,6 +64,9 @@ pub enum Refusal {
     /// A query is sealed to a key that its server has erased, or lost in a restart. Pin again, and seal afresh.
     #[error("the servers' keys have changed; try again")]
     UnknownKey,
+    /// The name may have been written since the snapshot that a write was decided on. No try of that write is applied.
+    #[error("it has been changed since you looked")]
+    Changed,
 }
 
 impl Refusal {

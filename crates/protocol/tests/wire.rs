@@ -31,6 +31,7 @@ fn requests_keep_their_bytes() {
         name: Name::new("é").unwrap(),
         change,
         is_provisional: false,
+        seen: None,
     };
     let widths = [6, 3].into_iter().collect();
     let ask = Ask { finished: vec![[0xee; 16]], ..Ask::new(head, "abc".into(), "de".into(), 128, widths) };
@@ -47,10 +48,11 @@ fn requests_keep_their_bytes() {
         (Publish { head, is_settled: true }.into(), &format!("09 {HEAD} 01")),
         (
             write(Change::Put(Packed::verbatim("abc".into()).into())).into(),
-            "0b dd*16 09 02 c3a9 01 03 00 01 03 616263 00 00 00 00 00",
+            "0b dd*16 09 02 c3a9 01 03 00 01 03 616263 00 00 00 00 00 00",
         ),
-        (write(Change::Delete).into(), "0b dd*16 09 02 c3a9 00 00"),
-        (write(Change::Describe(Details::default())).into(), "0b dd*16 09 02 c3a9 02 00 00"),
+        (write(Change::Delete).into(), "0b dd*16 09 02 c3a9 00 00 00"),
+        (Write { seen: Some(7), ..write(Change::Delete) }.into(), "0b dd*16 09 02 c3a9 00 00 01 07"),
+        (write(Change::Describe(Details::default())).into(), "0b dd*16 09 02 c3a9 02 00 00 00"),
         (StageCopy { manifest: "m".into(), sibling: PublicKey([0xbb; 32]) }.into(), "0e 01 6d bb*32"),
         (GetNews { after: 9, parked: Some([0xdd; 16]) }.into(), "14 09 01 dd*16"),
         (Prepare { id: [0xdd; 16], sealed: vec!["abc".into()], warm_up: true }.into(), "15 dd*16 01 03 616263 01"),

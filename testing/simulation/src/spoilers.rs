@@ -322,6 +322,7 @@ fn a_writer_that_floods_the_librarian_does_not_keep_the_others_out() {
                     librarian.call(Write {
                         by: None,
                         is_provisional: false,
+                        seen: None,
                         id,
                         after: u64::MAX,
                         name,

@@ -222,7 +222,7 @@ fn an_import_that_fills_every_commit_does_not_put_off_the_erasing() {
                 let (id, name) = (WriteId(dice::array()), format!("{lane} {number}").parse().unwrap());
                 let (after, change) = (u64::MAX, Change::Put(Packed::verbatim(dice::bytes(8).into()).into()));
                 librarians[lane % 3]
-                    .call(Write { id, after, name, change, is_provisional: true, by: Default::default() })
+                    .call(Write { id, after, name, change, is_provisional: true, seen: None, by: Default::default() })
                     .await
                     .unwrap();
             }
@@ -277,7 +277,15 @@ fn no_writer_alters_the_index_and_no_indexer_a_document_or_a_block_in_use() {
         let id = || WriteId(dice::array());
         let change = IndexChange::Store { generation, first: 0, blocks: vec![vec![0].into()] };
         let overwrite = || WriteIndex { id: id(), after: 0, change: change.clone() };
-        let delete = |name| Write { by: None, id: id(), after: 0, name, change: Change::Delete, is_provisional: false };
+        let delete = |name| Write {
+            by: None,
+            id: id(),
+            after: 0,
+            name,
+            change: Change::Delete,
+            is_provisional: false,
+            seen: None,
+        };
 
         assert!(matches!(librarian(&writer).call(overwrite()).await, Err(Refusal::Denied(_))));
         assert_eq!(librarian(&writer).call(delete(generation.block(0))).await, Err(Refusal::Malformed));

@@ -7,6 +7,8 @@ export type ErrorKind =
   | "throttled"
   | "deadline"
   | "unavailable"
+  /** A write was not applied, since its name may have been written after the snapshot that it had `seen`. */
+  | "changed"
   /** The index of the text has been replaced since `textIndex` gave it. Ask for it again. */
   | "superseded"
   /** Something did not verify, or the library shows another history than this device has seen. */

@@ -32,6 +32,7 @@ import type {
   Retrieved,
   Subject,
   TextResults,
+  WriteOptions,
 } from "./types.ts";
 
 /** The first choosing of blocks, whose code is not yet compiled, takes 4 to 11 ms (journal/attacking-the-search.md). */
@@ -267,7 +268,7 @@ export class Reader {
   async put(
     name: string,
     bytes: Uint8Array,
-    { details = {}, heading, clearDetails = false, text, provisional = false }: PutOptions = {},
+    { details = {}, heading, clearDetails = false, text, provisional = false, seen }: PutOptions = {},
   ): Promise<Receipt> {
     this.#checkWrite(name);
     const line = lineOf(details);
@@ -284,7 +285,7 @@ export class Reader {
       clearsDetails: clearDetails,
       heading: heading && { pdfTitle: heading.pdfTitle && startOf(heading.pdfTitle), text: startOf(heading.text) },
     };
-    return this.#network.write(name, upload, provisional);
+    return this.#network.write(name, upload, provisional, seen);
   }
 
   /** Acknowledges the provisional writes up to this snapshot: every retrieval that starts afterwards sees them. */
@@ -293,15 +294,15 @@ export class Reader {
   }
 
   /** Deletes a document, and with a long PDF its text. */
-  async delete(name: string): Promise<Receipt> {
+  async delete(name: string, { seen }: WriteOptions = {}): Promise<Receipt> {
     this.#checkWrite(name);
-    return this.#network.write(name, { kind: "delete" }, false);
+    return this.#network.write(name, { kind: "delete" }, false, seen);
   }
 
   /** Replaces all of a document's details, without sending or retrieving it. If it does not exist, nothing changes. */
-  async describe(name: string, details: Details): Promise<Receipt> {
+  async describe(name: string, details: Details, { seen }: WriteOptions = {}): Promise<Receipt> {
     this.#checkWrite(name);
-    return this.#network.write(name, { kind: "describe", details: lineOf(details) }, false);
+    return this.#network.write(name, { kind: "describe", details: lineOf(details) }, false, seen);
   }
 
   /** Finishes storing the catalog, and ends both workers. Operations that are still under way fail. */

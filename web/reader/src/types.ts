@@ -100,7 +100,12 @@ export interface GetOptions {
   orText?: boolean;
 }
 
-export interface PutOptions {
+export interface WriteOptions {
+  /** The snapshot that the change was decided on. If the name has been written since, it fails as `changed`. */
+  seen?: number;
+}
+
+export interface PutOptions extends WriteOptions {
   /** Each stays with the name until it is given anew, or cleared. */
   details?: Details;
   /**

@@ -43,3 +43,13 @@ test("a proof is followed over several pages of manifests", async () => {
   await reader.put("earlier", bytes);
   assert.ok(librarians.some((librarian) => librarian.count("GetManifests") > 0));
 });
+
+test("a write that was decided on a snapshot is refused if its name has been written since", async () => {
+  const { reader } = await library.reader("writer");
+  const { snapshot: seen } = await reader.put("order", noise(10));
+  await reader.put("order", bytes, { seen });
+  await assert.rejects(reader.put("order", noise(10), { seen }), { kind: "changed" });
+  await assert.rejects(reader.describe("order", { title: "Stale" }, { seen }), { kind: "changed" });
+  await assert.rejects(reader.delete("order", { seen }), { kind: "changed" });
+  assertFound(await reader.get("order"), bytes);
+});

@@ -176,12 +176,12 @@ export class Library {
     return this.#attempt(this.#reader.settle(snapshot));
   }
 
-  describe(name: string, details: Details) {
-    return this.#attempt(this.#reader.describe(name, details));
+  describe(name: string, details: Details, seen?: number) {
+    return this.#attempt(this.#reader.describe(name, details, { seen }));
   }
 
-  delete(name: string) {
-    return this.#attempt(this.#reader.delete(name));
+  delete(name: string, seen?: number) {
+    return this.#attempt(this.#reader.delete(name, { seen }));
   }
 
   /** Asks for the status and the newest catalog. */

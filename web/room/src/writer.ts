@@ -37,9 +37,12 @@ interface Change {
   name: string;
   file?: File;
   details?: Details;
-  mayReplace?: boolean;
+  /** The snapshot at which the person saw the document that this changes. Without one the name must be free. */
+  seen?: number;
 }
 type Entry = Change & { row: HTMLElement };
+/** A file that was not stored, for what its name held at this snapshot. */
+type Taken = { takenAt: number };
 
 export function startWriter(library: Library, viewer: Promise<Viewer>) {
   if (!library.canWrite) return catchDrops();
@@ -52,45 +55,46 @@ export function startWriter(library: Library, viewer: Promise<Viewer>) {
     input("files").value = "";
   });
 
-  function replace(name: string) {
+  function replace(name: string, seen: number) {
     const picker = input("replacement");
     picker.onchange = async () => {
       const [file] = picker.files!;
       picker.value = "";
       const detail = `${file.name} will take the place of ${name} for every reader.`;
-      if (await confirm("Replace this document?", detail, "Replace")) batch.submit([{ name, file, mayReplace: true }]);
+      if (await confirm("Replace this document?", detail, "Replace")) batch.submit([{ name, file, seen }]);
     };
     picker.click();
   }
 
-  async function remove(name: string) {
+  async function remove(name: string, seen: number) {
     const detail = `${name} will be gone for every reader. Only the library's admin can bring it back.`;
-    if (await confirm("Delete this document?", detail, "Delete")) batch.submit([{ name }]);
+    if (await confirm("Delete this document?", detail, "Delete")) batch.submit([{ name, seen }]);
   }
 
-  async function correct(name: string, earlier: Details) {
+  async function correct(name: string, earlier: Details, seen: number) {
     const details = await askForDetails(name, earlier);
-    if (details) batch.submit([{ name, details }]);
+    if (details) batch.submit([{ name, details, seen }]);
   }
 
-  function changeable({ name, details }: Hit) {
-    const action = (verb: string, act: (name: string) => void) =>
+  function changeable({ name, details }: Hit, seen: number) {
+    const action = (verb: string, act: (name: string, seen: number) => void) =>
       Object.assign(
-        button(`${verb}…`, () => act(name)),
+        button(`${verb}…`, () => act(name, seen)),
         { ariaLabel: `${verb} ${name}` },
       );
     const label = make("span", { class: "name" }, details.title ? `${details.title} (${name})` : name);
-    const correction = action("Correct", () => correct(name, details));
+    const correction = action("Correct", () => correct(name, details, seen));
     return make("li", {}, label, correction, action("Replace", replace), action("Delete", remove));
   }
 
   async function findChangeable() {
-    const text = input("change-query").value;
+    // The search is of this snapshot, or of a later one.
+    const [text, seen] = [input("change-query").value, library.overview.catalog?.snapshot ?? 0];
     const page =
       text.trim() && library.overview.catalog ? await library.search({ text, limit: CHANGEABLE_SHOWN }) : null;
     if (text !== input("change-query").value) return;
     setText("change-count", page ? summary(true, page) : "Nothing is opened, and no search leaves this device.");
-    byId("changeable").replaceChildren(...(page?.documents ?? []).map(changeable));
+    byId("changeable").replaceChildren(...(page?.documents ?? []).map((hit) => changeable(hit, seen)));
   }
   byId("change-query").addEventListener("input", findChangeable);
 
@@ -153,7 +157,7 @@ class Batch {
       .catch((error: Error) => new ReaderError("input", error.message));
     this.#lastByName.set(entry.name, sending);
     const outcome = await sending;
-    if (!entry.file || outcome === "taken" || outcome instanceof ReaderError) return this.#conclude(entry, outcome);
+    if (!entry.file || !("snapshot" in outcome)) return this.#conclude(entry, outcome);
     // The next file need not wait for this.
     this.#settling++;
     void this.#library.settle(outcome.snapshot).then((problem) => {
@@ -162,8 +166,8 @@ class Batch {
     });
   }
 
-  #conclude(entry: Entry, outcome: Receipt | ReaderError | "taken") {
-    if (outcome !== "taken" && !(outcome instanceof ReaderError)) {
+  #conclude(entry: Entry, outcome: Receipt | ReaderError | Taken) {
+    if ("snapshot" in outcome) {
       const [ifThere, ifNot] = entry.file
         ? ["Replaced", "Added"]
         : [entry.details ? "Corrected" : "Deleted", "Already gone"];
@@ -172,15 +176,19 @@ class Batch {
       return this.#report(entry, "good", `✓ ${done}. Acknowledged at snapshot ${number(outcome.snapshot)}.`);
     }
     const verb = entry.file ? "stored" : entry.details ? "corrected" : "deleted";
-    const again = (label: string, mayReplace = entry.mayReplace) =>
+    const again = (label: string, seen = entry.seen) =>
       button(label, () => {
         entry.row.focus();
         this.#tally.failed--;
-        this.#enqueue({ ...entry, mayReplace });
+        this.#enqueue({ ...entry, seen });
       });
     this.#tally.failed++;
-    if (outcome === "taken") {
-      this.#report(entry, "warn", "Not stored: this name is taken.", again("Replace it", true));
+    if ("takenAt" in outcome) {
+      const why = entry.seen === undefined ? "this name is taken" : "it has been changed since you looked";
+      this.#report(entry, "warn", `Not stored: ${why}.`, again("Replace it", outcome.takenAt));
+    } else if (outcome.kind === "changed") {
+      this.#report(entry, "warn", `Not ${verb}: ${outcome.message}.`, entry.file && again("Store it", this.#listed));
+      void this.#library.refresh();
     } else if (outcome.kind === "unknown-outcome") {
       this.#report(entry, "warn", `Not acknowledged: it may or may not have been ${verb}.`, again("Send it again"));
     } else {
@@ -188,23 +196,33 @@ class Batch {
     }
   }
 
-  async #send({ name, file, details, mayReplace }: Change) {
+  /** The snapshot that names are looked up in, or an earlier one. */
+  get #listed() {
+    return this.#library.overview.catalog?.snapshot ?? 0;
+  }
+
+  async #send({ name, file, details, seen }: Change): Promise<Receipt | ReaderError | Taken> {
     const library = this.#library;
-    if (!file) return details ? library.describe(name, details) : library.delete(name);
+    if (!file) return details ? library.describe(name, details, seen) : library.delete(name, seen);
     const limit = library.about.documentBytes;
     if (file.size > limit)
       return new ReaderError("input", `it is ${size(file.size)}, and the limit is ${size(limit)}.`);
     const problem = await library.refresh();
     if (problem) return problem;
-    const earlier = await library.lookUp(name);
-    if (earlier && !mayReplace) return "taken";
+    const listed = this.#listed;
+    if (seen === undefined && (await library.lookUp(name))) return { takenAt: listed };
 
     const [bytes, viewer] = [new Uint8Array(await file.arrayBuffer()), await this.#viewer];
     const text = async () => {
       const whole = (await viewer.inspect(bytes, Infinity))?.pages.join("\f");
       return whole && /[\p{L}\p{N}]/u.test(whole) ? whole : undefined;
     };
-    return library.put(name, bytes, { heading: await headingOf(bytes, viewer), text, provisional: true });
+    const heading = await headingOf(bytes, viewer);
+    const outcome = await library.put(name, bytes, { heading, text, provisional: true, seen: seen ?? listed });
+    if (!(outcome instanceof ReaderError && outcome.kind === "changed")) return outcome;
+    await library.refresh();
+    const takenAt = this.#listed;
+    return (await library.lookUp(name)) ? { takenAt } : outcome;
   }
 
   #report({ name, row }: Entry, tone: Tone | undefined, outcome: string, action?: Child) {

@@ -17,7 +17,8 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
     let digest = Digest::default();
     let write = |change| {
         let name = "never stored".parse().unwrap();
-        Write { id: WriteId(rand::random()), after: 0, name, change, is_provisional: false, by: None }.into()
+        Write { id: WriteId(rand::random()), after: 0, name, change, is_provisional: false, seen: None, by: None }
+            .into()
     };
     vec![
         (GetStatus.into(), EVERYONE),

@@ -6,6 +6,7 @@ use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Action, Archive, Keeping, LogEntry, Name, NameTag, Person};
 
 use super::Remains;
+use super::written::Written;
 use crate::seating::{Edit, Put, SeatingPlan};
 
 /// The versions that were read for one commit, by their entries, or why they cannot be restored.
@@ -22,12 +23,13 @@ pub struct Deeds {
     /// Of the volumes that are given up.
     pub remains: Vec<Remains>,
     fetched: Fetched,
+    written: Written,
     keeps_versions: bool,
     is_full: bool,
 }
 
 impl Deeds {
-    pub fn new(archive: &Archive, keeping: Keeping, fetched: Fetched) -> Self {
+    pub fn new(archive: &Archive, keeping: Keeping, fetched: Fetched, written: Written) -> Self {
         let keeps_versions = keeping.seconds > 0;
         Self {
             first_entry: archive.log.entries + 1,
@@ -36,6 +38,7 @@ impl Deeds {
             purged: Vec::new(),
             remains: Vec::new(),
             fetched,
+            written,
             keeps_versions,
             is_full: keeps_versions && archive.weight() >= keeping.bytes,
         }
@@ -52,7 +55,14 @@ impl Deeds {
     }
 
     /// Makes one edit in `plan`, and returns whether the name had a document. A refusal changes nothing.
-    pub fn write(&mut self, plan: &mut SeatingPlan, by: &Person, name: &Name, edit: &Edit) -> Result<bool, Refusal> {
+    pub fn write(
+        &mut self,
+        plan: &mut SeatingPlan,
+        by: &Person,
+        name: &Name,
+        edit: &Edit,
+        seen: Option<u64>,
+    ) -> Result<bool, Refusal> {
         let (new, action) = match edit {
             Edit::Put(put) => (Some(put.clone()), Action::Put(put.length())),
             Edit::Delete => (None, Action::Delete),
@@ -64,7 +74,12 @@ impl Deeds {
         if new.as_ref().is_some_and(|put| plan.clashes(put)) {
             return Err(Refusal::Invalid("another name has too similar a hash; change this one".into()));
         }
-        let old = plan.standing(name).filter(|_| self.keeps_versions);
+        let old = plan.standing(name);
+        // A text changes with its PDF. Deleting or describing what is not there overwrites nothing.
+        for owner in old.iter().chain(&new).map(Put::owner) {
+            seen.map_or(Ok(()), |seen| self.check_unchanged(name, seen).and(self.check_unchanged(&owner, seen)))?;
+        }
+        let old = old.filter(|_| self.keeps_versions);
         // To make room instead would let a thief push out the very versions that undo the theft.
         if self.is_full && old.is_some() && !matches!(action, Action::Restore(_) | Action::Purge) {
             let why = "there is no room to keep the earlier version; the tenant must raise restore_gigabytes";
@@ -96,6 +111,11 @@ impl Deeds {
         let number = self.first_entry + self.entries.len() as u64;
         self.entries.push(LogEntry { by: by.clone(), name, action: Action::Delete, existed: true });
         self.displaced.extend(earlier.filter(|_| self.keeps_versions).map(|earlier| (number, earlier)));
+    }
+
+    fn check_unchanged(&self, name: &Name, seen: u64) -> Result<(), Refusal> {
+        let is_in_this_commit = self.entries.iter().any(|entry| entry.name == *name);
+        if is_in_this_commit { Err(Refusal::Changed) } else { self.written.check(name, seen) }
     }
 
     fn version(&self, plan: &SeatingPlan, name: &Name, entry: u64) -> Result<Put, Refusal> {

@@ -44,6 +44,7 @@ impl Observer for Requests {
             Refusal::TimedOut => "timed_out",
             Refusal::OtherLibrarian => "other_librarian",
             Refusal::UnknownKey => "unknown_key",
+            Refusal::Changed => "changed",
             Refusal::Expired(_) => "expired",
             Refusal::Missing => "missing",
             Refusal::Retired => "retired",

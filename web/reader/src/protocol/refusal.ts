@@ -65,6 +65,8 @@ export function errorOf(reason: Reason): ReaderError {
       return new ReaderError("input", printable(reason.why));
     case "undecided":
       return new ReaderError("unknown-outcome", printable(reason.why));
+    case "changed":
+      return new ReaderError("changed", "it has been changed since you looked");
     case "busy":
       return new ReaderError("overload", "the library is overloaded; try again shortly");
     case "throttled":
