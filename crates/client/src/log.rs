@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternfold_protocol::catalog::{Action, Archive, Item, LogEnd, LogEntry, LogPage, Name, Person};
+use lanternfold_protocol::catalog::{Action, Archive, Item, LogEnd, LogEntry, LogPage, Name, NameTag, Person};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::trust::encoding::decode;
 
@@ -42,6 +42,8 @@ pub struct Logged {
     pub write: LogEntry,
     /// Whether the version that it displaced can be restored.
     pub is_kept: bool,
+    /// Whether that version is the text of a long PDF.
+    pub is_text: bool,
 }
 
 /// Where in the log to begin.
@@ -69,7 +71,8 @@ pub enum Undo {
 impl Log {
     /// From the items of all the log's volumes, in order. They must lead to the hash that the manifests lead to.
     pub fn verify(archive: &Archive, pages: impl Iterator<Item = Item>) -> Result<Self, Mismatch> {
-        let kept: BTreeSet<_> = archive.volumes().flat_map(|volume| &volume.versions).map(|kept| kept.entry).collect();
+        let versions = archive.volumes().flat_map(|volume| &volume.versions);
+        let kept: BTreeMap<_, _> = versions.map(|kept| (kept.entry, kept.tag)).collect();
         let (mut log, pages) = (Self { entries: Vec::new(), gap: None, ends: Vec::new() }, Vec::from_iter(pages));
         let last_mark = pages.iter().rposition(|item| item.entry == Item::AFTER_A_LOSS);
         for (at, Item { entry, bytes }) in pages.into_iter().enumerate() {
@@ -83,8 +86,10 @@ impl Log {
             let LogPage { snapshot, unix_seconds, entries } = decode(&bytes).map_err(|_| Mismatch::LogPages)?;
             let before = log.end();
             log.ends.push(before.after(entries.len() as u32, Digest::of(&bytes)));
-            let logged =
-                |(number, write)| Logged { number, snapshot, unix_seconds, write, is_kept: kept.contains(&number) };
+            let logged = |(number, write): (u64, LogEntry)| {
+                let is_text = kept.get(&number).is_some_and(|&tag| tag != NameTag::of(&write.name));
+                Logged { number, snapshot, unix_seconds, write, is_kept: kept.contains_key(&number), is_text }
+            };
             log.entries.extend((before.entries + 1..).zip(entries).map(logged));
         }
         if log.end() == archive.log { Ok(log) } else { Err(Mismatch::LogPages) }
@@ -110,6 +115,11 @@ impl Log {
     /// Where it ends. Whoever notes this down can later tell whether the log has only grown.
     pub fn end(&self) -> LogEnd {
         self.ends.last().copied().unwrap_or_default()
+    }
+
+    /// The snapshot of its last entry. What is decided on this log was decided on that snapshot.
+    pub fn snapshot(&self) -> u64 {
+        self.entries.last().map_or(0, |last| last.snapshot)
     }
 
     /// Checks that it begins with the log that once ended at `earlier`.
@@ -140,17 +150,51 @@ impl Log {
     /// The way back from these entries, for each name that they touch. Nobody else's write is undone with them.
     pub fn undo_all<'a>(&'a self, entries: impl Iterator<Item = &'a Logged>) -> BTreeMap<&'a Name, Undo> {
         let (unwanted, names): (BTreeSet<_>, BTreeSet<_>) = entries.map(|one| (one.number, &one.write.name)).unzip();
+        let pdfs: BTreeSet<_> = names.iter().filter_map(|name| name.of_pdf()).collect();
         let mut histories = BTreeMap::<_, Vec<_>>::new();
-        for one in self.entries.iter().filter(|one| names.contains(&one.write.name)) {
+        for one in self.entries.iter().filter(|one| names.contains(&one.write.name) || pdfs.contains(&one.write.name)) {
             histories.entry(&one.write.name).or_default().push(one);
         }
         let is_unwanted = |one: &Logged| unwanted.contains(&one.number);
-        histories.into_iter().map(|(name, history)| (name, undo(&history, is_unwanted))).collect()
+        // A text is held against what its PDF will be once that has been undone too.
+        let is_stray_text = |one: &Logged| {
+            let pdf = one.write.name.of_pdf().filter(|_| one.is_text);
+            let Some(history) = pdf.and_then(|pdf| histories.get(&pdf)) else { return false };
+            let then = match undo(history, is_unwanted, |_| false) {
+                Undo::Restore(entry) => entry.and_then(|entry| upload_before(history, entry)),
+                _ => upload_before(history, u64::MAX),
+            };
+            upload_before(history, one.number) != then
+        };
+        names.into_iter().map(|name| (name, undo(&histories[name], is_unwanted, is_stray_text))).collect()
+    }
+
+    /// Whether what this entry displaced is the text of another PDF than the one that has the name now.
+    pub fn is_stray_text(&self, entry: u64) -> bool {
+        let text = self.entries.iter().find(|one| one.number == entry && one.is_text);
+        text.and_then(|text| text.write.name.of_pdf()).is_some_and(|pdf| {
+            let history: Vec<_> = self.entries.iter().filter(|one| one.write.name == pdf).collect();
+            upload_before(&history, entry) != upload_before(&history, u64::MAX)
+        })
     }
 }
 
+/// The entry that uploaded what a name held just before this one, or 0 if that is from before the log.
+fn upload_before(history: &[&Logged], mut before: u64) -> Option<u64> {
+    for one in history.iter().rev() {
+        match one.write.action {
+            _ if one.number >= before => {}
+            Action::Describe => {}
+            Action::Restore(Some(entry)) => before = entry,
+            Action::Put(_) => return Some(one.number),
+            _ => return None,
+        }
+    }
+    Some(0)
+}
+
 /// `history` is all the entries of one name.
-fn undo(history: &[&Logged], is_unwanted: impl Fn(&Logged) -> bool) -> Undo {
+fn undo(history: &[&Logged], is_unwanted: impl Fn(&Logged) -> bool, is_stray_text: impl Fn(&Logged) -> bool) -> Undo {
     // The writes that the present document comes of. A restoring cancels those that it went back over.
     let mut standing: Vec<&Logged> = Vec::new();
     let mut before = u64::MAX;
@@ -169,7 +213,7 @@ fn undo(history: &[&Logged], is_unwanted: impl Fn(&Logged) -> bool) -> Undo {
     let ([last, ..], [.., first], false) = (latest, latest, is_forged) else {
         return Undo::Overwritten(earliest.number);
     };
-    match (first.write.existed, first.is_kept) {
+    match (first.write.existed && !is_stray_text(first), first.is_kept) {
         (true, true) => Undo::Restore(Some(first.number)),
         (true, false) => Undo::NotKept,
         (false, _) if last.write.action == Action::Delete => Undo::Done,

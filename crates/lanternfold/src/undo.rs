@@ -1,12 +1,12 @@
 //! An admin's commands: `log`, `restore` and `purge`. docs/undoing.md is their guide.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufWriter, Write};
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::StreamExt;
-use lanternfold_client::{Client, Gap, Logged, Name, Since, Undo};
+use lanternfold_client::{Cause, Client, Error, Gap, Logged, Name, Since, Undo};
 use lanternfold_protocol::catalog::{Action, LogEnd, LogEntry, NameTag, Person};
 use lanternfold_protocol::timing::RETENTION;
 use lanternfold_protocol::trust::{Cell, unix_seconds};
@@ -19,6 +19,8 @@ use crate::terminal::bar;
 
 /// Few enough for a librarian to take from one person.
 const RESTORED_AT_ONCE: usize = 96;
+/// Rounds in a row in which every restore may be overtaken by other writes.
+const FRUITLESS_ROUNDS: u32 = 3;
 /// How long `purge` waits for the next volume to be rid of the document, and then for the servers.
 const ERASING_PATIENCE: Duration = Duration::from_secs(30);
 /// The last second that can be printed as a date.
@@ -108,13 +110,22 @@ impl Restore {
 }
 
 async fn restore_one(client: &Client, name: Name, before: Option<u64>) -> Result<()> {
-    let undo = match before {
-        Some(entry) => Undo::Restore(Some(entry)),
-        None => client.admin().log().await?.0.undo_last(&name),
+    // With an entry given, only what may be a text needs the log.
+    let log = if before.is_none() || name.of_pdf().is_some() { Some(client.admin().log().await?.0) } else { None };
+    let undo = match (before, &log) {
+        (None, Some(log)) => log.undo_last(&name),
+        _ => Undo::Restore(before),
     };
     match undo {
         Undo::Restore(Some(entry)) => {
-            client.admin().restore(name, Some(entry)).await?;
+            let why = "that is the text of a PDF that has been replaced or deleted since; restore that PDF first";
+            ensure!(!log.as_ref().is_some_and(|log| log.is_stray_text(entry)), Failure(Code::BadInput, why.into()));
+            let client = log.map_or_else(|| client.clone(), |log| client.having_seen(log.snapshot()));
+            let outcome = client.admin().restore(name, Some(entry)).await;
+            // The usual advice, to try again, would undo that write.
+            let why = "nothing was restored, since somebody has just written it; see `lanternfold log NAME`";
+            ensure!(!matches!(outcome, Err(Error::Refused(Cause::Changed))), Failure(Code::Other, why.into()));
+            outcome?;
             eprintln!("Restored it as it was before entry {entry} of the log.");
         }
         Undo::Done => {
@@ -129,19 +140,92 @@ async fn restore_one(client: &Client, name: Name, before: Option<u64>) -> Result
     Ok(())
 }
 
+/// Works in rounds, each from the log as it then is. A restore is refused if its name has been written since.
 async fn undo_writer(client: &Client, who: &str, since: Since, is_dry_run: bool) -> Result<()> {
-    let (log, _) = client.admin().log().await?;
+    let (mut log, _) = client.admin().log().await?;
     log.gap.into_iter().for_each(|gap| eprintln!("{} What they did is not undone.", in_words(gap)));
-    let undone = log.undo_all(log.by(|person| is_called(person, who), since));
-    if undone.is_empty() {
+    let theirs = |person: &Person| is_called(person, who);
+    let unwanted: Vec<_> = log.by(theirs, since).cloned().collect();
+    let Some(last) = unwanted.last().map(|last| last.number) else {
         return Err(Failure(Code::NotFound, format!("the log has no write by {who:?} since then")).into());
+    };
+    let wanted = restores(&log, &unwanted);
+    if is_dry_run {
+        report_what_stays(&log, &unwanted);
+        wanted
+            .iter()
+            .for_each(|(entry, name)| println!("{}\t{}", entry.map_or("remove", |_| "restore"), name.as_str()));
+        return Ok(());
     }
-    let (mut wanted, mut codes) = (Vec::new(), Vec::new());
-    for (&name, &undo) in &undone {
+
+    let progress = bar("Restoring", "{human_pos} of {human_len}", wanted.len() as u64);
+    let (mut restored, mut failed, mut fruitless) = (BTreeMap::new(), BTreeMap::new(), 0);
+    while fruitless < FRUITLESS_ROUNDS {
+        let mut wanted = restores(&log, &unwanted);
+        wanted.retain(|(entry, name)| {
+            let lacks_its_pdf = entry.is_some() && name.of_pdf().is_some_and(|pdf| failed.contains_key(&pdf));
+            !(restored.contains_key(name) || failed.contains_key(name) || lacks_its_pdf)
+        });
+        let Some(wave) = wanted.chunk_by(|one, other| wave(one) == wave(other)).next() else { break };
+        // One wait for all to settle, in place of one for each.
+        let writer = client.provisional().having_seen(log.snapshot());
+        let restore =
+            async |(entry, name): &(_, Name)| (name.clone(), writer.admin().restore(name.clone(), *entry).await);
+        let mut outcomes = futures::stream::iter(wave).map(restore).buffer_unordered(RESTORED_AT_ONCE);
+        fruitless += 1;
+        while let Some((name, outcome)) = outcomes.next().await {
+            match outcome {
+                Err(Error::Refused(Cause::Changed)) => continue,
+                Ok(receipt) => _ = restored.insert(name, receipt.snapshot),
+                Err(error) => {
+                    progress.suspend(|| eprintln!("lanternfold: {}: {error}", name.as_str()));
+                    failed.insert(name, exit::code(&error.into()));
+                }
+            }
+            progress.inc(1);
+            fruitless = 0;
+        }
+        log = client.admin().log().await?.0;
+    }
+    drop(progress);
+
+    let (names, mut codes) = report_what_stays(&log, &unwanted);
+    for (_, name) in restores(&log, &unwanted).into_iter().filter(|(_, name)| !failed.contains_key(name)) {
+        eprintln!("lanternfold: {}: it is not put back yet; run this again", name.as_str());
+        codes.push(Code::Refused);
+    }
+    codes.extend(failed.into_values());
+    settle_all(client, &Vec::from_iter(restored.values().copied())).await?;
+    eprintln!("Put back {} of the {names} names that {who} wrote.", restored.len());
+    // Restores may be our own, since an admin can undo their own work.
+    let is_busy = log.by(theirs, Since::Entry(last + 1)).any(|one| !matches!(one.write.action, Action::Restore(_)));
+    let why = format!("{who} has written again meanwhile; revoke them, and run this again");
+    ensure!(!is_busy, Failure(Code::Other, why));
+    exit::summary(&codes, names)
+}
+
+/// What undoing the `unwanted` entries still takes, in order.
+fn restores(log: &lanternfold_client::Log, unwanted: &[Logged]) -> Vec<(Option<u64>, Name)> {
+    let wanted =
+        |(name, undo): (&Name, _)| if let Undo::Restore(entry) = undo { Some((entry, name.clone())) } else { None };
+    let mut wanted: Vec<_> = log.undo_all(unwanted.iter()).into_iter().filter_map(wanted).collect();
+    // Neighbours in the log lie in one volume.
+    wanted.sort_by_key(|one| (wave(one), one.0));
+    wanted
+}
+
+/// A PDF's text needs its name free and its PDF back.
+fn wave((entry, name): &(Option<u64>, Name)) -> Option<bool> {
+    entry.map(|_| name.of_pdf().is_some())
+}
+
+/// Prints the names that cannot be put back. Returns how many the entries touch, and a code for each that is lost.
+fn report_what_stays(log: &lanternfold_client::Log, unwanted: &[Logged]) -> (usize, Vec<Code>) {
+    let (undone, mut codes) = (log.undo_all(unwanted.iter()), Vec::new());
+    for (name, undo) in &undone {
         let shown = name.as_str();
         match undo {
-            Undo::Restore(entry) => wanted.push((entry, name)),
-            Undo::Done => {}
+            Undo::Restore(_) | Undo::Done => {}
             Undo::Overwritten(entry) => println!("left\t{shown}\tsomebody else wrote it after entry {entry}"),
             Undo::NotKept => {
                 println!("lost\t{shown}\tits earlier version is no longer kept");
@@ -149,38 +233,7 @@ async fn undo_writer(client: &Client, who: &str, since: Since, is_dry_run: bool)
             }
         }
     }
-    // A PDF's text needs its name free and its PDF back. Beyond that, neighbours in the log lie in one volume.
-    let wave = |&(entry, name): &(Option<u64>, &Name)| entry.map(|_| name.as_str().ends_with(".txt"));
-    wanted.sort_by_key(|one| (wave(one), one.0));
-    if is_dry_run {
-        wanted
-            .iter()
-            .for_each(|(entry, name)| println!("{}\t{}", entry.map_or("remove", |_| "restore"), name.as_str()));
-        return Ok(());
-    }
-
-    // One wait for all to settle, in place of one for each.
-    let (client, mut snapshots) = (&client.provisional(), Vec::new());
-    let progress = bar("Restoring", "{human_pos} of {human_len}", wanted.len() as u64);
-    for wave in wanted.chunk_by(|one, other| wave(one) == wave(other)) {
-        let restore =
-            async |&(entry, name): &(_, &Name)| (name.clone(), client.admin().restore(name.clone(), entry).await);
-        let mut outcomes = futures::stream::iter(wave).map(restore).buffer_unordered(RESTORED_AT_ONCE);
-        while let Some((name, outcome)) = outcomes.next().await {
-            progress.inc(1);
-            match outcome {
-                Ok(receipt) => snapshots.push(receipt.snapshot),
-                Err(error) => {
-                    progress.suspend(|| eprintln!("lanternfold: {}: {error}", name.as_str()));
-                    codes.push(exit::code(&error.into()));
-                }
-            }
-        }
-    }
-    drop(progress);
-    settle_all(client, &snapshots).await?;
-    eprintln!("Put back {} of the {} names that {who} wrote.", snapshots.len(), undone.len());
-    exit::summary(&codes, undone.len())
+    (undone.len(), codes)
 }
 
 /// Settles our own `snapshots`, and the one whose log we read. That may hold the work of a run that was killed before it settled.

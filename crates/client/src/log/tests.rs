@@ -11,9 +11,11 @@ fn write(holder: &str, action: Action, existed: bool) -> LogEntry {
 
 /// A word for each write to one name: the writer's letter, and then `+` for a new document, `=` for a replacement, `-` for
 /// a deletion, `~` for a change of details, `<` and an entry for a restoring or `!` for a purge.
-/// A closing `?` says that its version is no longer kept.
+/// A closing `?` says that its version is no longer kept. A word that begins with `.` is a write to the name of its text,
+/// and one that ends with `*` displaces a text.
 fn log_of(words: &str) -> Log {
     let logged = |(number, word): (u64, &str)| {
+        let (word, name) = word.strip_prefix('.').map_or((word, "a"), |word| (word, "a.txt"));
         let (action, existed) = match &word[1..2] {
             "+" => (Action::Put(1), false),
             "=" => (Action::Put(1), true),
@@ -23,7 +25,8 @@ fn log_of(words: &str) -> Log {
             _ => (Action::Purge, true),
         };
         let is_kept = existed && !word.ends_with(['?', '!']);
-        Logged { number, snapshot: number, unix_seconds: 0, write: write(&word[..1], action, existed), is_kept }
+        let write = LogEntry { name: Name::new(name).unwrap(), ..write(&word[..1], action, existed) };
+        Logged { number, snapshot: number, unix_seconds: 0, write, is_kept, is_text: word.ends_with('*') }
     };
     Log { entries: (1..).zip(words.split(' ')).map(logged).collect(), gap: None, ends: Vec::new() }
 }
@@ -57,11 +60,36 @@ fn undoing_a_thief_never_passes_over_a_forgery_in_silence() {
         ("h+ t= u= a<3 a<2", Undo::Done),
         ("h+ t= h~ t~", Undo::Overwritten(2)),
         ("t+ a<", Undo::Done),
+        // A plain restoring, or an undoing from too late a moment, has brought a forgery back.
+        ("h+ t= t- a<3", Undo::Restore(Some(2))),
+        ("h+ t= t= a<3", Undo::Restore(Some(2))),
+        ("h+ t= h~ t=", Undo::Overwritten(2)),
     ] {
         let log = log_of(words);
         let undone = log.undo_all(log.by(|person| person.holder == "t", Since::Entry(1)));
         assert_eq!(Vec::from_iter(undone.into_values()), [expected], "{words}");
     }
+}
+
+#[test]
+fn undoing_a_thief_gives_no_pdf_the_text_of_another() {
+    for (words, expected) in [
+        ("h+ t= .t-*", Undo::Done),
+        ("h+ t= .t=*", Undo::Restore(None)),
+        ("h+ t= .t-* a<2", Undo::Done),
+        ("h+ .t-* h=", Undo::Done),
+        ("h+ .t-*", Undo::Restore(Some(2))),
+        ("h+ .t-* h~", Undo::Restore(Some(2))),
+        ("h+ .t-* t= .t-*", Undo::Restore(Some(2))),
+        ("h+ .t-* t= a<3", Undo::Restore(Some(2))),
+        // An ordinary document that has such a name.
+        (".h+ h+ t= .t-", Undo::Restore(Some(4))),
+    ] {
+        let log = log_of(words);
+        let undone = log.undo_all(log.by(|person| person.holder == "t", Since::Entry(1)));
+        assert_eq!(undone[&Name::new("a.txt").unwrap()], expected, "{words}");
+    }
+    assert!(log_of("h+ .h-* h=").is_stray_text(2) && !log_of("h+ .h-* h= a<3").is_stray_text(2));
 }
 
 #[test]

@@ -9,7 +9,7 @@ fn with_long_documents() -> User {
 }
 
 /// One line of text, and a comment that makes the file this long and does not compress.
-fn pdf(line: &str, length: usize) -> Vec<u8> {
+pub fn pdf(line: &str, length: usize) -> Vec<u8> {
     let contents = format!("BT /F 12 Tf 90 700 Td ({line}) Tj ET");
     let rest = format!(
         "\n1 0 obj << /Type /Catalog /Pages 2 0 R >> endobj\n2 0 obj << /Type /Pages /Count 1 /Kids [3 0 R] >> endobj\n\

@@ -8,6 +8,7 @@ use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_scheme::Scheme;
 
 use super::*;
+use crate::long::pdf;
 
 impl User {
     fn admin(&self, arguments: &[&str]) -> Ran {
@@ -95,6 +96,24 @@ fn a_deletion_and_a_replacement_are_logged_and_undone_after_a_restart() {
     user.admin(&["restore", "brief", "--before", "6"]).succeeds();
     assert_eq!(user.run(&["get", "brief"]).bytes(), b"second");
     user.admin(&["log", "--continues", &format!("4:{}", "0".repeat(64))]).fails(5, &["rewritten"]);
+}
+
+#[test]
+fn undoing_a_thief_gives_a_pdf_its_own_text_back() {
+    let user = user_with(&["--long-documents"]);
+    let names = ["deleted.pdf", "replaced.pdf"];
+    for line in ["We affirm.", "We reverse."] {
+        names.iter().for_each(|name| user.put(name, pdf(line, 2 * SLOT_BYTES)));
+    }
+    user.run(&["rm", "deleted.pdf.txt"]).succeeds();
+    user.put("replaced.pdf.txt", "We vacate.");
+    let thief = user.log(&[])[0]["writer"].as_str().unwrap().to_owned();
+    for _ in 0..2 {
+        assert!(user.admin(&["restore", "--writer", &thief, "--since", "3"]).lines().is_empty());
+        names.iter().for_each(|name| assert_eq!(user.run(&["get", &format!("{name}.txt")]).lines(), ["We affirm."]));
+    }
+    user.admin(&["restore", "deleted.pdf.txt"]).fails(2, &["restore that PDF"]);
+    user.admin(&["restore", "deleted.pdf.txt", "--before", "5"]).fails(2, &["restore that PDF"]);
 }
 
 #[test]

@@ -78,7 +78,6 @@ impl Put {
 
     /// The text of a long PDF belongs to that PDF, and any other document to itself.
     pub fn owner(&self) -> Name {
-        let pdf = self.name().as_str().strip_suffix(".txt").filter(|_| self.parts[0].entry.is_text);
-        pdf.and_then(|pdf| Name::new(pdf).ok()).unwrap_or_else(|| self.name().clone())
+        self.name().of_pdf().filter(|_| self.parts[0].entry.is_text).unwrap_or_else(|| self.name().clone())
     }
 }

@@ -87,6 +87,11 @@ impl Name {
         Self::new(&format!("{}.txt", self.0)).ok()
     }
 
+    /// The long PDF whose text would have this name.
+    pub fn of_pdf(&self) -> Option<Self> {
+        Self::new(self.0.strip_suffix(".txt")?).ok()
+    }
+
     /// The hash by which the index knows it.
     pub fn key(&self) -> NameKey {
         NameKey::of(&self.0)
