@@ -27,7 +27,7 @@ const FRUITLESS_ROUNDS: u32 = 3;
 
 #[derive(clap::Args)]
 pub struct Export {
-    /// A new folder. It gets documents/, texts/ for the texts of long PDFs, other/ for names that are no paths, and last of all index.jsonl
+    /// A new folder. It gets documents/, texts/ for the texts of long PDFs, other/ and other-texts/ for names that are no paths, and last of all index.jsonl
     dir: PathBuf,
     /// An earlier export. What has not changed since is checked there and linked or copied, and only the rest is fetched
     #[arg(long, value_name = "EARLIER")]
@@ -240,9 +240,9 @@ fn save(dir: &Path, is_text: bool, name: &str, document: &[u8], same: Option<&Pa
         let is_linked = same.is_some_and(|same| !same.is_symlink() && fs::hard_link(same, dir.join(&file)).is_ok());
         Ok::<_, anyhow::Error>(((!is_linked).then(|| File::create_new(dir.join(&file))).transpose()?, file))
     };
-    // Putting documents/ into a library makes the texts anew, and ties them to their PDFs again.
-    let folder = if is_text { "texts" } else { "documents" };
-    let by_hash = |_| create(Path::new("other").join(Digest::of(name.as_bytes()).to_string()));
+    // Putting documents/ and other/ into a library makes the texts anew, and ties them to their PDFs again.
+    let (folder, other) = if is_text { ("texts", "other-texts") } else { ("documents", "other") };
+    let by_hash = |_| create(Path::new(other).join(Digest::of(name.as_bytes()).to_string()));
     let path = below(Path::new(folder), name).and_then(create).or_else(by_hash).and_then(|(handle, file)| {
         handle.map(|mut handle| handle.write_all(document)).transpose()?;
         Ok(file)

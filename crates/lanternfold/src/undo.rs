@@ -246,7 +246,7 @@ impl Purge {
     pub fn run(self, session: &Session) -> Result<()> {
         let (name, client) = (Name::new(&self.name)?, session.reader(false)?);
         online(async {
-            let tag = NameTag::of(&name);
+            let tags = NameTag::purged_with(&name);
             // Only for the message: a purge must not wait on anything that can fail.
             let (before, receipt) = tokio::join!(client.admin().archive(), client.admin().purge(name));
             let receipt = receipt?;
@@ -256,7 +256,7 @@ impl Purge {
 
             let was_never_there = before.is_ok_and(|(snapshot, archive)| {
                 let mut versions = archive.volumes().flat_map(|volume| &volume.versions);
-                snapshot < receipt.snapshot && !receipt.existed && !versions.any(|version| version.tag == tag)
+                snapshot < receipt.snapshot && !receipt.existed && !versions.any(|version| tags.contains(&version.tag))
             });
             let why = "nothing of that name was there to purge; unless it was purged before, check the spelling";
             if was_never_there { Err(Failure(Code::NotFound, why.into()).into()) } else { Ok(()) }

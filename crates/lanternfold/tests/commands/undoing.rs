@@ -117,6 +117,27 @@ fn undoing_a_thief_gives_a_pdf_its_own_text_back() {
 }
 
 #[test]
+fn a_purge_of_a_text_takes_its_earlier_versions() {
+    let user = user_with(&["--long-documents"]);
+    user.put("a.pdf", pdf("We affirm.", 2 * SLOT_BYTES));
+    user.run(&["rm", "a.pdf.txt"]).succeeds();
+    user.admin(&["purge", "a.pdf.txt"]).succeeds();
+    user.admin(&["restore", "a.pdf.txt", "--before", "2"]).fails(2, &["no version"]);
+}
+
+#[test]
+fn a_text_whose_name_is_no_path_still_goes_with_its_pdf_after_an_import() {
+    let user = user_with(&["--long-documents"]);
+    user.put("a//b.pdf", pdf("We affirm.", 2 * SLOT_BYTES));
+    user.admin(&["export", "copy"]).succeeds();
+    user.run(&["rm", "a//b.pdf"]).succeeds();
+    user.run(&["put", "copy/other", "--details", "copy/index.jsonl"]).succeeds();
+    assert_eq!(user.run(&["ls"]).lines(), ["a//b.pdf", "a//b.pdf.txt"]);
+    user.run(&["rm", "a//b.pdf"]).succeeds();
+    assert!(user.run(&["ls"]).lines().is_empty());
+}
+
+#[test]
 fn a_purge_takes_every_version_off_every_disk_even_of_servers_that_were_down() {
     let user = user_with(&["--documents", "30"]);
     let servers: Vec<_> = user.nodes().into_iter().filter(|node| node.role == "server").collect();

@@ -97,9 +97,9 @@ impl Deeds {
         let entry = self.first_entry + self.entries.len() as u64;
         self.entries.push(LogEntry { by: by.clone(), name: name.clone(), action, existed });
         if action == Action::Purge {
-            let tag = NameTag::of(name);
-            self.displaced.retain(|(_, put)| put.tag() != tag);
-            self.purged.push(tag);
+            let tags = NameTag::purged_with(name);
+            self.displaced.retain(|(_, put)| !tags.contains(&put.tag()));
+            self.purged.extend(tags);
         } else {
             self.displaced.extend(old.map(|old| (entry, old)));
         }

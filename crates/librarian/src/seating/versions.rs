@@ -73,7 +73,7 @@ impl Put {
 
     /// The tag that its version is purged by.
     pub fn tag(&self) -> NameTag {
-        NameTag::of(&self.owner())
+        if self.parts[0].entry.is_text { NameTag::of_text(self.name()) } else { NameTag::of(self.name()) }
     }
 
     /// The text of a long PDF belongs to that PDF, and any other document to itself.

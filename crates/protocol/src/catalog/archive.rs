@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::Name;
+use crate::catalog::{Name, NameKey};
 use crate::trust::Digest;
 use crate::trust::encoding::at_most;
 
@@ -240,6 +240,20 @@ impl ArchiveChanges {
 impl NameTag {
     /// The tag of this name.
     pub fn of(name: &Name) -> Self {
-        Self(*name.key().0.0.first_chunk().expect("a digest has 32 bytes"))
+        Self::of_key(name.key())
+    }
+
+    /// The tag of a long PDF's text that has this name. A document that somebody uploaded under it has the other.
+    pub fn of_text(name: &Name) -> Self {
+        Self::of_key(NameKey::of(&format!("\0{}", name.as_str())))
+    }
+
+    /// The tags of all that a purge of this name erases: the document, its text, and itself if it is a text.
+    pub fn purged_with(name: &Name) -> Vec<Self> {
+        [Self::of(name), Self::of_text(name)].into_iter().chain(name.of_text().as_ref().map(Self::of_text)).collect()
+    }
+
+    fn of_key(key: NameKey) -> Self {
+        Self(*key.0.0.first_chunk().expect("a digest has 32 bytes"))
     }
 }
