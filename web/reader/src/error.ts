@@ -31,3 +31,6 @@ export class ReaderError extends Error {
     this.kind = kind;
   }
 }
+
+export const inDoubt = (why: string) =>
+  new ReaderError("unknown-outcome", `the write may or may not have been applied (${why}); look, or repeat it`);

@@ -5,7 +5,7 @@ import type { Listing, ListingUpdate } from "./catalog/listing.ts";
 import type { TextIndex } from "./catalog/manifest.ts";
 import { checkName, lineOf, startOf } from "./catalog/names.ts";
 import { type DetailsAt, RecentCommits } from "./catalog/recent.ts";
-import { ReaderError } from "./error.ts";
+import { inDoubt, ReaderError } from "./error.ts";
 import type { Start } from "./halves.ts";
 import { BLOCKS_IN_A_SEARCH, CLIENT_DEADLINE_MS } from "./limits.ts";
 import type { NetworkHalf, News } from "./network/half.ts";
@@ -285,30 +285,37 @@ export class Reader {
       clearsDetails: clearDetails,
       heading: heading && { pdfTitle: heading.pdfTitle && startOf(heading.pdfTitle), text: startOf(heading.text) },
     };
-    return this.#network.write(name, upload, provisional, seen);
+    return this.#writing(() => this.#network.write(name, upload, provisional, seen));
   }
 
   /** Acknowledges the provisional writes up to this snapshot: every retrieval that starts afterwards sees them. */
   settle(snapshot: number): Promise<void> {
-    return this.#network.settle(snapshot);
+    return this.#writing(() => this.#network.settle(snapshot));
   }
 
   /** Deletes a document, and with a long PDF its text. */
   async delete(name: string, { seen }: WriteOptions = {}): Promise<Receipt> {
     this.#checkWrite(name);
-    return this.#network.write(name, { kind: "delete" }, false, seen);
+    return this.#writing(() => this.#network.write(name, { kind: "delete" }, false, seen));
   }
 
   /** Replaces all of a document's details, without sending or retrieving it. If it does not exist, nothing changes. */
   async describe(name: string, details: Details, { seen }: WriteOptions = {}): Promise<Receipt> {
     this.#checkWrite(name);
-    return this.#network.write(name, { kind: "describe", details: lineOf(details) }, false, seen);
+    return this.#writing(() => this.#network.write(name, { kind: "describe", details: lineOf(details) }, false, seen));
   }
 
   /** Finishes storing the catalog, and ends both workers. Operations that are still under way fail. */
   async close(): Promise<void> {
     await this.#network.flush().catch(() => {});
     this.#ended.abort(new ReaderError("unavailable", "the reader has been closed"));
+  }
+
+  /** The end of the reader does not take back what has been sent. */
+  async #writing<T>(call: () => Promise<T>): Promise<T> {
+    const { signal } = this.#ended;
+    signal.throwIfAborted();
+    return call().catch((error) => Promise.reject(error === signal.reason ? inDoubt(error.message) : error));
   }
 
   #checkWrite(name: string) {

@@ -53,3 +53,13 @@ test("a write that was decided on a snapshot is refused if its name has been wri
   await assert.rejects(reader.delete("order", { seen }), { kind: "changed" });
   assertFound(await reader.get("order"), bytes);
 });
+
+test("a write that is under way when its reader is closed is said to be in doubt", async () => {
+  const { reader, librarians } = await library.reader("writer");
+  const sent = new Promise<Exchange>((resolve) => (librarians[0].conduct = { Write: resolve }));
+  const deleting = assert.rejects(reader.delete("order"), { kind: "unknown-outcome" });
+  (await sent).hold();
+  await reader.close();
+  await deleting;
+  await assert.rejects(reader.delete("order"), { kind: "unavailable" });
+});

@@ -190,7 +190,9 @@ class Batch {
       this.#report(entry, "warn", `Not ${verb}: ${outcome.message}.`, entry.file && again("Store it", this.#listed));
       void this.#library.refresh();
     } else if (outcome.kind === "unknown-outcome") {
-      this.#report(entry, "warn", `Not acknowledged: it may or may not have been ${verb}.`, again("Send it again"));
+      const why = /\((.*)\)/.exec(outcome.message)?.[0];
+      const doubt = ["Not acknowledged: it may or may not have been", verb, why].filter(Boolean).join(" ");
+      this.#report(entry, "warn", `${doubt}.`, again("Send it again"));
     } else {
       this.#report(entry, "bad", `Not ${verb}: ${outcome.message}`, isRefusal(outcome) && again("Try again"));
     }
