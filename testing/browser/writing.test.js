@@ -6,7 +6,7 @@ import { assertAccessible, click, fill, isFirefox, open, sees, texts } from "./s
 import { PDF, RULINGS, TEXT, rulingPdf, rulingText } from "./support/documents.js";
 import { suite } from "./support/suite.js";
 
-const { library, enter, retrievalsDuring } = await suite(RULINGS);
+const { library, proxy, enter, retrievalsDuring } = await suite(RULINGS);
 const stored = async (name) => (await library.command("get", name)).toString();
 
 async function detailsOf(name) {
@@ -188,6 +188,16 @@ test("a name that a colleague takes while a file is on its way is not replaced u
   await page.evaluate(() => window.goOn());
   await sees(page, "#writes li", "this name is taken");
   assert.equal(await stored("raced.txt"), "a colleague's");
+});
+
+test("the refusal of a write that the browser may have sent twice is not taken for the first one's", async () => {
+  const page = await enterToWrite();
+  // What a second copy is told if the library has stopped taking writes since the first: `Unavailable("no")`.
+  proxy.meddle = ({ kind }) => (kind === "Write" ? Buffer.from([2, 4, 0, 0, 0, 10, 2, ...Buffer.from("no")]) : undefined);
+  await choose(page, "Choose files", [file("twice.txt", "applied")]);
+  await sees(page, "#writes li", /Not /);
+  assert.equal(await stored("twice.txt"), "applied");
+  assert.match((await texts(page, "#writes li"))[0], /may or may not have been stored/);
 });
 
 test("replacing and deleting ask first, and retrieve nothing", async () => {

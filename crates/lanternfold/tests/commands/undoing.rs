@@ -98,6 +98,29 @@ fn a_deletion_and_a_replacement_are_logged_and_undone_after_a_restart() {
     user.admin(&["log", "--continues", &format!("4:{}", "0".repeat(64))]).fails(5, &["rewritten"]);
 }
 
+/// The librarian is paused until the admin has read the log, and the admin then until the clerk has written.
+#[test]
+fn undoing_a_thief_leaves_an_upload_that_comes_after_the_log_was_read() {
+    let user = user_with(&["--librarians", "1"]);
+    user.put("ruling", "true");
+    user.put("ruling", "forged");
+    let thief = user.log(&[])[0]["writer"].as_str().unwrap().to_owned();
+    let librarian = user.nodes().into_iter().find(|node| node.role == "librarian").unwrap().pid;
+    let signal = |pid, signal| kill_process(Pid::from_raw(pid).unwrap(), signal).unwrap();
+
+    signal(librarian, Signal::STOP);
+    let mut restore = user.command(&["--profile", &user.library("admin.toml"), "--state", "admin"]);
+    let mut admin = Running(restore.args(["restore", "--writer", &thief, "--since", "2"]).spawn().unwrap());
+    let files = || walkdir::WalkDir::new(user.path("admin")).into_iter().flatten();
+    eventually("the log is read", || files().any(|file| file.file_name() == "log-end"));
+    signal(admin.0.id() as i32, Signal::STOP);
+    signal(librarian, Signal::CONT);
+    user.put("ruling", "mended");
+    signal(admin.0.id() as i32, Signal::CONT);
+    admin.0.wait().unwrap();
+    assert_eq!(user.run(&["get", "ruling"]).bytes(), b"mended");
+}
+
 #[test]
 fn undoing_a_thief_gives_a_pdf_its_own_text_back() {
     let user = user_with(&["--long-documents"]);
