@@ -146,31 +146,44 @@ test("of two files with one name that are chosen together, the second does not r
   assert.equal(await stored("order.txt"), "the first");
 });
 
-test("a colleague's upload is not replaced, deleted or corrected by someone who has not seen it", async () => {
-  const name = "contested.txt";
+/** A new device, so that the first list that it shows has the document. */
+async function enterToChange(name) {
   await library.put(name, "the first");
-  const page = await enterToWrite();
-  await fill(page, "#change-query", "contested");
-  await click(page, `Delete ${name}`);
-  await library.put(name, "the second");
+  const page = await enter(library.page("writer"), { isNew: true });
+  await click(page, "Add or delete");
+  await fill(page, "#change-query", name);
+  return page;
+}
+
+test("a colleague's upload is not deleted by someone who has not seen it", async () => {
+  const page = await enterToChange("kept.txt");
+  await click(page, "Delete kept.txt");
+  await library.put("kept.txt", "the second");
   await click(page, "Delete");
   await sees(page, "#writes li", "Not deleted: it has been changed since you looked");
+  assert.equal(await stored("kept.txt"), "the second");
+});
 
-  await click(page, `Correct ${name}`);
-  await library.put(name, "the third");
-  await fill(page, "#correct-title", "Of the second");
+test("a colleague's upload is not corrected by someone who has not seen it", async () => {
+  const page = await enterToChange("titled.txt");
+  await click(page, "Correct titled.txt");
+  await library.put("titled.txt", "the second");
+  await fill(page, "#correct-title", "Of the first");
   await page.keyboard.press("Enter");
   await sees(page, "#writes li", "Not corrected: it has been changed since you looked");
+});
 
-  await choose(page, `Replace ${name}`, [file("mine.txt", "mine")]);
+test("a colleague's upload is replaced only by someone who has been told of it", async () => {
+  const page = await enterToChange("contested.txt");
+  await choose(page, "Replace contested.txt", [file("mine.txt", "mine")]);
   await sees(page, "dialog", "Replace this document?");
-  await library.put(name, "the fourth");
+  await library.put("contested.txt", "the second");
   await click(page, "Replace");
   await sees(page, "#writes li", "Not stored: it has been changed since you looked");
-  assert.equal(await stored(name), "the fourth");
+  assert.equal(await stored("contested.txt"), "the second");
   await click(page, "Replace it");
   await sees(page, "#writes li", "Replaced. Acknowledged");
-  assert.equal(await stored(name), "mine");
+  assert.equal(await stored("contested.txt"), "mine");
 });
 
 test("a name that a colleague takes while a file is on its way is not replaced unasked", async () => {

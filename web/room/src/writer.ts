@@ -123,6 +123,8 @@ class Batch {
   #settling = 0;
   /** The last change that was begun under each name. The next must see it, or it would replace it without asking. */
   #lastByName = new Map<string, Promise<unknown>>();
+  /** The snapshot of the last that was made under each name. The person knows of it, even before the list does. */
+  #madeAt = new Map<string, number>();
   #tally = { changes: 0, acknowledged: 0, failed: 0 };
 
   constructor(library: Library, viewer: Promise<Viewer>) {
@@ -157,6 +159,7 @@ class Batch {
       .catch((error: Error) => new ReaderError("input", error.message));
     this.#lastByName.set(entry.name, sending);
     const outcome = await sending;
+    if ("snapshot" in outcome) this.#madeAt.set(entry.name, outcome.snapshot);
     if (!entry.file || !("snapshot" in outcome)) return this.#conclude(entry, outcome);
     // The next file need not wait for this.
     this.#settling++;
@@ -205,6 +208,8 @@ class Batch {
 
   async #send({ name, file, details, seen }: Change): Promise<Receipt | ReaderError | Taken> {
     const library = this.#library;
+    // A correction sends all the details that the list showed.
+    if (seen !== undefined && !details) seen = Math.max(seen, this.#madeAt.get(name) ?? 0);
     if (!file) return details ? library.describe(name, details, seen) : library.delete(name, seen);
     const limit = library.about.documentBytes;
     if (file.size > limit)
