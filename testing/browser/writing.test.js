@@ -150,8 +150,10 @@ test("of two files with one name that are chosen together, the second does not r
 async function enterToChange(name) {
   await library.put(name, "the first");
   const page = await enter(library.page("writer"), { isNew: true });
+  await sees(page, "#count", "in the library");
   await click(page, "Add or delete");
-  await fill(page, "#change-query", name);
+  // In one go, since each keystroke draws the buttons anew.
+  await page.$eval("#change-query", (field, name) => Object.assign(field, { value: name }).dispatchEvent(new Event("input")), name);
   return page;
 }
 

@@ -94,3 +94,19 @@ fn a_librarians_word_that_a_write_has_settled_is_not_believed() {
         assert!(matches!(writer.put(name, "Granted.").await, Err(Error::UnknownOutcome(_))));
     });
 }
+
+#[test]
+fn a_put_in_doubt_is_not_called_refused_for_a_reason_that_only_a_restore_can_have() {
+    holds(Shape { librarians: 2, ..Shape::small() }, async |load| {
+        load.library.machine("librarian-0").misbehave(|honest, request| match request {
+            Request::Write(_) => honest.handle(request).map(|_| Err(Refusal::Broken)).boxed(),
+            request => honest.handle(request),
+        });
+        load.library.machine("librarian-1").misbehave(|honest, request| match request {
+            Request::Write(_) => ready(Err(Refusal::Missing)).boxed(),
+            request => honest.handle(request),
+        });
+        let put = load.person(Role::Writer).client.put(Name::new("ruling").unwrap(), "Dismissed.").await;
+        assert!(matches!(put, Err(Error::UnknownOutcome(_))), "{put:?}");
+    });
+}
