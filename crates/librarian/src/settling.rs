@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::{Librarian, delivery};
+use crate::{Librarian, delivery, watch};
 
 #[derive(Default)]
 pub struct Settling {
@@ -72,8 +72,14 @@ impl Settling {
 impl Librarian {
     /// Returns once every retrieval that starts later will see `snapshot`.
     pub(crate) async fn settle(self: &Arc<Self>, snapshot: u64) -> Result<(), Refusal> {
-        let limit = self.membership.members().roster.settling() + STRAGGLER_LIMIT;
-        let outcome = timeout(limit, self.settle_when_due(snapshot)).await.unwrap_or(Err(Refusal::TimedOut));
+        let members = self.membership.members();
+        let limit = members.roster.settling() + STRAGGLER_LIMIT;
+        // A round would find an outage by itself, but only after the pause.
+        let outcome = tokio::select! {
+            biased;
+            outcome = timeout(limit, self.settle_when_due(snapshot)) => outcome.unwrap_or(Err(Refusal::TimedOut)),
+            refusal = watch::until_servers_are_lost(&members, Instant::now()) => Err(refusal),
+        };
         outcome.map_err(|refusal| Refusal::Undecided(format!("it is stored, but may not be visible yet: {refusal}")))
     }
 

@@ -10,10 +10,11 @@ use lanternfold_client::{Error, Name, Testing};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Manifest, Receipt};
 use lanternfold_protocol::messages::{Call, Request, Settle, Stage, Write};
+use lanternfold_protocol::timing::REFUSAL_DUE;
 use lanternfold_protocol::trust::Role;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::attacks::{holds_once, real_code};
 use crate::faults::{MachineFault, inject};
@@ -109,4 +110,19 @@ fn a_put_in_doubt_is_not_called_refused_for_a_reason_that_only_a_restore_can_hav
         let put = load.person(Role::Writer).client.put(Name::new("ruling").unwrap(), "Dismissed.").await;
         assert!(matches!(put, Err(Error::UnknownOutcome(_))), "{put:?}");
     });
+}
+
+#[test]
+fn settling_in_an_outage_ends_in_time_however_many_librarians_there_are() {
+    for settling_ms in [1000, 3000] {
+        holds(Shape { librarians: 3, settling_ms, ..Shape::small() }, async |load| {
+            let (library, writer) = (&load.library, load.person(Role::Writer).client);
+            let stored = writer.provisional().put(Name::new("ruling").unwrap(), "Dismissed.").await.unwrap();
+            let out = &library.cells()[0][..=library.shape.scheme.silent];
+            out.iter().for_each(|server| inject(library, server, MachineFault::Pause));
+            let started = Instant::now();
+            assert!(matches!(writer.settle(stored.snapshot).await, Err(Error::UnknownOutcome(_))));
+            assert!(started.elapsed() <= REFUSAL_DUE, "{:?}", started.elapsed());
+        });
+    }
 }
