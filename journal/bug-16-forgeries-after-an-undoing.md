@@ -10,7 +10,7 @@ a forgery that a clerk had uploaded again, and that the thief then deleted, came
 **The fix.** The command reads the log again when it has done, and reports from that. It fails if the thief has written meanwhile. A kept version's tag shows whether it is a text, and the log shows
 which upload of the PDF it belongs to. If that is not the one that will stand, the name is only cleared of the thief's document. `restore NAME` refuses such a text.
 
-**The tests** are `undoing_a_thief_gives_a_pdf_its_own_text_back`, which fails with the program from before, and those of `client/src/log`.
+**The tests** are `undoing_a_thief_gives_a_pdf_its_own_text_back` and `undoing_a_thief_reports_a_forgery_that_a_clerk_uploaded_again`, which fail with the program from before, and those of `client/src/log`.
 The three first cases pass. The one that writes requests by hand needs one more byte in each, for `seen`.
 
 **The cost.** `left` is also printed for a name that was put back, if the thief had written it before the version that returns.

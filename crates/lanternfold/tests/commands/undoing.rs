@@ -122,6 +122,23 @@ fn undoing_a_thief_leaves_an_upload_that_comes_after_the_log_was_read() {
 }
 
 #[test]
+fn undoing_a_thief_reports_a_forgery_that_a_clerk_uploaded_again() {
+    let user = user_with(&[]);
+    user.write("tenant/tenant.toml", user.read(&user.library("tenant.toml")));
+    for file in ["tenant/roster", "tenant/published/roster-1"] {
+        user.write(file, user.read(&user.library("nodes/librarian-00/roster")));
+    }
+    user.run(&["tenant", "--dir", "tenant", "issue", "thief", "--role", "writer", "-o", "thief.toml"]).succeeds();
+    user.put("ruling", "true");
+    user.write("forged", "forged");
+    user.run(&["--profile", "thief.toml", "put", "forged", "--name", "ruling"]).succeeds();
+    user.put("ruling", "forged");
+    user.run(&["--profile", "thief.toml", "rm", "ruling"]).succeeds();
+    let said = user.admin(&["restore", "--writer", "thief", "--since", "1"]).lines();
+    assert_eq!(said, ["left\truling\tsomebody else wrote it after entry 2"]);
+}
+
+#[test]
 fn undoing_a_thief_gives_a_pdf_its_own_text_back() {
     let user = user_with(&["--long-documents"]);
     let names = ["deleted.pdf", "replaced.pdf"];
