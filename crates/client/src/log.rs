@@ -16,6 +16,7 @@ pub struct Log {
     pub gap: Option<Gap>,
     /// Where the log ended after each commit.
     ends: Vec<LogEnd>,
+    pub(crate) read_at: u64,
 }
 
 /// Lost pages break the chain of hashes, so the entries that are left from before the loss rest on a librarian's word.
@@ -73,7 +74,8 @@ impl Log {
     pub fn verify(archive: &Archive, pages: impl Iterator<Item = Item>) -> Result<Self, Mismatch> {
         let versions = archive.volumes().flat_map(|volume| &volume.versions);
         let kept: BTreeMap<_, _> = versions.map(|kept| (kept.entry, kept.tag)).collect();
-        let (mut log, pages) = (Self { entries: Vec::new(), gap: None, ends: Vec::new() }, Vec::from_iter(pages));
+        let (mut log, pages) =
+            (Self { entries: Vec::new(), gap: None, ends: Vec::new(), read_at: 0 }, Vec::from_iter(pages));
         let last_mark = pages.iter().rposition(|item| item.entry == Item::AFTER_A_LOSS);
         for (at, Item { entry, bytes }) in pages.into_iter().enumerate() {
             if entry == Item::AFTER_A_LOSS {
@@ -117,9 +119,9 @@ impl Log {
         self.ends.last().copied().unwrap_or_default()
     }
 
-    /// The snapshot of its last entry. What is decided on this log was decided on that snapshot.
+    /// The snapshot that it was read at. What is decided on this log was decided on that.
     pub fn snapshot(&self) -> u64 {
-        self.entries.last().map_or(0, |last| last.snapshot)
+        self.read_at
     }
 
     /// Checks that it begins with the log that once ended at `earlier`.

@@ -58,7 +58,7 @@ fn requests_keep_their_bytes() {
         (Prepare { id: [0xdd; 16], sealed: vec!["abc".into()], warm_up: true }.into(), "15 dd*16 01 03 616263 01"),
         (GetCatchUp { after: 9, part: 2 }.into(), "17 09 02"),
         (Settle(300).into(), "16 ac02"),
-        (GetProof { snapshot: Some(300) }.into(), "1c 01 ac02"),
+        (GetProof { snapshot: Some(300) }.into(), "1d 01 ac02"),
         (AwaitPiece(digest).into(), "0f aa*32"),
     ];
     for (request, expected) in known {

@@ -28,7 +28,7 @@ fn log_of(words: &str) -> Log {
         let write = LogEntry { name: Name::new(name).unwrap(), ..write(&word[..1], action, existed) };
         Logged { number, snapshot: number, unix_seconds: 0, write, is_kept, is_text: word.ends_with('*') }
     };
-    Log { entries: (1..).zip(words.split(' ')).map(logged).collect(), gap: None, ends: Vec::new() }
+    Log { entries: (1..).zip(words.split(' ')).map(logged).collect(), gap: None, ends: Vec::new(), read_at: 0 }
 }
 
 #[test]

@@ -20,6 +20,7 @@ mod outage;
 mod pin;
 mod plan;
 mod proof;
+mod proofs;
 mod relays;
 mod retrieval;
 mod roster;
