@@ -138,6 +138,19 @@ test("a taken name is replaced only on request, and a file larger than a slot is
   assert.equal(await stored(TEXT), "amended");
 });
 
+test("a file that is stored but not acknowledged is not called unstored when it is sent again", async () => {
+  const [page, SETTLE] = [await enterToWrite(), 22];
+  // The proxy cuts a reply off if its meddling throws.
+  proxy.meddle = ({ request }) => assert.notEqual(request?.[0], SETTLE);
+  await choose(page, "Choose files", [file("doubted.txt", "stored")]);
+  await sees(page, "#writes li", "may or may not have been stored");
+  proxy.meddle = undefined;
+  await click(page, "Send it again");
+  await sees(page, "#writes li", "Replace it");
+  assert.match((await texts(page, "#writes li")).join(), /Not acknowledged.*your earlier try/);
+  assert.equal(await stored("doubted.txt"), "stored");
+});
+
 test("of two files with one name that are chosen together, the second does not replace the first unasked", async () => {
   const page = await enterToWrite();
   await choose(page, "Choose files", [file("2019/order.txt", "the first"), file("2020/order.txt", "the second")]);

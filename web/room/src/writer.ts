@@ -40,7 +40,8 @@ interface Change {
   /** The snapshot at which the person saw the document that this changes. Without one the name must be free. */
   seen?: number;
 }
-type Entry = Change & { row: HTMLElement };
+/** It `wasInDoubt` if an earlier try may have been stored. */
+type Entry = Change & { row: HTMLElement; wasInDoubt?: boolean };
 /** A file that was not stored, for what its name held at this snapshot. */
 type Taken = { takenAt: number };
 
@@ -179,25 +180,35 @@ class Batch {
       return this.#report(entry, "good", `✓ ${done}. Acknowledged at snapshot ${number(outcome.snapshot)}.`);
     }
     const verb = entry.file ? "stored" : entry.details ? "corrected" : "deleted";
+    const wasInDoubt = entry.wasInDoubt || (outcome instanceof ReaderError && outcome.kind === "unknown-outcome");
+    const earlier = wasInDoubt ? " this time, though the earlier try may have been" : "";
     const again = (label: string, seen = entry.seen) =>
       button(label, () => {
         entry.row.focus();
         this.#tally.failed--;
-        this.#enqueue({ ...entry, seen });
+        this.#enqueue({ ...entry, seen, wasInDoubt });
       });
     this.#tally.failed++;
-    if ("takenAt" in outcome) {
+    if ("takenAt" in outcome && wasInDoubt) {
+      const doubt = "Not acknowledged: this name now holds a document, which may be your earlier try.";
+      this.#report(entry, "warn", doubt, again("Replace it", outcome.takenAt));
+    } else if ("takenAt" in outcome) {
       const why = entry.seen === undefined ? "this name is taken" : "it has been changed since you looked";
       this.#report(entry, "warn", `Not stored: ${why}.`, again("Replace it", outcome.takenAt));
     } else if (outcome.kind === "changed") {
-      this.#report(entry, "warn", `Not ${verb}: ${outcome.message}.`, entry.file && again("Store it", this.#listed));
+      this.#report(
+        entry,
+        "warn",
+        `Not ${verb}${earlier}: ${outcome.message}.`,
+        entry.file && again("Store it", this.#listed),
+      );
       void this.#library.refresh();
     } else if (outcome.kind === "unknown-outcome") {
       const why = /\((.*)\)/.exec(outcome.message)?.[0];
       const doubt = ["Not acknowledged: it may or may not have been", verb, why].filter(Boolean).join(" ");
       this.#report(entry, "warn", `${doubt}.`, again("Send it again"));
     } else {
-      this.#report(entry, "bad", `Not ${verb}: ${outcome.message}`, isRefusal(outcome) && again("Try again"));
+      this.#report(entry, "bad", `Not ${verb}${earlier}: ${outcome.message}`, isRefusal(outcome) && again("Try again"));
     }
   }
 
