@@ -3,6 +3,7 @@
 **Fixed.** The page's false "failed verification" has an entry of its own.
 
 **Overload.** When servers shed a retrieval, seven links that had been silent for 0.3 s turned that into "only 33 of 40 servers are available". Now they must be lost, which takes 2 s.
+In the audit's overload none of 1,277 refusals then counted servers. But 920 said "too few servers answered in time", which only meant that the deadline had come. That now reads "no answer came in time".
 
 **A stall.** Silence is measured on the gatherer's clock, so a reader that was held up for 2 s found every server lost. Work gives servers 1.4 s to show themselves before it counts any as lost, and it looks several times a second.
 If two looks are over a second apart, that time now begins anew (`Vigil`). This holds for relays, librarians and servers too. The page's reader never counts servers.

@@ -56,7 +56,7 @@ pub enum Refusal {
     #[error("{0}")]
     Incompatible(Incompatible),
     /// Whoever says so was waiting for other nodes, and its time for that ran out.
-    #[error("too few servers answered in time")]
+    #[error("no answer came in time")]
     TimedOut,
     /// A librarian sends the writer on to the one that is committing. The write was certainly not applied.
     #[error("another librarian is committing")]

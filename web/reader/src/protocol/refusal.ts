@@ -76,7 +76,7 @@ export function errorOf(reason: Reason): ReaderError {
     case "other-librarian":
       return new ReaderError("deadline", "the librarians did not agree in time which of them commits");
     case "timed-out":
-      return new ReaderError("deadline", "too few servers answered in time");
+      return new ReaderError("deadline", "no answer came in time");
   }
 }
 
