@@ -10,7 +10,7 @@ import sys
 from collections import Counter, defaultdict
 
 INF = math.inf
-GRACE = 5  # seconds that a node may take to start if nobody waited for it, and that writes may take to resume
+GRACE = 5  # seconds that writes may take to resume
 NOTICE, RECOVERY = 2, 3  # seconds until an outage is refused as one, and from its end until reads are not refused
 STALL = 30  # the longest that any operation may take
 PROMPT, IN_DOUBT = 5, 17  # the longest wait while too many are down, and that of a write that lost its librarian too
@@ -39,11 +39,10 @@ class Outages:
                 for undone in UNDOES.get(kind, ()):
                     for span in begun.pop((node, undone), []):
                         span["may"][1], span["sure"][1] = late, early
-                        span["starting"] = GRACE * fault.get("starting", False)
 
     def may(self, op):
         spans = (s for s in self.spans if s["kind"] != "sever" or not op["client"].endswith("-direct"))
-        return {s["node"] for s in spans if s["may"][0] <= op["end"] and op["start"] <= s["may"][1] + s.get("starting", 0)}
+        return {s["node"] for s in spans if s["may"][0] <= op["end"] and op["start"] <= s["may"][1]}
 
     def moments(self, op, before):
         """Who may have been down, at each moment that could be the worst, of the operation and of some seconds before it.

@@ -57,11 +57,11 @@ class Library:
         return [self.nodes[role, i] for role, indexes in who.items() for i in indexes]
 
     @contextlib.contextmanager
-    def fault(self, kind, who, **more):
+    def fault(self, kind, who):
         at = now()
         yield self.pick(**who)
         if not who or any(who.values()):
-            self.record.add(fault=kind, at=at, done=now(), **more, **{role: list(indexes) for role, indexes in who.items()})
+            self.record.add(fault=kind, at=at, done=now(), **{role: list(indexes) for role, indexes in who.items()})
 
     def status(self):
         with contextlib.suppress(ValueError):
@@ -76,7 +76,7 @@ class Library:
         self.record.claim("a started node is ready within a minute", not wanted, sorted(wanted))
 
     def start(self, wait=True, **who):
-        with self.fault("start", who, starting=not wait) as nodes:
+        with self.fault("start", who) as nodes:
             for node in nodes:
                 with open(self.folder / f"{node['role']}-{node['index']}.log", "a") as log:
                     group = node["group"] if GROUPS else None

@@ -52,6 +52,9 @@ class Excuses(unittest.TestCase):
 
         self.assertEqual(broken("get", "refused", *over_at(17.5)), [])
         self.assertEqual(broken("get", "refused", *over_at(16.5)), ["recovers within 3 s"])
+        # Nor has a node longer because nobody waited for it to start.
+        self.assertEqual(broken("get", "refused", *over_at(16.5, starting=True)), ["recovers within 3 s"])
+        self.assertEqual(broken("put", "refused", *over_at(14.5, starting=True)), [WRITES])
         self.assertEqual(broken("get", "verification", *over_at(17.5)), ["verification fails only if somebody lied"])
 
     def test_two_outages_of_six_excuse_a_slow_read_only_if_they_overlap(self):
