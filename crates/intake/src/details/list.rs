@@ -71,11 +71,14 @@ impl List {
     /// Reads and checks a whole list. A `file` in it is a path from the list's own folder, or else a document's name.
     pub fn read(path: &Path) -> Result<Self, ListError> {
         let (text, mut list) = (std::fs::read_to_string(path)?, Self::default());
-        for (at, entry) in entries(text.trim_start_matches('\u{feff}').trim_start())?.into_iter().enumerate() {
+        let entries = entries(text.trim_start_matches('\u{feff}').trim_start())?;
+        let is_exported = |entry: &Entry| entry.contains_key("stripes") && entry.contains_key("snapshot");
+        // An index that was cut to nothing has only its name to show what it is.
+        if entries.iter().any(is_exported) || (entries.is_empty() && path.ends_with("index.jsonl")) {
+            list.export = resolved(path).and_then(|path| Some(path.parent()?.into()));
+        }
+        for (at, entry) in entries.into_iter().enumerate() {
             let wrong = |why| ListError::Entry(at + 1, why);
-            if entry.contains_key("stripes") && entry.contains_key("snapshot") && list.export.is_none() {
-                list.export = resolved(path).and_then(|path| Some(path.parent()?.into()));
-            }
             let row = row(entry).map_err(wrong)?;
             let file = row.file.clone();
             let key = row.name.clone().or(file.clone()).ok_or(wrong(EntryError::Unnamed))?;

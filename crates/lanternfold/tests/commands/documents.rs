@@ -164,4 +164,10 @@ fn an_import_takes_nothing_damaged_from_a_backup_and_names_what_is_missing() {
     import(&["backup/documents", "backup/other"]).fails(2, &words);
     assert_eq!(user.run(&["get", "altered"]).bytes(), b"The landlord shall pay 1000 dollars.");
     import(&["backup/documents/deep", "backup/documents/sound"]).succeeds();
+
+    // An index that is cut to nothing, or to what a crash leaves of a file.
+    for index in ["", "\0\0\0\0"] {
+        user.write("backup/index.jsonl", index);
+        import(&["backup/documents"]).fails(2, &["altered: the export's index does not list it", "5 of 5 failed"]);
+    }
 }
