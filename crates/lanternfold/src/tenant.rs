@@ -268,9 +268,17 @@ fn sign(tenant: &Tenant, dir: &Path) -> Result<()> {
 }
 
 fn publish(tenant: &Tenant, gone: bool) -> Result<()> {
-    let Published { version, reached, unreached } = online(tenant.publish(gone))??;
+    let Published { version, reached, unreached, strangers } = online(tenant.publish(gone))??;
     for (role, address) in &unreached {
         eprintln!("warning: the {role} at {address} was not reached; it will hear from its peers when it is back");
+    }
+    if let Some(first) = strangers.first() {
+        eprintln!(
+            "warning: {} nodes of an undone roster were not told of this one, such as {first:?}. Any that are yours \
+             would serve old documents: run `lanternfold tenant publish` when they are up. If they are a thief's, or \
+             will never run again, `publish --gone` forgets them",
+            strangers.len()
+        );
     }
     println!("Roster {version} is in force on {reached} of {} nodes.", reached + unreached.len());
     eprintln!("Back up the tenant's folder now: recovering from an older backup would undo this.");

@@ -34,3 +34,16 @@ fn the_tenant_can_go_back_to_servers_that_a_thief_retired() {
     shell.run("lanternfold node wait librarian; lanternfold --profile clerk.toml put cases");
     shell.prints("lanternfold --profile ada.toml get iqbal.txt", "Dismissed.");
 }
+
+#[test]
+fn a_cell_that_was_added_after_the_backup_serves_nothing_stale_once_the_root_key_is_replaced() {
+    let mut shell = small_library(&["Be ready", "Add a replica"]);
+    shell.run("cp ada.toml away.toml; lanternfold profile update away.toml tenant/roster");
+    shell.run("mv tenant tenant.suspect; tar xzf tenant-backup.tgz");
+    shell.run(&format!("lanternfold {REPLACE}"));
+    shell.run("for node in server-*; do lanternfold node wait $node; done; lanternfold recover-register librarian");
+    shell.run("lanternfold node wait librarian; echo New. >iqbal.txt; lanternfold --profile clerk.toml put iqbal.txt");
+
+    shell.run("for node in server-* relay; do stop $node; done");
+    shell.refuses("--profile away.toml --state away get iqbal.txt", 4, "");
+}

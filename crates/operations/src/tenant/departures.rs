@@ -15,6 +15,16 @@ const FILE: &str = "untold.toml";
 #[derive(Default, Serialize, Deserialize)]
 struct Untold {
     servers: BTreeSet<PublicKey>,
+    /// The nodes of rosters that a new root key undid. They may be a thief's, so no roster waits for them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    strangers: BTreeSet<Node>,
+}
+
+/// Has the next roster offered to these too. The tenant may have added them after the backup that it now works from.
+pub fn add_strangers(dir: &Path, strangers: BTreeSet<Node>) -> Result<()> {
+    let mut untold: Untold = read_toml_or_default(&dir.join(FILE))?;
+    untold.strangers.extend(strangers);
+    if untold.strangers.is_empty() { Ok(()) } else { write_toml(&dir.join(FILE), &untold) }
 }
 
 pub struct Departures<'a> {
@@ -31,6 +41,8 @@ impl<'a> Departures<'a> {
         let file = dir.join(FILE);
         let mut untold: Untold = read_toml_or_default(&file)?;
         untold.servers.retain(|key| new.cell_and_share(key).is_none());
+        let listed: BTreeSet<_> = new.nodes().map(|(_, node)| node.key).collect();
+        untold.strangers.retain(|node| !listed.contains(&node.key));
         Ok(Self { file, untold, earlier, new })
     }
 
@@ -48,10 +60,16 @@ impl<'a> Departures<'a> {
         }
     }
 
-    /// Takes those off the list that need no more telling.
-    pub fn end(mut self, is_done: impl Fn(&PublicKey) -> bool) -> Result<()> {
+    /// Takes those off the list that need no more telling. Returns the addresses of the strangers that are left.
+    pub fn end(mut self, is_done: impl Fn(&PublicKey) -> bool) -> Result<Vec<String>> {
         self.untold.servers.retain(|key| !is_done(key));
-        self.save()
+        self.untold.strangers.retain(|node| !is_done(&node.key));
+        self.save()?;
+        Ok(self.untold.strangers.into_iter().map(|node| node.address).collect())
+    }
+
+    pub fn strangers(&self) -> impl Iterator<Item = &Node> {
+        self.untold.strangers.iter()
     }
 
     /// At every address that each has had.

@@ -1,7 +1,7 @@
 //! Replacing the root key. The new one signs the last roster in this folder again, so whatever else the old one signed
 //! stops counting, apart from the credentials that this folder issued.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -16,7 +16,7 @@ use lanternfold_protocol::{Network, Peer, Refusal};
 use super::credentials::Record;
 use super::key_file::{KeyFile, RecoveryKey, RecoveryPlan};
 use super::publish::ask;
-use super::{KEYS, PUBLISHED, Tenant, succession};
+use super::{KEYS, PUBLISHED, Tenant, departures, succession};
 
 /// At 32 bytes each, these leave a roster short enough for a node to take from the tenant.
 const MOST_KEPT: usize = 20_000;
@@ -45,6 +45,8 @@ pub(super) struct Unknown {
     left_behind: Vec<u32>,
     /// Whether enough servers of each slice reply to hold the documents.
     is_held: bool,
+    /// The nodes that they list, and ours does not.
+    strangers: BTreeSet<Node>,
 }
 
 impl Tenant {
@@ -94,7 +96,7 @@ impl Tenant {
     ) -> Result<(Self, Replaced)> {
         let (tenant, new_keys) = Self::with_new_root(dir, recovery, new_recovery)?;
         let mut old = tenant.last_published()?.1;
-        let Unknown { newest, left_behind, is_held } = tenant.unknown_roster(&tenant.dialer(), &old).await?;
+        let Unknown { newest, left_behind, is_held, strangers } = tenant.unknown_roster(&tenant.dialer(), &old).await?;
         let undone = newest.map(|unknown| succession::changes(&old, &unknown));
         require!(
             left_behind.is_empty() || theft.is_some_and(|theft| theft.abandon_writes),
@@ -147,6 +149,7 @@ impl Tenant {
         // In this order, so that no charter can reach a node before all of its keys are on disk.
         let file = KeyFile::encrypt(tenant.library, tenant.charters.clone(), tenant.key(), &passphrase()?)?;
         new_recovery.map(|plan| plan.write(tenant.library, new_keys)).transpose()?;
+        departures::add_strangers(dir, strangers)?;
         write_toml(&dir.join(KEYS), &file)?;
         tenant.release(&roster)?;
         Ok((tenant, Replaced { kept, dropped, undone }))
@@ -190,6 +193,9 @@ impl Tenant {
             let mut cells = ours.cells.iter().filter(|cell| cell.slice == slice);
             cells.any(|cell| cell.servers.iter().filter_map(version_at).count() >= seats)
         });
-        Ok(Unknown { newest: later.into_iter().max_by_key(|roster| roster.version), left_behind, is_held })
+        let known: BTreeSet<_> = ours.nodes().map(|(_, node)| node.key).collect();
+        let theirs = later.iter().flat_map(Roster::nodes).map(|(_, node)| node);
+        let strangers = theirs.filter(|node| !known.contains(&node.key)).cloned().collect();
+        Ok(Unknown { newest: later.into_iter().max_by_key(|roster| roster.version), left_behind, is_held, strangers })
     }
 }

@@ -5,7 +5,7 @@
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -39,6 +39,8 @@ pub struct Published {
     pub reached: usize,
     /// The others, who will hear of it from their peers.
     pub unreached: Vec<(Role, String)>,
+    /// The addresses of nodes that only an undone roster lists, and that do not know of this one.
+    pub strangers: Vec<String>,
 }
 
 impl Tenant {
@@ -85,6 +87,10 @@ impl Tenant {
             }
             sleep(Duration::from_millis(200)).await;
         };
+        // An old copy of this folder would file one roster after another, until its versions had overtaken the real ones.
+        let why = "nothing was published: no node answers this folder. If they are only down, run `lanternfold tenant \
+                   publish` when they are up. If you have retired them since this backup, leave them off";
+        ensure!(!statuses.is_empty(), crate::unavailable(why));
         let ahead = new.nodes().map(|(_, node)| node);
         let ahead = ahead.filter(|node| statuses.get(&node.key).is_some_and(|status| status.roster >= new.version));
         self.holders(&network, ahead, &signed, new.version).await?;
@@ -108,7 +114,8 @@ impl Tenant {
         let told = ask(&network, departures.untold().filter(|node| statuses.contains_key(&node.key)), offer).await;
         let knows = |key: &PublicKey| told.get(key).is_some_and(|&held| held >= new.version);
         departures.check(gone, knows, "this roster is filed, but it is not in force")?;
-        departures.end(|key| gone || knows(key))?;
+        let put_out = tell_strangers(&network, departures.strangers(), &signed).await;
+        let strangers = departures.end(|key| gone || knows(key) || put_out.contains(key))?;
         self.release(&new)?;
         // Librarians last: they commit under it at once, which takes servers that have let the new nodes in.
         let servers = new.cells.iter().flat_map(|cell| &cell.servers);
@@ -124,7 +131,7 @@ impl Tenant {
         }
         let unreached = new.nodes().filter(|(_, node)| !holders.contains(&node.key));
         let unreached = unreached.map(|(role, node)| (role, node.address.clone())).collect();
-        Ok(Published { version: new.version, reached: holders.len(), unreached })
+        Ok(Published { version: new.version, reached: holders.len(), unreached, strangers })
     }
 
     /// Those of `nodes` that hold this very roster. Its version alone would not show that: a folder restored from a
@@ -178,6 +185,21 @@ impl Tenant {
         };
         Arc::new(Dialer::new(key, Some(Signed::new(&credential, self.key()))))
     }
+}
+
+/// Those that took the roster. A thief may have listed any number that never reply, so all share one time limit.
+async fn tell_strangers<'a>(
+    network: &Arc<dyn Network>,
+    strangers: impl Iterator<Item = &'a Node>,
+    roster: &Signed<Roster>,
+) -> BTreeSet<PublicKey> {
+    let told = Mutex::new(BTreeSet::new());
+    let offer = async |peer: &Peer| {
+        peer.call(OfferRoster(roster.clone())).await?;
+        Ok(told.lock().expect("nothing panics under it").insert(peer.node.key))
+    };
+    _ = timeout(NODE_PATIENCE, ask(network, strangers, offer)).await;
+    told.into_inner().expect("nothing panics under it")
 }
 
 /// A new server keeps the place that its draft gave it until it is joined and started again.

@@ -245,3 +245,34 @@ async fn servers_that_were_replaced_without_being_told_are_counted_over_all_rost
         tenant.publish_over(nodes(), round == 3).await.unwrap();
     }
 }
+
+/// Its versions would overtake the real ones, and then nothing would show that its servers have been retired.
+#[tokio::test(start_paused = true)]
+async fn a_folder_that_reaches_no_node_files_no_roster() {
+    let dir = tempfile::tempdir().unwrap();
+    let (tenant, roster) = tenant_of(dir.path(), 40);
+    let (key, all_up) = (SigningKey::generate().public(), || Nodes::committing_at(Instant::now()));
+    let stopped = Arc::new(roster.nodes().map(|(_, node)| node.key).collect());
+    tenant.revoke(&key.to_string()).unwrap();
+    assert!(tenant.publish_over(Arc::new(Nodes { stopped, ..all_up() }), false).await.is_err());
+    assert_eq!(tenant.in_force().unwrap().1.version, 2);
+
+    tenant.publish_over(Arc::new(all_up()), false).await.unwrap();
+    assert!(tenant.in_force().unwrap().1.revoked.contains(&key));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_thiefs_machines_hold_up_no_roster_for_long_however_many_never_reply() {
+    let dir = tempfile::tempdir().unwrap();
+    let (tenant, roster) = tenant_of(dir.path(), 40);
+    let machine = |_| Node { address: "loot:1".into(), key: SigningKey::generate().public() };
+    let strangers: Vec<_> = (0..8 * NODES_AT_ONCE).map(machine).collect();
+    crate::tenant::departures::add_strangers(dir.path(), strangers.iter().cloned().collect()).unwrap();
+    tenant.draft(&Roster { version: 3, ..roster }).unwrap();
+
+    let began = Instant::now();
+    let nodes = || Arc::new(Nodes { cut_off: keys_of(&strangers), ..Nodes::committing_at(began) });
+    assert_eq!(tenant.publish_over(nodes(), false).await.unwrap().strangers.len(), strangers.len());
+    assert_eq!(began.elapsed(), NODE_PATIENCE);
+    assert!(tenant.publish_over(nodes(), true).await.unwrap().strangers.is_empty());
+}
