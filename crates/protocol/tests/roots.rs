@@ -69,3 +69,23 @@ fn between_the_two_rosters_of_a_new_root_key_a_thiefs_roster_gains_no_other_head
     assert!(!is_valid(head(9, 6, &librarian)), "an earlier theft stays undone");
     assert!(!is_valid(head(7, ERA + 6, &liar)), "a new cell would pass for informed");
 }
+
+#[test]
+fn what_a_root_key_signed_stands_until_the_next_endorsement_however_many_keys_come_first() {
+    const ERA: u64 = Charters::VERSIONS;
+    let [own, first, second, third] = [(); 4].map(|()| SigningKey::generate());
+    let library = own.public();
+    let recovery = Recovery { keys: vec![library], threshold: 1 };
+    let roots = [(&first, 0), (&second, 1), (&third, ERA + 1)];
+    let charters = roots.into_iter().fold(Charters::default(), |charters, (root, after)| {
+        let charter = Charter { root: root.public(), after, recovery: recovery.clone() };
+        charters.then(&library, charter, std::slice::from_ref(&own)).unwrap()
+    });
+    let head = |number, key| Head::sign_for(&library, SnapshotId { number, ..Default::default() }, 1, key);
+    let stands = |endorsed: Option<u64>| {
+        let endorsement = endorsed.map(|since| Endorsement { since, head: head(7, &third) });
+        let roster = Roster { charters: charters.clone(), version: 2 * ERA + 2, endorsement, ..Roster::default() };
+        [&first, &second].map(|key| head(1, key).verify(&library, &roster).is_ok())
+    };
+    assert_eq!([None, Some(ERA + 2), Some(2 * ERA + 2)].map(stands), [[true, true], [false, true], [false, false]]);
+}

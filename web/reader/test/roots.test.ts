@@ -44,3 +44,16 @@ test("a head that names a thief's roster stands until the next endorsement, howe
   const endorsement = { since: 1_000_002, head: { ...head, id: { number: 1, manifest: root } } };
   assert.equal(isVoid({ ...roster, endorsement }, head), true);
 });
+
+test("what a root key signed stands until the next endorsement, however many root keys come first", () => {
+  const roots = [0, 1, 2].map((era) => new Uint8Array(32).fill(era));
+  const charters = [0, 1, 1_000_001].map((after, era) => ({ charter: { root: roots[era], after } }));
+  const head = (number: number, signer: Uint8Array) =>
+    ({ id: { number, manifest: signer }, roster: 1, signer }) as Head;
+  const stands = (since?: number) => {
+    const endorsement = since && { since, head: head(7, roots[2]!) };
+    const roster = { root: roots[2], charters, librarians: [], revoked: [], endorsement } as unknown as Roster;
+    return roots.slice(0, 2).map((root) => !isVoid(roster, head(1, root)));
+  };
+  assert.deepEqual([undefined, 1_000_002, 2_000_002].flatMap(stands), [true, true, false, true, false, false]);
+});

@@ -45,8 +45,8 @@ impl Head {
     pub fn verify(&self, library: &PublicKey, roster: &Roster) -> Result<(), Forged> {
         // Until a new root key has endorsed a snapshot, the newest head may be the genesis that the old one signed,
         // or one that was committed under a thief's roster. Readers have no other.
-        let is_outgoing = roster.has_a_new_root() && roster.charters.former_root() == Some(self.signer);
         let endorsed_era = roster.endorsement.map_or(0, |it| Charters::era_of(it.since));
+        let is_outgoing = roster.charters.former_roots(endorsed_era).any(|root| root == self.signer);
         let is_recent = roster.has_a_new_root() && Charters::era_of(self.roster) >= endorsed_era;
         let is_disowned = !is_recent && roster.charters.disown(self.roster);
         let has_standing = self.signer == roster.charters.root(library) || is_outgoing || self.signer_is_listed(roster);

@@ -118,9 +118,9 @@ impl Charters {
         self.last().map_or(*library, |charter| charter.root)
     }
 
-    /// The root key before that one, if there was one.
-    pub fn former_root(&self) -> Option<PublicKey> {
-        Some(self.0.get(self.0.len().checked_sub(2)?)?.charter.root)
+    /// The root keys before that one, from this era on.
+    pub fn former_roots(&self, from_era: u64) -> impl Iterator<Item = PublicKey> {
+        self.0.iter().take(self.era() as usize).skip(from_era as usize).map(|link| link.charter.root)
     }
 
     /// The root key, if each charter is signed by those whom the one before names.
