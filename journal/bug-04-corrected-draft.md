@@ -15,3 +15,6 @@ In the first case `publish` is now refused, and all 30 documents are exported.
 **Cost.** `Status` has one more field (part of version 3).
 
 **Not chosen.** Having every new server run the very draft that is published needs no field. But each revocation in between would then have 40 operators join again.
+
+**Tried again.** A review made within the project, apart from the code, reran the first case. By reading, it tried a corrected share or cell id, a restart without a new `join`, a server that was off at
+`publish`, and a misplaced server's sealing keys. The fix held.

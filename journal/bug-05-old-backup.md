@@ -16,3 +16,6 @@ shows the way out. Both are in `crates/lanternfold/tests/operators/backups.rs`. 
 **Cost.** One more round of calls, and one more option after a theft of that kind.
 
 **Limit.** Servers that were declared `--gone` and are started all the same know of no later roster. If no relay or librarian of the backup's is left either, nobody can tell the command.
+
+**Tried again.** A review made within the project, apart from the code, reran the first case, and read the counting for cells that were moved twice or replaced in part. That held. By running, it found two other ways
+in which an old backup gave stale documents. Both are fixed: bugs [190](bug-190-a-cell-the-backup-never-knew.md) and [191](bug-191-an-old-backup-overtakes.md).

@@ -11,3 +11,6 @@ that would now stop writes.
 write with a cell paused is refused. `a_roster_that_was_signed_and_not_published_cannot_be_put_in_force` joined a server with a draft to show that it does not spread. It now copies the files instead.
 
 **Cost.** A library whose nodes were all founded with a draft, after a second `sign`, takes writes only after `tenant publish`.
+
+**Tried again.** A review made within the project, apart from the code, reran the first case. By reading, it tried a draft at a librarian that has lost its roster, at a new relay and at a new cell. The fix held.
+Such a librarian takes no writes until the next `publish`, since `node join` will not give it an older roster.

@@ -12,3 +12,6 @@ not among the files is named, which also catches a forgotten `other/`. Single fi
 **The test** is `an_import_takes_nothing_damaged_from_a_backup_and_names_what_is_missing`. It fails with the program from before the fix. The first case now passes.
 
 **The cost** is one hash of each file. A column `sha256` in any list is now checked. An index that has lost whole lines, together with just their files, still passes for whole.
+
+**Tried again.** A review made within the project, apart from the code, reran the first case. It found that an index which was cut to nothing turned every check off, so that altered files went in and the command exited with 0.
+An `index.jsonl` with no entry now counts as an export's, and the test covers that. The index has no hash of its own, so a name or title that is altered within it is still believed.

@@ -15,3 +15,6 @@ A fourth way, by relays that deny the tenant, had been closed already.
 
 **Limit.** What the thief has set aside when the first roster arrives is held until those calls end or time out, so the second roster may need a `tenant publish` of its own.
 A thief can still flood a machine, as anyone can.
+
+**Tried again.** A review made within the project, apart from the code, tried by reading a thief's roster that moves servers to other places, a credential that claims a later era, and liars that hide their rosters.
+The fix held. A thief who retires servers can make the tenant add `--abandon-writes`, and the refusal says so.

@@ -7,3 +7,5 @@
 **Test.** `more_machines_are_lost_with_their_keys_than_two_rosters_can_replace`, in `crates/lanternfold/tests/operators/disasters.rs`, fails with the program from before the fix. The first case passes.
 
 **Cost.** None.
+
+**Tried again.** A review made within the project, apart from the code, reran the first case. By reading, it found that a roster which only 24 have taken leaves too few without it to make a pin, even with 4 liars. The fix held.

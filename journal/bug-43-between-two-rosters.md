@@ -11,3 +11,7 @@ another key, so that the head is two eras old. Both readers now accept a head of
 **Cost.** None. In that time the old key can already sign a head that names an earlier roster.
 
 **Limit.** If the newest head was signed by a librarian that the thief appointed, reads still fail until the second roster. To accept it would be to accept any key's word.
+
+**Tried again.** A review made within the project, apart from the code, reran the first case. By reading, it found that a head which a root key itself had signed, as the genesis is and a thief's may be, still failed at the
+second key. Both readers now accept those keys for the same eras. `what_a_root_key_signed_stands_until_the_next_endorsement_however_many_keys_come_first`,
+in `crates/protocol/tests/roots.rs`, and its twin in `web/reader/test/roots.test.ts` show it.

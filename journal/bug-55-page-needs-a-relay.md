@@ -12,3 +12,5 @@ through nothing else. The Rust reader turns to the servers itself.
 relay's gathering and folding. That is a second transport, and was not tried.
 
 **The test,** which is expected to fail: "a reader completes with all 40 servers up while every relay is out", in `web/reader/test/faults.test.ts`.
+
+**Tried again.** A review made within the project, apart from the code, read and ran the test. It fails at the read that follows the relays' closing, and replaces no other test.

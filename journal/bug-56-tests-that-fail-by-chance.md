@@ -12,9 +12,13 @@
 | The simulation's reading back | A false `NeverOlder` | An older catalog was recorded under a reader who had since seen a newer one | It is recorded under the one who fetched it |
 
 **Is each as strict?** The changes were written by a review made within the project, apart from the code, and read again before they were taken. The twin is stricter: it must stay silent under an
-instrument that sees the planted leak in 87% of rounds, where the old one saw it in 66%. No other assertion or limit changed.
+instrument that sees the planted leak in 87% of rounds, where the old one saw it in 66%. Apart from that instrument and the late replies, no assertion or limit changed.
 
 **What remains.** A trial that is killed in the very instant of pausing a server can still leave that server behind. The tests of the page's traffic can still fail if the browser itself stalls
 for 300 ms, since excusing that would also excuse a leak.
 
 **The cost.** The tests take about 3 minutes longer.
+
+**Tried again.** A review made within the project, apart from the code, read each change. The two of the trial and the simulation are as strict as before. The test of hostile documents now lets through a sign of life
+for a reply that took 200 ms or more, and nothing else. The tap now hangs up after 800 µs and not 400, for the twin as for the planted bug, so the twin is held to an instrument that must
+see that bug. The review did not rerun those two. It also ran [four scenarios of the audit](bug-59-one-tracer-stalls-sound-servers.md), which were all kept.

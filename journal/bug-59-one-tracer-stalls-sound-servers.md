@@ -13,3 +13,6 @@ the code, found it as strict as the old scenario: with `fsync` disabled on 7 ser
 **The test** is the scenario itself: `testing/audit/run acknowledgments replica_acknowledgments`.
 
 **The cost.** The scenario restarts every server, and waits 6 s more.
+
+**Tried again.** A review made within the project, apart from the code, read the change and found it as strict: the claims are the same, and a line that a tracer loses can only make one fail. It ran `acknowledgments`,
+`replica_acknowledgments`, `moving_outage` and `restless` once, with slots of 16 KiB on 4 busy cores. All four were kept, and 20 and 24 uploads were traced to the disks.

@@ -23,3 +23,6 @@ it kills the command one rename later, which is now the one after filing.
 takes up to 2 s longer if their packets vanish.
 
 **Limit.** A hostile server can get the roster to a librarian early. The rest of the retiring cell is then stale for as long as the tenant's command, and every honest server that it has told, fail to reach them.
+
+**Tried again.** A review made within the project, apart from the code, reran the first case, and read what an interruption at each step of `publish` leaves. That held. By running, it found that `replace-root` left the same
+kind of cell untold, which is fixed as [bug 190](bug-190-a-cell-the-backup-never-knew.md).
