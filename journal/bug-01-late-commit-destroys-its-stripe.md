@@ -13,7 +13,7 @@ When the head came, the new stripe was on 23 disks and the servers removed the o
 **What failed.** A check in the librarian alone: a head can be held up after any check, and servers spread it themselves. A review made within the project, apart from the code, broke that in three ways,
 which are now stories. Its sketch for the servers tried only once to take up a commit or to build a checkpoint, and took a peer that was still loading for one that had nothing staged.
 
-**Tests.** The stories of `late_heads.rs`, all seen to fail without the fix, and the seeds of `attrition.rs`.
+**Tests.** The stories of `late_heads.rs`, all seen to fail without the fix, and the seeds of `attrition.rs`, of which 3 of the first 8 fail with the evidence, the taking up and the staging again switched off.
 On real processes the first case, with disks replaced one at a time, now loses 0 of 47 documents, and retrievals work. Its other schedule, a power cut after the swap, could no longer set its scene even before this fix,
 since a librarian repeats a swap only while it reaches the servers. With the register set by hand instead, the commit is on 23 disks and is not published: 0 of 47 are lost, and retrievals work.
 

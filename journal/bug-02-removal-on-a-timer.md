@@ -10,7 +10,7 @@ has applied, that they hold all that was written since the leftover was. With 4 
 Now a loss holds up only what is no newer than it, and what a start finds unused.
 
 **Tests.** `what_a_lost_commit_displaces_stays_even_through_a_restart` and `a_stolen_librarians_commit_of_a_stripe_that_exists_nowhere_erases_nothing` were seen to fail without the fix.
-The first case of an even fork rested on a race that it no longer wins, so `an_even_fork_destroys_no_document` hands each half its head.
+The first case of an even fork rested on a race that it no longer wins, so `an_even_fork_destroys_no_document` hands each half its head. It fails with the evidence switched off.
 `disks_do_not_grow_for_ever_after_a_volume_was_lost` guards the bound. The first case of the thief also asks that retrievals go on after the revocation. They do not by this fix: that stripe is then a lost one (bug 3).
 
 **Cost.** Pieces go 1 to 2 s later. While any wait, each server makes 40 small calls a second for each slice. While fewer than 34 are whole, a disk may hold the shard and the archive twice, and a server that
