@@ -88,11 +88,11 @@ class World:
         signature = self.reader.sign("lanternfold pass 1", self.tenant.public + self.relay.public + voucher + uint(UNTIL))
         return voucher + self.reader.public + uint(UNTIL) + signature
 
-    def offer(self, share, secret, roster=KEYS_SINCE, signer=None, signed_share=None):
+    def offer(self, share, secret, roster=KEYS_SINCE, signer=None, signed_share=None, nonce=chosen("nonce 1", 16)):
         """A share's number, and the offer of a sealing key by its server in the last cell."""
         issue = sealing_key(secret) + chosen(f"series {share}", 8) + uint(roster)
-        offered = self.tenant.public + uint(signed_share or share) + issue
-        signature = (signer or self.cells[-1][share]).sign("lanternfold sealing key 1", offered)
+        offered = self.tenant.public + uint(signed_share or share) + issue + nonce
+        signature = (signer or self.cells[-1][share]).sign("lanternfold sealing key 2", offered)
         return uint(share) + issue + uint(len(self.cells) - 1) + signature
 
     def bad_offers(self):
@@ -102,6 +102,8 @@ class World:
             "signed by another share's server": self.offer(1, secret, signer=self.cells[-1][2]),
             "signed for another share": self.offer(1, secret, signed_share=2),
             "made before a server of the share was replaced": self.offer(1, secret, roster=KEYS_SINCE - 1),
+            "signed for another pin": self.offer(1, secret, nonce=chosen("nonce 0", 16)),
+            "from a status": self.offer(1, secret, nonce=bytes(16)),
             "for a share that does not exist": self.offer(self.scheme.servers, secret, signer=self.cells[-1][0]),
         }
         return [{"about": about, "offer": offer} for about, offer in offers.items()]

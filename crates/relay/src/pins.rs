@@ -43,10 +43,15 @@ impl Pins {
             }
             Some(waiting).filter(|waiting| waiting.len() < MOST_WAITING).ok_or(Refusal::Busy)?.push((nonce, sender));
         }
-        let (_under_way, ended) = oneshot::channel();
-        *self.latest.lock() = Some(ended.shared());
         self.arrived.notify_one();
         outcome.await.unwrap_or(Err(Refusal::Broken))
+    }
+
+    /// A pin is under way until the result is dropped.
+    pub fn begin(&self) -> impl Sized + use<> {
+        let (under_way, ended) = oneshot::channel();
+        *self.latest.lock() = Some(ended.shared());
+        under_way
     }
 
     /// Waits for the pin that came last, if that is still under way. It starts no round, so servers see nothing of it.

@@ -12,7 +12,7 @@ use lanternfold_net::gather::keeps_up;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{GetStatus, State, Status};
 use lanternfold_protocol::timing::{BEAT, RELAY_WATCH_PAUSE};
-use lanternfold_protocol::trust::PublicKey;
+use lanternfold_protocol::trust::{KeyOffer, PublicKey};
 use lanternfold_protocol::{Members, Peer};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -103,7 +103,7 @@ impl Relay {
         let is_best =
             |status: &&Status| keeps_up(status) || !members.cells.iter().any(|cell| is_ready_sibling(&cell[share]));
         if let Some(offer) = status.as_ref().filter(is_best).and_then(|status| status.sealing_key) {
-            _ = self.keys.lock().take(&members, share, offer);
+            _ = self.keys.lock().take(&members, share, offer, KeyOffer::IN_STATUS);
         }
         let status = status.filter(|status| status.state == State::Ready);
         match status {

@@ -144,9 +144,22 @@ impl Server {
         let issue = self.ring().offered()?;
         let signed = &mut self.keys.lock().signed;
         if signed.is_none_or(|offer| offer.issue != issue) {
-            *signed = Some(KeyOffer::new(self.members().library, self.cell, self.share, issue, &self.key));
+            *signed = Some(KeyOffer::new(
+                self.members().library,
+                self.cell,
+                self.share,
+                issue,
+                KeyOffer::IN_STATUS,
+                &self.key,
+            ));
         }
         *signed
+    }
+
+    /// For the reader whose pin has this nonce.
+    pub(crate) fn key_offer_for(&self, nonce: [u8; 16]) -> Option<KeyOffer> {
+        let issue = self.ring().offered()?;
+        Some(KeyOffer::new(self.members().library, self.cell, self.share, issue, nonce, &self.key))
     }
 }
 

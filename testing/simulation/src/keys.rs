@@ -243,21 +243,24 @@ fn a_relay_that_withholds_replays_or_forges_keys_is_left_and_gets_nothing_that_i
         holds(Shape { relays: 2, key_period: 4 * SECOND, ..Shape::small() }, async |load| {
             let (library, own, relay) =
                 (&load.library, OpeningKey::generate().public(), load.library.machine("relay-0"));
-            let old = library.cells().remove(0).into_iter().map(|server| offer_of(&server)).enumerate();
+            let old = Vec::from_iter(library.cells()[0].iter().map(|server| offer_of(server)).enumerate());
             let (tenant, signer) = (library.network_of(Role::Reader).0.library, relay.key.clone());
-            let forge = |(share, old): (usize, KeyOffer)| {
-                (share, KeyOffer::new(tenant, 0, share, Issue { key: own, ..old.issue }, &signer))
-            };
-            let keys: Vec<_> = match trick {
-                "withholds" => Vec::new(),
-                "replays" => old.collect(),
-                _ => old.map(forge).collect(),
+            let keys_for = move |nonce| {
+                let forge = |&(share, old): &(usize, KeyOffer)| {
+                    (share, KeyOffer::new(tenant, 0, share, Issue { key: own, ..old.issue }, nonce, &signer))
+                };
+                match trick {
+                    "withholds" => Vec::new(),
+                    "replays" => old.clone(),
+                    _ => old.iter().map(forge).collect(),
+                }
             };
             relay.misbehave(move |honest, request| {
                 if let Request::Retrieve(Retrieve { queries: Queries::Enclosed(sealed), .. }) = &request {
                     assert!(sealed.iter().all(|query| SealingKey::named_in(query) != own));
                 }
-                let (is_pin, keys) = (matches!(request, Request::Pin(_)), keys.clone());
+                let keys = if let Request::Pin(pin) = &request { Some(keys_for(pin.nonce)) } else { None };
+                let (is_pin, keys) = (keys.is_some(), keys.unwrap_or_default());
                 let with_keys = move |reply: bytes::Bytes| Pin::reply(Ok(PinRound { keys, ..decode(&reply)? }));
                 honest.handle(request).map(move |reply| if is_pin { with_keys(reply?) } else { reply })
             });
@@ -275,10 +278,11 @@ fn once_a_stolen_server_is_replaced_nothing_is_sealed_to_a_key_that_it_had() {
         let library = &load.library;
         let (stolen, thief) = (offer_of(&library.cells()[0][3]), network_of_node(load, "server-1.3"));
         let was_used = Arc::new(Mutex::new(false));
-        let noted = was_used.clone();
+        let (noted, offer) = (was_used.clone(), offering(load, 3, stolen.issue));
         let client = tapped_with(load, Options { follow: false, ..Options::default() }, move |_, request, reply| {
             match request {
-                Request::Pin(_) => {
+                Request::Pin(pin) => {
+                    let stolen = offer(pin.nonce);
                     let replay = async move { Pin::reply(Ok(with_offer(decode(&reply.await?)?, 3, stolen))) };
                     return replay.boxed();
                 }
@@ -323,6 +327,13 @@ fn a_server_that_joins_a_share_gets_no_key_from_before() {
     }
 }
 
+/// Has the first cell's server of this share sign for any nonce that it offers this key.
+fn offering(load: &Load, share: usize, issue: Issue) -> impl Fn([u8; 16]) -> KeyOffer + use<> {
+    let (tenant, signer) =
+        (load.library.network_of(Role::Reader).0.library, load.library.cells()[0][share].key.clone());
+    move |nonce| KeyOffer::new(tenant, 0, share, issue, nonce, &signer)
+}
+
 fn with_offer(mut round: PinRound, share: usize, offer: KeyOffer) -> PinRound {
     round.keys.retain(|&(other, _)| other != share);
     round.keys.push((share, offer));
@@ -347,8 +358,10 @@ fn a_liar_that_gives_the_relay_a_key_of_its_own_is_caught() {
     holds_once(Shape { relays: 1, key_period: 300 * SECOND, ..Shape::small() }, async |load| {
         let (liar, relay) = (load.library.machine("server-0.3"), load.library.machine("relay-0"));
         let old = offer_of(&liar);
+        let offer = offering(load, 3, old.issue);
         let client = tapped_with(load, Options { follow: false, ..Options::default() }, move |_, request, reply| {
-            let Request::Pin(_) = request else { return reply };
+            let Request::Pin(pin) = request else { return reply };
+            let old = offer(pin.nonce);
             async move { Pin::reply(Ok(with_offer(decode(&reply.await?)?, 3, old))) }.boxed()
         });
         sleep(320 * SECOND).await;

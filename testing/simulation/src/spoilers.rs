@@ -12,7 +12,7 @@ use lanternfold_history::Outcome;
 use lanternfold_net::gather::history::{Peers, Source};
 use lanternfold_protocol::catalog::{Change, SnapshotId, WriteId};
 use lanternfold_protocol::messages::{
-    Answer, Ask, Call, GetManifests, GetPiece, GetStatus, Request, State, Status, Write,
+    Answer, Ask, Call, GetManifests, GetOffer, GetPiece, GetStatus, Request, State, Status, Write,
 };
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Digest, Issue, KeyOffer, Role};
@@ -234,11 +234,16 @@ fn a_sealing_key_of_low_order_counts_as_one_silent_share() {
         let library = &load.library;
         let key = "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800".parse().unwrap();
         let (server, tenant) = (library.machine("server-0.3"), library.network_of(Role::Reader).0.library);
-        let sealing_key = Some(KeyOffer::new(tenant, 0, 3, Issue { key, series: [0; 8], roster: 1 }, &server.key));
+        let (issue, signer) = (Issue { key, series: [0; 8], roster: 1 }, server.key.clone());
+        let offer = move |nonce| KeyOffer::new(tenant, 0, 3, issue, nonce, &signer);
+        let sealing_key = Some(offer(KeyOffer::IN_STATUS));
         let sealed_to_nothing = Arc::new(AtomicUsize::new(0));
         let count = sealed_to_nothing.clone();
         server.misbehave(move |honest, request| {
             count.fetch_add(matches!(&request, Request::Ask(ask) if ask.sealed.is_empty()).into(), Relaxed);
+            if let Request::GetOffer(GetOffer(nonce)) = request {
+                return std::future::ready(GetOffer::reply(Ok(offer(nonce)))).boxed();
+            }
             let with_offer = move |reply: Reply| GetStatus::reply(Ok(Status { sealing_key, ..decode(&reply?)? }));
             let is_status = matches!(request, Request::GetStatus(_));
             honest.handle(request).map(move |reply| if is_status { with_offer(reply) } else { reply }).boxed()

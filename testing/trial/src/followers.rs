@@ -98,8 +98,9 @@ impl Follow {
         let (snapshot, members) = (client.refresh().await?, client.members());
         let mut keys = SealingKeys::default();
         let relay = members.relays.first().context("the library has no relay")?;
-        for (share, offer) in relay.call(Pin::new(rand::random())).await?.keys {
-            keys.take(&members, share, offer)?;
+        let nonce = rand::random();
+        for (share, offer) in relay.call(Pin::new(nonce)).await?.keys {
+            keys.take(&members, share, offer, nonce)?;
         }
         let tags = keys.tags(&members);
         let sealed = Arc::new(

@@ -73,6 +73,25 @@ test("a relay that replays old keys is told so by the servers, and the reader se
   assert.equal(relays[0].count("Retrieve"), 2);
 });
 
+test("nothing is sealed to a key whose offer was made for another pin", async () => {
+  const before = await library.reader();
+  let old: Awaited<ReturnType<typeof Pin.reply.read>> | undefined;
+  for (const relay of before.relays) relay.conduct.Pin = async (it) => it.reply(Pin, (old ??= await it.honest(Pin)));
+  await before.reader.refresh();
+  const replayed = old!.keys[0];
+
+  const { reader, relays } = await library.reader();
+  for (const relay of relays) {
+    relay.conduct.Pin = async (it) => {
+      const round = await it.honest(Pin);
+      it.reply(Pin, { ...round, keys: [replayed, ...round.keys.filter(({ share }) => share !== replayed.share)] });
+    };
+  }
+  assert.equal((await reader.get("brief")).outcome, "found");
+  const sent = relays.flatMap(({ seen }) => seen.filter(({ kind }) => kind === "Retrieve" || kind === "Prepare"));
+  assert.ok(sent.length > 0 && sent.every(({ request }) => !hex(request).includes(hex(replayed.offer.issue.key))));
+});
+
 test("nothing is sealed for a share whose key is withheld, even if the platform agrees on a secret of zeros", async ({
   mock,
 }) => {

@@ -42,7 +42,7 @@ for (const file of ["standard", "sliced"]) {
   const roster = await openRoster(library, decode(Signed, fromHex(known.roster)));
   const [{ scheme }, head, nonce] = [roster, decode(Head, fromHex(known.head)), fromHex(known.pin.nonce)];
   const round = () => decode(Pin.reply, fromHex(known.pin.reply));
-  const keys = await new SealingKeys().with(roster, round().keys);
+  const keys = await new SealingKeys().with(roster, round().keys, nonce);
   const manifests = (await openChain(head.id, known.manifests.map(fromHex).reverse())).reverse();
   const index = parseIndex(fromHex(known.checkpoint.index));
   for (const manifest of manifests) applyToIndex(index, manifest);
@@ -80,7 +80,7 @@ for (const file of ["standard", "sliced"]) {
     test("no bad offer replaces a sealing key", async () => {
       for (const { about, offer } of known.bad_offers) {
         // A pin's reply with no nonces, no attestations and this one offer.
-        const after = await keys.with(roster, decode(Pin.reply, fromHex(`00000001${offer}`)).keys);
+        const after = await keys.with(roster, decode(Pin.reply, fromHex(`00000001${offer}`)).keys, nonce);
         assert.deepEqual(after.byShare(roster), keys.byShare(roster), about);
       }
     });

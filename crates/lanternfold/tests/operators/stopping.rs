@@ -5,7 +5,7 @@ use futures::stream::FuturesUnordered;
 use lanternfold_client::{Client, Options};
 use lanternfold_protocol::messages::{Ask, GetStatus};
 use lanternfold_protocol::queries::{Prepared, Span};
-use lanternfold_protocol::trust::{Role, SealingKeys};
+use lanternfold_protocol::trust::{KeyOffer, Role, SealingKeys};
 use lanternfold_testbed::generated::Sizes;
 use lanternfold_testbed::local::{Plan, Signal};
 use tokio::time::sleep;
@@ -29,7 +29,7 @@ fn at_sigterm_a_server_answers_every_query_that_it_has_taken() {
         // The signal has to find queries under way. A round in which nearly all were answered first shows nothing.
         for _ in 0..50 {
             let (status, mut keys) = (server.call(GetStatus).await.unwrap(), SealingKeys::default());
-            keys.take(&members, 0, status.sealing_key.unwrap()).unwrap();
+            keys.take(&members, 0, status.sealing_key.unwrap(), KeyOffer::IN_STATUS).unwrap();
             let Prepared { sealed, secrets } = Prepared::new(&members, &keys, Span::Documents, 40);
             let ((aim, _), before) = (secrets.aim(head.id, &[scheme.slot(0, 0)]), status.retrievals);
             let ask = |_| {

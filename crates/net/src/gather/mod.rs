@@ -21,7 +21,7 @@ mod survey;
 pub use answers::{Breadth, Gathered, Gathering};
 pub use heads::{VerifiedPin, attestations, newest_head, verify_pin};
 pub use held::newest_held;
-pub use keys::{keeps_up, learn_keys};
+pub use keys::{fresh_offers, keeps_up, learn_keys};
 pub use loss::{is_lost, scarce_roots};
 pub use outage::{shortfall, until_enough_are_up};
 pub use past::{Past, Salvaged};

@@ -1,7 +1,7 @@
 //! How readers and relays come to know the key that each share's queries are sealed to at present.
 //!
-//! An offer has no date, and nobody checks a clock. It is the server that makes a key expire, by erasing it. So a relay
-//! that hands out an old offer gets queries that nobody can open, which it could as well have dropped.
+//! An offer has no date, and nobody compares clocks. One that comes through a relay is signed for the nonce of the
+//! reader's own pin, so the relay cannot replay that of a key which has leaked and expired.
 
 use std::collections::BTreeMap;
 
@@ -38,10 +38,11 @@ struct Offered {
     library: PublicKey,
     share: usize,
     issue: Issue,
+    nonce: [u8; 16],
 }
 
 impl Statement for Offered {
-    const PURPOSE: &'static str = "lanternfold sealing key 1";
+    const PURPOSE: &'static str = "lanternfold sealing key 2";
 }
 
 /// The start of a sealing key. It is enough to tell it from its share's others.
@@ -59,9 +60,19 @@ impl Issue {
 }
 
 impl KeyOffer {
-    /// By the `server` of this cell and share.
-    pub fn new(library: PublicKey, cell: u32, share: usize, issue: Issue, server: &SigningKey) -> Self {
-        Self { issue, cell, signature: server.sign(&Offered { library, share, issue }) }
+    /// The nonce of the offer in a server's status. Whoever hears that from the server itself knows it to be fresh.
+    pub const IN_STATUS: [u8; 16] = [0; 16];
+
+    /// By the `server` of this cell and share, for the pin with this nonce.
+    pub fn new(
+        library: PublicKey,
+        cell: u32,
+        share: usize,
+        issue: Issue,
+        nonce: [u8; 16],
+        server: &SigningKey,
+    ) -> Self {
+        Self { issue, cell, signature: server.sign(&Offered { library, share, issue, nonce }) }
     }
 
     /// Who must have signed it, if its key is valid.
@@ -72,13 +83,13 @@ impl KeyOffer {
 }
 
 impl SealingKeys {
-    /// Takes `offer` in place of the share's last, if it is valid.
-    pub fn take(&mut self, members: &Members, share: usize, offer: KeyOffer) -> Result<(), Forged> {
+    /// Takes `offer` in place of the share's last, if it is valid and was signed for `nonce`.
+    pub fn take(&mut self, members: &Members, share: usize, offer: KeyOffer, nonce: [u8; 16]) -> Result<(), Forged> {
         if self.offer(members, share).is_some_and(|held| held.issue == offer.issue) {
             return Ok(());
         }
         let signer = offer.signer(&members.roster, share).ok_or(Forged)?;
-        signer.verify(&Offered { library: members.library, share, issue: offer.issue }, &offer.signature)?;
+        signer.verify(&Offered { library: members.library, share, issue: offer.issue, nonce }, &offer.signature)?;
         self.0.insert(share, (offer, signer));
         Ok(())
     }
@@ -94,10 +105,14 @@ impl SealingKeys {
         self.by_share(members).iter().map(SealingKey::tag).collect()
     }
 
-    /// The offers that a reader with these `tags` lacks.
-    pub fn other_than(&self, members: &Members, tags: &[KeyTag]) -> Vec<(usize, KeyOffer)> {
-        let offers = self.0.keys().filter_map(|&share| Some((share, self.offer(members, share)?)));
-        offers.filter(|(share, offer)| tags.get(*share) != Some(&offer.issue.key.tag())).collect()
+    /// The shares for which a reader with these `tags` has no key, or another than these. With each, the cell of our offer.
+    pub fn lacked_by(&self, members: &Members, tags: &[KeyTag]) -> Vec<(usize, Option<u32>)> {
+        let is_lacked = |&share: &usize| match tags.get(share).filter(|&&tag| tag != SealingKey::NONE.tag()) {
+            Some(&tag) => self.offer(members, share).is_some_and(|offer| offer.issue.key.tag() != tag),
+            None => true,
+        };
+        let with_cell = |share| (share, self.offer(members, share).map(|offer| offer.cell));
+        (0..members.roster.scheme.servers).filter(is_lacked).map(with_cell).collect()
     }
 
     /// How many shares could open what is sealed to these keys, and perhaps not what was sealed to `earlier` ones.

@@ -30,8 +30,10 @@ import { now, roughly, scoped, sleep, unlessRefused } from "./waiting.ts";
 
 /** A relay that refuses or loses every set must not be able to keep us uploading. */
 const BETWEEN_PARKINGS_MS = PARKING_LIFETIME_MS / 4;
-/** A key that was offered at the last pin lasts for a period more. That must leave time for the parking and the query. */
+/** A key lasts for a period after it was offered. That must leave time for the parking and the query. */
 const PREPARED_LIFETIME_MS = KEY_PERIOD_MS - 2 * PIN_LIFETIME_MS;
+/** From then on a pin asks for all keys anew. */
+const KEYS_DUE_MS = PREPARED_LIFETIME_MS - PIN_LIFETIME_MS;
 const BACKGROUND = { isBackground: true };
 
 /** What following needs of the rest of the network half. */
@@ -60,7 +62,7 @@ interface Ready extends PreparedSet {
   roster: Roster;
   side: number;
   keys: SealingKeys;
-  made: Moment;
+  keysSince: Moment;
   /** The last try at leaving it with a relay, and what that relay said last. */
   parking?: { relay: Front; triedAt: number; isKept: boolean };
 }
@@ -70,6 +72,8 @@ export class Following {
   retrievals = 0;
   /** As the last pin left them. */
   keys = new SealingKeys();
+  /** Their servers have offered all of them since then. So a relay gains nothing by hiding that one has been replaced. */
+  #keysSince?: Moment;
   readonly #membership: Membership;
   readonly #relays: Relays;
   readonly #follower: Follower;
@@ -112,7 +116,10 @@ export class Following {
   get isCurrent(): boolean {
     const { settlingMs } = this.#membership.roster;
     // A relay may be withholding pins because they would tell of new keys.
-    const areKeysInDoubt = this.#rosterAge >= PIN_LIFETIME_MS || (this.#unanswered?.age ?? 0) >= ATTEMPT_LATE_MS;
+    const areKeysInDoubt =
+      this.#keysAge >= PREPARED_LIFETIME_MS ||
+      this.#rosterAge >= PIN_LIFETIME_MS ||
+      (this.#unanswered?.age ?? 0) >= ATTEMPT_LATE_MS;
     return (this.#heard?.age ?? Infinity) < settlingMs && !areKeysInDoubt;
   }
 
@@ -120,6 +127,15 @@ export class Following {
     const began = new Moment();
     this.#unanswered ??= began;
     return began;
+  }
+
+  /** What a pin that was begun `at` adds its offers to: nothing, if the keys are due to be offered anew. */
+  keysToAddTo(at: Moment): [SealingKeys, since: Moment] {
+    return this.#keysAge < KEYS_DUE_MS ? [this.keys, this.#keysSince!] : [new SealingKeys(), at];
+  }
+
+  noteKeys(keys: SealingKeys, since: Moment) {
+    [this.keys, this.#keysSince] = [keys, since];
   }
 
   /** A pin that was begun `at` has shown `roster` to be the newest. */
@@ -131,7 +147,9 @@ export class Following {
   isSetStale(keys: SealingKeys, tolerated: number): boolean {
     const ready = this.#ready;
     if (!ready) return false;
-    return ready.made.age >= PREPARED_LIFETIME_MS || keys.lostSince(this.#membership.roster, ready.keys) > tolerated;
+    return (
+      ready.keysSince.age >= PREPARED_LIFETIME_MS || keys.lostSince(this.#membership.roster, ready.keys) > tolerated
+    );
   }
 
   /** The secret half has aimed the set with this id, and has no other waiting. Returns whether `relay` has it. */
@@ -154,6 +172,10 @@ export class Following {
     return this.#pinned?.roster === this.#membership.roster ? this.#pinned.at.age : Infinity;
   }
 
+  get #keysAge(): number {
+    return this.#keysSince?.age ?? Infinity;
+  }
+
   async #tick(relay: Front) {
     this.#ticksToSkip = Infinity;
     const isKeepingUp = await this.#keepUpWith(relay).catch((error) => {
@@ -170,7 +192,8 @@ export class Following {
   async #keepUpWith(relay: Front): Promise<boolean> {
     const isLongAgo = (age = Infinity) => age > 0.8 * PIN_LIFETIME_MS;
     // A refresh does react to replies, so a relay must not be able to cause one after another.
-    if ((this.#isLeftBehind || isLongAgo(this.#rosterAge)) && isLongAgo(this.#triedToPin?.age)) {
+    const isPinDue = this.#isLeftBehind || isLongAgo(this.#rosterAge) || this.#keysAge >= KEYS_DUE_MS;
+    if (isPinDue && isLongAgo(this.#triedToPin?.age)) {
       [this.#triedToPin, this.#isLeftBehind] = [new Moment(), false];
       await this.#follower.refresh();
       return true;
@@ -214,16 +237,16 @@ export class Following {
   /** Has the secret half make a set, unless the one at hand still fits the library. */
   async #prepare() {
     const [{ roster, quiet }, index] = [this.#membership, this.#follower.index()];
-    if (!index || this.retrievals > 0 || quiet.until > now()) return;
+    if (!index || this.retrievals > 0 || quiet.until > now() || this.#keysAge >= PREPARED_LIFETIME_MS) return;
     const side = sideOf(roster.scheme, index.stripes);
     if (this.#ready?.roster === roster && this.#ready.side === side && !this.isSetStale(this.keys, 0)) return;
-    const [keys, made] = [this.keys, new Moment()];
+    const [keys, keysSince] = [this.keys, this.#keysSince!];
     this.#ready = {
       ...(await this.#follower.prepareAhead(needOf(roster, keys, index.stripes))),
       roster,
       side,
       keys,
-      made,
+      keysSince,
     };
   }
 }

@@ -1,7 +1,7 @@
 /**
  * The key that each share's queries are sealed to at present (docs/protocol.md, "Sealing keys").
  *
- * An offer has no date, and no clock is checked. It is the server that makes a key expire, by erasing it.
+ * An offer has no date. It is signed for the nonce of our own pin, so a relay cannot replay that of an expired key.
  */
 
 import { type Bytes, equal, isSigned } from "./bytes.ts";
@@ -24,12 +24,12 @@ export class SealingKeys {
   }
 
   /** With those of a pin's offers that are valid. An honest relay with another roster may send some that are not. */
-  async with(roster: Roster, offers: PinRound["keys"]): Promise<SealingKeys> {
+  async with(roster: Roster, offers: PinRound["keys"], nonce: Bytes): Promise<SealingKeys> {
     const checks = offers.slice(0, roster.scheme.servers).map(async ({ share, offer }) => {
       const signer = signerOf(roster, share, offer);
-      const offered = [roster.library, encode(uint, share), encode(Issue, offer.issue)];
+      const offered = [roster.library, encode(uint, share), encode(Issue, offer.issue), nonce];
       const isValid =
-        signer && (await isSigned(signer, statement("lanternfold sealing key 1", ...offered), offer.signature));
+        signer && (await isSigned(signer, statement("lanternfold sealing key 2", ...offered), offer.signature));
       return isValid ? [[share, { ...offer, signer }] as const] : [];
     });
     return new SealingKeys(new Map([...this.#offers, ...(await Promise.all(checks)).flat()]));
