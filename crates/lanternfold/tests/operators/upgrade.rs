@@ -135,3 +135,28 @@ fn a_library_in_the_first_format_is_refused_untouched_with_the_way_to_move_it() 
     }
     shell.run(&format!("diff -r {old} ."));
 }
+
+#[test]
+fn a_library_in_the_second_format_is_neither_called_damaged_nor_changed() {
+    let (mut shell, old) = (Shell::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operators/format-2"));
+    let words = "it is in format 2, and this version of Lanternfold reads only format 3";
+    shell.follow("Set up across operators");
+    shell.run(&format!("cp -r {old} old; chmod -R go= old"));
+    for (arguments, code) in [
+        ("serve old/server", 1),
+        ("node join old/server old/server/roster", 2),
+        ("node discard old/server", 1),
+        ("recover-register old/server", 1),
+        ("tenant --dir old/tenant sign", 1),
+        ("tenant --dir old/tenant publish", 1),
+        ("tenant --dir old/tenant issue ben -o ben.toml", 1),
+        ("tenant --dir old/tenant revoke ada", 1),
+        ("--profile old/reader.toml get iqbal.txt", 2),
+    ] {
+        shell.refuses(arguments, code, words);
+    }
+    // A server of the new library is given the old disk.
+    shell.run(r#"stop server-0; sed -i 's|^data = .*|data = "../old/server/data"|' server-0/node.toml"#);
+    shell.refuses("serve server-0", 1, words);
+    shell.run(&format!("diff -r {old} old"));
+}

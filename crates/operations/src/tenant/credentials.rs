@@ -87,13 +87,13 @@ impl Tenant {
     /// Signs a roster that shuts out every key issued to `who`, or the one key that `who` is. Only revocations
     /// are new in it, so that a change which is half prepared neither goes out with it nor holds it up.
     pub fn revoke(&self, who: &str) -> Result<()> {
-        let record = self.dir.join(ISSUED);
+        // First, since it tells a folder of another format from a damaged one.
+        let (roster, record) = (self.in_force()?.1, self.dir.join(ISSUED));
         let Issued { credential: issued } = read_toml_or_default(&record)?;
         let named = issued.iter().filter(|credential| credential.holder == who).map(|credential| credential.key);
         let keys: Vec<PublicKey> = named.chain(who.parse().ok()).collect();
         require!(!keys.is_empty(), "nothing was issued to {who:?}; see {}", record.display());
         // A person is shut out even if some operator's card has their key.
-        let roster = self.in_force()?.1;
         require!(
             keys.iter().all(|key| roster.cell_and_share(key).is_none() || issued.iter().any(|it| it.key == *key)),
             "this is a server's key; see \"Replace a machine\" in the operators' guide"
