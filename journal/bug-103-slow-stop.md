@@ -2,6 +2,6 @@
 
 **Fixed.** `1c2d224` merged the limit on draining with `CLIENT_DEADLINE`, which is longer. It is now `STRAGGLER_LIMIT`, 3.5 s, which leaves time to exit.
 
-**Test.** `a_stopping_node_waits_less_than_four_seconds_for_a_call_that_never_ends`, on a virtual clock.
+**Test.** `a_stopping_node_waits_less_than_four_seconds_for_a_call_that_never_ends`, on a virtual clock. It was not run without the fix.
 
 **Cost.** A call that needs more than 3.5 s after SIGTERM is cut off, and its caller turns elsewhere.

@@ -7,6 +7,6 @@ word, and the stemmer takes quadratic time on some.
 
 **Fix.** The joined word is cut at 40 too, which is also what a search for it does.
 
-**Test.** `a_word_that_goes_on_over_many_lines_is_cut_as_one_on_a_single_line_is`.
+**Test.** `a_word_that_goes_on_over_many_lines_is_cut_as_one_on_a_single_line_is`. It was not run without the fix. The first case now says "the indexer took both texts".
 
 **Cost.** The format of the index of the text is now 2, so an indexer reads every document once more.

@@ -8,6 +8,6 @@ node died at its next restart.
 **Fix.** What root writes into a node's folder is given to that folder's owner before it gets its name: the rosters, the register, a server's files, and a new `data` folder.
 Other files are not, since `get -o` or `tenant issue -o` into another user's folder must not hand that user a document or a key.
 
-**Test.** `what_root_writes_into_a_nodes_folder_is_its_owners`, which needs root.
+**Test.** `what_root_writes_into_a_nodes_folder_is_its_owners`, which needs root. It was not run without the fix. In the first case the write and the restart now succeed.
 
 **Cost.** None.

@@ -5,6 +5,6 @@
 **Fix.** A tenant's command says what it waits for, and then waits, since a revocation should not give up. A reader waits 15 s for its folder, and then fails and says why.
 `node wait` compares what has elapsed, and adds nothing to a clock.
 
-**Test.** `a_command_that_waits_for_a_folder_says_so_or_gives_up`.
+**Test.** `a_command_that_waits_for_a_folder_says_so_or_gives_up`. It was not run without the fix. Both first cases now pass.
 
 **Cost.** A turn at a folder is now polled for each millisecond, and one that takes over 15 s fails another command.
