@@ -41,6 +41,9 @@ pub enum Node {
         /// Delete this copy beside the data instead, such as data.before. The server may be running
         #[arg(long, value_name = "NAME")]
         copy: Option<String>,
+        /// For a server that has left the roster: the folder of a node in service, in whose name the others are asked
+        #[arg(long, value_name = "DIR")]
+        ask: Option<PathBuf>,
     },
 }
 
@@ -109,9 +112,13 @@ impl Node {
                 let status = online(operator::until_ready(&NodeSettings::load(&dir)?, patience))??;
                 println!("{} is ready, with roster {}.", dir.display(), status.roster);
             }
-            Self::Discard { dir, copy } => {
-                online(operator::discard(&NodeSettings::load(&dir)?, copy.as_deref()))??;
+            Self::Discard { dir, copy, ask } => {
+                let (settings, asker) = (NodeSettings::load(&dir)?, NodeSettings::load(ask.as_ref().unwrap_or(&dir))?);
+                let left = online(operator::discard(&settings, copy.as_deref(), &asker))??;
                 println!("Deleted. The other servers hold the documents.");
+                if let Some(folder) = left {
+                    println!("{} stays, with anything in it that is not this server's.", folder.display());
+                }
             }
         }
         Ok(())

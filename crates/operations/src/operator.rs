@@ -2,13 +2,13 @@
 //! gets a [`Card`].
 
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use lanternfold_disk::{claim, create_folder_for_owner, replace_for_owner};
+use lanternfold_disk::{DRAFT_PREFIX, claim, create_folder_for_owner, replace_for_owner};
 use lanternfold_node::genesis::{Founders, Genesis, has_moved_on};
 use lanternfold_node::membership;
 use lanternfold_node::settings::{NodeKeys, NodeSettings, create_folder, read_binary, read_roster, write_toml};
@@ -19,6 +19,7 @@ use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Node, PublicKey, Role, Roster, Signed};
 use lanternfold_protocol::{Members, Peer, Refusal};
 use lanternfold_server::Mark;
+use lanternfold_server::store::File;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -125,8 +126,11 @@ pub async fn until_ready(settings: &NodeSettings, patience: Duration) -> Result<
     }
 }
 
-/// Deletes a stopped server's data, or the `copy` of it that has this name, if the library can do without it.
-pub async fn discard(settings: &NodeSettings, copy: Option<&str>) -> Result<()> {
+/// Deletes a stopped server's data, or the `copy` of it that has this name, if the library can do without it. A server that
+/// has left the roster is told nothing, so another node, `asker`, must find that out. Returns the folder if it stays for
+/// what else is in it.
+pub async fn discard(settings: &NodeSettings, copy: Option<&str>, asker: &NodeSettings) -> Result<Option<PathBuf>> {
+    require!(asker.library == settings.library, "--ask takes a node of the same library");
     let keys = settings.load_keys()?;
     // A server that was retired is in the roster no more, and nor is a librarian that was revoked.
     let (key, roster) = (keys.signing.public(), settings.load_roster()?.1);
@@ -145,40 +149,60 @@ pub async fn discard(settings: &NodeSettings, copy: Option<&str>) -> Result<()> 
         _ => bad_input!("cannot use {}: {error}", folder.display()),
     })?;
     // What this library can do without says nothing of any other folder.
-    let marks = std::fs::read_dir(&folder)?.filter_map(|file| Mark::parse(file.ok()?.file_name().to_str()?));
-    let is_own = marks.map(|mark| (mark.library, mark.server)).eq([(settings.library, key)]);
-    let is_empty = std::fs::read_dir(&folder)?.next().is_none();
-    require!(is_own || is_empty, "nothing was deleted: {} is not marked as this server's folder", folder.display());
+    let names = std::fs::read_dir(&folder)?.map(|file| Ok(file?.file_name().to_string_lossy().into_owned()));
+    let names: Vec<String> = names.collect::<Result<_>>()?;
+    let marks: Vec<_> = names.iter().filter_map(|name| Mark::parse(name)).collect();
+    let is_own = marks.iter().map(|mark| (mark.library, mark.server)).eq([(settings.library, key)]);
+    require!(
+        is_own || names.is_empty(),
+        "nothing was deleted: {} is not marked as this server's folder",
+        folder.display()
+    );
 
-    let members = membership(settings, &keys)?.members();
-    let deadline = Instant::now() + NODE_PATIENCE;
-    // While writes go on, a few servers are short of a piece at any moment.
-    while let Err(refusal) = check_spare(&members, &keys.signing.public()).await {
-        ensure!(Instant::now() < deadline, refusal);
-        sleep(Duration::from_millis(100)).await;
+    if let Some(mark) = marks.first() {
+        let members = membership(asker, &asker.load_keys()?)?.members();
+        let deadline = Instant::now() + NODE_PATIENCE;
+        // While writes go on, a few servers are short of a piece at any moment.
+        while let Err(refusal) = check_spare(&members, mark).await {
+            ensure!(Instant::now() < deadline, refusal);
+            sleep(Duration::from_millis(100)).await;
+        }
     }
-    std::fs::remove_dir_all(&folder).with_context(|| format!("cannot delete {}", folder.display()))
+    // A server marks any folder that has no shard, even one with other nodes' folders in it. The mark goes last, so that
+    // the command can be repeated.
+    let own = names.iter().filter(|name| File::parse(name).is_some() || name.starts_with(DRAFT_PREFIX));
+    let own: Vec<_> = own.cloned().chain(marks.iter().map(Mark::to_string)).collect();
+    let cannot = || format!("cannot delete {}", folder.display());
+    own.iter().try_for_each(|name| std::fs::remove_file(folder.join(name))).with_context(cannot)?;
+    // It may also be a link, or where a disk is mounted.
+    Ok(std::fs::remove_dir(&folder).is_err().then_some(folder))
 }
 
-/// Fails unless a write quorum of this server's cell holds the documents. One that has left the roster was let go by
-/// `tenant publish`, which made the same count.
-async fn check_spare(members: &Members, key: &PublicKey) -> Result<(), lanternfold_client::Error> {
-    let is_own = |cell: &&Vec<Arc<Peer>>| cell.iter().any(|server| server.node.key == *key);
-    let Some(cell) = members.cells.iter().find(is_own) else { return Ok(()) };
-    let replies = join_all(cell.iter().map(|server| timeout(NODE_PATIENCE, server.call(GetStatus)))).await;
-    let replies: Vec<_> = replies.into_iter().flatten().collect();
-    let denials = replies.iter().filter(|reply| matches!(reply, Err(Refusal::Denied(_)))).count();
-    let holding = replies.iter().flatten().filter(|status| holds_its_shard(status)).count();
+/// Fails unless a write quorum of this server's cell holds the documents now, or of any cell of its slice if it has left
+/// the roster. That the tenant let it go is not enough: `--gone` does so with fewer, and others may have failed since.
+async fn check_spare(members: &Members, mark: &Mark) -> Result<(), lanternfold_client::Error> {
+    let own = members.cells.iter().position(|cell| cell.iter().any(|server| server.node.key == mark.server));
+    let statuses = async |cell: usize| {
+        join_all(members.cells[cell].iter().map(|server| timeout(NODE_PATIENCE, server.call(GetStatus)))).await
+    };
+    let cells = join_all(own.map_or(members.replicas(mark.slice), |own| vec![own]).into_iter().map(statuses)).await;
+    let holders = cells.iter().map(|cell| cell.iter().flatten().flatten().filter(|it| holds_its_shard(it)).count());
+    let denials = cells.iter().flatten().flatten().filter(|reply| matches!(reply, Err(Refusal::Denied(_)))).count();
 
-    let scheme = members.roster.scheme;
+    let (holding, scheme) = (holders.max().unwrap_or(0), members.roster.scheme);
     let (quorum, seats) = (scheme.write_quorum(), scheme.seats);
-    if denials >= scheme.pin_quorum() || holding >= quorum {
+    if holding >= quorum {
         return Ok(());
     }
-    Err(crate::unavailable(format!(
-        "nothing was deleted: only {holding} servers of this cell hold the documents, and with fewer than {seats} they \
-         are lost for good. Keep this disk until {quorum} are ready"
-    )))
+    Err(crate::unavailable(match denials > scheme.colluders {
+        true => "nothing was deleted: the servers do not tell a node that has left the roster whether they hold the \
+                 documents. Add --ask and the folder of a node that is in service"
+            .into(),
+        false => format!(
+            "nothing was deleted: only {holding} servers of this cell hold the documents, and with fewer than {seats} \
+             they are lost for good. Keep this disk until {quorum} are ready"
+        ),
+    }))
 }
 
 /// A server calls itself ready while the last few pieces are on their way, and those may be all that a library has.

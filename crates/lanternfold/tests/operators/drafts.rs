@@ -46,7 +46,7 @@ fn servers_that_started_with_a_draft_that_was_then_corrected_never_pass_for_hold
     shell.run("lanternfold node join c-0 tenant/roster; stop c-0; start c-0; lanternfold node wait c-0");
 
     shell.run("sed -i '/cards.cell-1/d' tenant/library.toml; lanternfold tenant sign; lanternfold tenant publish");
-    shell.run("for node in b-*; do stop $node; lanternfold node discard $node; done");
+    shell.run("for node in b-*; do stop $node; lanternfold node discard $node --ask librarian; done");
     shell.run("lanternfold profile update clerk.toml tenant/roster");
     shell.run("lanternfold --profile clerk.toml get scan -o got; cmp scan got");
 }
