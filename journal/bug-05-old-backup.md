@@ -1,6 +1,6 @@
 # Bug 05: `replace-root --stolen` from an old backup took the library back to a retired cell
 
-**Fixed.** The library had moved to a new cell since the backup. The command advised bringing the old servers back, counted them as holding the documents, and endorsed their stale snapshot.
+**Partly fixed.** The library had moved to a new cell since the backup. The command advised bringing the old servers back, counted them as holding the documents, and endorsed their stale snapshot.
 Acknowledged uploads vanished.
 
 **Cause.** The guard counted servers that reply, even if a later roster had retired them.
@@ -16,6 +16,7 @@ shows the way out. Both are in `crates/lanternfold/tests/operators/backups.rs`. 
 **Cost.** One more round of calls, and one more option after a theft of that kind.
 
 **Limit.** Servers that were declared `--gone` and are started all the same know of no later roster. If no relay or librarian of the backup's is left either, nobody can tell the command.
+`known_bug_05_a_new_root_key_does_not_take_the_library_back_to_a_cell_that_was_declared_gone` shows that, and is expected to fail.
 
 **Tried again.** A review made within the project, apart from the code, reran the first case, and read the counting for cells that were moved twice or replaced in part. That held. By running, it found two other ways
 in which an old backup gave stale documents. Both are fixed: bugs [190](bug-190-a-cell-the-backup-never-knew.md) and [191](bug-191-an-old-backup-overtakes.md).

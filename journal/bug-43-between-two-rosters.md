@@ -1,6 +1,6 @@
 # Bug 43: reads failed verification between the two rosters of `replace-root --stolen`
 
-**Fixed.** The first roster disowned every head that was made under a thief's roster, and the servers had no other until the second endorsed one.
+**Partly fixed.** The first roster disowned every head that was made under a thief's roster, and the servers had no other until the second endorsed one.
 
 Most of it had been mended already: under the first roster, a head of the era before still counts. That was not enough if the command was interrupted and then repeated, which makes
 another key, so that the head is two eras old. Both readers now accept a head of any era from the last endorsement's on, until the next endorsement.
@@ -11,6 +11,7 @@ another key, so that the head is two eras old. Both readers now accept a head of
 **Cost.** None. In that time the old key can already sign a head that names an earlier roster.
 
 **Limit.** If the newest head was signed by a librarian that the thief appointed, reads still fail until the second roster. To accept it would be to accept any key's word.
+`known_bug_43_reads_go_on_after_a_librarian_that_a_thief_appointed_has_signed_the_newest_head` shows that, and is expected to fail.
 
 **Tried again.** A review made within the project, apart from the code, reran the first case. By reading, it found that a head which a root key itself had signed, as the genesis is and a thief's may be, still failed at the
 second key. Both readers now accept those keys for the same eras. `what_a_root_key_signed_stands_until_the_next_endorsement_however_many_keys_come_first`,

@@ -1,6 +1,6 @@
 # Bug 60: an interrupted `publish` left a retired cell serving stale documents
 
-**Fixed.** `publish` filed a roster that retired a cell, and was killed or lost the cell before telling it. The next command started from the filed roster, under which nobody was leaving.
+**Partly fixed.** `publish` filed a roster that retired a cell, and was killed or lost the cell before telling it. The next command started from the filed roster, under which nobody was leaving.
 The cell went on attesting to its last snapshot, and serving revoked readers.
 
 **Cause.** The folder took "filed" for "told". And a retired server cannot learn by itself, since every node that has the new roster shuts it out.
@@ -23,6 +23,7 @@ it kills the command one rename later, which is now the one after filing.
 takes up to 2 s longer if their packets vanish.
 
 **Limit.** A hostile server can get the roster to a librarian early. The rest of the retiring cell is then stale for as long as the tenant's command, and every honest server that it has told, fail to reach them.
+`known_bug_60_a_retiring_replica_answers_nothing_stale_though_its_roster_gets_out_early` shows that, and is expected to fail.
 
 **Tried again.** A review made within the project, apart from the code, reran the first case, and read what an interruption at each step of `publish` leaves. That held. By running, it found that `replace-root` left the same
 kind of cell untold, which is fixed as [bug 190](bug-190-a-cell-the-backup-never-knew.md).

@@ -19,6 +19,7 @@ use crate::ending::heal;
 use crate::faults::{MachineFault, inject, publish, restore};
 use crate::load::{Load, NAMES, Person};
 use crate::machine::{Machine, Step};
+use crate::network::Dialer;
 use crate::run::run;
 use crate::shape::Shape;
 use crate::{dice, register, report};
@@ -503,7 +504,33 @@ fn commits_wait_for_a_retiring_replica_until_the_tenant_has_told_the_others() {
     });
 }
 
-/// As above, but most can be reached.
+/// As above, but the one server is hostile, and hands the roster to the librarians.
+#[test]
+#[should_panic(expected = "a retiring replica gave replaced bytes")]
+fn known_bug_60_a_retiring_replica_answers_nothing_stale_though_its_roster_gets_out_early() {
+    holds(Shape { replicas: 2, ..Shape::small() }, async |load| {
+        let (library, mut roster) = (&load.library, Roster::clone(&load.library.roster()));
+        let leaving = library.machines_of(&roster.cells.remove(0).servers);
+        let (writer, (profile, network)) = (load.person(Role::Writer).client, library.network_of(Role::Reader));
+        roster.version += 1;
+        let (signed, hostile) = (library.issue(roster), leaving[0].process().expect("it runs"));
+        let hostile = Arc::new(Dialer { library: library.clone(), process: hostile, credential: None });
+        for librarian in &library.roster().librarians {
+            Peer::new(librarian.clone(), hostile.clone()).call(OfferRoster(signed.clone())).await.unwrap();
+        }
+        sleep(10 * SECOND).await;
+        writer.put(load.name(0), vec![7]).await.unwrap();
+
+        // A device that has not heard of the roster, and reaches only that replica.
+        let is_leaving = |node: &Arc<Machine>| leaving.iter().any(|server| server.name == node.name);
+        library.nodes().iter().filter(|node| !is_leaving(node)).for_each(|it| inject(library, it, MachineFault::Kill));
+        let device = library.open(&profile, Options { direct: true, ..Options::default() }, network);
+        let read = device.get(&load.name(0)).await;
+        assert!(read.ok().is_none_or(|it| it.bytes.as_deref() == Some(&[7])), "a retiring replica gave replaced bytes");
+    });
+}
+
+/// As two above, but most can be reached.
 #[test]
 fn a_replica_stops_attesting_though_only_one_of_its_servers_was_told_that_it_retires() {
     holds(Shape { replicas: 2, ..Shape::small() }, async |load| {
