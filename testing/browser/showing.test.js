@@ -132,3 +132,24 @@ test("through `open`, a snapshot that the command hears of before the page does 
   await sees(page, "#announcer", /is open|failed/);
   assert.deepEqual(await texts(page, ".notice"), []);
 });
+
+test("through `open`, documents open again once the command has gone back from a thief's snapshots", async () => {
+  const page = await enter((await library.room("reader")).address);
+  await page.evaluateOnNewDocument(() => {
+    const { fetch } = window;
+    window.looks = 0;
+    window.fetch = async (...asked) => {
+      if (asked[0] !== "v1/overview") return fetch(...asked);
+      const overview = await (await fetch(...asked)).json();
+      if (overview.catalog && window.looks++ === 0) overview.catalog.snapshot += 1000;
+      return Response.json(overview);
+    };
+  });
+  await page.reload();
+  await settled(page);
+  await until(() => page.evaluate(() => window.looks > 2));
+  await open(page, "lindqvist");
+  await sees(page, ".sheet, .notice[data-tone]");
+  await sees(page, "#announcer", /is open|failed/);
+  assert.deepEqual(await texts(page, ".notice"), []);
+});

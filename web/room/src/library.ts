@@ -234,7 +234,9 @@ export class Library {
     const problem = overview?.refresh_problem;
     const objection = problem?.error === "verification" ? problem.message : undefined;
     // Only the first. A later one may not have settled, and a retrieval is then right to use the one before.
-    const snapshot = this.overview.command?.snapshot ?? overview?.catalog?.snapshot;
+    // But the command goes back when a thief's snapshots are disowned.
+    const [first, latest] = [this.overview.command?.snapshot, overview?.catalog?.snapshot];
+    const snapshot = first === undefined || latest < first ? latest : first;
     const command = { hasStopped: !overview, snapshot, objection };
     if (JSON.stringify(command) !== JSON.stringify(this.overview.command)) this.#note({ command });
   }
