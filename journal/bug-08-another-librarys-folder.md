@@ -13,3 +13,7 @@ are replaced only by ones that were rebuilt, and `servers_restored_from_old_copi
 ready. It now keeps all 3, and has none ready: the eight servers refuse to start, and so `up` does too.
 
 **Cost.** One more file in a server's folder (part of version 3). A copy that lacks both its mark and its heads is refused.
+
+**Tried again.** A review made within the project, apart from the code, reran the first case, and read what a server does with a missing mark, another share's folder and another slice's.
+That held. By running, it found that `node discard` took other files with it, which is fixed as [bug 211](bug-211-discard-took-other-files.md), and see [bug
+210](bug-210-discard-without-evidence.md). Two servers of one slice that are given each other's folders are not refused, and each rebuilds its shard.

@@ -14,3 +14,6 @@ connection. A writer asks for the status before each write, so the upload is not
 reloaded at a stopped room's address shows whatever is served there, as it would at any address.
 
 **Cost.** One HMAC at each end of each call.
+
+**Tried again.** A review made within the project, apart from the code, read every call that a tab makes to its room. No upload or receipt gets past the proof. The poll of `v1/overview` has
+none, so an impostor can keep the page from saying that the room has stopped, or put words into an error. Programs that use the HTTP API have no proof either, as the guide says.

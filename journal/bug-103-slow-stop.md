@@ -5,3 +5,5 @@
 **Test.** `a_stopping_node_waits_less_than_four_seconds_for_a_call_that_never_ends`, on a virtual clock. It was not run without the fix.
 
 **Cost.** A call that needs more than 3.5 s after SIGTERM is cut off, and its caller turns elsewhere.
+
+**Tried again.** A review made within the project, apart from the code, read what else a stopping node waits for. Its two ports drain side by side, and nothing waits after them.

@@ -7,3 +7,5 @@
 **Test.** `storing_a_roster_gives_up_while_another_process_keeps_the_folder`. It was not run without the fix. In the first case the put, which had no reply, now succeeded after 18 s.
 
 **Cost.** While the folder is kept, each try holds one network thread for that second.
+
+**Tried again.** A review made within the project, apart from the code, reran the first case, in which the put now ends. That held.

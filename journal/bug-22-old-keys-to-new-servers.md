@@ -14,3 +14,6 @@ roster changed between the check of the caller and the choice of keys.
 
 **Cost.** 32 bytes more for each key between siblings (part of version 3). A share now also makes a new key when it loses a server, and a set that was parked before
 may then need a second try if a sibling restarts.
+
+**Tried again.** A review made within the project, apart from the code, read what is handed over after a restart, a trade of shares, a roster that changes during the call, and keys that a
+hostile sibling has labelled. It found no way to an earlier key, and ran no case of its own.

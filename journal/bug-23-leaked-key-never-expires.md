@@ -22,3 +22,6 @@ The first case failed when the bug was found, and these were not run without the
 **Cost.** A new request and a new signed statement (part of version 3). A reader's first pin, and one every 45 minutes, costs a call to each of 40 servers. It waits up to 200 ms more for the slowest,
 or 2 s if fewer than 32 have answered. It counts as one retrieval against the reader's rate, so a one-shot `get` counts as two. A reader has no key for a server that was out at that pin,
 until a later pin, so a set that it prepared meanwhile may need a second try.
+
+**Tried again.** A review made within the project, apart from the code, read both readers for pins that overlap, a relay that delays or withholds offers, parked sets and reading without a
+relay, and the older tests that were changed. It found no way to have an expired key used, and ran no case of its own.

@@ -17,3 +17,6 @@ so `status` and `doctor` never print one either. It was not run on the old progr
 does. Test: `a_search_by_name_lasts_a_fixed_pause_however_little_it_has_to_do`.
 
 **Cost.** One more field in `Vitals` (part of version 3). A full library refuses replacements too. A search takes 100 ms, and 50 more for each 200,000 documents.
+
+**Tried again.** A review made within the project, apart from the code, read the limit for slices, replicas and liars, and whether a person can have a server's key revoked or a roster held
+up. That held. It ran no case of its own.

@@ -11,3 +11,5 @@ Other files are not, since `get -o` or `tenant issue -o` into another user's fol
 **Test.** `what_root_writes_into_a_nodes_folder_is_its_owners`, which needs root. It was not run without the fix. In the first case the write and the restart now succeed.
 
 **Cost.** None.
+
+**Tried again.** A review made within the project, apart from the code, reran the first case, and read what else those two commands write. That held.

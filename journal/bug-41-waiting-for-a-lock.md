@@ -8,3 +8,5 @@
 **Test.** `a_command_that_waits_for_a_folder_says_so_or_gives_up`. It was not run without the fix. Both first cases now pass.
 
 **Cost.** A turn at a folder is now polled for each millisecond, and one that takes over 15 s fails another command.
+
+**Tried again.** A review made within the project, apart from the code, reran both first cases, and read what each caller does when it gets no turn. That held.

@@ -12,3 +12,5 @@ Devices' folders and the register have tests of their own. An old export was not
 **Test.** `a_library_in_the_second_format_is_neither_called_damaged_nor_changed`, on files that `8ac5056` wrote. Its `revoke` was seen to fail by hand without the fix.
 
 **Cost.** A library of format 2 must be exported and imported.
+
+**Tried again.** A review made within the project, apart from the code, read the fix and its test, and found nothing. It did not build the old programs again.

@@ -10,3 +10,6 @@ header on a write.
 **Test.** `a_request_that_would_be_taken_for_another_is_refused`, which failed without the fix. The first case now says "each was refused or stored as it was meant".
 
 **Cost.** A program that sends stray parameters to `/v1/document` must drop them.
+
+**Tried again.** A review made within the project, apart from the code, reran the first case, and read what becomes of repeated parameters, a body that is cut short, and names in JSON. That
+held. A `+` in a query still stands for a space, as in any form.
