@@ -9,11 +9,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::join_all;
 use lanternfold_client::{Class, Client, Options};
-use lanternfold_protocol::messages::Request;
+use lanternfold_protocol::messages::{GetStatus, Request, State};
+use lanternfold_protocol::timing::REFUSAL_DUE;
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Node, Role};
-use lanternfold_protocol::{Health, Link, Network, Refusal};
+use lanternfold_protocol::{Health, Link, Network, Peer, Refusal};
 use lanternfold_scheme::Settings;
 use parking_lot::Mutex;
 use tokio::time::{Instant, advance, sleep, timeout};
@@ -36,6 +38,8 @@ struct Line {
     requests: Mutex<Vec<Request>>,
     /// Whether the first relay keeps back the end of each fold.
     is_cheated: AtomicBool,
+    /// Which replies the first relay replaces by filler, at how many bytes a second, and for how long. The line stays free.
+    drip: Mutex<Option<(&'static str, u64, Duration)>>,
 }
 
 struct OverLine(Arc<Line>);
@@ -56,7 +60,17 @@ impl Link for LinkOverLine {
     async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
         let (Self(line, link, address), kind) = (self, decode::<Request>(&request)?);
         let is_endless = line.is_cheated.load(Relaxed) && address == "relay-0" && matches!(kind, Request::Retrieve(_));
+        let drip = line.drip.lock().filter(|&(name, ..)| address == "relay-0" && name == kind.name());
         line.requests.lock().push(kind);
+        if let Some((_, bytes_a_second, span)) = drip {
+            // A second's worth comes at once.
+            line.received.fetch_add(bytes_a_second, Relaxed);
+            for _ in 0..span.as_millis() / 100 {
+                sleep(SECOND / 10).await;
+                line.received.fetch_add(bytes_a_second / 10, Relaxed);
+            }
+            return pending().await;
+        }
         let reply = link.call(request).await?;
         for packet in
             reply.chunks(PACKET).cycle().take(if is_endless { usize::MAX } else { reply.len().div_ceil(PACKET) })
@@ -75,9 +89,9 @@ impl Link for LinkOverLine {
 
 fn reader_on_a_line(load: &Load, kilobits: u64) -> (Client, Arc<Line>) {
     let (profile, network) = load.library.network_of(Role::Reader);
-    let (wire, received, requests, is_cheated) = Default::default();
+    let (wire, received, requests, is_cheated, drip) = Default::default();
     let line =
-        Arc::new(Line { network, bytes_a_second: (kilobits * 125).into(), wire, received, requests, is_cheated });
+        Arc::new(Line { network, bytes_a_second: (kilobits * 125).into(), wire, received, requests, is_cheated, drip });
     let options = Options { home: 0, ..Options::default() };
     (load.library.open_at_home(&profile, options, Arc::new(OverLine(line.clone()))), line)
 }
@@ -116,6 +130,96 @@ fn a_relay_that_poses_as_a_slow_line_is_waited_for_only_until_a_fold_should_have
         let name = load.name(0);
         let read = timeout(7 * SECOND, async { tokio::join!(biased; reader.get(&name), speed_up).0 });
         read.await.expect("the second relay was not asked in time").unwrap();
+    });
+}
+
+/// At that pace the folds of a long retrieval would be awaited for longer than the deadline ever waits.
+#[test]
+fn a_relay_that_poses_as_a_slow_line_cannot_use_up_a_long_retrieval() {
+    for (class, at_once) in [(Class::Four, 4), (Class::Sixteen, 8)] {
+        for seconds in [10, 60] {
+            holds_once(full_slots(2), async |load| {
+                let (reader, line) = reader_on_a_line(load, 50_000);
+                *line.drip.lock() = Some(("Retrieve", 56_000 / at_once, seconds * SECOND));
+                let started = Instant::now();
+                reader.get_as(&load.name(0), class).await.unwrap();
+                assert!(started.elapsed() > 5 * SECOND, "the first relay was meant to be taken for a slow line");
+            });
+        }
+    }
+}
+
+#[test]
+fn a_relay_that_drips_a_download_at_the_pace_of_a_slow_line_cannot_use_up_the_deadline() {
+    for (relays, held) in [(1, "GetOutline"), (2, "GetOutline"), (2, "GetBlob")] {
+        for tenths in (20..70).step_by(5) {
+            holds_once(Shape { relays, ..Shape::small() }, async |load| {
+                let (reader, line) = reader_on_a_line(load, 50_000);
+                *line.drip.lock() = Some((held, 17_000, SECOND * tenths / 10));
+                // A turn of the scan takes a second.
+                load.library.cells()[0].iter().for_each(|server| server.state.lock().time_for_a_query = SECOND / 8);
+                let read = reader.get(&load.name(0)).await;
+                read.unwrap_or_else(|error| panic!("{held} for {tenths} tenths, with {relays} relays: {error}"));
+            });
+        }
+    }
+}
+
+#[test]
+fn a_relay_that_says_that_all_is_well_does_not_put_off_the_refusal_in_an_outage() {
+    for (relays, hostile) in [(2, 0), (2, 1), (3, 0), (3, 1), (3, 2)] {
+        holds_once(Shape { relays, ..Shape::small() }, async |load| {
+            let (library, name) = (&load.library, load.name(0));
+            let reader = library.client(Role::Reader, Options { home: 0, ..Options::default() });
+            let first_status = Arc::new(tokio::sync::OnceCell::new());
+            library.machine(&format!("relay-{hostile}")).misbehave(move |honest, request| {
+                let first_status = first_status.clone();
+                async move {
+                    match request {
+                        Request::GetStatus(_) => first_status.get_or_init(|| honest.handle(request)).await.clone(),
+                        Request::Retrieve(_) => pending().await,
+                        _ => honest.handle(request).await,
+                    }
+                }
+            });
+            reader.get(&name).await.unwrap();
+            let relay = Peer::new(library.roster().relays[hostile].clone(), library.network_of(Role::Reader).1);
+            assert_eq!(relay.call(GetStatus).await.unwrap().state, State::Ready);
+            pause_too_many_servers(load).await;
+            for _ in 0..relays {
+                let started = Instant::now();
+                assert!(reader.get(&name).await.is_err() && started.elapsed() <= REFUSAL_DUE);
+            }
+        });
+    }
+}
+
+async fn pause_too_many_servers(load: &Load) {
+    let library = &load.library;
+    library.cells()[0][..=library.shape.scheme.silent].iter().for_each(|it| inject(library, it, MachineFault::Pause));
+    sleep(3 * SECOND).await;
+}
+
+#[test]
+#[should_panic(expected = "the refusal came after")]
+fn known_bug_222_a_relay_that_poses_as_a_slow_line_does_not_put_off_the_refusal_in_an_outage() {
+    holds_once(full_slots(2), async |load| {
+        let (reader, line) = reader_on_a_line(load, 50_000);
+        *line.drip.lock() = Some(("Retrieve", 56_000, 60 * SECOND));
+        pause_too_many_servers(load).await;
+        let started = Instant::now();
+        reader.get(&load.name(0)).await.unwrap_err();
+        assert!(started.elapsed() <= REFUSAL_DUE, "the refusal came after {:?}", started.elapsed());
+    });
+}
+
+#[test]
+#[should_panic(expected = "a read on a shared line was refused")]
+fn known_bug_48_several_reads_at_once_complete_on_a_slow_line() {
+    holds_once(full_slots(2), async |load| {
+        let ((reader, _), name) = (reader_on_a_line(load, 600), load.name(0));
+        let reads = join_all((0..3).map(|_| reader.get(&name))).await;
+        assert!(reads.iter().all(Result::is_ok), "a read on a shared line was refused");
     });
 }
 

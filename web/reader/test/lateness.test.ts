@@ -9,7 +9,9 @@ import { Source } from "../src/network/history.ts";
 import { Quiet } from "../src/network/quiet.ts";
 import { Relays } from "../src/network/relays.ts";
 import { now, sleep } from "../src/network/waiting.ts";
+import { sha256 } from "../src/protocol/bytes.ts";
 import { Refused, refused } from "../src/protocol/refusal.ts";
+import { compress, loadZstd } from "../src/protocol/zstd.ts";
 
 const FOLD = 256 << 10;
 
@@ -32,7 +34,7 @@ function library(count: number) {
   const relays = new Relays(0, () => fronts);
   const context = { membership, relays, deadlineMs: 4400, checkRoster: async () => {}, aimingMs: () => 0 };
   const run = <T>(steps: (attempt: Attempt) => Promise<T>) => withFailover(context, 0, steps);
-  return { fronts, traffic, run };
+  return { fronts, traffic, quiet, run };
 }
 
 /** So many bytes come at 500 kbit/s. */
@@ -64,6 +66,34 @@ test("a relay that poses as a slow line is waited for only until a fold should h
   assert.ok((await simulated(t, () => run(steps))) < 7000);
 });
 
+test("a relay that poses as a slow line cannot use up a long retrieval", async (t) => {
+  const { traffic, run } = library(2);
+  const steps = async (attempt: Attempt) => {
+    attempt.notePinned();
+    attempt.dueBytes = 16 * FOLD;
+    await (attempt.isFirst ? trickle(traffic, Infinity, attempt.signal) : sleep(1000));
+  };
+  await simulated(t, () => run(steps));
+});
+
+test("a relay that drips a blob at the pace of a slow line cannot use up the deadline", async (t) => {
+  const { fronts, traffic, run } = library(2);
+  fronts[0].call = async () => {
+    traffic.received += 16 << 10;
+    for (let came = 0; came < 54_000; came += 1800, traffic.received += 1800) await sleep(100);
+    return new Promise<never>(() => {});
+  };
+  const steps = async (attempt: Attempt) => {
+    attempt.notePinned();
+    attempt.reach("downloading");
+    const asked = new Promise<void>((resolve) => (fronts[1].call = () => (resolve(), new Promise<never>(() => {}))));
+    new Source(fronts, traffic, false, attempt.signal).blob(1, new Uint8Array(32)).catch(() => {});
+    await asked;
+    await sleep(1000);
+  };
+  await simulated(t, () => run(steps));
+});
+
 test("a blob that fills a slow line is not asked of other relays too", async (t) => {
   const { fronts, traffic } = library(3);
   const asked: number[] = [];
@@ -77,6 +107,29 @@ test("a blob that fills a slow line is not asked of other relays too", async (t)
   const source = new Source(fronts, traffic, false, new AbortController().signal);
   await assert.rejects(simulated(t, () => source.blob(1, new Uint8Array(32))));
   assert.ok(asked[1] > 4000, `the second was asked after ${asked[1]} ms`);
+});
+
+test("how long a blob took while a document was drawn does not decide when another relay is asked", async (t) => {
+  const [{ fronts, traffic, quiet }, plain] = [library(2), Uint8Array.of(1)];
+  const [digest, asked] = [await sha256(plain), [] as number[]];
+  await loadZstd();
+  // The simulated clock would run on while a real hash is made.
+  t.mock.method(crypto.subtle, "digest", async () => digest.slice().buffer);
+  for (const front of fronts) {
+    front.call = (async (_call, _request, signal) => {
+      if (asked.push(now()) > 1) {
+        await trickle(traffic, asked.length === 2 ? FOLD : 0, signal);
+        throw refused("broken");
+      }
+      const until = now() + 1;
+      t.mock.getter(quiet, "until", () => until);
+      traffic.received += 1e12;
+      return compress(plain, 1);
+    }) as Front["call"];
+  }
+  const source = new Source(fronts, traffic, false, new AbortController().signal);
+  await assert.rejects(simulated(t, () => source.blob(1, digest).then(() => source.blob(1, digest))));
+  assert.ok(asked[2] - asked[1] > 4000, `another was asked after ${asked[2] - asked[1]} ms`);
 });
 
 test("relays that have lost their way to some servers do not overrule one that has not", async (t) => {

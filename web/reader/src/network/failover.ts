@@ -112,7 +112,8 @@ function untilOneSucceeds<T>(context: Context, turn: number, steps: Steps<T>): P
 
   const deadline = () => {
     // A download puts the deadline off by no more than the slowest link would have needed for the bytes that came.
-    const earned = (membership.traffic.received - receivedBefore) / SLOWEST_BYTES_PER_MS - deadlineMs;
+    // No other relay is asked while they come at that pace, so half of the deadline is kept for one.
+    const earned = (membership.traffic.received - receivedBefore) / SLOWEST_BYTES_PER_MS - deadlineMs / 2;
     const due = began + deadlineMs + Math.max(0, Math.min(downloading, earned, LONGEST_DOWNLOAD_MS));
     const progressed = Math.max(...attempts.map(({ progressedAt }) => progressedAt));
     return Math.min(Math.max(due + line.delayMs, progressed + ATTEMPT_LATE_MS), due + LONGEST_OVERRUN_MS);

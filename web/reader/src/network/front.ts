@@ -60,6 +60,10 @@ export class Front {
     return this.#underWay > 0 ? Math.max(0, now() - since) : 0;
   }
 
+  wasQuietSince(time: number): boolean {
+    return this.#quiet.until > time;
+  }
+
   /** Whether it is time to ask someone else as well. */
   get isDoubtful(): boolean {
     return this.isDown || this.silence > DOUBTFUL_MS;

@@ -97,7 +97,8 @@ export class Source {
         return scoped(signal, CALL_LIMIT_MS, (signal) => this.#unlessStalled(ask(relay, signal)));
       });
       const rate = (1000 * (this.#traffic.received - before)) / Math.max(now() - began, QUICK_CALL_MS);
-      this.#bestRate = Math.max(this.#bestRate, rate);
+      // Relays can find this rate out, so it must not show how busy a drawing kept the device.
+      if (!relays[0].wasQuietSince(began)) this.#bestRate = Math.max(this.#bestRate, rate);
       return reply;
     } finally {
       this.#underWay--;
