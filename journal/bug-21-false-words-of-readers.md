@@ -14,3 +14,5 @@ Both tests of the history were seen to fail without their fixes.
 everybody's index, so they were not simply removed. Naming such documents needs a mark in the index's format, which we did not attempt. `known_bug_21_…` in `crates/text` shows it.
 
 **The cost.** A script that lists a library which is out of reach now sees a failure.
+
+**Tried again.** A review made within the project, apart from the code, read the changes. `ls` and `search` print what they did, and the changed test asks for that and for the exit code too. A search still ends after its fixed delay.

@@ -8,3 +8,7 @@ status, and believe in an outage only if none finds enough servers. One that doe
 `relays_that_have_lost_their_way_to_some_servers…` shows it with three relays and five, and `lateness.test.ts` for the page. Both failed without the fix. The first case now has 0 of 20 reads refused.
 
 **The cost.** In a real outage a reader calls every relay once, and waits up to 0.4 s for one that is silent. A relay that falsely says that all is well gets a try, and so can put off the refusal until the deadline.
+
+**Tried again.** A review made within the project, apart from the code, ran an outage with a relay that says that all is well and holds every retrieval, in each place among two relays and three.
+The Rust reader was refused within 5 s each time, and `a_relay_that_says_that_all_is_well…` keeps that. It read the same path in the page's reader.
+The first case had 0 of 20 refused in one run. In another, on a machine so loaded that a direct read failed too, it had 4. That was not traced, but a sound relay that takes over 0.4 s to give its status is still overruled.

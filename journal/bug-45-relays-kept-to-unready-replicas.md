@@ -7,3 +7,5 @@ A relay turned to other cells only in place of those whose links were in doubt. 
 The two stories `relays_use_other_replicas_while…` are the first case. Both failed without the fix.
 
 **The cost.** While its own cells are not ready, a relay keeps connections to as many others.
+
+**Tried again.** A review made within the project, apart from the code, read how a relay chooses its cells, and ran the two stories. It found nothing.

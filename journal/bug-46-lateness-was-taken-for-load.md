@@ -11,3 +11,5 @@ that it is busy. The tests of overload and of recovery are as they were, and pas
 **What remains.** A server whose scan takes over 0.3 s says that it is busy, however few queries it has. So shards that take longer than a round to scan still limit what a relay lets in. That is the library's capacity.
 
 We did not take the round from the least recent stay. With several relays before the same servers that stay is already a loaded one, so each would outbid the others.
+
+**Tried again.** A review made within the project, apart from the code, read the rules of the queue, and ran the stories of overload. It found nothing.

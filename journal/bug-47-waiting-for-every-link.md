@@ -11,3 +11,5 @@ A reader without a relay also went on without the keys of servers that were rese
 With the shorter pause alone it still failed on 5 sets of dice in 12. With both it passed on 24 of 24, and its slowest read took 2.7 s of the 3 that it may.
 
 **The cost.** In an outage a reader without a relay waits 0.4 s for keys that will not come.
+
+**Tried again.** A review made within the project, apart from the code, read the pauses and the wait for keys, and ran the stories of resets. Both waits are bounded, and follow no name.

@@ -11,3 +11,5 @@ If two looks are over a second apart, that time now begins anew (`Vigil`). This 
 `servers_that_are_full_and_slow_to_be_heard…` and `a_reader_that_is_held_up…` both failed without their fixes. On real processes 0 of 20 readers that were held up were told of an outage.
 
 **The cost.** A gatherer that is held up in a real outage reports it up to 1.4 s later, or reports its deadline.
+
+**Tried again.** A review made within the project, apart from the code, read `Vigil` and the loops that ask it, and ran the stories of outages. They are refused as promptly as those stories ask.

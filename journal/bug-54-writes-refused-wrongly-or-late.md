@@ -7,3 +7,5 @@
   `a_librarian_that_has_just_woken…` is the first case. It failed at `d7075b0`, and passes.
 
 **The cost.** None.
+
+**Tried again.** A review made within the project, apart from the code, read both tests, and ran the story. The test of `put` only holds one constant to another, so the first case is the evidence there.

@@ -16,3 +16,6 @@ before this change, and we read the messages of 10.
 While these changes were made, 740 other seeds passed, 540 of them from the hostile families. Each story was seen to fail without its fix.
 
 **The cost.** A read that has used up 2.2 s makes a second try up to a second sooner than it did.
+
+**Tried again.** A review made within the project, apart from the code, read `grace` and `Ring::note_held`. A hostile sibling can only have a new key offered early, after the siblings have changed.
+"Unless bytes are coming" let a relay use up the deadline after all: that is [bug 221](bug-221-a-dripped-download-used-up-the-deadline.md).
