@@ -12,4 +12,4 @@ that it is busy. The tests of overload and of recovery are as they were, and pas
 
 We did not take the round from the least recent stay. With several relays before the same servers that stay is already a loaded one, so each would outbid the others.
 
-**Tried again.** A review made within the project, apart from the code, read the rules of the queue, and ran the stories of overload. It found nothing.
+**Tried again.** A review made within the project, apart from the code, read the rules of the queue, and ran its story. It found nothing.

@@ -124,11 +124,11 @@ export const HEADS_REMEMBERED = 256;
 
 // Downloading the catalog does not count against the deadline while its bytes keep coming, up to this long.
 export const LONGEST_DOWNLOAD_MS = 600 * 1000;
-// A retrieval may pass the deadline while its slots keep coming, or its replies fill a slow line, by up to this long.
-export const LONGEST_OVERRUN_MS = 15 * 1000;
 
 // From crates/client/src/network/line.rs.
 
+// A retrieval may pass the deadline while its slots keep coming, or its replies fill a slow line, by up to this long.
+export const LONGEST_OVERRUN_MS = 15 * 1000;
 // Bytes a second, on the slowest line that a fold is waited for on. A relay that poses as one gains some 6 s for each fold.
 export const SLOWEST_LINE = 48 << 10;
 
