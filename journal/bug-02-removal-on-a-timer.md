@@ -15,3 +15,6 @@ The first case of an even fork rested on a race that it no longer wins, so `an_e
 
 **Cost.** Pieces go 1 to 2 s later. While any wait, each server makes 40 small calls a second for each slice. While fewer than 34 are whole, a disk may hold the shard and the archive twice, and a server that
 starts then reads the leftover pieces into memory for a moment. Servers that lie can hold up removal only if they and those that are down are more than 6.
+
+**Tried again.** A review made within the project, apart from the code, read the evidence for removal against restarts, jumps to a checkpoint, lost volumes, liars and slices, and found no piece that goes too soon.
+What is kept could still be lost by [giving up late](bug-200-giving-up-late-destroyed-sound-stripes.md). While a volume is lost, each start adds what it finds unused to what waits, until that is given up.

@@ -19,8 +19,12 @@ Letting servers answer around a gap was not tried: whoever failed and asked agai
 the first checks that retrievals are refused before it gives up. The first case passes, but only through bug 20, since it knows no `give-up`.
 
 **The cost.** A request, a change and the mark are part of version 3. Other writes wait while a librarian gives up. A stolen librarian can now cut the log and leave it readable,
-though not unseen: `log` warns, and `--continues` fails for an end that was cut.
+though not unseen: `log` warns, and `--continues` fails.
 
-**Its limits.** Earlier stripes are found only as far back as servers keep history, which is to the checkpoint before the last, so give up before writing much more.
+**Its limits.** Earlier stripes are found only as far back as servers keep history, which is to the checkpoint before the last. [None is made](bug-200-giving-up-late-destroyed-sound-stripes.md) while a stripe is lost.
 A document that the lost commit only described or moved beside other writes comes back as an earlier version. One that it deleted cannot be restored if that commit's volume is lost too.
-Lost stripes that long documents chain together go in one commit, so a chain of over 4,096 slots is refused. A server that cannot read its own file says `Missing` like one that has none.
+Lost stripes that long documents chain together go in one commit, so a chain of over 4,096 slots is refused.
+
+**Tried again.** A review made within the project, apart from the code, broke it by running: `give-up` destroyed what could be read ([200](bug-200-giving-up-late-destroyed-sound-stripes.md),
+[201](bug-201-an-unreadable-file-counted-as-lost.md)), and its mark let a forged log pass ([203](bug-203-a-rewritten-log-passed-for-a-longer-one.md)). Reading found [204](bug-204-older-where-nothing-is-kept.md). Two slices work.
+By reading, nothing purged comes back. The text of a long PDF that was given up stays, and goes with no earlier version kept when that PDF's name is next written, restored or deleted.

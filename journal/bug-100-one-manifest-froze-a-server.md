@@ -6,3 +6,5 @@ A review made within the project, apart from the code, found it. A server that f
 itself seemed to show that, so the loop never paused, and the server heard nothing more, not even a revocation.
 
 **The test** is `a_manifest_whose_earlier_checkpoints_are_later_is_refused`, which was seen to fail without the fix. It costs nothing.
+
+**Tried again.** A review made within the project, apart from the code, read the loop: it starts again only for a checkpoint above the head that it was fetching, which now takes a later head.

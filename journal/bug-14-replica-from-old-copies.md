@@ -15,3 +15,5 @@ after the other site was lost, and that one must answer: it is what replicas are
 
 **Cost.** A cell that starts all at once takes up to 1.4 s longer if a librarian or a sibling is silent. Asking from every server every 10 s was tried, and made a librarian's idle work grow with the number of cells.
 So did its looking at all servers whenever it is asked for its status, which it now omits if a server asks.
+
+**Tried again.** A review made within the project, apart from the code, read it for a head that a liar or an unpublished commit could bring in, and ran the stories. It found nothing beyond what is open.

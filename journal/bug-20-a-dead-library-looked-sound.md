@@ -15,3 +15,5 @@ but once it is overdue it shows as the server's trouble.
 
 **What is open.** A stripe that a stolen or faulty librarian coded wrongly spoils every retrieval, while each server holds exactly what was committed and so is ready.
 Only reading the stripe shows it, as `give-up --read-all` does. `known_bug_20_status_tells_of_a_stripe_that_was_coded_wrongly` has the case.
+
+**Tried again.** A review made within the project, apart from the code, read it and ran the tests, and found nothing beyond what is open.

@@ -8,3 +8,5 @@ a server that is up has not said so within 40 s, or if more than 6 of a cell are
 **Tests.** `a_removal_that_failed_is_tried_again` was seen to fail without the fix. It also checks, ten times a second, that no server says too soon that it has erased. In the first case, on real processes, no server keeps its piece.
 
 **Cost.** A purge takes up to 2 s longer, for [the evidence](bug-02-removal-on-a-timer.md) that servers now want before they remove anything.
+
+**Tried again.** A review made within the project, apart from the code, read it for damaged files, volumes, restarts and staged attempts, and ran the test. It found no server that says too soon that it has erased.

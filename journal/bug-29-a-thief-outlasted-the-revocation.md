@@ -14,5 +14,8 @@ Stepping back passes over no acknowledged write: at that snapshot 30 honest serv
 **The tests** are in the simulation's `stolen_librarian.rs`. Those of the first two rows were seen to fail with their fixes taken out; the others need the new command.
 They are the first case's, but that the hollow stripe is given up where that purged its names one by one, which is still refused.
 
-**The cost.** A revocation that finds no agreement takes a round of calls for each step. **Not tried:** pieces of odd lengths against a server's scan, and a thief who
+**The cost.** A revocation that finds no agreement takes a round of calls for each step. **Not tried:** a thief who
 also makes servers forget the manifests that lead back.
+
+**Tried again.** A review made within the project, apart from the code, found [three more ways](bug-202-a-thief-aborted-servers-and-stopped-giving-up.md) by running. By reading, liars cannot make the stepping back
+pass over an acknowledged write, and the scan takes pieces of any length. A volume that was coded wrongly cannot be given up. It stops no retrieval.

@@ -11,3 +11,5 @@ It then counts as one that is down, until it is restarted. That takes it a quart
 `the_smaller_side_of_a_fork_stands_aside_and_joins_the_other_at_a_restart` guards against the failed fix.
 
 **Cost.** None outside a fork. An even fork still stops the library, and [destroys nothing](bug-02-removal-on-a-timer.md).
+
+**Tried again.** A review made within the project, apart from the code, read it and ran the stories. An acknowledged head is on 34 servers, so 21 cannot outvote it unless 15 of those were put back from copies.

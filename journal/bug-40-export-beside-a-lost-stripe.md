@@ -10,3 +10,5 @@ which servers now keep. A document that no write has named since is saved as it 
 **The test** is `an_export_ends_beside_a_lost_stripe_and_giving_that_up_brings_the_rest_back`, which was seen to wait in vain with the old rule. Both first cases now pass.
 
 **The cost.** A failing export downloads the catalog twice more.
+
+**Tried again.** A review made within the project, apart from the code, ran the test and read the salvage, which it shares with `give-up`. So [bug 200](bug-200-giving-up-late-destroyed-sound-stripes.md) made an export save less too, and is mended for both.

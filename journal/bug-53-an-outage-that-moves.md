@@ -10,3 +10,5 @@
 The first case still fails: one read was refused, and one was answered after 7.6 s. Its backlog of 300 stripes was urgent already.
 
 **The cost.** A server that is far behind and is asked all the same loads its peers about four times as much, for a shorter time.
+
+**Tried again.** A review made within the project, apart from the code, read it and ran the tests, which go by the simulated clock, and found nothing beyond what is open.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternfold_protocol::catalog::{Action, Archive, Item, LogEnd, LogEntry, LogPage, Name, NameTag, Person};
 use lanternfold_protocol::trust::Digest;
-use lanternfold_protocol::trust::encoding::decode;
+use lanternfold_protocol::trust::encoding::{decode, encode};
 
 use crate::Mismatch;
 
@@ -16,6 +16,8 @@ pub struct Log {
     pub gap: Option<Gap>,
     /// Where the log ended after each commit.
     ends: Vec<LogEnd>,
+    /// The same, by a hash of all that was read. After a gap the manifests' hash no longer vouches for what came before.
+    ends_as_read: Vec<LogEnd>,
     pub(crate) read_at: u64,
 }
 
@@ -74,27 +76,28 @@ impl Log {
     pub fn verify(archive: &Archive, pages: impl Iterator<Item = Item>) -> Result<Self, Mismatch> {
         let versions = archive.volumes().flat_map(|volume| &volume.versions);
         let kept: BTreeMap<_, _> = versions.map(|kept| (kept.entry, kept.tag)).collect();
-        let (mut log, pages) =
-            (Self { entries: Vec::new(), gap: None, ends: Vec::new(), read_at: 0 }, Vec::from_iter(pages));
+        let mut log = Self { entries: Vec::new(), gap: None, ends: Vec::new(), ends_as_read: Vec::new(), read_at: 0 };
+        let pages = Vec::from_iter(pages);
         let last_mark = pages.iter().rposition(|item| item.entry == Item::AFTER_A_LOSS);
         for (at, Item { entry, bytes }) in pages.into_iter().enumerate() {
             if entry == Item::AFTER_A_LOSS {
                 log.skip_to(decode(&bytes).map_err(|_| Mismatch::LogPages)?, archive)?;
                 continue;
             }
-            if Some(at) < last_mark && entry != log.end().entries + 1 {
+            if Some(at) < last_mark && entry != log.committed_end().entries + 1 {
                 log.skip_to(LogEnd { entries: entry.saturating_sub(1), ..LogEnd::default() }, archive)?;
             }
             let LogPage { snapshot, unix_seconds, entries } = decode(&bytes).map_err(|_| Mismatch::LogPages)?;
-            let before = log.end();
-            log.ends.push(before.after(entries.len() as u32, Digest::of(&bytes)));
+            let (before, count, page) = (log.committed_end(), entries.len() as u32, Digest::of(&bytes));
+            log.ends.push(before.after(count, page));
+            log.ends_as_read.push(log.end().after(count, page));
             let logged = |(number, write): (u64, LogEntry)| {
                 let is_text = kept.get(&number).is_some_and(|&tag| tag != NameTag::of(&write.name));
                 Logged { number, snapshot, unix_seconds, write, is_kept: kept.contains_key(&number), is_text }
             };
             log.entries.extend((before.entries + 1..).zip(entries).map(logged));
         }
-        if log.end() == archive.log { Ok(log) } else { Err(Mismatch::LogPages) }
+        if log.committed_end() == archive.log { Ok(log) } else { Err(Mismatch::LogPages) }
     }
 
     fn skip_to(&mut self, end: LogEnd, archive: &Archive) -> Result<(), Mismatch> {
@@ -105,18 +108,24 @@ impl Log {
         let gap = self.gap.get_or_insert(Gap { lost: 0, intact, resumed: 0 });
         (gap.lost, gap.resumed) = (gap.lost + (end.entries - intact), end.entries);
         self.ends.push(end);
+        self.ends_as_read.push(LogEnd { entries: end.entries, ..self.end().after(0, Digest::of(&encode(&end))) });
         Ok(())
     }
 
-    /// As [`Self::continues`], but an end that lies in the [gap](Self::gap) passes, since nothing can tell any more.
+    /// Checks an earlier [`Self::committed_end`]. One that lies in the [gap](Self::gap) passes, since nothing can tell any more.
     pub(crate) fn may_continue(&self, earlier: LogEnd) -> Result<(), Mismatch> {
         let is_in_gap = self.gap.is_some_and(|gap| (gap.intact + 1..gap.resumed).contains(&earlier.entries));
-        if is_in_gap { Ok(()) } else { self.continues(earlier) }
+        if is_in_gap || self.ends.contains(&earlier) { Ok(()) } else { self.continues(earlier) }
+    }
+
+    /// Where the manifests say that it ends.
+    pub(crate) fn committed_end(&self) -> LogEnd {
+        self.ends.last().copied().unwrap_or_default()
     }
 
     /// Where it ends. Whoever notes this down can later tell whether the log has only grown.
     pub fn end(&self) -> LogEnd {
-        self.ends.last().copied().unwrap_or_default()
+        self.ends_as_read.last().copied().unwrap_or_default()
     }
 
     /// The snapshot that it was read at. What is decided on this log was decided on that.
@@ -126,7 +135,7 @@ impl Log {
 
     /// Checks that it begins with the log that once ended at `earlier`.
     pub fn continues(&self, earlier: LogEnd) -> Result<(), Mismatch> {
-        match earlier == LogEnd::default() || self.ends.contains(&earlier) {
+        match earlier == LogEnd::default() || self.ends_as_read.contains(&earlier) {
             true => Ok(()),
             false => Err(Mismatch::LogEntries(earlier.entries)),
         }

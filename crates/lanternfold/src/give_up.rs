@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 
 use anyhow::{Result, bail};
-use lanternfold_client::{Catalog, Client, Losses, Name};
+use lanternfold_client::{Catalog, Client, Losses, Name, Remnant};
+use lanternfold_protocol::catalog::Keeping;
 use lanternfold_protocol::trust::Digest;
 
 use crate::exit::Outage;
@@ -83,8 +84,17 @@ async fn go_on_without(
 /// `saved` if an earlier stripe has the document as it is, `older` if it has an earlier version, and otherwise `lost`.
 async fn fates(client: &Client, catalog: &Catalog, losses: &Losses) -> Result<BTreeMap<Name, &'static str>> {
     let remnants = client.admin().remnants(catalog.id(), losses.documents.clone()).await?;
-    let fate = |name| remnants.get(name).map_or("lost", |remnant| if remnant.is_current { "saved" } else { "older" });
-    Ok(losses.documents.iter().map(|name| (name.clone(), fate(name))).collect())
+    let keeping = client.members().roster.keeping;
+    Ok(losses.documents.iter().map(|name| (name.clone(), fate(remnants.get(name), keeping))).collect())
+}
+
+/// An earlier version has nowhere to go in a library that keeps none.
+fn fate(remnant: Option<&Remnant>, keeping: Keeping) -> &'static str {
+    match remnant {
+        Some(remnant) if remnant.is_current => "saved",
+        Some(_) if keeping.seconds > 0 => "older",
+        _ => "lost",
+    }
 }
 
 fn list(fates: &BTreeMap<Name, &str>) -> Result<()> {
@@ -109,4 +119,16 @@ fn describe(losses: &Losses) {
 fn require_no_doubt(losses: &Losses) -> Result<()> {
     let Some(doubt) = &losses.doubt else { return Ok(()) };
     bail!(Outage(format!("some pieces are out of reach, and do not count as lost: {doubt}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_earlier_version_is_promised_where_none_is_kept() {
+        let earlier = Remnant { bytes: Vec::new(), is_current: false };
+        assert_eq!(fate(Some(&earlier), Keeping::default()), "older");
+        assert_eq!(fate(Some(&earlier), Keeping { seconds: 0, ..Keeping::default() }), "lost");
+    }
 }

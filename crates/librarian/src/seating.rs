@@ -149,8 +149,10 @@ impl Seating {
         Row { width: self.width(stripe), seats: self.names.get(stripe).into_iter().flatten().map(occupant).collect() }
     }
 
+    /// A thief may have named any, and coding the stripe anew takes memory in proportion.
     fn width(&self, stripe: usize) -> usize {
-        self.catalog.stripes().get(stripe).and_then(Option::as_ref).map_or(0, |stripe| stripe.width as usize)
+        let stripe = self.catalog.stripes().get(stripe).and_then(Option::as_ref);
+        stripe.map_or(0, |stripe| self.scheme.answer_bytes().min(stripe.width as usize))
     }
 }
 

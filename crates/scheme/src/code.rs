@@ -24,9 +24,12 @@ impl Scheme {
         pieces
     }
 
-    /// The piece of `share`, from those of `seats` other shares.
+    /// The piece of `share`, from those of `seats` other shares. Pieces of unequal lengths, or of none, give an empty one.
     pub fn rebuild(&self, known: &[(usize, &[u8])], share: usize) -> Vec<u8> {
         let (points, pieces) = self.points_and_pieces(known);
+        if pieces.iter().any(|piece| piece.is_empty() || piece.len() != pieces[0].len()) {
+            return Vec::new();
+        }
         product(&lagrange(&points, [self.alpha(share)].into_iter()), &pieces, pieces[0].len())
     }
 

@@ -46,6 +46,8 @@ pub enum Ailment {
     FailingSync,
     /// Nothing can be removed.
     FailingRemoval,
+    /// Pieces are there, and cannot be read, as with the wrong owner.
+    UnreadablePieces,
 }
 
 impl Drive {
@@ -255,6 +257,9 @@ impl Disk for Mounted {
 
     async fn read(&self, name: &str) -> io::Result<Vec<u8>> {
         self.process.awake().await;
+        if self.drive.0.lock().ailment == Some(Ailment::UnreadablePieces) && name.starts_with("piece") {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
         let bytes = self.drive.0.lock().files.get(name).map(|bytes| bytes.to_vec());
         let longest = 1 + self.drive.0.lock().read_delay;
         sleep(dice::millis(0..=longest)).await;

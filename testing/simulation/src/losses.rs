@@ -7,11 +7,13 @@ use futures::future::join_all;
 use lanternfold_client::{Class, Client, Error, Name, Undo};
 use lanternfold_protocol::messages::State;
 use lanternfold_protocol::trust::Role;
+use lanternfold_scheme::Settings;
 use lanternfold_server::store::File;
 use tokio::time::{Instant, sleep};
 
 use crate::attacks::{holds_once, real_code};
 use crate::dice;
+use crate::disk::Ailment;
 use crate::faults::{MachineFault, inject, restore};
 use crate::load::Load;
 use crate::machine::Machine;
@@ -128,7 +130,7 @@ fn a_lost_stripe_costs_its_own_documents_and_no_others() {
         let log = admin.admin().log().await.unwrap().0;
         let entries = log.entries.iter().map(|one| (one.number, one.write.name.as_str()));
         assert_eq!(Vec::from_iter(entries), [(3, "new"), (4, "newer"), (5, "new")]);
-        assert!(log.gap.is_some_and(|gap| gap.lost == 2) && log.continues(before).is_ok());
+        assert!(log.gap.is_some_and(|gap| gap.lost == 2) && log.continues(before).is_err());
         rest().await;
         assert!(admin.status().await.unwrap().nodes.iter().all(|it| it.state == "ready" && it.missing_pieces == 0));
     });
@@ -192,6 +194,81 @@ fn what_earlier_stripes_and_volumes_still_hold_is_saved() {
             admin.admin().restore(name("replaced"), Some(entry)).await.unwrap();
             assert_eq!(read(&admin, "replaced").await, Some(vec![byte; 50]));
         }
+    });
+}
+
+/// Enough writes for several checkpoints, none of which touches the stripes of short documents.
+async fn write_on(load: &Load) {
+    let writer = load.person(Role::Writer).client;
+    for round in 0..600 {
+        let bytes: Vec<_> = (0..1500).map(|_| dice::below(256) as u8).collect();
+        writer.put(name(&format!("long-{}", round % 2)), bytes).await.unwrap();
+    }
+}
+
+fn with_two_widths(slices: usize) -> Shape {
+    let settings = Settings { slot_bytes: 4096, slices, ..*small().scheme };
+    Shape { scheme: settings.try_into().unwrap(), ..small() }
+}
+
+#[test]
+fn an_earlier_stripe_is_found_however_much_is_written_before_giving_up() {
+    for slices in [1, 2] {
+        holds_once(with_two_widths(slices), async |load| {
+            let (servers, admin) = (&load.library.cells()[slices - 1], load.person(Role::Admin).client);
+            put(load, "untouched", 1).await;
+            rest().await;
+            put(load, "new", 2).await;
+            let newest = load.library.truth.lock().newest();
+            let root = newest.stripes[0].1.as_ref().unwrap().roots[slices - 1];
+            lose(load, &servers[..7], &[File::Piece(root)]).await;
+            write_on(load).await;
+
+            assert_eq!(give_up(load).await.unwrap(), ["new"]);
+            assert_eq!(read(&admin, "untouched").await, Some(vec![1; 50]));
+            rest().await;
+            put(load, "new", 3).await;
+            rest().await;
+            assert!(load.library.truth.lock().newest().checkpoint.number > 0, "checkpoints are made again");
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "an earlier volume had that version")]
+fn known_bug_200_an_earlier_volume_is_found_however_much_is_written_before_giving_up() {
+    holds_once(with_two_widths(1), async |load| {
+        put(load, "replaced", 1).await;
+        put(load, "replaced", 2).await;
+        rest().await;
+        put(load, "replaced", 3).await;
+        lose(load, &load.library.cells()[0][..7], &last_written(load).1).await;
+        write_on(load).await;
+        give_up(load).await.unwrap();
+        let restored = load.person(Role::Admin).client.admin().restore(name("replaced"), Some(2)).await;
+        assert!(restored.is_ok(), "an earlier volume had that version");
+    });
+}
+
+#[test]
+fn a_piece_that_its_server_cannot_read_is_not_given_up() {
+    holds_once(small(), async |load| {
+        let (library, admin) = (&load.library, load.person(Role::Admin).client);
+        put(load, "new", 1).await;
+        rest().await;
+        let restart = |ailment| {
+            library.nodes().iter().for_each(|machine| inject(library, machine, MachineFault::Kill));
+            for machine in library.nodes() {
+                restore(library, &machine);
+                machine.drive.ail(ailment);
+            }
+        };
+        restart(Some(Ailment::UnreadablePieces));
+        rest().await;
+        assert_eq!(give_up(load).await.unwrap(), [""; 0]);
+        restart(None);
+        rest().await;
+        assert_eq!(read(&admin, "new").await, Some(vec![1; 50]));
     });
 }
 

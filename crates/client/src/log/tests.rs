@@ -28,7 +28,13 @@ fn log_of(words: &str) -> Log {
         let write = LogEntry { name: Name::new(name).unwrap(), ..write(&word[..1], action, existed) };
         Logged { number, snapshot: number, unix_seconds: 0, write, is_kept, is_text: word.ends_with('*') }
     };
-    Log { entries: (1..).zip(words.split(' ')).map(logged).collect(), gap: None, ends: Vec::new(), read_at: 0 }
+    Log {
+        entries: (1..).zip(words.split(' ')).map(logged).collect(),
+        gap: None,
+        ends: Vec::new(),
+        ends_as_read: Vec::new(),
+        read_at: 0,
+    }
 }
 
 #[test]
@@ -132,4 +138,28 @@ fn a_log_that_is_altered_cut_or_reordered_is_noticed() {
     // Whoever can also replace the servers' history is still found out by a reader of the earlier log.
     assert!(verify("h t h t", "h t h t").unwrap().continues(honest.end()).is_ok());
     assert!(verify("h h h t", "h h h t").unwrap().continues(honest.end()).is_err());
+}
+
+#[test]
+fn a_mark_of_loss_does_not_let_a_rewritten_log_pass_for_one_that_has_only_grown() {
+    let page = |entry: u64, holder: &str| {
+        let page = LogPage { snapshot: 2, unix_seconds: 0, entries: vec![write(holder, Action::Delete, true)] };
+        Item { entry, bytes: encode(&page).into() }
+    };
+    let after = |count: u64| {
+        let mut archive = Archive::default();
+        for item in (1..=count).map(|entry| page(entry, "h")) {
+            archive.apply(&ArchiveChanges { page: Some((1, Digest::of(&item.bytes))), ..ArchiveChanges::default() });
+        }
+        archive
+    };
+    let mark = || Item { entry: Item::AFTER_A_LOSS, bytes: encode(&after(2).log).into() };
+    let verify = |count, items: Vec<Item>| Log::verify(&after(count), items.into_iter()).unwrap();
+
+    let forged = verify(3, vec![page(1, "t"), page(2, "t"), mark(), page(3, "h")]);
+    assert!(forged.continues(after(2).log).is_err() && forged.continues(after(3).log).is_err());
+    // After a real loss, an end that is noted down guards what is left.
+    let noted = verify(3, vec![page(1, "h"), mark(), page(3, "h")]).end();
+    assert!(verify(4, vec![page(1, "h"), mark(), page(3, "h"), page(4, "h")]).continues(noted).is_ok());
+    assert!(verify(4, vec![page(1, "t"), mark(), page(3, "h"), page(4, "h")]).continues(noted).is_err());
 }

@@ -6,14 +6,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{
-    Catalog, Coded, Item, MAX_PARTS, Manifest, Name, NameTag, Part, Seated, SnapshotId, Stripe, Version,
+    Catalog, Coded, Item, MAX_PARTS, Manifest, Name, NameTag, Part, Piece, Seated, SnapshotId, Stripe, Version,
 };
 use lanternfold_protocol::trust::Digest;
-use lanternfold_protocol::{Members, Refusal};
+use lanternfold_protocol::{Members, Refusal, offload};
 use lanternfold_scheme::Scheme;
 
 use crate::gather::history::{self, Peers, Progress, Update};
-use crate::gather::{is_lost, read_stripe, read_volume};
+use crate::gather::pieces::{of_every_slice, seats_of};
+use crate::gather::{is_lost, read_spoiled};
 
 /// The history that servers keep of a snapshot: from the checkpoint before its own, if they still have that.
 pub struct Past {
@@ -88,7 +89,7 @@ impl Past {
         }
         let (mut unread, mut items) = (taken_in.remove(&coded.roots).unwrap_or_default(), Vec::new());
         while let Some(volume) = unread.pop() {
-            match unless_lost(members, &volume.coded.roots, read_volume(members, &volume.coded).await).await? {
+            match items_left(members, &volume.coded).await? {
                 Some(found) => items.push(found),
                 None => unread.extend(taken_in.remove(&volume.coded.roots).unwrap_or_default()),
             }
@@ -147,8 +148,7 @@ impl Place {
     async fn read(mut self, members: &Members, read: &mut Read) -> Result<Option<Salvaged>, Refusal> {
         for (number, (stripe, seat)) in self.parts.iter().enumerate() {
             if !read.contains_key(&stripe.roots) {
-                let seats = unless_lost(members, &stripe.roots, read_stripe(members, stripe).await).await;
-                read.insert(stripe.roots.clone(), seats);
+                read.insert(stripe.roots.clone(), seats_left(members, stripe).await);
             }
             let key = self.found.version.name.part(number).key();
             let seated = read[&stripe.roots].as_ref().map_err(Refusal::clone)?.as_ref().map(|seats| &seats[*seat]);
@@ -161,9 +161,25 @@ impl Place {
     }
 }
 
-/// What was read, or `None` if it is lost.
-async fn unless_lost<T>(members: &Members, roots: &[Digest], read: Result<T, Refusal>) -> Result<Option<T>, Refusal> {
-    match read {
+/// `None` if the stripe is lost, or was coded so wrongly that nothing can be read of it.
+async fn seats_left(members: &Members, stripe: &Stripe) -> Result<Option<Vec<Option<Seated>>>, Refusal> {
+    let Some(slices) = unless_lost(members, &stripe.roots).await? else { return Ok(None) };
+    let (scheme, coded) = (members.roster.scheme, stripe.clone());
+    match offload(move || seats_of(&scheme, &coded, &slices)).await {
+        Ok(seats) => Ok(Some(seats)),
+        Err(_) => read_spoiled(members, stripe).await,
+    }
+}
+
+/// The same for a volume.
+async fn items_left(members: &Members, coded: &Coded) -> Result<Option<Vec<Item>>, Refusal> {
+    let (scheme, slices, coded) = (members.roster.scheme, unless_lost(members, &coded.roots).await?, coded.clone());
+    Ok(offload(move || coded.decode(&scheme, &slices?).ok()).await)
+}
+
+/// Enough pieces of each slice, or `None` if there are no longer so many.
+async fn unless_lost(members: &Members, roots: &[Digest]) -> Result<Option<Vec<Vec<(usize, Piece)>>>, Refusal> {
+    match of_every_slice(members, roots).await {
         Ok(read) => Ok(Some(read)),
         Err(_) if is_lost(members, roots).await? => Ok(None),
         Err(_) => Err(Refusal::Unavailable("an earlier stripe or volume could not be read just now".into())),
