@@ -17,8 +17,8 @@ const MANIFEST_BYTES_KEPT: usize = 16 << 20;
 
 pub struct Proving {
     /// The last round of attestations, and when it began. It is held during a round, so that those who wait share the next.
-    round: tokio::sync::Mutex<Option<(Instant, Pinned)>>,
-    records: ServerRecords,
+    round: Arc<tokio::sync::Mutex<Option<(Instant, Pinned)>>>,
+    records: Arc<ServerRecords>,
     /// The manifests that writers may still ask for, and when each came.
     manifests: Mutex<Recent<SnapshotId, (Instant, Arc<Manifest>)>>,
 }
@@ -26,7 +26,7 @@ pub struct Proving {
 impl Proving {
     pub fn new() -> Self {
         let manifests = Mutex::new(Recent::new(MANIFEST_BYTES_KEPT));
-        Self { round: Default::default(), records: ServerRecords::default(), manifests }
+        Self { round: Default::default(), records: Arc::default(), manifests }
     }
 
     pub fn note(&self, new: &[Arc<Manifest>]) {
@@ -46,16 +46,20 @@ impl Proving {
     }
 
     /// What the servers attest to in a round that begins after this call.
-    async fn pin(&self, members: &Members) -> Result<Pinned, Refusal> {
+    async fn pin(&self, members: Arc<Members>) -> Result<Pinned, Refusal> {
         let asked = Instant::now();
-        let mut round = self.round.lock().await;
+        let mut round = self.round.clone().lock_owned().await;
         if let Some((_, pinned)) = round.as_ref().filter(|(began, _)| *began > asked) {
             return Ok(pinned.clone());
         }
-        let (began, cells) = (Instant::now(), Vec::from_iter(0..members.cells.len()));
-        let pinned = attestations(members, &cells, &self.records, Proof::CHALLENGE).await?;
-        *round = Some((began, pinned.clone()));
-        Ok(pinned)
+        let (began, records) = (Instant::now(), self.records.clone());
+        // In a task of its own, or a writer could keep every round from ending by taking its calls back.
+        let task = tokio::spawn(async move {
+            let cells = Vec::from_iter(0..members.cells.len());
+            let pinned = timeout(REGISTER_LIMIT, attestations(&members, &cells, &records, Proof::CHALLENGE)).await;
+            pinned.unwrap_or(Err(Refusal::TimedOut)).inspect(|pinned| *round = Some((began, pinned.clone())))
+        });
+        task.await.unwrap_or(Err(Refusal::Broken))
     }
 }
 
@@ -63,7 +67,7 @@ impl Librarian {
     pub(crate) async fn prove(&self, account: &Arc<Account>, snapshot: Option<u64>) -> Result<Proof, Refusal> {
         let (members, proving) = (self.membership.members(), &self.proving);
         let prove = async {
-            let pinned = proving.pin(&members).await?;
+            let pinned = proving.pin(members.clone()).await?;
             let Some(snapshot) = snapshot else { return Ok(Proof { pinned, manifests: Page(Vec::new()) }) };
             let (newest, above) = (pinned.newest().ok_or(Refusal::Behind)?.id, snapshot.saturating_sub(1));
             let peers = Peers::new(members.servers(), snapshot as usize).on_behalf_of(account, members.roster.scheme);

@@ -7,14 +7,14 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use lanternfold_client::{Error, Name, Testing};
-use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Manifest, Receipt};
-use lanternfold_protocol::messages::{Call, Request, Settle, Stage, Write};
+use lanternfold_protocol::messages::{Call, GetProof, Request, Settle, Stage, Write};
 use lanternfold_protocol::timing::REFUSAL_DUE;
 use lanternfold_protocol::trust::Role;
+use lanternfold_protocol::{Peer, Refusal};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::attacks::{holds_once, real_code};
 use crate::faults::{MachineFault, inject};
@@ -125,4 +125,27 @@ fn settling_in_an_outage_ends_in_time_however_many_librarians_there_are() {
             assert!(started.elapsed() <= REFUSAL_DUE, "{:?}", started.elapsed());
         });
     }
+}
+
+/// Each call is taken back before the servers have answered the round that it began.
+#[test]
+fn a_writer_who_keeps_taking_back_calls_for_proofs_leaves_no_other_write_in_doubt() {
+    holds(Shape { librarians: 1, ..Shape::small() }, async |load| {
+        let (library, writer) = (&load.library, load.person(Role::Writer).client);
+        let step = Duration::from_millis(100);
+        for server in &library.cells()[0] {
+            server.misbehave(move |honest, request| {
+                let attests = matches!(request, Request::Attest(_));
+                sleep(2 * step * u32::from(attests)).then(|()| honest.handle(request))
+            });
+        }
+        sleep(Duration::from_secs(2)).await;
+        let librarian = Peer::new(library.machine("librarian-0").node(), library.network_of(Role::Writer).1);
+        let ask = async |at: u32| {
+            sleep(step * at.saturating_sub(40)).await;
+            _ = timeout(step * (1 + at.min(40)), librarian.call(GetProof { snapshot: None })).await;
+        };
+        let put = writer.put(Name::new("ruling").unwrap(), "Dismissed.");
+        tokio::join!(biased; join_all((0..200).map(ask)), put).1.unwrap();
+    });
 }
