@@ -11,3 +11,5 @@
 **The test** is the first case, `a_write_is_not_acknowledged_because_another_writer_used_its_id`. The review saw it fail before the fix, and it passes now.
 
 **The cost** is one hash for each write. A librarian still sees the id, so its thief and a writer together can do this, as the thief alone could do worse.
+
+**Tried again.** A review made within the project, apart from the code, read who sees an id before it is hashed, in both writers and the indexer, and ran the test. The fix held.

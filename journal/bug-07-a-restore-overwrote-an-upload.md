@@ -16,3 +16,5 @@ A snapshot's number in each row of the catalog would change its format, and forg
 
 **The cost.** `Write` is a byte longer and there is a new refusal (part of version 3). The command reads the log up to four times, or more if it is overtaken. A commit with such a write decodes
 the end of the log. A write that was decided more than about 32,768 entries ago is refused as changed, and one whose part of the log cannot be read as unavailable.
+
+**Tried again.** A review made within the project, apart from the code, read the condition against repeated writes, purges and expiry, and ran it against a log that had lost pages. It never let a stale write through. But it refused a sound one ([bug 232](bug-232-refused-after-a-loss.md)), and the undoing overwrote an upload whose entry was lost ([bug 233](bug-233-an-upload-in-lost-pages.md)).

@@ -17,3 +17,5 @@ The twins were seen to fail without the fix. The first case passes.
 
 **The cost.** Each acknowledgment takes one more round trip to the librarian and one from there to the servers, and the writer downloads about 5 KB and the commit's manifest. It was not measured.
 A write that is stored is reported as unknown if no librarian can then show it. There is a new request, `GetProof`, and librarians may send `Attest` (part of version 3). A librarian keeps up to 16 MB of recent manifests.
+
+**Tried again.** A review made within the project, apart from the code, read the proof against changes of roster, replicas, restarts and 6 servers down, and found no false receipt that is believed beyond what is said above. By running, one writer could hold up everybody's proofs ([bug 231](bug-231-a-writer-held-up-every-proof.md)). By reading, a writer on a slow line may be left in doubt beside a large import, if it takes over 12 s for the first megabyte of manifests.

@@ -11,3 +11,5 @@
 **The test** is `settling_in_an_outage_ends_in_time_however_many_librarians_there_are`. It was not run without the fix, and the recorder's two seeds were not run again.
 
 **The cost.** A write is now left in doubt by an outage that would have ended within the pause. `put` of a folder first waits for its refusals and then for settling, so the whole command can still take more than 5 s.
+
+**Tried again.** A review made within the project, apart from the code, read both writers and ran the test. The fix held.

@@ -10,3 +10,5 @@ would also use up its 500 ms.
 **Test.** `a_new_writer_does_not_wait_for_silent_neighbours_in_turn`, seen to fail without the fix. The test that showed the bug is unchanged, and passes.
 
 **Cost.** On a slow line a writer may ask up to 12 more servers for the roster. The TypeScript writer was not changed.
+
+**Tried again.** A review made within the project, apart from the code, read the TypeScript writer. It asks all relays at once and no server, so it does not have this bug. A relay that is silent holds a receipt up for at most a second, once in 10 s.

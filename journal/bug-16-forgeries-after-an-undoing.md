@@ -14,3 +14,5 @@ which upload of the PDF it belongs to. If that is not the one that will stand, t
 The three first cases pass. The one that writes requests by hand needs one more byte in each, for `seen`.
 
 **The cost.** `left` is also printed for a name that was put back, if the thief had written it before the version that returns.
+
+**Tried again.** A review made within the project, apart from the code, read the plan against other orders of writes to a PDF and its text. It found no forgery that stays unreported, and by running, a true text that was not put back ([bug 230](bug-230-a-text-was-not-put-back.md)).

@@ -11,3 +11,5 @@
 **The tests** are `a_text_whose_name_is_no_path_still_goes_with_its_pdf_after_an_import` and `a_purge_of_a_text_takes_its_earlier_versions`. Both fail with the program from before. The first case passes.
 
 **The cost.** A purge lists three tags (part of version 3). An export that an earlier program made still has such texts in `other/`: remove those files, and their lines in its index, before importing it.
+
+**Tried again.** A review made within the project, apart from the code, read the tags against deletions, corrections and restores in one commit with a purge. The fix held, within the limit that is named above.

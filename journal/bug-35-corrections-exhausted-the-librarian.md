@@ -11,3 +11,5 @@
 **The test** is `changes_of_details_make_no_commit_larger_than_replacements_can`, which came with the fix. It was not run again without it. The first cases now peak at 703 MiB and 876 MB. One writes its requests by hand, and needs one more byte in each.
 
 **The cost.** A flood of corrections takes more commits.
+
+**Tried again.** A review made within the project, apart from the code, read the bound, which counts what restores and replacements displace as well as corrections. The fix held.

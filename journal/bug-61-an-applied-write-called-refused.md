@@ -14,3 +14,5 @@ Having the librarian answer for the first copy would not do: it may have restart
 which was seen to fail without the fix. Both first cases pass.
 
 **The cost.** In the first seconds of an outage, when it stays over its rate, and when the archive is full, the page says "may or may not have been stored", with the reason, of a write that was not.
+
+**Tried again.** A review made within the project, apart from the code, read every way out of the TypeScript writer, and what a second copy is told. One that was applied gets its receipt before any condition is looked at. The fix held.

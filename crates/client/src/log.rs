@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternfold_protocol::catalog::{Action, Archive, Item, LogEnd, LogEntry, LogPage, Name, NameTag, Person};
+use lanternfold_protocol::catalog::{Action, Archive, Item, LogEnd, LogEntry, LogPage, Loss, Name, NameTag, Person};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 
@@ -69,6 +69,8 @@ pub enum Undo {
     NotKept,
     /// Somebody else has written since. What the first of the writes displaced goes by this entry.
     Overwritten(u64),
+    /// Likewise, for all that anyone can tell: the log has lost entries after this one.
+    Untold(u64),
 }
 
 impl Log {
@@ -81,7 +83,8 @@ impl Log {
         let last_mark = pages.iter().rposition(|item| item.entry == Item::AFTER_A_LOSS);
         for (at, Item { entry, bytes }) in pages.into_iter().enumerate() {
             if entry == Item::AFTER_A_LOSS {
-                log.skip_to(decode(&bytes).map_err(|_| Mismatch::LogPages)?, archive)?;
+                let Loss { end, .. } = decode(&bytes).map_err(|_| Mismatch::LogPages)?;
+                log.skip_to(end, archive)?;
                 continue;
             }
             if Some(at) < last_mark && entry != log.committed_end().entries + 1 {
@@ -167,17 +170,24 @@ impl Log {
             histories.entry(&one.write.name).or_default().push(one);
         }
         let is_unwanted = |one: &Logged| unwanted.contains(&one.number);
+        let last_lost = self.last_lost();
         // A text is held against what its PDF will be once that has been undone too.
         let is_stray_text = |one: &Logged| {
             let pdf = one.write.name.of_pdf().filter(|_| one.is_text);
             let Some(history) = pdf.and_then(|pdf| histories.get(&pdf)) else { return false };
-            let then = match undo(history, is_unwanted, |_| false) {
+            let then = match undo(history, last_lost, is_unwanted, |_| false) {
                 Undo::Restore(entry) => entry.and_then(|entry| upload_before(history, entry)),
                 _ => upload_before(history, u64::MAX),
             };
             upload_before(history, one.number) != then
         };
-        names.into_iter().map(|name| (name, undo(&histories[name], is_unwanted, is_stray_text))).collect()
+        names.into_iter().map(|name| (name, undo(&histories[name], last_lost, is_unwanted, is_stray_text))).collect()
+    }
+
+    /// The number of the last entry that is missing, or 0.
+    fn last_lost(&self) -> u64 {
+        let is_lost = |number: &u64| self.entries.binary_search_by_key(number, |one| one.number).is_err();
+        self.gap.and_then(|gap| (1..=gap.resumed).rfind(is_lost)).unwrap_or(0)
     }
 
     /// Whether what this entry displaced is the text of another PDF than the one that has the name now.
@@ -205,7 +215,12 @@ fn upload_before(history: &[&Logged], mut before: u64) -> Option<u64> {
 }
 
 /// `history` is all the entries of one name.
-fn undo(history: &[&Logged], is_unwanted: impl Fn(&Logged) -> bool, is_stray_text: impl Fn(&Logged) -> bool) -> Undo {
+fn undo(
+    history: &[&Logged],
+    last_lost: u64,
+    is_unwanted: impl Fn(&Logged) -> bool,
+    is_stray_text: impl Fn(&Logged) -> bool,
+) -> Undo {
     // The writes that the present document comes of. A restoring cancels those that it went back over.
     let mut standing: Vec<&Logged> = Vec::new();
     let mut before = u64::MAX;
@@ -224,10 +239,15 @@ fn undo(history: &[&Logged], is_unwanted: impl Fn(&Logged) -> bool, is_stray_tex
     let ([last, ..], [.., first], false) = (latest, latest, is_forged) else {
         return Undo::Overwritten(earliest.number);
     };
-    match (first.write.existed && !is_stray_text(first), first.is_kept) {
-        (true, true) => Undo::Restore(Some(first.number)),
+    // A text leaves no entry when it arrives with its PDF, so the true one may have come between two of these.
+    let is_true = |one: &Logged| one.write.existed && !is_stray_text(one);
+    let text = latest.iter().rfind(|one| one.is_text && is_true(one));
+    let first = text.filter(|_| !is_true(first)).unwrap_or(first);
+    match (is_true(first), first.is_kept) {
         (true, false) => Undo::NotKept,
-        (false, _) if last.write.action == Action::Delete => Undo::Done,
+        (false, _) if matches!(last.write.action, Action::Delete | Action::Restore(None)) => Undo::Done,
+        _ if first.number < last_lost => Undo::Untold(first.number),
+        (true, true) => Undo::Restore(Some(first.number)),
         (false, _) => Undo::Restore(None),
     }
 }

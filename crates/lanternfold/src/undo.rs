@@ -219,7 +219,7 @@ fn wave((entry, name): &(Option<u64>, Name)) -> Option<bool> {
     entry.map(|_| name.of_pdf().is_some())
 }
 
-/// Prints the names that cannot be put back. Returns how many the entries touch, and a code for each that is lost.
+/// Prints the names that cannot be put back. Returns how many the entries touch, and a code for each that is lost or in doubt.
 fn report_what_stays(log: &lanternfold_client::Log, unwanted: &[Logged]) -> (usize, Vec<Code>) {
     let (undone, mut codes) = (log.undo_all(unwanted.iter()), Vec::new());
     for (name, undo) in &undone {
@@ -227,6 +227,12 @@ fn report_what_stays(log: &lanternfold_client::Log, unwanted: &[Logged]) -> (usi
         match undo {
             Undo::Restore(_) | Undo::Done => {}
             Undo::Overwritten(entry) => println!("left\t{shown}\tsomebody else wrote it after entry {entry}"),
+            Undo::Untold(entry) => {
+                println!(
+                    "left\t{shown}\tsomebody else may have written it, since the log has lost some after entry {entry}"
+                );
+                codes.push(Code::Other);
+            }
             Undo::NotKept => {
                 println!("lost\t{shown}\tits earlier version is no longer kept");
                 codes.push(Code::NotFound);

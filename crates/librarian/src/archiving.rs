@@ -11,7 +11,7 @@ use std::sync::Arc;
 use futures::future::{join_all, try_join_all};
 use lanternfold_net::gather::read_volume;
 use lanternfold_protocol::catalog::{
-    Archive, ArchiveChanges, Catalog, Coded, Commit, CommitAttempt, Item, Keeping, KeptVersion, LogPage, NameTag,
+    Archive, ArchiveChanges, Catalog, Coded, Commit, CommitAttempt, Item, Keeping, KeptVersion, LogPage, Loss, NameTag,
     Piece, Shelf, Splice, Volume,
 };
 use lanternfold_protocol::trust::Digest;
@@ -160,7 +160,8 @@ impl Archivist {
         for remains in remains {
             has_lost_pages |= draft.replace_lost(remains).await;
         }
-        let mark = || Item { entry: Item::AFTER_A_LOSS, bytes: encode(&catalog.archive().log).into() };
+        let loss = Loss { end: catalog.archive().log, snapshot: catalog.snapshot() };
+        let mark = || Item { entry: Item::AFTER_A_LOSS, bytes: encode(&loss).into() };
         draft.append(Shelf::Log, has_lost_pages.then(mark).into_iter().chain(page).collect(), &BTreeMap::new()).await;
         draft.append(Shelf::Versions, versions, &tags).await;
         if housekeeping || !draft.archived.changes.purged.is_empty() {

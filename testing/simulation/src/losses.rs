@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lanternfold_client::{Class, Client, Error, Name, Undo};
+use lanternfold_client::{Cause, Class, Client, Error, Name, Since, Undo};
 use lanternfold_protocol::messages::State;
 use lanternfold_protocol::trust::Role;
 use lanternfold_scheme::Settings;
@@ -133,6 +133,48 @@ fn a_lost_stripe_costs_its_own_documents_and_no_others() {
         assert!(log.gap.is_some_and(|gap| gap.lost == 2) && log.continues(before).is_err());
         rest().await;
         assert!(admin.status().await.unwrap().nodes.iter().all(|it| it.state == "ready" && it.missing_pieces == 0));
+    });
+}
+
+/// Loses the volumes of the last write, and has them given up.
+async fn lose_the_end_of_the_log(load: &Load) {
+    rest().await;
+    lose(load, &load.library.cells()[0][..7], &last_written(load).1).await;
+    assert!(give_up(load).await.unwrap().is_empty());
+}
+
+#[test]
+fn a_log_that_has_lost_pages_refuses_only_what_was_decided_before_it_was_given_up() {
+    holds_once(small(), async |load| {
+        let writer = load.person(Role::Writer).client;
+        let before = writer.refresh().await.unwrap();
+        put(load, "taken", 1).await;
+        lose_the_end_of_the_log(load).await;
+        let after = writer.refresh().await.unwrap();
+        // A refusal makes a commit, which logs nothing.
+        let stale = writer.having_seen(before).put(name("taken"), "stale").await;
+        assert!(matches!(stale, Err(Error::Refused(Cause::Changed))), "{stale:?}");
+        writer.having_seen(after).put(name("free"), "fresh").await.unwrap();
+    });
+}
+
+#[test]
+fn undoing_a_thief_removes_no_upload_whose_entry_in_the_log_is_lost() {
+    holds_once(small(), async |load| {
+        let (thief, admin) = (load.person(Role::Writer).client, load.person(Role::Admin).client);
+        thief.put(name("ruling"), "forged").await.unwrap();
+        // Enough for a full volume, which no later page joins.
+        for _ in 0..100 {
+            thief.put(name("other"), "forged").await.unwrap();
+        }
+        put(load, "ruling", 1).await;
+        lose_the_end_of_the_log(load).await;
+        thief.put(name("later"), "forged").await.unwrap();
+
+        let log = admin.admin().log().await.unwrap().0;
+        let undone = log.undo_all(log.by(|by| *by == log.entries[0].write.by, Since::Entry(1)));
+        assert_eq!(undone[&name("ruling")], Undo::Untold(1));
+        assert_eq!(undone[&name("later")], Undo::Restore(None));
     });
 }
 

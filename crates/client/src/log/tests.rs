@@ -98,6 +98,25 @@ fn undoing_a_thief_gives_no_pdf_the_text_of_another() {
     assert!(log_of("h+ .h-* h=").is_stray_text(2) && !log_of("h+ .h-* h= a<3").is_stray_text(2));
 }
 
+/// A text arrives with its PDF, which leaves no entry under its own name.
+#[test]
+fn undoing_a_thief_brings_back_a_text_that_came_between_their_writes() {
+    for (words, expected) in [
+        ("h+ .t-* h= .t-*", Undo::Restore(Some(4))),
+        ("h+ .t-* h= .t=*", Undo::Restore(Some(4))),
+        ("h+ .t-* h= .t=* .t-", Undo::Restore(Some(4))),
+        ("h+ .t-* h= .t-* t= .t-*", Undo::Restore(Some(4))),
+        (".t+ .t- h+ .t-*", Undo::Restore(Some(4))),
+        ("h+ .t-* h= .t-* .a<4", Undo::Done),
+        (".t+ .t< h+ .t-* .a<4", Undo::Done),
+        (".t+ .t- h+ t= .t-*", Undo::Done),
+    ] {
+        let log = log_of(words);
+        let undone = log.undo_all(log.by(|person| person.holder == "t", Since::Entry(1)));
+        assert_eq!(undone[&Name::new("a.txt").unwrap()], expected, "{words}");
+    }
+}
+
 #[test]
 fn restoring_a_name_undoes_its_last_loss_once() {
     for (words, expected) in [

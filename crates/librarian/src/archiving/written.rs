@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lanternfold_protocol::catalog::{Catalog, Item, LogPage, Name, Shelf};
+use lanternfold_protocol::catalog::{Catalog, Item, LogPage, Loss, Name, Shelf};
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::{Members, Refusal};
 
@@ -46,7 +46,8 @@ impl Archivist {
             for item in items.iter().rev() {
                 // What came before this may be among the pages that were given up.
                 if item.entry == Item::AFTER_A_LOSS {
-                    return written;
+                    let since = decode(&item.bytes).map_or(written.since, |loss: Loss| loss.snapshot);
+                    return Written { since, ..written };
                 }
                 let Ok(LogPage { snapshot, entries, .. }) = decode(&item.bytes) else {
                     return Written { beyond: unreadable(), ..written };

@@ -33,5 +33,5 @@ pub use packing::{Change, Limits, MAX_EXPANSION, MAX_PARTS, Packed, Unfit, Unpac
 pub use piece::{Label, Piece, Stripe};
 pub use seat::{Location, Seated};
 pub use text_index::{BlockNumber, Generation, GenerationId, TextIndex};
-pub use volume::{Action, Item, LogEntry, LogPage, Person, Version};
+pub use volume::{Action, Item, LogEntry, LogPage, Loss, Person, Version};
 pub use whole::{Catalog, Fork, Summary};

@@ -19,8 +19,17 @@ pub struct Item {
 
 impl Item {
     /// In place of an entry's number, marks an item of the log that is no page. Some pages before it were lost, and its
-    /// bytes are the [`LogEnd`](crate::catalog::LogEnd) from which the hashes go on.
+    /// bytes are a [`Loss`].
     pub const AFTER_A_LOSS: u64 = u64::MAX;
+}
+
+/// Where the log stood when some of its pages were given up.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Loss {
+    /// The hashes go on from here.
+    pub end: super::LogEnd,
+    /// None of the lost pages is of a later snapshot.
+    pub snapshot: u64,
 }
 
 /// One commit's part of the log.
