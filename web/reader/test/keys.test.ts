@@ -76,7 +76,13 @@ test("a relay that replays old keys is told so by the servers, and the reader se
 test("nothing is sealed to a key whose offer was made for another pin", async () => {
   const before = await library.reader();
   let old: Awaited<ReturnType<typeof Pin.reply.read>> | undefined;
-  for (const relay of before.relays) relay.conduct.Pin = async (it) => it.reply(Pin, (old ??= await it.honest(Pin)));
+  for (const relay of before.relays) {
+    relay.conduct.Pin = async (it) => {
+      const round = await it.honest(Pin);
+      old ??= round;
+      it.reply(Pin, round);
+    };
+  }
   await before.reader.refresh();
   const replayed = old!.keys[0];
 

@@ -56,7 +56,8 @@ test("a write that was decided on a snapshot is refused if its name has been wri
 
 test("a write that is under way when its reader is closed is said to be in doubt", async () => {
   const { reader, librarians } = await library.reader("writer");
-  const sent = new Promise<Exchange>((resolve) => (librarians[0].conduct = { Write: resolve }));
+  // The writer turns to another if the first is late with its status.
+  const sent = new Promise<Exchange>((resolve) => librarians.forEach((one) => (one.conduct = { Write: resolve })));
   const deleting = assert.rejects(reader.delete("order"), { kind: "unknown-outcome" });
   (await sent).hold();
   await reader.close();
