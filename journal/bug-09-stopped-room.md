@@ -17,3 +17,5 @@ reloaded at a stopped room's address shows whatever is served there, as it would
 
 **Tried again.** A review made within the project, apart from the code, read every call that a tab makes to its room. No upload or receipt gets past the proof. The poll of `v1/overview` has
 none, so an impostor can keep the page from saying that the room has stopped, or put words into an error. Programs that use the HTTP API have no proof either, as the guide says.
+
+**And in the page.** Another such review read what the page fetches from a stopped room. Its scripts and the viewer carry no proof, but are held against hashes that came with the page. `v1/overview` has neither, so an impostor can hide that the room has stopped, or have its own words shown as the cause of a failure. It gets no document and gives no receipt that way.

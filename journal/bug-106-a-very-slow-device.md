@@ -9,3 +9,5 @@
 **Tests.** The last of [`slow-device.test.ts`](../web/reader/test/slow-device.test.ts), seen to fail without the fix. The bug was admitted, and had no case. No test has several such retrievals at once, or measures the pause.
 
 **Cost.** A slow device still loses its first try. Sealing everything first on all devices would have cost the quick ones time, and one more pin.
+
+**Tried again.** A review made within the project, apart from the code, worked out the times, and then ran a device whose third set ends after the deadline. It was refused: see [bug 241](bug-241-a-set-that-ends-after-the-deadline.md).

@@ -7,3 +7,5 @@
 **Tests.** "What cannot be read in a dropped folder is reported", in [`writing.test.js`](../testing/browser/writing.test.js), seen to fail without the fix. Only Chromium lets a test drag real files. The first case passes.
 
 **Cost.** None.
+
+**Tried again.** A review made within the project, apart from the code, read the handling of a drop for other entries that could end it, and found none.

@@ -13,3 +13,5 @@ If commits are missing, as after a long sleep, it shows the name alone and says 
 **Tests.** [`showing.test.js`](../testing/browser/showing.test.js), seen to fail without the fix, and [`recent.test.ts`](../web/reader/test/recent.test.ts) for every pair of snapshots and every gap. The first case passes.
 
 **Cost.** A reader keeps the last 50,000 changes in memory. The list of results still shows the old title until its next refresh.
+
+**Tried again.** A review made within the project, apart from the code, read the ways to the desk: links, citations, a search of the text, Back, and the original of a long PDF. They held, and nothing is sent. A revocation did not: see [bug 240](bug-240-a-thiefs-title-after-a-revocation.md).

@@ -10,3 +10,5 @@ Rust opens nothing by a citation. Its indexer, which infers citations, already c
 **Tests.** A table in [`reading.test.ts`](../web/room/test/reading.test.ts), and [`showing.test.js`](../testing/browser/showing.test.js), seen to fail without the fix. The first case passes.
 
 **Cost.** A citation that shortens a party by whole words takes one more click. Two cases between the same parties in one year and kind of court cannot be told apart, so "Citation not confirmed" stays.
+
+**Tried again.** A review made within the project, apart from the code, read the comparison. It takes any word with an apostrophe for an abbreviation, such as O'Hara for O'Halloran, but only among cases that the search has matched exactly. It found no wrong opening.

@@ -10,3 +10,5 @@ The page cannot tell its own upload from a colleague's without retrieving it, so
 **Tests.** "A file that is stored but not acknowledged", in [`writing.test.js`](../testing/browser/writing.test.js), seen to fail without the fix. The bug had no case.
 
 **Cost.** None.
+
+**Tried again.** A review made within the project, apart from the code, read each outcome of a second try. None says "Not stored" without a word of the first.

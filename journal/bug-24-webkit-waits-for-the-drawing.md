@@ -12,3 +12,5 @@ and an opening first waits for one that is under way. All of that follows from w
 **What is left.** What a person starts, such as an upload, still sends while a document is drawn. Renewals go to the provider, which can time a browser anyway. Another tab's refresh may wait too, if the browser gives both tabs one process.
 
 **Cost.** In WebKit an opening takes one more round trip and the upload of its queries, and the list of names and the status are not refreshed until the document is closed or Status is opened.
+
+**Tried again.** A review made within the project, apart from the code, read what can still send in WebKit while a document is on the desk, and found only what is named above. It ran the test in Chromium and Firefox, and not WebKit.

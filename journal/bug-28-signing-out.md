@@ -7,3 +7,5 @@
 **Tests.** "Signing out clears the screen before the provider has answered", in [`account.test.js`](../testing/browser/account.test.js), seen to fail without the fix. The first case passes.
 
 **Cost.** Signing out ends uploads without asking, in other tabs too. They had not been acknowledged, and could not have gone on without the key.
+
+**Tried again.** A review made within the project, apart from the code, read the order of signing out in each tab, and found nothing.

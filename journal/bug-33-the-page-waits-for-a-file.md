@@ -25,3 +25,5 @@ A tab that waits to sign in fetches everything meanwhile. Workers that neither a
 A test that gives up on "viewer loaded" now prints what the page shows and what it fetched, and the proxy prints a file that it could not fetch.
 
 **Cost.** The first script is 276 KB compressed, where it was 48 KB, and the catalog is asked for only once the workers' 370 KB have come. The total is the same. A host may not rewrite the files.
+
+**Tried again.** A review made within the project, apart from the code, read every wait of the start. The worker that searches was not started again: see [bug 242](bug-242-a-silent-search-worker.md).

@@ -7,3 +7,5 @@
 **Tests.** "A stored catalog in another version's format is downloaded anew", in [`forks.test.ts`](../web/reader/test/forks.test.ts), seen to fail without the fix. The bug was found by reading, and had no case.
 
 **Cost.** One download. The newest head is kept apart from the catalog, so a rollback is still noticed.
+
+**Tried again.** A review made within the project, apart from the code, read how a stored copy is loaded and replaced, and found nothing.

@@ -12,3 +12,5 @@ decides nothing. It fails without the fix. The second refuses by the number of s
 **What is open.** A reader could keep the slots that it has and fetch the rest at the next snapshot, if the manifests between leave the name alone. We did not try: a slip there would join two versions of a document, where today it is refused.
 
 **Cost.** Such a device sends up to twice the queries.
+
+**Tried again.** A review made within the project, apart from the code, read what decides to begin again, which is the clock and refusals, and ran the tests on a busy machine. It found [bug 241](bug-241-a-set-that-ends-after-the-deadline.md).

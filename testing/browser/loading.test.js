@@ -45,3 +45,19 @@ test("a page whose script does not arrive says so", async () => {
   assert.equal(await page.$eval("#delay", (notice) => notice.checkVisibility({ visibilityProperty: true })), true);
   await sees(page, "#delay", "reload the page");
 });
+
+test("a page reads although the worker that searches never answers, the first time that it is started", async () => {
+  const page = await enter("about:blank", { isNew: true });
+  await page.evaluateOnNewDocument(() => {
+    const { postMessage } = Worker.prototype;
+    // Only that worker is called by name, through Comlink.
+    Worker.prototype.postMessage = function (message, ...rest) {
+      if (message.path) window.silent ??= this;
+      if (this !== window.silent) postMessage.call(this, message, ...rest);
+    };
+  });
+  await page.goto(library.page("reader"));
+  await open(page, "lindqvist");
+  await sees(page, ".sheet", "So ordered");
+  assert.ok(await page.evaluate(() => Boolean(window.silent)));
+});

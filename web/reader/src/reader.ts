@@ -79,7 +79,7 @@ export class Reader {
   #about!: About;
   #retrievals = 0;
   #onCheck?: (check: Check) => void;
-  readonly #recent = new RecentCommits();
+  #recent = new RecentCommits();
   readonly #session: Session;
   readonly #network: Remote<NetworkHalf>;
   readonly #secret: Remote<SecretHalf>;
@@ -106,6 +106,7 @@ export class Reader {
     news.port1.onmessage = ({ data }: MessageEvent<News>) => {
       if ("about" in data) this.#about = data.about;
       if ("check" in data) this.#onCheck?.(data.check);
+      if ("since" in data) this.#recent = new RecentCommits(data.since);
       if ("commit" in data) this.#recent.note(data.commit, data.changes);
       if ("progress" in data) onProgress?.(data.progress);
       if ("renewed" in data) session.note(config, data.renewed);

@@ -7,6 +7,7 @@ import { copyFileSync, mkdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { Listing } from "../src/catalog/listing.ts";
 import { ROSTER_LIFETIME_MS } from "../src/limits.ts";
 import { loadProfile } from "../src/node/index.ts";
 import { type Bytes, concat, fromBase64, fromHex, hex, sha256 } from "../src/protocol/bytes.ts";
@@ -122,6 +123,7 @@ test("after a revocation, devices that stored a forged head read again, and a wr
   const settling = await library.reader("writer");
   const { reader, relays } = await library.reader("reader", { state });
   assertFound(await reader.get("ruling"), bytes);
+  const listed = Listing.empty.updated(await reader.updateListing());
   relays[0].conduct = { Pin: pinAForgedHead };
   // A retrieval would pass the forged head over, since the pin also admits the snapshot that the device is at.
   await assert.rejects(reader.refresh());
@@ -140,6 +142,11 @@ test("after a revocation, devices that stored a forged head read again, and a wr
   assertFound(await caught.reader.get("ruling"), bytes);
   assertFound(await reader.get("ruling"), bytes);
   assertFound(await (await library.reader("reader", { state })).reader.get("ruling"), bytes);
+  // The thief could have made up that listing, under the number of a real snapshot.
+  const titleBy = ({ snapshot, since }: Listing) =>
+    reader.detailsAt("ruling", snapshot, { snapshot, since, details: { title: "Listed" } })?.title;
+  assert.notEqual(titleBy(listed), "Listed");
+  assert.equal(titleBy(listed.updated(await reader.updateListing())), "Listed");
 
   librarians[0].conduct = { Write: (it) => it.reply(Write, { snapshot: 9, existed: false }) };
   await assert.rejects(writer.put("new", bytes), /no librarian/);

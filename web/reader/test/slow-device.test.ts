@@ -56,7 +56,7 @@ test("a front whose reply came while the thread stood still is not taken for sil
  */
 async function readWhileSnapshotsExpire(
   t: TestContext,
-  { sealingMs = 0, deadlineMs = 4400 },
+  { sealingMs = 0, slowSets = Infinity, deadlineMs = 4400 },
   hasExpired: (since: { sealed: number; slots: number }) => boolean,
 ) {
   const library = await Library.start(["--documents", "30", "--long-documents", "--relays", "1"]);
@@ -65,10 +65,11 @@ async function readWhileSnapshotsExpire(
   await library.put("long", bytes);
   const { secret, half } = await openHalves(library, t.mock, deadlineMs);
 
-  let since = { sealed: 0, slots: 0 };
+  let [since, sealings] = [{ sealed: 0, slots: 0 }, 0];
   const encrypt = crypto.subtle.encrypt.bind(crypto.subtle);
   t.mock.method(crypto.subtle, "encrypt", async (...given: Parameters<typeof encrypt>) => {
-    if ((given[0] as Algorithm).name === "AES-GCM") await sleep(sealingMs).then(() => (since.sealed += 1 / 40));
+    if ((given[0] as Algorithm).name === "AES-GCM")
+      await sleep(sealings++ < 40 * slowSets ? sealingMs : 0).then(() => (since.sealed += 1 / 40));
     return encrypt(...given);
   });
   const tap = await Tap.before(`http://${library.nodes("relay")[0].front}`);
@@ -110,4 +111,9 @@ test(
 
 test("a device that needs longer for 16 sets than any deadline allows still reads a long document", async (t) => {
   await readWhileSnapshotsExpire(t, { sealingMs: 1500 }, () => false);
+});
+
+test("so does one that is in the middle of a set when its time for sealing runs out", async (t) => {
+  // Each has a pause as long as its sealing, so the third would end after the deadline.
+  await readWhileSnapshotsExpire(t, { sealingMs: 3400, slowSets: 3 }, () => false);
 });

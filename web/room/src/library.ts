@@ -26,7 +26,7 @@ import {
 import { type Remote, transfer, wrap } from "comlink";
 import { sleep } from "./dom.ts";
 import { type Programs, showDelay } from "./loading.ts";
-import type { Hit } from "./search/index.ts";
+import type { Hit, Query } from "./search/index.ts";
 import type { Catalog } from "./search/worker.ts";
 import { startWorker } from "./workers.ts";
 
@@ -57,28 +57,26 @@ export interface Overview {
 }
 
 export class Library {
-  readonly search: Remote<Catalog>["search"];
+  readonly search = async (query: Query) => (await this.#catalog).search(query);
   /** Sends nothing, so a search's blocks can be ranked again for other filters or a further page. */
-  readonly rank: Remote<Catalog>["rank"];
-  readonly lookUp: Remote<Catalog>["get"];
+  readonly rank = async (...asked: Parameters<Catalog["rank"]>) => (await this.#catalog).rank(...asked);
+  readonly lookUp = async (name: string) => (await this.#catalog).get(name);
   /** Calls to a worker that has failed are never answered. */
   readonly searchFailed: Promise<unknown>;
   overview: Overview = {};
   /** Until then only names can be searched. */
   readonly connected: Promise<void>;
-  #catalog: Remote<Catalog>;
+  #catalog!: Promise<Remote<Catalog>>;
   #reader!: Reader;
   #watchers: (() => void)[] = [];
   #listingUpdates: Promise<unknown> = Promise.resolve();
   #nextRefresh?: Promise<ReaderError | undefined>;
 
   constructor(config: Config & { refreshSeconds?: number }, session: Session, programs: Programs) {
-    const worker = startWorker(programs.search);
-    const catalog = (this.#catalog = wrap<Catalog>(worker));
-    [this.search, this.rank, this.lookUp] = [catalog.search, catalog.rank, catalog.get];
-    this.searchFailed = new Promise((failed) => (worker.onerror = failed));
+    this.searchFailed = new Promise((failed) => (this.#catalog = openCatalog(programs, failed)));
     // `lanternfold open` has a new address each time, where nothing that was kept would be found again.
-    if (!config.via) this.#inTurn(async () => this.#note({ catalog: await catalog.restore(config.library) }));
+    if (!config.via)
+      this.#inTurn(async () => this.#note({ catalog: await (await this.#catalog).restore(config.library) }));
     this.connected = this.#connect(config, session, programs);
     // A catalog kept from last time can be searched while the library is out of reach.
     this.#inTurn(() => this.connected.then(() => this.#indexKept())).catch(() => {});
@@ -125,8 +123,9 @@ export class Library {
   }
 
   /** Those of the document that was retrieved at `at`, if they are known. It sends nothing, and waits for nothing. */
-  detailsAt({ name, snapshot, details }: Pick<Hit, "name"> & Partial<Hit>, at: number): Details | undefined {
-    return this.#reader.detailsAt(name, at, details && snapshot !== undefined ? { snapshot, details } : undefined);
+  detailsAt({ name, snapshot, since, details }: Pick<Hit, "name"> & Partial<Hit>, at: number): Details | undefined {
+    const listed = details && snapshot !== undefined ? { snapshot, since, details } : undefined;
+    return this.#reader.detailsAt(name, at, listed);
   }
 
   /** One private search of the text, whatever its subject. Its results come from `rank`. */
@@ -248,7 +247,7 @@ export class Library {
   }
 
   async #index(update: ListingUpdate | undefined) {
-    if (update) this.#note({ catalog: await this.#catalog.update(transfer(update, update.transfer)) });
+    if (update) this.#note({ catalog: await (await this.#catalog).update(transfer(update, update.transfer)) });
   }
 
   /** Each update of the listing builds on the one before. */
@@ -284,6 +283,19 @@ async function openReader(options: Options, { network, zstd }: Programs): Promis
       showDelay(reader ? undefined : "The browser has not started the page’s workers, or not opened its storage.");
     if (reader) return reader;
     for (const silent of workers) silent.terminate();
+  }
+}
+
+/** Likewise the worker that searches. */
+async function openCatalog({ search }: Programs, onFailure: (event: Event) => void): Promise<Remote<Catalog>> {
+  for (let patience = LOCAL_PATIENCE_MS; ; patience *= 2) {
+    const worker = Object.assign(startWorker(search), { onerror: onFailure });
+    const catalog = wrap<Catalog>(worker);
+    const answers = await Promise.race([catalog.get("").then(() => true), sleep(patience)]);
+    if (!answers || patience > LOCAL_PATIENCE_MS)
+      showDelay(answers ? undefined : "The browser has not started the worker that searches.");
+    if (answers) return catalog;
+    worker.terminate();
   }
 }
 

@@ -61,6 +61,8 @@ interface Opening extends Start {
   position?: Position;
   /** How the list of names differed from what was retrieved, if it did. */
   caution?: string;
+  /** The retrieval that `choice` has been held against. */
+  dated?: Retrieved;
 }
 
 interface Notice {
@@ -169,7 +171,7 @@ export class Openings {
   async #present(opening: Opening, signal: AbortSignal) {
     const [retrieved] = await Promise.all([opening.outcome!, this.#deskNoted]);
     if (signal.aborted) return;
-    if (!(retrieved instanceof ReaderError) && retrieved.outcome !== "missing") this.#date(opening, retrieved.snapshot);
+    if (!(retrieved instanceof ReaderError) && retrieved.outcome !== "missing") this.#date(opening, retrieved);
     const { choice, slots, caution = "" } = opening;
     setText("caution", caution);
     byId("caution").hidden = !caution;
@@ -232,8 +234,10 @@ export class Openings {
   }
 
   /** The list of names is not of the retrieval's snapshot, and meanwhile the name may have gone to another case. */
-  #date(opening: Opening, snapshot: number) {
-    const { choice } = opening;
+  #date(opening: Opening, retrieved: Retrieved) {
+    // Only once. By the time that a person goes back to it, its snapshot's number may be another's.
+    if (opening.dated === retrieved) return;
+    const [{ choice }, { snapshot }] = [opening, (opening.dated = retrieved)];
     const details = this.#library.detailsAt(choice, snapshot);
     const caption = (details?: Details) => JSON.stringify(describe(choice.name, details));
     if (!details) opening.caution = UNLISTED;

@@ -10,6 +10,8 @@ import { compareBytes, Table, type TableData } from "./table.ts";
 export interface ListingUpdate {
   snapshot: number;
   transfer: ArrayBuffer[];
+  /** @internal */
+  since?: number;
   /** @internal A checkpoint's listing, which replaces all that came before. */
   section?: Bytes;
   /** @internal */
@@ -19,6 +21,7 @@ export interface ListingUpdate {
 /** A listing as plain data, which a program may keep for its next start with the same version of this package. */
 export interface ListingData {
   snapshot: number;
+  since: number;
   table: TableData;
   changes: ReadonlyMap<string, Listed | undefined>;
   size: number;
@@ -42,9 +45,11 @@ export function changesOf({ names, details }: Manifest): Change[] {
 
 /** The documents at one snapshot: a large table that seldom changes, and the changes since. It never changes itself. */
 export class Listing implements Iterable<Listed> {
-  static readonly empty: Listing = new Listing(0, new Table(), new Map(), 0);
+  static readonly empty: Listing = new Listing(0, 0, new Table(), new Map(), 0);
 
   readonly snapshot: number;
+  /** It rises when a librarian is revoked, after which a number may be that of another snapshot. */
+  readonly since: number;
   /** The same object from one listing to the next, until a whole listing is fetched again. */
   readonly table: Table;
   /** What differs from the table, with `undefined` for a name that is gone. */
@@ -53,20 +58,22 @@ export class Listing implements Iterable<Listed> {
   readonly size: number;
   #changedInOrder?: { name: string; bytes: Bytes }[];
 
-  private constructor(snapshot: number, table: Table, changes: Listing["changes"], size: number) {
+  private constructor(snapshot: number, since: number, table: Table, changes: Listing["changes"], size: number) {
     this.snapshot = snapshot;
+    this.since = since;
     this.table = table;
     this.changes = changes;
     this.size = size;
   }
 
   /** A listing from its `data`. It is quicker than the first update, which must still be applied when it comes. */
-  static from({ snapshot, table, changes, size }: ListingData): Listing {
-    return new Listing(snapshot, new Table(table), changes, size);
+  static from({ snapshot, since, table, changes, size }: ListingData): Listing {
+    return new Listing(snapshot, since, new Table(table), changes, size);
   }
 
   get data(): ListingData {
-    return { snapshot: this.snapshot, table: this.table.data, changes: this.changes, size: this.size };
+    const { snapshot, since, table, changes, size } = this;
+    return { snapshot, since, table: table.data, changes, size };
   }
 
   /** An update can be used once. If it is a whole listing, this takes a few tenths of a second at 400,000 names. */
@@ -87,7 +94,7 @@ export class Listing implements Iterable<Listed> {
         changes.set(name, { ...old, parts: entry ? Math.max(old.parts, number + 1) : Math.min(old.parts, number) });
       }
     }
-    return new Listing(update.snapshot, table, changes, size);
+    return new Listing(update.snapshot, update.since ?? 0, table, changes, size);
   }
 
   get(name: string): Listed | undefined {

@@ -10,6 +10,8 @@ const MOST_CHANGES = 50_000;
 /** A document's details in the listing of some snapshot. */
 export interface DetailsAt {
   snapshot: number;
+  /** As the listing has it. */
+  since?: number;
   details: Details;
 }
 
@@ -17,6 +19,12 @@ export class RecentCommits {
   /** By snapshot, each changed name's line of details. */
   readonly #commits = new Map<number, Map<string, string>>();
   #changes = 0;
+  readonly #since: number;
+
+  /** They are of the history that the roster of this version endorsed, or with 0 of one that needed no endorsing. */
+  constructor(since = 0) {
+    this.#since = since;
+  }
 
   note(snapshot: number, changes: Change[]) {
     this.#forget(snapshot);
@@ -31,6 +39,8 @@ export class RecentCommits {
 
   /** Of a document that is in `snapshot`. It is `undefined` if commits are missing that could have changed them. */
   detailsAt(name: string, snapshot: number, listed?: DetailsAt): Details | undefined {
+    // A listing from before a librarian was revoked may be a thief's, whatever its number.
+    if ((listed?.since ?? 0) !== this.#since) listed = undefined;
     const leavesAlone = (number: number) => this.#commits.get(number)?.has(name) === false;
     // The listing may be newer than the snapshot. It speaks for earlier ones too, back to the name's last change.
     let from = listed?.snapshot ?? Infinity;

@@ -43,11 +43,13 @@ export interface Hit extends Listed {
   text?: string;
   /** Of the listing that it is from. */
   snapshot?: number;
+  since?: number;
 }
 
 /** What an index needs of a listing. */
 export interface Source {
   snapshot?: number;
+  since?: number;
   table: Rows;
   changes: ReadonlyMap<string, Listed | undefined>;
   get(name: string): Listed | undefined;
@@ -128,6 +130,7 @@ export class Index {
     return {
       ...listed,
       snapshot: this.#listing.snapshot,
+      since: this.#listing.since,
       near,
       unconfirmed,
       text: this.#listing.get(text)?.isText && listed.parts > 1 ? text : undefined,
