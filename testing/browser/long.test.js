@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { assertAccessible, click, open, sees, texts } from "./support/browser.js";
+import { assertAccessible, click, lists, open, sees, texts } from "./support/browser.js";
 import { lengthened, rulingPdf } from "./support/documents.js";
 import { suite } from "./support/suite.js";
 
@@ -50,6 +50,7 @@ test("a long PDF that is uploaded in the page is stored with its text", async ()
 test("a long PDF that a short one has replaced since the list was made opens as that, with one retrieval", async () => {
   await library.put("quill.pdf", lengthened(rulingPdf("Quill v. First", "22-10")));
   const page = await enter();
+  await lists(page, "quill", "quill.pdf");
   await open(page, "quill");
   await sees(page, ".sheet", "Quill v. First");
   await library.put("quill.pdf", rulingPdf("Quill v. Second", "22-10"));

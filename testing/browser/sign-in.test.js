@@ -163,8 +163,14 @@ test("a rate applies to each person, however often they sign in", async () => {
   const [first, second, ben] = [await signedIn("fay"), await signedIn("fay"), await signedIn("ben")];
   const burst = (visitor) => Promise.all(Array.from({ length: 8 }, () => visitor.call(relay, RETRIEVAL)));
   const throttled = (outcomes) => outcomes.filter((outcome) => outcome.startsWith("200 throttled")).length;
-  const outcomes = (await Promise.all([burst(first), burst(second), burst(await signedIn("fay"))])).flat();
-  assert.ok(throttled(outcomes) >= 8, outcomes.join("\n"));
+  const [third, began, outcomes] = [await signedIn("fay"), performance.now(), []];
+  // Ten at once and two a second. A slow machine earns more of them, so it has to send more.
+  let allowed;
+  do {
+    outcomes.push(...(await Promise.all([first, second, third].map(burst))).flat());
+    allowed = 10 + (2 * (performance.now() - began)) / 1000;
+  } while (outcomes.length < allowed + 8);
+  assert.ok(throttled(outcomes) >= outcomes.length - allowed, outcomes.join("\n"));
   assert.equal(throttled(await burst(ben)), 0);
 });
 

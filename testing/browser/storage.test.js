@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { cpSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { assertAccessible, click, open, sees, settled, texts, until } from "./support/browser.js";
+import { assertAccessible, click, lists, open, sees, settled, texts, until } from "./support/browser.js";
 import { RULINGS } from "./support/documents.js";
 import { suite } from "./support/suite.js";
 
@@ -48,6 +48,7 @@ test("a page whose storage is evicted goes on reading, and so does its next visi
   await reads(page, "lindqvist", "So ordered");
   await evict(page);
   await page.reload();
+  await lists(page, "after eviction", "after-eviction.txt");
   await reads(page, "after eviction", "This is after-eviction.txt.");
 });
 
@@ -59,6 +60,7 @@ test("a library that is rolled back is refused in every tab, also one that never
   await settled(idle);
   await put("undone.txt");
   const witness = await enter();
+  await lists(witness, "undone", "undone.txt");
   await reads(witness, "undone", "This is undone.txt.");
   const room = await library.room("reader", { state: "remembering" });
   await until(async () => (await (await fetch(`${room.address}v1/overview`)).json()).catalog);

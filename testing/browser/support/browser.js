@@ -25,6 +25,8 @@ export async function launch(folder, { proxy, args = [], preferences, acceptInse
     "network.proxy.http": "127.0.0.1",
     "network.proxy.http_port": proxy.port,
     "network.proxy.allow_hijacking_localhost": true,
+    // After 115 s it would close an earlier page's idle connections, in the middle of a test that counts closings.
+    "network.http.keep-alive.timeout": 3600,
   };
   const firefox = {
     browser: "firefox",
@@ -103,6 +105,13 @@ export async function open(page, typed) {
   const askedAt = performance.now();
   await page.keyboard.press("Enter");
   return askedAt;
+}
+
+/** A page first shows the list that the device has kept, which lacks a name that was added since. */
+export async function lists(page, typed, name) {
+  await sees(page, "#count", /document|match|empty/);
+  await fill(page, "#query", typed);
+  await sees(page, `#result-0[title="${name}"]`);
 }
 
 /** Waits until the page has loaded all that it ever will, and knows the library's status. */

@@ -1,5 +1,6 @@
 // Every way in which an opening can go. None of them may show in what the page sends.
 
+import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
 import { click, fill, sees, until } from "./browser.js";
 import { RULINGS, bombPdf, demandingPdf, hostile, lengthened, rulingPdf } from "./documents.js";
@@ -51,6 +52,17 @@ export function shapes(sent, askedAt) {
   };
   return sent.filter((exchange) => !isExcused(exchange)).map(shape);
 }
+
+/**
+ * For `proxy.meddle`. A question that a slow reply has caused may still be on its way, and would seem to follow the
+ * decoding. So such a reply is held, with the proxy's beats, until the page has had no cause to ask for a while.
+ */
+export const afterQuestions = (meddle) => async (exchange, reply) => {
+  if (exchange.isRetrieval && performance.now() - exchange.began > DOUBTFUL_MS / 2) {
+    for (let beat = 0; beat < 4; beat++) await sleep(100);
+  }
+  return meddle?.(exchange, reply);
+};
 
 async function useFully(page) {
   await click(page, "Zoom in");

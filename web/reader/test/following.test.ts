@@ -9,7 +9,7 @@ import { decode } from "../src/protocol/postcard.ts";
 import { admits } from "../src/protocol/roster.ts";
 import { noise, SLOT } from "./support/documents.ts";
 import { Library } from "./support/library.ts";
-import { type Exchange, spoiling, type Tap } from "./support/tap.ts";
+import { type Exchange, spoiling, type Tap, withEveryKey } from "./support/tap.ts";
 
 // News stays current for as long as writes take to settle, so a busy machine needs longer.
 const library = await Library.start(["--documents", "100", "--relays", "1", "--settling-ms", "3000"]);
@@ -41,9 +41,11 @@ async function untilReady(relay: Tap) {
 
 async function openReader() {
   const { reader, relays } = await library.reader();
+  relays[0].conduct = { Pin: withEveryKey };
   await reader.follow();
   await reader.refresh();
   await untilReady(relays[0]);
+  relays[0].conduct = {};
   return { reader, relay: relays[0] };
 }
 

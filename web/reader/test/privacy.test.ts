@@ -13,7 +13,7 @@ import { decode } from "../src/protocol/postcard.ts";
 import { noise, prose, SLOT } from "./support/documents.ts";
 import { openHalves, QUIET_MS } from "./support/halves.ts";
 import { Library } from "./support/library.ts";
-import { spoiling, type Tap } from "./support/tap.ts";
+import { spoiling, type Tap, withEveryKey } from "./support/tap.ts";
 
 const library = await Library.start(["--documents", "100", "--long-documents"]);
 const documents = { empty: noise(0), full: noise(SLOT), compressed: prose(3 * SLOT), long: noise(3 * SLOT) };
@@ -27,7 +27,7 @@ after(() => library.stop());
 /** Everything that a new reader sends for one retrieval and in the pause after it, apart from the random bytes. */
 async function traffic(name: string, slots: Slots, conduct: Tap["conduct"] = {}) {
   const { reader, relays, librarians } = await library.reader();
-  relays[0].conduct = conduct;
+  relays[0].conduct = { Pin: withEveryKey, ...conduct };
   const outcome = await reader.get(name, { slots }).then(
     ({ outcome }) => outcome,
     ({ kind }) => kind,
@@ -69,6 +69,7 @@ test("damage to any one slot of a long retrieval fails it, even past the documen
 
 test("a document that was just read is fetched again, with a new aim and a new key for each of the 40 queries", async () => {
   const { reader, relays } = await library.reader();
+  relays[0].conduct = { Pin: withEveryKey };
   for (let turn = 0; turn < 3; turn++) await reader.get("full");
   const sets = relays[0].seen
     .filter(({ kind }) => kind === "Retrieve")

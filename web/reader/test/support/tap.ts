@@ -95,6 +95,8 @@ export class Tap {
 
   static async before(front: string): Promise<Tap> {
     const tap = new Tap(front);
+    // Or it might close an idle connection just as a reader uses it.
+    tap.#server.keepAliveTimeout = 0;
     await once(tap.#server.listen(0, "127.0.0.1"), "listening");
     return tap;
   }
@@ -120,3 +122,19 @@ export const spoiling = (fromEnd: number) => async (exchange: Exchange) => {
   folds[0].masked[folds[0].masked.length - 1 - fromEnd] ^= 1;
   exchange.reply(messages.Retrieve, folds);
 };
+
+/**
+ * The front's reply to a pin, with every key that the reader lacks. A relay leaves out those that come late, which a busy
+ * machine decides, and queries are then shorter. So it is asked again, a few times.
+ */
+export async function wholePin(exchange: Exchange) {
+  const lacked = decode(messages.Pin.request, exchange.request).keys.filter((tag) => !tag.some(Boolean)).length;
+  exchange.hold();
+  for (let tries = 1; ; tries++) {
+    const round = await exchange.honest(messages.Pin);
+    if (round.keys.length >= lacked || tries === 5) return round;
+  }
+}
+
+/** An honest relay's conduct, for a test that counts a reader's queries or compares their lengths. */
+export const withEveryKey = async (exchange: Exchange) => exchange.reply(messages.Pin, await wholePin(exchange));

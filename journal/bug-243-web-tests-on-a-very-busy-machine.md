@@ -1,0 +1,18 @@
+# Bug 243: tests of the page and the TypeScript reader failed on a very busy machine
+
+**Partly fixed.** This is more of [bug 56](bug-56-tests-that-fail-by-chance.md). A whole run shared 32 cores with other work, at a load average of 400 to 700. Fourteen of these tests failed once each, three of them in a run beside it.
+
+| Test | Cause | Now |
+| --- | --- | --- |
+| "A device that is far behind catches up" | The register's sync took too long. We then measured 0.95 s for one of 200 bytes | Both suites keep their libraries [in memory](../scripts/in-memory.sh) if there is room |
+| "The traffic is the same for rare, common and absent words" | A request for a sign of life reached the proxy after the last answers. We take it to have crossed them | The proxy holds a slow reply for 400 ms more, with beats. What is compared and excused is unchanged. Likewise for openings |
+| "A rate applies to each person" | It took 24 s in place of 2, and so the rate allowed all 24 calls | It sends until at least 8 must be refused, and allows no more than the rate does in that time. A quick machine must refuse about 13, where it was 8 |
+| "A library that is rolled back" | Nothing opened. By reading, Enter was pressed on the device's old list, which lacked the name | It waits for the name, as do two others with the same race |
+| "A retrieval of 4 sends the same for any name" | Its queries were shorter by seven shares. Since bug 23 a first pin leaves out keys that come 200 ms late | The tap asks the relay again until it has them all, here and in four tests like it. The browser's tests of traffic rely on the page having pinned several times |
+| "The traffic is the same for a PDF and a text", in Firefox | Two connections closed, in a test that took 130 s. We take them for an earlier page's, which Firefox keeps for 115 s | Firefox keeps them for an hour |
+| Eight others | A read met its deadline of 4.4 s or pinned twice, or the only relay or the librarians could not be reached | **Not changed.** These limits are the product's own, and a starved machine does not keep them |
+
+One of those eight, a first read after signing in, still passed with every sync held up, so the disk was not its cause. A first read took 2 and 3.7 s at that load.
+The tests' tap no longer closes idle connections, which could also have passed for a relay that cannot be reached. We did not bring any of these failures about on purpose.
+
+Two more were mended by reading. A test of `close()` failed if the first librarian was late with its status, and one of replayed offers if its first pin was repeated.
