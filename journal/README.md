@@ -100,6 +100,7 @@ The other entries tell how it came to be so: one fault, attack, feature or measu
 | --- | --- |
 | [three-versions](three-versions.md) | The peak at full size on a caseworker's line: the first version, the previous one and this one, in turn |
 | [long-day](long-day.md) | An hour of moving outages, wiped disks and liars: does anything creep? |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | A small library at a light load, before and after about 60 bugs were fixed |
 | [caseworkers-line](caseworkers-line.md) | The peak as a caseworker feels it, on a line of their own and reading once in 100 s; what each change to the path gained; 60,000 following devices |
 | [peak-on-forty-servers](peak-on-forty-servers.md) | 400,000 documents at 600 retrievals a second on 320 and 480 cores, with 6 down, slow servers, bursts and overload |
 | [baseline](baseline.md) † | The first version against later ones, on one machine |

@@ -1,6 +1,6 @@
 # Bug 10: writers believed any receipt, even a revoked librarian's
 
-**Fixed.** Both writers believe a receipt only once the servers' signatures bear it out.
+**Partly fixed.** Both writers believe a receipt only once the servers' signatures bear it out.
 
 **How it showed.** A librarian's thief answered a put with a receipt and stored nothing. It was believed until the revocation, and for a while after it.
 

@@ -1,6 +1,6 @@
 # Bug 108: in an outage, settling took up to 10 s to say so
 
-**Fixed.** The wait for settling ends within 5 s if the librarians answer.
+**Partly fixed.** The wait for settling ends within 5 s if the librarians answer.
 
 **How it showed.** With 9 servers paused, `put` said after 6.7 and 9.8 s that its files were stored but might not be visible.
 

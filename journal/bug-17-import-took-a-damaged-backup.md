@@ -1,6 +1,6 @@
 # Bug 17: an altered, cut or partial backup was imported with no complaint
 
-**Fixed.** `put --details index.jsonl` now checks the backup against its index, and exits with 2 if anything is wrong.
+**Partly fixed.** `put --details index.jsonl` now checks the backup against its index, and exits with 2 if anything is wrong.
 
 **How it showed.** With one file altered, one cut and one absent, the import said "Stored 2 documents", and the new library served the wrong bytes as verified.
 
@@ -15,3 +15,4 @@ not among the files is named, which also catches a forgotten `other/`. Single fi
 
 **Tried again.** A review made within the project, apart from the code, reran the first case. It found that an index which was cut to nothing turned every check off, so that altered files went in and the command exited with 0.
 An `index.jsonl` with no entry now counts as an export's, and the test covers that. The index has no hash of its own, so a name or title that is altered within it is still believed.
+`known_bug_17_an_import_notices_a_name_that_was_altered_in_the_index` shows that, and is expected to fail. No fix has been tried yet.

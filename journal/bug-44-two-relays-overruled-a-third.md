@@ -1,6 +1,6 @@
 # Bug 44: two relays overruled a sound third
 
-**Fixed.** Two relays of three had lost their way to 7 servers, and most reads were refused with all 40 up.
+**Partly fixed.** Two relays of three had lost their way to 7 servers, and most reads were refused with all 40 up.
 
 A reader took the first other relay that agreed with an accuser for proof of an outage, even if one had just disagreed. Both readers now ask every other relay for its
 status, and believe in an outage only if none finds enough servers. One that does is tried next.

@@ -171,3 +171,16 @@ fn an_import_takes_nothing_damaged_from_a_backup_and_names_what_is_missing() {
         import(&["backup/documents"]).fails(2, &["altered: the export's index does not list it", "5 of 5 failed"]);
     }
 }
+
+#[test]
+#[should_panic(expected = "the altered index was believed")]
+fn known_bug_17_an_import_notices_a_name_that_was_altered_in_the_index() {
+    let user = User::with_library(0);
+    user.write("ruling", "The landlord shall pay 1000 dollars.");
+    user.run(&["put", "ruling", "--name", "../smith"]).succeeds();
+    user.run(&["--profile", &user.library("admin.toml"), "export", "backup"]).succeeds();
+    let index = fs::read_to_string(user.path("backup/index.jsonl")).unwrap();
+    user.write("backup/index.jsonl", index.replace("smith", "smyth"));
+    let import = user.run(&["put", "--details", "backup/index.jsonl", "backup/other"]);
+    assert!(!import.0.status.success(), "the altered index was believed");
+}
