@@ -136,6 +136,116 @@ Every review and audit here was made within the project, by someone who had not 
 | [crates](crates.md) | How was the top crate split, and how little could be deleted? |
 | [fewer-limits](fewer-limits.md) | How did 173 time constants become 107, and which values moved? |
 
+## Bugs
+
+Reviews made within the project, apart from the code, found bugs 1 to 64 at `d7075b0`. Those from 100 on were found while these were being fixed. Each entry says how
+the bug showed, its cause, its fix, its test and what the fix cost. What is still open is under the README's [known issues](../README.md#known-issues).
+
+| Bug | What happened | State |
+| --- | --- | --- |
+| 1 | [A commit that landed late destroyed documents that were on all 40 disks](bug-01-late-commit-destroys-its-stripe.md) | Fixed |
+| 2 | [Servers removed the last sound version of a stripe on a timer](bug-02-removal-on-a-timer.md) | Fixed |
+| 3 | [One lost stripe made every other document unreadable for good](bug-03-a-lost-stripe-stopped-everything.md) | Fixed |
+| 4 | [A draft that was corrected let `publish` retire a slice's only cell](bug-04-corrected-draft.md) | Fixed |
+| 5 | [`replace-root --stolen` from an old backup took the library back to a retired cell](bug-05-old-backup.md) | **Partly fixed** |
+| 6 | [A put was acknowledged and never stored, because another writer used its id](bug-06-a-borrowed-id.md) | Fixed |
+| 7 | [`restore --writer` overwrote an upload that was acknowledged while it ran](bug-07-a-restore-overwrote-an-upload.md) | Fixed |
+| 8 | [A server erased another library's folder, or served it as ready](bug-08-another-librarys-folder.md) | Fixed |
+| 9 | [Whoever listened at a stopped room's address received uploads and acknowledged them](bug-09-stopped-room.md) | Fixed |
+| 10 | [Writers believed any receipt, even a revoked librarian's](bug-10-a-receipt-on-the-librarians-word.md) | **Partly fixed** |
+| 11 | [Two clerks replaced each other's upload unasked](bug-11-two-clerks.md) | Fixed |
+| 12 | [One unreadable entry lost the rest of a dropped folder](bug-12-a-dropped-folder.md) | Fixed |
+| 13 | [A librarian committed under a draft](bug-13-commit-under-a-draft.md) | Fixed |
+| 14 | [A replica that came back from old copies answered with replaced bytes](bug-14-replica-from-old-copies.md) | **Partly fixed** |
+| 15 | [One case's words under another's title, marked "Verified"](bug-15-another-cases-title.md) | Fixed |
+| 16 | [`restore --writer` left forgeries, or gave the true PDF a forged text](bug-16-forgeries-after-an-undoing.md) | Fixed |
+| 17 | [An altered, cut or partial backup was imported with no complaint](bug-17-import-took-a-damaged-backup.md) | **Partly fixed** |
+| 18 | [A citation opened a case between other parties](bug-18-a-citation-opens-another-case.md) | Fixed |
+| 19 | [A large scan was a blank page, and a sound PDF was called damaged](bug-19-what-the-viewer-leaves-out.md) | Fixed |
+| 20 | [`status`, `doctor` and `/ready` were green while no read worked](bug-20-a-dead-library-looked-sound.md) | **Partly fixed** |
+| 21 | [The page said "Not stored" of a file that was stored](bug-21-not-stored-of-a-stored-file.md) | Fixed |
+| 21 | [`ls` exited with 0 on an old catalog, and other false words](bug-21-false-words-of-readers.md) | **Partly fixed** |
+| 22 | [A server handed its past sealing keys to any key that a later roster listed](bug-22-old-keys-to-new-servers.md) | Fixed |
+| 23 | [A leaked sealing key never expired, since a relay could replay its offer](bug-23-leaked-key-never-expires.md) | Fixed |
+| 24 | [In WebKit a relay recognised a marked PDF](bug-24-webkit-waits-for-the-drawing.md) | Fixed |
+| 25 | [A PDF of 1,719 bytes ended the tab, which showed a relay who opened it](bug-25-a-pdf-ends-the-tab.md) | **Partly fixed** |
+| 26 | [A thief of the root key kept the tenant out](bug-26-root-thief-keeps-the-tenant-out.md) | Fixed |
+| 27 | [`purge` left a long PDF's text](bug-27-texts-that-a-purge-left.md) | Fixed |
+| 27 | [`purge` reported success, and a piece stayed on disk after one failed removal](bug-27-failed-removal.md) | Fixed |
+| 28 | [Signing out left documents on the screen](bug-28-signing-out.md) | Fixed |
+| 29 | [A librarian's thief stopped the library past its revocation](bug-29-a-thief-outlasted-the-revocation.md) | Fixed |
+| 30 | [A writer could fill the servers' memory, a card could block a revocation, and two smaller doors](bug-30-four-small-doors.md) | Fixed |
+| 31 | [One server stopped browsers from reading, with a number above 2^53](bug-31-one-servers-number.md) | Fixed |
+| 32 | [One commit that nobody settled had a TypeScript reader refused for good](bug-32-an-unsettled-commit.md) | Fixed |
+| 33 | [The page waited for ever after one failed file, or a new version](bug-33-the-page-waits-for-a-file.md) | Fixed |
+| 34 | [Nothing compacted etcd, so writes stopped after about 7 million commits](bug-34-etcd-fills-up.md) | Fixed |
+| 35 | [Corrections of a title took the librarian to gigabytes](bug-35-corrections-exhausted-the-librarian.md) | Fixed |
+| 36 | [One text stopped the indexer at every start](bug-36-one-text-stops-the-indexer.md) | Fixed |
+| 37 | [One forked server failed 40% of reads, and stopped writes and `recover-register`](bug-37-one-forked-server.md) | Fixed |
+| 38 | [13 to 16 machines that were lost with their keys could never be replaced](bug-38-thirteen-lost-machines.md) | Fixed |
+| 39 | [`recover-register` and `node join`, run as root, locked the node out](bug-39-root-locks-the-node-out.md) | Fixed |
+| 40 | [`export` never ended beside a lost stripe, and saved little from copies of different hours](bug-40-export-beside-a-lost-stripe.md) | Fixed |
+| 41 | [Commands waited for a lock with no limit and no word](bug-41-waiting-for-a-lock.md) | Fixed |
+| 42 | [A page that could not parse its stored catalog failed at every visit](bug-42-a-stored-catalog-in-the-page.md) | Fixed |
+| 42 | [Formats changed under the same numbers, so sound files were called damaged](bug-42-formats-under-the-same-numbers.md) | Fixed |
+| 43 | [Reads failed verification between the two rosters of `replace-root --stolen`](bug-43-between-two-rosters.md) | **Partly fixed** |
+| 44 | [Two relays overruled a sound third](bug-44-two-relays-overruled-a-third.md) | **Partly fixed** |
+| 45 | [A relay kept to its own replicas while they were empty or loading](bug-45-relays-kept-to-unready-replicas.md) | Fixed |
+| 46 | [A relay took lateness for load](bug-46-lateness-was-taken-for-load.md) | Fixed |
+| 47 | [A read waited for an instant at which all 34 links were open](bug-47-waiting-for-every-link.md) | Fixed |
+| 48 | [On a slow line a reader's own second tries made its reads fail](bug-48-second-tries-starved-a-slow-line.md) | **Partly fixed** |
+| 49 | [While writes go on, a retrieval of over 8 s never completed](bug-49-a-long-retrieval-outlives-its-snapshot.md) | **Partly fixed** |
+| 50 | [A burst was shed although it would have been served in time](bug-50-a-burst-was-shed-too-early.md) | **Partly fixed** |
+| 51 | [Overload, or a reader's own stall, was called an outage](bug-51-overload-was-called-an-outage.md) | Fixed |
+| 51 | [Under `open`, honest answers were said to fail verification](bug-51-open-cries-failed-verification.md) | Fixed |
+| 52 | [A reader did not go back to servers that had recovered](bug-52-servers-that-were-back-were-not-asked.md) | Fixed |
+| 53 | [When 6 return from a long absence and 6 others go, reads are refused](bug-53-an-outage-that-moves.md) | **Partly fixed** |
+| 54 | [A large `put` had files refused, and a woken librarian delayed a refusal](bug-54-writes-refused-wrongly-or-late.md) | Fixed |
+| 55 | [A page is refused while every relay is out](bug-55-page-needs-a-relay.md) | **Open** |
+| 56 | [Tests that failed by chance](bug-56-tests-that-fail-by-chance.md) | Fixed |
+| 56 | [The planted bugs in settling were caught by a lucky seed](bug-56-a-planted-bug-hung-on-one-seed.md) | Fixed |
+| 57 | [Seeds failed by chance](bug-57-seeds-that-fail-by-chance.md) | Fixed |
+| 58 | [The checkers excused broken promises](bug-58-checkers-excuse-broken-promises.md) | Fixed |
+| 59 | [The audit's one tracer stalled sound servers](bug-59-one-tracer-stalls-sound-servers.md) | Fixed |
+| 60 | [An interrupted `publish` left a retired cell serving stale documents](bug-60-interrupted-publish.md) | **Partly fixed** |
+| 61 | [A write that was applied was called refused](bug-61-an-applied-write-called-refused.md) | Fixed |
+| 62 | [A room that stayed open went on searching a thief's catalog](bug-62-room-keeps-a-thiefs-catalog.md) | Fixed |
+| 63 | [The room's API stored one name over another, a range as the whole, or nothing](bug-63-room-stores-something-else.md) | Fixed |
+| 64 | [An interrupted `revoke` was dropped by the next command](bug-64-interrupted-revoke.md) | Fixed |
+| 100 | [One signed manifest froze a server for good](bug-100-one-manifest-froze-a-server.md) | Fixed |
+| 101 | [After throttling a download, a relay could hold the next pin for ever](bug-101-a-throttled-download-was-never-late.md) | Fixed |
+| 102 | [The TypeScript reader did not say which version it speaks](bug-102-the-page-named-no-version.md) | Fixed |
+| 103 | [A node took 4.4 s to stop, where 4 are promised](bug-103-slow-stop.md) | Fixed |
+| 104 | [Storing a roster waited for the folder's lock without limit, on a network thread](bug-104-storing-a-roster-hangs.md) | Fixed |
+| 105 | [A put in doubt could be told that its version was not kept](bug-105-a-missing-version-ended-any-write.md) | Fixed |
+| 106 | [A device that needs over a second for each set never finished a long retrieval](bug-106-a-very-slow-device.md) | Fixed |
+| 107 | [25 of 100,000 seeds still failed](bug-107-seeds-left-by-the-long-search.md) | Fixed |
+| 108 | [In an outage, settling took up to 10 s to say so](bug-108-settling-in-an-outage.md) | **Partly fixed** |
+| 110 | [A new writer waited for silent servers one after another](bug-110-silent-neighbours-in-turn.md) | Fixed |
+| 190 | [`replace-root --stolen` left a cell that the backup did not know of serving stale documents](bug-190-a-cell-the-backup-never-knew.md) | Fixed |
+| 191 | [An old backup's versions overtook the real ones, and took the library back to a retired cell](bug-191-an-old-backup-overtakes.md) | Fixed |
+| 192 | [A server called itself ready with a head that no longer counted](bug-192-ready-with-a-void-head.md) | Fixed |
+| 200 | [`give-up` destroyed documents that were sound on every disk, if writes had gone on](bug-200-giving-up-late-destroyed-sound-stripes.md) | **Partly fixed** |
+| 201 | [`give-up` destroyed stripes whose files the servers merely could not read](bug-201-an-unreadable-file-counted-as-lost.md) | Fixed |
+| 202 | [A librarian's thief could still abort servers for good, or leave what could not be given up](bug-202-a-thief-aborted-servers-and-stopped-giving-up.md) | Fixed |
+| 203 | [Behind a mark of loss, a rewritten log passed `log --continues`](bug-203-a-rewritten-log-passed-for-a-longer-one.md) | Fixed |
+| 204 | [`give-up` promised an earlier version in a library that keeps none](bug-204-older-where-nothing-is-kept.md) | Fixed |
+| 210 | [`node discard` deleted a replaced server's disk without knowing that the others were whole](bug-210-discard-without-evidence.md) | Fixed |
+| 211 | [`node discard` deleted whatever else was in a server's folder](bug-211-discard-took-other-files.md) | Fixed |
+| 212 | [A tab that was opened under a thief failed every verification after `replace-root --stolen`](bug-212-a-tab-kept-the-thiefs-number.md) | Fixed |
+| 220 | [A relay that posed as a slow line used up a long retrieval](bug-220-a-posing-relay-used-up-a-long-retrieval.md) | Fixed |
+| 221 | [A relay that dripped a download used up the deadline](bug-221-a-dripped-download-used-up-the-deadline.md) | Fixed |
+| 222 | [A relay that poses as a slow line puts off the refusal in an outage](bug-222-a-posing-relay-puts-off-a-refusal.md) | **Open** |
+| 223 | [The rate of a download could time a drawing](bug-223-a-download-timed-a-drawing.md) | Fixed |
+| 230 | [`restore --writer` left a PDF without its text, and said nothing](bug-230-a-text-was-not-put-back.md) | Fixed |
+| 231 | [One writer could leave everybody's writes in doubt](bug-231-a-writer-held-up-every-proof.md) | Fixed |
+| 232 | [After the log had lost pages, a write was refused for a change that never was](bug-232-refused-after-a-loss.md) | Fixed |
+| 233 | [`restore --writer` removed an upload whose entry in the log was lost](bug-233-an-upload-in-lost-pages.md) | Fixed |
+| 240 | [After a revocation, a page could show a sound document under a thief's title](bug-240-a-thiefs-title-after-a-revocation.md) | Fixed |
+| 241 | [Some slow devices still never finished a long retrieval](bug-241-a-set-that-ends-after-the-deadline.md) | Fixed |
+| 242 | [The page waited for ever for a search worker that neither answered nor failed](bug-242-a-silent-search-worker.md) | Fixed |
+| 243 | [Tests of the page and the TypeScript reader failed on a very busy machine](bug-243-web-tests-on-a-very-busy-machine.md) | **Partly fixed** |
+
 ## Words that the entries use
 
 | Word | Meaning |
