@@ -245,6 +245,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 241 | [Some slow devices still never finished a long retrieval](bug-241-a-set-that-ends-after-the-deadline.md) | Fixed |
 | 242 | [The page waited for ever for a search worker that neither answered nor failed](bug-242-a-silent-search-worker.md) | Fixed |
 | 243 | [Tests of the page and the TypeScript reader failed on a very busy machine](bug-243-web-tests-on-a-very-busy-machine.md) | **Partly fixed** |
+| 244 | [On a starved device a long retrieval has no limit, and plain reads wait behind it](bug-244-a-starved-device-waits-without-limit.md) | **Open** |
 
 ## Words that the entries use
 

@@ -117,3 +117,9 @@ test("so does one that is in the middle of a set when its time for sealing runs 
   // Each has a pause as long as its sealing, so the third would end after the deadline.
   await readWhileSnapshotsExpire(t, { sealingMs: 3400, slowSets: 3 }, () => false);
 });
+
+test("a long retrieval on such a device is answered or refused within 30 s", { todo: "bug 244" }, async (t) => {
+  const began = performance.now();
+  await readWhileSnapshotsExpire(t, { sealingMs: 1500 }, () => false).catch(() => {});
+  assert.ok(performance.now() - began < 30_000, "it had no end in 30 s");
+});
