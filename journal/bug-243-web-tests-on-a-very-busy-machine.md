@@ -15,4 +15,10 @@
 One of those eight, a first read after signing in, still passed with every sync held up, so the disk was not its cause. A first read took 2 and 3.7 s at that load.
 The tests' tap no longer closes idle connections, which could also have passed for a relay that cannot be reached. We did not bring any of these failures about on purpose.
 
+**A second run had the machine to itself,** and still reached a load average of 430, since every suite and three builds ran at once. The TypeScript reader's tests shared 16 cores with both browsers, and
+at least six of them missed the reader's deadline or met a late relay. So `scripts/test` now runs the builds, two sets of suites, and the simulation in turn. That changes no test's limit, faults or load, and takes about 15 minutes longer.
+It does not make the product any better on a starved machine: see [bug 244](bug-244-a-starved-device-waits-without-limit.md).
+
+In that run "a refusal takes the place of an older, better status" also failed, in Chromium. By reading, it opened a document before the seventh server had died of its signal. It now waits for that, and demands the same.
+
 Two more were mended by reading. A test of `close()` failed if the first librarian was late with its status, and one of replayed offers if its first pin was repeated.

@@ -119,7 +119,7 @@ test("a refusal takes the place of an older, better status", async () => {
   const page = await enter();
   await sees(page, "#health", "34 of 40");
   await settled(page);
-  library.signal("SIGKILL", servers(25));
+  await library.kill(servers(25));
   await open(page, "reyes");
   await sees(page, "#health", "The last opening was refused");
 });

@@ -3,9 +3,11 @@
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { readFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { claimPorts } from "./ports.js";
 
@@ -96,6 +98,17 @@ export class Library {
   /** Sends a signal to the nodes that `chosen` picks from nodes.json. */
   signal(signal, chosen) {
     for (const { pid } of JSON.parse(readFileSync(join(this.home, "nodes.json"))).filter(chosen)) process.kill(pid, signal);
+  }
+
+  /** Resolves once their sockets have closed. On a busy machine that can be well after the signal. */
+  async kill(chosen) {
+    const nodes = JSON.parse(readFileSync(join(this.home, "nodes.json"))).filter(chosen);
+    this.signal("SIGKILL", chosen);
+    const hasEnded = async ({ pid }) => {
+      const status = await readFile(`/proc/${pid}/status`, "utf8").catch(() => undefined);
+      return !status || (/^State:\s+Z/m.test(status) && /^Threads:\s+1$/m.test(status));
+    };
+    for (const node of nodes) while (!(await hasEnded(node))) await sleep(10);
   }
 
   /** `lanternfold open`, with no catalog yet. Its timer is too slow to fire, so any traffic is the test's doing. */

@@ -72,7 +72,7 @@ async function historiesWith(checkpointAt: number) {
     if (request === GetOutline) return { manifest: files.get(hex(asked.manifest)) };
     return page(asked.newest.manifest, asked.newest.number - asked.above);
   };
-  return { snapshots, relay: { call } as unknown as Front };
+  return { snapshots, relay: { call, wasQuietSince: () => false } as unknown as Front };
 }
 
 const withholding = { call: () => Promise.reject(refused("missing")) } as unknown as Front;

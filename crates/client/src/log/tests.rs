@@ -172,7 +172,7 @@ fn a_mark_of_loss_does_not_let_a_rewritten_log_pass_for_one_that_has_only_grown(
         }
         archive
     };
-    let mark = || Item { entry: Item::AFTER_A_LOSS, bytes: encode(&after(2).log).into() };
+    let mark = || Item { entry: Item::AFTER_A_LOSS, bytes: encode(&Loss { end: after(2).log, snapshot: 2 }).into() };
     let verify = |count, items: Vec<Item>| Log::verify(&after(count), items.into_iter()).unwrap();
 
     let forged = verify(3, vec![page(1, "t"), page(2, "t"), mark(), page(3, "h")]);
