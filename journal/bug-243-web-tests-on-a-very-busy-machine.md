@@ -4,7 +4,7 @@
 
 | Test | Cause | Now |
 | --- | --- | --- |
-| "A device that is far behind catches up" | The register's sync took too long. We then measured 0.95 s for one of 200 bytes | Both suites keep their libraries [in memory](../scripts/in-memory.sh) if there is room |
+| "A device that is far behind catches up" | The register's sync took too long. We then measured 0.95 s for one of 200 bytes | **Not changed.** Keeping the libraries in memory was tried, and taken back as less strict |
 | "The traffic is the same for rare, common and absent words" | A request for a sign of life reached the proxy after the last answers. We take it to have crossed them | The proxy holds a slow reply for 400 ms more, with beats. What is compared and excused is unchanged. Likewise for openings |
 | "A rate applies to each person" | It took 24 s in place of 2, and so the rate allowed all 24 calls | It sends until at least 8 must be refused, and allows no more than the rate does in that time. A quick machine must refuse about 13, where it was 8 |
 | "A library that is rolled back" | Nothing opened. By reading, Enter was pressed on the device's old list, which lacked the name | It waits for the name, as do two others with the same race |
@@ -20,5 +20,8 @@ at least six of them missed the reader's deadline or met a late relay. So `scrip
 It does not make the product any better on a starved machine: see [bug 244](bug-244-a-starved-device-waits-without-limit.md).
 
 In that run "a refusal takes the place of an older, better status" also failed, in Chromium. By reading, it opened a document before the seventh server had died of its signal. It now waits for that, and demands the same.
+
+**A second check of these changes,** by reading, found most as strict as before, and three that are not quite. Running the suites in turn removes a contention under which reads were refused, and no test now shows that.
+The tap that asks for every key leaves the comparisons of traffic without a pin that lacks some, so a case with keys withheld is owed. And holding a slow reply widens by 400 ms the time in which a sign of life is excused.
 
 Two more were mended by reading. A test of `close()` failed if the first librarian was late with its status, and one of replayed offers if its first pin was repeated.

@@ -169,6 +169,7 @@ test("a rate applies to each person, however often they sign in", async () => {
   do {
     outcomes.push(...(await Promise.all([first, second, third].map(burst))).flat());
     allowed = 10 + (2 * (performance.now() - began)) / 1000;
+    assert.ok(allowed < 250, "in two minutes this machine could not send faster than the rate");
   } while (outcomes.length < allowed + 8);
   assert.ok(throttled(outcomes) >= outcomes.length - allowed, outcomes.join("\n"));
   assert.equal(throttled(await burst(ben)), 0);

@@ -120,6 +120,6 @@ test("so does one that is in the middle of a set when its time for sealing runs 
 
 test("a long retrieval on such a device is answered or refused within 30 s", { todo: "bug 244" }, async (t) => {
   const began = performance.now();
-  await readWhileSnapshotsExpire(t, { sealingMs: 1500 }, () => false).catch(() => {});
+  await readWhileSnapshotsExpire(t, { sealingMs: 1500 }, () => false).catch((error) => assert.ok(error.kind, error));
   assert.ok(performance.now() - began < 30_000, "it had no end in 30 s");
 });
