@@ -16,10 +16,12 @@ One of those eight, a first read after signing in, still passed with every sync 
 The tests' tap no longer closes idle connections, which could also have passed for a relay that cannot be reached. We did not bring any of these failures about on purpose.
 
 **A second run had the machine to itself,** and still reached a load average of 430, since every suite and three builds ran at once. The TypeScript reader's tests shared 16 cores with both browsers, and
-at least six of them missed the reader's deadline or met a late relay. So `scripts/test` now runs the builds, two sets of suites, and the simulation in turn. That changes no test's limit, faults or load, and takes about 15 minutes longer.
+at least six of them missed the reader's deadline or met a late relay. So `scripts/test` now runs the builds, three sets of suites, and the simulation in turn. That changes no test's limit, faults or load, and should take about 25 minutes longer.
 It does not make the product any better on a starved machine: see [bug 244](bug-244-a-starved-device-waits-without-limit.md).
 
 In that run "a refusal takes the place of an older, better status" also failed, in Chromium. By reading, it opened a document before the seventh server had died of its signal. It now waits for that, and demands the same.
+
+So did `a_direct_reader_corrects_three_liars_and_names_them`: 3 of its 83 reads failed verification, and none gave wrong bytes. Correcting three liars takes nearly all 40 answers, so we suppose that some came late. That was not traced, and the test is unchanged.
 
 **A second check of these changes,** by reading, found most as strict as before, and three that are not quite. Running the suites in turn removes a contention under which reads were refused, and no test now shows that.
 The tap that asks for every key leaves the comparisons of traffic without a pin that lacks some, so a case with keys withheld is owed. And holding a slow reply widens by 400 ms the time in which a sign of life is excused.

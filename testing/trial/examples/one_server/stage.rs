@@ -1,4 +1,4 @@
-//! The server's process, and the library around it: 39 peers that only tell the head, a librarian and a relay.
+//! The server's process, and the library around it: 39 peers that only tell the head and their holdings, a librarian and a relay.
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
@@ -12,7 +12,9 @@ use lanternfold_disk::{Disk, Folder};
 use lanternfold_net::transport::{Dialer, bind, serve};
 use lanternfold_node::settings::{NodeKeys, NodeSettings, write, write_toml};
 use lanternfold_protocol::catalog::{Catalog, Commit, CommitAttempt, Head, Manifest};
-use lanternfold_protocol::messages::{Call, GetStatus, Publish, Request, Stage as StageCommit, State, Status};
+use lanternfold_protocol::messages::{
+    Call, GetHoldings, GetStatus, Holdings, Publish, Request, Stage as StageCommit, State, Status,
+};
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Role, SealingKey, Signed, SigningKey};
 use lanternfold_protocol::{AccessControl, Account, Members, Membership, Refusal, Service};
@@ -199,6 +201,8 @@ impl Service for Peer {
     async fn handle_for(self: Arc<Self>, _: &Arc<Account>, request: Request) -> Result<Bytes, Refusal> {
         match request {
             Request::GetStatus(_) => GetStatus::reply(Ok(Status { head: Some(self.0), ..Status::default() })),
+            // A server is not ready until it knows that nothing is staged, and removes only what others have replaced.
+            Request::GetHoldings(_) => GetHoldings::reply(Ok(Holdings { whole_since: Some(0), staged: Vec::new() })),
             _ => Err(Refusal::Missing),
         }
     }
