@@ -91,7 +91,7 @@ class World:
     def offer(self, share, secret, roster=KEYS_SINCE, signer=None, signed_share=None, nonce=chosen("nonce 1", 16)):
         """A share's number, and the offer of a sealing key by its server in the last cell."""
         issue = sealing_key(secret) + chosen(f"series {share}", 8) + uint(roster)
-        offered = self.tenant.public + uint(signed_share or share) + issue + nonce
+        offered = self.tenant.public + uint(signed_share or share) + issue + sha256(b"lanternfold offer" + nonce)[:16]
         signature = (signer or self.cells[-1][share]).sign("lanternfold sealing key 2", offered)
         return uint(share) + issue + uint(len(self.cells) - 1) + signature
 

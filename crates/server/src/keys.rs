@@ -156,10 +156,10 @@ impl Server {
         *signed
     }
 
-    /// For the reader whose pin has this nonce.
-    pub(crate) fn key_offer_for(&self, nonce: [u8; 16]) -> Option<KeyOffer> {
+    /// For the reader whose pin has this mark.
+    pub(crate) fn key_offer_for(&self, mark: [u8; 16]) -> Option<KeyOffer> {
         let issue = self.ring().offered()?;
-        Some(KeyOffer::new(self.members().library, self.cell, self.share, issue, nonce, &self.key))
+        Some(KeyOffer::for_mark(self.members().library, self.cell, self.share, issue, mark, &self.key))
     }
 }
 

@@ -235,14 +235,14 @@ fn a_sealing_key_of_low_order_counts_as_one_silent_share() {
         let key = "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800".parse().unwrap();
         let (server, tenant) = (library.machine("server-0.3"), library.network_of(Role::Reader).0.library);
         let (issue, signer) = (Issue { key, series: [0; 8], roster: 1 }, server.key.clone());
-        let offer = move |nonce| KeyOffer::new(tenant, 0, 3, issue, nonce, &signer);
-        let sealing_key = Some(offer(KeyOffer::IN_STATUS));
+        let offer = move |mark| KeyOffer::for_mark(tenant, 0, 3, issue, mark, &signer);
+        let sealing_key = Some(offer(KeyOffer::mark_of(KeyOffer::IN_STATUS)));
         let sealed_to_nothing = Arc::new(AtomicUsize::new(0));
         let count = sealed_to_nothing.clone();
         server.misbehave(move |honest, request| {
             count.fetch_add(matches!(&request, Request::Ask(ask) if ask.sealed.is_empty()).into(), Relaxed);
-            if let Request::GetOffer(GetOffer(nonce)) = request {
-                return std::future::ready(GetOffer::reply(Ok(offer(nonce)))).boxed();
+            if let Request::GetOffer(GetOffer(mark)) = request {
+                return std::future::ready(GetOffer::reply(Ok(offer(mark)))).boxed();
             }
             let with_offer = move |reply: Reply| GetStatus::reply(Ok(Status { sealing_key, ..decode(&reply?)? }));
             let is_status = matches!(request, Request::GetStatus(_));

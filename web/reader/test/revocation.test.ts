@@ -23,7 +23,7 @@ import {
   Write,
 } from "../src/protocol/messages.ts";
 import { decode, encode, exact, uint } from "../src/protocol/postcard.ts";
-import { SealingKeys } from "../src/protocol/keys.ts";
+import { markOf, SealingKeys } from "../src/protocol/keys.ts";
 import { openRoster } from "../src/protocol/roster.ts";
 import { assertFound, noise } from "./support/documents.ts";
 import { Library } from "./support/library.ts";
@@ -110,7 +110,8 @@ test("a server that attests to numbers which JavaScript would round spoils no pi
 test("a key that is offered with such a number is sealed to, as a relay's probes are", async () => {
   const issue = { key: noise(32), series: noise(8), roster: 2n ** 53n + 1n };
   const nonce = noise(16);
-  const offered = statement("lanternfold sealing key 2", roster.library, encode(uint, 0), encode(Issue, issue), nonce);
+  const mark = await markOf(nonce);
+  const offered = statement("lanternfold sealing key 2", roster.library, encode(uint, 0), encode(Issue, issue), mark);
   const offer = { issue: decode(Issue, encode(Issue, issue)), cell: 0, signature: signAs("server-00", offered) };
   const keys = await new SealingKeys().with(roster, [{ share: 0, offer }], nonce);
   assert.deepEqual(keys.byShare(roster)[0], issue.key);

@@ -38,7 +38,7 @@ struct Offered {
     library: PublicKey,
     share: usize,
     issue: Issue,
-    nonce: [u8; 16],
+    mark: [u8; 16],
 }
 
 impl Statement for Offered {
@@ -72,7 +72,25 @@ impl KeyOffer {
         nonce: [u8; 16],
         server: &SigningKey,
     ) -> Self {
-        Self { issue, cell, signature: server.sign(&Offered { library, share, issue, nonce }) }
+        Self::for_mark(library, cell, share, issue, Self::mark_of(nonce), server)
+    }
+
+    /// What servers are given in place of a pin's nonce. As with its challenge, they see only a hash.
+    pub fn mark_of(nonce: [u8; 16]) -> [u8; 16] {
+        let digest = super::Digest::of(&[&b"lanternfold offer"[..], &nonce].concat());
+        std::array::from_fn(|at| digest.0[at])
+    }
+
+    /// The same as [`Self::new`], for a server that has only the [mark](Self::mark_of).
+    pub fn for_mark(
+        library: PublicKey,
+        cell: u32,
+        share: usize,
+        issue: Issue,
+        mark: [u8; 16],
+        server: &SigningKey,
+    ) -> Self {
+        Self { issue, cell, signature: server.sign(&Offered { library, share, issue, mark }) }
     }
 
     /// Who must have signed it, if its key is valid.
@@ -89,7 +107,10 @@ impl SealingKeys {
             return Ok(());
         }
         let signer = offer.signer(&members.roster, share).ok_or(Forged)?;
-        signer.verify(&Offered { library: members.library, share, issue: offer.issue, nonce }, &offer.signature)?;
+        signer.verify(
+            &Offered { library: members.library, share, issue: offer.issue, mark: KeyOffer::mark_of(nonce) },
+            &offer.signature,
+        )?;
         self.0.insert(share, (offer, signer));
         Ok(())
     }

@@ -4,7 +4,7 @@
  * An offer has no date. It is signed for the nonce of our own pin, so a relay cannot replay that of an expired key.
  */
 
-import { type Bytes, equal, isSigned } from "./bytes.ts";
+import { type Bytes, concat, equal, isSigned, sha256, utf8 } from "./bytes.ts";
 import { Issue, type KeyOffer, type PinRound, statement } from "./messages.ts";
 import { encode, uint } from "./postcard.ts";
 import type { Roster } from "./roster.ts";
@@ -12,6 +12,9 @@ import type { Roster } from "./roster.ts";
 /** Nothing can be sealed to it, so its share counts as silent. */
 const NO_KEY = new Uint8Array(32);
 const TAG_BYTES = 4;
+
+/** What servers are given in place of a pin's nonce, and sign. */
+export const markOf = async (nonce: Bytes) => (await sha256(concat([utf8("lanternfold offer"), nonce]))).slice(0, 16);
 
 type Checked = KeyOffer & { signer: Bytes };
 
@@ -25,9 +28,10 @@ export class SealingKeys {
 
   /** With those of a pin's offers that are valid. An honest relay with another roster may send some that are not. */
   async with(roster: Roster, offers: PinRound["keys"], nonce: Bytes): Promise<SealingKeys> {
+    const mark = await markOf(nonce);
     const checks = offers.slice(0, roster.scheme.servers).map(async ({ share, offer }) => {
       const signer = signerOf(roster, share, offer);
-      const offered = [roster.library, encode(uint, share), encode(Issue, offer.issue), nonce];
+      const offered = [roster.library, encode(uint, share), encode(Issue, offer.issue), mark];
       const isValid =
         signer && (await isSigned(signer, statement("lanternfold sealing key 2", ...offered), offer.signature));
       return isValid ? [[share, { ...offer, signer }] as const] : [];
