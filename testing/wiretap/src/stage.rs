@@ -184,6 +184,8 @@ impl Stage {
                 }
                 _ => None,
             });
+            // A share whose key did not come with the pin is sent nothing. That shows in the sizes, which are compared.
+            let sent = sent.filter(|(sealed, ..)| !sealed.is_empty());
             let opened = sent.unique_by(|&(sealed, ..)| sealed).flat_map(|(sealed, aim, span)| {
                 let opened = key.open(&Ask::context(&self.reader.library, share), sealed);
                 let (prepared, _) = opened.expect("a reader's query opens");
