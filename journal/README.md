@@ -246,7 +246,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 242 | [The page waited for ever for a search worker that neither answered nor failed](bug-242-a-silent-search-worker.md) | Fixed |
 | 243 | [Tests of the page and the TypeScript reader failed on a very busy machine](bug-243-web-tests-on-a-very-busy-machine.md) | **Partly fixed** |
 | 244 | [On a starved device a long retrieval has no limit, and plain reads wait behind it](bug-244-a-starved-device-waits-without-limit.md) | **Open** |
-| 245 | [A revoked person was told of an outage](bug-245-a-revocation-passed-for-an-outage.md) | Fixed |
+| 245 | [A revoked person was told of an outage](bug-245-a-revocation-passed-for-an-outage.md) | **Partly fixed** |
 | 246 | [Behind a relay, servers saw the nonce of a reader's pin](bug-246-servers-saw-the-nonce-of-a-pin.md) | Fixed |
 
 ## Words that the entries use

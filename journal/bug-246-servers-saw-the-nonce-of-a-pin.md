@@ -9,4 +9,6 @@
 **The test** is `behind_a_relay_servers_do_not_learn_which_reader_asked`, which caught it and was not changed.
 
 **The cost.** The signed statement and the known answers changed (part of version 3). Servers can still tell from `GetOffer` that some reader of that relay has just started or renewed its keys, and whoever
-sees both a pin and a server's calls can match them, as by the challenge. Nobody has yet tried to break this fix.
+sees both a pin and a server's calls can match them, as by the challenge.
+
+**Tried again.** A review made within the project, apart from the code, read both readers and the tests of bug 23, and found no break.

@@ -174,6 +174,15 @@ impl Stage {
         self.documents.get(name).map(Vec::as_slice)
     }
 
+    /// Whether a retrieval among `events` had nothing for some share of the coalition.
+    pub fn has_an_empty_query(events: &[Event]) -> bool {
+        events.iter().any(|event| match event.request() {
+            Some(Request::Retrieve(Retrieve { queries, .. })) => sealed_of(queries, events)
+                .is_some_and(|sealed| COALITION.into_iter().any(|share| sealed[share].is_empty())),
+            _ => false,
+        })
+    }
+
     /// For each share of the coalition, its distinct queries among `events`, opened and finished.
     pub fn opened_queries(&self, events: &[Event]) -> BTreeMap<usize, Vec<Vec<u8>>> {
         let open = |(share, key): (usize, &OpeningKey)| {
