@@ -23,9 +23,9 @@ The first case failed when the bug was found, and these were not run without the
 or 2 s if fewer than 32 have answered. It counts as one retrieval against the reader's rate, so a one-shot `get` counts as two. A reader has no key for a server that was out at that pin,
 until a later pin, so a set that it prepared meanwhile may need a second try.
 
-That cost showed in the wiretap. With 6 servers down and 4 hanging up, a pin came without a key, the reader sent that share nothing, and the wiretap stopped at a query that it could not open.
+That cost probably showed in the wiretap. Beside a build, two of its tests stopped at a query that they could not open, one with 6 servers down and 4 hanging up. We infer that a pin came without a key, so that its share was sent nothing.
 It now passes over an empty one, whose size it still compares. Every other must open, as before. A second check found that **less strict than before,** so the widest test
-now allows an empty query in at most a tenth of the visits, or three quarters where servers hang up. It used to allow none. A relay should wait for an offer whose link has just been reset, which has not been tried. The fix also caused [bug 246](bug-246-servers-saw-the-nonce-of-a-pin.md).
+now allows an empty query in at most a tenth of the visits. It used to allow none. The one run that counted them met none. A relay should wait for an offer whose link has just been reset, which has not been tried. The fix also caused [bug 246](bug-246-servers-saw-the-nonce-of-a-pin.md).
 
 **Tried again.** A review made within the project, apart from the code, read both readers for pins that overlap, a relay that delays or withholds offers, parked sets and reading without a
 relay, and the older tests that were changed. It found no way to have an expired key used, and ran no case of its own.

@@ -66,9 +66,8 @@ fn assert_condition_had_its_effect(comparison: &Comparison) {
         _ => failures > rounds,
     };
     assert!(had_effect, "{comparison}");
-    // Servers that hang up can keep their keys from the next pin. Otherwise nearly every visit must show all four queries.
-    let most_with_an_empty_query = if condition == Refusals { visits * 3 / 4 } else { visits / 10 };
-    assert!(comparison.visits_with_an_empty_query <= most_with_an_empty_query, "{comparison}");
+    // A key can come too late for a pin, but nearly every visit must show all four queries.
+    assert!(comparison.visits_with_an_empty_query <= visits / 10, "{comparison}");
 }
 
 #[test]
