@@ -1,6 +1,6 @@
 # Bug 17: an altered, cut or partial backup was imported with no complaint
 
-**Partly fixed.** `put --details index.jsonl` now checks the backup against its index, and exits with 2 if anything is wrong.
+**Fixed.** `put --details index.jsonl` now checks the backup against its index, and exits with 2 if anything is wrong.
 
 **How it showed.** With one file altered, one cut and one absent, the import said "Stored 2 documents", and the new library served the wrong bytes as verified.
 
@@ -11,8 +11,11 @@ not among the files is named, which also catches a forgotten `other/`. Single fi
 
 **The test** is `an_import_takes_nothing_damaged_from_a_backup_and_names_what_is_missing`. It fails with the program from before the fix. The first case now passes.
 
-**The cost** is one hash of each file. A column `sha256` in any list is now checked. An index that has lost whole lines, together with just their files, still passes for whole.
+**The cost** is one hash of each file. A column `sha256` in any list is now checked.
 
 **Tried again.** A review made within the project, apart from the code, reran the first case. It found that an index which was cut to nothing turned every check off, so that altered files went in and the command exited with 0.
-An `index.jsonl` with no entry now counts as an export's, and the test covers that. The index has no hash of its own, so a name or title that is altered within it is still believed.
-`known_bug_17_an_import_notices_a_name_that_was_altered_in_the_index` shows that, and is expected to fail. No fix has been tried yet.
+An `index.jsonl` with no entry now counts as an export's, and the test covers that.
+
+**The index itself** had no hash, so an altered name or title, or a lost line, was believed, also by `export --from`. An export now writes `index.jsonl.sha256`, and each line says that there is one, so that losing it turns no check off.
+`an_import_notices_a_name_that_was_altered_in_the_index` was expected to fail until then, and `an_import_notices_an_index_that_has_lost_a_line_or_its_hash_and_takes_an_older_programs` has the rest.
+Whoever edits an index must now write its hash anew. An older program's export has none, and is taken as before. The hash shows damage, not forgery, unless a copy of it is kept elsewhere.

@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use lanternfold_client::{Client, Error, Name, Remnant};
+use lanternfold_intake::details::List;
 use lanternfold_node::bad_input;
 use lanternfold_node::settings::{create_folder, require_empty};
 use lanternfold_protocol::catalog::{Catalog, Listed, Listing};
@@ -215,17 +216,20 @@ impl Copy<'_> {
             let mut line = json!(listing.get(name).map(|listed| listed.details.fields()).unwrap_or_default());
             (line["name"], line["file"], line["bytes"]) = (json!(name), json!(path), json!(bytes));
             (line["sha256"], line["stripes"]) = (json!(sha256), json!(self.saved[name].stripes));
-            line["snapshot"] = listing.snapshot().into();
+            (line["snapshot"], line["hashed"]) = (json!(listing.snapshot()), json!(true));
             format!("{line}\n")
         };
-        lanternfold_disk::replace(&self.dir.join(file), self.files().map(line).collect::<String>().as_bytes())
+        let (path, index) = (self.dir.join(file), self.files().map(line).collect::<String>());
+        let hash = format!("{}  {file}\n", Digest::of(index.as_bytes()));
+        lanternfold_disk::replace(&List::hash_file(&path), hash.as_bytes())?;
+        lanternfold_disk::replace(&path, index.as_bytes())
     }
 }
 
 /// The lines of a whole export's index.
 fn read_index(dir: &Path) -> Result<Vec<Earlier>> {
     let read = || -> Result<_> {
-        let index = fs::read_to_string(dir.join("index.jsonl"))?;
+        let index = List::read_index(&dir.join("index.jsonl"))?;
         Ok(index.lines().map(serde_json::from_str).collect::<Result<_, _>>()?)
     };
     read().map_err(|why| bad_input!("{} is not a whole export: {why}", dir.display()).into())

@@ -44,6 +44,12 @@ pub enum ListError {
     /// It is not JSON.
     #[error(transparent)]
     Json(#[from] serde_json::Error),
+    /// It is an export's index, and this file with its hash is missing or has another.
+    #[error(
+        "the index is damaged, or {0} is. Use another copy. If you changed the index yourself, or have read it \
+         through, write its new hash into that file with sha256sum"
+    )]
+    Altered(PathBuf),
     /// An entry, counted from 1, is wrong.
     #[error("entry {0}: {1}")]
     Entry(usize, EntryError),
@@ -72,6 +78,7 @@ impl List {
     pub fn read(path: &Path) -> Result<Self, ListError> {
         let (text, mut list) = (std::fs::read_to_string(path)?, Self::default());
         let entries = entries(text.trim_start_matches('\u{feff}').trim_start())?;
+        check_hash(path, &text, &entries)?;
         let is_exported = |entry: &Entry| entry.contains_key("stripes") && entry.contains_key("snapshot");
         // An index that was cut to nothing has only its name to show what it is.
         if entries.iter().any(is_exported) || (entries.is_empty() && path.ends_with("index.jsonl")) {
@@ -89,6 +96,18 @@ impl List {
             list.rows.push(row);
         }
         Ok(list)
+    }
+
+    /// Reads an export's index as text, once it is seen to have its hash.
+    pub fn read_index(path: &Path) -> Result<String, ListError> {
+        let text = std::fs::read_to_string(path)?;
+        let first = text.lines().take(1).map(serde_json::from_str).collect::<Result<Vec<_>, _>>()?;
+        check_hash(path, &text, &first).map(|()| text)
+    }
+
+    /// Where an export keeps the hash of its `index`, as `sha256sum` writes it.
+    pub fn hash_file(index: &Path) -> PathBuf {
+        index.with_added_extension("sha256")
     }
 
     /// The row for the file at `path`, which would get `name` without a list.
@@ -114,6 +133,18 @@ impl List {
         let rows = self.rows.iter().filter(|_| self.export.is_some());
         rows.filter(move |row| row.file.as_ref().is_some_and(|file| is_expected(Path::new(file))))
     }
+}
+
+/// An older program's export has no hash. A newer one's says so on each line, so that losing that file turns no check off.
+fn check_hash(path: &Path, text: &str, entries: &[Entry]) -> Result<(), ListError> {
+    let (file, is_exported) = (List::hash_file(path), |entry: &Entry| entry.contains_key("stripes"));
+    let is_marked = entries.iter().any(|entry| is_exported(entry) && entry.contains_key("hashed"));
+    let is_sound = match std::fs::read(&file) {
+        // An index with no entry vouches for no file.
+        Ok(hash) => entries.is_empty() || hash.starts_with(Digest::of(text.as_bytes()).to_string().as_bytes()),
+        Err(error) => error.kind() == std::io::ErrorKind::NotFound && !is_marked,
+    };
+    if is_sound { Ok(()) } else { Err(ListError::Altered(file)) }
 }
 
 /// A file that is a link stays apart from its target.

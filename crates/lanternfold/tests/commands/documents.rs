@@ -173,8 +173,7 @@ fn an_import_takes_nothing_damaged_from_a_backup_and_names_what_is_missing() {
 }
 
 #[test]
-#[should_panic(expected = "the altered index was believed")]
-fn known_bug_17_an_import_notices_a_name_that_was_altered_in_the_index() {
+fn an_import_notices_a_name_that_was_altered_in_the_index() {
     let user = User::with_library(0);
     user.write("ruling", "The landlord shall pay 1000 dollars.");
     user.run(&["put", "ruling", "--name", "../smith"]).succeeds();
@@ -183,4 +182,31 @@ fn known_bug_17_an_import_notices_a_name_that_was_altered_in_the_index() {
     user.write("backup/index.jsonl", index.replace("smith", "smyth"));
     let import = user.run(&["put", "--details", "backup/index.jsonl", "backup/other"]);
     assert!(!import.0.status.success(), "the altered index was believed");
+    import.fails(2, &["the index is damaged"]);
+    let admin = user.library("admin.toml");
+    user.run(&["--profile", &admin, "export", "later", "--from", "backup"]).fails(2, &["the index is damaged"]);
+}
+
+#[test]
+fn an_import_notices_an_index_that_has_lost_a_line_or_its_hash_and_takes_an_older_programs() {
+    let user = User::with_library(0);
+    ["one", "two"].iter().for_each(|name| user.write(&format!("cases/{name}"), "The landlord shall pay."));
+    user.run(&["put", "cases"]).succeeds();
+    user.run(&["--profile", &user.library("admin.toml"), "export", "backup"]).succeeds();
+    let import = || user.run(&["put", "--details", "backup/index.jsonl", "backup/documents"]);
+    let first = fs::read_to_string(user.path("backup/index.jsonl")).unwrap().lines().next().unwrap().to_owned();
+    user.write("backup/index.jsonl", &*first);
+    fs::remove_file(user.path("backup/documents/two")).unwrap();
+    import().fails(2, &["the index is damaged"]);
+
+    // As it advises.
+    let mut hash = std::process::Command::new("sha256sum");
+    let hash = hash.arg("index.jsonl").current_dir(user.path("backup")).output().unwrap().stdout;
+    user.write("backup/index.jsonl.sha256", hash);
+    import().succeeds();
+
+    fs::remove_file(user.path("backup/index.jsonl.sha256")).unwrap();
+    import().fails(2, &["the index is damaged"]);
+    user.write("backup/index.jsonl", first.replace("\"hashed\":true,", ""));
+    import().succeeds();
 }

@@ -28,7 +28,8 @@ fn read(dir: &Path) -> (u64, BTreeMap<String, Vec<u8>>) {
     let index = std::fs::read_to_string(dir.join("index.jsonl")).unwrap();
     let lines: Vec<Value> = index.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     let files = walkdir::WalkDir::new(dir).into_iter().filter(|entry| entry.as_ref().unwrap().file_type().is_file());
-    assert_eq!(files.count(), lines.len() + 1);
+    assert!(dir.join("index.jsonl.sha256").is_file());
+    assert_eq!(files.count(), lines.len() + 2);
     let document = |line: &Value| {
         (line["name"].as_str().unwrap().into(), std::fs::read(dir.join(line["file"].as_str().unwrap())).unwrap())
     };
