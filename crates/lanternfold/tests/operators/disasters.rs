@@ -1,6 +1,9 @@
 //! docs/disasters.md, and what a thief or a careless operator can do with what the tenant has signed.
 
 use lanternfold_client::Options;
+use lanternfold_node::settings::{read_toml, write_toml};
+use lanternfold_operations::operator::Card;
+use lanternfold_operations::tenant::Invitation;
 use lanternfold_protocol::messages::OfferRoster;
 use lanternfold_protocol::trust::encoding::decode;
 
@@ -117,6 +120,24 @@ fn only_a_card_that_was_made_with_its_invitation_is_enrolled() {
     shell.run("for n in 3 5; do lanternfold node init new-$n --invitation anew/$n.toml --address a:$n; done");
     shell.prints("lanternfold tenant enrol new-*/card.toml", "Every invitation is answered");
     shell.run("lanternfold tenant sign");
+}
+
+#[test]
+fn an_invitation_changes_nothing_once_its_server_is_in_the_roster() {
+    let mut shell = Shell::new();
+    shell.run(Shell::commands("Set up across operators").split_once("lanternfold tenant sign").unwrap().0);
+    shell.run("lanternfold tenant sign; cp -a tenant/cards before");
+    shell.run("lanternfold node init second --invitation invitations/5.toml --address a:1");
+    shell.refuses("tenant enrol second/card.toml", 2, "share 5");
+    shell.run("diff -r before tenant/cards");
+
+    // The invitation also signs a card with the server's own key, and another address.
+    let invitation: Invitation = read_toml(&shell.path("invitations/5.toml")).unwrap();
+    let card: Card = read_toml(&shell.path("server-5/card.toml")).unwrap();
+    write_toml(&shell.path("moved.toml"), &invitation.sign(Card { address: "a:1".into(), ..card })).unwrap();
+    shell.refuses("tenant enrol moved.toml", 2, "share 5");
+    shell.run("lanternfold tenant enrol server-*/card.toml; diff -r before tenant/cards");
+    shell.prints("lanternfold tenant sign", "Roster 1 is in");
 }
 
 /// Of 9 servers, 1 may be replaced at a time, and a write takes 8.

@@ -103,6 +103,8 @@ impl Tenant {
         let folder = self.dir.join(Description::load(&self.dir)?.cards_of(cell)?);
         let mut invited: Invited = read_toml_or_default(&self.dir.join(INVITED))?;
         create_folder(&folder)?;
+        let published = self.published()?;
+        let has_served = |key: &PublicKey| published.iter().any(|(_, roster)| roster.cell_and_share(key).is_some());
         let (mut refused, mut cards) = (Vec::new(), BTreeMap::<usize, Vec<Card>>::new());
         for file in files {
             match read_toml(file).and_then(|card| Ok((invited.share_of(&card)?, card))) {
@@ -113,6 +115,22 @@ impl Tenant {
         for (share, cards) in cards {
             let (sent, card) = (invited.share.get_mut(&share).expect("it was just found"), &cards[0]);
             let file = folder.join(format!("{share}.toml"));
+            // Its operator was told that it need be secret only until it was used.
+            if let Some(used) = sent.used_by.filter(|(key, _)| has_served(key)) {
+                let listed = || published.iter().flat_map(|(_, roster)| roster.nodes());
+                let is_same = |card: &Card| {
+                    (card.key, cell) == used
+                        && listed().any(|(_, node)| node.key == card.key && node.address == card.address)
+                };
+                if !cards.iter().all(is_same) {
+                    refused.push(format!(
+                        "the invitation for share {share} is used up, since its server is in a roster, and that server's \
+                         card stays. Ask {} whether the server is theirs, and for a new one invite them again",
+                        sent.operator
+                    ));
+                }
+                continue;
+            }
             let mut claims = cards.iter().map(|card| (card.key, cell)).chain(sent.used_by);
             if claims.any(|claim| claim != (card.key, cell)) {
                 // The card that came first may be the thief's. Without it, `sign` refuses until this is settled.
