@@ -1,6 +1,6 @@
 # Bug 60: an interrupted `publish` left a retired cell serving stale documents
 
-**Partly fixed.** `publish` filed a roster that retired a cell, and was killed or lost the cell before telling it. The next command started from the filed roster, under which nobody was leaving.
+**Fixed.** `publish` filed a roster that retired a cell, and was killed or lost the cell before telling it. The next command started from the filed roster, under which nobody was leaving.
 The cell went on attesting to its last snapshot, and serving revoked readers.
 
 **Cause.** The folder took "filed" for "told". And a retired server cannot learn by itself, since every node that has the new roster shuts it out.
@@ -22,8 +22,12 @@ it kills the command one rename later, which is now the one after filing.
 **Cost.** A revocation is refused while such a cell cannot be reached, until it is back or declared `--gone`: to go on would put the retirement in force. Untold servers are asked at every `publish`, which
 takes up to 2 s longer if their packets vanish.
 
-**Limit.** A hostile server can get the roster to a librarian early. The rest of the retiring cell is then stale for as long as the tenant's command, and every honest server that it has told, fail to reach them.
-`known_bug_60_a_retiring_replica_answers_nothing_stale_though_its_roster_gets_out_early` shows that, and is expected to fail.
+**A hostile server** among those told first could still hand the roster to a librarian, and the rest of its cell was then stale for as long as nobody reached them. So they are no longer told with the roster. They get a *notice*:
+a draft that revokes their own keys, which no other node takes. The roster leaves the tenant only when too few are left without one to make a pin. Where too few leave to matter, no notice is sent.
+`nothing_that_would_retire_a_cell_leaves_the_tenant_until_that_cell_has_been_told` shows it for the command. In the simulation, `a_retiring_replica_answers_nothing_stale_though_its_notice_gets_out_early` replaces the test that was
+expected to fail, whose hostile server had the roster, and `servers_that_have_their_notice_attest_no_more_even_after_a_restart_and_still_take_the_roster` shows the servers' side.
+
+That costs one more round of calls. Between notice and roster, so also after an interruption there, a device that knows only the retiring cell and uses no relay is refused, where it used to be sent on.
 
 **Tried again.** A review made within the project, apart from the code, reran the first case, and read what an interruption at each step of `publish` leaves. That held. By running, it found that `replace-root` left the same
 kind of cell untold, which is fixed as [bug 190](bug-190-a-cell-the-backup-never-knew.md).

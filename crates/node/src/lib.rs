@@ -124,7 +124,8 @@ pub fn membership(settings: &NodeSettings, keys: &NodeKeys) -> Result<Arc<Member
     let given = read_binary(&settings.given_roster()).ok();
     let given = given.filter(|given: &Signed<Roster>| given.open(&settings.library).is_ok());
     let membership = Membership::new(settings.library, given.unwrap_or(signed.clone()), Arc::new(dialer), keep)?;
-    if !roster.is_draft {
+    membership.belongs_to(keys.signing.public());
+    if !roster.is_draft || roster.gives_notice_to(&keys.signing.public()) {
         membership.resume(signed)?;
     }
     Ok(membership)

@@ -134,8 +134,8 @@ pub async fn discard(settings: &NodeSettings, copy: Option<&str>, asker: &NodeSe
     let keys = settings.load_keys()?;
     // A server that was retired is in the roster no more, and nor is a librarian that was revoked.
     let (key, roster) = (keys.signing.public(), settings.load_roster()?.1);
-    let is_other =
-        roster.revoked.contains(&key) || roster.librarians.iter().chain(&roster.relays).any(|n| n.key == key);
+    let is_revoked = roster.revoked.contains(&key) && !roster.gives_notice_to(&key);
+    let is_other = is_revoked || roster.librarians.iter().chain(&roster.relays).any(|n| n.key == key);
     require!(!is_other, "this is not a server; a librarian's data is the register");
     let folder = copy.map_or(settings.data.clone(), |name| settings.data.with_file_name(name));
     let own_name = settings.data.file_name().unwrap_or_default().to_string_lossy();

@@ -206,6 +206,7 @@ impl Library {
             Ok(())
         };
         let membership = Membership::new(self.tenant.public(), given, Arc::new(dialer), keep).expect("a valid roster");
+        membership.belongs_to(key.public());
         membership.resume(roster).expect("a node stores only valid rosters");
         let open = |honest: Arc<dyn Service>| {
             machine.state.lock().service = Some(honest.clone());

@@ -504,19 +504,19 @@ fn commits_wait_for_a_retiring_replica_until_the_tenant_has_told_the_others() {
     });
 }
 
-/// As above, but the one server is hostile, and hands the roster to the librarians.
+/// As above, but the one server is hostile, and hands every other node what the tenant sends first, which is its notice.
 #[test]
-#[should_panic(expected = "a retiring replica gave replaced bytes")]
-fn known_bug_60_a_retiring_replica_answers_nothing_stale_though_its_roster_gets_out_early() {
+fn a_retiring_replica_answers_nothing_stale_though_its_notice_gets_out_early() {
     holds(Shape { replicas: 2, ..Shape::small() }, async |load| {
         let (library, mut roster) = (&load.library, Roster::clone(&load.library.roster()));
         let leaving = library.machines_of(&roster.cells.remove(0).servers);
         let (writer, (profile, network)) = (load.person(Role::Writer).client, library.network_of(Role::Reader));
         roster.version += 1;
-        let (signed, hostile) = (library.issue(roster), leaving[0].process().expect("it runs"));
+        let notice = roster.notice_to(leaving.iter().map(|server| server.node().key));
+        let (signed, hostile) = (Signed::new(&notice, &library.root()), leaving[0].process().expect("it runs"));
         let hostile = Arc::new(Dialer { library: library.clone(), process: hostile, credential: None });
-        for librarian in &library.roster().librarians {
-            Peer::new(librarian.clone(), hostile.clone()).call(OfferRoster(signed.clone())).await.unwrap();
+        for (_, node) in roster.nodes() {
+            Peer::new(node.clone(), hostile.clone()).call(OfferRoster(signed.clone())).await.unwrap_err();
         }
         sleep(10 * SECOND).await;
         writer.put(load.name(0), vec![7]).await.unwrap();
@@ -530,7 +530,33 @@ fn known_bug_60_a_retiring_replica_answers_nothing_stale_though_its_roster_gets_
     });
 }
 
-/// As two above, but most can be reached.
+#[test]
+fn servers_that_have_their_notice_attest_no_more_even_after_a_restart_and_still_take_the_roster() {
+    holds(Shape { replicas: 2, ..Shape::small() }, async |load| {
+        let (library, mut roster) = (&load.library, Roster::clone(&load.library.roster()));
+        let leaving = library.machines_of(&roster.cells.remove(0).servers);
+        roster.version += 1;
+        sleep(SECOND).await;
+        let notice = Signed::new(&roster.notice_to(leaving.iter().map(|it| it.node().key)), &library.root());
+        Peer::new(leaving[0].node(), library.network_of(Role::Admin).1).call(OfferRoster(notice)).await.unwrap();
+        sleep(SECOND).await;
+        leaving.iter().for_each(|server| inject(library, server, MachineFault::PowerLoss));
+        sleep(SECOND).await;
+        leaving.iter().for_each(|server| restore(library, server));
+        sleep(10 * SECOND).await;
+        for machine in &leaving {
+            let service = machine.state.lock().service.clone().expect("it runs");
+            let reply = service.handle(Attest(Default::default()).into()).await;
+            assert_eq!(reply.err(), Some(lanternfold_protocol::Refusal::Retired), "{}", machine.name);
+        }
+
+        publish(library, roster).await;
+        let stored = |machine: &Arc<Machine>| machine.state.lock().roster.clone().expect("every node has one");
+        assert!(leaving.iter().all(|server| !stored(server).open(&library.root().public()).unwrap().is_draft));
+    });
+}
+
+/// The tenant's command is killed as soon as one server has the roster, and most of that replica can be reached.
 #[test]
 fn a_replica_stops_attesting_though_only_one_of_its_servers_was_told_that_it_retires() {
     holds(Shape { replicas: 2, ..Shape::small() }, async |load| {

@@ -111,11 +111,21 @@ impl Tenant {
         self.file(&new)?;
         let offer = async |peer: &Peer| peer.call(OfferRoster(signed.clone())).await;
         // These first: they must stop attesting before a librarian stops waiting for them.
-        let told = ask(&network, departures.untold().filter(|node| statuses.contains_key(&node.key)), offer).await;
-        let knows = |key: &PublicKey| told.get(key).is_some_and(|&held| held >= new.version);
-        departures.check(gone, knows, "this roster is filed, but it is not in force")?;
-        let put_out = tell_strangers(&network, departures.strangers(), &signed).await;
-        let strangers = departures.end(|key| gone || knows(key) || put_out.contains(key))?;
+        let leaving: Vec<_> = departures.untold().filter(|node| statuses.contains_key(&node.key)).collect();
+        let tell = async |roster: &Signed<Roster>, servers: &[&Node]| {
+            let offer = async |peer: &Peer| peer.call(OfferRoster(roster.clone())).await;
+            let held = ask(&network, servers.iter().copied(), offer).await;
+            BTreeSet::from_iter(held.into_iter().filter(|&(_, held)| held >= new.version).map(|(key, _)| key))
+        };
+        // Any one of them could hand the roster to a librarian, so none gets it while the rest could still make a pin.
+        if departures.unfinished().is_some() {
+            let notice = new.notice_to(departures.untold().map(|node| node.key));
+            let warned = tell(&Signed::new(&notice, self.key()), &leaving).await;
+            departures.check(gone, |key| warned.contains(key), "this roster is filed, but it is not in force")?;
+        }
+        let told = tell(&signed, &leaving).await;
+        let put_out = ask_strangers(&network, departures.strangers(), offer).await;
+        let strangers = departures.end(|key| gone || told.contains(key) || put_out.contains_key(key))?;
         self.release(&new)?;
         // Librarians last: they commit under it at once, which takes servers that have let the new nodes in.
         let servers = new.cells.iter().flat_map(|cell| &cell.servers);
@@ -187,19 +197,21 @@ impl Tenant {
     }
 }
 
-/// Those that took the roster. A thief may have listed any number that never reply, so all share one time limit.
-async fn tell_strangers<'a>(
+/// As [`ask`], for nodes of a roster that may be a thief's. It may list any number that never reply, so all share one time
+/// limit.
+pub(super) async fn ask_strangers<'a, T>(
     network: &Arc<dyn Network>,
     strangers: impl Iterator<Item = &'a Node>,
-    roster: &Signed<Roster>,
-) -> BTreeSet<PublicKey> {
-    let told = Mutex::new(BTreeSet::new());
-    let offer = async |peer: &Peer| {
-        peer.call(OfferRoster(roster.clone())).await?;
-        Ok(told.lock().expect("nothing panics under it").insert(peer.node.key))
+    call: impl AsyncFn(&Peer) -> Result<T, Refusal>,
+) -> BTreeMap<PublicKey, T> {
+    let replies = Mutex::new(BTreeMap::new());
+    let note = async |peer: &Peer| {
+        let reply = call(peer).await?;
+        replies.lock().expect("nothing panics under it").insert(peer.node.key, reply);
+        Ok(())
     };
-    _ = timeout(NODE_PATIENCE, ask(network, strangers, offer)).await;
-    told.into_inner().expect("nothing panics under it")
+    _ = timeout(NODE_PATIENCE, ask(network, strangers, note)).await;
+    replies.into_inner().expect("nothing panics under it")
 }
 
 /// A new server keeps the place that its draft gave it until it is joined and started again.

@@ -45,7 +45,8 @@ pub struct Roster {
     pub endorsement: Option<Endorsement>,
     /// The [digests](Credential::digest) of the credentials that still count although an earlier root key signed them.
     pub kept_credentials: BTreeSet<Digest>,
-    /// A draft lets new nodes start, and nobody takes it from another. The tenant signs it again when it publishes it.
+    /// A draft lets new nodes start, and nobody takes it from another, unless as its [notice](Self::notice_to). The
+    /// tenant signs it again when it publishes it.
     pub is_draft: bool,
     /// How pages get in.
     pub web: Web,
@@ -213,6 +214,17 @@ impl Roster {
         self.librarians.retain(|librarian| !self.revoked.contains(&librarian.key));
         self.web.fronts.retain(|key, _| !self.revoked.contains(key));
         Self { version, endorsement: Some(Endorsement { since: version, head }), ..self }
+    }
+
+    /// What tells the servers that are `leaving` that this roster retires them. It is a draft, so nobody else takes it,
+    /// and a hostile one among them cannot use it to have commits stop waiting for the rest.
+    pub fn notice_to(&self, leaving: impl IntoIterator<Item = PublicKey>) -> Self {
+        Self { is_draft: true, revoked: self.revoked.iter().copied().chain(leaving).collect(), ..self.clone() }
+    }
+
+    /// Whether it is [such a notice](Self::notice_to) to this server.
+    pub fn gives_notice_to(&self, server: &PublicKey) -> bool {
+        self.is_draft && self.revoked.contains(server) && self.cell_and_share(server).is_none()
     }
 
     /// See [`Self::settling_ms`].
