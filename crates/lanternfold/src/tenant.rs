@@ -59,7 +59,7 @@ enum Action {
         /// Any roster that this folder did not publish is a thief's: undo it
         #[arg(long)]
         stolen: bool,
-        /// Even if such a roster retired this folder's servers, go back to them, and give up what they do not hold
+        /// Even if such a roster retired this folder's servers, or a cell that could say so does not reply, go back to them, and give up what they do not hold
         #[arg(long, requires = "stolen")]
         abandon_writes: bool,
         /// Replace the recovery keys too, and write the new ones into this new folder

@@ -50,8 +50,7 @@ fn a_cell_that_was_added_after_the_backup_serves_nothing_stale_once_the_root_key
 
 /// Every node that the backup names and that runs was declared gone, so none has the roster that retired it.
 #[test]
-#[should_panic(expected = "the library went back to a cell that was declared gone")]
-fn known_bug_05_a_new_root_key_does_not_take_the_library_back_to_a_cell_that_was_declared_gone() {
+fn a_new_root_key_does_not_take_the_library_back_to_a_cell_that_was_declared_gone() {
     let mut shell = small_library(&["Be ready", "Add a replica"]);
     shell.run("for node in server-*; do stop $node; done; sed -i '/cards.cell-0/d' tenant/library.toml");
     shell.run("lanternfold tenant sign; for _ in $(seq 20); do lanternfold tenant publish --gone && break; done");
@@ -60,9 +59,11 @@ fn known_bug_05_a_new_root_key_does_not_take_the_library_back_to_a_cell_that_was
     );
     shell.run("stop relay; stop librarian; mv tenant tenant.suspect; tar xzf tenant-backup.tgz");
     shell.run("cp tenant/tenant.toml old-key; for node in server-*; do start $node; done");
-    let printed = shell.run(&format!(
-        "for _ in $(seq 60); do lanternfold {REPLACE} || sleep 1; cmp -s tenant/tenant.toml old-key || break; done
-        cmp -s tenant/tenant.toml old-key && echo Kept. || true"
-    ));
-    assert!(printed.contains("Kept."), "the library went back to a cell that was declared gone");
+    shell.run("for node in server-*; do until [[ $(lanternfold node wait $node --for 1s 2>&1) != *connect* ]]; do :; done; done");
+    shell.refuses(REPLACE, 2, "could lose everything that was written since");
+
+    // Nor while the replica that could say so is down.
+    shell.run("for node in replica-*; do stop $node; done");
+    shell.refuses(REPLACE, 4, "too few servers of cells [1] reply");
+    shell.run("cmp tenant/tenant.toml old-key");
 }

@@ -10,12 +10,12 @@ use lanternfold_node::settings::write_toml;
 use lanternfold_node::{bad_input, require};
 use lanternfold_protocol::messages::{GetRoster, GetStatus};
 use lanternfold_protocol::trust::encoding::encode;
-use lanternfold_protocol::trust::{Cell, Charter, Charters, Node, Recovery, Roster, SigningKey};
+use lanternfold_protocol::trust::{Cell, Charter, Charters, Node, PublicKey, Recovery, Roster, Signed, SigningKey};
 use lanternfold_protocol::{Network, Peer, Refusal};
 
 use super::credentials::Record;
 use super::key_file::{KeyFile, RecoveryKey, RecoveryPlan};
-use super::publish::ask;
+use super::publish::{ask, ask_strangers};
 use super::{KEYS, PUBLISHED, Tenant, departures, succession};
 
 /// At 32 bytes each, these leave a roster short enough for a node to take from the tenant.
@@ -42,7 +42,9 @@ pub struct Theft {
 pub(super) struct Unknown {
     newest: Option<Roster>,
     /// The ids of our cells that later commits may not have waited for.
-    left_behind: Vec<u32>,
+    pub(super) left_behind: Vec<u32>,
+    /// The ids of the cells that did not show which roster they have. It could be one that retired the others.
+    pub(super) unheard: Vec<u32>,
     /// Whether enough servers of each slice reply to hold the documents.
     is_held: bool,
     /// The nodes that they list, and ours does not.
@@ -96,10 +98,12 @@ impl Tenant {
     ) -> Result<(Self, Replaced)> {
         let (tenant, new_keys) = Self::with_new_root(dir, recovery, new_recovery)?;
         let mut old = tenant.last_published()?.1;
-        let Unknown { newest, left_behind, is_held, strangers } = tenant.unknown_roster(&tenant.dialer(), &old).await?;
+        let abandons_writes = theft.is_some_and(|theft| theft.abandon_writes);
+        let Unknown { newest, left_behind, unheard, is_held, strangers } =
+            tenant.unknown_roster(&tenant.dialer(), &old).await?;
         let undone = newest.map(|unknown| succession::changes(&old, &unknown));
         require!(
-            left_behind.is_empty() || theft.is_some_and(|theft| theft.abandon_writes),
+            left_behind.is_empty() || abandons_writes,
             "nothing was changed: a later roster than this folder's has retired or replaced the servers of cells \
              {left_behind:?}, and going back to them could lose everything that was written since.\n{}\n\
              If you made that change, use a newer backup, or copy the last roster that you published into {}: the \
@@ -125,6 +129,16 @@ impl Tenant {
                 dir.join(PUBLISHED).display()
             ));
         }
+        ensure!(
+            unheard.is_empty() || abandons_writes,
+            crate::unavailable(format!(
+                "nothing was changed: too few servers of cells {unheard:?} reply. The library may have moved to them \
+                 since this backup, and going back could then lose everything that was written since.\n{}\n\
+                 Try again when they are up. Only if they are a thief's, or you never retired the servers that do \
+                 reply, add --stolen --abandon-writes",
+                undone.unwrap_or_default().join("\n")
+            ))
+        );
 
         old.revoked.extend(tenant.pending_revocations());
         let mut kept = tenant.live_credentials(&old)?;
@@ -175,10 +189,15 @@ impl Tenant {
         let version_at = |node: &Node| replies.get(&node.key).copied().flatten();
         let is_ahead = |node: &Node| version_at(node).is_some_and(|version| version > ours.version);
         let newer = async |peer: &Peer| peer.call(GetRoster { newer_than: ours.version }).await;
-        let shown = ask(network, ours.nodes().map(|(_, node)| node).filter(|node| is_ahead(node)), newer).await;
-        let distinct: BTreeMap<_, _> = shown.values().flatten().map(|signed| (encode(signed), signed)).collect();
-        let opened = distinct.into_values().filter_map(|signed| self.open_published(signed, &ours.charters));
-        let later: Vec<_> = opened.filter(|roster| roster.version > ours.version).collect();
+        let mut shown = ask(network, ours.nodes().map(|(_, node)| node).filter(|node| is_ahead(node)), newer).await;
+        // Servers that were declared gone never got the roster that retired them. But they have the one that added their
+        // successors, who did.
+        let known: BTreeSet<_> = ours.nodes().map(|(_, node)| node.key).collect();
+        if let Some(newest) = self.later_rosters(&shown, ours).last() {
+            let added = newest.nodes().map(|(_, node)| node).filter(|node| !known.contains(&node.key));
+            shown.extend(ask_strangers(network, added, newer).await);
+        }
+        let mut later = self.later_rosters(&shown, ours);
 
         // An old backup may list servers that have long been replaced, and the new key would put them back. A write is
         // on a quorum of the servers of its day, and enough of those must be ours.
@@ -193,9 +212,24 @@ impl Tenant {
             let mut cells = ours.cells.iter().filter(|cell| cell.slice == slice);
             cells.any(|cell| cell.servers.iter().filter_map(version_at).count() >= seats)
         });
-        let known: BTreeSet<_> = ours.nodes().map(|(_, node)| node.key).collect();
+        let is_heard = |node: &&Node| match shown.get(&node.key) {
+            Some(roster) => roster.is_some(),
+            None => version_at(node).is_some() && !is_ahead(node),
+        };
+        let cells = ours.cells.iter().chain(later.last().into_iter().flat_map(|newest| &newest.cells));
+        let unheard = cells.filter(|cell| cell.servers.iter().filter(is_heard).count() < seats).map(|cell| cell.id);
+        let unheard = Vec::from_iter(BTreeSet::from_iter(unheard));
         let theirs = later.iter().flat_map(Roster::nodes).map(|(_, node)| node);
         let strangers = theirs.filter(|node| !known.contains(&node.key)).cloned().collect();
-        Ok(Unknown { newest: later.into_iter().max_by_key(|roster| roster.version), left_behind, is_held, strangers })
+        Ok(Unknown { newest: later.pop(), left_behind, unheard, is_held, strangers })
+    }
+
+    /// Those of the rosters that nodes have `shown` which are valid and later than `ours`, oldest first.
+    fn later_rosters(&self, shown: &BTreeMap<PublicKey, Option<Signed<Roster>>>, ours: &Roster) -> Vec<Roster> {
+        let distinct: BTreeMap<_, _> = shown.values().flatten().map(|signed| (encode(signed), signed)).collect();
+        let opened = distinct.into_values().filter_map(|signed| self.open_published(signed, &ours.charters));
+        let mut later: Vec<_> = opened.filter(|roster| roster.version > ours.version).collect();
+        later.sort_by_key(|roster| roster.version);
+        later
     }
 }

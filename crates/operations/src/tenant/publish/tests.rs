@@ -26,6 +26,8 @@ struct Nodes {
     /// The one that a link leads to.
     key: Option<PublicKey>,
     offered: Arc<Mutex<Option<Signed<Roster>>>>,
+    /// Those that have another roster than the rest.
+    holding: Arc<BTreeMap<PublicKey, (u64, Signed<Roster>)>>,
 }
 
 impl Nodes {
@@ -40,6 +42,7 @@ impl Nodes {
             told: Arc::default(),
             key: None,
             offered: Arc::default(),
+            holding: Arc::default(),
         }
     }
 }
@@ -54,12 +57,19 @@ impl Network for Nodes {
 impl Link for Nodes {
     async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
         let is_among = |keys: &BTreeSet<_>| self.key.is_some_and(|key| keys.contains(&key));
+        let own = self.key.and_then(|key| self.holding.get(&key));
         match decode(&request)? {
             _ if is_among(&self.stopped) => Err(Refusal::Unreachable),
             _ if is_among(&self.denying) => Err(Refusal::Denied("no".into())),
             _ if is_among(&self.cut_off) => {
                 sleep(LINK_PATIENCE).await;
                 Err(Refusal::Broken)
+            }
+            Request::GetStatus(_) if let Some(&(roster, _)) = own => {
+                GetStatus::reply(Ok(Status { roster, ..Status::default() }))
+            }
+            Request::GetRoster(GetRoster { newer_than }) if let Some((version, roster)) = own => {
+                GetRoster::reply(Ok((*version > newer_than).then(|| roster.clone())))
             }
             Request::GetStatus(_) if is_among(&self.rebuilding) => {
                 GetStatus::reply(Ok(Status { state: State::CatchingUp, roster: 2, ..Status::default() }))
@@ -275,4 +285,42 @@ async fn a_thiefs_machines_hold_up_no_roster_for_long_however_many_never_reply()
     assert_eq!(tenant.publish_over(nodes(), false).await.unwrap().strangers.len(), strangers.len());
     assert_eq!(began.elapsed(), NODE_PATIENCE);
     assert!(tenant.publish_over(nodes(), true).await.unwrap().strangers.is_empty());
+}
+
+/// The one server that hears from the tenant is hostile, and hands a librarian what it was sent.
+#[tokio::test(start_paused = true)]
+async fn nothing_that_would_retire_a_cell_leaves_the_tenant_until_that_cell_has_been_told() {
+    let dir = tempfile::tempdir().unwrap();
+    let (tenant, both) = tenant_of(dir.path(), 80);
+    tenant.draft(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both.clone() }).unwrap();
+    let nodes = Nodes { fading: keys_of(&both.cells[0].servers[1..]), ..Nodes::committing_at(Instant::now()) };
+    assert!(tenant.publish_over(Arc::new(nodes.clone()), false).await.is_err());
+
+    let sent = nodes.offered.lock().clone().expect("the hostile server was told");
+    let librarian = Membership::new(tenant.library(), Signed::new(&both, tenant.key()), Arc::new(nodes), |_| Ok(()));
+    assert!(librarian.unwrap().offer(sent).is_err(), "a librarian would stop waiting for the cell");
+}
+
+/// Cell 0 holds roster 3, which added cell 1. Roster 4 retired it, and only cell 1 knows.
+#[tokio::test(start_paused = true)]
+async fn a_cell_that_is_named_only_in_a_later_roster_is_asked_whether_ours_was_retired() {
+    let dir = tempfile::tempdir().unwrap();
+    let (tenant, both) = tenant_of(dir.path(), 80);
+    let with = |version, cells: &[Cell]| Roster { version, cells: cells.to_vec(), ..both.clone() };
+    let (ours, added) = (with(2, &both.cells[..1]), with(3, &both.cells));
+    for (second, left_behind) in [(&added, vec![]), (&with(4, &both.cells[1..]), vec![0])] {
+        let held = both.cells.iter().zip([&added, second]).flat_map(|(cell, roster)| {
+            let signed = Signed::new(roster, tenant.key());
+            cell.servers.iter().map(move |server| (server.key, (roster.version, signed.clone())))
+        });
+        let nodes = Nodes { holding: Arc::new(held.collect()), ..Nodes::committing_at(Instant::now()) };
+        let unknown = tenant.unknown_roster(&(Arc::new(nodes.clone()) as Arc<dyn Network>), &ours).await.unwrap();
+        assert_eq!((unknown.left_behind, unknown.unheard), (left_behind, vec![]));
+
+        // Nobody can tell while it is down, whether or not the backup has it.
+        let network: Arc<dyn Network> = Arc::new(Nodes { stopped: keys_of(&both.cells[1].servers[..17]), ..nodes });
+        for backup in [&ours, &added].into_iter().filter(|_| second.version == 3) {
+            assert_eq!(tenant.unknown_roster(&network, backup).await.unwrap().unheard, [1]);
+        }
+    }
 }
