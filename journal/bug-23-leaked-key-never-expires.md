@@ -19,13 +19,12 @@ The first case failed when the bug was found, and these were not run without the
 
 **What failed.** At first a relay sent a new device's catalog ahead of a pin that was still waiting for offers. `a_relay_sends_no_part_ahead_of_the_pin` caught that.
 
-**Cost.** A new request and a new signed statement (part of version 3). A reader's first pin, and one every 45 minutes, costs a call to each of 40 servers. It waits up to 200 ms more for the slowest,
+**Cost.** A new request and a new signed statement (part of version 3). A reader's first pin, and one every 45 minutes, costs a call to each of 40 servers. It waited up to 200 ms more for the slowest,
 or 2 s if fewer than 32 have answered. It counts as one retrieval against the reader's rate, so a one-shot `get` counts as two. A reader has no key for a server that was out at that pin,
 until a later pin, so a set that it prepared meanwhile may need a second try.
 
-That cost probably showed in the wiretap. Beside a build, two of its tests stopped at a query that they could not open, one with 6 servers down and 4 hanging up. We infer that a pin came without a key, so that its share was sent nothing.
-It now passes over an empty one, whose size it still compares. Every other must open, as before. A second check found that **less strict than before,** so the widest test
-now allows an empty query in at most a tenth of the visits. It used to allow none. The one run that counted them met none. A relay should wait for an offer whose link has just been reset, which has not been tried. The fix also caused [bug 246](bug-246-servers-saw-the-nonce-of-a-pin.md).
+That wait was too short, which was [bug 340](bug-340-a-first-pin-lacked-keys.md). For a while the wiretap passed over empty queries because of it, and it no longer does.
+The fix also caused [bug 246](bug-246-servers-saw-the-nonce-of-a-pin.md).
 
 **Tried again.** A review made within the project, apart from the code, read both readers for pins that overlap, a relay that delays or withholds offers, parked sets and reading without a
 relay, and the older tests that were changed. It found no way to have an expired key used, and ran no case of its own.

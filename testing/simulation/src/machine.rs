@@ -108,6 +108,8 @@ pub struct Cable {
     pub delay: usize,
     /// Whether its connections are reset now and then.
     pub flaky: bool,
+    /// Whether it resets the connection that next brings it anything from a relay.
+    pub hangs_up_on_a_relay: bool,
 }
 
 /// The steps of a commit, as they show from outside the librarian.

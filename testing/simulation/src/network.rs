@@ -256,6 +256,9 @@ impl End {
             report::count("connections reset");
             return None;
         }
+        if there.role == Role::Relay && std::mem::take(&mut here.state.lock().cable.hangs_up_on_a_relay) {
+            return None;
+        }
         let frame = self.arriving.take()?.1?;
         // Never the bytes, which for queries and answers are truly random.
         let (from, to) = (&there.name, &here.name);

@@ -23,7 +23,6 @@ pub struct Comparison {
     pub attempts: usize,
     pub failures: usize,
     pub visits_with_further_sums: usize,
-    pub visits_with_an_empty_query: usize,
     reuses: usize,
     /// One for each feature.
     tallies: Vec<Tally>,
@@ -58,7 +57,6 @@ impl Comparison {
             attempts: 0,
             failures: 0,
             visits_with_further_sums: 0,
-            visits_with_an_empty_query: 0,
             reuses: 0,
             tallies,
         }
@@ -75,7 +73,6 @@ impl Comparison {
             self.attempts += view.attempts();
             self.failures += view.failures;
             self.visits_with_further_sums += usize::from(view.saw_further_sums);
-            self.visits_with_an_empty_query += usize::from(view.has_an_empty_query);
             self.reuses += usize::from(view.reuses_randomness());
         }
     }
@@ -165,11 +162,7 @@ impl fmt::Display for Report {
 impl fmt::Display for Comparison {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { rounds, attempts, failures, .. } = self;
-        write!(f, "{:<58} {} visits, {attempts} attempts, {failures} failed", self.place(), 2 * rounds)?;
-        match self.visits_with_an_empty_query {
-            0 => Ok(()),
-            visits => write!(f, ", {visits} with an empty query"),
-        }
+        write!(f, "{:<58} {} visits, {attempts} attempts, {failures} failed", self.place(), 2 * rounds)
     }
 }
 

@@ -174,15 +174,6 @@ impl Stage {
         self.documents.get(name).map(Vec::as_slice)
     }
 
-    /// Whether a retrieval among `events` had nothing for some share of the coalition.
-    pub fn has_an_empty_query(events: &[Event]) -> bool {
-        events.iter().any(|event| match event.request() {
-            Some(Request::Retrieve(Retrieve { queries, .. })) => sealed_of(queries, events)
-                .is_some_and(|sealed| COALITION.into_iter().any(|share| sealed[share].is_empty())),
-            _ => false,
-        })
-    }
-
     /// For each share of the coalition, its distinct queries among `events`, opened and finished.
     pub fn opened_queries(&self, events: &[Event]) -> BTreeMap<usize, Vec<Vec<u8>>> {
         let open = |(share, key): (usize, &OpeningKey)| {
@@ -193,8 +184,6 @@ impl Stage {
                 }
                 _ => None,
             });
-            // A share whose key did not come with the pin is sent nothing. That shows in the sizes, which are compared.
-            let sent = sent.filter(|(sealed, ..)| !sealed.is_empty());
             let opened = sent.unique_by(|&(sealed, ..)| sealed).flat_map(|(sealed, aim, span)| {
                 let opened = key.open(&Ask::context(&self.reader.library, share), sealed);
                 let (prepared, _) = opened.expect("a reader's query opens");

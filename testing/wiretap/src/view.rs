@@ -57,8 +57,6 @@ pub struct View {
     pub failures: usize,
     /// Whether the coalition was asked for more sums than a first answer holds.
     pub saw_further_sums: bool,
-    /// Whether a share of the coalition was sent nothing, which leaves less to test.
-    pub has_an_empty_query: bool,
 }
 
 impl View {
@@ -68,8 +66,7 @@ impl View {
         let saw_further_sums = events.iter().any(is_further);
         events.retain(|event| event.concerns_reader);
         let opened = stage.opened_queries(&events);
-        let has_an_empty_query = Stage::has_an_empty_query(&events);
-        Self { scheme: stage.scheme, events, opened, failures, saw_further_sums, has_an_empty_query }
+        Self { scheme: stage.scheme, events, opened, failures, saw_further_sums }
     }
 
     /// The most distinct queries that any one share received.

@@ -66,8 +66,6 @@ fn assert_condition_had_its_effect(comparison: &Comparison) {
         _ => failures > rounds,
     };
     assert!(had_effect, "{comparison}");
-    // A key can come too late for a pin, but nearly every visit must show all four queries.
-    assert!(comparison.visits_with_an_empty_query <= visits / 10, "{comparison}");
 }
 
 #[test]
