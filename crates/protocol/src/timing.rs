@@ -78,7 +78,7 @@ pub const NODE_PATIENCE: Duration = ms(5000);
 /// A reader gives up on a retrieval after this long, unless its options say otherwise, so no node keeps its sums for longer,
 /// or waits longer for it before stopping. A writer has by then stopped looking for a librarian that hears from the servers.
 pub const CLIENT_DEADLINE: Duration = ms(4400);
-/// The longest that a reader without a relay waits for spare answers, once it has enough to decode.
+/// A reader without a relay that has enough to decode waits this long for spare answers, even past its deadline.
 pub const SPARES_LIMIT: Duration = ms(400);
 /// A relay that owes a reply and sends nothing at all for this long is taken to be in trouble.
 pub const RELAY_SILENCE: Duration = ms(800);

@@ -200,6 +200,45 @@ fn a_reader_without_a_relay_corrects_and_names_as_many_liars_as_half_its_spare_a
     }
 }
 
+/// Three liars take all 40 answers. A server that was left behind by a commit is late with its own.
+#[test]
+fn a_reader_without_a_relay_corrects_three_liars_although_an_honest_server_is_late() {
+    for is_late_with_its_key in [false, true] {
+        story(Traffic { relays: 0, ..SPARSE }, async |cell| {
+            FOUR[..3].iter().for_each(|&liar| cell.corrupt(liar, liar as u8, |_| true));
+            cell.load.library.cells()[0][FOUR[3]].misbehave(move |honest, request| async move {
+                match request {
+                    Request::GetStatus(_) if is_late_with_its_key => sleep(SECOND / 2).await,
+                    Request::Ask(_) if !is_late_with_its_key => sleep(SECOND).await,
+                    _ => {}
+                }
+                honest.handle(request).await
+            });
+            let read = cell.load.library.client(Role::Reader, Options::default()).get(&cell.load.name(0)).await;
+            assert_eq!(read.map(|read| read.liars.len()).ok(), Some(3), "late with its key: {is_late_with_its_key}");
+        });
+    }
+}
+
+#[test]
+fn the_wait_for_a_spare_answer_that_never_comes_is_short_and_never_takes_a_read_past_five_seconds() {
+    for (others_take, limit) in [(Duration::ZERO, 2 * SECOND), (4 * SECOND, 5 * SECOND)] {
+        story(Traffic { relays: 0, ..SPARSE }, async |cell| {
+            for (share, server) in cell.load.library.cells()[0].iter().enumerate() {
+                server.misbehave(move |honest, request| async move {
+                    if matches!(request, Request::Ask(_)) {
+                        sleep(if share == 0 { 60 * SECOND } else { others_take }).await;
+                    }
+                    honest.handle(request).await
+                });
+            }
+            let (reader, began) = (cell.load.library.client(Role::Reader, Options::default()), Instant::now());
+            reader.get(&cell.load.name(0)).await.unwrap();
+            assert!(began.elapsed() < limit, "{:?}", began.elapsed());
+        });
+    }
+}
+
 /// Their damage is that of a polynomial which is zero at every other honest server, so the answers are as near, or
 /// nearer, to those of a cell in which the victims lie.
 #[test]
