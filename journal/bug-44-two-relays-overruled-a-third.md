@@ -11,4 +11,10 @@ status, and believe in an outage only if none finds enough servers. One that doe
 
 **Tried again.** A review made within the project, apart from the code, ran an outage with a relay that says that all is well and holds every retrieval, in each place among two relays and three.
 The Rust reader was refused within 5 s each time, and `a_relay_that_says_that_all_is_well…` keeps that. It read the same path in the page's reader.
-The first case had 0 of 20 refused in one run. In another, on a machine so loaded that a direct read failed too, it had 4. That was not traced, but a sound relay that takes over 0.4 s to give its status is still overruled.
+The first case had 0 of 20 refused in one run. In another, on a machine so loaded that a direct read failed too, it had 4. That was not traced, but a sound relay that took over 0.4 s to give its status was still overruled.
+
+**The rest, in Rust.** If a relay has not given its status in time, or a second accuses after one has dissented, the reader asks the servers itself. If it finds enough, the accuser is no witness.
+`relays_that_have_lost_their_way_to_some_servers_do_not_overrule_a_slow_one` failed without that. It costs up to 0.4 s more in a real outage with a silent relay, and the servers then see that reader ask for their status.
+
+**Still open in the page and the TypeScript reader,** which cannot reach a server. To them a slow relay looks like a silent one, and waiting for it would put off the refusal in every real outage.
+"Nor do they overrule one that takes 600 ms over its status", in `lateness.test.ts`, is expected to fail.

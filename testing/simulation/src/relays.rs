@@ -118,3 +118,27 @@ fn relays_that_have_lost_their_way_to_some_servers_do_not_overrule_one_that_has_
         });
     }
 }
+
+/// The third is late with every reply, or with all but its status, and shows signs of life.
+#[test]
+fn relays_that_have_lost_their_way_to_some_servers_do_not_overrule_a_slow_one() {
+    for (status_ms, other_ms) in [(600, 600), (0, 900)] {
+        crate::regressions::holds(Shape { relays: 3, ..Shape::small() }, async |load| {
+            let (library, relays) = (&load.library, load.library.machines_of(&load.library.roster().relays));
+            relays[0].misbehave(move |honest, request| async move {
+                let late = if matches!(request, Request::GetStatus(_)) { status_ms } else { other_ms };
+                sleep(Duration::from_millis(late)).await;
+                honest.handle(request).await
+            });
+            for relay in &relays[1..] {
+                relay.replug(|cable| (cable.deaf_to, cable.island) = (vec![Role::Server], Some(1)));
+            }
+            library.cells()[0][3..].iter().for_each(|server| server.replug(|cable| cable.island = Some(1)));
+            sleep(Duration::from_secs(4)).await;
+            for _ in 0..5 {
+                let read = library.client(Role::Reader, Options::default()).get(&load.name(0)).await;
+                assert!(read.is_ok(), "with a status {status_ms} ms late: {read:?}");
+            }
+        });
+    }
+}

@@ -151,6 +151,26 @@ test("relays that have lost their way to some servers do not overrule one that h
   await simulated(t, () => run(steps));
 });
 
+test("nor do they overrule one that takes 600 ms over its status", { todo: "bug 44" }, async (t) => {
+  const { fronts, run } = library(3);
+  const isSound = (front: Front) => front === fronts[2];
+  for (const front of fronts) {
+    const status = async (_call: unknown, _request: unknown, signal: AbortSignal) => {
+      await sleep(isSound(front) ? 600 : 10);
+      if (signal.aborted) throw refused("broken");
+      return { reachesServers: true, state: isSound(front) ? "ready" : "blocked" };
+    };
+    front.call = status as Front["call"];
+  }
+  const steps = async (attempt: Attempt) => {
+    attempt.notePinned();
+    if (isSound(attempt.relay)) return;
+    await sleep(1410);
+    throw new Refused({ kind: "unavailable", why: "only 33 of 40 servers are available" });
+  };
+  await simulated(t, () => run(steps));
+});
+
 test("a relay that throttles a download cannot then hold the next pin for ever", async (t) => {
   const { fronts, run } = library(2);
   const steps = async (attempt: Attempt) => {
