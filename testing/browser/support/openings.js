@@ -1,5 +1,6 @@
 // Every way in which an opening can go. None of them may show in what the page sends.
 
+import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
 import { click, fill, sees, until } from "./browser.js";
@@ -55,14 +56,28 @@ export function shapes(sent, askedAt) {
 
 /**
  * For `proxy.meddle`. A question that a slow reply has caused may still be on its way, and would seem to follow the
- * decoding. So such a reply is held, with the proxy's beats, until the page has had no cause to ask for a while.
+ * decoding. So such a reply is held, with the proxy's beats, for that question to arrive. It is not excused: see below.
  */
 export const afterQuestions = (meddle) => async (exchange, reply) => {
+  exchange.ready = performance.now();
   if (exchange.isRetrieval && performance.now() - exchange.began > DOUBTFUL_MS / 2) {
     for (let beat = 0; beat < 4; beat++) await sleep(100);
   }
   return meddle?.(exchange, reply);
 };
+
+/**
+ * A question that came while the last answers were held may have crossed them, or may have no such cause. So that visit
+ * does not count, though the rest of it was compared, and another is made. `visit` resolves to what was sent.
+ */
+export async function untilNoneIsInDoubt(what, visit) {
+  for (let earlier = 0; earlier < 4; earlier++) {
+    const sent = await visit(earlier);
+    const readyAt = Math.max(...sent.filter(({ isRetrieval }) => isRetrieval).map(({ ready }) => ready));
+    if (!sent.some(({ url, began }) => url.endsWith("/v1/alive") && began >= readyAt)) return;
+  }
+  assert.fail(`${what}: the page keeps asking for a sign of life once its answers are ready`);
+}
 
 async function useFully(page) {
   await click(page, "Zoom in");

@@ -10,7 +10,7 @@ import { Retrieve } from "../src/protocol/messages.ts";
 import { decode } from "../src/protocol/postcard.ts";
 import { openHalves, QUIET_MS } from "./support/halves.ts";
 import { Library } from "./support/library.ts";
-import { spoiling, type Tap, withEveryKey } from "./support/tap.ts";
+import { spoiling, type Tap } from "./support/tap.ts";
 
 // Slots so small that the index has several stripes, and so wide that four blocks leave no column of a fold unused.
 const library = await Library.start(["--documents", "100", "--relays", "1", "--slot-bytes", "7400"]);
@@ -29,7 +29,6 @@ const setsOf = (relay: Tap) => relay.seen.filter(({ kind }) => kind === "Retriev
 
 test("none, one or sixteen blocks, in range or not, take the same four calls, and a block is the same in any position", async () => {
   const { reader, relays } = await library.reader();
-  relays[0].conduct = { Pin: withEveryKey };
   const index = await reader.textIndex();
   const last = index.generations[0].blocks - 1;
   assert.ok(last > 48);

@@ -9,7 +9,7 @@ import { decode } from "../src/protocol/postcard.ts";
 import { admits } from "../src/protocol/roster.ts";
 import { noise, SLOT } from "./support/documents.ts";
 import { Library } from "./support/library.ts";
-import { type Exchange, spoiling, type Tap, withEveryKey } from "./support/tap.ts";
+import { type Exchange, spoiling, type Tap, withholding } from "./support/tap.ts";
 
 // News stays current for as long as writes take to settle, so a busy machine needs longer.
 const library = await Library.start(["--documents", "100", "--relays", "1", "--settling-ms", "3000"]);
@@ -39,13 +39,12 @@ async function untilReady(relay: Tap) {
   await until(() => of(relay, "GetNews", from).filter(isNew).length >= 2);
 }
 
-async function openReader() {
+async function openReader(conduct: Tap["conduct"] = {}) {
   const { reader, relays } = await library.reader();
-  relays[0].conduct = { Pin: withEveryKey };
+  relays[0].conduct = conduct;
   await reader.follow();
   await reader.refresh();
   await untilReady(relays[0]);
-  relays[0].conduct = {};
   return { reader, relay: relays[0] };
 }
 
@@ -60,12 +59,12 @@ test("an open reader's aim leaves before its pin is answered, and its queries ha
   );
 });
 
-test("it sends the same for any name, and when verification fails", async () => {
-  const { reader, relay } = await openReader();
+async function assertSendsTheSame(always: Tap["conduct"]) {
+  const { reader, relay } = await openReader(always);
   const sent = new Set<string>();
   for (const [name, conduct] of [["full"], ["missing"], ["full", { Retrieve: spoiling(0) }]] as const) {
     const from = relay.seen.length;
-    relay.conduct = conduct ?? {};
+    relay.conduct = { ...always, ...conduct };
     await reader.get(name).catch(({ kind }) => assert.ok(conduct && kind === "verification"));
     await untilReady(relay);
     const calls = relay.seen.slice(from).filter(({ kind }) => kind !== "GetNews" && kind !== "alive");
@@ -73,6 +72,20 @@ test("it sends the same for any name, and when verification fails", async () => 
   }
   assert.equal(sent.size, 1);
   assert.match([...sent][0], /^Pin \d+,Prepare \d+,Retrieve \d+$/);
+  return relay;
+}
+
+test("it sends the same for any name, and when verification fails", async () => {
+  await assertSendsTheSame({});
+});
+
+test("so it does if its relay withholds four keys, whose shares are sent nothing", async () => {
+  const shares = [3, 11, 20, 31];
+  const relay = await assertSendsTheSame({ Pin: withholding(shares) });
+  for (const { request } of of(relay, "Prepare")) {
+    const empty = decode(Prepare.request, request).sealed.flatMap((query, share) => (query.length > 0 ? [] : [share]));
+    assert.deepEqual(empty, shares);
+  }
 });
 
 test("a set of queries is aimed once, even by retrievals that begin together", async () => {

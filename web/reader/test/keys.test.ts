@@ -9,7 +9,7 @@ import { decode } from "../src/protocol/postcard.ts";
 import { noise } from "./support/documents.ts";
 import { seal } from "../src/secret/sealing.ts";
 import { Library } from "./support/library.ts";
-import { type Tap, wholePin } from "./support/tap.ts";
+import type { Tap } from "./support/tap.ts";
 
 const library = await Library.start(["--documents", "24", "--relays", "2", "--settling-ms", "3000"]);
 await library.put("brief", noise(100));
@@ -36,7 +36,7 @@ test("a pin brings only the keys that the reader lacks", async () => {
   const counts: number[] = [];
   for (const relay of relays) {
     relay.conduct.Pin = async (it) => {
-      const round = await wholePin(it);
+      const round = await it.honest(Pin);
       counts.push(round.keys.length);
       it.reply(Pin, round);
     };

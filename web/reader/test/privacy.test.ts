@@ -13,7 +13,7 @@ import { decode } from "../src/protocol/postcard.ts";
 import { noise, prose, SLOT } from "./support/documents.ts";
 import { openHalves, QUIET_MS } from "./support/halves.ts";
 import { Library } from "./support/library.ts";
-import { spoiling, type Tap, withEveryKey } from "./support/tap.ts";
+import { spoiling, type Tap, withholding } from "./support/tap.ts";
 
 const library = await Library.start(["--documents", "100", "--long-documents"]);
 const documents = { empty: noise(0), full: noise(SLOT), compressed: prose(3 * SLOT), long: noise(3 * SLOT) };
@@ -27,7 +27,7 @@ after(() => library.stop());
 /** Everything that a new reader sends for one retrieval and in the pause after it, apart from the random bytes. */
 async function traffic(name: string, slots: Slots, conduct: Tap["conduct"] = {}) {
   const { reader, relays, librarians } = await library.reader();
-  relays[0].conduct = { Pin: withEveryKey, ...conduct };
+  relays[0].conduct = conduct;
   const outcome = await reader.get(name, { slots }).then(
     ({ outcome }) => outcome,
     ({ kind }) => kind,
@@ -56,6 +56,22 @@ for (const slots of [1, 4] as const) {
     }
     assert.deepEqual(outcomes, ["found", "found", "found", slots === 1 ? "long" : "found", "missing", "missing"]);
   });
+
+  test(`so does a retrieval of ${slots} whose relay withholds four keys`, async () => {
+    const Pin = withholding([3, 11, 20, 31]);
+    const expected = (await traffic("full", slots, { Pin })).sent;
+    assert.equal(expected.filter((line) => line.includes("Retrieve")).length, slots);
+    assert.notDeepEqual(expected, (await traffic("full", slots)).sent);
+    const outcomes = [];
+    for (const name of names) {
+      const honest = await traffic(name, slots, { Pin });
+      const spoiled = await traffic(name, slots, { Pin, Retrieve: spoiling(0) });
+      assert.deepEqual([honest.sent, spoiled.sent], [expected, expected]);
+      assert.equal(spoiled.outcome, "verification");
+      outcomes.push(honest.outcome);
+    }
+    assert.deepEqual(outcomes, ["found", "found", "found", slots === 1 ? "long" : "found", "missing", "missing"]);
+  });
 }
 
 test("damage to any one slot of a long retrieval fails it, even past the document's end", async () => {
@@ -69,7 +85,6 @@ test("damage to any one slot of a long retrieval fails it, even past the documen
 
 test("a document that was just read is fetched again, with a new aim and a new key for each of the 40 queries", async () => {
   const { reader, relays } = await library.reader();
-  relays[0].conduct = { Pin: withEveryKey };
   for (let turn = 0; turn < 3; turn++) await reader.get("full");
   const sets = relays[0].seen
     .filter(({ kind }) => kind === "Retrieve")

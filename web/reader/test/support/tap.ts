@@ -123,18 +123,8 @@ export const spoiling = (fromEnd: number) => async (exchange: Exchange) => {
   exchange.reply(messages.Retrieve, folds);
 };
 
-/**
- * The front's reply to a pin, with every key that the reader lacks. A relay leaves out those that come late, which a busy
- * machine decides, and queries are then shorter. So it is asked again, a few times.
- */
-export async function wholePin(exchange: Exchange) {
-  const lacked = decode(messages.Pin.request, exchange.request).keys.filter((tag) => !tag.some(Boolean)).length;
-  exchange.hold();
-  for (let tries = 1; ; tries++) {
-    const round = await exchange.honest(messages.Pin);
-    if (round.keys.length >= lacked || tries === 5) return round;
-  }
-}
-
-/** An honest relay's conduct, for a test that counts a reader's queries or compares their lengths. */
-export const withEveryKey = async (exchange: Exchange) => exchange.reply(messages.Pin, await wholePin(exchange));
+/** A relay's conduct: its pins lack the keys of these shares. */
+export const withholding = (shares: number[]) => async (exchange: Exchange) => {
+  const round = await exchange.honest(messages.Pin);
+  exchange.reply(messages.Pin, { ...round, keys: round.keys.filter(({ share }) => !shares.includes(share)) });
+};
