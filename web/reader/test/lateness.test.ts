@@ -152,11 +152,12 @@ test("relays that have lost their way to some servers do not overrule one that h
 });
 
 test("nor do they overrule one that takes 600 ms over its status", { todo: "bug 44" }, async (t) => {
-  const { fronts, run } = library(3);
-  const isSound = (front: Front) => front === fronts[2];
+  const { fronts, run } = library(5);
+  const isSound = (front: Front) => front === fronts[4];
   for (const front of fronts) {
     const status = async (_call: unknown, _request: unknown, signal: AbortSignal) => {
-      await sleep(isSound(front) ? 600 : 10);
+      const replyAt = now() + (isSound(front) ? 600 : 10);
+      while (now() < replyAt && !signal.aborted) await sleep(5);
       if (signal.aborted) throw refused("broken");
       return { reachesServers: true, state: isSound(front) ? "ready" : "blocked" };
     };
