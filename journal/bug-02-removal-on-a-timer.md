@@ -17,4 +17,4 @@ The first case of an even fork rested on a race that it no longer wins, so `an_e
 starts then reads the leftover pieces into memory for a moment. Servers that lie can hold up removal only if they and those that are down are more than 6.
 
 **Tried again.** A review made within the project, apart from the code, read the evidence for removal against restarts, jumps to a checkpoint, lost volumes, liars and slices, and found no piece that goes too soon.
-What is kept could still be lost by [giving up late](bug-200-giving-up-late-destroyed-sound-stripes.md). While a volume is lost, each start adds what it finds unused to what waits, until that is given up.
+What is kept could still be lost by [giving up late](bug-200-giving-up-late-destroyed-sound-stripes.md). While a volume was lost, each start added what it found unused to what waits. Both are fixed.

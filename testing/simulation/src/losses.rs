@@ -277,8 +277,7 @@ fn an_earlier_stripe_is_found_however_much_is_written_before_giving_up() {
 }
 
 #[test]
-#[should_panic(expected = "an earlier volume had that version")]
-fn known_bug_200_an_earlier_volume_is_found_however_much_is_written_before_giving_up() {
+fn an_earlier_volume_is_found_however_much_is_written_before_giving_up() {
     holds_once(with_two_widths(1), async |load| {
         put(load, "replaced", 1).await;
         put(load, "replaced", 2).await;
@@ -289,6 +288,28 @@ fn known_bug_200_an_earlier_volume_is_found_however_much_is_written_before_givin
         give_up(load).await.unwrap();
         let restored = load.person(Role::Admin).client.admin().restore(name("replaced"), Some(2)).await;
         assert!(restored.is_ok(), "an earlier volume had that version");
+        rest().await;
+        put(load, "new", 3).await;
+        rest().await;
+        assert!(load.library.truth.lock().newest().checkpoint.number > 0, "checkpoints are made again");
+    });
+}
+
+#[test]
+fn restarts_beside_a_lost_volume_do_not_pile_up_leftovers() {
+    holds_once(with_two_widths(1), async |load| {
+        let (servers, mut counts) = (&load.library.cells()[0], Vec::new());
+        put(load, "replaced", 1).await;
+        put(load, "replaced", 2).await;
+        lose(load, &servers[..7], &last_written(load).1).await;
+        for _ in 0..3 {
+            write_on(load).await;
+            lose(load, servers, &[]).await;
+            put(load, "long-0", 1).await;
+            rest().await;
+            counts.push(servers[0].drive.files().into_keys().filter(|file| file.starts_with("piece")).count());
+        }
+        assert!(counts[2] <= counts[0], "pieces on one disk after each restart: {counts:?}");
     });
 }
 
