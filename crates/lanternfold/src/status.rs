@@ -22,7 +22,7 @@ pub struct Status {
 
 impl Status {
     pub fn run(self, session: &Session) -> Result<()> {
-        let status = online(session.reader(self.direct)?.status())??;
+        let status = online(session.reader(self.direct)?.tried_status())??;
         let printed = if self.json { serde_json::to_string(&status)? } else { table(&status) };
         let shown = writeln!(std::io::stdout(), "{printed}");
 
@@ -71,6 +71,7 @@ fn remarks(node: &NodeStatus) -> String {
 
 pub fn slack(status: &LibraryStatus) -> String {
     match status.spare_failures {
+        0.. if !status.serves_retrievals => "Its servers are ready, but retrievals fail their verification.".into(),
         0 => "It cannot take another server failure.".into(),
         1 => "It can take 1 more server failure.".into(),
         spare @ 2.. => format!("It can take {spare} more server failures."),

@@ -15,8 +15,8 @@ use axum::response::{IntoResponse, Response};
 use hyper::StatusCode;
 use hyper::header::CONTENT_TYPE;
 use lanternfold_protocol::messages::{GetStatus, State, Status};
-use lanternfold_protocol::trust::PublicKey;
 use lanternfold_protocol::trust::encoding::{FORMAT, decode};
+use lanternfold_protocol::trust::{PublicKey, Role};
 use lanternfold_protocol::vitals::DiskSpace;
 use lanternfold_protocol::{AccessControl, Membership, Service, Versions};
 use lanternfold_server::LocalPiece;
@@ -96,6 +96,11 @@ impl Monitor {
             // It answers queries, but whoever waits for it before replacing the next disk must go on waiting.
             State::Ready if status.lacks_volumes() => {
                 format!("catching up, with {} pieces of the archive to go", status.missing_pieces)
+            }
+            State::Ready
+                if self.membership.members().role_of(&self.key) == Some(Role::Relay) && status.has_failing_probes() =>
+            {
+                format!("retrievals fail: {}", status.trouble.as_deref()?)
             }
             State::Ready => format!("not for pages: {}", self.gauges.read().front_trouble()?),
         })

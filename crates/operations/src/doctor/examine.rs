@@ -25,7 +25,7 @@ const WITNESSES: usize = 3;
 
 /// The state of the whole library, and what is wrong with it. `client` must ask the servers directly.
 pub async fn examine_library(client: &Client) -> Result<(LibraryStatus, Vec<Finding>)> {
-    let facts = look_from_outside(client.status().await?, &client.members(), |_| true, None).await;
+    let facts = look_from_outside(client.tried_status().await?, &client.members(), |_| true, None).await;
     let findings = diagnose(&facts);
     Ok((facts.status, findings))
 }

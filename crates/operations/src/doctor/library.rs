@@ -14,8 +14,15 @@ const FEW_SPARE: i64 = 2;
 
 pub fn findings(facts: &Facts, norm: &Norm) -> Vec<Finding> {
     let status = &facts.status;
-    let all =
-        [slack(status), writes(status), register(status), pages(facts, norm), own_clock(facts, norm), provider(facts)];
+    let all = [
+        slack(status),
+        answers(status),
+        writes(status),
+        register(status),
+        pages(facts, norm),
+        own_clock(facts, norm),
+        provider(facts),
+    ];
     all.into_iter().flatten().collect()
 }
 
@@ -33,6 +40,16 @@ fn slack(status: &LibraryStatus) -> Option<Finding> {
         trouble: format!("{refused} refused for want of servers. Of these, {} must return.", -spare),
         nodes: with_role(status, Role::Server).filter(|server| server.state != "ready").map(with_its_words).collect(),
         advice: "Call their operators, and delete no disk. If none replies, check this machine's network first.",
+    })
+}
+
+fn answers(status: &LibraryStatus) -> Option<Finding> {
+    (status.spare_failures >= 0 && !status.serves_retrievals).then(|| Finding {
+        severity: Outage,
+        subject: Subject::Answers,
+        trouble: "Enough servers are ready, but retrievals fail their verification.".into(),
+        nodes: Vec::new(),
+        advice: "A librarian may have coded a stripe wrongly. An admin finds it with `lanternfold give-up --read-all`.",
     })
 }
 

@@ -84,6 +84,7 @@ pub enum Severity {
 #[allow(missing_docs, reason = "each is named in words below")]
 pub enum Subject {
     Slack,
+    Answers,
     Writes,
     Pages,
     Reach,

@@ -102,6 +102,7 @@ fn each_trouble_is_found_at_its_limit_and_no_sooner() {
         ("Slack, Reach 0 1 2 3", |it| it.stop(0..4)),
         ("Slack, Reach 0 1 2 3 4 5", |it| it.stop(0..6)),
         ("!Slack 0 1 2 3 4 5 6, Reach 0 1 2 3 4 5 6", |it| it.stop(0..7)),
+        ("!Answers", |it| it.status.serves_retrievals = false),
         ("Reach 40, Clock 1", |it| (it.vitals(1).clock_unix_seconds += 31, it.stop([40])).1),
         ("!Pages 40 41, Reach 40 41", |it| it.stop(RELAYS)),
         ("Reach 40 41", |it| RELAYS.into_iter().for_each(|at| (it.node(at).front = None, it.stop([at])).1)),

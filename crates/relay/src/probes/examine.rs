@@ -3,6 +3,7 @@
 use std::iter::repeat_n;
 use std::slice;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::StreamExt;
 use futures::future::join_all;
@@ -31,7 +32,7 @@ struct Case {
 impl Relay {
     /// If a probe's sums of some slice and width do not agree, finds out whose were wrong and leaves those out.
     pub(super) async fn check_probe(&self, probe: Probe, gathered: Vec<Gathered>) {
-        let (scheme, first) = (probe.members.roster.scheme, Case::new(probe, 0));
+        let (scheme, span, first) = (probe.members.roster.scheme, probe.queries.span, Case::new(probe, 0));
         let disagreement = offload(move || {
             let widths = gathered.iter().enumerate().flat_map(|(slice, sums)| sums.widths().map(move |w| (slice, w)));
             widths.map(|(slice, width)| Case { slice, width, ..first.clone() }).find_map(|case| {
@@ -41,7 +42,13 @@ impl Relay {
                 (!scheme.answers_agree(&answers)).then(|| (gathered[case.slice].senders(case.width), case, answers))
             })
         });
-        let Some((senders, case, answers)) = disagreement.await else { return };
+        let Some((senders, case, answers)) = disagreement.await else {
+            // Only these touch every stripe.
+            if span == Span::Documents {
+                self.probes.are_failing.store(false, Relaxed);
+            }
+            return;
+        };
         let Ok(_examining) = self.probes.examining.try_lock() else { return };
         match self.examine(&case, &answers, scheme.examination_rounds()).await {
             Some(wrong) => wrong.iter().for_each(|share| self.convict(&case.probe.members, senders[share])),
@@ -103,7 +110,12 @@ impl Relay {
         for share in rounds.iter().flat_map(lied_in) {
             self.convict(members, cell[share].node.key);
         }
-        scheme.wrong_answers(answers, &rounds)
+        let verdict = scheme.wrong_answers(answers, &rounds);
+        // With so many answers, as many liars as the library allows for would have been found.
+        if verdict.is_none() && rounds.iter().all(|round| round.len() >= scheme.seats + 2 * scheme.colluders) {
+            self.probes.are_failing.store(true, Relaxed);
+        }
+        verdict
     }
 }
 

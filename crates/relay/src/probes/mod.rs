@@ -46,6 +46,8 @@ pub(crate) struct Probes {
     is_readers_turn: AtomicBool,
     /// Held during an examination, so that a cell in which everyone answers wrongly is not flooded with them.
     examining: tokio::sync::Mutex<()>,
+    /// Whether an examination has met more wrong answers than it could place, and no probe has passed since.
+    are_failing: AtomicBool,
 }
 
 /// One for each share.
@@ -68,7 +70,15 @@ impl Probes {
             readers_keys: Mutex::default(),
             is_readers_turn: AtomicBool::default(),
             examining: Default::default(),
+            are_failing: AtomicBool::default(),
         }
+    }
+
+    /// Each server holds what was committed, so none of them can tell of this.
+    pub fn trouble(&self) -> Option<String> {
+        let why = "too many answers are wrong to tell whose, as when a stripe was coded wrongly; \
+                   `lanternfold give-up --read-all` finds such a stripe";
+        self.are_failing.load(Relaxed).then(|| why.into())
     }
 }
 
