@@ -21,10 +21,21 @@ the first checks that retrievals are refused before it gives up. The first case 
 **The cost.** A request, a change and the mark are part of version 3. Other writes wait while a librarian gives up. A stolen librarian can now cut the log and leave it readable,
 though not unseen: `log` warns, and `--continues` fails.
 
-**Its limits.** Earlier stripes are found only as far back as servers keep history, which is to the checkpoint before the last. [None is made](bug-200-giving-up-late-destroyed-sound-stripes.md) while a stripe is lost.
+**Its limits.** Earlier stripes are found only as far back as servers keep history, which is to the checkpoint before the last. [None is made](bug-200-giving-up-late-destroyed-sound-stripes.md) while a stripe or volume is lost.
 A document that the lost commit only described or moved beside other writes comes back as an earlier version. One that it deleted cannot be restored if that commit's volume is lost too.
-Lost stripes that long documents chain together go in one commit, so a chain of over 4,096 slots is refused.
 
 **Tried again.** A review made within the project, apart from the code, broke it by running: `give-up` destroyed what could be read ([200](bug-200-giving-up-late-destroyed-sound-stripes.md),
 [201](bug-201-an-unreadable-file-counted-as-lost.md)), and its mark let a forged log pass ([203](bug-203-a-rewritten-log-passed-for-a-longer-one.md)). Reading found [204](bug-204-older-where-nothing-is-kept.md). Two slices work.
-By reading, nothing purged comes back. The text of a long PDF that was given up stays, and goes with no earlier version kept when that PDF's name is next written, restored or deleted.
+By reading, nothing purged comes back.
+
+**Four things that were left** have since been fixed. Each test was seen to fail without its fix.
+
+| What happened | The fix | Its test |
+| --- | --- | --- |
+| A lost PDF's text stayed, and went with no version kept when that PDF's name was next written or deleted | It goes with its PDF, is named and logged, and is kept so that it can be restored without the PDF. A purge of the PDF still takes that version | `the_text_of_a_lost_pdf_goes_with_it_and_can_be_restored_by_itself` |
+| A volume that was coded wrongly could not be given up. It has no digest, so a few wrong pieces could also pass for other items | Every read checks that its pieces are a codeword. `--read-all` finds it, and codes it anew if a choice of pieces agrees with 32 of them | `a_volume_with_a_few_wrong_pieces_is_not_believed_and_is_coded_anew`, `a_volume_of_noise_can_be_given_up` |
+| Lost stripes that long documents chained over 4,096 slots made a manifest that no server takes | A commit follows a chain for 1,024 slots. Parts beyond that leave the catalog, and their stripes wait for the next commit | `lost_stripes_are_given_up_though_long_documents_chain_more_of_them_than_a_commit_can_name` |
+| Beside a lost volume, each restart added to the pieces that servers keep: 130, 292 and then 492 on one disk | A start learns when a piece was written from the manifests since the checkpoint, and [no later one is made](bug-200-giving-up-late-destroyed-sound-stripes.md) | `restarts_beside_a_lost_volume_do_not_pile_up_leftovers` |
+
+**What those cost.** Reading a volume takes about as much more work as coding it. Where no versions are kept, only an export saves a lost PDF's text. Should a waiting stripe come back between two commits
+of `give-up`, the parts that left stay in its free seats until it is next written. Pieces of a commit that lost just before a restart wait until the volume is given up, since nothing says how old they are.

@@ -18,4 +18,4 @@ They are the first case's, but that the hollow stripe is given up where that pur
 also makes servers forget the manifests that lead back.
 
 **Tried again.** A review made within the project, apart from the code, found [three more ways](bug-202-a-thief-aborted-servers-and-stopped-giving-up.md) by running. By reading, liars cannot make the stepping back
-pass over an acknowledged write, and the scan takes pieces of any length. A volume that was coded wrongly cannot be given up. It stops no retrieval.
+pass over an acknowledged write, and the scan takes pieces of any length. A volume that was coded wrongly could not be given up, which [is fixed](bug-03-a-lost-stripe-stopped-everything.md).

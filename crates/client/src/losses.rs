@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::StreamExt;
-use lanternfold_net::gather::{Past, Salvaged, is_lost, is_spoiled, scarce_roots};
-use lanternfold_protocol::catalog::{Catalog, Change, GenerationId, Name, Receipt, Shelf, SnapshotId, Stripe, unpack};
+use lanternfold_net::gather::{Past, Salvaged, is_lost, is_spoiled, is_volume_spoiled, scarce_roots};
+use lanternfold_protocol::catalog::{
+    Catalog, Change, Coded, GenerationId, Name, Receipt, Shelf, SnapshotId, Stripe, unpack,
+};
 use lanternfold_protocol::messages::Lacking;
 use lanternfold_protocol::trust::{Digest, Role};
 use lanternfold_protocol::{Members, Refusal};
@@ -40,15 +42,16 @@ pub struct Remnant {
 }
 
 impl Admin<'_> {
-    /// Asks the servers what they lack of this catalog's snapshot, and then each of them for its piece of that. Stripes
+    /// Asks the servers what they lack of this catalog's snapshot, and then each of them for its piece of that. Those
     /// that were found [`spoiled`](Self::spoiled) count too.
     pub async fn losses(self, catalog: &Catalog, spoiled: &BTreeSet<Digest>) -> Result<Losses, Error> {
         self.0.require(Role::Admin, "looking for what is lost")?;
         let stripes = catalog.stripes().iter().flatten().map(|stripe| stripe.roots.clone());
-        let all = stripes.chain(catalog.archive().volumes().map(|volume| volume.coded.roots.clone())).collect();
+        let all: Vec<_> = stripes.chain(catalog.archive().volumes().map(|volume| volume.coded.roots.clone())).collect();
+        let firsts = all.iter().filter_map(|roots| roots.first().copied());
+        let spoiled: Vec<_> = firsts.filter(|root| spoiled.contains(root)).collect();
         let (mut roots, doubt) = self.0.ask(|network| lost_among(network.members(), all)).await?;
-        let firsts = catalog.stripes().iter().flatten().filter_map(|stripe| stripe.roots.first());
-        roots.extend(firsts.filter(|root| spoiled.contains(root)));
+        roots.extend(spoiled);
         let is_gone = |of_slices: &[Digest]| of_slices.first().is_some_and(|root| roots.contains(root));
 
         let (mut losses, scheme) = (Losses { doubt, ..Losses::default() }, self.0.members().roster.scheme);
@@ -67,11 +70,12 @@ impl Admin<'_> {
         Ok(Losses { roots: roots.into_iter().take(Lacking::MOST).collect(), ..losses })
     }
 
-    /// Reads every stripe, and returns the first roots of those that were coded wrongly, and how many could not be read.
+    /// Reads every stripe and volume, and returns the first roots of those that were coded wrongly, and how many could not be read.
     pub async fn spoiled(self, catalog: &Catalog) -> Result<(BTreeSet<Digest>, usize), Error> {
         self.0.require(Role::Admin, "looking for what is lost")?;
         let stripes = catalog.stripes().iter().flatten().cloned().collect();
-        self.0.ask(|network| spoiled_among(network.members(), stripes)).await
+        let volumes = catalog.archive().volumes().map(|volume| volume.coded.clone()).collect();
+        self.0.ask(|network| spoiled_among(network.members(), stripes, volumes)).await
     }
 
     /// What earlier stripes still hold of documents that cannot be read at `snapshot`, as far as those can be read now.
@@ -109,11 +113,17 @@ async fn lost_among(members: Arc<Members>, mut all: Vec<Arc<[Digest]>>) -> (BTre
     (lost, verdicts.into_iter().find_map(|(_, verdict)| verdict.err()))
 }
 
-async fn spoiled_among(members: Arc<Members>, stripes: Vec<Stripe>) -> (BTreeSet<Digest>, usize) {
+async fn spoiled_among(members: Arc<Members>, stripes: Vec<Stripe>, volumes: Vec<Coded>) -> (BTreeSet<Digest>, usize) {
     let check = |stripe: Stripe| {
         let members = members.clone();
         async move { is_spoiled(&members, &stripe).await.map(|is_so| is_so.then(|| stripe.roots[0])) }
     };
-    let verdicts: Vec<_> = futures::stream::iter(stripes).map(check).buffered(CHECKED_AT_ONCE).collect().await;
+    let check_volume = |coded: Coded| {
+        let members = members.clone();
+        async move { is_volume_spoiled(&members, &coded).await.map(|is_so| is_so.then(|| coded.roots[0])) }
+    };
+    let of_stripes = futures::stream::iter(stripes).map(check).buffered(CHECKED_AT_ONCE);
+    let of_volumes = futures::stream::iter(volumes).map(check_volume).buffered(CHECKED_AT_ONCE);
+    let verdicts: Vec<_> = of_stripes.chain(of_volumes).collect().await;
     (verdicts.iter().flatten().flatten().copied().collect(), verdicts.iter().filter(|it| it.is_err()).count())
 }

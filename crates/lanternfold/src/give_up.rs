@@ -17,7 +17,7 @@ pub struct GiveUp {
     /// Do it. The servers then remove what is left of the lost stripes, so a disk that turns up later no longer helps
     #[arg(long)]
     yes: bool,
-    /// Also read the whole library, to find stripes that a stolen or faulty librarian coded wrongly
+    /// Also read the whole library, to find stripes and volumes that a stolen or faulty librarian coded wrongly
     #[arg(long)]
     read_all: bool,
 }
@@ -30,7 +30,7 @@ impl GiveUp {
             let (spoiled, unread) =
                 if self.read_all { client.admin().spoiled(&catalog).await? } else { Default::default() };
             if unread > 0 {
-                eprintln!("{unread} stripes could not be read, and so were not checked for their coding.");
+                eprintln!("{unread} stripes or volumes could not be read, and so were not checked for their coding.");
             }
             let losses = client.admin().losses(&catalog, &spoiled).await?;
             if losses.roots.is_empty() {
@@ -68,7 +68,7 @@ async fn go_on_without(
         for (name, fate) in &mut fates {
             *fate = if catalog.get(name).is_some() {
                 "saved"
-            } else if *fate == "lost" {
+            } else if *fate == "lost" || client.members().roster.keeping.seconds == 0 {
                 "lost"
             } else {
                 "older"
@@ -85,7 +85,16 @@ async fn go_on_without(
 async fn fates(client: &Client, catalog: &Catalog, losses: &Losses) -> Result<BTreeMap<Name, &'static str>> {
     let remnants = client.admin().remnants(catalog.id(), losses.documents.clone()).await?;
     let keeping = client.members().roster.keeping;
-    Ok(losses.documents.iter().map(|name| (name.clone(), fate(remnants.get(name), keeping))).collect())
+    let mut fates: BTreeMap<_, _> =
+        losses.documents.iter().map(|name| (name.clone(), fate(remnants.get(name), keeping))).collect();
+    // A text goes with its PDF, though it can be read.
+    let texts = fates.iter().filter(|(_, fate)| **fate != "saved").filter_map(|(name, _)| name.of_text());
+    for text in Vec::from_iter(texts.filter(|text| catalog.get(text).is_some_and(|entry| entry.is_text))) {
+        if fates.get(&text).is_none_or(|fate| *fate == "saved") {
+            fates.insert(text, if keeping.seconds > 0 { "older" } else { "lost" });
+        }
+    }
+    Ok(fates)
 }
 
 /// An earlier version has nowhere to go in a library that keeps none.

@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
-use lanternfold_net::gather::{Past, Salvaged, is_lost, is_spoiled, read_spoiled};
+use lanternfold_net::gather::{
+    Past, Salvaged, is_lost, is_spoiled, is_volume_spoiled, read_spoiled, read_spoiled_volume,
+};
 use lanternfold_protocol::catalog::{GenerationId, Name, Person, Seated, TextIndex};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Members, Refusal};
@@ -19,6 +21,8 @@ use crate::stripes::StripeCache;
 /// A commit takes no further stripe once it has this many documents, or stripes. The admin asks again for the rest.
 const NAMES_IN_A_COMMIT: usize = 96;
 const STRIPES_IN_A_COMMIT: usize = 24;
+/// Long documents can chain any number of stripes together, and a manifest lists only so many names.
+const SLOTS_IN_A_COMMIT: usize = 1024;
 const VOLUMES_IN_A_COMMIT: usize = 4;
 const CHECKED_AT_ONCE: usize = 8;
 
@@ -30,8 +34,12 @@ pub struct Losses {
     remembered: BTreeSet<usize>,
     /// Stripes that were coded wrongly, and whose documents could be read all the same.
     mended: BTreeMap<usize, Vec<Option<Seated>>>,
+    /// Stripes that are left for a later commit.
+    waiting: BTreeSet<usize>,
     /// The documents and blocks in `stripes`.
     names: BTreeMap<Name, Option<Salvaged>>,
+    /// How many slots those have.
+    slots: usize,
     volumes: Vec<Remains>,
 }
 
@@ -59,16 +67,21 @@ impl Losses {
             }
         }
 
-        let of_stripes = losses.stripes.iter().chain(&losses.remembered).map(|&at| (stripes[&at].clone(), Some(at)));
-        let checks: Vec<_> = of_stripes.chain(volumes.iter().map(|it| (it.coded.roots.clone(), None))).collect();
-        let check = |(roots, number): (Arc<[Digest]>, Option<usize>)| async move {
-            let stripe = number.and_then(|number| Some((number, catalog.stripes()[number].as_ref()?)));
-            match stripe {
-                _ if is_lost(members, &roots).await? => Ok(None),
-                Some((number, stripe)) if is_spoiled(members, stripe).await? => {
-                    Ok(read_spoiled(members, stripe).await?.map(|seats| (number, seats)))
-                }
-                _ => Err(Refusal::Invalid("nothing was given up, since some of it can still be rebuilt".into())),
+        let taken = &losses.stripes | &losses.remembered;
+        losses.waiting = stripes.keys().filter(|number| !taken.contains(number)).copied().collect();
+        // A document's bytes may stay behind in these, which must not happen in a sound stripe.
+        let beside = losses.names.keys().flat_map(|name| seating.stripes_of(name));
+        let checks: BTreeSet<_> = beside.filter(|number| losses.waiting.contains(number)).chain(taken).collect();
+
+        let can_be_rebuilt = || Refusal::Invalid("nothing was given up, since some of it can still be rebuilt".into());
+        let waiting = &losses.waiting;
+        let check = |number: usize| async move {
+            let stripe = catalog.stripes()[number].as_ref().expect("it was claimed by its root");
+            match () {
+                _ if is_lost(members, &stripe.roots).await? => Ok(None),
+                _ if !is_spoiled(members, stripe).await? => Err(can_be_rebuilt()),
+                _ if waiting.contains(&number) => Ok(None),
+                _ => Ok(read_spoiled(members, stripe).await?.map(|seats| (number, seats))),
             }
         };
         let mended: Vec<_> = futures::stream::iter(checks).map(check).buffered(CHECKED_AT_ONCE).try_collect().await?;
@@ -82,7 +95,15 @@ impl Losses {
             losses.names.insert(name, Some(salvaged?));
         }
         for volume in volumes {
-            let (is_all, items) = match archivist.remembered(&volume) {
+            let is_lost = is_lost(members, &volume.coded.roots).await?;
+            if !is_lost && !is_volume_spoiled(members, &volume.coded).await? {
+                return Err(can_be_rebuilt());
+            }
+            let all = match archivist.remembered(&volume) {
+                None if !is_lost => read_spoiled_volume(members, &volume.coded).await?,
+                remembered => remembered,
+            };
+            let (is_all, items) = match all {
                 Some(items) => (true, items),
                 None => (false, past.items(members, &volume.coded).await?),
             };
@@ -91,17 +112,21 @@ impl Losses {
         Ok(losses)
     }
 
-    /// Takes in a stripe. Removing a long document rewrites every stripe that it lies in, so those that are lost come too.
+    /// Takes in a stripe. Removing a long document rewrites every stripe that it lies in, so those that are lost come too,
+    /// as far as there is room.
     fn take(&mut self, first: usize, seating: &Seating, cache: &StripeCache, lost: &BTreeMap<usize, &Arc<[Digest]>>) {
         let mut numbers = vec![first];
-        while let Some(number) = numbers.pop() {
+        while let Some(number) = numbers.pop().filter(|_| self.slots < SLOTS_IN_A_COMMIT) {
             let Some(roots) = lost.get(&number) else { continue };
             if cache.get(&(number, roots[0])).is_some() {
                 self.remembered.insert(number);
             } else if self.stripes.insert(number) {
                 for name in seating.names_in(number).map(Name::whole) {
-                    numbers.extend(seating.stripes_of(&name));
-                    self.names.insert(name, None);
+                    if !self.names.contains_key(&name) {
+                        numbers.extend(seating.stripes_of(&name));
+                        self.slots += seating.stripes_of(&name).count();
+                        self.names.insert(name, None);
+                    }
                 }
             }
         }
@@ -111,8 +136,12 @@ impl Losses {
     pub fn add_to(self, plan: &mut SeatingPlan, deeds: &mut Deeds, members: &Members, by: &Person) -> bool {
         self.stripes.iter().chain(&self.remembered).for_each(|&number| plan.rewrite(number));
         self.mended.into_iter().for_each(|(number, seats)| plan.rewrite_with(number, &seats));
+        // A text whose stripe had to wait meets its fate here, in a later commit than its PDF.
+        let mut texts = plan.planned_names();
+        // A PDF comes before its text.
         for (name, salvaged) in self.names {
-            let current = salvaged.as_ref().filter(|salvaged| salvaged.is_current);
+            let is_stranded = plan.is_stranded(&name);
+            let current = salvaged.as_ref().filter(|salvaged| salvaged.is_current && !is_stranded);
             if current.is_some_and(|current| plan.refill(&current.version, &self.stripes)) {
                 continue;
             }
@@ -124,11 +153,21 @@ impl Losses {
                 }
                 Some(_) => {}
                 None => {
+                    texts.extend(name.of_text());
                     let earlier = salvaged.and_then(|it| Put::of_version(&members.roster.scheme, it.version));
-                    deeds.note_lost(by, name, earlier);
+                    deeds.note_lost(by, name, earlier.map(|put| if is_stranded { put.alone() } else { put }));
                 }
             }
         }
+        for text in texts {
+            if plan.is_stranded(&text) && !plan.lies_in(&text, &self.waiting) {
+                let kept = plan.standing(&text).map(Put::alone);
+                plan.remove_parts(&text);
+                deeds.note_lost(by, text, kept);
+            }
+        }
+        // These lose the parts of documents that went, but cannot be coded anew before their own turn.
+        plan.rows.retain(|number, _| !self.waiting.contains(number));
         deeds.remains = self.volumes;
         !(plan.rows.is_empty() && deeds.remains.is_empty())
     }

@@ -52,6 +52,8 @@ pub struct Put {
     text: Option<Occupant>,
     details: Details,
     clears_details: bool,
+    /// Whether the archive keeps it as a document of its own, even if it is a text.
+    is_alone: bool,
 }
 
 /// A stripe as it will be after the commit.
@@ -83,7 +85,7 @@ impl Put {
         };
         let text = name.of_text().zip(upload.text.as_ref()).and_then(|(name, text)| occupants(&name, text, true).pop());
         let parts = occupants(name, &upload.document, false);
-        Self { parts, text, details: upload.details.clone(), clears_details: upload.clears_details }
+        Self { parts, text, details: upload.details.clone(), clears_details: upload.clears_details, is_alone: false }
     }
 }
 
@@ -202,7 +204,7 @@ impl SeatingPlan<'_> {
         if let Some(text) = name.of_text().filter(|text| self.entry(text).is_some_and(|entry| entry.is_text)) {
             self.remove(&text);
         }
-        if let Some(Put { parts, text, details, clears_details }) = new {
+        if let Some(Put { parts, text, details, clears_details, .. }) = new {
             self.described.insert(name.clone(), if clears_details { details } else { details.over(&earlier) });
             // A text never takes the place of a document that somebody uploaded under its name.
             let text = text.filter(|text| self.entry(&text.name).is_none());

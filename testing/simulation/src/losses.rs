@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lanternfold_client::{Cause, Class, Client, Error, Name, Since, Undo};
+use lanternfold_client::{Cause, Change, Class, Client, Error, Name, Since, Testing, Undo};
+use lanternfold_protocol::catalog::WriteId;
 use lanternfold_protocol::messages::State;
 use lanternfold_protocol::trust::Role;
 use lanternfold_scheme::Settings;
@@ -12,12 +13,12 @@ use lanternfold_server::store::File;
 use tokio::time::{Instant, sleep};
 
 use crate::attacks::{holds_once, real_code};
-use crate::dice;
 use crate::disk::Ailment;
 use crate::faults::{MachineFault, inject, restore};
 use crate::load::Load;
 use crate::machine::Machine;
 use crate::shape::Shape;
+use crate::{dice, long};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -383,10 +384,65 @@ fn many_lost_stripes_with_long_documents_across_them_are_all_given_up() {
 }
 
 #[test]
+fn lost_stripes_are_given_up_though_long_documents_chain_more_of_them_than_a_commit_can_name() {
+    holds_once(Shape { long_documents: true, ..small() }, async |load| {
+        let (writer, admin) = (load.person(Role::Writer).client, load.person(Role::Admin).client);
+        // Every document after this one ends in the stripe in which the next begins.
+        put(load, "first", 1).await;
+        for at in 0..270 {
+            writer.put(name(&format!("{at:03}")), dice::bytes(1550)).await.unwrap();
+        }
+        rest().await;
+        let catalog = admin.admin().catalog(None).await.unwrap();
+        let files: Vec<_> = catalog.stripes().iter().flatten().map(|it| File::Piece(it.roots[0])).collect();
+        assert!(catalog.iter().count() > 4096);
+        lose(load, &load.library.cells()[0][..7], &files).await;
+
+        assert_eq!(give_up(load).await.unwrap().len(), 271);
+        assert_eq!(admin.admin().catalog(None).await.unwrap().iter().count(), 0);
+        assert_eq!(admin.admin().log().await.unwrap().0.entries.len(), 2 * 271);
+        put(load, "new", 2).await;
+        assert_eq!(read(&admin, "new").await, Some(vec![2; 50]));
+    });
+}
+
+#[test]
+fn the_text_of_a_lost_pdf_goes_with_it_and_can_be_restored_by_itself() {
+    for is_text_lost in [false, true] {
+        holds_once(Shape { long_documents: true, ..small() }, async |load| {
+            let (admin, text) = (load.person(Role::Admin).client, name("ruling.pdf.txt"));
+            let writer = load.person(Role::Writer).client;
+            // Its four parts fill a stripe, and its text begins the next.
+            let pdf = [vec![2; 8], dice::bytes(340)].concat();
+            let upload = Change::Put(long::pack(&load.library, &pdf));
+            Testing(&writer).change(WriteId(dice::array()), name("ruling.pdf"), upload).await.unwrap();
+            let mut lost = last_written(load).0[..1].to_vec();
+            rest().await;
+            put(load, "beside", 1).await;
+            lost.extend(last_written(load).0.into_iter().filter(|_| is_text_lost));
+            lose(load, &load.library.cells()[0][..7], &lost).await;
+
+            give_up(load).await.unwrap();
+            assert_eq!(read(&admin, "ruling.pdf").await, None);
+            assert_eq!(read(&admin, text.as_str()).await, None, "the text has stayed");
+            let log = admin.admin().log().await.unwrap().0;
+            let Undo::Restore(Some(entry)) = log.undo_last(&text) else { panic!("the text was not kept") };
+            assert!(!log.is_stray_text(entry));
+            admin.admin().restore(text.clone(), Some(entry)).await.unwrap();
+            writer.delete(name("ruling.pdf")).await.unwrap();
+            assert_eq!(read(&admin, text.as_str()).await, Some(vec![2; 8]));
+
+            admin.admin().purge(name("ruling.pdf")).await.unwrap();
+            assert!(admin.admin().restore(text, Some(entry)).await.is_err(), "the version outlasted its PDF's purge");
+        });
+    }
+}
+
+#[test]
 fn losing_blocks_costs_only_the_index_of_the_text() {
     holds_once(real_code(1024, 0), async |load| {
         let client = load.person(Role::Admin).client;
-        let (admin, id) = (client.admin(), || lanternfold_protocol::catalog::WriteId(dice::array()));
+        let (admin, id) = (client.admin(), || WriteId(dice::array()));
         let index = async || {
             let generation = admin.store_generation(id(), vec![vec![1; 20].into(); 3]).await.unwrap();
             let lies_in = last_written(load).0;

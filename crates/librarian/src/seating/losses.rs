@@ -54,7 +54,21 @@ impl SeatingPlan<'_> {
             })
     }
 
-    /// Removes a document, and leaves its text, which may well be readable.
+    /// The names in the stripes that it codes anew.
+    pub fn planned_names(&self) -> Vec<Name> {
+        self.rows.values().flat_map(|row| row.seats.values()).map(|occupant| occupant.name.clone()).collect()
+    }
+
+    /// Whether this is the text of a long PDF that is gone.
+    pub fn is_stranded(&self, name: &Name) -> bool {
+        self.entry(name).is_some_and(|entry| entry.is_text) && name.of_pdf().is_some_and(|pdf| !self.has(&pdf))
+    }
+
+    pub fn lies_in(&self, name: &Name, stripes: &BTreeSet<usize>) -> bool {
+        self.seat_of(name).is_some_and(|(stripe, _)| stripes.contains(&stripe))
+    }
+
+    /// Removes a document, but not its text, which may lie in a stripe that cannot be read yet.
     pub fn remove_parts(&mut self, name: &Name) {
         (0..MAX_PARTS).for_each(|number| _ = self.remove(&name.part(number)));
     }

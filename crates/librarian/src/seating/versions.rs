@@ -11,7 +11,13 @@ impl SeatingPlan<'_> {
     pub fn standing(&self, name: &Name) -> Option<Put> {
         let parts: Vec<_> = (0..MAX_PARTS).map_while(|number| self.occupant(name.part(number))).collect();
         let text = name.of_text().and_then(|text| self.occupant(text)).filter(|text| text.entry.is_text);
-        (!parts.is_empty()).then(|| Put { parts, text, details: self.details_of(name), clears_details: true })
+        (!parts.is_empty()).then(|| Put {
+            parts,
+            text,
+            details: self.details_of(name),
+            clears_details: true,
+            is_alone: false,
+        })
     }
 
     /// Whether `put` is the text of a long PDF that is not there.
@@ -41,7 +47,12 @@ impl Put {
         let part = |(number, bytes)| occupant(name.part(number), if number == 0 { length } else { 0 }, is_text, bytes);
         let parts = parts.into_iter().enumerate().map(part).collect::<Option<_>>()?;
         let text = text.and_then(|(length, bytes)| occupant(name.of_text()?, length, true, bytes));
-        Some(Self { parts, text, details, clears_details: true })
+        Some(Self { parts, text, details, clears_details: true, is_alone: false })
+    }
+
+    /// For the text of a PDF that was given up. It may be all that is left, so it can be restored without that PDF.
+    pub fn alone(self) -> Self {
+        Self { is_alone: true, ..self }
     }
 
     /// What the archive keeps of it. `document_of` has the bytes of those occupants that are not new.
@@ -52,7 +63,7 @@ impl Put {
             name: name.clone(),
             details: self.details.clone(),
             length: entry.length,
-            is_text: entry.is_text,
+            is_text: entry.is_text && !self.is_alone,
             parts: self.parts.iter().map(bytes).collect(),
             text: self.text.as_ref().map(|text| (text.entry.length, bytes(text))),
         }

@@ -27,5 +27,5 @@ pub use outage::{shortfall, until_enough_are_up};
 pub use past::{Past, Salvaged};
 pub use pieces::{fetch_piece, read_stripe, read_volume, stripe_pieces};
 pub use records::ServerRecords;
-pub use spoiled::{is_spoiled, read_spoiled};
+pub use spoiled::{is_spoiled, is_volume_spoiled, read_spoiled, read_spoiled_volume};
 pub use survey::survey;

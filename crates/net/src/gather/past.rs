@@ -13,8 +13,8 @@ use lanternfold_protocol::{Members, Refusal, offload};
 use lanternfold_scheme::Scheme;
 
 use crate::gather::history::{self, Peers, Progress, Update};
-use crate::gather::pieces::{of_every_slice, seats_of};
-use crate::gather::{is_lost, read_spoiled};
+use crate::gather::pieces::{items_of, of_every_slice, seats_of};
+use crate::gather::{is_lost, read_spoiled, read_spoiled_volume};
 
 /// The history that servers keep of a snapshot: from the checkpoint before its own, if they still have that.
 pub struct Past {
@@ -172,9 +172,13 @@ async fn seats_left(members: &Members, stripe: &Stripe) -> Result<Option<Vec<Opt
 }
 
 /// The same for a volume.
-async fn items_left(members: &Members, coded: &Coded) -> Result<Option<Vec<Item>>, Refusal> {
-    let (scheme, slices, coded) = (members.roster.scheme, unless_lost(members, &coded.roots).await?, coded.clone());
-    Ok(offload(move || coded.decode(&scheme, &slices?).ok()).await)
+async fn items_left(members: &Members, volume: &Coded) -> Result<Option<Vec<Item>>, Refusal> {
+    let Some(slices) = unless_lost(members, &volume.roots).await? else { return Ok(None) };
+    let (scheme, coded) = (members.roster.scheme, volume.clone());
+    match offload(move || items_of(&scheme, &coded, &slices)).await {
+        Ok(items) => Ok(Some(items)),
+        Err(_) => read_spoiled_volume(members, volume).await,
+    }
 }
 
 /// Enough pieces of each slice, or `None` if there are no longer so many.
