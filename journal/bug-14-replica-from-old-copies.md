@@ -1,19 +1,25 @@
 # Bug 14: a replica that came back from old copies answered with replaced bytes
 
-**Partly fixed.** With the other replica out of reach, a cell whose disks were all restored from copies served the old snapshot, with no error, although a librarian was up and knew better.
+**Fixed.** With the other replica out of reach, a cell whose disks were all restored from copies served the old snapshot, with no error.
 
 **Cause.** A starting server took the word of its own cell alone, and an idle librarian never publishes again.
 
-**Fix.** Unless 21 of its cell are already running, a starting server also asks every librarian and up to 4 siblings before it answers anyone. Afterwards the servers take turns to ask a librarian,
+**The first fix.** Unless 21 of its cell are already running, a starting server also asks every librarian and up to 4 siblings before it answers anyone. Afterwards the servers take turns to ask a librarian,
 4 times a second in all. A cell that so learns of a newer head refuses until it has that snapshot. Only a librarian that has *published* beyond the server's head counts, since one that has merely signed may hold a head
-that a recovered register has forgotten.
+that a recovered register has forgotten. That left the cell that reaches nobody. Its disks and messages are exactly those of a cell that had a power cut after the other site was lost, so the two must be treated alike, and both answered.
 
-**Still open.** If no librarian that has published since its own start, and no other replica, is in reach, the cell answers from the copies. Its disks and its messages are then exactly those of a cell that had a power cut
-after the other site was lost, and that one must answer: it is what replicas are for, and the tenant needs it running to retire the lost cell. So refusing is no fix. It would take something outside the disks that cannot be set back.
+**The second fix.** Now both wait. Such a server stays `starting` until it has the head of a sibling that runs, or of every other replica of its slice, even one that is starting or empty
+([`replicas.rs`](../crates/server/src/replicas.rs)). For a silent sibling it asks 21 of that cell. `status` names the cell that it waits for. The way out is the tenant's word that the other cell is lost:
+`publish --gone` now retires one while the cell that is left is still waiting. With a whole cell out, more than 6 servers are down, so promise 3 allows the refusal.
 
-**Tests.** The two stories of `old_copies.rs` were seen to fail without the fix. Its `known_bug_14_…` shows what is open. In the first case, on real processes, 0 of 4 retrievals now give the replaced bytes.
+**What no fix can reach.** If *every* replica is from copies or empty, and no librarian, relay or device remembers more, the newer writes have left no trace. The same goes for copies so old that their roster lists no other replica, until a newer roster reaches them.
 
-**Cost.** A cell that starts all at once takes up to 1.4 s longer if a librarian or a sibling is silent. Asking from every server every 10 s was tried, and made a librarian's idle work grow with the number of cells.
-So did its looking at all servers whenever it is asked for its status, which it now omits if a server asks.
+**Tests.** In `old_copies.rs`, `a_replica_from_old_copies_that_reaches_nobody_…` was the test that was expected to fail. It and `two_replicas_from_old_copies_…` fail without the second fix, as the first two stories did without the first.
+Three more show that a power cut, 6 down in every cell, and a retirement all end the wait. `a_lost_cell_can_be_retired_while_…` is for `publish`. In the first case, on real processes, no retrieval gives the replaced bytes.
 
-**Tried again.** A review made within the project, apart from the code, read it for a head that a liar or an unpublished commit could bring in, and ran the stories. It found nothing beyond what is open.
+**Cost.** Availability. If one replica is out of reach and the others then start all at once, reads are refused until it is back or retired. They used to be answered. A cell that keeps 21 servers running is not affected, nor is a library without replicas.
+The audit's scenarios with many replicas had one cell start alone, to show that its 34 servers hold everything. They now start the others too, with empty disks.
+A cell that starts all at once takes up to 1.4 s longer if a librarian or a sibling is silent.
+
+**Not taken.** Asking from every server every 10 s made a librarian's idle work grow with the number of cells. A librarian's word cannot end the wait, since its register may be from the same backup.
+Telling a copy by its files' inodes would miss a snapshot of the whole disk.

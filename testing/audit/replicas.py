@@ -34,10 +34,13 @@ def ordeal(record, folder, slices, replicas):
         first = slices * random.randrange(replicas)
         alone = [server for cell in cells[first:first + slices] for server in cell if server not in down]
         library.start(wait=False, librarians=[0])  # it is not ready until every cell is
-        library.start(servers=alone, relays=[0])
+        # It waits to hear from the other replicas, so those come back empty.
+        others = [server for cell in cells[:first] + cells[first + slices:] for server in cell]
+        library.wipe(servers=others)
+        library.start(servers=alone + others, relays=[0])
         sleep(SETTLE)
         load.read_all()
-        library.start(servers=[server for server in library.everyone["servers"] if server not in alone])
+        library.start(servers=[server for server in library.everyone["servers"] if server not in alone + others])
         sleep(SETTLE)
 
         # No cell could serve by itself, but every share is up somewhere.

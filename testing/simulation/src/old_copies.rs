@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use lanternfold_client::Options;
-use lanternfold_protocol::trust::Role;
+use lanternfold_protocol::Peer;
+use lanternfold_protocol::messages::{OfferRoster, State};
+use lanternfold_protocol::trust::{Role, Roster};
 use tokio::time::sleep;
 
 use crate::faults::{MachineFault, inject, restore};
-use crate::late_heads::tell;
+use crate::late_heads::{status, tell};
 use crate::load::Load;
 use crate::shape::Shape;
 
@@ -65,14 +67,85 @@ fn a_replica_from_old_copies_stops_answering_when_a_librarian_comes_into_reach()
     });
 }
 
-/// To its servers this is the same as a power cut at the one site that is left, after which they must answer.
 #[test]
-#[should_panic(expected = "a reader got replaced bytes")]
-fn known_bug_14_a_replica_from_old_copies_that_reaches_nobody_answers_nothing_stale() {
-    tell(1, shape(), async |load| {
+fn a_replica_from_old_copies_that_reaches_nobody_answers_nothing_stale() {
+    tell(6, shape(), async |load| {
         let (library, librarian) = (&load.library, load.library.machine("librarian-0"));
         come_back_from_old_copies(load, || inject(library, &librarian, MachineFault::Kill)).await;
         sleep(10 * SECOND).await;
         assert_never_stale(load).await;
+        assert!(status(&library.cells()[0][0]).trouble.is_some_and(|why| why.contains("hear from cell 1")));
+        library.cells()[1].iter().for_each(|server| restore(library, server));
+        assert_never_stale(load).await;
+        sleep(10 * SECOND).await;
+        assert!(assert_never_stale(load).await, "it heals from the other replica");
+    });
+}
+
+#[test]
+fn two_replicas_from_old_copies_do_not_confirm_each_other_while_a_third_is_out_of_reach() {
+    tell(6, Shape { replicas: 3, ..shape() }, async |load| {
+        let (library, second) = (&load.library, &load.library.cells()[1]);
+        let copies: Vec<_> = second.iter().map(|server| server.drive.files()).collect();
+        come_back_from_old_copies(load, || inject(library, &library.machine("librarian-0"), MachineFault::Kill)).await;
+        for (server, copy) in second.iter().zip(copies) {
+            server.drive.replace(copy);
+            restore(library, server);
+        }
+        sleep(10 * SECOND).await;
+        assert_never_stale(load).await;
+    });
+}
+
+/// Acknowledges a write, and then cuts the power of every node.
+async fn cut_all_power(load: &Load) {
+    load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
+    load.library.nodes().iter().for_each(|node| inject(&load.library, node, MachineFault::PowerLoss));
+}
+
+#[test]
+fn the_replica_that_is_left_after_a_power_cut_answers_once_the_lost_one_is_retired() {
+    tell(6, shape(), async |load| {
+        let library = &load.library;
+        cut_all_power(load).await;
+        library.cells()[0].iter().for_each(|server| restore(library, server));
+        sleep(10 * SECOND).await;
+        let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
+        roster.cells.truncate(1);
+        let (signed, network) = (library.issue(roster), library.network_of(Role::Admin).1);
+        for server in &library.cells()[0] {
+            Peer::new(server.node(), network.clone()).call(OfferRoster(signed.clone())).await.unwrap();
+        }
+        sleep(5 * SECOND).await;
+        assert!(assert_never_stale(load).await);
+    });
+}
+
+/// Here no server has all of its siblings.
+#[test]
+fn replicas_come_back_from_a_power_cut_with_other_shares_down_in_each() {
+    tell(6, Shape { replicas: 5, ..shape() }, async |load| {
+        let library = &load.library;
+        cut_all_power(load).await;
+        let mut started = Vec::new();
+        for (at, cell) in library.cells().into_iter().enumerate() {
+            started.extend(cell.into_iter().enumerate().filter(|(share, _)| share / 2 != at).map(|(_, server)| server));
+        }
+        started.iter().for_each(|server| restore(library, server));
+        sleep(10 * SECOND).await;
+        assert!(started.iter().all(|server| status(server).state == State::Ready));
+        assert!(assert_never_stale(load).await);
+    });
+}
+
+#[test]
+fn a_replica_that_runs_alone_takes_back_the_servers_that_restart() {
+    tell(6, shape(), async |load| {
+        let (library, cells) = (&load.library, load.library.cells());
+        load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
+        cells[1].iter().chain(&cells[0][..4]).for_each(|server| inject(library, server, MachineFault::Kill));
+        cells[0][..4].iter().for_each(|server| restore(library, server));
+        sleep(3 * SECOND).await;
+        assert!(assert_never_stale(load).await);
     });
 }

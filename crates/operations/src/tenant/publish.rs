@@ -14,7 +14,7 @@ use lanternfold_net::gather::newest_held;
 use lanternfold_net::transport::Dialer;
 use lanternfold_node::bad_input;
 use lanternfold_protocol::catalog::Head;
-use lanternfold_protocol::messages::{GetRoster, GetStatus, OfferRoster, Status};
+use lanternfold_protocol::messages::{GetRoster, GetStatus, OfferRoster, State, Status};
 use lanternfold_protocol::timing::{CONNECT_LIMIT, NODE_PATIENCE};
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{
@@ -250,13 +250,16 @@ fn check_cells(old: &Roster, new: &Roster, gone: bool, statuses: &BTreeMap<Publi
         let are_enough = !has_newcomers || running >= fewest_running(old, cell, gone);
         ensure!(are_enough, crate::unavailable(format!("{why}; start the new ones first")));
     }
-    let is_whole = |cell: &Cell| {
+    let is_whole = |cell: &Cell, may_be_waiting: bool| {
         let speaks = |status: &Status| status.head.is_some_and(|head| head.roster >= cell.since);
-        heard(cell).iter().filter(|status| holds_its_shard(status) && speaks(status)).count() >= quorum
+        let holds = |status: &Status| holds_its_shard(status) || (may_be_waiting && status.state == State::Starting);
+        heard(cell).iter().filter(|status| holds(status) && speaks(status)).count() >= quorum
     };
-    for Cell { id, slice, .. } in old.cells.iter().filter(|cell| cell_of(new, cell.id).is_none()) {
+    for retiring @ Cell { id, slice, .. } in old.cells.iter().filter(|cell| cell_of(new, cell.id).is_none()) {
+        // A cell that has started all at once is not ready until it hears from this one, or this roster comes.
+        let is_lost = gone && heard(retiring).len() < new.scheme.pin_quorum();
         ensure!(
-            new.cells.iter().any(|cell| cell.slice == *slice && is_whole(cell)),
+            new.cells.iter().any(|cell| cell.slice == *slice && is_whole(cell, is_lost)),
             crate::unavailable(format!(
                 "cell {id} cannot retire until another cell of slice {slice} has {quorum} ready servers"
             ))

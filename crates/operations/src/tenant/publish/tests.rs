@@ -1,6 +1,6 @@
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{Commit, Manifest};
-use lanternfold_protocol::messages::{Call, Request, State};
+use lanternfold_protocol::messages::{Call, Request};
 use lanternfold_protocol::timing::LINK_PATIENCE;
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::{Health, Link};
@@ -15,6 +15,8 @@ struct Nodes {
     /// Those that run, but have yet to fetch their shards, and those that do not run.
     rebuilding: Arc<BTreeSet<PublicKey>>,
     stopped: Arc<BTreeSet<PublicKey>>,
+    /// Those that have a head, and wait for others to confirm it.
+    starting: Arc<BTreeSet<PublicKey>>,
     /// Those whose packets vanish.
     cut_off: Arc<BTreeSet<PublicKey>>,
     /// Those that deny the tenant's credential.
@@ -36,6 +38,7 @@ impl Nodes {
             commit,
             rebuilding: Arc::default(),
             stopped: Arc::default(),
+            starting: Arc::default(),
             cut_off: Arc::default(),
             denying: Arc::default(),
             fading: Arc::default(),
@@ -77,7 +80,8 @@ impl Link for Nodes {
             Request::GetStatus(_) => {
                 let (key, roster) = (SigningKey::generate(), if Instant::now() < self.commit { 1 } else { 2 });
                 let head = Head::sign(&key.public(), &Manifest::new(Commit { roster, ..Commit::default() }), &key);
-                GetStatus::reply(Ok(Status { state: State::Ready, roster: 2, head: Some(head), ..Status::default() }))
+                let state = if is_among(&self.starting) { State::Starting } else { State::Ready };
+                GetStatus::reply(Ok(Status { state, roster: 2, head: Some(head), ..Status::default() }))
             }
             Request::OfferRoster(_) if is_among(&self.fading) => Err(Refusal::Unreachable),
             Request::OfferRoster(OfferRoster(roster)) => {
@@ -234,6 +238,19 @@ async fn a_cell_that_an_interrupted_command_did_not_tell_is_told_before_any_late
     // From then on they may be switched off.
     tenant.revoke(&SigningKey::generate().public().to_string()).unwrap();
     tenant.publish_over(Arc::new(Nodes { stopped: retiring, ..all_up() }), false).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_cell_can_be_retired_while_the_other_waits_to_hear_from_it() {
+    for (is_lost, gone) in [(true, true), (true, false), (false, true)] {
+        let dir = tempfile::tempdir().unwrap();
+        let (tenant, both) = tenant_of(dir.path(), 80);
+        let stopped = keys_of(if is_lost { &both.cells[0].servers } else { &[] });
+        let nodes =
+            Nodes { stopped, starting: keys_of(&both.cells[1].servers), ..Nodes::committing_at(Instant::now()) };
+        tenant.draft(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both }).unwrap();
+        assert_eq!(tenant.publish_over(Arc::new(nodes), gone).await.is_ok(), is_lost && gone);
+    }
 }
 
 #[tokio::test(start_paused = true)]

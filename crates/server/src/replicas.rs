@@ -1,0 +1,94 @@
+//! Making sure, at a start, that the whole cell has not come back from old copies of its disks.
+//!
+//! Nothing on those disks tells that from a power cut. Every acknowledged write is on each replica, so the others can.
+
+use std::collections::BTreeSet;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use lanternfold_net::gather::quorum::of_cell;
+use lanternfold_protocol::catalog::Head;
+use lanternfold_protocol::messages::{GetStatus, State};
+use lanternfold_protocol::timing::{CHORE_PAUSE, CONNECT_LIMIT, RETRY_PAUSE};
+use lanternfold_protocol::{Members, Peer, Refusal};
+use tokio::time::{sleep, timeout};
+
+use crate::Server;
+
+/// What a server, or a quorum of a cell, says.
+pub(crate) struct Word {
+    /// None for empty disks.
+    head: Option<Head>,
+    /// Whether it has made sure of that head since its own start.
+    is_running: bool,
+}
+
+impl Word {
+    pub fn or_newer(&self, known: Head) -> Head {
+        self.head.filter(|head| head.number() > known.number()).unwrap_or(known)
+    }
+}
+
+impl Server {
+    /// Returns the newest head, once every other replica of our slice has shown its own, or one that runs has, or our cell
+    /// runs. A replica that is lost for good must be retired first, which is the tenant's word that nothing newer is left.
+    pub(crate) async fn hear_the_other_replicas(&self, mut newest: Head) -> Head {
+        let (mut heard, mut round) = (BTreeSet::from([self.cell]), 0);
+        loop {
+            let members = &*self.members();
+            let (own, id) = (self.own_cell(members), |at: usize| members.roster.cells[at].id);
+            let unheard =
+                Vec::from_iter(members.replicas(self.slice).into_iter().filter(|&at| !heard.contains(&id(at))));
+            self.inventory.lock().awaited_replica = unheard.first().map(|&at| id(at));
+            if unheard.is_empty() {
+                return newest;
+            }
+            // A sibling speaks for its cell, since too few can be behind or lie to mislead a quorum of ours. For one that
+            // is silent its cell is asked, but only one cell at a time, as there may be many.
+            let in_turn = unheard[(self.share + round as usize) % unheard.len()];
+            let ask = async |at: usize| {
+                let sibling = &members.cells[at][self.share];
+                if at == own || (at == in_turn && sibling.health().is_doubtful()) {
+                    word_of_cell(members, at, self.scheme.pin_quorum(), at == own).await
+                } else {
+                    word_of(members, sibling).await
+                }
+            };
+            let in_time = async |at: usize| (at, timeout(CONNECT_LIMIT, ask(at)).await);
+            let mut words: FuturesUnordered<_> = unheard.iter().copied().chain([own]).map(in_time).collect();
+            while let Some((at, word)) = words.next().await {
+                let Ok(Ok(word)) = word else { continue };
+                newest = word.or_newer(newest);
+                heard.insert(id(at));
+                if word.is_running || unheard.iter().all(|&at| heard.contains(&id(at))) {
+                    return newest;
+                }
+            }
+            round = u32::saturating_add(round, 1);
+            sleep(CHORE_PAUSE.min(RETRY_PAUSE * round)).await;
+        }
+    }
+}
+
+/// The word of as many servers of `cell` as are `needed`. If they `must_run`, those that are starting do not count.
+pub(crate) async fn word_of_cell(
+    members: &Members,
+    cell: usize,
+    needed: usize,
+    must_run: bool,
+) -> Result<Word, Refusal> {
+    let servers = &members.cells[cell];
+    let ask = async |share: usize| {
+        let word = word_of(members, &servers[share]).await?;
+        if must_run && !word.is_running { Err(Refusal::Missing) } else { Ok(word.head) }
+    };
+    let heads = of_cell(servers, needed, None, ask).await?;
+    Ok(Word { head: heads.into_iter().filter_map(|(_, head)| head).max_by_key(Head::number), is_running: must_run })
+}
+
+async fn word_of(members: &Members, server: &Peer) -> Result<Word, Refusal> {
+    let status = server.call(GetStatus).await?;
+    // It may be of a librarian that our roster, being as old as our disk, does not list yet.
+    status.head.iter().try_for_each(|head| members.verify(head))?;
+    Ok(Word { head: status.head, is_running: status.state != State::Starting })
+}
