@@ -27,6 +27,23 @@ impl Inventory {
         whole.map(|staged| staged.id()).take(Holdings::MOST_STAGED).collect()
     }
 
+    /// The staged commits whose parents lie beyond all that this server knows of, lowest first.
+    pub fn far_ahead(&self) -> Vec<SnapshotId> {
+        let Some(head) = self.head.filter(|head| self.applied() == Some(head.id)) else { return Vec::new() };
+        let next = head.number().max(self.last_applied.number).saturating_add(1);
+        let mut ids = Vec::from_iter(self.manifests.keys().rev().take_while(|id| id.number > next).copied());
+        ids.reverse();
+        ids
+    }
+
+    /// Their pieces go the way of all leftovers.
+    pub fn forget_far_ahead(&mut self, ids: &[SnapshotId]) {
+        for id in self.far_ahead().into_iter().filter(|id| ids.binary_search(id).is_ok()) {
+            self.manifests.remove(&id);
+            self.unwanted.push(File::Manifest(id));
+        }
+    }
+
     pub fn has_applied(&self, id: SnapshotId) -> bool {
         self.snapshots.iter().any(|snapshot| snapshot.id == id)
     }
