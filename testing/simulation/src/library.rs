@@ -141,6 +141,10 @@ impl Library {
         self.start(machine);
     }
 
+    pub fn key(&self) -> PublicKey {
+        self.tenant.public()
+    }
+
     /// The root key in force.
     pub fn root(&self) -> SigningKey {
         self.roots.lock().last().unwrap_or(&self.tenant).clone()

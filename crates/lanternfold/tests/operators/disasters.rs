@@ -1,10 +1,11 @@
 //! docs/disasters.md, and what a thief or a careless operator can do with what the tenant has signed.
 
 use lanternfold_client::Options;
-use lanternfold_node::settings::{read_toml, write_toml};
+use lanternfold_node::settings::{read_roster, read_toml, write_toml};
 use lanternfold_operations::operator::Card;
 use lanternfold_operations::tenant::Invitation;
 use lanternfold_protocol::messages::OfferRoster;
+use lanternfold_protocol::trust::Profile;
 use lanternfold_protocol::trust::encoding::decode;
 
 use crate::block_on;
@@ -69,6 +70,13 @@ fn what_a_thief_of_the_root_key_signed_stops_counting_and_honest_people_go_on() 
     shell.refuses("tenant replace-root safe-1/key.toml safe-2/key.toml", 2, "add --stolen");
 
     shell.prints(&Shell::commands("If the root key is stolen"), "+ librarian at localhost");
+    // Readers go by the head of the thief's librarian until the second roster, and only until then.
+    let library = Profile::load(shell.path("ada.toml")).unwrap().library;
+    let librarians = |version: u64| {
+        let roster = read_roster(&shell.path(&format!("tenant/published/roster-{version}")), &library).unwrap().1;
+        Vec::from_iter(roster.librarians.iter().map(|librarian| roster.revoked.contains(&librarian.key)))
+    };
+    assert_eq!([1_000_001, 1_000_002].map(librarians), [vec![false, true], vec![false]]);
     shell.prints("start server-7; lanternfold node wait server-7", "with roster 1000002");
     shell.prints("lanternfold --profile ada.toml get iqbal.txt", "Dismissed.");
     shell.refuses("--profile mallory.toml get iqbal.txt", 6, "root key was replaced");

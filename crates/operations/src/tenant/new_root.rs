@@ -49,6 +49,8 @@ pub(super) struct Unknown {
     is_held: bool,
     /// The nodes that they list, and ours does not.
     strangers: BTreeSet<Node>,
+    /// The librarians among those whose heads our servers hold.
+    signers: Vec<Node>,
 }
 
 impl Tenant {
@@ -99,7 +101,7 @@ impl Tenant {
         let (tenant, new_keys) = Self::with_new_root(dir, recovery, new_recovery)?;
         let mut old = tenant.last_published()?.1;
         let abandons_writes = theft.is_some_and(|theft| theft.abandon_writes);
-        let Unknown { newest, left_behind, unheard, is_held, strangers } =
+        let Unknown { newest, left_behind, unheard, is_held, strangers, signers } =
             tenant.unknown_roster(&tenant.dialer(), &old).await?;
         let undone = newest.map(|unknown| succession::changes(&old, &unknown));
         require!(
@@ -149,6 +151,8 @@ impl Tenant {
             kept_credentials: kept.iter().map(|record| record.digest).collect(),
             ..old
         };
+        // Readers have no other head until the second roster. The old root key can sign them one until then, too.
+        roster.list_as_revoked(signers);
         // Where the slice has a cell that is current, one that was left behind speaks only after the next commit.
         let is_behind = |cell: &Cell| left_behind.contains(&cell.id);
         let current: Vec<_> = roster.cells.iter().filter(|cell| !is_behind(cell)).map(|cell| cell.slice).collect();
@@ -173,7 +177,7 @@ impl Tenant {
     pub(super) async fn unknown_roster(&self, network: &Arc<dyn Network>, ours: &Roster) -> Result<Unknown> {
         let version = async |peer: &Peer| match peer.call(GetStatus).await {
             Err(Refusal::Denied(_)) => Ok(None),
-            reply => Ok(Some(reply?.roster)),
+            reply => reply.map(|status| Some((status.roster, status.head))),
         };
         let replies = ask(network, ours.nodes().map(|(_, node)| node), version).await;
         // By share, since relays are trusted with nothing and one operator has a server in every cell.
@@ -186,7 +190,7 @@ impl Tenant {
              restore a newer backup, or copy a node's `roster` file into {}",
             self.dir.join(PUBLISHED).display()
         );
-        let version_at = |node: &Node| replies.get(&node.key).copied().flatten();
+        let version_at = |node: &Node| Some(replies.get(&node.key)?.as_ref()?.0);
         let is_ahead = |node: &Node| version_at(node).is_some_and(|version| version > ours.version);
         let newer = async |peer: &Peer| peer.call(GetRoster { newer_than: ours.version }).await;
         let mut shown = ask(network, ours.nodes().map(|(_, node)| node).filter(|node| is_ahead(node)), newer).await;
@@ -221,7 +225,10 @@ impl Tenant {
         let unheard = Vec::from_iter(BTreeSet::from_iter(unheard));
         let theirs = later.iter().flat_map(Roster::nodes).map(|(_, node)| node);
         let strangers = theirs.filter(|node| !known.contains(&node.key)).cloned().collect();
-        Ok(Unknown { newest: later.pop(), left_behind, unheard, is_held, strangers })
+        let servers = ours.cells.iter().flat_map(|cell| &cell.servers);
+        let heads: Vec<_> = servers.filter_map(|node| replies.get(&node.key)?.as_ref()?.1).collect();
+        let signers = ours.strange_signers(&self.library(), &later, &heads);
+        Ok(Unknown { newest: later.pop(), left_behind, unheard, is_held, strangers, signers })
     }
 
     /// Those of the rosters that nodes have `shown` which are valid and later than `ours`, oldest first.

@@ -61,6 +61,11 @@ impl Head {
         self.signer.verify(&Committed(library, self.id, self.roster), &self.signature).is_ok()
     }
 
+    /// The key that it claims to be signed by.
+    pub fn signer(&self) -> PublicKey {
+        self.signer
+    }
+
     /// A server takes no such head, even while its signer is still listed. Replacing the root key revokes that key, and
     /// every librarian that a thief may have appointed with it. An honest one counts as revoked for what it signed under a
     /// thief's roster, which may have had it commit to the thief's servers alone.

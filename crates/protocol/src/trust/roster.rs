@@ -11,6 +11,9 @@ use crate::timing::{LONGEST_SETTLING, USUAL_SETTLING};
 use crate::trust::encoding::{FORMAT, OtherFormat, decode_start, encode};
 use crate::trust::{Charters, Credential, Digest, Forged, PublicKey, Role, Signed, Statement, Web};
 
+/// The longest name of a host, and a port.
+const LONGEST_ADDRESS: usize = 260;
+
 /// A library's settings and nodes. A higher version replaces a lower one everywhere, without a restart.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Roster {
@@ -225,6 +228,24 @@ impl Roster {
     /// Whether it is [such a notice](Self::notice_to) to this server.
     pub fn gives_notice_to(&self, server: &PublicKey) -> bool {
         self.is_draft && self.revoked.contains(server) && self.cell_and_share(server).is_none()
+    }
+
+    /// Of the librarians that only the `undone` rosters list, those that have signed one of the servers' `heads`.
+    pub fn strange_signers(&self, library: &PublicKey, undone: &[Roster], heads: &[Head]) -> Vec<Node> {
+        let is_strange = |key: &PublicKey| self.nodes().all(|(_, node)| node.key != *key);
+        let signers: BTreeSet<_> =
+            heads.iter().filter(|head| head.is_of(library)).map(Head::signer).filter(is_strange).collect();
+        let listed = |key| undone.iter().flat_map(|roster| &roster.librarians).find(|node| node.key == key);
+        // A thief's address must not make our roster too long.
+        let shortened =
+            |node: &Node| Node { address: node.address.chars().take(LONGEST_ADDRESS).collect(), key: node.key };
+        signers.into_iter().filter_map(listed).map(shortened).collect()
+    }
+
+    /// Lists librarians as revoked. They can do nothing, but readers accept their heads until the next endorsement.
+    pub fn list_as_revoked(&mut self, librarians: Vec<Node>) {
+        self.revoked.extend(librarians.iter().map(|librarian| librarian.key));
+        self.librarians.extend(librarians);
     }
 
     /// See [`Self::settling_ms`].
