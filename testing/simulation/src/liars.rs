@@ -122,6 +122,18 @@ fn a_liar_is_left_out_and_its_honest_replica_is_not() {
     });
 }
 
+/// Two of the four relays use its cell.
+#[test]
+fn status_calls_a_server_lying_although_half_of_the_relays_use_other_cells() {
+    story(Traffic { replicas: 4, relays: 4, ..STEADY }, async |cell| {
+        cell.corrupt(FOUR[0], 1, |_| true);
+        sleep(LIMIT).await;
+        let nodes = cell.admin.status().await.unwrap().nodes;
+        let lying = nodes.iter().filter(|node| node.state == "lying").map(|node| node.index);
+        assert_eq!(Vec::from_iter(lying), [FOUR[0]], "{:?}", nodes[FOUR[0]].trouble);
+    });
+}
+
 #[test]
 fn a_liar_gets_no_ordinary_probe_while_it_is_out_and_stays_out_twice_as_long_the_next_time() {
     story(SPARSE, async |cell| {

@@ -33,7 +33,10 @@ export async function describe(roster: Roster, survey: { key: Bytes; status: Sta
     const accusers = heard.filter(({ liars }) => liars.some((liar) => equal(liar, node.key)));
     if (accusers.length === 0) return server;
     const accusation = `answers wrongly, according to ${accusers.map(({ at }) => `relay ${at}`).join(", ")}`;
-    const state = server.state !== "down" && 2 * accusers.length > heard.length ? "lying" : server.state;
+    // Relays that use other cells cannot know. One relay's word is enough only if no other was heard.
+    const judges = heard.filter((relay) => accusers.includes(relay) || isOwnCell(roster, relay.at, cell));
+    const isLying = 2 * accusers.length > Math.max(judges.length, Math.min(heard.length, 2));
+    const state = server.state !== "down" && isLying ? "lying" : server.state;
     return { ...server, state, trouble: [accusation, server.trouble].filter(Boolean).join("; ") };
   };
 
@@ -52,4 +55,13 @@ export async function describe(roster: Roster, survey: { key: Bytes; status: Sta
   const slices = roster.cells.map(({ slice }) => roster.cells.filter((cell) => cell.slice === slice));
   const sharesUp = Math.min(...slices.map(readyIn));
   return { name: roster.name, snapshot, spareFailures, shares, sharesNeeded, sharesUp, nodes };
+}
+
+/** Whether the relay at `position` uses that cell while all is well. Between them the relays cover each about twice. */
+function isOwnCell({ cells, relays }: Roster, position: number, id: number): boolean {
+  const { slice } = cells.find((cell) => cell.id === id)!;
+  const replicas = cells.filter((cell) => cell.slice === slice).map((cell) => cell.id);
+  const count = replicas.length;
+  const first = Math.floor((position * count) / relays.length);
+  return (replicas.indexOf(id) - first + count) % count < Math.max(2, Math.ceil((2 * count) / relays.length));
 }
