@@ -47,6 +47,6 @@ Now only slots that are themselves slow do.
 - **Surveys.** A page asks its relay for every node's status. No node is asked more than ten times a second, but every relay then holds a connection to every node, and the reply grows
   with the library. Pages should be given only their relay's cells. We did not get to that, and no run here had pages.
 - **The roster** is held whole by every node and device. An idle server took 22 MB among 40 and 45 MB among 2,000.
-- `status` calls a server `lying` only if most relays say so, which cannot happen once most relays use other cells. It still names the accusers.
+- `status` calls a server `lying` only if most relays say so, which cannot happen once most relays use other cells. It still names the accusers. That was [mended later](bug-360-older-entries.md).
 
 News for following readers does not grow: a relay asks one of its own servers, however many there are.

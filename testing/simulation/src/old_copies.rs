@@ -149,3 +149,15 @@ fn a_replica_that_runs_alone_takes_back_the_servers_that_restart() {
         assert!(assert_never_stale(load).await);
     });
 }
+
+/// The write is on no disk any more, so there is nothing right to answer.
+#[test]
+fn a_library_from_old_copies_refuses_everyone_once_a_librarian_has_shown_it_what_is_lost() {
+    tell(2, Shape { replicas: 1, ..shape() }, async |load| {
+        come_back_from_old_copies(load, || {}).await;
+        sleep(10 * SECOND).await;
+        assert!(!assert_never_stale(load).await);
+        let trouble = status(&load.library.cells()[0][0]).trouble;
+        assert!(trouble.is_some_and(|why| why.contains("bring back newer ones")));
+    });
+}
