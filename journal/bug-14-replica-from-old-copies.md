@@ -15,7 +15,7 @@ that a recovered register has forgotten. That left the cell that reaches nobody.
 **What no fix can reach.** If *every* replica is from copies or empty, and no librarian, relay or device remembers more, the newer writes have left no trace. The same goes for copies so old that their roster lists no other replica, until a newer roster reaches them.
 
 **Tests.** In `old_copies.rs`, `a_replica_from_old_copies_that_reaches_nobody_…` was the test that was expected to fail. It and `two_replicas_from_old_copies_…` fail without the second fix, as the first two stories did without the first.
-Three more show that a power cut, 6 down in every cell, and a retirement all end the wait. `a_lost_cell_can_be_retired_while_…` is for `publish`. In the first case, on real processes, no retrieval gives the replaced bytes.
+Three more show that a power cut, 6 down in every cell, and a retirement all end the wait. `a_lost_cell_can_be_retired_while_…` is for `publish`, and `a_replica_that_starts_alone_…` goes that way out on real processes. In the first case, on real processes, no retrieval gives the replaced bytes.
 
 **Cost.** Availability. If one replica is out of reach and the others then start all at once, reads are refused until it is back or retired. They used to be answered. A cell that keeps 21 servers running is not affected, nor is a library without replicas.
 The audit's scenarios with many replicas had one cell start alone, to show that its 34 servers hold everything. They now start the others too, with empty disks.

@@ -139,3 +139,18 @@ fn writers_follow_a_new_librarian_by_themselves() {
     runtime.block_on(running.put(name(0), document(0, 1))).unwrap();
     shell.run("lanternfold --profile clerk.toml --state new rm iqbal.txt");
 }
+
+#[test]
+fn a_replica_that_starts_alone_answers_once_the_tenant_has_declared_the_other_gone() {
+    let mut shell = crate::mistakes::small_library(&["Add a replica"]);
+    shell.run("echo New. >iqbal.txt; lanternfold --profile clerk.toml put iqbal.txt");
+    shell.run("for node in server-* replica-*; do stop $node; done; for node in replica-*; do start $node; done");
+    shell.run("for node in replica-*; do until [[ $(lanternfold node wait $node --for 1s 2>&1) = *'hear from cell 0'* ]]; do :; done; done");
+    shell.run("! lanternfold --profile ada.toml get iqbal.txt");
+
+    shell.run(
+        "sed -i '/cards.cell-0/d' tenant/library.toml; lanternfold tenant sign; lanternfold tenant publish --gone",
+    );
+    shell.run("for node in replica-* relay; do lanternfold node wait $node; done");
+    shell.prints("lanternfold --profile ada.toml get iqbal.txt", "New.");
+}
