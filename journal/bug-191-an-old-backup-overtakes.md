@@ -10,3 +10,7 @@ retired the old servers was no longer later than the folder's. So with them star
 **Test.** `a_folder_that_reaches_no_node_files_no_roster`, in `crates/operations/src/tenant/publish/tests.rs`.
 
 **Cost.** None.
+
+**Tried again.** A review made within the project, apart from the code, found that one answer was enough to get past that. Up to 16 servers of a cell may be retired without being told, and `publish` tells no librarian that it has left. With one of those still running, the old folder filed
+its rosters as before. Now 17 servers of some cell must answer, of which one then knows better. `a_folder_that_reaches_only_nodes_that_may_not_know_of_their_retirement_files_no_roster` was seen to fail without that.
+The way from there to a stale document was not run again. **It costs this:** with fewer than 17 up in every cell, a revocation is offered to nobody, and does not spread by itself when they return. The command says to repeat it.

@@ -87,10 +87,7 @@ impl Tenant {
             }
             sleep(Duration::from_millis(200)).await;
         };
-        // An old copy of this folder would file one roster after another, until its versions had overtaken the real ones.
-        let why = "nothing was published: no node answers this folder. If they are only down, run `lanternfold tenant \
-                   publish` when they are up. If you have retired them since this backup, leave them off";
-        ensure!(!statuses.is_empty(), crate::unavailable(why));
+        check_in_touch(old, gone, &statuses)?;
         let ahead = new.nodes().map(|(_, node)| node);
         let ahead = ahead.filter(|node| statuses.get(&node.key).is_some_and(|status| status.roster >= new.version));
         self.holders(&network, ahead, &signed, new.version).await?;
@@ -212,6 +209,20 @@ pub(super) async fn ask_strangers<'a, T>(
     };
     _ = timeout(NODE_PATIENCE, ask(network, strangers, note)).await;
     replies.into_inner().expect("nothing panics under it")
+}
+
+/// An old copy of this folder would file one roster after another, until its versions had overtaken the real ones. A few
+/// replies do not rule that out: [`Departures::check`] lets some servers leave untold, and no librarian is told.
+fn check_in_touch(old: &Roster, gone: bool, statuses: &BTreeMap<PublicKey, Status>) -> Result<()> {
+    let needed = old.scheme.pin_quorum() - old.scheme.colluders;
+    let needed = if gone { needed.min(old.scheme.seats) } else { needed };
+    let heard = |cell: &Cell| cell.servers.iter().filter(|node| statuses.contains_key(&node.key)).count();
+    let why = format!(
+        "nothing was published: no cell has {needed} servers that answer this folder. If they are only down, run \
+         `lanternfold tenant publish` when they are up. If you have retired them since this backup, leave them off"
+    );
+    ensure!(old.cells.iter().any(|cell| heard(cell) >= needed), crate::unavailable(why));
+    Ok(())
 }
 
 /// A new server keeps the place that its draft gave it until it is joined and started again.

@@ -288,6 +288,20 @@ async fn a_folder_that_reaches_no_node_files_no_roster() {
     assert!(tenant.in_force().unwrap().1.revoked.contains(&key));
 }
 
+/// So many servers may have been retired without being told, and a librarian that is removed is never told.
+#[tokio::test(start_paused = true)]
+async fn a_folder_that_reaches_only_nodes_that_may_not_know_of_their_retirement_files_no_roster() {
+    for (running, version) in [(0, 2), (1, 2), (16, 2), (17, 3)] {
+        let dir = tempfile::tempdir().unwrap();
+        let (tenant, roster) = tenant_of(dir.path(), 80);
+        let stopped = roster.cells.iter().flat_map(|cell| &cell.servers[running..]).map(|node| node.key);
+        let nodes = Nodes { stopped: Arc::new(stopped.collect()), ..Nodes::committing_at(Instant::now()) };
+        tenant.revoke(&SigningKey::generate().public().to_string()).unwrap();
+        assert!(tenant.publish_over(Arc::new(nodes), false).await.is_err());
+        assert_eq!(tenant.in_force().unwrap().1.version, version, "with {running} of each cell running");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_thiefs_machines_hold_up_no_roster_for_long_however_many_never_reply() {
     let dir = tempfile::tempdir().unwrap();
