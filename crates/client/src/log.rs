@@ -155,10 +155,13 @@ impl Log {
     /// The way back from the last deletion or replacement of `name`. Asking again once that is done changes nothing.
     pub fn undo_last(&self, name: &Name) -> Undo {
         let mut earlier = self.entries.iter().rev().filter(|one| one.write.name == *name).peekable();
-        if earlier.peek().is_some_and(|last| matches!(last.write.action, Action::Restore(Some(_)))) {
-            return Undo::Done;
+        let restoring = earlier.next_if(|last| matches!(last.write.action, Action::Restore(Some(_))));
+        match restoring.or_else(|| earlier.find(|one| one.is_kept)) {
+            None => Undo::NotKept,
+            Some(one) if one.number < self.last_lost() => Undo::Untold(one.number),
+            Some(_) if restoring.is_some() => Undo::Done,
+            Some(one) => Undo::Restore(Some(one.number)),
         }
-        earlier.find(|one| one.is_kept).map_or(Undo::NotKept, |one| Undo::Restore(Some(one.number)))
     }
 
     /// The way back from these entries, for each name that they touch. Nobody else's write is undone with them.
@@ -245,8 +248,9 @@ fn undo(
     let first = text.filter(|_| !is_true(first)).unwrap_or(first);
     match (is_true(first), first.is_kept) {
         (true, false) => Undo::NotKept,
-        (false, _) if matches!(last.write.action, Action::Delete | Action::Restore(None)) => Undo::Done,
+        // Even if the name is empty again: what was deleted last may have been somebody's upload.
         _ if first.number < last_lost => Undo::Untold(first.number),
+        (false, _) if matches!(last.write.action, Action::Delete | Action::Restore(None)) => Undo::Done,
         (true, true) => Undo::Restore(Some(first.number)),
         (false, _) => Undo::Restore(None),
     }

@@ -132,6 +132,13 @@ async fn restore_one(client: &Client, name: Name, before: Option<u64>) -> Result
             settle_all(client, &[]).await?;
             eprintln!("It is restored already. `lanternfold log NAME` lists other entries, for --before.");
         }
+        Undo::Untold(entry) => {
+            let why = format!(
+                "nothing was restored: the log has lost some entries after entry {entry}, and the last change of that \
+                 name may be among them. Choose an entry of `lanternfold log NAME`, and give it to --before"
+            );
+            return Err(Failure(Code::Other, why).into());
+        }
         _ => {
             let why = "no earlier version of that name is kept; `lanternfold log NAME` says what became of it";
             return Err(Failure(Code::NotFound, why.into()).into());

@@ -130,6 +130,41 @@ fn restoring_a_name_undoes_its_last_loss_once() {
     }
 }
 
+/// The same, with those entries given up that the writer `x` made.
+fn log_with_a_gap(words: &str) -> Log {
+    let mut log = log_of(words);
+    let lost = Vec::from_iter(log.entries.extract_if(.., |one| one.write.by.holder == "x").map(|one| one.number));
+    log.gap = Some(Gap { lost: lost.len() as u64, intact: lost[0] - 1, resumed: lost[lost.len() - 1] });
+    log
+}
+
+#[test]
+fn undoing_a_thief_reports_a_deletion_of_what_may_have_come_in_lost_pages() {
+    for (words, expected) in [
+        ("t+ x= t-", Undo::Untold(1)),
+        ("t+ x= t- .x+", Undo::Untold(1)),
+        (".x+ t+ t-", Undo::Done),
+        ("x+ t-", Undo::Restore(Some(2))),
+    ] {
+        let log = log_with_a_gap(words);
+        let undone = log.undo_all(log.by(|person| person.holder == "t", Since::Entry(1)));
+        assert_eq!(Vec::from_iter(undone.into_values()), [expected], "{words}");
+    }
+}
+
+#[test]
+fn restoring_a_name_takes_no_entry_for_the_last_if_later_ones_are_lost() {
+    for (words, expected) in [
+        ("h+ h= x=", Undo::Untold(2)),
+        ("h+ h= x- h+", Undo::Untold(2)),
+        ("h+ h= a<2 x-", Undo::Untold(3)),
+        ("h+ x= h-", Undo::Restore(Some(3))),
+        ("h+ h= x= a<2", Undo::Done),
+    ] {
+        assert_eq!(log_with_a_gap(words).undo_last(&Name::new("a").unwrap()), expected, "{words}");
+    }
+}
+
 #[test]
 fn a_clock_that_is_set_back_hides_no_later_write() {
     let mut log = log_of("t+ t= t= t=");
