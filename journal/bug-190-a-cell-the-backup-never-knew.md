@@ -14,3 +14,5 @@ they take it or are declared `--gone`. They may be a thief's, so no roster waits
 **Cost.** The tenant dials addresses that a thief may have chosen, and each `publish` takes up to 5 s longer until `--gone` forgets them.
 
 **Limit.** A cell that is cut off from the tenant just then is stale until `publish` is run again, as the warning says. To wait for it would let a thief keep the tenant out.
+
+**Tried again.** A review made within the project, apart from the code, ran both tests, and read what becomes of the list of strangers after an interruption, a second change of key and `--gone`. That held.

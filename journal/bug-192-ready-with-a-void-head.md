@@ -11,3 +11,5 @@ Those 12 runs did show that such a commit reaches the retired servers in some ru
 **Test.** `a_server_is_not_ready_while_it_has_a_head_that_an_endorsement_has_made_void`, in `testing/simulation/src/roots.rs`. It was not run without the fix.
 
 **Cost.** None.
+
+**Tried again.** A review made within the project, apart from the code, read whether a server can now stay `catching-up` for good, between the two rosters or without an endorsement. It cannot: a head is void only once there is one to fall back to.

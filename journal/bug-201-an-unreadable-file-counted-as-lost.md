@@ -7,3 +7,6 @@ It said `Missing`. The same wrong owner or limit on 17 servers made every stripe
 **The test** is `a_piece_that_its_server_cannot_read_is_not_given_up`, which was seen to fail without the fix.
 
 **The cost.** A disk with a bad sector may have to be replaced before a stripe can be given up. The command names its server.
+
+**Tried again.** A review made within the project, apart from the code, read what a server says of a piece while it loads, after a failed reading at its start or later, of a volume, and when it is misplaced, and ran the test. None of those says `Missing` of a file
+that is there and sound. A volume that once could not be read is not read again until the server restarts or has rebuilt it, which delays and destroys nothing.

@@ -10,3 +10,5 @@
 
 **The tests** are `pieces_of_odd_lengths_abort_no_server`, `a_spoiled_stripe_behind_a_hollow_one_does_not_stop_giving_up` and `a_stripe_is_coded_anew_no_wider_than_a_slot`.
 Each was seen to fail without its fix. The fixes cost nothing.
+
+**Tried again.** A review made within the project, apart from the code, read the other lengths that a thief chooses, of volumes and of earlier stripes. Each is held against the pieces before anything is made of that size. That held.

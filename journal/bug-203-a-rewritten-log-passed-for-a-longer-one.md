@@ -8,3 +8,5 @@ The mark that came with `give-up` carries the hash from which the chain goes on.
 `a_lost_stripe_costs_its_own_documents_and_no_others` had expected a log that lost its last two entries to continue the earlier one, and now expects that it does not.
 
 **The cost.** After pages were really given up, an end from before must be noted down anew. Without `--continues` an admin's device still only warns, or it could never read such a log.
+
+**Tried again.** A review made within the project, apart from the code, read whether a mark, or a page that skips entries, can lead to an end that was noted down before. Each is hashed into it, so that held. The test that was changed now demands more than it did.

@@ -13,3 +13,6 @@ a node in service, such as its successor, in whose name they are asked.
 The test of bug 4, which discards a retired cell, now passes `--ask`.
 
 **Cost.** One more option. An operator who has no node left in service cannot use the command, and deletes the folder by hand once the tenant says so.
+
+**Tried again.** A review made within the project, apart from the code, ran the test, and read the counting with a draft or an old roster at `--ask`, with `--copy`, with four liars and with many operators at once. That held. The command does not compare
+the disk's snapshot with the others', so it is no guard for a cell that has come back from old copies ([bug 14](bug-14-replica-from-old-copies.md)).

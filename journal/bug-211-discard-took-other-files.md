@@ -8,3 +8,5 @@ folders below it. `node discard` found the mark, and deleted all of it, with tho
 **Test.** `nothing_but_the_servers_own_files_is_discarded`, in `crates/lanternfold/tests/operators/discarding.rs`. It fails with the program from before the fix.
 
 **Cost.** None.
+
+**Tried again.** A review made within the project, apart from the code, ran the test, and read what it does with links, a mounted disk, a running server and an interruption. That held.

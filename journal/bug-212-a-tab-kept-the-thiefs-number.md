@@ -8,3 +8,5 @@ If that was a thief's, every genuine document "failed verification" until the ta
 **Test.** "through `open`, documents open again once the command has gone back from a thief's snapshots", in `testing/browser/showing.test.js`. It feigns the command's first answer, and failed without the fix.
 
 **Cost.** None.
+
+**Tried again.** A review made within the project, apart from the code, read what the page does when the command gives no snapshot, or goes back and then passes the old number. That held.

@@ -8,3 +8,5 @@ had the read refused before any other was tried. Now at most 10 s count against 
 `a_relay_that_poses_as_a_slow_line_cannot_use_up_a_long_retrieval`, and the test of that name in `lateness.test.ts`, failed without the fix.
 
 **The cost.** A long retrieval that fills its line for over 11.5 s gets a second try beside it. By arithmetic, 16 slots then need about 2.2 Mbit/s, where they needed 1.8.
+
+**Tried again.** A review made within the project, apart from the code, read the limit in both readers, and found no way past it but [bug 222](bug-222-a-posing-relay-puts-off-a-refusal.md).

@@ -10,3 +10,5 @@ In Rust all but a second of the time in which a download is seen to get on now p
 `a_relay_that_drips_a_download_at_the_pace_of_a_slow_line…`, and the like test in `lateness.test.ts`, failed without the fix.
 
 **The cost.** A read that has to download the catalog can be refused up to 3.4 s later.
+
+**Tried again.** A review made within the project, apart from the code, read the deadline in both readers, and ran the first cases of bug 48. That held.

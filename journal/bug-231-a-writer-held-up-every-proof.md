@@ -9,3 +9,5 @@
 **The fix.** A round has a task of its own, as that of settling has. So a proof waits for two at most.
 
 **The test** is `a_writer_who_keeps_taking_back_calls_for_proofs_leaves_no_other_write_in_doubt`, which was seen to fail without the fix. The fix costs nothing.
+
+**Tried again.** A review made within the project, apart from the code, read what a writer gains by hanging up while it waits for a round, or for manifests. It holds up nobody else. That held.

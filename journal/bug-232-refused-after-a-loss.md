@@ -9,3 +9,5 @@
 **The test** is `a_log_that_has_lost_pages_refuses_only_what_was_decided_before_it_was_given_up`, which was seen to fail without the fix.
 
 **The cost.** The mark is a few bytes longer (part of version 3).
+
+**Tried again.** A review made within the project, apart from the code, read a mark that shares its commit with a page, a second loss, and an old mark that is saved from an earlier volume, and ran the test. That held.

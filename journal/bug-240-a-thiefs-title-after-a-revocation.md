@@ -10,3 +10,5 @@ Until its next refresh, an open page took a listing and commits of the void hist
 **Tests.** Two more assertions in "After a revocation, devices that stored a forged head read again", in [`revocation.test.ts`](../web/reader/test/revocation.test.ts), seen to fail without the fix. The bug was found by reading, and no test shows it in a browser.
 
 **Cost.** After a revocation, an open page shows documents under their names alone, and says why, until its list is refreshed and searched again. That is five minutes at most, or on opening Status.
+
+**Tried again.** A review made within the project, apart from the code, read a listing that is stored, one that is on its way during the revocation, and a download that outlasts it. That held.

@@ -10,3 +10,5 @@ A busy machine could have brought it about in the test of bug 106.
 **Tests.** "So does one that is in the middle of a set", in [`slow-device.test.ts`](../web/reader/test/slow-device.test.ts), seen to fail without the fix.
 
 **Cost.** A device that would just have finished, after 15 to 19 s of sealing, now begins again too.
+
+**Tried again.** A review made within the project, apart from the code, read what becomes of the set that is not waited for, and of the watching when a try ends. That held.

@@ -9,3 +9,5 @@
 **Tests.** The last of [`loading.test.js`](../testing/browser/loading.test.js), seen to fail without the fix. No test has the reader's workers fall silent.
 
 **Cost.** One message to the worker and back, before the first search.
+
+**Tried again.** A review made within the project, apart from the code, read what the page does when that worker fails before it answers, or answers late. That held.
