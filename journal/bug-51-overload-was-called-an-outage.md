@@ -1,6 +1,6 @@
 # Bug 51: overload, or a reader's own stall, was called an outage
 
-**Fixed.** The page's false "failed verification" has an entry of its own.
+**Partly fixed.** The page's false "failed verification" has an entry of its own.
 
 **Overload.** When servers shed a retrieval, seven links that had been silent for 0.3 s turned that into "only 33 of 40 servers are available". Now they must be lost, which takes 2 s.
 In the audit's overload none of 1,277 refusals then counted servers. But 920 said "too few servers answered in time", which only meant that the deadline had come. That now reads "no answer came in time".
@@ -13,3 +13,9 @@ If two looks are over a second apart, that time now begins anew (`Vigil`). This 
 **The cost.** A gatherer that is held up in a real outage reports it up to 1.4 s later, or reports its deadline.
 
 **Tried again.** A review made within the project, apart from the code, read `Vigil` and the loops that ask it, and ran the stories of outages. They are refused as promptly as those stories ask.
+
+**A second try** ran the first case at `73becec`. With another library on the same cores, 9 of 1,709 refusals counted servers, and the record was not kept. Alone, none of 1,618 did.
+Reading then showed that a relay which turns "busy" or "no answer in time" into an outage had no `Vigil`, so one that was held up for 3 s said "only 2 of 10 servers are available". It now has one, at no cost.
+`a_relay_that_is_held_up_does_not_take_that_for_an_outage` was seen to fail without that. Whether those 9 came about so is not known.
+
+**What remains.** Servers that get no processor for 2 s are silent like paused ones, and nobody can tell the two apart. And by reading, a gatherer that is held up just as servers say that they are full can still count the silent ones.

@@ -28,6 +28,7 @@ impl Relay {
         let known_ready = Ready::default();
         loop {
             let turn = self.rounds.fetch_add(1, Relaxed);
+            self.records.note_awake();
             let members = self.membership.members();
             let scheme = members.roster.scheme;
             let look_at_slice = |slice| self.look_at_slice(&members, slice, turn, &known_ready);

@@ -257,6 +257,33 @@ fn a_reader_that_is_held_up_does_not_take_that_for_an_outage() {
     });
 }
 
+/// As when overload leaves it no processor for a while.
+#[test]
+fn a_relay_that_is_held_up_does_not_take_that_for_an_outage() {
+    holds_once(Shape { relays: 1, ..Shape::small() }, async |load| {
+        let (library, said) = (&load.library, Arc::new(Mutex::new(Vec::new())));
+        let (relay, noted) = (library.machine("relay-0"), said.clone());
+        relay.misbehave(move |honest, request| {
+            let (noted, is_retrieval) = (noted.clone(), matches!(request, Request::Retrieve(_)));
+            honest.handle(request).inspect(move |reply| noted.lock().extend(is_retrieval.then(|| reply.clone().err())))
+        });
+        for after in (1..40).map(Duration::from_millis) {
+            sleep(5 * SECOND).await;
+            let (reader, name) = (library.client(Role::Reader, Options::default()), load.name(0));
+            let mut read = pin!(reader.get(&name));
+            if timeout(after, &mut read).await.is_err() {
+                relay.set_paused(true);
+                advance(SECOND * 31 / 10).await;
+                let wake = sleep(SECOND / 20).map(|()| relay.set_paused(false));
+                _ = tokio::join!(biased; read, wake);
+            }
+        }
+        let said = said.lock();
+        let outages = said.iter().flatten().filter(|refusal| matches!(refusal, Refusal::Unavailable(_))).count();
+        assert!(!said.is_empty() && outages == 0, "{said:?}");
+    });
+}
+
 /// Each step stays within its own limit. The servers are far away, and so need more than what those limits would leave.
 #[test]
 fn a_relay_that_is_nearly_late_at_every_step_leaves_time_for_the_servers() {
