@@ -1,6 +1,6 @@
 # Bug 21: `ls` exited with 0 on an old catalog, and other false words
 
-**Partly fixed.** The search of very long texts is open. The page's "Not stored" has an entry of its own.
+**Fixed.** The page's "Not stored" has an entry of its own.
 
 | What was said | Cause | Now | Test |
 | --- | --- | --- | --- |
@@ -10,9 +10,11 @@
 
 Both tests of the history were seen to fail without their fixes.
 
-**Open:** only the first 500,000 words of a text, and 50,000 different ones, are indexed, and a search does not say so. Those limits bound what one hostile document adds to
-everybody's index, so they were not simply removed. Naming such documents needs a mark in the index's format, which we did not attempt. `known_bug_21_…` in `crates/text` shows it.
+**Very long texts.** Only the first 500,000 words of a text, and 50,000 different ones, were indexed, and a search did not say so. Those limits bound what one hostile document adds to
+everybody's index. They now grow with the file: a word for each byte, and a different one for every four, which is more than prose has. A small PDF can still draw more than that. It is
+then cut, and marked as scans are, so every search counts it and `is:scan` lists it. The command used to give that count only when it found nothing, and now always does.
+`a_word_at_the_end_of_a_very_long_text_is_indexed` failed before, as a known bug. `a_small_pdf_with_more_words…` shows the mark.
 
-**The cost.** A script that lists a library which is out of reach now sees a failure.
+**The cost.** A script that lists a library which is out of reach now sees a failure. A hostile file of 4 MiB can put a million words into the index, where it could put 50,000. Twenty small files could do that before.
 
 **Tried again.** A review made within the project, apart from the code, read the changes. `ls` and `search` print what they did, and the changed test asks for that and for the exit code too. A search still ends after its fixed delay.

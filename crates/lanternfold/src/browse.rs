@@ -28,7 +28,7 @@ pub struct Search {
     /// A case's name, a citation, a docket number, or all of them as they are cited. Small typos are forgiven
     #[arg(required_unless_present_any = ["court", "year", "citing"])]
     words: Vec<String>,
-    /// Search the documents' text privately, for words, '"quoted phrases"' and citations. `is:scan` lists those without any
+    /// Search the documents' text privately, for words, '"quoted phrases"' and citations. `is:scan` lists those not searched in full
     #[arg(long, requires = "words")]
     text: bool,
     /// Search privately for the documents that cite this one
@@ -136,8 +136,11 @@ fn print_found(found: &TextPage, offset: usize) -> Result<()> {
     if !found.left_out.is_empty() {
         eprintln!("One search has no room for so many words. It left out: {}.", found.left_out.join(", "));
     }
-    if found.page.total == 0 && found.without_text > 0 {
-        eprintln!("{} documents are scans or have no text. `search --text is:scan` lists them.", found.without_text);
+    if found.without_text > 0 {
+        eprintln!(
+            "Not searched in full: {} scans or other files whose text could not all be read. `search --text is:scan` lists them.",
+            found.without_text
+        );
     }
     Ok(())
 }

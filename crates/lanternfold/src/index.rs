@@ -51,7 +51,7 @@ impl Index {
         let done = if blocks == 0 { "It was up to date".into() } else { format!("Stored {blocks} blocks") };
         writeln!(out, "The index has the text of {with_words} documents, as of snapshot {snapshot}. {done}.")?;
         if !without_text.is_empty() {
-            writeln!(out, "These {} are scans or have no text, and cannot be searched:", without_text.len())?;
+            writeln!(out, "These {} are scans, or their text could not all be read:", without_text.len())?;
             without_text.iter().try_for_each(|name| writeln!(out, "{name}"))?;
         }
         Ok(())

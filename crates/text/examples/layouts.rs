@@ -35,7 +35,7 @@ struct Bag {
 
 impl Bag {
     fn of(text: &str) -> Self {
-        let raw = postcard::to_stdvec(&Text::new(text, 0)).unwrap();
+        let raw = postcard::to_stdvec(&Text::new(text)).unwrap();
         let (_, rest) = postcard::take_from_bytes::<lanternfold_text::Extent>(&raw).unwrap();
         let (stems, pairs): (Bytes, Bytes) = postcard::from_bytes(rest).unwrap();
         let stems = stems.as_chunks().0.iter().map(|&bytes| u64::from_le_bytes(bytes));

@@ -23,7 +23,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         return Ok(());
     }
 
-    let extents: Vec<_> = files.values().map(|text| Text::new(text, 0).extent().clone()).collect();
+    let extents: Vec<_> = files.values().map(|text| Text::new(text).extent().clone()).collect();
     let documents = files.keys().zip(&extents).map(|(name, extent)| Document {
         case: Case { name, ..Case::default() },
         version: 0,
@@ -35,7 +35,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         [score, pair] => Layout { score_bits: score.parse()?, bits_per_pair: pair.parse()?, ..usual },
         _ => usual,
     };
-    let (index, _) = library.whole(layout, |name| Ok::<_, Infallible>(Text::new(&files[name], 0)))?;
+    let (index, _) = library.whole(layout, |name| Ok::<_, Infallible>(Text::new(&files[name])))?;
     let pairs: u32 = extents.iter().map(|extent| extent.pairs).sum();
     println!("{}", json!({"documents": files.len(), "blocks": index.blocks.len(), "pairs": pairs}));
 

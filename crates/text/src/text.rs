@@ -12,9 +12,10 @@ use crate::words;
 
 /// A PDF with fewer is taken for a scan, which may still have a stamp on each page.
 const LEAST_WORDS_A_PAGE: usize = 30;
-/// Several times what the longest opinion has. They bound what one hostile document adds to the index.
-const MOST_WORDS: usize = 500_000;
-const MOST_STEMS: usize = 50_000;
+/// A small PDF can draw a great many words. So that it adds no more to the index than a plain text could, a file has room
+/// for one word to each of its bytes, and a different one to every four. The smallest have room for this many.
+const LEAST_ROOM_FOR_WORDS: usize = 500_000;
+const LEAST_ROOM_FOR_STEMS: usize = 50_000;
 
 /// A document's stems, pairs of stems and citations.
 #[derive(Serialize, Deserialize)]
@@ -34,23 +35,34 @@ pub struct Extent {
     pub words: u32,
     /// How many different pairs of neighbouring stems it has.
     pub pairs: u32,
-    /// It has no words, or too few for its pages.
+    /// It has no words, too few for its pages, or more than there is room for. Searches say so.
     pub lacks_text: bool,
     /// As in `Cite as: 566 U. S. ____`.
     pub(crate) volume: Option<Volume>,
 }
 
 impl Text {
-    /// `pages` is the number of a PDF's pages, and otherwise 0.
-    pub fn new(text: &str, pages: usize) -> Self {
+    /// Of a plain text.
+    pub fn new(text: &str) -> Self {
+        Self::of_file(text, 0, text.len())
+    }
+
+    /// Of the pages of a PDF that has so many bytes.
+    pub fn of_pdf(pages: &[String], bytes: usize) -> Self {
+        Self::of_file(&pages.join("\x0c"), pages.len(), bytes)
+    }
+
+    fn of_file(text: &str, pages: usize, bytes: usize) -> Self {
+        let (most_words, most_stems) = (LEAST_ROOM_FOR_WORDS.max(bytes), LEAST_ROOM_FOR_STEMS.max(bytes / 4));
         let mut words = words::of_document(text);
-        words.truncate(MOST_WORDS);
+        let has_too_many = words.len() > most_words;
+        words.truncate(most_words);
         let (volume, mentions) = cases::read(&words);
         words.retain(|word| !word.is_blank());
 
         let mut stem_of = HashMap::default();
         for word in &words {
-            if stem_of.len() < MOST_STEMS {
+            if stem_of.len() < most_stems {
                 stem_of.entry(&*word.text).or_insert_with(|| words::stem(&word.text));
             }
         }
@@ -62,7 +74,8 @@ impl Text {
         let pairs = uncommon.tuple_windows().map(|(from, to)| hashes::pair(stemmed[from..=to].iter().map(|it| it.1)));
         let pairs: Bytes = pairs.sorted_unstable().dedup().flat_map(u32::to_le_bytes).collect();
 
-        let lacks_text = words.is_empty() || words.len() < pages * LEAST_WORDS_A_PAGE;
+        let is_cut = has_too_many || stemmed.len() < words.len();
+        let lacks_text = is_cut || words.is_empty() || words.len() < pages * LEAST_WORDS_A_PAGE;
         let extent = Extent { words: words.len() as u32, pairs: pairs.len() as u32 / 4, lacks_text, volume };
         Self { extent, stems, pairs, mentions }
     }
@@ -89,10 +102,27 @@ impl Text {
 mod tests {
     use super::*;
 
+    fn different_words(count: usize) -> String {
+        (0..count).map(|number| format!("w{number} ")).collect()
+    }
+
     #[test]
-    #[should_panic(expected = "the last word is not indexed")]
-    fn known_bug_21_a_word_at_the_end_of_a_very_long_text_is_indexed() {
-        let text = Text::new(&("court ".repeat(MOST_WORDS) + "estoppel"), 0);
-        assert_eq!(text.stems().count(), 2, "the last word is not indexed");
+    fn a_word_at_the_end_of_a_very_long_text_is_indexed() {
+        for start in ["court ".repeat(LEAST_ROOM_FOR_WORDS), different_words(LEAST_ROOM_FOR_STEMS)] {
+            let whole = start + "estoppel";
+            for text in [Text::new(&whole), Text::of_pdf(std::slice::from_ref(&whole), whole.len() * 2 / 3)] {
+                assert!(text.stems().any(|(term, _)| term == Term::stem("estoppel")), "the last word is not indexed");
+                assert!(!text.extent().lacks_text);
+            }
+        }
+    }
+
+    #[test]
+    fn a_small_pdf_with_more_words_than_it_has_room_for_is_cut_and_marked() {
+        for page in ["court ".repeat(LEAST_ROOM_FOR_WORDS), different_words(LEAST_ROOM_FOR_STEMS)] {
+            assert!(!Text::of_pdf(std::slice::from_ref(&page), 1000).extent().lacks_text);
+            let cut = Text::of_pdf(&[page, "estoppel".into()], 1000);
+            assert!(cut.stems().all(|(term, _)| term != Term::stem("estoppel")) && cut.extent().lacks_text);
+        }
     }
 }

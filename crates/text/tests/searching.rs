@@ -40,7 +40,7 @@ impl Shelf {
     }
 
     fn with_library<T>(&self, work: impl FnOnce(&Library, &Load) -> T) -> T {
-        let load = |name: &str| Ok(Text::new(&self.0[name].1, 0));
+        let load = |name: &str| Ok(Text::new(&self.0[name].1));
         let texts: Vec<Text> = self.0.keys().map(|name| load(name).unwrap()).collect();
         let documents = self.0.iter().zip(&texts).map(|((name, (case, words)), text)| Document {
             case: Case { name, ..case.clone() },

@@ -42,7 +42,8 @@ function textSummary({ hasIndex, total, leftOut, withoutText }: TextPage): strin
   if (!hasIndex) return "This library’s text has not been indexed yet.";
   const found = total === 0 ? "No document’s text matches." : `Found in the text of ${counted(total, "document")}.`;
   const ignored = leftOut.length > 0 && `One search has no room for so many words. Left out: ${leftOut.join(", ")}.`;
-  const scans = withoutText > 0 && `Not searched: ${counted(withoutText, "scan")} without text (search for is:scan).`;
+  const scans =
+    withoutText > 0 && `Not searched in full: ${counted(withoutText, "document")}, such as scans (search for is:scan).`;
   return [found, ignored, scans].filter(Boolean).join(" ");
 }
 

@@ -21,7 +21,8 @@ pub struct TextPage {
     pub page: Page,
     /// The snapshot whose documents were searched, or `None` if the library has no index yet.
     pub indexed: Option<u64>,
-    /// How many documents cannot be searched, as they are scans or have no text. `is:scan` lists them.
+    /// How many documents are not searched in full, as they are scans, have no text, or have far too much for their size.
+    /// `is:scan` lists them.
     pub without_text: u32,
     /// Typed words that were ignored, since a search has room for only so many.
     pub left_out: Vec<String>,

@@ -293,7 +293,7 @@ impl Indexer {
             return Err(Error::SmallSlots);
         }
         let load = |name: &str| match &self.known[name].reading {
-            reading if reading.extent.words == 0 => Ok(Text::new("", 0)),
+            reading if reading.extent.words == 0 => Ok(Text::new("")),
             reading => self.cache.get(reading.content).ok_or_else(|| Error::Lost(name.into())),
         };
         if let Some(recent) = main.map(|main| library.recent(main, layout, load)).transpose()?.flatten() {

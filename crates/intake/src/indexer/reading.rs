@@ -39,10 +39,10 @@ pub async fn read(
     let pages = pdfs.inspect(document.clone(), pdf::MAX_PAGES).await.map(|pdf| pdf.pages);
     offload(move || {
         let text = match pages {
-            Some(pages) => Text::new(&pages.join("\x0c"), pages.len()),
+            Some(pages) => Text::of_pdf(&pages, document.len()),
             // A text may speak of `%PDF-`, but the source of a PDF that cannot be read is no text.
-            None if document.starts_with(b"%PDF-") => Text::new("", 0),
-            None => Text::new(&as_text(&document), 0),
+            None if document.starts_with(b"%PDF-") => Text::new(""),
+            None => Text::new(&as_text(&document)),
         };
         if text.extent().words > 0 {
             cache.put(content, &text)?;
