@@ -11,6 +11,7 @@ the write. More servers than may collude must hold that, and have settled it. `S
 The librarian brings the proof, so a write needs no relay. The writes of one commit share one.
 
 **What remains.** Until it is revoked, a thief can really commit a write's id with other bytes or none, as it can commit or destroy anything. It can also call a write refused and commit it.
+[No change to writers can stop either.](#why-the-rest-stays-open)
 
 **The tests** are `a_receipt_for_a_write_that_the_servers_do_not_hold_is_not_believed` and `a_librarians_word_that_a_write_has_settled_is_not_believed`, and their twins in `web/reader/test/writing.test.ts`.
 The twins were seen to fail without the fix. The first case passes.
@@ -19,3 +20,23 @@ The twins were seen to fail without the fix. The first case passes.
 A write that is stored is reported as unknown if no librarian can then show it. There is a new request, `GetProof`, and librarians may send `Attest` (part of version 3). A librarian keeps up to 16 MB of recent manifests.
 
 **Tried again.** A review made within the project, apart from the code, read the proof against changes of roster, replicas, restarts and 6 servers down, and found no false receipt that is believed beyond what is said above. By running, one writer could hold up everybody's proofs ([bug 231](bug-231-a-writer-held-up-every-proof.md)). By reading, a writer on a slow line may be left in doubt beside a large import, if it takes over 12 s for the first megabyte of manifests.
+
+**A revoked librarian's refusal** was still believed by both writers, though its receipt was not. So a write that the thief had committed could be called refused even after the writer had heard of the revocation.
+It is now in doubt until another librarian gives its receipt. `a_revoked_librarians_word_that_a_write_was_refused_is_not_believed`, and the end of `web/reader/test/revocation.test.ts`, were seen to fail without that.
+
+## Why the rest stays open
+
+Three tests named `known_bug_10_…` in [`receipts.rs`](../testing/simulation/src/receipts.rs) show it, with the real librarian doing the thief's work.
+
+**A refusal.** The writer must hand over its document before it can be refused. Take two runs: in one an honest librarian is cut off from the servers and says so, and in the other a thief says the same
+and keeps the write. The writer gets the same bytes at the same moments, so it reports the same. The thief commits afterwards, and has the key to do so. To bind it, the servers would have to record the refusal,
+and a write is refused just when too few of them can be reached. Signing writes would not help, since this one is genuine. All that is left is to call every refusal unknown, which stops
+no thief and gives up the promise of a refusal.
+
+**Other bytes.** We worked out a closer proof, and did not build it. Manifests would carry each stripe's leaves, a commit would take one write to a name, and the writer would find the hash of its own bytes there.
+That catches the thief of the first test. The thief of the second commits the write faithfully, replaces it, and only then passes on the receipt. Every fact about that commit is true, so
+any proof of it passes, and no reader ever gets the document. If the writer also looked at later commits, or read the document back, the thief would wait for that, and replace it before the writer's call returns.
+So the tenant would see the same as now, and would pay 768 bytes a stripe in every reader's manifests, and writers that must compress exactly as their librarian does.
+
+Both come from one thing: a librarian's key may write any document. Taking that away needs writers who sign documents and readers who check them, also for restores and
+sign-ins. That is another design, and even it would leave the false refusal.

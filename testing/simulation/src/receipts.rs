@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use lanternfold_client::{Error, Name, Testing};
-use lanternfold_protocol::catalog::{Manifest, Receipt};
+use lanternfold_protocol::catalog::{Change, Manifest, Packed, Receipt};
 use lanternfold_protocol::messages::{Call, GetProof, Request, Settle, Stage, Write};
 use lanternfold_protocol::timing::REFUSAL_DUE;
 use lanternfold_protocol::trust::Role;
@@ -20,6 +20,7 @@ use crate::attacks::{holds_once, real_code};
 use crate::faults::{MachineFault, inject};
 use crate::regressions::holds;
 use crate::shape::Shape;
+use crate::stolen_librarian::revoke;
 
 /// Six servers are down, so a hostile one can fail one try at a commit. Its accomplice, a writer, then deletes a name
 /// that does not exist under the id that was staged. That is logged nowhere.
@@ -93,6 +94,86 @@ fn a_librarians_word_that_a_write_has_settled_is_not_believed() {
         let stored = writer.provisional().put(name.clone(), "Dismissed.").await.unwrap();
         assert!(matches!(writer.settle(stored.snapshot).await, Err(Error::UnknownOutcome(_))));
         assert!(matches!(writer.put(name, "Granted.").await, Err(Error::UnknownOutcome(_))));
+    });
+}
+
+/// The thief commits the write, and keeps its refusal back until the writer has heard of the revocation.
+#[test]
+fn a_revoked_librarians_word_that_a_write_was_refused_is_not_believed() {
+    holds_once(Shape { librarians: 2, ..Shape::small() }, async |load| {
+        let (library, name) = (&load.library, Name::new("ruling").unwrap());
+        let refusal = || Err(Refusal::Unavailable("too few servers are available".into()));
+        library.machine("librarian-0").misbehave(move |honest, request| match request {
+            Request::Write(_) => {
+                honest.handle(request).then(|_| sleep(Duration::from_secs(8))).map(move |()| refusal()).boxed()
+            }
+            request => honest.handle(request),
+        });
+        library.machine("librarian-1").misbehave(move |honest, request| match request {
+            Request::Write(_) => ready(refusal()).boxed(),
+            request => honest.handle(request),
+        });
+        let (writer, revoking) =
+            (load.person(Role::Writer).client, sleep(Duration::from_secs(3)).then(|()| revoke(load)));
+        let put = tokio::join!(biased; writer.put(name.clone(), "Dismissed."), revoking).0;
+
+        assert!(load.person(Role::Reader).client.get(&name).await.unwrap().bytes.is_some());
+        assert!(matches!(put, Err(Error::UnknownOutcome(_))), "{put:?}");
+    });
+}
+
+/// With `commits_it_first`, the receipt is true in every way, so that no closer check of it could fail.
+fn put_through_a_thief_of_other_bytes(commits_it_first: bool) {
+    holds_once(Shape { librarians: 1, ..Shape::small() }, async |load| {
+        load.library.machine("librarian-0").misbehave(move |honest, request| async move {
+            let Request::Write(write) = request else { return honest.handle(request).await };
+            let other = Write { change: Change::Put(Packed::verbatim("Granted.".into()).into()), ..write.clone() };
+            if !commits_it_first {
+                return honest.handle(other.into()).await;
+            }
+            let receipt = honest.clone().handle(write.into()).await;
+            honest.handle(Write { id: other.id.derive(1), ..other }.into()).await.and(receipt)
+        });
+        let name = Name::new("ruling").unwrap();
+        let put = load.person(Role::Writer).client.put(name.clone(), "Dismissed.").await;
+        let read = load.person(Role::Reader).client.get(&name).await.unwrap().bytes;
+        let is_the_thiefs = read.is_some_and(|bytes| bytes == b"Granted."[..]);
+        assert!(put.is_err() || !is_the_thiefs, "the put was acknowledged, and other bytes are read");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the put was acknowledged, and other bytes are read")]
+fn known_bug_10_a_thief_earns_no_receipt_by_committing_other_bytes() {
+    put_through_a_thief_of_other_bytes(false);
+}
+
+#[test]
+#[should_panic(expected = "the put was acknowledged, and other bytes are read")]
+fn known_bug_10_a_thief_cannot_replace_a_write_before_it_gives_the_receipt() {
+    put_through_a_thief_of_other_bytes(true);
+}
+
+/// Until its caller has been told, the thief does just what a librarian does that is cut off from the servers.
+#[test]
+#[should_panic(expected = "the put was refused, and is stored")]
+fn known_bug_10_a_thief_cannot_commit_a_write_that_it_has_refused() {
+    holds_once(Shape { librarians: 1, ..Shape::small() }, async |load| {
+        let kept = Arc::new(Mutex::new(None));
+        let keep = kept.clone();
+        load.library.machine("librarian-0").misbehave(move |honest, request| match request {
+            Request::Write(_) => {
+                *keep.lock() = Some((honest, request));
+                ready(Err(Refusal::Unavailable("too few servers are available".into()))).boxed()
+            }
+            request => honest.handle(request),
+        });
+        let name = Name::new("ruling").unwrap();
+        let put = load.person(Role::Writer).client.put(name.clone(), "Dismissed.").await;
+        let (librarian, write) = kept.lock().take().unwrap();
+        _ = librarian.handle(write).await;
+        let read = load.person(Role::Reader).client.get(&name).await.unwrap().bytes;
+        assert!(!matches!(put, Err(Error::Refused(_))) || read.is_none(), "the put was refused, and is stored");
     });
 }
 

@@ -131,6 +131,11 @@ test("after a revocation, devices that stored a forged head read again, and a wr
   relays[0].conduct = {};
   await assert.rejects(reader.get("ruling"));
 
+  const refused = await library.reader("writer");
+  const sent = new Promise<Exchange>((resolve) => (refused.librarians[0].conduct = { Write: resolve }));
+  const refusal = refused.reader.put("refused", bytes).catch(({ kind }) => kind);
+  (await sent).hold();
+
   const caught = await deviceInMidRetrieval();
   const [lateWrite, lateSettling] = [await library.reader("writer"), await library.reader("writer")];
   lateWrite.librarians[0].conduct = { Write: late((it) => it.reply(Write, { snapshot: 9, existed: false })) };
@@ -154,4 +159,8 @@ test("after a revocation, devices that stored a forged head read again, and a wr
   settling.librarians[0].conduct = { Settle: (it) => it.reply(Settle, {}) };
   await assert.rejects(settling.reader.settle(9), { kind: "unknown-outcome" });
   for (const { status } of await lateOutcomes) assert.equal(status, "rejected", "a late reply was believed");
+
+  await refused.reader.status();
+  (await sent).refuse({ kind: "invalid", why: "a thief says so" });
+  assert.equal(await refusal, "unknown-outcome", "a revoked librarian's refusal was believed");
 });
