@@ -1,3 +1,5 @@
+mod outage;
+
 use std::collections::BTreeSet;
 use std::io::Read;
 use std::path::{Path, PathBuf};
@@ -5,7 +7,6 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::OptionFuture;
 use lanternfold_client::{Client, Details, EarlierDetails, Error, Fields, MAX_PARTS, Name, Receipt};
 use lanternfold_intake::details::{self, List};
 use lanternfold_intake::pdf::Sandbox;
@@ -13,9 +14,10 @@ use lanternfold_node::{bad_input, require};
 use lanternfold_protocol::WRITES_UNDER_WAY;
 use lanternfold_protocol::catalog::Limits;
 use lanternfold_protocol::trust::Digest;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use walkdir::WalkDir;
 
+use self::outage::{Prospects, settle_last};
 use crate::exit::{self, Code, Failure};
 use crate::open::pdf_command;
 use crate::session::{Session, online};
@@ -79,21 +81,31 @@ impl Put {
         let progress = bar("Uploading", "{bytes} of {total_bytes}", uploads.iter().map(|upload| upload.bytes).sum());
         let pdfs = Sandbox::new(pdf_command()?, lanternfold_node::cores().min(PDFS_AT_ONCE));
         let (free_slots, mut stored) = (Semaphore::new(at_once), 0);
-        online(async {
+        let (prospects, (newest, to_settle)) = (Prospects::default(), watch::channel(0));
+        let send_all = async {
             let mut outcomes = futures::stream::iter(&uploads)
-                .map(async |upload| (upload, upload.send(&client, &pdfs, &free_slots).await))
+                .map(async |upload| (upload, upload.send(&client, &pdfs, &free_slots, &prospects).await))
                 .buffer_unordered(at_once);
             let mut last = None;
             while let Some((upload, outcome)) = outcomes.next().await {
                 progress.inc(upload.bytes);
                 match outcome {
-                    Ok(receipt) => (stored, last) = (stored + 1, last.max(Some(receipt.snapshot))),
+                    Ok(Receipt { snapshot, .. }) => {
+                        stored += 1;
+                        if Some(snapshot) > last {
+                            last = Some(snapshot);
+                            newest.send_replace(snapshot);
+                        }
+                    }
                     Err(error) if matches!(error.downcast_ref(), Some(Error::NotAuthorised(_))) => return Err(error),
                     Err(error) => codes.push(progress.suspend(|| complain(&upload.path, &error))),
                 }
             }
-            Ok(OptionFuture::from(last.map(|snapshot| client.settle(snapshot))).await.unwrap_or(Ok(()))?)
-        })??;
+            drop(newest);
+            Ok(())
+        };
+        let settle = async { Ok(settle_last(to_settle, async |snapshot| client.settle(snapshot).await).await?) };
+        online(async { tokio::try_join!(biased; send_all, settle) })??;
         drop(progress);
         if stored > 0 || total == 0 {
             eprintln!("Stored {stored} document{}.", if stored == 1 { "" } else { "s" });
@@ -157,11 +169,18 @@ impl Put {
 }
 
 impl Upload {
-    async fn send(&self, client: &Client, pdfs: &Sandbox, free_slots: &Semaphore) -> Result<Receipt> {
+    async fn send(
+        &self,
+        client: &Client,
+        pdfs: &Sandbox,
+        free_slots: &Semaphore,
+        prospects: &Prospects,
+    ) -> Result<Receipt> {
         let slot_bytes = client.limits().slot_bytes;
         client.steps().admit(self.bytes).await?;
         // A librarian sets aside memory for a writer by the byte.
         let _slots = free_slots.acquire_many(self.bytes.div_ceil(slot_bytes as u64).max(1) as u32).await?;
+        prospects.check()?;
         let mut document = Vec::with_capacity(self.bytes as usize);
         // A pipe has no size to check beforehand.
         let read = std::fs::File::open(&self.path)
@@ -173,7 +192,11 @@ impl Upload {
         let details = Details::new(&self.given.clone().unwrap_or_default())?;
         let heading = details::heading(&document, pdfs).await;
         let text = pdfs.text(document.clone());
-        Ok(client.put_with(self.name.clone(), document, details, heading, self.earlier, text).await?)
+        // Again, since it may have waited for its turn to be parsed.
+        prospects.check()?;
+        let outcome = client.put_with(self.name.clone(), document, details, heading, self.earlier, text).await;
+        prospects.note(&outcome);
+        Ok(outcome?)
     }
 }
 
