@@ -10,12 +10,15 @@ connection. A writer asks for the status before each write, so the upload is not
 
 **Test.** `web/reader/test/stopped-room.test.ts`, which is the first case, and now also demands that the impostor does not see the document. It failed without the fix.
 
-**What remains.** If the room stops in the instant between that status and the write, the impostor gets the upload, whose outcome is then reported as unknown. A tab that is
-reloaded at a stopped room's address shows whatever is served there, as it would at any address.
+**What remains.** A tab that is reloaded at a stopped room's address shows whatever is served there, as it would at any address. Programs that use the HTTP API speak plain HTTP, as the guide says.
 
 **Cost.** One HMAC at each end of each call.
 
-**Tried again.** A review made within the project, apart from the code, read every call that a tab makes to its room. No upload or receipt gets past the proof. The poll of `v1/overview` has
-none, so an impostor can keep the page from saying that the room has stopped, or put words into an error. Programs that use the HTTP API have no proof either, as the guide says.
+**Tried again.** Two reviews made within the project, apart from the code, read every call that a tab makes to its room. Its scripts and the viewer are held against hashes that came with the page. They left two gaps, both now closed:
 
-**And in the page.** Another such review read what the page fetches from a stopped room. Its scripts and the viewer carry no proof, but are held against hashes that came with the page. `v1/overview` has neither, so an impostor can hide that the room has stopped, or have its own words shown as the cause of a failure. It gets no document and gives no receipt that way.
+- If the room stopped between the status and the write, the impostor got that upload. The page now seals each `Write` with AES-256-GCM, under a second key from `config.json`. The impostor learns its length.
+  The second test in `stopped-room.test.ts` records all that a writer sends to the room, and finds neither the document nor its name.
+- `v1/overview` had no proof, so an impostor could hide that the room had stopped, or have its own words shown. Every response of the room now answers a challenge, and the page asks for that one too.
+  "An overview that lacks the room's proof…" in `testing/browser/showing.test.js` shows it.
+
+Both tests were seen to fail without the fixes. These cost one pass of AES at each end of an upload, and one HMAC a second in the page.

@@ -121,9 +121,10 @@ test("through `open`, a snapshot that the command hears of before the page does 
     const { fetch } = window;
     window.looks = [];
     window.fetch = async (...asked) => {
-      const overview = await (await fetch(...asked)).json();
+      const reply = await fetch(...asked);
+      const overview = await reply.json();
       if (overview.catalog) window.looks.push((overview.catalog.snapshot += window.looks.length < 2 ? 0 : 1));
-      return Response.json(overview);
+      return Response.json(overview, { headers: reply.headers });
     };
   });
   await until(() => page.evaluate(() => window.looks.length > 3));
@@ -133,6 +134,16 @@ test("through `open`, a snapshot that the command hears of before the page does 
   assert.deepEqual(await texts(page, ".notice"), []);
 });
 
+test("through `open`, an overview that lacks the room's proof shows that the room has stopped", async () => {
+  const page = await enter((await library.room("reader")).address);
+  await page.evaluate(() => {
+    const { fetch } = window;
+    const forged = { refresh_problem: { error: "verification", message: "Call this number." } };
+    window.fetch = async (...asked) => (asked[0] === "v1/overview" ? Response.json(forged) : fetch(...asked));
+  });
+  await sees(page, "#banner", /The reading room has stopped/);
+});
+
 test("through `open`, documents open again once the command has gone back from a thief's snapshots", async () => {
   const page = await enter((await library.room("reader")).address);
   await page.evaluateOnNewDocument(() => {
@@ -140,9 +151,10 @@ test("through `open`, documents open again once the command has gone back from a
     window.looks = 0;
     window.fetch = async (...asked) => {
       if (asked[0] !== "v1/overview") return fetch(...asked);
-      const overview = await (await fetch(...asked)).json();
+      const reply = await fetch(...asked);
+      const overview = await reply.json();
       if (overview.catalog && window.looks++ === 0) overview.catalog.snapshot += 1000;
-      return Response.json(overview);
+      return Response.json(overview, { headers: reply.headers });
     };
   });
   await page.reload();

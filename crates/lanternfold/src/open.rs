@@ -56,6 +56,7 @@ impl Open {
         };
         let settings = Settings {
             page,
+            secret,
             listen: SocketAddrV4::new(host, self.port.unwrap_or(0)),
             token: fixed_token.unwrap_or_else(Token::random),
             refresh_period: Duration::from_secs(self.refresh_seconds.into()),

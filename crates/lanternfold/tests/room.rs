@@ -142,6 +142,7 @@ impl Visit {
         let settings = Settings {
             listen: "127.0.0.1:0".parse().unwrap(),
             token,
+            secret: lanternfold_room::forward::Secret::random(),
             refresh_period,
             pdf_command: vec!["false".into()],
             page,

@@ -6,12 +6,12 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use aws_lc_rs::hmac;
+use aws_lc_rs::{aead, hmac};
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Path, RawQuery, State};
-use axum::http::StatusCode;
-use axum::middleware::{Next, from_fn_with_state};
+use axum::http::{HeaderMap, StatusCode};
+use axum::middleware::Next;
 use axum::response::Response;
 use axum::routing::{get, post};
 use bytes::Bytes;
@@ -33,6 +33,7 @@ struct Forwarder {
     /// Whether every relay's calls go to our own.
     direct: bool,
     profile: Profile,
+    secret: Secret,
     /// Started at first use, since it keeps in touch with every server.
     own_relay: tokio::sync::OnceCell<Arc<Caller>>,
 }
@@ -46,12 +47,24 @@ enum Callee {
 /// What tells this room from whoever listens at its address later. The token cannot, since every request gives that away.
 /// The page reads this once, in `config.json`, and never sends it.
 #[derive(Clone, Copy)]
-pub struct Secret([u8; 32]);
+pub struct Secret {
+    proving: [u8; 32],
+    sealing: [u8; 32],
+}
 
 impl Secret {
     /// A new one.
     pub fn random() -> Self {
-        Self(rand::random())
+        Self { proving: rand::random(), sealing: rand::random() }
+    }
+
+    /// The page seals its writes, since the room may have stopped by the time that one arrives.
+    fn unseal(&self, nonce_in_hex: &[u8], sealed: Bytes) -> Option<Bytes> {
+        let key = aead::LessSafeKey::new(aead::UnboundKey::new(&aead::AES_256_GCM, &self.sealing).ok()?);
+        let nonce = aead::Nonce::try_assume_unique_for_key(&hex::decode(nonce_in_hex).ok()?).ok()?;
+        let mut bytes = Vec::from(sealed);
+        let length = key.open_in_place(nonce, aead::Aad::empty(), &mut bytes).ok()?.len();
+        Some(Bytes::from(bytes).split_to(length))
     }
 }
 
@@ -62,7 +75,8 @@ pub fn site(client: &Client, secret: Secret) -> Result<Site> {
     site.connect.clear();
     site.config["signIn"].take();
     site.config["via"] = "nodes/".into();
-    site.config["viaSecret"] = hex::encode(secret.0).into();
+    site.config["viaSecret"] = hex::encode(secret.proving).into();
+    site.config["viaKey"] = hex::encode(secret.sealing).into();
     site.config["role"] = if client.can_write() { "writer" } else { "reader" }.into();
     Ok(site)
 }
@@ -70,13 +84,12 @@ pub fn site(client: &Client, secret: Secret) -> Result<Site> {
 /// The routes that [`site`] tells the page of. `client` must be that of `profile`.
 pub fn router(client: Arc<Client>, profile: Profile, direct: bool, secret: Secret) -> Router {
     let routes = Router::new().route("/nodes/{node}/v1/call", post(call)).route("/nodes/{node}/v1/alive", get(alive));
-    let routes = routes.layer(from_fn_with_state(secret, prove));
-    routes.with_state(Arc::new(Forwarder { client, direct, profile, own_relay: Default::default() }))
+    routes.with_state(Arc::new(Forwarder { client, direct, profile, secret, own_relay: Default::default() }))
 }
 
 /// Answers the challenge that comes with each of the page's calls.
-async fn prove(State(secret): State<Secret>, request: axum::extract::Request, next: Next) -> Response {
-    let key = hmac::Key::new(hmac::HMAC_SHA256, &secret.0);
+pub(crate) async fn prove(State(secret): State<Secret>, request: axum::extract::Request, next: Next) -> Response {
+    let key = hmac::Key::new(hmac::HMAC_SHA256, &secret.proving);
     let proof = request.headers().get("lanternfold-challenge").map(|challenge| hmac::sign(&key, challenge.as_bytes()));
     let mut response = next.run(request).await;
     if let Some(proof) = proof {
@@ -89,6 +102,7 @@ async fn call(
     State(forwarder): State<Arc<Forwarder>>,
     Path(node): Path<String>,
     RawQuery(query): RawQuery,
+    headers: HeaderMap,
     body: Body,
 ) -> Response {
     let mut upload = Upload::new(body);
@@ -97,7 +111,11 @@ async fn call(
         let pass = upload.length(Pass::MOST_BYTES).await?;
         upload.bytes(pass).await?;
         let length = upload.length(REQUEST_BYTES).await?;
-        Ok::<_, Rejection>((upload.last_bytes(length).await?, forwarder.callee(&node).await?))
+        let mut request = upload.last_bytes(length).await?;
+        if let Some(nonce) = headers.get("lanternfold-sealed") {
+            request = forwarder.secret.unseal(nonce.as_bytes(), request).ok_or(Refusal::Malformed)?;
+        }
+        Ok::<_, Rejection>((request, forwarder.callee(&node).await?))
     };
     match read.await {
         Ok((request, callee)) => {

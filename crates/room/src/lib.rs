@@ -42,6 +42,8 @@ pub struct Settings {
     pub listen: SocketAddrV4,
     /// The secret that every request's address must hold.
     pub token: Token,
+    /// With which every response proves that it is this room's.
+    pub secret: forward::Secret,
     /// The wait between refreshes of the catalog and the status.
     pub refresh_period: Duration,
     /// A program and its arguments that calls [`pdf::run_job`].
@@ -71,7 +73,7 @@ pub struct Room {
 impl Room {
     /// Takes the port on loopback.
     pub async fn bind(library: Arc<dyn Library>, settings: Settings) -> io::Result<Self> {
-        let Settings { listen, token, refresh_period, pdf_command, page } = settings;
+        let Settings { listen, token, secret, refresh_period, pdf_command, page } = settings;
         let listener = TcpListener::bind(listen).await?;
         let local = listener.local_addr()?;
         let root = format!("/{}", token.as_str());
@@ -81,7 +83,8 @@ impl Room {
         let guard = Arc::new(guard::Guard { local, token });
         let routes = api::router(&root, backend.clone(), body_bytes)
             .nest_service(&format!("{root}/"), page)
-            .route(&root, get(Redirect::temporary(&format!("{root}/"))));
+            .route(&root, get(Redirect::temporary(&format!("{root}/"))))
+            .layer(axum::middleware::from_fn_with_state(secret, forward::prove));
         // The guard stands before the routing, whose answers would otherwise tell a right token from a wrong one.
         let router =
             Router::new().fallback_service(routes).layer(axum::middleware::from_fn_with_state(guard, guard::check));

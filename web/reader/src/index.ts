@@ -16,6 +16,7 @@ export type { TextIndex } from "./catalog/manifest.ts";
 export { Listing, type ListingData, type ListingUpdate } from "./catalog/listing.ts";
 export { Table } from "./catalog/table.ts";
 export * from "./error.ts";
+export { type Fetch, fetchFromHolderOf } from "./network/forwarder.ts";
 export type { Check } from "./network/upkeep.ts";
 export { type Options, Reader, type Thread } from "./reader.ts";
 export { beginSignIn, finishSignIn, type PendingSignIn, type SignedIn } from "./session/provider.ts";

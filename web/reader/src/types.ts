@@ -16,6 +16,8 @@ export interface Config {
   via?: string;
   /** In hexadecimal. A reply from `via` counts only if it proves knowledge of this, which is never sent. */
   viaSecret?: string;
+  /** In hexadecimal. Writes to `via` are sealed with this, which is never sent either. */
+  viaKey?: string;
   /** The role of whoever is behind `via`. */
   role?: Role;
 }
@@ -73,7 +75,7 @@ export interface Listed {
 
 /** What a search of the text looks for. */
 export type Subject =
-  /** Words, `"quoted phrases"` and citations. `is:scan` alone finds the documents that have no text. */
+  /** Words, `"quoted phrases"` and citations. `is:scan` alone finds the documents that are not searched in full. */
   | { text: string }
   /** The documents that cite the one of this name, by its parties or by any of these citations. */
   | { citing: string; citations?: string[] };
@@ -85,7 +87,7 @@ export interface TextResults {
   documents: (Listed & { score: number; inferred: boolean })[];
   /** The snapshot whose documents were searched. It is absent if the library has no index yet. */
   indexed?: number;
-  /** How many documents cannot be searched, as they are scans or have no text. */
+  /** How many documents are not searched in full, as they are scans, have no text, or have far too much for their size. */
   withoutText: number;
   /** Typed words that were ignored, since a search has room for only so many. */
   leftOut: string[];

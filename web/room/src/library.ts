@@ -10,6 +10,7 @@ import {
   type Check,
   type Config,
   type Details,
+  type Fetch,
   type LibraryStatus,
   type ListingUpdate,
   type Options,
@@ -20,6 +21,7 @@ import {
   type Slots,
   type Subject,
   type TextDelivery,
+  fetchFromHolderOf,
   Reader,
   ReaderError,
 } from "@lanternfold/reader";
@@ -88,9 +90,10 @@ export class Library {
     const everyMs = 1000 * (config.refreshSeconds ?? REFRESH_SECONDS);
     await this.#reader.keepCurrent(everyMs, (check) => this.#noteCheck(check));
     if (!IS_WEBKIT) await this.#reader.follow();
-    if (config.via) {
-      await this.#askCommand();
-      setInterval(() => this.#askCommand(), COMMAND_POLL_MS);
+    if (config.viaSecret) {
+      const send = fetchFromHolderOf(config.viaSecret);
+      await this.#askCommand(send);
+      setInterval(() => this.#askCommand(send), COMMAND_POLL_MS);
     }
   }
 
@@ -226,8 +229,8 @@ export class Library {
   }
 
   /** The command remembers heads across its starts, which a page at a new port cannot. Asking it sends nothing further. */
-  async #askCommand() {
-    const overview = await fetch("v1/overview", { signal: AbortSignal.timeout(LOCAL_PATIENCE_MS) })
+  async #askCommand(send: Fetch) {
+    const overview = await send("v1/overview", { signal: AbortSignal.timeout(LOCAL_PATIENCE_MS) })
       .then((reply) => (reply.ok ? reply.json() : null))
       .catch(() => null);
     const problem = overview?.refresh_problem;

@@ -1,8 +1,14 @@
 /** Tells `lanternfold open` from whoever listens at its address once it has stopped (docs/web-api.md). */
 
-import { fromHex, hex, randomBytes } from "../protocol/bytes.ts";
+import { type Bytes, fromHex, hex, randomBytes } from "../protocol/bytes.ts";
 
 export type Fetch = (url: string, init: RequestInit) => Promise<Response>;
+
+/** How the calls to a room differ from those to a front. */
+export interface Forwarder {
+  send?: Fetch;
+  seal?: Seal;
+}
 
 /** A `fetch` that fails, as if nobody listened, unless the response comes from someone who knows `secret`. */
 export function fetchFromHolderOf(secret: string): Fetch {
@@ -16,5 +22,18 @@ export function fetchFromHolderOf(secret: string): Fetch {
     if (response.headers.get("lanternfold-proof") === hex(new Uint8Array(proof))) return response;
     void response.body?.cancel().catch(() => {});
     throw new TypeError("someone else listens at the room's address");
+  };
+}
+
+/** Gives a request that only the room can read, and the header that tells it how. */
+export type Seal = (request: Bytes) => Promise<{ request: Bytes; headers: Record<string, string> }>;
+
+/** The proof comes with the response, which is too late for an upload that has gone to someone else. */
+export function sealWith(secret: string): Seal {
+  const key = crypto.subtle.importKey("raw", fromHex(secret), "AES-GCM", false, ["encrypt"]);
+  return async (request) => {
+    const iv = randomBytes(12);
+    const sealed = await crypto.subtle.encrypt({ name: "AES-GCM", iv }, await key, request);
+    return { request: new Uint8Array(sealed), headers: { "lanternfold-sealed": hex(iv) } };
   };
 }

@@ -2,10 +2,10 @@
 
 import { BEAT_MS, LINK_PATIENCE_MS, LONGEST_REPLY_BYTES } from "../limits.ts";
 import { type Bytes, check, concat, hex, Malformed, readU32, u32 } from "../protocol/bytes.ts";
-import { type Call, encodeRequest, Refusal, WIRE } from "../protocol/messages.ts";
+import { type Call, encodeRequest, Refusal, WIRE, Write } from "../protocol/messages.ts";
 import { decode } from "../protocol/postcard.ts";
 import { Refused, refused } from "../protocol/refusal.ts";
-import type { Fetch } from "./forwarder.ts";
+import type { Fetch, Forwarder, Seal } from "./forwarder.ts";
 import type { Quiet } from "./quiet.ts";
 import { now, roughly, scoped } from "./waiting.ts";
 
@@ -30,6 +30,11 @@ export interface CallOptions {
   isBackground?: boolean;
 }
 
+interface Sent {
+  body?: Bytes;
+  headers?: Record<string, string>;
+}
+
 export class Front {
   readonly key: Bytes;
   readonly url: string;
@@ -39,14 +44,16 @@ export class Front {
   readonly #traffic: Traffic;
   readonly #quiet: Quiet;
   readonly #send: Fetch;
+  readonly #seal?: Seal;
   #heardAt = -Infinity;
   /** When the oldest request was made that nothing at all has been heard since. */
   #unansweredSince?: number;
   #underWay = 0;
   #isProbing = false;
 
-  constructor(key: Bytes, url: string, pass: () => Promise<Bytes>, traffic: Traffic, quiet: Quiet, send?: Fetch) {
-    this.#send = send ?? ((url, init) => fetch(url, init));
+  constructor(key: Bytes, url: string, pass: () => Promise<Bytes>, traffic: Traffic, quiet: Quiet, via?: Forwarder) {
+    this.#send = via?.send ?? ((url, init) => fetch(url, init));
+    this.#seal = via?.seal;
     this.key = key;
     this.url = url;
     this.#pass = pass;
@@ -76,9 +83,18 @@ export class Front {
     signal: AbortSignal,
     options?: CallOptions,
   ): Promise<Reply> {
-    const [pass, encoded] = [await this.#pass(), encodeRequest(call, request)];
+    const [pass, plain] = [await this.#pass(), encodeRequest(call, request)];
+    // All other calls are made for a relay to see.
+    const sealed = this.#seal && Object.is(call, Write) ? await this.#seal(plain) : undefined;
+    const encoded = sealed?.request ?? plain;
     const body = concat([u32(pass.length), pass, u32(encoded.length), encoded]);
-    const { status, bytes } = await this.#fetch(`call?wire=${WIRE}`, body, MOST_REPLY_BYTES, signal, options);
+    const { status, bytes } = await this.#fetch(
+      `call?wire=${WIRE}`,
+      { body, headers: sealed?.headers },
+      MOST_REPLY_BYTES,
+      signal,
+      options,
+    );
     const isWhole = bytes.length >= 5 && readU32(bytes, 1) === bytes.length - 5;
     if (!isWhole || !OUR_STATUSES.includes(status)) throw refused("broken");
     if (status === 200 && bytes[0] === REPLY) return decode(call.reply, bytes.subarray(5));
@@ -89,7 +105,7 @@ export class Front {
 
   /** A compressed blob, by an address that caches may keep. */
   async blob(digest: Bytes, most: number, signal: AbortSignal): Promise<Bytes> {
-    const { status, bytes } = await this.#fetch(`blob/${hex(digest)}`, undefined, most, signal);
+    const { status, bytes } = await this.#fetch(`blob/${hex(digest)}`, {}, most, signal);
     if (status !== 200) throw refused("missing");
     return bytes;
   }
@@ -106,7 +122,7 @@ export class Front {
   }
 
   /** The whole response, without the beats before it. */
-  async #fetch(path: string, body: Bytes | undefined, most: number, outer: AbortSignal, options?: CallOptions) {
+  async #fetch(path: string, { body, headers }: Sent, most: number, outer: AbortSignal, options?: CallOptions) {
     await this.#quiet.pass();
     if (outer.aborted) throw refused("unreachable");
     const began = now();
@@ -127,7 +143,7 @@ export class Front {
     outer.addEventListener("abort", abort);
     if (this.#underWay++ === 0) this.#unansweredSince = began;
     try {
-      const init = { ...PLAIN, method: body ? "POST" : "GET", body, signal: request.signal };
+      const init = { ...PLAIN, method: body ? "POST" : "GET", body, headers, signal: request.signal };
       const response = await this.#send(`${this.url}/v1/${path}`, init);
       this.#hear();
       patience = LINK_PATIENCE_MS;

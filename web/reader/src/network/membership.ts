@@ -8,7 +8,7 @@ import { decode, encode, uint } from "../protocol/postcard.ts";
 import { mayFollow, type Node, openRoster, type Roster } from "../protocol/roster.ts";
 import type { Identity } from "../session/identity.ts";
 import type { Config } from "../types.ts";
-import { fetchFromHolderOf } from "./forwarder.ts";
+import { fetchFromHolderOf, sealWith } from "./forwarder.ts";
 import { type CallOptions, Front, type Traffic } from "./front.ts";
 import type { Quiet } from "./quiet.ts";
 import type { Held, Store, Versioned } from "./store.ts";
@@ -136,9 +136,10 @@ export class Membership {
   }
 
   #newFront(node: Bytes, url: string): Front {
-    const { viaSecret } = this.#config;
+    const { viaSecret, viaKey } = this.#config;
     const send = viaSecret ? fetchFromHolderOf(viaSecret) : undefined;
-    return new Front(node, url, () => this.#passFor(node), this.traffic, this.quiet, send);
+    const seal = viaKey ? sealWith(viaKey) : undefined;
+    return new Front(node, url, () => this.#passFor(node), this.traffic, this.quiet, { send, seal });
   }
 
   #addressOf(node: Bytes): string | undefined {
