@@ -37,5 +37,7 @@ By reading, nothing purged comes back.
 | Lost stripes that long documents chained over 4,096 slots made a manifest that no server takes | A commit follows a chain for 1,024 slots. Parts beyond that leave the catalog, and their stripes wait for the next commit | `lost_stripes_are_given_up_though_long_documents_chain_more_of_them_than_a_commit_can_name` |
 | Beside a lost volume, each restart added to the pieces that servers keep: 130, 292 and then 492 on one disk | A start learns when a piece was written from the manifests since the checkpoint, and [no later one is made](bug-200-giving-up-late-destroyed-sound-stripes.md) | `restarts_beside_a_lost_volume_do_not_pile_up_leftovers` |
 
+Two more tests came afterwards: `a_long_document_is_saved_though_its_stripes_are_given_up_in_different_commits`, and `the_text_of_a_lost_pdf_is_named_and_can_be_restored` for the command.
+
 **What those cost.** Reading a volume takes about as much more work as coding it. Where no versions are kept, only an export saves a lost PDF's text. Should a waiting stripe come back between two commits
-of `give-up`, the parts that left stay in its free seats until it is next written. Pieces of a commit that lost just before a restart wait until the volume is given up, since nothing says how old they are.
+of `give-up`, the parts that left [stay in its free seats](bug-320-parts-left-in-a-stripe-that-came-back.md). Pieces of a commit that lost just before a restart wait until the volume is given up, since nothing says how old they are.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lanternfold_client::{Cause, Change, Class, Client, Error, Name, Since, Testing, Undo};
+use lanternfold_net::gather::read_stripe;
 use lanternfold_protocol::catalog::WriteId;
 use lanternfold_protocol::messages::State;
 use lanternfold_protocol::trust::Role;
@@ -403,6 +404,38 @@ fn lost_stripes_are_given_up_though_long_documents_chain_more_of_them_than_a_com
         assert_eq!(admin.admin().log().await.unwrap().0.entries.len(), 2 * 271);
         put(load, "new", 2).await;
         assert_eq!(read(&admin, "new").await, Some(vec![2; 50]));
+    });
+}
+
+#[test]
+#[should_panic(expected = "purged bytes are left in free seats")]
+fn known_bug_320_a_purge_erases_what_was_given_up_of_a_stripe_that_then_came_back() {
+    holds_once(Shape { long_documents: true, ..small() }, async |load| {
+        let (writer, admin) = (load.person(Role::Writer).client, load.person(Role::Admin).client);
+        let (servers, names) = (&load.library.cells()[0], Vec::from_iter((0..66).map(|at| name(&format!("{at}")))));
+        put(load, "first", 1).await;
+        for name in &names {
+            writer.put(name.clone(), dice::bytes(1550)).await.unwrap();
+        }
+        rest().await;
+        let (catalog, disk) = (admin.admin().catalog(None).await.unwrap(), servers[0].drive.files());
+        let roots = Vec::from_iter(catalog.stripes().iter().flatten().map(|stripe| stripe.roots[0]));
+        lose(load, &servers[..7], &Vec::from_iter(roots.iter().copied().map(File::Piece))).await;
+        admin.admin().give_up(roots).await.unwrap();
+        inject(&load.library, &servers[0], MachineFault::Kill);
+        servers[0].drive.replace(disk);
+        restore(&load.library, &servers[0]);
+        rest().await;
+
+        let catalog = admin.admin().catalog(None).await.unwrap();
+        for name in names.into_iter().filter(|name| catalog.get(name).is_none()) {
+            admin.admin().purge(name).await.unwrap();
+        }
+        let (catalog, mut seated) = (admin.admin().catalog(None).await.unwrap(), 0);
+        for stripe in catalog.stripes().iter().flatten() {
+            seated += read_stripe(&admin.members(), stripe).await.unwrap().iter().flatten().count();
+        }
+        assert_eq!(seated, catalog.iter().count(), "purged bytes are left in free seats");
     });
 }
 

@@ -6,7 +6,8 @@ use std::path::PathBuf;
 
 use rustix::process::Signal;
 
-use crate::{User, eventually, random_bytes};
+use crate::long::pdf;
+use crate::{SLOT_BYTES, User, eventually, free_ports, random_bytes};
 
 #[test]
 fn an_export_ends_beside_a_lost_stripe_and_giving_that_up_brings_the_rest_back() {
@@ -49,4 +50,31 @@ fn an_export_ends_beside_a_lost_stripe_and_giving_that_up_brings_the_rest_back()
     assert_eq!(give_up(&["--yes"]).lines(), ["lost\tbrief"]);
     eventually("the rest is read", || user.run(&["get", "ruling"]).0.stdout == b"Dismissed.");
     user.run(&["get", "brief"]).fails(3, &["no such document"]);
+}
+
+#[test]
+fn the_text_of_a_lost_pdf_is_named_and_can_be_restored() {
+    let mut user = User::new();
+    user.up(&["--documents", "0", "--long-documents", "--port", &free_ports()]);
+    let admin = user.library("admin.toml");
+    user.write("ruling.pdf", pdf("Dismissed.", 2 * SLOT_BYTES));
+    user.run(&["put", "ruling.pdf"]).succeeds();
+    let text = user.run(&["get", "ruling.pdf.txt"]).bytes().to_vec();
+    let servers: Vec<_> = user.nodes().into_iter().filter(|node| node.role == "server").map(|node| node.data).collect();
+    user.stop(Signal::TERM);
+    // The text lies in a far narrower stripe.
+    for file in servers[..17].iter().flat_map(|data| fs::read_dir(data).unwrap()).map(Result::unwrap) {
+        if file.file_name().to_string_lossy().starts_with("piece-") && file.metadata().unwrap().len() > 200_000 {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
+    let _running: Vec<_> = user.nodes().iter().map(|node| node.start_again()).collect();
+    let as_admin = |words: &[&str]| user.run(&[&["--profile", &admin], words].concat());
+    eventually("both are named", || as_admin(&["give-up"]).0.stdout == b"lost\truling.pdf\nolder\truling.pdf.txt\n");
+    eventually("writes go on", || user.run(&["rm", "nothing"]).0.status.code() == Some(3));
+
+    assert_eq!(as_admin(&["give-up", "--yes"]).lines(), ["lost\truling.pdf", "older\truling.pdf.txt"]);
+    eventually("the text is gone", || user.run(&["get", "ruling.pdf.txt"]).0.status.code() == Some(3));
+    as_admin(&["restore", "ruling.pdf.txt"]).succeeds();
+    eventually("it is back", || user.run(&["get", "ruling.pdf.txt"]).0.stdout == text);
 }
