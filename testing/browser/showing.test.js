@@ -4,12 +4,12 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { click, fill, isFirefox, linger, open, sees, settled, texts, until } from "./support/browser.js";
-import { RULINGS, appendixPdf, dictionariesPdf, stripsPdf } from "./support/documents.js";
+import { click, fill, linger, open, sees, settled, texts, until } from "./support/browser.js";
+import { RULINGS, appendixPdf, dictionariesPdf, stripsPdf, swellingPdfs } from "./support/documents.js";
 import { suite } from "./support/suite.js";
 
 const PDFS = { "appendix.pdf": appendixPdf(), "dictionaries.pdf": dictionariesPdf(), "strips.pdf": stripsPdf() };
-const { library, enter, proxy } = await suite({ ...RULINGS, ...PDFS });
+const { library, enter, proxy } = await suite({ ...RULINGS, ...PDFS, ...swellingPdfs() });
 
 async function put(name, text, details) {
   writeFileSync(join(library.dir, name), text);
@@ -89,8 +89,15 @@ test("a PDF is given up if a later page parses to too much, and the next documen
   await sees(page, ".textLayer", "We reverse");
 });
 
-const known = { todo: "bug 25", skip: isFirefox && "one browser is enough to show it" };
-test("pages that each keep within the limits do not add up to ever more of the tab's memory", known, async () => {
+for (const name of Object.keys(swellingPdfs())) {
+  test(`${name} is given up, since too much is made of its few bytes`, async () => {
+    const page = await enter();
+    await open(page, name.replace(".pdf", ""));
+    await sees(page, ".notice", "cannot be shown here");
+  });
+}
+
+test("pages that each keep within the limits do not add up to ever more of the tab's memory", async () => {
   const page = await enter();
   await open(page, "strips");
   const count = (selector) => page.evaluate((selector) => document.querySelectorAll(selector).length, selector);

@@ -22,8 +22,53 @@ const WORKER_PATCHES = [
   after("      warn(msg);\n      return;\n    }\n    let optionalContent;\n", "globalThis.limitPicture(w * h);"),
   ...["GetOperatorList", "GetTextContent"].map((request) => [
     `handler.on("${request}", function (`,
-    `((name, serve) => handler.on(name, (...given) => (globalThis.notePage(), serve(...given))))("${request}", function (`,
+    `((name, serve) => handler.on(name, (...given) => (globalThis.notePage(name, ...given), serve(...given))))("${request}", function (`,
   ]),
+  // A mask has a size of its own, and a decoder goes by the picture's header, whatever the PDF says.
+  after(
+    '    this.height = height;\n    this.interpolate = dict.get("I", "Interpolate");\n',
+    `if (image.fallbackDims || width !== dict.get("W", "Width") || height !== dict.get("H", "Height"))
+      globalThis.limitPicture(width * height);`,
+  ),
+  after(
+    "function prepareComponents(frame) {\n",
+    "globalThis.limitDecoding(frame.samplesPerLine * frame.scanLines * frame.components.length);",
+  ),
+  after("      } = useImageDecoder;\n", "globalThis.limitDecoding(frameWidth * frameHeight);"),
+  after("        image.stream.reset();\n", "globalThis.limitDecoding(image.width * image.height * image.numComps);"),
+  [
+    "const init = {\n        data,",
+    "globalThis.limitPicture(Math.max(0, frameWidth * frameHeight - width * height)); const init = { data,",
+  ],
+  // Notes, fonts and shared pictures stay for as long as the document is open, so they add up over its pages.
+  after("const orphanFields = fieldObjects?.orphanFields;\n", "globalThis.limitKept(128 * annots.length);"),
+  after(
+    "    const fontData = this.font.exportData(),\n      transfers = fontData.buffer ? [fontData.buffer] : null;\n",
+    "globalThis.limitKeptBytes(32768 + 2 * (this.font.data?.length ?? 0) + 16 * (this.font.toFontChar?.length ?? 0));",
+  ),
+  after("  addByteSize(ref, byteSize) {\n", "globalThis.limitKeptBytes(byteSize);"),
+  after(
+    "  _sendImgData(objId, imgData, cacheGlobally = false) {\n",
+    "if (this.parsingType3Font) globalThis.limitKeptBytes(imgData?.dataLen);",
+  ),
+  // One long string can be copied for each note that names it, or for each glyph that stands for it.
+  after(
+    "function stringToPDFString(str, keepEscapeSequence = false) {\n",
+    "globalThis.limitKeptBytes(16 * str.length);",
+  ),
+  after(
+    "textChunk.str.push(glyphUnicode);",
+    "if (glyphUnicode.length > 8) globalThis.limitKeptBytes(16 * glyphUnicode.length);",
+  ),
+  // A tree of tags in which each names the next twice is written out in full.
+  [
+    "    function nodeToSerializable(node, parent, level = 0) {\n",
+    "let tags = 0; function nodeToSerializable(node, parent, level = 0) { globalThis.limitTags(++tags);",
+  ],
+  after(
+    "        const kidElement = kid.type === StructElementType.ELEMENT ? kid.parentNode : null;\n",
+    "if (kid.type !== StructElementType.ELEMENT) globalThis.limitTags(++tags);",
+  ),
   // It leaves out a picture that is too large or that it cannot decode, and draws the rest as if that were all.
   ...[
     'const msg = "Image exceeded maximum allowed size',

@@ -181,6 +181,27 @@ export function stripsPdf() {
   return pages(Array(16).fill(strip), { page: "/CropBox [0 0 612 14]" });
 }
 
+/** Each makes far more of a few bytes than its streams and their values come to. */
+export function swellingPdfs() {
+  const packed = (text, entries = "") => stream(deflateSync(text).toString("latin1"), `/Filter /FlateDecode ${entries}`);
+  const brief = (second, options) => pages([stream(line(90, 700, "Brief for the appellee")), packed(second)], options);
+  const gray = (side) => `/Subtype /Image /Width ${side} /Height ${side} /BitsPerComponent 8 /ColorSpace /DeviceGray`;
+  const picture = (...more) => brief("99 0 0 99 0 0 cm /P Do", { resources: "/XObject << /P 3 0 R >>", more });
+  // The start of a JPEG of 30,000 pixels by 30,000.
+  const header = Buffer.from("ffd8ffc0000b087530753001011100ffd9", "hex").toString("latin1");
+  // Each names the next twice, and the last is on the page.
+  const tags = Array.from({ length: 16 }, (_, at) => `<< /S /Div /P ${at + 3} 0 R /K [${at < 15 ? `${at + 5} 0 R `.repeat(2) : 0}] >>`);
+  const tree = "<< /Type /StructTreeRoot /K [4 0 R] /ParentTree << /Nums [0 [19 0 R]] >> >>";
+  return {
+    "tags.pdf": brief("", { root: "/StructTreeRoot 3 0 R /MarkInfo << /Marked true >>", page: "/StructParents 0", more: [tree, ...tags] }),
+    "strings.pdf": brief("", { page: `/Annots [${"3 0 R ".repeat(600)}]`, more: [`<< /Subtype /Link /Contents (\xef\xbb\xbf${"a".repeat(100_000)}) >>`] }),
+    "marks.pdf": brief("/A BMC EMC ".repeat(60_000) + line(90, 700, "Marked")),
+    "notes.pdf": brief("", { page: "/Annots 3 0 R", more: [`[${"<<>>".repeat(63_000)}]`] }),
+    "mask.pdf": picture(stream("a", `${gray(1)} /SMask 4 0 R`), stream("a", gray(15_000).replace("Component 8", "Component 1"))),
+    "header.pdf": picture(stream(header, `${gray(1)} /Filter /DCTDecode`)),
+  };
+}
+
 /** A few kilobytes of patterns, each painted with the next, that would take years to draw. */
 export function nestedPatternsPdf(depth = 12) {
   const painted = "/Pattern cs /P scn 0 0 600 600 re f\n".repeat(10);

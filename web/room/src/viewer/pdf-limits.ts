@@ -10,8 +10,18 @@ const MAX_PAGE_BYTES = 768 << 20;
 const MAX_KEPT_VALUES = 8e6;
 /** Those of pages' contents are not. Each page that is asked for earns what a full one needs, up to the most. */
 const [MAX_CONTENT_VALUES, VALUES_A_PAGE] = [4e6, 25_000];
+/** Fonts, copies of strings, and pictures that several pages share are kept too. */
+const MAX_KEPT_BYTES = 768 << 20;
+/** Finding, reflowing and printing gather the text of every page. A piece of it counts as 16 characters more. */
+const MAX_CHARACTERS = 24e6;
+/** Each piece becomes an element while its page is kept. A page may have so many, and all pages together so many more. */
+const [PIECES_A_PAGE, MAX_FURTHER_PIECES] = [8000, 100_000];
+/** Of one page. They become elements too. */
+const MAX_TAGS = 20_000;
 
-let [pageBytes, keptValues, contentValues] = [0, 0, 0];
+let [pageBytes, keptValues, contentValues, keptBytes, characters, furtherPieces] = [0, 0, 0, 0, 0, 0];
+/** The most that each page's text has come to, since a page counts once however often it is read. */
+const texts = new Map<number, { characters: number; furtherPieces: number }>();
 let isOver = false;
 
 function demand(isWithin: boolean) {
@@ -19,6 +29,25 @@ function demand(isWithin: boolean) {
   if (!isOver) postMessage("too large");
   isOver = true;
   throw new RangeError("the document unpacks to too much");
+}
+
+interface TextSink {
+  enqueue(chunk: { items: { str?: string }[] }, size: number): void;
+}
+
+function limitText(page: number, sink: TextSink) {
+  const [most, enqueue] = [texts.get(page) ?? { characters: 0, furtherPieces: 0 }, sink.enqueue.bind(sink)];
+  texts.set(page, most);
+  let [pieces, length] = [0, 0];
+  sink.enqueue = (chunk, size) => {
+    for (const { str = "" } of chunk.items) [pieces, length] = [pieces + 1, length + 16 + str.length];
+    characters += Math.max(0, length - most.characters);
+    furtherPieces += Math.max(0, pieces - PIECES_A_PAGE - most.furtherPieces);
+    most.characters = Math.max(most.characters, length);
+    most.furtherPieces = Math.max(most.furtherPieces, pieces - PIECES_A_PAGE);
+    demand(characters <= MAX_CHARACTERS && furtherPieces <= MAX_FURTHER_PIECES);
+    enqueue(chunk, size);
+  };
 }
 
 Object.assign(globalThis, {
@@ -34,8 +63,15 @@ Object.assign(globalThis, {
     const values = typeof token === "string" ? 1 + (token.length >> 4) : token?.cmd === "<<" ? 8 : 1;
     demand(isKept ? (keptValues += values) <= MAX_KEPT_VALUES : (contentValues += values) <= MAX_CONTENT_VALUES);
   },
-  notePage() {
+  /** What is made from the file's objects, and kept like them. A file can name one object many times over. */
+  limitKept: (values: number) => demand((keptValues += values) <= MAX_KEPT_VALUES),
+  limitKeptBytes: (bytes = 0) => demand((keptBytes += bytes) <= MAX_KEPT_BYTES),
+  limitTags: (tags: number) => demand(tags <= MAX_TAGS),
+  /** What a decoder needs for one picture, by that picture's own header. */
+  limitDecoding: (samples: number) => demand(2 * Math.abs(samples) <= MAX_PAGE_BYTES),
+  notePage(request: string, { pageIndex }: { pageIndex: number }, sink: TextSink) {
     [pageBytes, contentValues] = [0, Math.max(0, contentValues - VALUES_A_PAGE)];
+    if (request === "GetTextContent") limitText(pageIndex, sink);
   },
   // The browser's own unpacking has no such limit, and PDF.js can do without it.
   DecompressionStream: undefined,
