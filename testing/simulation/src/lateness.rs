@@ -200,16 +200,83 @@ async fn pause_too_many_servers(load: &Load) {
     sleep(3 * SECOND).await;
 }
 
+/// The first relay says that all is well, and sends filler for `at_once` folds, from `after` on.
+fn is_refused_in_time_beside_a_posing_relay(relays: usize, class: Class, at_once: u64, after: Duration) {
+    holds_once(full_slots(relays), async |load| {
+        let (library, (reader, line)) = (&load.library, reader_on_a_line(load, 50_000));
+        let relay = Peer::new(library.roster().relays[0].clone(), library.network_of(Role::Reader).1);
+        sleep(2 * SECOND).await;
+        let first_status = Arc::new(tokio::sync::OnceCell::new());
+        library.machine("relay-0").misbehave(move |honest, request| {
+            let first_status = first_status.clone();
+            async move {
+                match request {
+                    Request::GetStatus(_) => first_status.get_or_init(|| honest.handle(request)).await.clone(),
+                    Request::Retrieve(_) => pending().await,
+                    _ => honest.handle(request).await,
+                }
+            }
+        });
+        assert_eq!(relay.call(GetStatus).await.unwrap().state, State::Ready);
+        *line.drip.lock() = after.is_zero().then_some(("Retrieve", 56_000 / at_once, 60 * SECOND));
+        pause_too_many_servers(load).await;
+        let (started, name) = (Instant::now(), load.name(0));
+        let late_filler = async {
+            sleep(if after.is_zero() { 60 * SECOND } else { after }).await;
+            loop {
+                line.received.fetch_add(5600, Relaxed);
+                sleep(SECOND / 10).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            read = reader.get_as(&name, class) => assert!(read.is_err()),
+            () = late_filler => {}
+        }
+        let took = started.elapsed();
+        assert!(took <= REFUSAL_DUE, "the refusal came after {took:?}, with filler after {after:?}");
+    });
+}
+
+#[test]
+fn a_relay_that_poses_as_a_slow_line_does_not_put_off_the_refusal_in_an_outage() {
+    for (relays, class, at_once) in [(2, Class::Plain, 1), (3, Class::Plain, 1), (2, Class::Sixteen, 8)] {
+        for halves in 0..9 {
+            is_refused_in_time_beside_a_posing_relay(relays, class, at_once, SECOND * halves / 2);
+        }
+    }
+}
+
 #[test]
 #[should_panic(expected = "the refusal came after")]
-fn known_bug_222_a_relay_that_poses_as_a_slow_line_does_not_put_off_the_refusal_in_an_outage() {
+fn known_bug_222_nor_does_a_relay_that_is_the_only_one() {
+    is_refused_in_time_beside_a_posing_relay(1, Class::Plain, 1, Duration::ZERO);
+}
+
+#[test]
+fn a_relay_that_falsely_reports_an_outage_spoils_no_read_on_a_slow_line() {
     holds_once(full_slots(2), async |load| {
-        let (reader, line) = reader_on_a_line(load, 50_000);
-        *line.drip.lock() = Some(("Retrieve", 56_000, 60 * SECOND));
+        let (library, (reader, line)) = (&load.library, reader_on_a_line(load, 420));
+        let relay = Peer::new(library.roster().relays[1].clone(), library.network_of(Role::Reader).1);
+        let last_status = Arc::new(tokio::sync::OnceCell::new());
         pause_too_many_servers(load).await;
+        library.machine("relay-1").misbehave(move |honest, request| {
+            let last_status = last_status.clone();
+            async move {
+                match request {
+                    Request::GetStatus(_) => last_status.get_or_init(|| honest.handle(request)).await.clone(),
+                    _ => pending().await,
+                }
+            }
+        });
+        assert_eq!(relay.call(GetStatus).await.unwrap().state, State::Blocked);
+        library.cells()[0][0].set_paused(false);
+        sleep(3 * SECOND).await;
         let started = Instant::now();
-        reader.get(&load.name(0)).await.unwrap_err();
-        assert!(started.elapsed() <= REFUSAL_DUE, "the refusal came after {:?}", started.elapsed());
+        reader.get(&load.name(0)).await.unwrap();
+        assert!(started.elapsed() > REFUSAL_DUE, "the line was meant to put off the deadline");
+        let statuses = line.requests.lock().iter().filter(|request| matches!(request, Request::GetStatus(_))).count();
+        assert!(statuses > library.shape.scheme.servers, "the servers were meant to be asked");
     });
 }
 
