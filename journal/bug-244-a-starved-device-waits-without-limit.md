@@ -1,15 +1,9 @@
-# Bug 244: on a starved device a long retrieval has no limit, and plain reads wait behind it
+**The fix.** The queue takes the sealing of long retrievals last, and the oldest of them first. That depends only on the class and the order of asking, which are public. So a plain read waits for one step of theirs before it is aimed, and one before it is opened. All its waiting for the first is excused.
+While a device seals first, the reader looks for an outage as in [bug 222](bug-222-a-posing-relay-puts-off-a-refusal.md). Sealing first, with the wait for its turn, ends in a refusal after two minutes.
 
-**Open.** It gives no wrong answer. No fix has been tried yet.
+**Tests.** Four at the end of [`lateness.test.ts`](../web/reader/test/lateness.test.ts), on a simulated clock, each seen to fail with its part of the fix taken out. The check that first showed it has not been repeated on starved cores.
 
-**How it showed.** In [the check of the promises at `5bf27e3`](../testing/audit/results/5bf27e3/README.md#the-cause), on overloaded cores, 63 of the TypeScript reader's 1,329 reads broke a promise:
-20 had no end in 40 s, 33 were refused with at most 6 servers down, and 10 were late.
+**Cost.** A device that needs over 7 s for a set cannot read 16 slots. A steady stream of plain reads can keep a long one waiting until it is refused. A refusal also waits for the one step that is under way.
 
-**The cause,** by reading. Since the fix of [bug 106](bug-106-a-very-slow-device.md), a slow device seals all the sets of a long retrieval under no deadline, one such retrieval after another. That is new.
-A reader also has one queue for all its sealing, and a plain read is excused at most 15 s in it. That was so before, and was seen with [bug 49](bug-49-a-long-retrieval-outlives-its-snapshot.md).
-
-**Why that fix stays.** Without it such a device can never read a long document. With it the wait is long, but it is the device's own work, of which there is a fixed amount.
-
-**What to try.** Let a plain read's steps go ahead of the sealing of long ones, which depends only on the class, and that is public. Pin again while sealing, so that an outage is reported in time.
-
-**The test,** which is expected to fail, is the last of [`slow-device.test.ts`](../web/reader/test/slow-device.test.ts). It shows the wait, and not the refusal of plain reads.
+**What is open.** The last test of [`slow-device.test.ts`](../web/reader/test/slow-device.test.ts) is still expected to fail. A device that needs 2 s for a set cannot both complete 16 and end within 30 s, and we let it complete.
+That is also why the fix of bug 106 stays: without it such a device can never read a long document. One that is a little quicker could keep both, if it gave up its first try sooner than after 15 s. That was not tried.

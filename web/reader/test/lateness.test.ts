@@ -3,12 +3,15 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setImmediate } from "node:timers/promises";
+import type { Handover, Need, Order } from "../src/handover.ts";
 import { type Attempt, type Context, withFailover } from "../src/network/failover.ts";
 import { Front, type Traffic } from "../src/network/front.ts";
+import { FixedDelay } from "../src/network/fixed-delay.ts";
 import { Source } from "../src/network/history.ts";
+import { fetchAll, sealFirst } from "../src/network/long.ts";
 import { Quiet } from "../src/network/quiet.ts";
 import { Relays } from "../src/network/relays.ts";
-import { now, sleep } from "../src/network/waiting.ts";
+import { now, Queue, sleep } from "../src/network/waiting.ts";
 import { sha256 } from "../src/protocol/bytes.ts";
 import { Refused, refused } from "../src/protocol/refusal.ts";
 import { compress, loadZstd } from "../src/protocol/zstd.ts";
@@ -26,15 +29,18 @@ async function simulated<T>(t: TestContext, story: () => Promise<T>): Promise<T>
   return outcome;
 }
 
-function library(count: number) {
+const shares = (count: number) => [...Array(count).keys()];
+
+function library(count: number, rollCall: Context["rollCall"] = async () => shares(40)) {
   const [traffic, quiet] = [{ received: 0 }, new Quiet(0)];
   const front = (at: number) => new Front(Uint8Array.of(at), `${at}`, async () => new Uint8Array(), traffic, quiet);
   const fronts = Array.from({ length: count }, (_, at) => front(at));
-  const membership = { traffic, quiet, async askGivenRelays() {}, noteFailure() {} } as Context["membership"];
+  const roster = { scheme: { servers: 40, silent: 6 } };
+  const membership = { roster, traffic, quiet, async askGivenRelays() {}, noteFailure() {} } as Context["membership"];
   const relays = new Relays(0, () => fronts);
-  const context = { membership, relays, deadlineMs: 4400, checkRoster: async () => {}, aimingMs: () => 0 };
+  const context = { membership, relays, deadlineMs: 4400, checkRoster: async () => {}, aimingMs: () => 0, rollCall };
   const run = <T>(steps: (attempt: Attempt) => Promise<T>) => withFailover(context, 0, steps);
-  return { fronts, traffic, quiet, run };
+  return { fronts, traffic, quiet, run, context };
 }
 
 /** So many bytes come at 500 kbit/s. */
@@ -191,4 +197,142 @@ test("history that is removed during a download is not called lost", async (t) =
     if (attempt.isFirst) throw refused("missing");
   };
   await simulated(t, () => library(1).run(steps));
+});
+
+/** Has each relay answer a request for its status. */
+function report(fronts: Front[], isBlocked: (at: number) => boolean) {
+  for (const [at, front] of fronts.entries()) {
+    const status = async () => (await sleep(10), { reachesServers: true, state: isBlocked(at) ? "blocked" : "ready" });
+    front.call = status as Front["call"];
+  }
+}
+
+for (const [count, slots, after] of [
+  [2, 1, 0],
+  [3, 16, 0],
+  [2, 1, 1000],
+  [2, 16, 2400],
+]) {
+  test(`filler for ${slots} slots after ${after} ms, by one of ${count} relays, does not put off the refusal in an outage`, async (t) => {
+    const { fronts, traffic, run } = library(count, async () => (await sleep(200), shares(33)));
+    report(fronts, (at) => at > 0);
+    const steps = async (attempt: Attempt) => {
+      attempt.notePinned();
+      attempt.dueBytes = slots * FOLD;
+      if (attempt.isFirst) await sleep(after).then(() => trickle(traffic, Infinity, attempt.signal));
+      throw new Refused({ kind: "unavailable", why: "only 33 of 40 servers are available" });
+    };
+    await assert.rejects(simulated(t, () => run(steps)));
+    assert.ok(now() <= 5000, `the refusal came after ${now()} ms`);
+  });
+}
+
+test("a relay that falsely reports an outage spoils no read on a slow line, also if each roll call lacks a server", async (t) => {
+  let calls = 0;
+  const { fronts, traffic, run } = library(2, async (relay) => {
+    await sleep(400);
+    return relay === fronts[0] ? shares(34).toSpliced(calls++, 1) : [];
+  });
+  report(fronts, (at) => at > 0);
+  const steps = async (attempt: Attempt) => {
+    attempt.notePinned();
+    attempt.dueBytes = 2 * FOLD;
+    await trickle(traffic, 2 * FOLD, attempt.signal);
+  };
+  await simulated(t, () => run(steps));
+  assert.equal(calls, 2);
+});
+
+/** A device that takes so long to seal a set, and as long again for the pause after it. */
+function starved(sealingMs: number) {
+  const secret = { prepare: () => sleep(sealingMs).then(() => ({})), aim: async () => {} };
+  const delay = new FixedDelay({ ...secret, stock: () => sleep(sealingMs) } as unknown as Handover);
+  const made = library(2, async () => shares(33));
+  made.context.aimingMs = () => delay.aimingMs;
+  let retrievals = 0;
+  const read = (slots: number, retrieval = retrievals++) =>
+    made.run((attempt) => {
+      attempt.notePinned();
+      attempt.dueBytes = slots * FOLD;
+      const aim = (_: number, signal: AbortSignal) =>
+        delay.aim(() => (signal.throwIfAborted(), { retrieval } as Order), { retrieval, slots });
+      return fetchAll(attempt, { slots, rate: 10 }, attempt.signal, aim);
+    });
+  return { ...made, delay, read };
+}
+
+test("on a starved device a plain read goes ahead of the sealing of long ones", async (t) => {
+  const { read } = starved(1500);
+  await simulated(t, async () => {
+    for (let long = 0; long < 3; long++) read(16).catch(() => {});
+    await sleep(100);
+    await read(1);
+  });
+  assert.ok(now() < 7000, `it took ${now()} ms`);
+});
+
+test("of two long ones the first goes ahead, so that they do not both run out of time", async (t) => {
+  const { read } = starved(300);
+  await simulated(t, () => Promise.race([read(16), read(16)]));
+  assert.ok(now() < 12_000, `it took ${now()} ms`);
+});
+
+test("a long retrieval whose slots keep coming asks no relay for its status, however slow the device", async (t) => {
+  const { fronts, traffic, read } = starved(400);
+  const asked = fronts.map((front) => t.mock.method(front, "call"));
+  const over = new AbortController();
+  await simulated(t, () => (trickle(traffic, Infinity, over.signal), read(16).finally(() => over.abort())));
+  assert.deepEqual(
+    asked.map(({ mock }) => mock.callCount()),
+    [0, 0],
+  );
+});
+
+test(
+  "a relay that drips whole slots of rubbish does not put off the refusal in an outage",
+  { todo: "bug 222" },
+  async (t) => {
+    const { fronts, run } = library(2, async () => shares(33));
+    report(fronts, (at) => at > 0);
+    const steps = async (attempt: Attempt) => {
+      attempt.notePinned();
+      if (!attempt.isFirst) throw new Refused({ kind: "unavailable", why: "only 33 of 40 servers are available" });
+      await fetchAll(attempt, { slots: 16, rate: 10 }, attempt.signal, (part) =>
+        sleep(part < 4 ? 1000 * (part + 1) : 4000),
+      );
+    };
+    await simulated(t, () => run(steps)).catch(() => {});
+    assert.ok(now() <= 5000, `the refusal came after ${now()} ms`);
+  },
+);
+
+/** Long retrievals that seal their sets first. Each brings the kind of its error, if any, and when it ended. */
+function sealingFirst({ context, delay }: ReturnType<typeof starved>, count: number) {
+  const queue = new Queue();
+  const one = async (retrieval: number) => {
+    const seal = (signal: AbortSignal) => delay.stock({ retrieval, slots: 16 }, {} as Need, signal);
+    const kind = await sealFirst(context, queue, seal, async () => "found").catch(({ kind }) => kind);
+    return { kind, at: now() };
+  };
+  return Promise.all(shares(count).map(one));
+}
+
+test("an outage is reported in time while a starved device seals its sets first, or waits for its turn to", async (t) => {
+  const device = starved(1500);
+  report(device.fronts, () => now() > 10_000);
+  for (const { kind, at } of await simulated(t, () => sealingFirst(device, 2))) {
+    assert.equal(kind, "unavailable");
+    assert.ok(at <= 15_000, `the refusal came after ${at} ms`);
+  }
+});
+
+test("long retrievals that pile up on a starved device are refused after two minutes", async (t) => {
+  const device = starved(3000);
+  report(device.fronts, () => false);
+  const outcomes = await simulated(t, () => sealingFirst(device, 4));
+  assert.deepEqual(
+    outcomes.map(({ kind }) => kind),
+    ["found", "found", "deadline", "deadline"],
+  );
+  assert.ok(now() < 121_000);
 });

@@ -30,7 +30,14 @@ test("the time that it takes to make queries passes no deadline, and makes no re
     async askGivenRelays() {},
   } as Context["membership"];
   const relays = new Relays(0, () => fronts);
-  const context = { membership, relays, deadlineMs: 2000, checkRoster: async () => {}, aimingMs: () => now() - began };
+  const context = {
+    membership,
+    relays,
+    deadlineMs: 2000,
+    checkRoster: async () => {},
+    aimingMs: () => now() - began,
+    rollCall: async () => [],
+  };
   let attempts = 0;
   await withFailover(context, 0, async (attempt) => {
     attempts++;

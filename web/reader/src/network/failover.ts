@@ -12,8 +12,8 @@ import { GetStatus } from "../protocol/messages.ts";
 import { errorOf, type Reason, reasonOf } from "../protocol/refusal.ts";
 import type { Front } from "./front.ts";
 import { Line } from "./line.ts";
-import type { Membership } from "./membership.ts";
-import { Attempts, Progress } from "./plan.ts";
+import { type Lookout, untilOutage } from "./outage.ts";
+import { Attempts, type Phase, Progress } from "./plan.ts";
 import type { Relays } from "./relays.ts";
 import { now, scoped, sleep, unlessRefused, within } from "./waiting.ts";
 
@@ -30,9 +30,7 @@ export class Afresh extends Error {}
 class Overtaken extends Error {}
 
 /** What the operations of one reader have in common. */
-export interface Context {
-  membership: Membership;
-  relays: Relays;
+export interface Context extends Lookout {
   deadlineMs: number;
   /** Asks for a newer roster from nodes other than the relays. */
   checkRoster(): Promise<void>;
@@ -46,6 +44,8 @@ export class Attempt extends Progress {
   readonly signal: AbortSignal;
   /** When a slot of a long retrieval last came. */
   progressedAt = -Infinity;
+  /** Since when its next fold has been awaited. Unlike `since`, it is not moved on while the line is full. */
+  awaitedSince = now();
   /** The bytes of the folds that it has asked for. */
   dueBytes = 0;
   /** Whether nothing has been tried before, by this relay or another. */
@@ -64,6 +64,11 @@ export class Attempt extends Progress {
     const left = Math.max(0, Math.min(deadline - now(), 0xffff));
     this.timeLeftMs = Math.floor(left / TIME_LEFT_STEP_MS) * TIME_LEFT_STEP_MS;
     this.signal = signal;
+  }
+
+  override reach(phase: Phase) {
+    if (this.phase !== phase) this.awaitedSince = now();
+    super.reach(phase);
   }
 
   /** The first attempt to pin carries the operation, and the others stand back unless it is late. */
@@ -90,7 +95,8 @@ export async function withFailover<T>(context: Context, turn: number, steps: Ste
 function untilOneSucceeds<T>(context: Context, turn: number, steps: Steps<T>): Promise<T> {
   const { relays, membership, deadlineMs } = context;
   const [plan, receivedBefore] = [new Attempts(relays, turn), membership.traffic.received];
-  let began = now();
+  const started = now();
+  let began = started;
   const attempts = plan.attempts as Attempt[];
   const running = new Map<Attempt, Promise<{ value: T } | undefined>>();
   const isAny = (phase: string) => attempts.some((attempt) => attempt.phase === phase);
@@ -100,7 +106,10 @@ function untilOneSucceeds<T>(context: Context, turn: number, steps: Steps<T>): P
   /** So much of the time that has passed counts against neither the deadline nor a relay. */
   const excuse = (ms: number) => {
     began += ms;
-    for (const attempt of attempts) attempt.since = Math.min(attempt.since + ms, now());
+    for (const attempt of attempts) {
+      attempt.since = Math.min(attempt.since + ms, now());
+      attempt.awaitedSince = Math.min(attempt.awaitedSince + ms, now());
+    }
   };
   // A slow device takes seconds to seal the queries of a long retrieval. A quick one's few milliseconds are not counted.
   let [aimedBefore, excusedAiming] = [context.aimingMs() + USUAL_AIMING_MS, 0];
@@ -119,8 +128,17 @@ function untilOneSucceeds<T>(context: Context, turn: number, steps: Steps<T>): P
     return Math.min(Math.max(due + line.delayMs, progressed + ATTEMPT_LATE_MS), due + LONGEST_OVERRUN_MS);
   };
 
+  // An attempt that only the line keeps from being late may be sending filler. One that another has contradicted may be about to.
+  const mayHideAnOutage = () => {
+    const isContradicted = attempts.some(({ refusal }) => refusal?.kind === "unavailable");
+    const isExcused = ({ awaitedSince }: Attempt) => line.hasBeenFilled && now() - awaitedSince >= ATTEMPT_LATE_MS;
+    return attempts.some((attempt) => attempt.phase === "working" && (isContradicted || isExcused(attempt)));
+  };
+  const inUse = () => attempts.filter(({ isRunning }) => isRunning).map(({ relay }) => relay);
+
   return scoped(undefined, Infinity, async (signal) => {
     let checking: Promise<undefined> | undefined;
+    let [watching, outage]: [Promise<unknown>?, Reason?] = [];
     try {
       for (; now() < deadline(); excuseAiming()) {
         if (membership.quiet.until > now()) {
@@ -130,6 +148,10 @@ function untilOneSucceeds<T>(context: Context, turn: number, steps: Steps<T>): P
           if (outcome) return outcome.value;
           excuse(now() - from);
           continue;
+        }
+        if (outage && now() - started >= deadlineMs) throw errorOf(outage);
+        if (now() - started >= ATTEMPT_LATE_MS && mayHideAnOutage()) {
+          watching ??= untilOutage(context, inUse, signal).then((found) => (outage = found));
         }
         const next = plan.next();
         if (typeof next === "object" && "giveUp" in next) throw errorOf(next.giveUp);

@@ -15,6 +15,17 @@ const STOCKED_AIMING_MS = 100;
 const OPENING_MS = 6;
 const OPENING_A_SLOT_MS = 4;
 
+/** What decides a retrieval's turn. All of it is public. */
+interface Asker {
+  retrieval: number;
+  slots: number;
+  isStocked?: boolean;
+}
+
+/** The least sealing goes first, and then the oldest retrieval. Two that took turns could both run out of time. */
+const rankOf = ({ retrieval, slots, isStocked }: Asker) =>
+  slots === 1 ? 0 : isStocked ? 1 : slots + retrieval / 2 ** 32;
+
 export class FixedDelay {
   readonly #secret: Handover;
   /** One step at a time, its pause included. Otherwise one retrieval could be timed by how long it holds up another. */
@@ -24,12 +35,14 @@ export class FixedDelay {
   readonly #stocked = new Set<number>();
   #aimedMs = 0;
   #aimingSince?: number;
+  /** The steps that a retrieval's queries are waiting for. */
+  #awaited = 0;
 
   constructor(secret: Handover) {
     this.#secret = secret;
   }
 
-  /** All the time so far that has gone into queries while a retrieval waited. It shows no more than when they left. */
+  /** All the time so far that retrievals have waited for their queries. It shows no more than when they left. */
   get aimingMs(): number {
     return this.#aimedMs + (this.#aimingSince === undefined ? 0 : now() - this.#aimingSince);
   }
@@ -39,15 +52,16 @@ export class FixedDelay {
     return this.#steps.run(() => this.#secret.prepareAhead(need));
   }
 
-  /** Likewise, for a retrieval that is waiting. Returns how many sets it then has. */
-  stock(retrieval: number, need: Need): Promise<number> {
-    this.#stocked.add(retrieval);
-    return this.#whileAiming(() => this.#secret.stock(retrieval, need));
+  /** Likewise, every set of a retrieval that is waiting. */
+  async stock(asker: Asker, need: Need, signal: AbortSignal): Promise<void> {
+    this.#stocked.add(asker.retrieval);
+    const seal = async () => (signal.throwIfAborted(), this.#secret.stock(asker.retrieval, need));
+    await Promise.all(Array.from({ length: asker.slots }, () => this.#whileAiming(rankOf(asker), seal)));
   }
 
   /** One set of queries and its aim. The order is made when its turn has come, and may throw if it is no longer wanted. */
-  aim(makeOrder: () => Order): Promise<PreparedSet & { set: number; aim: Bytes }> {
-    return this.#whileAiming(async () => {
+  aim(makeOrder: () => Order, asker?: Asker): Promise<PreparedSet & { set: number; aim: Bytes }> {
+    return this.#whileAiming(asker ? rankOf(asker) : 0, async () => {
       const [order, began] = [makeOrder(), now()];
       const prepared = await this.#secret.prepare(order);
       const allowance = allow(this.#stocked.has(order.retrieval) ? STOCKED_AIMING_MS : AIMING_MS, now() - began);
@@ -56,10 +70,10 @@ export class FixedDelay {
     });
   }
 
-  #whileAiming<T>(step: () => Promise<T>): Promise<T> {
-    return this.#steps.run(() => {
-      this.#aimingSince = now();
-      return step().finally(() => ([this.#aimedMs, this.#aimingSince] = [this.aimingMs, undefined]));
+  #whileAiming<T>(rank: number, step: () => Promise<T>): Promise<T> {
+    if (this.#awaited++ === 0) this.#aimingSince = now();
+    return this.#steps.run(step, rank).finally(() => {
+      if (--this.#awaited === 0) [this.#aimedMs, this.#aimingSince] = [this.aimingMs, undefined];
     });
   }
 

@@ -20,6 +20,10 @@ export class Line {
     this.#looked = { at: now(), received: traffic.received };
   }
 
+  get hasBeenFilled(): boolean {
+    return this.#filledMs > 0;
+  }
+
   /** How far the line puts off the deadline. On a quick one too, a reply falls between two looks. */
   get delayMs(): number {
     return Math.max(0, this.#filledMs - 2 * LARGE_CALL_MS);

@@ -3,13 +3,16 @@
  * All of it follows from the number of slots, from refusals and from the clock. This half never learns which are empty.
  */
 
-import { ATTEMPT_LATE_MS, CLIENT_DEADLINE_MS, RETRY_PAUSE_MS } from "../limits.ts";
-import { Refused } from "../protocol/refusal.ts";
+import { ReaderError } from "../error.ts";
+import { ATTEMPT_LATE_MS, CLIENT_DEADLINE_MS, RETRY_PAUSE_MS, WRITER_CALL_LIMIT_MS } from "../limits.ts";
+import { errorOf, Refused } from "../protocol/refusal.ts";
 import type { Attempt } from "./failover.ts";
-import { now, scoped, sleep } from "./waiting.ts";
+import { type Lookout, untilOutage } from "./outage.ts";
+import { now, type Queue, scoped, sleep } from "./waiting.ts";
 
 /** Slots asked for at a time. Over HTTP/1.1 a browser has six connections, and asking for signs of life needs some. */
 const AT_ONCE = 4;
+const TOO_SLOW = "this device is too busy to make the queries for a long document in time";
 
 /** Has `fetch` bring each slot, and returns them in order. `rate` is in retrievals a second. */
 export function fetchAll<T>(
@@ -45,7 +48,7 @@ export function fetchAll<T>(
   const work = async (signal: AbortSignal) => {
     for (const part of parts) {
       fetched[part] = await persist(part, signal);
-      lastCame = now();
+      attempt.awaitedSince = lastCame = now();
       // Slots that come quickly need no more time. If the deadline is near, something else has used it up.
       if (isSecondTry || lastCame - began > ATTEMPT_LATE_MS) attempt.progressedAt = lastCame;
       if (lastCame - began < CLIENT_DEADLINE_MS) attempt.since = lastCame;
@@ -54,5 +57,33 @@ export function fetchAll<T>(
   return scoped(outer, Infinity, async (signal) => {
     await Promise.all(Array.from({ length: AT_ONCE }, () => work(signal)));
     return fetched;
+  });
+}
+
+/**
+ * On a slow device, has `seal` make every set, and then `fetch` use them. Retrievals take turns
+ * in `queue`, or the sealing of one would hold up the aiming of another. The wait and the sealing end at an outage, and
+ * after as long as an upload may take.
+ */
+export function sealFirst<T>(
+  lookout: Lookout,
+  queue: Queue,
+  seal: (signal: AbortSignal) => Promise<void>,
+  fetch: () => Promise<T>,
+): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const sealing = new AbortController();
+    const { signal } = sealing;
+    const giveUp = (error: unknown) => void (signal.aborted || (sealing.abort(), reject(error)));
+    const limit = setTimeout(() => giveUp(new ReaderError("deadline", TOO_SLOW)), WRITER_CALL_LIMIT_MS);
+    signal.addEventListener("abort", () => clearTimeout(limit));
+    untilOutage(lookout, () => [], signal).then((outage) => outage && giveUp(errorOf(outage)), giveUp);
+    const turn = async () => {
+      await seal(signal);
+      signal.throwIfAborted();
+      sealing.abort();
+      await fetch().then(resolve, reject);
+    };
+    queue.run(turn).catch(giveUp);
   });
 }

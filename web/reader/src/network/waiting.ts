@@ -70,13 +70,25 @@ export function firstOf<Peer, T>(
   });
 }
 
-/** Lets one piece of work run at a time, in the order of arrival. */
+/** Lets one piece of work run at a time: the lowest `rank` first, and otherwise in the order of arrival. */
 export class Queue {
-  #last: Promise<unknown> = Promise.resolve();
+  readonly #waiting: { rank: number; begin: () => void }[] = [];
+  #isBusy = false;
 
-  run<T>(work: () => Promise<T>): Promise<T> {
-    const result = this.#last.then(work);
-    this.#last = result.catch(() => {});
-    return result;
+  async run<T>(work: () => Promise<T>, rank = 0): Promise<T> {
+    await new Promise<void>((begin) => {
+      this.#waiting.splice(this.#waiting.findLastIndex((other) => other.rank <= rank) + 1, 0, { rank, begin });
+      if (!this.#isBusy) this.#next();
+    });
+    try {
+      return await work();
+    } finally {
+      this.#next();
+    }
+  }
+
+  #next() {
+    this.#isBusy = this.#waiting.length > 0;
+    this.#waiting.shift()?.begin();
   }
 }

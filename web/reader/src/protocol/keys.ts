@@ -39,6 +39,10 @@ export class SealingKeys {
     return new SealingKeys(new Map([...this.#offers, ...(await Promise.all(checks)).flat()]));
   }
 
+  get shares(): number[] {
+    return [...this.#offers.keys()];
+  }
+
   byShare(roster: Roster): Bytes[] {
     return roster.shares.map((_, share) => this.#offer(roster, share)?.issue.key ?? NO_KEY);
   }
