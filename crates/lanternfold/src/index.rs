@@ -10,6 +10,7 @@ use lanternfold_client::{Client, Listed, Options, Profile};
 use lanternfold_intake::indexer::{Error, Goal, Indexer, PURGING, Report, Settings};
 use lanternfold_intake::pdf::Sandbox;
 use lanternfold_node::{cores, stop_signal};
+use lanternfold_protocol::catalog::TextIndex;
 use lanternfold_protocol::trust::Role;
 use lanternfold_testbed::generated::Generated;
 
@@ -99,6 +100,7 @@ fn indexer(profile: &Profile, state: &Path) -> Result<Indexer> {
         pdfs: Arc::new(Sandbox::new(pdf_command()?, at_once)),
         at_once,
         purging: PURGING,
+        header_bytes: TextIndex::MOST_HEADER_BYTES,
         ignores: Box::new(move |listed: &Listed| random_bytes.get(listed.name) == Some(&(listed.bytes as usize))),
     };
     Ok(Indexer::new(client, &state.join(format!("texts-{}", profile.library)), settings)?)

@@ -7,17 +7,18 @@
 mod cache;
 mod reading;
 
-use std::collections::HashMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use lanternfold_client::{Catalog, Client, Listed};
-use lanternfold_protocol::catalog::{TextIndex, WriteId};
+use lanternfold_protocol::catalog::WriteId;
 use lanternfold_protocol::trust::Digest;
-use lanternfold_text::{Built, Case, Document, Header, Layout, Library, Main, Text};
+use lanternfold_text::{Built, Case, Document, Extent, Header, Layout, Library, Main, Text};
 
 use self::cache::Cache;
 use self::reading::Reading;
@@ -42,6 +43,8 @@ pub struct Indexer {
     /// The last snapshot with which nothing was left to do.
     done: Option<u64>,
     known: HashMap<String, Known>,
+    /// The hashes of the documents for whose text the index has no room. They count as having none.
+    left_out: BTreeSet<Digest>,
     /// Until it has read everything once it publishes nothing, which could replace a whole index by part of one.
     has_read_all: bool,
     /// The last index that this process published.
@@ -56,6 +59,8 @@ pub struct Settings {
     pub at_once: usize,
     /// A main part that has held the words of a removed document for so long is made anew.
     pub purging: Duration,
+    /// The longest header that it makes. No librarian takes more than `TextIndex::MOST_HEADER_BYTES`.
+    pub header_bytes: usize,
     /// Documents that need not be read, such as the random bytes that a test library is filled with.
     pub ignores: Box<dyn Fn(&Listed) -> bool + Send + Sync>,
 }
@@ -98,7 +103,7 @@ pub enum Error {
     /// Only test libraries have such slots.
     #[error("this library's slots are too small for an index")]
     SmallSlots,
-    /// That takes about a million long opinions.
+    /// Even without the text of any document.
     #[error("the index has outgrown its header, which would have {0} bytes")]
     TooLarge(usize),
 }
@@ -119,8 +124,8 @@ impl Indexer {
     /// `client` has an indexer's profile or an admin's. No other indexer may use the folder `cache`.
     pub fn new(client: Client, cache: &Path, settings: Settings) -> Result<Self, Error> {
         let cache = Arc::new(Cache::open(cache).map_err(|error| Error::Cache(cache.into(), error))?);
-        let known = HashMap::new();
-        Ok(Self { client, settings, cache, catalog: None, done: None, known, has_read_all: false, own: None })
+        let (known, left_out) = (HashMap::new(), BTreeSet::new());
+        Ok(Self { client, settings, cache, catalog: None, done: None, known, left_out, has_read_all: false, own: None })
     }
 
     /// Updates the index whenever the library changes, for ever. Failures are logged, and tried again.
@@ -241,17 +246,13 @@ impl Indexer {
         }
         // Only who built a main part knows what is in it, and since when it has been due for purging.
         self.own.take_if(|own| own.switched != current.switched);
-        let main = self.own.as_ref().filter(|_| !must_purge).map(|own| &own.main);
         let Some((Built { header, blocks }, new_main)) =
-            tokio::task::block_in_place(|| self.build(catalog, goal, main))?
+            tokio::task::block_in_place(|| self.build_what_fits(catalog, goal, must_purge))?
         else {
             return Ok(0);
         };
 
         let (count, header_bytes) = (blocks.len(), header.to_bytes());
-        if header_bytes.len() > TextIndex::MOST_HEADER_BYTES {
-            return Err(Error::TooLarge(header_bytes.len()));
-        }
         let kept = current.generations.first().copied().filter(|_| new_main.is_none());
         let stored = self
             .client
@@ -274,6 +275,58 @@ impl Indexer {
         Ok(count)
     }
 
+    /// As [`Self::build`], but leaves the richest texts out if the header would be too long. One writer could otherwise
+    /// keep everybody's uploads out of the index, and what is purged in it.
+    fn build_what_fits(
+        &mut self,
+        catalog: &Catalog,
+        goal: Goal,
+        must_purge: bool,
+    ) -> Result<Option<(Built, Option<Main>)>, Error> {
+        if must_purge {
+            // What was removed may have made room.
+            self.left_out.clear();
+        }
+        let mut keeps_main = !must_purge;
+        loop {
+            let built = self.build(catalog, goal, self.own.as_ref().filter(|_| keeps_main).map(|own| &own.main))?;
+            let bytes = built.as_ref().map_or(0, |(built, _)| built.header.to_bytes().len());
+            match built {
+                _ if bytes <= self.settings.header_bytes => return Ok(built),
+                Some((_, Some(_))) => self.leave_some_out(bytes)?,
+                _ => {}
+            }
+            keeps_main = false;
+        }
+    }
+
+    /// For a whole index whose header had so many `bytes`. It aims at three quarters of the limit, to leave room to grow.
+    fn leave_some_out(&mut self, bytes: usize) -> Result<(), Error> {
+        let readings = self.known.values().map(|known| &known.reading);
+        let weighed = readings.filter(|it| self.extent(it).words > 0).map(|it| (it.extent.pairs + 1, it.content));
+        let mut weighed: Vec<_> = weighed.collect();
+        if weighed.is_empty() {
+            return Err(Error::TooLarge(bytes));
+        }
+        weighed.sort_by_key(|&weighed| Reverse(weighed));
+        let mut left: u64 = weighed.iter().map(|&(weight, _)| u64::from(weight)).sum();
+        let room = left * self.settings.header_bytes as u64 / bytes as u64 * 3 / 4;
+        for (weight, content) in weighed {
+            if left > room {
+                left -= u64::from(weight);
+                self.left_out.insert(content);
+            }
+        }
+        tracing::warn!(documents = self.left_out.len(), "the index is full, and leaves out the text of some");
+        Ok(())
+    }
+
+    /// What the index takes of a document.
+    fn extent<'a>(&self, reading: &'a Reading) -> &'a Extent {
+        static NO_TEXT: LazyLock<Text> = LazyLock::new(|| Text::new(""));
+        if self.left_out.contains(&reading.content) { NO_TEXT.extent() } else { &reading.extent }
+    }
+
     /// A recent part to go with `main`, or else a whole index and its main part. `None` if the library's will do.
     fn build(
         &self,
@@ -293,7 +346,7 @@ impl Indexer {
             return Err(Error::SmallSlots);
         }
         let load = |name: &str| match &self.known[name].reading {
-            reading if reading.extent.words == 0 => Ok(Text::new("")),
+            reading if self.extent(reading).words == 0 => Ok(Text::new("")),
             reading => self.cache.get(reading.content).ok_or_else(|| Error::Lost(name.into())),
         };
         if let Some(recent) = main.map(|main| library.recent(main, layout, load)).transpose()?.flatten() {
@@ -306,17 +359,17 @@ impl Indexer {
         let reading = self.known.get(name).map(|known| &known.reading);
         let (title, court, year) = (details.title(), details.court(), details.date().map(|date| date.year()));
         let case = Case { name, title, court, year, citations: details.citations().collect() };
-        let read = reading.map(|reading| (reading.content, reading.extent.words));
+        let read = reading.map(|reading| (reading.content, self.extent(reading).words));
         let facts = postcard::to_stdvec(&(name, title, court, year, &case.citations, read)).expect("a vector grows");
         let version = u64::from_le_bytes(Digest::of(&facts).0.as_chunks().0[0]);
-        Document { case, version, extent: reading.map(|reading| &reading.extent) }
+        Document { case, version, extent: reading.map(|reading| self.extent(reading)) }
     }
 
     fn report(&self, snapshot: u64, blocks: usize) -> Report {
-        let lacking = self.known.iter().filter(|(_, known)| known.reading.extent.lacks_text);
+        let lacking = self.known.iter().filter(|(_, known)| self.extent(&known.reading).lacks_text);
         let mut without_text: Vec<String> = lacking.map(|(name, _)| name.clone()).collect();
         without_text.sort();
-        let with_words = self.known.values().filter(|known| known.reading.extent.words > 0).count();
+        let with_words = self.known.values().filter(|known| self.extent(&known.reading).words > 0).count();
         Report { snapshot, blocks, with_words, without_text }
     }
 

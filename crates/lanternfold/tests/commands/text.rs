@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 
 use lanternfold_client::search::SearchRequest;
 use lanternfold_client::{About, Client, Name, Options, Profile};
-use lanternfold_intake::indexer::{Goal, Indexer, Settings};
+use lanternfold_intake::indexer::{Goal, Indexer, PURGING, Settings};
 use lanternfold_intake::pdf::Sandbox;
+use lanternfold_protocol::catalog::TextIndex;
 use lanternfold_scheme::Settings as Shape;
 use lanternfold_testbed::local::{Library, Plan};
 
@@ -113,7 +114,13 @@ async fn changes_go_into_a_recent_part_and_removed_words_leave_the_library_when_
     let pdfs = Arc::new(Sandbox::new(Vec::new(), 1));
     let admin = Client::open(&Profile::load(small.admin()).unwrap(), Options::default()).unwrap();
     let cache = small.user.path("cache");
-    let settings = Settings { pdfs, at_once: 4, purging, ignores: Box::new(|_| false) };
+    let settings = Settings {
+        pdfs,
+        at_once: 4,
+        purging,
+        header_bytes: TextIndex::MOST_HEADER_BYTES,
+        ignores: Box::new(|_| false),
+    };
     let mut indexer = Indexer::new(admin, &cache, settings).unwrap();
     indexer.update(Goal::Following).await.unwrap();
     let [main] = small.parts().await[..] else { panic!("a new index has one part") };
@@ -160,4 +167,23 @@ async fn an_indexer_that_is_killed_while_it_stores_leaves_readers_the_whole_of_t
     small.user.run(&index).succeeds();
     assert_eq!(small.found("eviction c7w7 c49w999").await.len(), 3);
     assert_eq!(small.parts().await.len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn documents_of_too_many_different_words_are_named_and_keep_no_others_out_of_the_index() {
+    let (small, pdfs) = (Small::start().await, Arc::new(Sandbox::new(Vec::new(), 1)));
+    let admin = Client::open(&Profile::load(small.admin()).unwrap(), Options::default()).unwrap();
+    let settings = Settings { pdfs, at_once: 4, purging: PURGING, header_bytes: 100, ignores: Box::new(|_| false) };
+    let mut indexer = Indexer::new(admin, &small.user.path("cache"), settings).unwrap();
+    small.put("new".into(), "eviction").await;
+    let left_out = indexer.update(Goal::Following).await.unwrap().unwrap().without_text;
+    assert!((1..50).contains(&left_out.len()), "{left_out:?}");
+    assert_eq!(small.found("eviction").await, ["new"]);
+    assert!(left_out.contains(&small.found("is:scan").await[0]));
+
+    // With room again, it is indexed.
+    let names = (0..50).map(|case| format!("case {case}")).filter(|name| *name != left_out[0]);
+    futures::future::join_all(names.map(|name| small.put(name, "short"))).await;
+    assert!(indexer.update(Goal::Exact).await.unwrap().unwrap().without_text.is_empty());
+    assert_eq!(small.found(&format!("{}w7", left_out[0].replace("case ", "c"))).await, left_out[..1]);
 }
