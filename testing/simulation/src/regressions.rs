@@ -582,6 +582,31 @@ fn a_replica_stops_attesting_though_only_one_of_its_servers_was_told_that_it_ret
     });
 }
 
+/// Each of the others is silent in turn, so one of them is the first that it asks for news.
+#[test]
+fn a_server_that_was_away_is_not_ready_before_it_has_the_roster_of_its_peers() {
+    holds(Shape::small(), async |load| {
+        let (library, cell) = (&load.library, load.library.cells().remove(0));
+        for silent in &cell[1..] {
+            inject(library, &cell[0], MachineFault::PowerLoss);
+            let version = library.roster().version + 1;
+            publish(library, Roster { version, ..Roster::clone(&library.roster()) }).await;
+            inject(library, silent, MachineFault::Pause);
+            restore(library, &cell[0]);
+            let status = loop {
+                sleep(Duration::from_millis(10)).await;
+                let server = cell[0].state.lock().server.clone();
+                if let Some(status) = server.map(|it| it.status()).filter(|it| it.state == State::Ready) {
+                    break status;
+                }
+            };
+            assert_eq!(status.roster, version);
+            restore(library, silent);
+            sleep(5 * SECOND).await;
+        }
+    });
+}
+
 /// A test of the checker.
 #[test]
 fn a_lost_replica_excuses_no_refusal_once_the_librarians_know_that_it_retires() {
