@@ -6,6 +6,6 @@ nobody's uploads could be found any more, and the words of purged documents stay
 **Fix.** If a recent part does not fit, the whole is made anew. If that does not, the indexer leaves out the texts with the most different pairs of words, and builds again. They count as documents without text, so the report
 and `is:scan` name them. It tries them again at each purge of the index.
 
-**Test.** `documents_of_too_many_different_words_are_named_and_keep_no_others_out_of_the_index`, with a header of 100 bytes. Nothing was run at the real limit, and the test was not run without the fix, which brings the setting that it needs.
+**Test.** `documents_of_too_many_different_words_are_named_and_keep_no_others_out_of_the_index`, with a header of 100 bytes. It fails if nothing is left out. Nothing was run at the real limit.
 
 **Cost.** A full index is built twice or more at each purge. An honest document that is richer than the hostile ones goes first. The first build must still fit in the indexer's memory, as any library must.

@@ -6,6 +6,6 @@
 
 **Fix.** The statuses that give the head also give each peer's roster. If more than 4 have a later one, the server asks 5 of them for it before it goes on. The test that failed is unchanged.
 
-**Test.** `a_server_that_was_away_is_not_ready_before_it_has_the_roster_of_its_peers`, in the simulation.
+**Test.** `a_server_that_was_away_is_not_ready_before_it_has_the_roster_of_its_peers`, in the simulation. It fails without the fix.
 
 **Cost.** Nothing unless the server has missed a roster. Then 5 calls, of which a silent one puts its start off by 2 s.

@@ -24,7 +24,7 @@ takes up to 2 s longer if their packets vanish.
 
 **A hostile server** among those told first could still hand the roster to a librarian, and the rest of its cell was then stale for as long as nobody reached them. So they are no longer told with the roster. They get a *notice*:
 a draft that revokes their own keys, which no other node takes. The roster leaves the tenant only when too few are left without one to make a pin. Where too few leave to matter, no notice is sent.
-`nothing_that_would_retire_a_cell_leaves_the_tenant_until_that_cell_has_been_told` shows it for the command. In the simulation, `a_retiring_replica_answers_nothing_stale_though_its_notice_gets_out_early` replaces the test that was
+`nothing_that_would_retire_a_cell_leaves_the_tenant_until_that_cell_has_been_told` shows it for the command, and fails without the fix. The first case still passes, both ways. In the simulation, `a_retiring_replica_answers_nothing_stale_though_its_notice_gets_out_early` replaces the test that was
 expected to fail, whose hostile server had the roster, and `servers_that_have_their_notice_attest_no_more_even_after_a_restart_and_still_take_the_roster` shows the servers' side.
 
 That costs one more round of calls. Between notice and roster, so also after an interruption there, a device that knows only the retiring cell and uses no relay is refused, where it used to be sent on.
