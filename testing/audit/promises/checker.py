@@ -5,8 +5,10 @@ import copy
 import itertools
 import json
 import re
+import statistics
 
-from common import INF
+from common import INF, SEALED
+from endurance import check_growth
 
 CHECKS = {
     "exact": "an answer is not what the name held at the snapshot",
@@ -34,8 +36,13 @@ CHECKS = {
     "alive": "a node or a reader ended by itself, or panicked",
     "heals": "a node was not ready in time, or the library did not work, after the faults had ended",
     "status": "`status` did not exit with 4 over 2 s into an outage, or exited with 0 while no read worked",
+    "false-outage": "`status` exited with 4 though 34 of each cell, a librarian and a relay were up throughout",
     "revoked": "a reader still read after a revocation that the tenant had reason to believe in force",
     "interrupted": "an export that was killed has part of its index",
+    "restored": "a restore failed, or did not bring back the earlier version",
+    "purged": "a purged document was retrieved, restored or exported",
+    "paging": "paging through the catalog repeated a document, or skipped one that stayed",
+    "creep": "in a long run, a node took more and more disk or memory",
     "sigterm": "a node did not exit with 0 within 5 s of SIGTERM",
 }
 ANSWERS = ("ok", "not_found", "long")
@@ -184,6 +191,9 @@ def check_progress(ops, statuses, troubles, shape, bad, figures):
         is_dead = len(around) >= 5 and all(op["outcome"] == "refused" for op in around)
         if line["status"] != 4 and hopeless(surely(troubles, start - 2, end)) or line["status"] == 0 and is_dead:
             bad("status", line)
+        during = maybe(troubles, start, end)
+        if line["status"] == 4 and worst(during) <= 6 and not none_left(during, "librarian") and not none_left(during, "relay"):
+            bad("false-outage", line)
         figures[f"status exited with {line['status']}"] += 1
 
     for op in ops:
@@ -254,6 +264,8 @@ def check(lines):
             figures[f"fault: {line['role']} {line['kind']}"] += 1
         if "revocation" in line:
             figures["revocations " + line["revocation"]] += 1
+        if "counted_as" in line:
+            figures[line["counted_as"]] += 1
         if "staged" in line:
             figures["commits that waited for the register"] += bool(line["staged"])
         if "interrupted" in line:
@@ -265,7 +277,14 @@ def check(lines):
     figures["exports"] = sum("export" in line for line in lines)
     figures["the recorder's longest stall, ms"] = round(1000 * max(line.get("stall", 0) for line in lines))
     figures["least idle second, % of the processors"] = min(line.get("idle", 100) for line in lines)
-    logs = [line["log"] for line in lines if "log" in line]
+    for what in "idle", "stolen":
+        figures[f"median second, % of the processors {what}"] = statistics.median([line[what] for line in lines if what in line] or [0])
+    check_growth(lines, bad, figures)
+    for export in (line for line in lines if "export" in line):
+        if names := [line["purged"] for line in lines if line.get("purged") in export["export"] and line["at"] < export["start"]]:
+            bad("purged", {"at": export["start"], "exported": names})
+        export["export"] = {name: held for name, held in export["export"].items() if not name.startswith(SEALED)}
+    logs = [[entry for entry in line["log"] if not entry["name"].startswith(SEALED)] for line in lines if "log" in line]
     if logs:
         reads = check_answers(ops, [line for line in lines if "export" in line], logs[0], bad)
         if shape["settling_ms"] == 0 and shape["replicas"] == 1:

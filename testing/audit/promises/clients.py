@@ -17,6 +17,7 @@ from urllib.parse import urlencode, urlsplit
 
 from checker import ANSWERS
 from common import PATIENCE, PROGRAM, READER, ask, note, now, run, sha, sleep, together
+from endurance import NAMES
 
 
 def run_until(end, *words):
@@ -69,13 +70,13 @@ class Command:
 
 
 class Room:
-    def __init__(self, name, library, direct=False):
-        self.name, self.life, self.log = name, 0, open(library.work / f"{name}.log", "a")
+    def __init__(self, name, library, direct=False, group=None):
+        self.name, self.life, self.group, self.log = name, 0, group, open(library.work / f"{name}.log", "a")
         self.words = [PROGRAM, "open", "--no-browser", "--profile", library.home / "writer.toml", "--state", library.work / name] + ["--direct"] * direct
         self.start()
 
     def start(self):
-        self.process = subprocess.Popen(self.words, stdout=subprocess.PIPE, stderr=self.log, text=True)
+        self.process = subprocess.Popen(self.words, stdout=subprocess.PIPE, stderr=self.log, text=True, group=self.group)
         self.address = urlsplit(self.process.stdout.readline().strip())
         for _ in range(100):
             if ask(self.address.netloc, "POST", self.address.path + "v1/refresh")[0] == 200:
@@ -129,15 +130,15 @@ for await (const line of createInterface({ input: process.stdin })) {
 
 
 class TypeScript:
-    def __init__(self, name, library, follows):
+    def __init__(self, name, library, follows, group=None):
         (driver := library.work / "driver.mjs").write_text(DRIVER)
         self.name, self.waiting, self.ids, self.lock, self.life = name, {}, itertools.count(), threading.Lock(), 0
         self.words = ["node", driver, READER, library.home / "writer.toml", library.work / name] + ["follows"] * follows
-        self.log = open(library.work / f"{name}.log", "a")
+        self.group, self.log = group, open(library.work / f"{name}.log", "a")
         self.start()
 
     def start(self):
-        self.process = subprocess.Popen(self.words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=self.log, text=True)
+        self.process = subprocess.Popen(self.words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=self.log, text=True, group=self.group)
         self.process.stdout.readline()
         threading.Thread(target=self.listen, args=[self.process], daemon=True).start()
         self.life += 1
@@ -176,7 +177,7 @@ class Load:
     def __init__(self, library, given):
         self.library, self.slot, self.stop, self.threads = library, given.slot_bytes, threading.Event(), []
         self.lots, self.lengths, self.serial = random.Random(f"load {given.seed}"), set(), itertools.count()
-        self.resting, self.rest_from = (), 0
+        self.resting, self.rest_from, self.most_names = (), 0, NAMES if given.long else 10**9
         self.hot, self.long, self.names = [f"hot-{i}" for i in range(4)], ["long-0", "long-1"], []
         self.rooms = [Room("room-a", library), Room("room-b", library), Room("room-direct", library, direct=True)]
         self.scripts = [TypeScript("typescript", library, False), TypeScript("typescript-following", library, True)]
@@ -234,7 +235,7 @@ class Load:
         return self.call(device, "put", name, body, max(1, math.ceil(len(body) / self.slot / (4 if compresses else 1))))
 
     def new_name(self):
-        self.names.append(name := f"new-{next(self.serial)}")
+        self.names.append(name := f"new-{next(self.serial) % self.most_names}")
         return name
 
     def witness(self, line, slots=1):
@@ -259,9 +260,9 @@ class Load:
         length = slots * self.slot - self.lots.randrange(self.slot // 4)
         self.witness(self.put(device, name, length, self.lots.random() < 0.2) if slots else self.call(device, "delete", name), 16)
 
-    def folder(self, device, count):
+    def folder(self, device, count, names=None):
         """A folder that fails may have stored any of its files."""
-        names = [self.new_name() for _ in range(count - 1)] + ["in-every-folder"]
+        names = names or [self.new_name() for _ in range(count - 1)] + ["in-every-folder"]
         files = {name: self.body(name, self.lots.randint(16, self.slot // (1 + count // 100))) for name in names}
         start, result = now(), device.do("folder", None, files, 1)
         result |= {"end": now(), "outcome": result["outcome"].replace("refused", "unknown_outcome"), "folder": count}
@@ -272,7 +273,7 @@ class Load:
     def status(self):
         start = now()
         ran = run(PROGRAM, "status", "--profile", self.library.home / "reader.toml", "--state", self.library.work / "watcher", timeout=PATIENCE)
-        note(status=ran.returncode, start=start, end=now())
+        note(status=ran.returncode, start=start, end=now(), message=ran.stderr[-600:])
 
     def export(self):
         library, start = self.library, now()

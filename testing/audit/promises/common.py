@@ -13,6 +13,7 @@ ROOT = Path(__file__).resolve().parents[3]
 PROGRAM = os.path.abspath(os.environ.get("LANTERNFOLD", ROOT / "target/release/lanternfold"))
 READER = os.path.abspath(os.environ.get("LANTERNFOLD_READER", ROOT / "web/reader/dist/node.js"))
 PATIENCE, INF = 40, math.inf
+SEALED = "sealed-"  # begins the names that are restored and purged, which have checks of their own
 now, sleep = time.monotonic, time.sleep
 LINES = []
 note = lambda **line: LINES.append(line) or line

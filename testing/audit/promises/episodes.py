@@ -8,14 +8,16 @@ import threading
 
 from clients import Command, run_until
 from common import INF, PATIENCE, PROGRAM, note, now, run, sleep, together
+from endurance import SPARED
 from nodes import Library
 
 
 class Episodes:
     """Each begins and ends with every node up. None leaves an acknowledged write on fewer than 24 disks."""
 
-    def __init__(self, library, load, seed):
+    def __init__(self, library, load, seed, liar):
         self.library, self.load, self.lots, self.remade = library, load, random.Random(f"faults {seed}"), set()
+        self.liar, self.tenant = liar, library.work / "tenant"
 
     def _some(self, count, besides=()):
         """That many servers of each cell."""
@@ -40,6 +42,24 @@ class Episodes:
 
     def _all_read(self, line):
         together(lambda device=device: self.load.get(device, line["name"]) for device in self.load.devices)
+
+    def _tenant(self, *words, end=None, folder=None, before=()):
+        library = self.library
+        if not self.tenant.exists():  # `up` keeps the root key, but makes no tenant's folder
+            (self.tenant / "published").mkdir(parents=True)
+            shutil.copy(library.home / "tenant.toml", self.tenant)
+            for file in "roster", "published/roster-1":
+                shutil.copy(library.home / "nodes/relay-00/roster", self.tenant / file)
+        return run_until(end, *before, PROGRAM, "tenant", "--dir", folder or self.tenant, *words)
+
+    def _person(self):
+        who = f"person-{next(self.load.serial)}"
+        self._tenant("issue", who, "-o", self.tenant / who).check_returncode()
+        return who
+
+    def _reads(self, who):
+        words = ["get", "never", "--profile", self.tenant / who, "--state", self.tenant / f"{who}-state"]
+        return any(run(PROGRAM, *words, *route, timeout=PATIENCE).returncode in (0, 3) for route in ([], ["--direct"]))
 
     def six(self):
         """Six servers, and perhaps all relays but one and all librarians but one."""
@@ -236,24 +256,9 @@ class Episodes:
     def revocations(self):
         """A revocation is killed halfway, perhaps with six down. The tenant repeats it, or goes on to revoke somebody else."""
         library, nodes = self.library, self._six() if self.lots.random() < 0.5 else []
-        folder = library.work / "tenant"
-        if not folder.exists():  # `up` keeps the root key, but makes no tenant's folder
-            (folder / "published").mkdir(parents=True)
-            shutil.copy(library.home / "tenant.toml", folder)
-            for file in "roster", "published/roster-1":
-                shutil.copy(library.home / "nodes/relay-00/roster", folder / file)
-
-        def tenant(*words, end=None):
-            return run_until(end, PROGRAM, "tenant", "--dir", folder, *words)
-
-        def reads(who):
-            words = ["get", "never", "--profile", folder / who, "--state", folder / f"{who}-state"]
-            return any(run(PROGRAM, *words, *route, timeout=PATIENCE).returncode in (0, 3) for route in ([], ["--direct"]))
-
+        folder, tenant, reads = self.tenant, self._tenant, self._reads
         for is_repeated in True, False:
-            first, second = (f"person-{next(self.load.serial)}" for _ in range(2))
-            for who in first, second:
-                tenant("issue", who, "-o", folder / who).check_returncode()
+            first, second = self._person(), self._person()
             before = (folder / "roster").read_bytes()
             tenant("revoke", first, end=(signal.SIGKILL, self.lots.uniform(0, 1) ** 3))
             was_signed = (folder / "roster").read_bytes() != before
@@ -266,6 +271,62 @@ class Episodes:
                 if later.returncode == 0 and reads(who):
                     note(broken="revoked", at=now(), who=who, was_interrupted=who == first, was_repeated=is_repeated)
         library.mend(nodes)
+
+    def old_backup(self):
+        """The tenant revokes somebody, and then works from a backup that knows nothing of that. The revocation must stand."""
+        nodes, first, second = self._six() if self.lots.random() < 0.5 else [], self._person(), self._person()
+        backup = shutil.copytree(self.tenant, self.library.work / f"backup-{first}")
+        revoked = self._tenant("revoke", first).returncode == 0
+        codes = [self._tenant(*words, folder=backup).returncode for words in (["revoke", second], ["publish"])]
+        note(counted_as=f"commands from an old backup that exited with {codes}", at=now())
+        self._hold(nodes, 2, 3)
+        for who in [first] * revoked + [second] * (0 in codes):
+            if self._reads(who):
+                note(broken="revoked", at=now(), who=who, codes=codes)
+
+    def draft(self):
+        """A roster is signed and not published. Servers and a librarian are given it by hand and restarted, and later it is published."""
+        library, who = self.library, self._person()
+        self._tenant("revoke", who, end=(signal.SIGKILL, 2), before=["unshare", "--net"])
+        nodes = library.fail([(node, "kill") for node in self._some(self.lots.choice([1, 6])) + library.librarians[:len(library.librarians) - 1]])
+        taken = [run(PROGRAM, "node", "join", node.command[-1], self.tenant / "roster", timeout=PATIENCE).returncode == 0 for node in nodes]
+        note(counted_as="unpublished rosters that " + ("a node took" if any(taken) else "no node took"), at=now())
+        library.mend(nodes)
+        sleep(self.lots.uniform(2, 5))
+        self._all_read(self._acknowledged())
+        if (ran := self._tenant("publish")).returncode:
+            note(broken="heals", at=now(), message=ran.stderr[-400:])
+        elif self._reads(who):
+            note(broken="revoked", at=now(), who=who)
+
+    def boasters(self):
+        """Up to four servers run the program that --liar names. They do not count as down, and six others may be."""
+        library, liars = self.library, self._some(self.lots.choice([1, 4]))
+
+        def restart_as(program):
+            library.fail([(node, "kill") for node in liars])
+            for node in liars:
+                node.command = [program, *node.command[1:]]
+            library.mend(liars)
+            library.await_ready(liars)
+
+        restart_as(self.liar)
+        sleep(4)
+        self._all_read(self._acknowledged())
+        nodes = self._fail(self._some(6, liars), ("kill",))
+        self._all_read(self._acknowledged())
+        self._hold(nodes, 4, 6)
+        library.await_ready(nodes)
+        restart_as(PROGRAM)
+
+    def wear(self):
+        """For the long mode. An outage of six moves on, each time once the last six are ready, and then up to six disks are replaced."""
+        for _ in range(3):
+            self._hold(nodes := self._fail(self._some(6), ("pause", "cut")), 2, 6)
+            self.library.await_ready(nodes)
+        nodes = self._some(self.lots.randint(1, 6), self.library.servers[:SPARED])
+        self._hold(self.library.fail([(node, "wipe") for node in nodes]), 0, 2)
+        self.remade |= set(nodes)
 
     def late_commit(self):
         """The register is away between a commit's staging and its swap. Meanwhile 17 disks are replaced, each once the last is whole."""
@@ -305,4 +366,4 @@ class Episodes:
         self._all_read({"name": load.names[1]})
 
 
-EPISODES = [name for name in vars(Episodes) if not name.startswith("_")]
+EPISODES = [name for name in vars(Episodes) if not name.startswith("_") and name != "wear"]

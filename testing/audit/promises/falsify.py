@@ -54,6 +54,7 @@ def doctor(lines):
         ("log", "a receipt names another snapshot", lambda l: put(l).update(snapshot=1)),
         ("receipt", "a receipt denies the name", lambda l: (op := put(l)).update(existed=not op["existed"])),
         ("export", "an export lacks a document", lambda l: [line for line in l if "export" in line][-1]["export"].pop("last")),
+        ("purged", "an export has a purged document", lambda l: [line for line in l if "export" in line][-1]["export"].update({find(l, purged=...)["purged"]: "0"})),
         ("on-disk", "33 disks", lambda l: (op := put(l, calm=True, disks=...)).update(disks=op["disks"][:33])),
         ("quorum", "an acknowledgment with 7 down", lambda l: seven_down(l, put(l, calm=True))),
         ("refused", "an answer with 7 down", lambda l: seven_down(l, read(l, calm=True))),
@@ -63,8 +64,12 @@ def doctor(lines):
         ("writes-complete", "a lost write with all up", lambda l: put(l, calm=True).update(outcome="unknown_outcome")),
         ("false-alarm", "a failed verification", lambda l: read(l).update(outcome="verification")),
         ("status", "all is said to be well with 7 down", lambda l: seven_down(l, find(l, status=0))),
+        ("false-outage", "an outage is reported with all up", lambda l: l.append({"status": 4, "start": l[0]["at"], "end": l[0]["at"]})),
         ("explicit", "a crash", lambda l: read(l).update(outcome="exit 101")),
     ]
+    if any("sizes" in line for line in lines):
+        ways.append(("creep", "a relay gains 1 MB a second", lambda l: [
+            line["sizes"].update({"relay memory": 1e6 * (line["at"] - l[0]["at"])}) for line in l if "sizes" in line]))
     missed = 0
     for name, what, falsify in ways:
         falsified = copy.deepcopy(lines)
