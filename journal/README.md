@@ -147,7 +147,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 2 | [Servers removed the last sound version of a stripe on a timer](bug-02-removal-on-a-timer.md) | Fixed |
 | 3 | [One lost stripe made every other document unreadable for good](bug-03-a-lost-stripe-stopped-everything.md) | Fixed |
 | 4 | [A draft that was corrected let `publish` retire a slice's only cell](bug-04-corrected-draft.md) | Fixed |
-| 5 | [`replace-root --stolen` from an old backup took the library back to a retired cell](bug-05-old-backup.md) | **Partly fixed** |
+| 5 | [`replace-root --stolen` from an old backup took the library back to a retired cell](bug-05-old-backup.md) | Fixed |
 | 6 | [A put was acknowledged and never stored, because another writer used its id](bug-06-a-borrowed-id.md) | Fixed |
 | 7 | [`restore --writer` overwrote an upload that was acknowledged while it ran](bug-07-a-restore-overwrote-an-upload.md) | Fixed |
 | 8 | [A server erased another library's folder, or served it as ready](bug-08-another-librarys-folder.md) | Fixed |
@@ -156,22 +156,22 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 11 | [Two clerks replaced each other's upload unasked](bug-11-two-clerks.md) | Fixed |
 | 12 | [One unreadable entry lost the rest of a dropped folder](bug-12-a-dropped-folder.md) | Fixed |
 | 13 | [A librarian committed under a draft](bug-13-commit-under-a-draft.md) | Fixed |
-| 14 | [A replica that came back from old copies answered with replaced bytes](bug-14-replica-from-old-copies.md) | **Partly fixed** |
+| 14 | [A replica that came back from old copies answered with replaced bytes](bug-14-replica-from-old-copies.md) | Fixed |
 | 15 | [One case's words under another's title, marked "Verified"](bug-15-another-cases-title.md) | Fixed |
 | 16 | [`restore --writer` left forgeries, or gave the true PDF a forged text](bug-16-forgeries-after-an-undoing.md) | Fixed |
-| 17 | [An altered, cut or partial backup was imported with no complaint](bug-17-import-took-a-damaged-backup.md) | **Partly fixed** |
+| 17 | [An altered, cut or partial backup was imported with no complaint](bug-17-import-took-a-damaged-backup.md) | Fixed |
 | 18 | [A citation opened a case between other parties](bug-18-a-citation-opens-another-case.md) | Fixed |
 | 19 | [A large scan was a blank page, and a sound PDF was called damaged](bug-19-what-the-viewer-leaves-out.md) | Fixed |
-| 20 | [`status`, `doctor` and `/ready` were green while no read worked](bug-20-a-dead-library-looked-sound.md) | **Partly fixed** |
+| 20 | [`status`, `doctor` and `/ready` were green while no read worked](bug-20-a-dead-library-looked-sound.md) | Fixed |
+| 21 | [`ls` exited with 0 on an old catalog, and other false words](bug-21-false-words-of-readers.md) | Fixed |
 | 21 | [The page said "Not stored" of a file that was stored](bug-21-not-stored-of-a-stored-file.md) | Fixed |
-| 21 | [`ls` exited with 0 on an old catalog, and other false words](bug-21-false-words-of-readers.md) | **Partly fixed** |
 | 22 | [A server handed its past sealing keys to any key that a later roster listed](bug-22-old-keys-to-new-servers.md) | Fixed |
 | 23 | [A leaked sealing key never expired, since a relay could replay its offer](bug-23-leaked-key-never-expires.md) | Fixed |
 | 24 | [In WebKit a relay recognised a marked PDF](bug-24-webkit-waits-for-the-drawing.md) | Fixed |
 | 25 | [A PDF of 1,719 bytes ended the tab, which showed a relay who opened it](bug-25-a-pdf-ends-the-tab.md) | **Partly fixed** |
 | 26 | [A thief of the root key kept the tenant out](bug-26-root-thief-keeps-the-tenant-out.md) | Fixed |
-| 27 | [`purge` left a long PDF's text](bug-27-texts-that-a-purge-left.md) | Fixed |
 | 27 | [`purge` reported success, and a piece stayed on disk after one failed removal](bug-27-failed-removal.md) | Fixed |
+| 27 | [`purge` left a long PDF's text](bug-27-texts-that-a-purge-left.md) | Fixed |
 | 28 | [Signing out left documents on the screen](bug-28-signing-out.md) | Fixed |
 | 29 | [A librarian's thief stopped the library past its revocation](bug-29-a-thief-outlasted-the-revocation.md) | Fixed |
 | 30 | [A writer could fill the servers' memory, a card could block a revocation, and two smaller doors](bug-30-four-small-doors.md) | Fixed |
@@ -188,7 +188,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 41 | [Commands waited for a lock with no limit and no word](bug-41-waiting-for-a-lock.md) | Fixed |
 | 42 | [A page that could not parse its stored catalog failed at every visit](bug-42-a-stored-catalog-in-the-page.md) | Fixed |
 | 42 | [Formats changed under the same numbers, so sound files were called damaged](bug-42-formats-under-the-same-numbers.md) | Fixed |
-| 43 | [Reads failed verification between the two rosters of `replace-root --stolen`](bug-43-between-two-rosters.md) | **Partly fixed** |
+| 43 | [Reads failed verification between the two rosters of `replace-root --stolen`](bug-43-between-two-rosters.md) | Fixed |
 | 44 | [Two relays overruled a sound third](bug-44-two-relays-overruled-a-third.md) | **Partly fixed** |
 | 45 | [A relay kept to its own replicas while they were empty or loading](bug-45-relays-kept-to-unready-replicas.md) | Fixed |
 | 46 | [A relay took lateness for load](bug-46-lateness-was-taken-for-load.md) | Fixed |
@@ -196,18 +196,18 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 48 | [On a slow line a reader's own second tries made its reads fail](bug-48-second-tries-starved-a-slow-line.md) | **Partly fixed** |
 | 49 | [While writes go on, a retrieval of over 8 s never completed](bug-49-a-long-retrieval-outlives-its-snapshot.md) | **Partly fixed** |
 | 50 | [A burst was shed although it would have been served in time](bug-50-a-burst-was-shed-too-early.md) | **Partly fixed** |
-| 51 | [Overload, or a reader's own stall, was called an outage](bug-51-overload-was-called-an-outage.md) | Fixed |
 | 51 | [Under `open`, honest answers were said to fail verification](bug-51-open-cries-failed-verification.md) | Fixed |
+| 51 | [Overload, or a reader's own stall, was called an outage](bug-51-overload-was-called-an-outage.md) | **Partly fixed** |
 | 52 | [A reader did not go back to servers that had recovered](bug-52-servers-that-were-back-were-not-asked.md) | Fixed |
 | 53 | [When 6 return from a long absence and 6 others go, reads are refused](bug-53-an-outage-that-moves.md) | **Partly fixed** |
 | 54 | [A large `put` had files refused, and a woken librarian delayed a refusal](bug-54-writes-refused-wrongly-or-late.md) | Fixed |
 | 55 | [A page is refused while every relay is out](bug-55-page-needs-a-relay.md) | **Open** |
-| 56 | [Tests that failed by chance](bug-56-tests-that-fail-by-chance.md) | Fixed |
 | 56 | [The planted bugs in settling were caught by a lucky seed](bug-56-a-planted-bug-hung-on-one-seed.md) | Fixed |
+| 56 | [Tests that failed by chance](bug-56-tests-that-fail-by-chance.md) | Fixed |
 | 57 | [Seeds failed by chance](bug-57-seeds-that-fail-by-chance.md) | Fixed |
 | 58 | [The checkers excused broken promises](bug-58-checkers-excuse-broken-promises.md) | Fixed |
 | 59 | [The audit's one tracer stalled sound servers](bug-59-one-tracer-stalls-sound-servers.md) | Fixed |
-| 60 | [An interrupted `publish` left a retired cell serving stale documents](bug-60-interrupted-publish.md) | **Partly fixed** |
+| 60 | [An interrupted `publish` left a retired cell serving stale documents](bug-60-interrupted-publish.md) | Fixed |
 | 61 | [A write that was applied was called refused](bug-61-an-applied-write-called-refused.md) | Fixed |
 | 62 | [A room that stayed open went on searching a thief's catalog](bug-62-room-keeps-a-thiefs-catalog.md) | Fixed |
 | 63 | [The room's API stored one name over another, a range as the whole, or nothing](bug-63-room-stores-something-else.md) | Fixed |
@@ -220,12 +220,12 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 105 | [A put in doubt could be told that its version was not kept](bug-105-a-missing-version-ended-any-write.md) | Fixed |
 | 106 | [A device that needs over a second for each set never finished a long retrieval](bug-106-a-very-slow-device.md) | Fixed |
 | 107 | [25 of 100,000 seeds still failed](bug-107-seeds-left-by-the-long-search.md) | Fixed |
-| 108 | [In an outage, settling took up to 10 s to say so](bug-108-settling-in-an-outage.md) | **Partly fixed** |
+| 108 | [In an outage, settling took up to 10 s to say so](bug-108-settling-in-an-outage.md) | Fixed |
 | 110 | [A new writer waited for silent servers one after another](bug-110-silent-neighbours-in-turn.md) | Fixed |
 | 190 | [`replace-root --stolen` left a cell that the backup did not know of serving stale documents](bug-190-a-cell-the-backup-never-knew.md) | Fixed |
 | 191 | [An old backup's versions overtook the real ones, and took the library back to a retired cell](bug-191-an-old-backup-overtakes.md) | Fixed |
 | 192 | [A server called itself ready with a head that no longer counted](bug-192-ready-with-a-void-head.md) | Fixed |
-| 200 | [`give-up` destroyed documents that were sound on every disk, if writes had gone on](bug-200-giving-up-late-destroyed-sound-stripes.md) | **Partly fixed** |
+| 200 | [`give-up` destroyed documents that were sound on every disk, if writes had gone on](bug-200-giving-up-late-destroyed-sound-stripes.md) | Fixed |
 | 201 | [`give-up` destroyed stripes whose files the servers merely could not read](bug-201-an-unreadable-file-counted-as-lost.md) | Fixed |
 | 202 | [A librarian's thief could still abort servers for good, or leave what could not be given up](bug-202-a-thief-aborted-servers-and-stopped-giving-up.md) | Fixed |
 | 203 | [Behind a mark of loss, a rewritten log passed `log --continues`](bug-203-a-rewritten-log-passed-for-a-longer-one.md) | Fixed |
@@ -235,7 +235,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 212 | [A tab that was opened under a thief failed every verification after `replace-root --stolen`](bug-212-a-tab-kept-the-thiefs-number.md) | Fixed |
 | 220 | [A relay that posed as a slow line used up a long retrieval](bug-220-a-posing-relay-used-up-a-long-retrieval.md) | Fixed |
 | 221 | [A relay that dripped a download used up the deadline](bug-221-a-dripped-download-used-up-the-deadline.md) | Fixed |
-| 222 | [A relay that poses as a slow line puts off the refusal in an outage](bug-222-a-posing-relay-puts-off-a-refusal.md) | **Open** |
+| 222 | [A relay that poses as a slow line puts off the refusal in an outage](bug-222-a-posing-relay-puts-off-a-refusal.md) | **Partly fixed** |
 | 223 | [The rate of a download could time a drawing](bug-223-a-download-timed-a-drawing.md) | Fixed |
 | 230 | [`restore --writer` left a PDF without its text, and said nothing](bug-230-a-text-was-not-put-back.md) | Fixed |
 | 231 | [One writer could leave everybody's writes in doubt](bug-231-a-writer-held-up-every-proof.md) | Fixed |
@@ -245,9 +245,21 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 241 | [Some slow devices still never finished a long retrieval](bug-241-a-set-that-ends-after-the-deadline.md) | Fixed |
 | 242 | [The page waited for ever for a search worker that neither answered nor failed](bug-242-a-silent-search-worker.md) | Fixed |
 | 243 | [Tests of the page and the TypeScript reader failed on a very busy machine](bug-243-web-tests-on-a-very-busy-machine.md) | **Partly fixed** |
-| 244 | [On a starved device a long retrieval has no limit, and plain reads wait behind it](bug-244-a-starved-device-waits-without-limit.md) | **Open** |
-| 245 | [A revoked person was told of an outage](bug-245-a-revocation-passed-for-an-outage.md) | **Partly fixed** |
+| 244 | [On a starved device a long retrieval has no limit, and plain reads wait behind it](bug-244-a-starved-device-waits-without-limit.md) | **Partly fixed** |
+| 245 | [A revoked person was told of an outage](bug-245-a-revocation-passed-for-an-outage.md) | Fixed |
 | 246 | [Behind a relay, servers saw the nonce of a reader's pin](bug-246-servers-saw-the-nonce-of-a-pin.md) | Fixed |
+| 310 | [Whoever read a used invitation could delete or redirect its server's card](bug-310-a-used-invitation.md) | Fixed |
+| 311 | [One writer could make the index of the text too large to be updated](bug-311-an-index-outgrew-its-header.md) | Fixed |
+| 312 | [A server that had been away was ready before it had the newest roster](bug-312-ready-with-an-old-roster.md) | Fixed |
+| 320 | [Parts of a document that was given up can outlast its purge](bug-320-parts-left-in-a-stripe-that-came-back.md) | **Open** |
+| 340 | [A new reader lacked the keys of servers that were up](bug-340-a-first-pin-lacked-keys.md) | Fixed |
+| 341 | [One late answer left three liars uncorrected](bug-341-a-late-answer-left-liars-uncorrected.md) | Fixed |
+| 360 | [Older failures that the journal had left unmended](bug-360-older-entries.md) | **Partly fixed** |
+| 361 | [What a stolen librarian staged under a high number stayed for ever](bug-361-staged-for-ever.md) | Fixed |
+| 362 | [Writes are refused while a new cell fetches the catalog over a slow line](bug-362-writes-wait-for-a-new-cell.md) | **Open** |
+| 363 | [Reads fail for a moment when a head surfaces that a recovered register forgot](bug-363-a-forgotten-head-surfaces.md) | **Open** |
+| 370 | [`restore NAME` brought back an older version than the last, if the log had lost pages](bug-370-restore-passed-over-lost-pages.md) | Fixed |
+| 380 | [A build of the tests copied a folder that Cargo was changing](bug-380-a-build-copied-a-changing-folder.md) | Fixed |
 
 ## Words that the entries use
 

@@ -1,3 +1,12 @@
+# Bug 244: on a starved device a long retrieval has no limit, and plain reads wait behind it
+
+**Partly fixed.** It gives no wrong answer.
+
+**How it showed.** In [the check of the promises at `5bf27e3`](../testing/audit/results/5bf27e3/README.md#the-cause), on overloaded cores, 63 of the TypeScript reader's 1,329 reads broke a promise:
+20 had no end in 40 s, 33 were refused with at most 6 servers down, and 10 were late.
+
+**The cause,** by reading. Since the fix of [bug 106](bug-106-a-very-slow-device.md), a slow device seals all the sets of a long retrieval under no deadline, one such retrieval after another. That is new.
+
 **The fix.** The queue takes the sealing of long retrievals last, and the oldest of them first. That depends only on the class and the order of asking, which are public. So a plain read waits for one step of theirs before it is aimed, and one before it is opened. All its waiting for the first is excused.
 While a device seals first, the reader looks for an outage as in [bug 222](bug-222-a-posing-relay-puts-off-a-refusal.md). Sealing first, with the wait for its turn, ends in a refusal after two minutes.
 
