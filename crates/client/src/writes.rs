@@ -63,6 +63,10 @@ impl Client {
 
     /// For many writes in a row: a client whose writes return once they are safely stored, without waiting a second each
     /// to settle. Until [`Self::settle`] has returned, a retrieval may not see them.
+    ///
+    /// It is off because a retrieval may miss such a write until then. A folder would otherwise go at 48 to 384 files
+    /// a second; the gain was not measured by itself. Turn it on for many writes in a row. See
+    /// journal/one-round-trip.md.
     pub fn provisional(&self) -> Self {
         Self { is_provisional: true, ..self.clone() }
     }

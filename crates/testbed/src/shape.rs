@@ -10,6 +10,8 @@ pub struct Shape {
     /// Fill a new library with this many generated documents, named doc-000000 and so on
     #[arg(long, default_value_t = 0, value_name = "N")]
     documents: usize,
+    // Off, as in a tenant's library: servers can tell that a long document is fetched. Turn it on for documents over
+    // a slot, which 131 of 598 real opinions were. See journal/long-documents.md.
     /// Take documents of up to 16 slots, which `get --long` retrieves
     #[arg(long)]
     pub long_documents: bool,

@@ -65,6 +65,9 @@ export interface Options {
   onProgress?: (progress: Progress) => void;
   /** When to refuse a retrieval, not counting the time that it spends downloading the catalog. */
   deadlineMs?: number;
+  // It gains privacy, not speed: the first page of 30 real opinions took 0.3 s at worst to draw, and a second hides
+  // that. Off because it holds up other tabs, and a program that draws nothing has no use for it. Turn it on in any
+  // page that draws. See journal/timing-a-page.md.
   /**
    * For a page that draws what it gets. Once its latest `get` has been answered or refused, no tab of this origin sends
    * anything to the library for about this long, so that no relay can time the drawing. Only the next `get` ends it early.
