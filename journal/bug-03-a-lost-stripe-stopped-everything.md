@@ -40,4 +40,4 @@ By reading, nothing purged comes back.
 Two more tests came afterwards: `a_long_document_is_saved_though_its_stripes_are_given_up_in_different_commits`, and `the_text_of_a_lost_pdf_is_named_and_can_be_restored` for the command.
 
 **What those cost.** Reading a volume takes about as much more work as coding it. Where no versions are kept, only an export saves a lost PDF's text. Should a waiting stripe come back between two commits
-of `give-up`, the parts that left [stay in its free seats](bug-320-parts-left-in-a-stripe-that-came-back.md). Pieces of a commit that lost just before a restart wait until the volume is given up, since nothing says how old they are.
+of `give-up`, the parts that left [are now erased from it](bug-320-parts-left-in-a-stripe-that-came-back.md). Pieces of a commit that lost just before a restart wait until the volume is given up, since nothing says how old they are.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
 use lanternfold_net::gather::{
-    Past, Salvaged, is_lost, is_spoiled, is_volume_spoiled, read_spoiled, read_spoiled_volume,
+    Past, Salvaged, is_lost, is_spoiled, is_volume_spoiled, read_spoiled, read_spoiled_volume, read_stripe,
 };
 use lanternfold_protocol::catalog::{GenerationId, Name, Person, Seated, TextIndex};
 use lanternfold_protocol::trust::Digest;
@@ -166,9 +166,17 @@ impl Losses {
                 deeds.note_lost(by, text, kept);
             }
         }
-        // These lose the parts of documents that went, but cannot be coded anew before their own turn.
+        // These lose the parts of documents that went, but cannot be coded anew before their own turn. See `sweep`.
         plan.rows.retain(|number, _| !self.waiting.contains(number));
         deeds.remains = self.volumes;
         !(plan.rows.is_empty() && deeds.remains.is_empty())
     }
+}
+
+/// Codes anew one stripe that was waiting to be given up and has come back, without the parts of documents that went
+/// meanwhile. Returns whether there was one.
+pub async fn sweep(members: &Members, seating: &Seating, plan: &mut SeatingPlan<'_>) -> bool {
+    let Some(number) = seating.with_abandoned_parts() else { return false };
+    let stripe = seating.catalog.stripes()[number].as_ref().expect("only a stripe that exists holds bytes");
+    read_stripe(members, stripe).await.map(|seats| plan.rewrite_with(number, &seats)).is_ok()
 }

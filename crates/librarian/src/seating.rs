@@ -20,6 +20,9 @@ pub struct Seating {
     names: Vec<BTreeMap<usize, Name>>,
     /// What the readers' index holds of each name.
     keys: BTreeSet<u64>,
+    /// By stripe, the names that have left the catalog and whose bytes are still in it, as when it had to wait for its turn
+    /// to be given up. Only manifests tell of these, so no checkpoint is made while there are any.
+    abandoned: BTreeMap<usize, BTreeSet<Name>>,
 }
 
 /// A commit in the making.
@@ -99,15 +102,22 @@ impl Seating {
             }
         }
         let keys = catalog.iter().map(|(name, _)| NameKey::of(name).short()).collect();
-        Self { scheme, catalog, names, keys }
+        Self { scheme, catalog, names, keys, abandoned: BTreeMap::new() }
     }
 
     /// The manifest may be a thief's, which stays when the key is revoked. So this goes by the catalog alone, and a name
     /// that lies outside the library, or in another's seat, is one that has no seat.
     pub fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
-        let vacated: Vec<_> = manifest.names.iter().filter_map(|(name, _)| self.seat_of(name)).collect();
+        let vacated: Vec<_> = manifest.names.iter().filter_map(|(name, _)| Some((name, self.seat_of(name)?))).collect();
         self.catalog.apply(manifest)?;
-        vacated.into_iter().for_each(|(stripe, seat)| _ = self.names[stripe].remove(&seat));
+        for (name, (stripe, seat)) in vacated {
+            self.names[stripe].remove(&seat);
+            if self.catalog.get(name).is_none() {
+                self.abandoned.entry(stripe).or_default().insert(name.whole());
+            }
+        }
+        manifest.stripes.iter().for_each(|&(stripe, _)| _ = self.abandoned.remove(&(stripe as usize)));
+        self.abandoned.retain(|&stripe, _| self.catalog.stripes().get(stripe).is_some_and(Option::is_some));
         self.names.resize(manifest.stripe_count as usize, BTreeMap::new());
         for (name, _) in &manifest.names {
             let Some(entry) = self.catalog.get(name) else {

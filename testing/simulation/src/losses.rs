@@ -407,35 +407,78 @@ fn lost_stripes_are_given_up_though_long_documents_chain_more_of_them_than_a_com
     });
 }
 
-#[test]
-#[should_panic(expected = "purged bytes are left in free seats")]
-fn known_bug_320_a_purge_erases_what_was_given_up_of_a_stripe_that_then_came_back() {
-    holds_once(Shape { long_documents: true, ..small() }, async |load| {
-        let (writer, admin) = (load.person(Role::Writer).client, load.person(Role::Admin).client);
-        let (servers, names) = (&load.library.cells()[0], Vec::from_iter((0..66).map(|at| name(&format!("{at}")))));
-        put(load, "first", 1).await;
-        for name in &names {
-            writer.put(name.clone(), dice::bytes(1550)).await.unwrap();
-        }
-        rest().await;
-        let (catalog, disk) = (admin.admin().catalog(None).await.unwrap(), servers[0].drive.files());
-        let roots = Vec::from_iter(catalog.stripes().iter().flatten().map(|stripe| stripe.roots[0]));
-        lose(load, &servers[..7], &Vec::from_iter(roots.iter().copied().map(File::Piece))).await;
-        admin.admin().give_up(roots).await.unwrap();
+/// Gives up the first part of a long chain of lost stripes. Returns the documents that went, and what brings a disk back.
+async fn cut_a_chain(load: &Load) -> (Vec<Name>, impl FnOnce()) {
+    let (writer, admin) = (load.person(Role::Writer).client, load.person(Role::Admin).client);
+    let (servers, names) = (load.library.cells().concat(), Vec::from_iter((0..66).map(|at| name(&format!("{at}")))));
+    put(load, "first", 1).await;
+    for name in &names {
+        writer.put(name.clone(), dice::bytes(1550)).await.unwrap();
+    }
+    rest().await;
+    let (catalog, disk) = (admin.admin().catalog(None).await.unwrap(), servers[0].drive.files());
+    let roots = Vec::from_iter(catalog.stripes().iter().flatten().map(|stripe| stripe.roots[0]));
+    lose(load, &servers[..7], &Vec::from_iter(roots.iter().copied().map(File::Piece))).await;
+    admin.admin().give_up(roots).await.unwrap();
+    let catalog = admin.admin().catalog(None).await.unwrap();
+    let bring_back = move || {
         inject(&load.library, &servers[0], MachineFault::Kill);
         servers[0].drive.replace(disk);
         restore(&load.library, &servers[0]);
-        rest().await;
+    };
+    (names.into_iter().filter(|name| catalog.get(name).is_none()).collect(), bring_back)
+}
 
-        let catalog = admin.admin().catalog(None).await.unwrap();
-        for name in names.into_iter().filter(|name| catalog.get(name).is_none()) {
+/// How many seats hold bytes that no name leads to.
+async fn abandoned_parts(admin: &Client) -> usize {
+    let (catalog, mut seated) = (admin.admin().catalog(None).await.unwrap(), 0);
+    for stripe in catalog.stripes().iter().flatten() {
+        seated += read_stripe(&admin.members(), stripe).await.unwrap().iter().flatten().count();
+    }
+    seated - catalog.iter().count()
+}
+
+#[test]
+fn a_purge_erases_what_was_given_up_of_a_stripe_that_then_came_back() {
+    holds_once(Shape { long_documents: true, ..small() }, async |load| {
+        let (admin, (gone, bring_back)) = (load.person(Role::Admin).client, cut_a_chain(load).await);
+        bring_back();
+        rest().await;
+        for name in gone {
             admin.admin().purge(name).await.unwrap();
         }
-        let (catalog, mut seated) = (admin.admin().catalog(None).await.unwrap(), 0);
-        for stripe in catalog.stripes().iter().flatten() {
-            seated += read_stripe(&admin.members(), stripe).await.unwrap().iter().flatten().count();
+        assert_eq!(abandoned_parts(&admin).await, 0, "purged bytes are left in free seats");
+    });
+}
+
+/// The librarians forget all that they knew.
+#[test]
+fn what_was_given_up_of_a_stripe_that_then_came_back_goes_without_a_purge() {
+    holds_once(Shape { long_documents: true, ..small() }, async |load| {
+        let (admin, (_, bring_back)) = (load.person(Role::Admin).client, cut_a_chain(load).await);
+        let librarians = load.library.machines_of(&load.library.roster().librarians);
+        librarians.iter().for_each(|librarian| inject(&load.library, librarian, MachineFault::Kill));
+        bring_back();
+        rest().await;
+        librarians.iter().for_each(|librarian| restore(&load.library, librarian));
+        rest().await;
+        assert_eq!(abandoned_parts(&admin).await, 0);
+    });
+}
+
+#[test]
+fn a_purge_is_refused_while_a_part_of_the_document_waits_in_a_stripe_that_may_come_back() {
+    holds_once(Shape { long_documents: true, ..small() }, async |load| {
+        let (admin, (gone, _)) = (load.person(Role::Admin).client, cut_a_chain(load).await);
+        let mut refused = Vec::new();
+        for name in gone {
+            refused.extend(admin.admin().purge(name.clone()).await.is_err().then_some(name));
+            sleep(SECOND).await;
         }
-        assert_eq!(seated, catalog.iter().count(), "purged bytes are left in free seats");
+        assert_eq!(refused.len(), 1, "one document lies across the cut");
+        give_up(load).await.unwrap();
+        admin.admin().purge(refused.remove(0)).await.unwrap();
+        assert_eq!(abandoned_parts(&admin).await, 0);
     });
 }
 

@@ -97,6 +97,7 @@ impl Deeds {
         let entry = self.first_entry + self.entries.len() as u64;
         self.entries.push(LogEntry { by: by.clone(), name: name.clone(), action, existed });
         if action == Action::Purge {
+            plan.erase_abandoned(name);
             let tags = NameTag::purged_with(name);
             self.displaced.retain(|(_, put)| !tags.contains(&put.tag()));
             self.purged.extend(tags);

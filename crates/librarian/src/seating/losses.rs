@@ -16,6 +16,11 @@ impl Seating {
         self.names[stripe].iter().all(|(&seat, name)| seats[seat].as_ref().is_some_and(|it| it.name == name.key()))
     }
 
+    /// A stripe that still has the bytes of a document that has left the catalog.
+    pub fn with_abandoned_parts(&self) -> Option<usize> {
+        self.abandoned.keys().next().copied()
+    }
+
     pub fn stripes_of(&self, name: &Name) -> impl Iterator<Item = usize> {
         let entries = (0..MAX_PARTS).filter_map(|number| self.catalog.get(&name.part(number)));
         entries.map(|entry| self.scheme.stripe_and_seat(entry.slot).0)
@@ -31,6 +36,16 @@ impl SeatingPlan<'_> {
     /// The same without reading it back.
     pub fn rewrite_with(&mut self, stripe: usize, seats: &[Option<Seated>]) {
         self.row(stripe).seats.iter_mut().for_each(|(&seat, occupant)| occupant.document = seats[seat].clone());
+    }
+
+    /// Has the stripes coded anew in which a document of this name, or its text, has left bytes behind.
+    pub fn erase_abandoned(&mut self, name: &Name) {
+        let (seating, text) = (self.seating, name.of_text());
+        for (&stripe, names) in &seating.abandoned {
+            if text.iter().chain([name]).any(|name| names.contains(name)) {
+                self.rewrite(stripe);
+            }
+        }
     }
 
     /// Gives their bytes back to those parts of a document that lie in `lost` stripes. Returns `false` if they do not fit

@@ -70,7 +70,8 @@ impl Model {
     }
 
     fn check(&self) {
-        let Seating { scheme, catalog, names, keys } = &self.seating;
+        let Seating { scheme, catalog, names, keys, abandoned } = &self.seating;
+        assert!(abandoned.is_empty(), "an ordinary commit codes anew every stripe that a name leaves");
         let expected = self.documents.iter().map(|(name, slots)| (name.as_str(), slots.len()));
         assert!(catalog.listing().iter().map(|one| (one.name, one.parts)).eq(expected.clone()));
         assert_eq!(
