@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt};
+use lanternfold_net::gather::newest_head;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{GetManifests, GetNews, GetStatus, News, Page};
 use lanternfold_protocol::timing::{LINK_PATIENCE, NEWS_PAUSE, RELAY_NEWS_PAUSE};
@@ -93,7 +94,11 @@ impl Relay {
 
         members.verify(&head)?;
 
-        let known = self.newest_valid(&members).map_or(0, |known| known.number());
+        let known = self.newest_valid(&members);
+        // A reader that followed us to a head that lost would report a fork from then on.
+        let is_rival = known.is_some_and(|known| known.number() == head.number() && known.id != head.id);
+        let head = if is_rival { newest_head(&members, &self.all_cells(&members), &self.key).await? } else { head };
+        let known = known.map_or(0, |known| known.number());
         if head.number() > known {
             // Fetched before the head is given out, or every reader's call would fetch them.
             let above = known.max(head.number().saturating_sub(MOST_FETCHED_AHEAD));
