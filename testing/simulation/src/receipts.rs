@@ -230,3 +230,18 @@ fn a_writer_who_keeps_taking_back_calls_for_proofs_leaves_no_other_write_in_doub
         tokio::join!(biased; join_all((0..200).map(ask)), put).1.unwrap();
     });
 }
+
+/// In a small library a checkpoint is due after every 128 names.
+#[test]
+fn a_write_is_acknowledged_however_many_checkpoints_fall_due_while_it_settles() {
+    holds_once(Shape { librarians: 1, settling_ms: 5000, ..Shape::small() }, async |load| {
+        let (writer, importer) = (load.person(Role::Writer).client, load.person(Role::Writer).client.provisional());
+        let import = async {
+            for batch in 0..16 {
+                let put = |at| importer.put(Name::new(&format!("{batch}-{at}")).unwrap(), "Granted.");
+                assert!(join_all((0..64).map(put)).await.iter().all(Result::is_ok));
+            }
+        };
+        tokio::join!(biased; writer.put(Name::new("ruling").unwrap(), "Dismissed."), import).0.unwrap();
+    });
+}
