@@ -26,7 +26,7 @@ It is now in doubt until another librarian gives its receipt. `a_revoked_librari
 
 ## Why the rest stays open
 
-Three tests named `known_bug_10_…` in [`receipts.rs`](../testing/simulation/src/receipts.rs) show it, with the real librarian doing the thief's work.
+Three tests named `known_bug_10_…` in [`receipts.rs`](../testing/simulation/src/receipts.rs) show it, with the real librarian doing the thief's work. A fourth is in `stolen_librarian.rs`.
 
 **A refusal.** The writer must hand over its document before it can be refused. Take two runs: in one an honest librarian is cut off from the servers and says so, and in the other a thief says the same
 and keeps the write. The writer gets the same bytes at the same moments, so it reports the same. The thief commits afterwards, and has the key to do so. To bind it, the servers would have to record the refusal,
@@ -38,5 +38,10 @@ That catches the thief of the first test. The thief of the second commits the wr
 any proof of it passes, and no reader ever gets the document. If the writer also looked at later commits, or read the document back, the thief would wait for that, and replace it before the writer's call returns.
 So the tenant would see the same as now, and would pay 768 bytes a stripe in every reader's manifests, and writers that must compress exactly as their librarian does.
 
-Both come from one thing: a librarian's key may write any document. Taking that away needs writers who sign documents and readers who check them, also for restores and
+**The right digest over noise.** Nor would that proof stop the first thief for more than a moment. In `known_bug_10_a_thief_earns_no_receipt_by_storing_noise_under_the_right_digest` the thief commits just the name, seat and digest
+that the writer's bytes give, with 40 pieces of noise. Every server checks its piece against the manifest, syncs it and settles the commit. The put is acknowledged, and the document is on no server.
+Any path from the manifest to the writer's bytes passes, and so would 34 signatures for the pieces. Only 24 pieces together tie a stripe's roots to its digest: no server has more than one, and they give
+23 other documents away. The writer could retrieve its document instead, at the price of a scan on every server for each upload, and the second thief passes that.
+
+All come from one thing: a librarian's key may write any document. Taking that away needs writers who sign documents and readers who check them, also for restores and
 sign-ins. That is another design, and even it would leave the false refusal.
