@@ -12,7 +12,9 @@ that a recovered register has forgotten. That left the cell that reaches nobody.
 ([`replicas.rs`](../crates/server/src/replicas.rs)). For a silent sibling it asks 21 of that cell. `status` names the cell that it waits for. The way out is the tenant's word that the other cell is lost:
 `publish --gone` now retires one while the cell that is left is still waiting. With a whole cell out, more than 6 servers are down, so promise 3 allows the refusal.
 
-**What no fix can reach.** If *every* replica is from copies or empty, and no librarian, relay or device remembers more, the newer writes have left no trace. The same goes for copies so old that their roster lists no other replica, until a newer roster reaches them.
+That left out the cells of other slices, which [now count too](bug-421-a-slice-from-old-copies.md).
+
+**What no fix can reach.** If *every* cell is from copies or empty, and no librarian, relay or device remembers more, the newer writes have left no trace. The same goes for copies so old that their roster lists no other replica, until a newer roster reaches them.
 
 **Tests.** In `old_copies.rs`, `a_replica_from_old_copies_that_reaches_nobody_…` was the test that was expected to fail. It and `two_replicas_from_old_copies_…` fail without the second fix, as the first two stories did without the first.
 Three more show that a power cut, 6 down in every cell, and a retirement all end the wait. `a_lost_cell_can_be_retired_while_…` is for `publish`, and `a_replica_that_starts_alone_…` goes that way out on real processes. In the first case, on real processes, no retrieval gives the replaced bytes.

@@ -1,6 +1,6 @@
 //! Making sure, at a start, that the whole cell has not come back from old copies of its disks.
 //!
-//! Nothing on those disks tells that from a power cut. Every acknowledged write is on each replica, so the others can.
+//! Nothing on those disks tells that from a power cut. Every acknowledged head is in each cell, whatever its slice, so the others can.
 
 use std::collections::BTreeSet;
 
@@ -30,15 +30,14 @@ impl Word {
 }
 
 impl Server {
-    /// Returns the newest head, once every other replica of our slice has shown its own, or one that runs has, or our cell
+    /// Returns the newest head, once every other cell has shown its own, or one that runs has, or our cell
     /// runs. A replica that is lost for good must be retired first, which is the tenant's word that nothing newer is left.
     pub(crate) async fn hear_the_other_replicas(&self, mut newest: Head) -> Head {
         let (mut heard, mut round) = (BTreeSet::from([self.cell]), 0);
         loop {
             let members = &*self.members();
             let (own, id) = (self.own_cell(members), |at: usize| members.roster.cells[at].id);
-            let unheard =
-                Vec::from_iter(members.replicas(self.slice).into_iter().filter(|&at| !heard.contains(&id(at))));
+            let unheard = Vec::from_iter((0..members.cells.len()).filter(|&at| !heard.contains(&id(at))));
             self.inventory.lock().awaited_replica = unheard.first().map(|&at| id(at));
             if unheard.is_empty() {
                 return newest;

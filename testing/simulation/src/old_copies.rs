@@ -161,3 +161,18 @@ fn a_library_from_old_copies_refuses_everyone_once_a_librarian_has_shown_it_what
         assert!(trouble.is_some_and(|why| why.contains("bring back newer ones")));
     });
 }
+
+/// A retrieval needs the other slice, so that comes back at some moment. The catalog does not.
+#[test]
+fn a_slice_from_old_copies_answers_nothing_stale_while_the_other_is_away_or_starting() {
+    let scheme = lanternfold_scheme::Settings { slices: 2, ..*Shape::small().scheme }.try_into().unwrap();
+    tell(6, Shape { scheme, replicas: 1, ..shape() }, async |load| {
+        let library = &load.library;
+        come_back_from_old_copies(load, || inject(library, &library.machine("librarian-0"), MachineFault::Kill)).await;
+        sleep(10 * SECOND).await;
+        let catalog = load.person(Role::Admin).client.admin().catalog(None).await;
+        assert!(catalog.is_err(), "a reader got the old catalog");
+        library.cells()[1].iter().for_each(|server| restore(library, server));
+        assert_never_stale(load).await;
+    });
+}
