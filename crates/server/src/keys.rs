@@ -14,7 +14,7 @@ use lanternfold_net::gather::newest_head;
 use lanternfold_net::gather::quorum::first_of;
 use lanternfold_protocol::messages::GetOpeningKeys;
 use lanternfold_protocol::timing::{BEAT, KEY_PERIOD, LINK_PATIENCE, QUICK_CALL};
-use lanternfold_protocol::trust::{KeyOffer, OpeningKey, Roster, SealingKey};
+use lanternfold_protocol::trust::{KeyOffer, OpeningKey, PublicKey, Roster, SealingKey};
 use lanternfold_protocol::{Health, Members, Peer, Refusal};
 use parking_lot::{MappedMutexGuard, MutexGuard};
 use tokio::time::{Instant, sleep, timeout};
@@ -48,9 +48,9 @@ pub(crate) struct Keys {
 
 impl Keys {
     /// A server without siblings has a key from the start.
-    pub fn new(schedule: KeySchedule, roster: &Roster, share: usize) -> Self {
+    pub fn new(schedule: KeySchedule, roster: &Roster, share: usize, me: PublicKey) -> Self {
         let mut ring = Ring::new(schedule.period, roster, share);
-        if roster.cells.len() == 1 {
+        if matches!(&roster.cells[..], [cell] if cell.servers[share].key == me) {
             ring.lead(roster, share);
         }
         Self { ring, aged_until: (Instant::now(), (schedule.wall_clock)()), schedule, signed: None }
@@ -98,8 +98,8 @@ impl Server {
     /// could not open what was sealed to it. So it changes keys only if it hears from most of its cell.
     async fn lead(&self, members: &Members) {
         let me = self.key.public();
+        let Some(home) = members.cells.iter().position(|cell| cell[self.share].node.key == me) else { return };
         if members.cells.len() > 1 {
-            let Some(home) = members.cells.iter().position(|cell| cell[self.share].node.key == me) else { return };
             if !matches!(timeout(LINK_PATIENCE, newest_head(members, &[home], &me)).await, Ok(Ok(_))) {
                 return self.ring().stand_back();
             }

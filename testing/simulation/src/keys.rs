@@ -10,7 +10,7 @@ use lanternfold_history::Outcome;
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::timing::{KEY_PERIOD, PIN_LIFETIME};
 use lanternfold_protocol::trust::encoding::decode;
-use lanternfold_protocol::trust::{Issue, KeyOffer, OpeningKey, Role, Roster, SealingKey};
+use lanternfold_protocol::trust::{Issue, KeyOffer, OpeningKey, Role, Roster, SealingKey, Signed};
 use lanternfold_protocol::{Peer, Refusal};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -384,4 +384,33 @@ fn a_liar_that_gives_the_relay_a_key_of_its_own_is_caught() {
         }
         assert!(is_caught);
     });
+}
+
+/// `tenant publish` is killed once the first cell has its notice, so the second still takes that for its siblings.
+#[test]
+fn the_cell_that_stays_has_keys_though_only_the_other_has_heard_that_it_retires() {
+    for restarts in [false, true] {
+        holds(Shape { replicas: 2, relays: 1, key_period: 8 * SECOND, ..Shape::small() }, async |load| {
+            let (library, mut roster) = (&load.library, Roster::clone(&load.library.roster()));
+            let leaving = library.machines_of(&roster.cells.remove(0).servers);
+            let staying = library.machines_of(&roster.cells[0].servers);
+            roster.version += 1;
+            let notice = Signed::new(&roster.notice_to(leaving.iter().map(|it| it.node().key)), &library.root());
+            Peer::new(leaving[0].node(), library.network_of(Role::Admin).1).call(OfferRoster(notice)).await.unwrap();
+            sleep(2 * SECOND).await;
+            if restarts {
+                library.nodes().iter().for_each(|node| inject(library, node, MachineFault::PowerLoss));
+                library.nodes().iter().for_each(|node| restore(library, node));
+            }
+            sleep(20 * SECOND).await;
+            assert!(staying.iter().all(|server| crate::late_heads::status(server).state == State::Ready));
+            for direct in [false, true] {
+                library
+                    .client(Role::Reader, Options { direct, ..Options::default() })
+                    .get(&load.name(0))
+                    .await
+                    .unwrap();
+            }
+        });
+    }
 }
