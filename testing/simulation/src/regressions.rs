@@ -630,3 +630,18 @@ fn a_lost_replica_excuses_no_refusal_once_the_librarians_know_that_it_retires() 
     let violations = run(0, || Shape { replicas: 2, ..Shape::small() }, story).violations;
     assert!(matches!(&violations[..], [only] if only.contains("no outage to excuse it")), "{violations:#?}");
 }
+
+/// Each operation takes a time of up to some weeks.
+#[test]
+fn a_server_whose_disk_hangs_does_not_call_itself_ready() {
+    holds(Shape::small(), async |load| {
+        let (writer, hung) = (load.person(Role::Writer), &load.library.cells()[0][..2]);
+        let spare = async || writer.client.status().await.unwrap().spare_failures;
+        assert_eq!(spare().await, 2);
+        hung.iter().for_each(|server| server.drive.slow_down(1 << 31));
+        load.write(&writer, load.name(0), true).await;
+        sleep(12 * SECOND).await;
+        assert!(hung.iter().all(|server| crate::late_heads::status(server).state == State::Blocked));
+        assert_eq!(spare().await, 0);
+    });
+}

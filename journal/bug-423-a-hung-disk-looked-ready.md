@@ -1,0 +1,13 @@
+# Bug 423: a server whose disk hung called itself ready
+
+**Fixed.** Found by a tester of the promises on real processes, in a review made within the project, apart from the code.
+
+**How it showed.** The syncs of 6 servers were held. They stored no commit and answered no query, yet `/ready`, `doctor` and `status` counted them as sound, and promised 6 more failures to spare.
+
+**Cause.** A server takes a head only once it is on disk, so it never saw that it was behind. Only an error made a disk count as bad.
+
+**Fix.** It is `blocked` while a write has been under way for twice a reader's deadline, 8.8 s.
+
+**Test.** `a_server_whose_disk_hangs_does_not_call_itself_ready`, which failed without the fix.
+
+**Cost.** A disk that is only very slow shows as blocked until its write returns. A hung disk that nothing writes to is not noticed.
