@@ -213,7 +213,9 @@ impl Copy<'_> {
     fn write_index(&self, file: &str, listing: &Listing) -> std::io::Result<()> {
         rustix::fs::syncfs(File::open(self.dir)?)?;
         let line = |(name, Written { path, bytes, sha256 }): (&str, &Written)| {
-            let mut line = json!(listing.get(name).map(|listed| listed.details.fields()).unwrap_or_default());
+            let details = listing.get(name).map(|listed| listed.details.owned()).unwrap_or_default();
+            let mut line = json!(details.view().fields());
+            line["guessed"] = json!(details.guessed());
             (line["name"], line["file"], line["bytes"]) = (json!(name), json!(path), json!(bytes));
             (line["sha256"], line["stripes"]) = (json!(sha256), json!(self.saved[name].stripes));
             (line["snapshot"], line["hashed"]) = (json!(listing.snapshot()), json!(true));
@@ -244,7 +246,7 @@ fn save(dir: &Path, is_text: bool, name: &str, document: &[u8], same: Option<&Pa
         let is_linked = same.is_some_and(|same| !same.is_symlink() && fs::hard_link(same, dir.join(&file)).is_ok());
         Ok::<_, anyhow::Error>(((!is_linked).then(|| File::create_new(dir.join(&file))).transpose()?, file))
     };
-    // Putting documents/ and other/ into a library makes the texts anew, and ties them to their PDFs again.
+    // Putting documents/ and other/ into a library brings the texts along, tied to their PDFs again.
     let (folder, other) = if is_text { ("texts", "other-texts") } else { ("documents", "other") };
     let by_hash = |_| create(Path::new(other).join(Digest::of(name.as_bytes()).to_string()));
     let path = below(Path::new(folder), name).and_then(create).or_else(by_hash).and_then(|(handle, file)| {

@@ -1,5 +1,6 @@
 mod outage;
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::io::Read;
 use std::path::{Path, PathBuf};
@@ -7,12 +8,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::StreamExt;
-use lanternfold_client::{Client, Details, EarlierDetails, Error, Fields, MAX_PARTS, Name, Receipt};
-use lanternfold_intake::details::{self, List};
+use lanternfold_client::{Client, Details, EarlierDetails, Error, MAX_PARTS, Name, Receipt};
+use lanternfold_intake::details::{self, List, Row};
 use lanternfold_intake::pdf::Sandbox;
 use lanternfold_node::{bad_input, require};
 use lanternfold_protocol::WRITES_UNDER_WAY;
-use lanternfold_protocol::catalog::Limits;
+use lanternfold_protocol::catalog::{Limits, Packed};
 use lanternfold_protocol::trust::Digest;
 use tokio::sync::{Semaphore, watch};
 use walkdir::WalkDir;
@@ -24,6 +25,8 @@ use crate::session::{Session, online};
 use crate::terminal::bar;
 
 const PDFS_AT_ONCE: usize = 8;
+/// What to do with an exported text that cannot go with its document.
+const ALONE: &str = "to store it as a document of its own, add this file to the command";
 
 #[derive(clap::Args)]
 pub struct Put {
@@ -47,15 +50,15 @@ pub struct Rm {
     name: String,
 }
 
-struct Upload {
+struct Upload<'a> {
     path: PathBuf,
     name: Name,
     bytes: u64,
     /// What the list says of it, if it is in the list.
-    given: Option<Fields>,
-    /// What the list says that its bytes hash to.
-    sha256: Option<Digest>,
-    earlier: EarlierDetails,
+    row: Option<&'a Row>,
+    /// The file and the row of its text, if it is from an export that has one.
+    text: Option<(PathBuf, &'a Row)>,
+    clears_details: bool,
 }
 
 impl Put {
@@ -68,11 +71,11 @@ impl Put {
         let read = |path: &Path| List::read(path).map_err(|why| bad_input!("{}: {why}", path.display()));
         let details = self.details.as_deref().map(read).transpose()?;
         let (mut uploads, mut codes) = self.list(details.as_ref());
-        let unlisted = uploads.iter().filter(|upload| upload.given.is_none()).count();
+        let unlisted = uploads.iter().filter(|upload| upload.row.is_none()).count();
         if details.is_some() && unlisted > 0 {
             eprintln!("lanternfold: the list of details has no entry for {unlisted} of the {} files", uploads.len());
         }
-        let total = uploads.len() + codes.len();
+        let mut total = uploads.len() + codes.len();
         // Documents of one size share stripes, so in this order each stripe is written about once.
         uploads.sort_by_key(|upload| upload.bytes);
 
@@ -90,8 +93,12 @@ impl Put {
             while let Some((upload, outcome)) = outcomes.next().await {
                 progress.inc(upload.bytes);
                 match outcome {
-                    Ok(Receipt { snapshot, .. }) => {
+                    Ok((Receipt { snapshot, .. }, text)) => {
                         stored += 1;
+                        if let (Some((path, _)), Err(error)) = (&upload.text, text) {
+                            total += 1;
+                            codes.push(progress.suspend(|| complain(path, &error)));
+                        }
                         if Some(snapshot) > last {
                             last = Some(snapshot);
                             newest.send_replace(snapshot);
@@ -122,7 +129,7 @@ impl Put {
     }
 
     /// What can be uploaded, and the exit code of each file that cannot.
-    fn list(&self, details: Option<&List>) -> (Vec<Upload>, Vec<Code>) {
+    fn list<'a>(&self, details: Option<&'a List>) -> (Vec<Upload<'a>>, Vec<Code>) {
         let (mut uploads, mut codes, mut names) = (Vec::new(), Vec::new(), BTreeSet::new());
         for root in &self.paths {
             for found in WalkDir::new(root).follow_links(true).sort_by_file_name() {
@@ -144,6 +151,10 @@ impl Put {
                 }
             }
         }
+        // A text that is itself among the files becomes a document of its own.
+        for upload in &mut uploads {
+            upload.text.take_if(|_| upload.name.of_text().is_some_and(|text| names.contains(&text)));
+        }
         let folders = self.paths.iter().filter(|root| root.is_dir());
         for row in folders.flat_map(|root| details.into_iter().flat_map(|list| list.expected_of(root))) {
             if row.name.as_deref().and_then(|name| Name::new(name).ok()).is_some_and(|name| names.insert(name)) {
@@ -154,7 +165,7 @@ impl Put {
         (uploads, codes)
     }
 
-    fn describe(&self, root: &Path, path: &Path, details: Option<&List>) -> Result<Upload> {
+    fn describe<'a>(&self, root: &Path, path: &Path, details: Option<&'a List>) -> Result<Upload<'a>> {
         let own =
             if path == root { path.file_name().unwrap_or_default() } else { path.strip_prefix(root)?.as_os_str() };
         let row = details.and_then(|list| list.find(path, self.name.as_deref().or(own.to_str())));
@@ -162,42 +173,86 @@ impl Put {
         let name = name.ok_or_else(|| bad_input!("its name is not Unicode; give it one with --name"))?;
         let is_stray = row.is_none() && details.is_some_and(|list| list.is_in_export(path));
         require!(!is_stray, "the export's index does not list it, so it cannot be checked; the index may be cut short");
-        let (given, sha256) = (row.map(|row| row.fields.clone()), row.and_then(|row| row.sha256));
-        let earlier = if self.clear_details { EarlierDetails::Clear } else { EarlierDetails::Keep };
-        Ok(Upload { path: path.into(), name: Name::new(name)?, bytes: path.metadata()?.len(), given, sha256, earlier })
+        let text = details.zip(row).and_then(|(list, row)| list.text_of(row));
+        let clears_details = self.clear_details;
+        Ok(Upload {
+            path: path.into(),
+            name: Name::new(name)?,
+            bytes: path.metadata()?.len(),
+            row,
+            text,
+            clears_details,
+        })
     }
 }
 
-impl Upload {
+impl Upload<'_> {
+    /// With the receipt comes what became of the text that an export has of it. A document is stored even if that is not.
     async fn send(
         &self,
         client: &Client,
         pdfs: &Sandbox,
         free_slots: &Semaphore,
         prospects: &Prospects,
-    ) -> Result<Receipt> {
+    ) -> Result<(Receipt, Result<()>)> {
         let slot_bytes = client.limits().slot_bytes;
         client.steps().admit(self.bytes).await?;
         // A librarian sets aside memory for a writer by the byte.
         let _slots = free_slots.acquire_many(self.bytes.div_ceil(slot_bytes as u64).max(1) as u32).await?;
         prospects.check()?;
-        let mut document = Vec::with_capacity(self.bytes as usize);
-        // A pipe has no size to check beforehand.
-        let read = std::fs::File::open(&self.path)
-            .and_then(|file| file.take((MAX_PARTS * slot_bytes) as u64 + 1).read_to_end(&mut document));
-        read.map_err(|why| bad_input!("{why}")).context("cannot read it")?;
-        let is_sound = self.sha256.is_none_or(|sha256| sha256 == Digest::of(&document));
-        require!(is_sound, "it is damaged or was changed: its SHA-256 is not the one in the list");
-        let document = Bytes::from(document);
-        let details = Details::new(&self.given.clone().unwrap_or_default())?;
-        let heading = details::heading(&document, pdfs).await;
-        let text = pdfs.text(document.clone());
+        let document = Bytes::from(read_checked(&self.path, self.row.and_then(|row| row.sha256), slot_bytes)?);
+        let details = Details::new(&self.row.map(|row| row.fields.clone()).unwrap_or_default())?;
+        let (details, heading, earlier) = match self.row.and_then(|row| row.guessed.as_ref()) {
+            // Exactly as they were exported: a detail that somebody had removed is not guessed again.
+            Some(guessed) => (details.with_guessed(guessed), None, EarlierDetails::Clear),
+            None => {
+                let earlier = if self.clears_details { EarlierDetails::Clear } else { EarlierDetails::Keep };
+                (details, details::heading(&document, pdfs).await, earlier)
+            }
+        };
+        let (exported, is_long) = (self.exported_text(client.limits()), Cell::new(false));
+        let text = async {
+            is_long.set(true);
+            match &exported {
+                Ok(Some(text)) => Some(text.clone()),
+                Ok(None) | Err(_) => pdfs.text(document.clone()).await,
+            }
+        };
         // Again, since it may have waited for its turn to be parsed.
         prospects.check()?;
-        let outcome = client.put_with(self.name.clone(), document, details, heading, self.earlier, text).await;
+        let outcome = client.put_with(self.name.clone(), document.clone(), details, heading, earlier, text).await;
         prospects.note(&outcome);
-        Ok(outcome?)
+        let text = exported.and_then(|text| {
+            require!(text.is_none() || is_long.get(), "its document is not long here, and so takes no text; {ALONE}");
+            Ok(())
+        });
+        Ok((outcome?, text))
     }
+
+    /// It may be one that cannot be made anew, such as what its writer read from a scan.
+    fn exported_text(&self, limits: Limits) -> Result<Option<String>> {
+        let Some((path, row)) = &self.text else { return Ok(None) };
+        let sha256 = row.sha256.ok_or_else(|| bad_input!("the export's index has no SHA-256 of it"))?;
+        let text = read_checked(path, Some(sha256), limits.slot_bytes)?;
+        let fits = Packed::new(limits, text.clone().into()).is_ok_and(|packed| !packed.is_long());
+        require!(fits, "it is too long for a text in this library; {ALONE}");
+        Ok(Some(String::from_utf8(text).map_err(|_| bad_input!("it is not Unicode; {ALONE}"))?))
+    }
+}
+
+/// Reads a file, up to a byte more than any library with such slots takes.
+fn read_checked(path: &Path, sha256: Option<Digest>, slot_bytes: usize) -> Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    // A pipe has no size to check beforehand.
+    let read = std::fs::File::open(path).and_then(|file| {
+        let most = (MAX_PARTS * slot_bytes) as u64 + 1;
+        bytes.reserve_exact(file.metadata()?.len().min(most) as usize);
+        file.take(most).read_to_end(&mut bytes)
+    });
+    read.map_err(|why| bad_input!("{why}")).context("cannot read it")?;
+    let is_sound = sha256.is_none_or(|sha256| sha256 == Digest::of(&bytes));
+    require!(is_sound, "it is damaged or was changed: its SHA-256 is not the one in the list");
+    Ok(bytes)
 }
 
 fn complain(path: &Path, error: &anyhow::Error) -> Code {

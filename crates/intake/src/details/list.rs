@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
-use lanternfold_client::{Date, Details, Fields};
+use lanternfold_client::{Date, Details, Fields, Name};
 use lanternfold_protocol::catalog::DetailsError;
 use lanternfold_protocol::trust::Digest;
 use regex::Regex;
@@ -26,6 +26,8 @@ pub struct Row {
     pub name: Option<String>,
     /// Its details, of which any may be absent.
     pub fields: Fields,
+    /// Which of those were only guesses, if it is from an export that says. Its details are then complete.
+    pub guessed: Option<Vec<String>>,
     /// Its file, as the list has it.
     pub file: Option<String>,
     /// The hash that its bytes must have.
@@ -122,16 +124,30 @@ impl List {
         self.export.as_ref().zip(resolved(path)).is_some_and(|(export, path)| path.starts_with(export))
     }
 
+    /// The text that an export holds of this row's document: its file, and its own row.
+    pub fn text_of(&self, row: &Row) -> Option<(PathBuf, &Row)> {
+        let name = Name::new(row.name.as_ref()?).ok()?.of_text()?;
+        let text = Some(&self.rows[*self.by_name.get(name.as_str())?]).filter(|text| text.is_text())?;
+        Some((self.export.as_ref()?.join(text.file.as_ref()?), text))
+    }
+
     /// The rows of an export that importing `folder` is meant to bring back. That is all of them, unless it is some
-    /// lesser part of the export. The texts of long PDFs are made anew.
+    /// lesser part of the export. The text of a long PDF is left out if that PDF is there to bring it.
     pub fn expected_of(&self, folder: &Path) -> impl Iterator<Item = &Row> {
         let within = self.export.as_ref().zip(folder.canonicalize().ok());
         let part = within.and_then(|(export, folder)| Some(folder.strip_prefix(export).ok()?.to_owned()));
         let part = part.filter(|part| part != Path::new("documents")).unwrap_or_default();
-        let is_text = |file: &Path| file.starts_with("texts") || file.starts_with("other-texts");
-        let is_expected = move |file: &Path| file.starts_with(&part) && !is_text(file);
-        let rows = self.rows.iter().filter(|_| self.export.is_some());
-        rows.filter(move |row| row.file.as_ref().is_some_and(|file| is_expected(Path::new(file))))
+        let pdf = |text: &Row| self.by_name.get(Name::new(text.name.as_ref()?).ok()?.of_pdf()?.as_str());
+        let rows = self.rows.iter().filter(move |row| self.export.is_some() && !(row.is_text() && pdf(row).is_some()));
+        rows.filter(move |row| row.file.as_ref().is_some_and(|file| Path::new(file).starts_with(&part)))
+    }
+}
+
+impl Row {
+    /// Whether it is the text of a long PDF, if the list is an export's index.
+    fn is_text(&self) -> bool {
+        let file = Path::new(self.file.as_deref().unwrap_or_default());
+        file.starts_with("texts") || file.starts_with("other-texts")
     }
 }
 
@@ -170,14 +186,20 @@ fn entries(text: &str) -> Result<Vec<Entry>, ListError> {
 /// Columns that mean nothing here are ignored, so a list may serve other ends too.
 fn row(entry: Entry) -> Result<Row, EntryError> {
     let (mut name, mut file, mut sha256, mut fields) = (None, None, None, Fields::default());
+    let guessed = entry.get("guessed").filter(|_| entry.contains_key("stripes")).and_then(Value::as_array);
+    let guessed = guessed.map(|names| names.iter().filter_map(text_of).collect());
     for (key, value) in entry {
-        let Some(text) = text_of(value).filter(|text| !text.is_empty()) else { continue };
+        let Some(text) = text_of(&value).filter(|text| !text.is_empty()) else { continue };
         match &*key.trim().to_lowercase().replace([' ', '-'], "_") {
             "name" => name = Some(text),
             "file" | "filename" | "path" => file = Some(text),
             "sha256" => sha256 = Some(text.to_lowercase().parse().map_err(|_| EntryError::Hash)?),
             "title" | "case_name" => fields.title = Some(text),
-            "citation" | "citations" => fields.citations.extend(split_citations(&text)),
+            // A citation that a library holds may have commas and semicolons in it.
+            "citation" | "citations" => match value.as_array() {
+                Some(citations) => fields.citations.extend(citations.iter().filter_map(text_of)),
+                None => fields.citations.extend(split_citations(&text)),
+            },
             "docket" | "docket_number" => fields.docket = Some(text),
             "court" => fields.court = Some(text),
             "date" | "date_filed" | "year" => {
@@ -187,14 +209,14 @@ fn row(entry: Entry) -> Result<Row, EntryError> {
         }
     }
     Details::new(&fields)?;
-    Ok(Row { name, fields, file, sha256 })
+    Ok(Row { name, fields, guessed, file, sha256 })
 }
 
-fn text_of(value: Value) -> Option<String> {
+fn text_of(value: &Value) -> Option<String> {
     match value {
-        Value::String(text) => Some(text),
+        Value::String(text) => Some(text.clone()),
         Value::Number(number) => Some(number.to_string()),
-        Value::Array(values) => Some(values.into_iter().filter_map(text_of).collect::<Vec<_>>().join("; ")),
+        Value::Array(values) => Some(values.iter().filter_map(text_of).collect::<Vec<_>>().join("; ")),
         Value::Null | Value::Bool(_) | Value::Object(_) => None,
     }
 }

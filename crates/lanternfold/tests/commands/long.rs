@@ -2,7 +2,7 @@
 
 use super::*;
 
-fn with_long_documents() -> User {
+pub fn with_long_documents() -> User {
     let mut user = User::new();
     user.up(&["--long-documents", "--port", &free_ports()]);
     user

@@ -4,6 +4,7 @@ mod bad_input;
 mod documents;
 mod exit_codes;
 mod folders;
+mod importing;
 mod locks;
 mod long;
 mod losses;

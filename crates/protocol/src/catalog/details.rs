@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 /// A letter for each field, in the order of the line.
 const GUESS_MARKS: [char; 5] = ['T', 'D', 'N', 'C', 'R'];
+/// What JSON calls each field, in the same order.
+const FIELD_NAMES: [&str; 5] = ["title", "date", "docket", "court", "citations"];
 
 /// A document's details, checked and bounded. Each may be absent, and by default all are.
 ///
@@ -145,6 +147,20 @@ impl Details {
     pub fn or_guessed(&self, guesses: &Self) -> Self {
         let guesses = guesses.cells().map(|cell| Cell { is_guess: true, ..cell });
         Self::first_of([self.cells(), guesses])
+    }
+
+    /// Which of the [`Fields`] are only guesses, by their names in JSON.
+    pub fn guessed(&self) -> Vec<&'static str> {
+        FIELD_NAMES.into_iter().zip(self.cells()).filter(|(_, cell)| cell.is_guess).map(|(name, _)| name).collect()
+    }
+
+    /// These details, with those fields marked as guesses that [`Self::guessed`] named.
+    pub fn with_guessed(&self, names: &[String]) -> Self {
+        let mut cells = self.cells();
+        for (cell, field) in cells.iter_mut().zip(FIELD_NAMES) {
+            cell.is_guess = names.iter().any(|name| name == field);
+        }
+        Self::first_of([cells])
     }
 
     /// What a name is known by once a document with these details replaces one with the `earlier` ones. What a writer

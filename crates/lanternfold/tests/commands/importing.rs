@@ -1,0 +1,118 @@
+//! What an import brings back of an export, besides the documents' bytes.
+
+use lanternfold_client::{Client, Details, EarlierDetails, Fields, Options, Profile};
+use serde_json::json;
+
+use super::*;
+
+impl User {
+    /// For what the page and programs can write, and the commands cannot.
+    fn as_a_program(&self, work: impl AsyncFnOnce(Client)) {
+        let profile = Profile::load(self.library("writer.toml")).unwrap();
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        runtime.block_on(async { work(Client::open(&profile, Options::default()).unwrap()).await });
+    }
+
+    fn export_and_remove(&self, names: &[&str]) {
+        self.run(&["--profile", &self.library("admin.toml"), "export", "backup"]).succeeds();
+        names.iter().for_each(|name| self.run(&["rm", name]).succeeds());
+    }
+
+    fn import(&self, paths: &[&str]) -> Ran {
+        self.run(&[&["put", "--details", "backup/index.jsonl", "backup/documents"], paths].concat())
+    }
+
+    /// The title, docket number and citations of the only document.
+    fn details(&self) -> Value {
+        let hit = &self.run(&["search", "", "--json"]).json()["documents"][0];
+        json!([hit["title"], hit["docket"], hit["citations"]])
+    }
+}
+
+#[test]
+fn citations_come_back_as_they_were_whatever_marks_are_in_them() {
+    let user = User::with_library(0);
+    let citations = ["384 U.S. 436, 86 S. Ct. 1602, 16 L. Ed. 2d 694", "1 A. 2; 3 B. 4", "10 Ohio Misc. 9, 36 Ohio 2"];
+    user.write("a", "We reverse.");
+    user.run(&["put", "a"]).succeeds();
+    user.as_a_program(async |client| {
+        let details = Details::new(&Fields { citations: citations.map(String::from).into(), ..Fields::default() });
+        client.describe("a".parse().unwrap(), details.unwrap()).await.unwrap();
+    });
+    user.export_and_remove(&["a"]);
+    user.import(&[]).succeeds();
+    assert_eq!(user.details(), json!([null, null, citations]));
+}
+
+#[test]
+fn what_was_guessed_is_still_a_guess_and_what_was_given_is_still_given() {
+    let user = User::with_library(0);
+    user.write("1.pdf", search::pdf("10-209 Lafler v. Cooper (03/21/2012)", &[]));
+    user.write("list.csv", "name,citations\n1.pdf,566 U.S. 156\n");
+    user.run(&["put", "1.pdf", "--details", "list.csv"]).succeeds();
+    user.export_and_remove(&[]);
+
+    // A title that was given to another document since then does not outrank the guess.
+    user.write("1.pdf", search::pdf("10-444 Missouri v. Frye (03/21/2012)", &[]));
+    user.write("list.csv", "name,title\n1.pdf,Frye\n");
+    user.run(&["put", "1.pdf", "--details", "list.csv"]).succeeds();
+    user.import(&[]).succeeds();
+    assert_eq!(user.details(), json!(["Lafler v. Cooper", "10-209", ["566 U.S. 156"]]));
+
+    user.run(&["put", "1.pdf"]).succeeds();
+    assert_eq!(user.details(), json!(["Missouri v. Frye", "10-444", ["566 U.S. 156"]]));
+}
+
+#[test]
+fn a_guess_that_was_removed_is_not_made_again() {
+    let user = User::with_library(0);
+    user.write("1.pdf", search::pdf("10-209 Lafler v. Cooper (03/21/2012)", &[]));
+    user.run(&["put", "1.pdf"]).succeeds();
+    user.as_a_program(async |client| {
+        let details = Details::new(&Fields { title: Some("L. v. C.".into()), ..Fields::default() });
+        client.describe("1.pdf".parse().unwrap(), details.unwrap()).await.unwrap();
+    });
+    user.export_and_remove(&["1.pdf"]);
+    user.import(&[]).succeeds();
+    assert_eq!(user.details(), json!(["L. v. C.", null, null]));
+}
+
+#[test]
+fn a_text_that_cannot_be_made_anew_comes_back_with_its_document_or_is_named() {
+    let (user, names) = (long::with_long_documents(), ["../scan", "scan"]);
+    user.as_a_program(async |client| {
+        for name in names {
+            let (scan, text) = (random_bytes(2 * SLOT_BYTES).into(), async { Some(format!("Read from {name}")) });
+            let (name, details) = (name.parse().unwrap(), Details::default());
+            client.put_with(name, scan, details, None, EarlierDetails::Keep, text).await.unwrap();
+        }
+    });
+    user.export_and_remove(&names);
+    user.import(&["backup/other"]).succeeds();
+    for name in names {
+        assert_eq!(user.run(&["get", &format!("{name}.txt")]).lines(), [format!("Read from {name}")]);
+        user.run(&["rm", name]).succeeds();
+    }
+    assert!(user.run(&["ls"]).lines().is_empty(), "the texts were not tied to their documents");
+
+    user.write("backup/texts/scan.txt", "Altered");
+    user.import(&["backup/other"]).fails(2, &["scan.txt: it is damaged", "1 of 3 failed"]);
+    assert_eq!(user.run(&["ls"]).lines(), ["../scan", "../scan.txt", "scan"]);
+    fs::remove_file(user.path("backup/texts/scan.txt")).unwrap();
+    user.import(&["backup/other"]).fails(2, &["scan.txt: cannot read it"]);
+}
+
+#[test]
+fn a_text_whose_document_is_short_here_or_was_lost_is_named_and_can_be_stored_alone() {
+    let user = User::with_library(0);
+    let line = |name: &str, folder: &str| {
+        let (file, sha256) = (format!("{folder}/{name}"), lanternfold_protocol::trust::Digest::of(name.as_bytes()));
+        user.write(&format!("backup/{file}"), name);
+        format!("{}\n", json!({"name": name, "file": file, "sha256": sha256, "stripes": [], "snapshot": 1}))
+    };
+    let index = [line("short", "documents"), line("short.txt", "texts"), line("lost.txt", "texts")];
+    user.write("backup/index.jsonl", index.concat());
+    user.import(&[]).fails(2, &["short.txt: its document is not long", "lost.txt: the export's", "2 of 3 failed"]);
+    user.import(&["backup/texts"]).succeeds();
+    assert_eq!(user.run(&["ls"]).lines(), ["lost.txt", "short", "short.txt"]);
+}
