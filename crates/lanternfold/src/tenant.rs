@@ -191,7 +191,7 @@ impl TenantArgs {
                 let (tenant, replaced) = online(replacing)??;
                 report(&replaced);
                 plan.inspect(advise_on_recovery_keys);
-                publish(&tenant, false)
+                publish_alone(&tenant)
             }
             Action::AllowLongDocuments => {
                 locked()?.allow_long_documents()?;
@@ -200,12 +200,17 @@ impl TenantArgs {
                 Ok(())
             }
             Action::Sign => sign(&tenant()?, &self.dir),
-            Action::Publish { gone } => publish(&tenant()?, gone),
+            Action::Publish { gone } => {
+                let tenant = tenant()?;
+                publish(&tenant, gone)?;
+                require!(!tenant.has_set_a_draft_aside()?, "{SET_ASIDE}");
+                Ok(())
+            }
             Action::Issue(issue) => issue.run(&tenant()?),
             Action::Revoke { who, subject } => {
                 let tenant = tenant()?;
                 if subject { tenant.revoke_subject(&who) } else { tenant.revoke(&who) }?;
-                publish(&tenant, false)
+                publish_alone(&tenant)
             }
             Action::Page { output, connect } => {
                 let mut site = locked()?.site()?;
@@ -241,10 +246,15 @@ fn warn_of_recovery_keys(folder: &Path) {
     }
 }
 
-fn report(Replaced { kept, dropped, undone }: &Replaced) {
+fn report(Replaced { kept, dropped, undone, retained }: &Replaced) {
     if let Some(changes) = undone {
         println!("This undoes a roster that this folder did not publish:");
         changes.iter().for_each(|change| println!("  {change}"));
+    }
+    for line in retained {
+        eprintln!(
+            "warning: {line} stays, since going back cannot be done safely; put it in library.toml before you sign"
+        );
     }
     println!("The root key is replaced. {} credentials from this folder go on working, and no others.", kept.len());
     for record in kept.iter().filter(|record| record.role != Role::Reader) {
@@ -273,6 +283,17 @@ fn sign(tenant: &Tenant, dir: &Path) -> Result<()> {
         _ => println!("Send it to the operators of new nodes. Once those run, `lanternfold tenant publish`."),
     }
     Ok(())
+}
+
+const SET_ASIDE: &str = "the change that you signed earlier is not in this roster, since a revocation or a new root \
+                         key took its place; run `lanternfold tenant sign`, and then `publish`";
+
+/// For a roster that goes out by itself, whatever change is being prepared.
+fn publish_alone(tenant: &Tenant) -> Result<()> {
+    if tenant.has_set_a_draft_aside()? {
+        eprintln!("warning: {SET_ASIDE}");
+    }
+    publish(tenant, false)
 }
 
 fn publish(tenant: &Tenant, gone: bool) -> Result<()> {

@@ -67,3 +67,22 @@ fn a_new_root_key_does_not_take_the_library_back_to_a_cell_that_was_declared_gon
     shell.refuses(REPLACE, 4, "too few servers of cells [1] reply");
     shell.run("cmp tenant/tenant.toml old-key");
 }
+
+#[test]
+fn a_new_root_key_erases_no_version_that_was_kept_for_longer_after_the_backup() {
+    let mut shell = small_library(&[]);
+    let keep = |days| {
+        let edit = format!("sed -i 's/^restore_days.*/restore_days = {days}/' tenant/library.toml");
+        format!("{edit}; lanternfold tenant sign; lanternfold tenant publish")
+    };
+    shell.run(&format!("{}; cp -a tenant backup", keep(0)));
+    shell.run(&format!("lanternfold tenant allow-long-documents; {}", keep(365)));
+    shell.run("lanternfold tenant issue keeper --role admin -o keeper.toml; cp tenant/issued.toml backup");
+    shell.run("for words in True. Forged.; do echo $words >ruling; lanternfold --profile clerk.toml put ruling; done");
+
+    shell.run("lanternfold tenant --dir backup replace-root --stolen tenant-recovery/[12].toml 2>warned");
+    shell.run("lanternfold recover-register librarian; lanternfold node wait librarian");
+    shell.run("lanternfold --profile clerk.toml put cases; lanternfold --profile keeper.toml restore ruling");
+    shell.prints("lanternfold --profile ada.toml get ruling", "True.");
+    shell.run("grep 'restore_days = 365 stays' warned; grep 'long_documents = true stays' warned");
+}

@@ -83,3 +83,15 @@ fn a_revocation_that_was_interrupted_is_finished_by_whatever_is_published_next()
         shell.refuses(&format!("--profile {person}.toml get iqbal.txt"), 6, "");
     }
 }
+
+#[test]
+fn a_draft_that_a_revocation_displaced_does_not_pass_for_published() {
+    let mut shell = small_library(&[]);
+    shell.run("sed -i 's/^restore_days.*/restore_days = 365/' tenant/library.toml; lanternfold tenant sign");
+    shell.run("lanternfold tenant revoke ada 2>warned");
+    shell.refuses("tenant publish", 2, "the change that you signed earlier is not in this roster");
+    shell.prints("cat warned", "run `lanternfold tenant sign`");
+
+    shell.prints("lanternfold tenant sign; lanternfold tenant publish", "+ restore_days = 365");
+    shell.run("lanternfold tenant revoke clerk; lanternfold tenant publish");
+}

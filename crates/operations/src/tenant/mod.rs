@@ -23,7 +23,7 @@ pub use invitations::{Enrolled, Invitation, Proof};
 pub use key_file::RecoveryPlan;
 use lanternfold_front::site::Site;
 use lanternfold_node::genesis::Genesis;
-use lanternfold_node::settings::{create_folder, read_roster, read_toml, write_binary, write_toml};
+use lanternfold_node::settings::{create_folder, read_binary, read_roster, read_toml, write_binary, write_toml};
 use lanternfold_node::{bad_input, require};
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Charter, Charters, PublicKey, Roster, Signed, SigningKey};
@@ -37,6 +37,8 @@ use self::key_file::KeyFile;
 const KEYS: &str = "tenant.toml";
 /// The newest signed roster, for operators.
 const ROSTER: &str = "roster";
+/// The version of the roster that `sign` made last.
+const INTENDED: &str = "intended";
 /// Every roster that may have reached a running node.
 const PUBLISHED: &str = "published";
 
@@ -141,12 +143,20 @@ impl Tenant {
             same if encode(&same) == encode(&signed) && is_current => same,
             _ => follow(self.next_version()?)?,
         };
+        write_binary(&self.dir.join(INTENDED), &roster.version)?;
         // The file stays the published one if nothing has changed, since that is also of use to people.
         if roster.version > in_force.version {
             self.draft(&roster)?;
         }
         let changes = succession::changes(in_force, &roster);
         Ok((roster, changes))
+    }
+
+    /// Whether what [`Self::sign`] made last was never published, and a revocation or a new root key took its place.
+    pub fn has_set_a_draft_aside(&self) -> Result<bool> {
+        let file = self.dir.join(INTENDED);
+        let Some(version) = file.exists().then(|| read_binary::<u64>(&file)).transpose()? else { return Ok(false) };
+        Ok(self.signed()?.version != version && self.published()?.iter().all(|(_, it)| it.version != version))
     }
 
     /// Whether a roster was filed that retires servers, and too few of those were told.

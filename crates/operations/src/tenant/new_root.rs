@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail, ensure};
 use lanternfold_node::settings::write_toml;
 use lanternfold_node::{bad_input, require};
+use lanternfold_protocol::catalog::Keeping;
 use lanternfold_protocol::messages::{GetRoster, GetStatus};
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Cell, Charter, Charters, Node, PublicKey, Recovery, Roster, Signed, SigningKey};
@@ -29,6 +30,8 @@ pub struct Replaced {
     pub dropped: Vec<Record>,
     /// How the newest roster that a node held, and that this folder did not publish, differed from this folder's.
     pub undone: Option<Vec<String>>,
+    /// The settings of such rosters that stay, as lines for the description.
+    pub retained: Vec<String>,
 }
 
 /// The tenant's word that a roster which this folder does not know of is a thief's.
@@ -40,8 +43,9 @@ pub struct Theft {
 
 /// What the nodes hold that this folder did not publish.
 pub(super) struct Unknown {
-    newest: Option<Roster>,
-    /// The ids of our cells that later commits may not have waited for.
+    /// Oldest first.
+    later: Vec<Roster>,
+    /// The ids of our cells that later commits may not have waited for, or of which too few servers are left.
     pub(super) left_behind: Vec<u32>,
     /// The ids of the cells that did not show which roster they have. It could be one that retired the others.
     pub(super) unheard: Vec<u32>,
@@ -101,13 +105,14 @@ impl Tenant {
         let (tenant, new_keys) = Self::with_new_root(dir, recovery, new_recovery)?;
         let mut old = tenant.last_published()?.1;
         let abandons_writes = theft.is_some_and(|theft| theft.abandon_writes);
-        let Unknown { newest, left_behind, unheard, is_held, strangers, signers } =
+        let Unknown { later, left_behind, unheard, is_held, strangers, signers } =
             tenant.unknown_roster(&tenant.dialer(), &old).await?;
-        let undone = newest.map(|unknown| succession::changes(&old, &unknown));
+        let undone = later.last().map(|unknown| succession::changes(&old, unknown));
         require!(
             left_behind.is_empty() || abandons_writes,
             "nothing was changed: a later roster than this folder's has retired or replaced the servers of cells \
-             {left_behind:?}, and going back to them could lose everything that was written since.\n{}\n\
+             {left_behind:?}, and going back to them could lose everything that was written since, or leave too \
+             few to serve.\n{}\n\
              If you made that change, use a newer backup, or copy the last roster that you published into {}: the \
              `roster` file of a server that it retired is that one. Only if a thief made it, add --stolen --abandon-writes",
             undone.unwrap_or_default().join("\n"),
@@ -142,6 +147,18 @@ impl Tenant {
             ))
         );
 
+        // The tenant may have raised these after the backup. To lower the first would erase kept versions at once, and
+        // readers hide the time that expanding takes only where the roster has long documents.
+        let mut retained = Vec::new();
+        let days = later.iter().map(|roster| roster.keeping.days()).fold(0.0, f64::max);
+        if days > old.keeping.days() {
+            old.keeping.seconds = Keeping::new(days, 0.0).seconds;
+            retained.push(format!("restore_days = {}", old.keeping.days()));
+        }
+        if !old.long_documents && later.iter().any(|roster| roster.long_documents) {
+            old.long_documents = true;
+            retained.push("long_documents = true".into());
+        }
         old.revoked.extend(tenant.pending_revocations());
         let mut kept = tenant.live_credentials(&old)?;
         let dropped = kept.drain(..kept.len().saturating_sub(MOST_KEPT)).collect();
@@ -170,7 +187,7 @@ impl Tenant {
         departures::add_strangers(dir, strangers)?;
         write_toml(&dir.join(KEYS), &file)?;
         tenant.release(&roster)?;
-        Ok((tenant, Replaced { kept, dropped, undone }))
+        Ok((tenant, Replaced { kept, dropped, undone, retained }))
     }
 
     /// Asks our nodes for any roster that is later than `ours`.
@@ -201,7 +218,7 @@ impl Tenant {
             let added = newest.nodes().map(|(_, node)| node).filter(|node| !known.contains(&node.key));
             shown.extend(ask_strangers(network, added, newer).await);
         }
-        let mut later = self.later_rosters(&shown, ours);
+        let later = self.later_rosters(&shown, ours);
 
         // An old backup may list servers that have long been replaced, and the new key would put them back. A write is
         // on a quorum of the servers of its day, and enough of those must be ours.
@@ -210,7 +227,11 @@ impl Tenant {
             hides_its_roster || later.iter().any(|roster| roster.place_of(&node.key) != ours.place_of(&node.key))
         };
         let (seats, quorum) = (ours.scheme.seats, ours.scheme.write_quorum());
-        let is_left_behind = |cell: &&Cell| cell.servers.iter().filter(has_left).count() + seats > quorum;
+        // Those that were replaced and switched off would count as down for good.
+        let is_left_behind = |cell: &&Cell| {
+            let left = || cell.servers.iter().filter(has_left);
+            left().count() + seats > quorum || left().filter(|it| version_at(it).is_none()).count() > ours.scheme.silent
+        };
         let left_behind = ours.cells.iter().filter(is_left_behind).map(|cell| cell.id).collect();
         let is_held = (0..ours.scheme.slices).all(|slice| {
             let mut cells = ours.cells.iter().filter(|cell| cell.slice == slice);
@@ -228,7 +249,7 @@ impl Tenant {
         let servers = ours.cells.iter().flat_map(|cell| &cell.servers);
         let heads: Vec<_> = servers.filter_map(|node| replies.get(&node.key)?.as_ref()?.1).collect();
         let signers = ours.strange_signers(&self.library(), &later, &heads);
-        Ok(Unknown { newest: later.pop(), left_behind, unheard, is_held, strangers, signers })
+        Ok(Unknown { later, left_behind, unheard, is_held, strangers, signers })
     }
 
     /// Those of the rosters that nodes have `shown` which are valid and later than `ours`, oldest first.

@@ -77,9 +77,12 @@ impl Tenant {
         let old = published.iter().rfind(|(_, old)| old.version < new.version).map_or(&new, |(_, old)| old);
         let earlier = published.iter().map(|(_, roster)| roster).filter(|roster| roster.version < new.version);
         let mut departures = Departures::load(&self.dir, earlier.collect(), &new)?;
+        let staying: BTreeSet<_> = new.nodes().map(|(_, node)| node.key).collect();
         let started = Instant::now();
         let statuses = loop {
-            let nodes = old.nodes().chain(new.nodes()).map(|(_, node)| node).chain(departures.untold());
+            // A node that moves counts only if it replies at its new address.
+            let leaving = old.nodes().filter(|(_, node)| !staying.contains(&node.key));
+            let nodes = leaving.chain(new.nodes()).map(|(_, node)| node).chain(departures.untold());
             let statuses = ask(&network, nodes, async |peer| peer.call(GetStatus).await).await;
             // A cell that was just added is ready a moment before the librarian's first commit lets it speak for the library.
             if check_cells(old, &new, gone, &statuses).is_ok() || started.elapsed() > NODE_PATIENCE {

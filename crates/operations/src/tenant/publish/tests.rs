@@ -17,6 +17,8 @@ struct Nodes {
     stopped: Arc<BTreeSet<PublicKey>>,
     /// Those that have a head, and wait for others to confirm it.
     starting: Arc<BTreeSet<PublicKey>>,
+    /// An address at which nobody listens.
+    vacant: &'static str,
     /// Those whose packets vanish.
     cut_off: Arc<BTreeSet<PublicKey>>,
     /// Those that deny the tenant's credential.
@@ -39,6 +41,7 @@ impl Nodes {
             rebuilding: Arc::default(),
             stopped: Arc::default(),
             starting: Arc::default(),
+            vacant: "",
             cut_off: Arc::default(),
             denying: Arc::default(),
             fading: Arc::default(),
@@ -52,7 +55,8 @@ impl Nodes {
 
 impl Network for Nodes {
     fn link(&self, node: &Node) -> Arc<dyn Link> {
-        Arc::new(Self { key: Some(node.key), ..self.clone() })
+        let stopped = if node.address == self.vacant { Arc::new([node.key].into()) } else { self.stopped.clone() };
+        Arc::new(Self { key: Some(node.key), stopped, ..self.clone() })
     }
 }
 
@@ -200,6 +204,34 @@ async fn four_shares_and_the_relays_cannot_keep_the_root_key_from_being_replaced
         let denying = Arc::new(denying.map(|node| node.key).collect());
         let network: Arc<dyn Network> = Arc::new(Nodes { denying, ..Nodes::committing_at(Instant::now()) });
         assert_eq!(tenant.unknown_roster(&network, &roster).await.is_ok(), goes_on);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reply_at_a_servers_old_address_does_not_show_that_it_runs_at_its_new_one() {
+    for (moved, goes_on) in [(6, true), (7, false)] {
+        let dir = tempfile::tempdir().unwrap();
+        let (tenant, mut roster) = tenant_of(dir.path(), 40);
+        roster.cells[0].servers[..moved].iter_mut().for_each(|server| server.address = "mistyped:1".into());
+        tenant.draft(&Roster { version: 3, ..roster }).unwrap();
+        let nodes = Nodes { vacant: "mistyped:1", ..Nodes::committing_at(Instant::now()) };
+        assert_eq!(tenant.publish_over(Arc::new(nodes.clone()), false).await.is_ok(), goes_on);
+        assert_eq!(nodes.offered.lock().is_some(), goes_on);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_root_key_does_not_go_back_to_more_replaced_servers_than_may_be_down() {
+    for (replaced, are_off, left_behind) in [(6, true, vec![]), (7, true, vec![0]), (7, false, vec![])] {
+        let dir = tempfile::tempdir().unwrap();
+        let (tenant, ours) = tenant_of(dir.path(), 40);
+        let mut later = Roster { version: 4, ..ours.clone() };
+        later.cells[0].servers[..replaced].iter_mut().for_each(|server| server.key = SigningKey::generate().public());
+        let held = (later.version, Signed::new(&later, tenant.key()));
+        let holding = Arc::new(ours.nodes().chain(later.nodes()).map(|(_, node)| (node.key, held.clone())).collect());
+        let stopped = keys_of(if are_off { &ours.cells[0].servers[..replaced] } else { &[] });
+        let network: Arc<dyn Network> = Arc::new(Nodes { holding, stopped, ..Nodes::committing_at(Instant::now()) });
+        assert_eq!(tenant.unknown_roster(&network, &ours).await.unwrap().left_behind, left_behind);
     }
 }
 
