@@ -12,7 +12,7 @@ While a device seals first, the reader looks for an outage as in [bug 222](bug-2
 
 **Tests.** Four at the end of [`lateness.test.ts`](../web/reader/test/lateness.test.ts), on a simulated clock, each seen to fail with its part of the fix taken out. The check that first showed it has not been repeated on starved cores.
 
-**Cost.** A device that needs over 7 s for a set cannot read 16 slots. A steady stream of plain reads can keep a long one waiting until it is refused. A refusal also waits for the one step that is under way.
+**Cost.** A device that needs over 7 s for a set cannot read 16 slots. A steady stream of plain reads could keep a long one waiting until it was refused, which was [bug 460](bug-460-plain-reads-starved-a-long-one.md). A refusal also waits for the one step that is under way.
 
 **What is open.** The last test of [`slow-device.test.ts`](../web/reader/test/slow-device.test.ts) is still expected to fail. A device that needs 2 s for a set cannot both complete 16 and end within 30 s, and we let it complete.
 That is also why the fix of bug 106 stays: without it such a device can never read a long document. One that is a little quicker could keep both, if it gave up its first try sooner than after 15 s. That was not tried.

@@ -271,6 +271,22 @@ test("on a starved device a plain read goes ahead of the sealing of long ones", 
   assert.ok(now() < 7000, `it took ${now()} ms`);
 });
 
+for (const slots of [1, 4]) {
+  test(`a steady stream of reads of ${slots} does not starve one of 16 slots`, async (t) => {
+    const { read } = starved(20);
+    const took = await simulated(t, async () => {
+      let took: number | undefined;
+      const stream = async () => {
+        while (took === undefined && now() < 10_000) await read(slots);
+      };
+      const streams = Promise.all(shares(4).map(stream));
+      await read(16).finally(() => (took = now()));
+      return streams.then(() => took!);
+    });
+    assert.ok(took < 3000, `it took ${took} ms`);
+  });
+}
+
 test("of two long ones the first goes ahead, so that they do not both run out of time", async (t) => {
   const { read } = starved(300);
   await simulated(t, () => Promise.race([read(16), read(16)]));

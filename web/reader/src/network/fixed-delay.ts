@@ -22,9 +22,12 @@ interface Asker {
   isStocked?: boolean;
 }
 
-/** The least sealing goes first, and then the oldest retrieval. Two that took turns could both run out of time. */
-const rankOf = ({ retrieval, slots, isStocked }: Asker) =>
-  slots === 1 ? 0 : isStocked ? 1 : slots + retrieval / 2 ** 32;
+/**
+ * The least sealing goes first, and then the oldest retrieval. Two that took turns could both run out of time.
+ * But the oldest one of several slots gets at least every second step.
+ */
+const placeOf = ({ retrieval, slots, isStocked }: Asker) =>
+  slots === 1 ? {} : { rank: isStocked ? 1 : slots + retrieval / 2 ** 32, senior: retrieval };
 
 export class FixedDelay {
   readonly #secret: Handover;
@@ -56,12 +59,12 @@ export class FixedDelay {
   async stock(asker: Asker, need: Need, signal: AbortSignal): Promise<void> {
     this.#stocked.add(asker.retrieval);
     const seal = async () => (signal.throwIfAborted(), this.#secret.stock(asker.retrieval, need));
-    await Promise.all(Array.from({ length: asker.slots }, () => this.#whileAiming(rankOf(asker), seal)));
+    await Promise.all(Array.from({ length: asker.slots }, () => this.#whileAiming(asker, seal)));
   }
 
   /** One set of queries and its aim. The order is made when its turn has come, and may throw if it is no longer wanted. */
   aim(makeOrder: () => Order, asker?: Asker): Promise<PreparedSet & { set: number; aim: Bytes }> {
-    return this.#whileAiming(asker ? rankOf(asker) : 0, async () => {
+    return this.#whileAiming(asker, async () => {
       const [order, began] = [makeOrder(), now()];
       const prepared = await this.#secret.prepare(order);
       const allowance = allow(this.#stocked.has(order.retrieval) ? STOCKED_AIMING_MS : AIMING_MS, now() - began);
@@ -70,9 +73,9 @@ export class FixedDelay {
     });
   }
 
-  #whileAiming<T>(rank: number, step: () => Promise<T>): Promise<T> {
+  #whileAiming<T>(asker: Asker | undefined, step: () => Promise<T>): Promise<T> {
     if (this.#awaited++ === 0) this.#aimingSince = now();
-    return this.#steps.run(step, rank).finally(() => {
+    return this.#steps.run(step, asker && placeOf(asker)).finally(() => {
       if (--this.#awaited === 0) [this.#aimedMs, this.#aimingSince] = [this.aimingMs, undefined];
     });
   }

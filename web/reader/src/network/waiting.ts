@@ -70,14 +70,18 @@ export function firstOf<Peer, T>(
   });
 }
 
-/** Lets one piece of work run at a time: the lowest `rank` first, and otherwise in the order of arrival. */
+/**
+ * Lets one piece of work run at a time: the lowest `rank` first, and otherwise in the order of arrival. So that a stream
+ * of low ranks starves nothing, the work that is `senior` by the lowest number is never passed over twice in a row.
+ */
 export class Queue {
-  readonly #waiting: { rank: number; begin: () => void }[] = [];
+  readonly #waiting: { rank: number; senior: number; begin: () => void }[] = [];
   #isBusy = false;
+  #wasPassedOver = false;
 
-  async run<T>(work: () => Promise<T>, rank = 0): Promise<T> {
+  async run<T>(work: () => Promise<T>, { rank = 0, senior = Infinity } = {}): Promise<T> {
     await new Promise<void>((begin) => {
-      this.#waiting.splice(this.#waiting.findLastIndex((other) => other.rank <= rank) + 1, 0, { rank, begin });
+      this.#waiting.splice(this.#waiting.findLastIndex((other) => other.rank <= rank) + 1, 0, { rank, senior, begin });
       if (!this.#isBusy) this.#next();
     });
     try {
@@ -88,7 +92,10 @@ export class Queue {
   }
 
   #next() {
-    this.#isBusy = this.#waiting.length > 0;
-    this.#waiting.shift()?.begin();
+    const waiting = this.#waiting;
+    const eldest = waiting.reduce((best, { senior }, at) => (senior < waiting[best].senior ? at : best), 0);
+    const turn = this.#wasPassedOver ? eldest : 0;
+    [this.#isBusy, this.#wasPassedOver] = [waiting.length > 0, turn !== eldest];
+    waiting.splice(turn, 1)[0]?.begin();
   }
 }
