@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { assertAccessible, click, lists, open, sees, texts } from "./support/browser.js";
+import { assertAccessible, click, lists, open, sees, settled, texts } from "./support/browser.js";
 import { lengthened, rulingPdf } from "./support/documents.js";
 import { suite } from "./support/suite.js";
 
@@ -56,4 +56,14 @@ test("a long PDF that a short one has replaced since the list was made opens as 
   await library.put("quill.pdf", rulingPdf("Quill v. Second", "22-10"));
   assert.equal(await retrievalsDuring(async () => (await open(page, "quill"), sees(page, ".textLayer", "Quill v. Second"))), 1);
   assert.deepEqual(await texts(page, "#as-text"), []);
+});
+
+test("an upload that has taken the name of a long PDF's text since the list was made is not shown as that text", async () => {
+  await library.put("marsh.pdf", lengthened(rulingPdf("Marsh v. Fenn", "22-11")));
+  const page = await enter();
+  await settled(page);
+  await lists(page, "marsh", "marsh.pdf");
+  await library.put("marsh.pdf.txt", "My notes on this case: the Court should have affirmed. ".repeat(10));
+  assert.equal(await retrievalsDuring(async () => (await open(page, "marsh"), sees(page, ".notice", "no text of its own"))), 1);
+  assert.deepEqual(await texts(page, ".sheet"), []);
 });

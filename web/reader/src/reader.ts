@@ -4,7 +4,7 @@ import { nameOfBlock } from "./catalog/blocks.ts";
 import type { Listing, ListingUpdate } from "./catalog/listing.ts";
 import type { TextIndex } from "./catalog/manifest.ts";
 import { checkName, lineOf, startOf } from "./catalog/names.ts";
-import { type DetailsAt, RecentCommits } from "./catalog/recent.ts";
+import { type DetailsAt, type ListedAt, RecentCommits } from "./catalog/recent.ts";
 import { inDoubt, ReaderError } from "./error.ts";
 import type { Start } from "./halves.ts";
 import { BLOCKS_IN_A_SEARCH, CLIENT_DEADLINE_MS } from "./limits.ts";
@@ -166,6 +166,14 @@ export class Reader {
    */
   detailsAt(name: string, snapshot: number, listed?: DetailsAt): Details | undefined {
     return this.#recent.detailsAt(name, snapshot, listed);
+  }
+
+  /**
+   * Likewise, whether a `NAME.txt` that was `listed` as a long PDF's text still was that in the snapshot that `get` found
+   * it in. `orText` goes by the name alone, and another upload may have taken that.
+   */
+  isTextAt(name: string, snapshot: number, listed?: ListedAt): boolean | undefined {
+    return this.#recent.isTextAt(name, snapshot, listed);
   }
 
   /**

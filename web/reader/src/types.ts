@@ -97,7 +97,7 @@ export interface GetOptions {
   slots?: Slots;
   /**
    * Brings `NAME.txt` instead if the document is long at the pinned snapshot and there is such a name. Set it if the
-   * listing says that this is the document's text. Peers cannot tell.
+   * listing says that this is the document's text, and then ask `isTextAt` whether it still was. Peers cannot tell.
    */
   orText?: boolean;
 }

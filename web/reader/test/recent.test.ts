@@ -21,6 +21,17 @@ test("details are those of the snapshot that was read, whichever snapshot was li
   }
 });
 
+test("a listed text is one for as long as no other upload has taken its name, and unknown across a gap", () => {
+  const recent = new RecentCommits();
+  const put = (at: number, name: string, isText: boolean) =>
+    recent.note(at, [{ name, entry: { length: 1, isText }, details: "" }]);
+  [put(2, "other", false), put(3, "a.pdf.txt", false), put(4, "a.pdf.txt", true), put(6, "other", false)];
+  assert.deepEqual(
+    [1, 2, 3, 4, 6].map((read) => recent.isTextAt("a.pdf.txt", read, { snapshot: 1 })),
+    [true, true, false, true, undefined],
+  );
+});
+
 test("only so many changes are remembered", () => {
   const recent = new RecentCommits();
   for (let snapshot = 1; snapshot <= 60_000; snapshot++) recent.note(snapshot, []);

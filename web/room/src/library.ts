@@ -131,6 +131,11 @@ export class Library {
     return this.#reader.detailsAt(name, at, listed);
   }
 
+  /** Whether what was listed as a long PDF's text still was that at `at`, if that is known. It sends nothing either. */
+  isTextAt({ text, snapshot, since }: Partial<Hit>, at: number): boolean | undefined {
+    return this.#reader.isTextAt(text!, at, snapshot === undefined ? undefined : { snapshot, since });
+  }
+
   /** One private search of the text, whatever its subject. Its results come from `rank`. */
   async searchText(subject: Subject): Promise<TextDelivery | ReaderError> {
     const { objection } = this.overview.command ?? {};

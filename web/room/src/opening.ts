@@ -39,6 +39,7 @@ const WHAT_THE_ORIGINAL_SHOWS =
   "Long documents are a small part of most libraries, so that narrows down what you may be reading.";
 const CHANGED = "This document has changed since the list of names was made. Check that it is the one that you wanted.";
 const UNLISTED = "The list of names is out of date, so only this document’s name is shown. Check its heading.";
+const UNSURE_TEXT = "The list of names is out of date, so this may be another upload and not the PDF’s own text.";
 
 /** So many documents stay open for Back and Forward. Each has at most 16 slots. */
 const MOST_OPEN = 12;
@@ -63,6 +64,10 @@ interface Opening extends Start {
   caution?: string;
   /** The retrieval that `choice` has been held against. */
   dated?: Retrieved;
+  /** `choice` as it was before any was. */
+  listed?: Choice;
+  /** Whether that retrieval brought another upload, which has taken the name of the PDF's text. */
+  isOtherUpload?: boolean;
 }
 
 interface Notice {
@@ -183,8 +188,9 @@ export class Openings {
       const detail = "It has been deleted, or never was there. To the servers this looked like any other retrieval.";
       return notify({ symbol: "search", title: "This document is not in the library", detail });
     }
-    if (retrieved.outcome === "long" || (retrieved.isText && isScan(decode(retrieved.bytes).split("\f")))) {
-      const why = retrieved.outcome === "long" ? "It has no text of its own" : "It is a scan, with almost no text";
+    const hasNoText = retrieved.outcome === "long" || opening.isOtherUpload;
+    if (hasNoText || (retrieved.isText && isScan(decode(retrieved.bytes).split("\f")))) {
+      const why = hasNoText ? "It has no text of its own" : "It is a scan, with almost no text";
       const detail = `${why} to read instead. You can get the whole of it. ${WHAT_THE_ORIGINAL_SHOWS}`;
       const whole = button("Get the whole document", () => this.#again(opening, LONG_SLOTS), "primary");
       return notify({ symbol: "split", title: "This is a long document", detail, actions: [whole] });
@@ -238,9 +244,12 @@ export class Openings {
     // Only once. By the time that a person goes back to it, its snapshot's number may be another's.
     if (opening.dated === retrieved) return;
     const [{ choice }, { snapshot }] = [opening, (opening.dated = retrieved)];
-    const details = this.#library.detailsAt(choice, snapshot);
+    const listed = (opening.listed ??= choice);
+    const isOwn = retrieved.outcome === "found" && retrieved.isText ? this.#library.isTextAt(listed, snapshot) : true;
+    opening.isOtherUpload = isOwn === false;
+    const details = isOwn === undefined ? undefined : this.#library.detailsAt(choice, snapshot);
     const caption = (details?: Details) => JSON.stringify(describe(choice.name, details));
-    if (!details) opening.caution = UNLISTED;
+    if (!details) opening.caution = isOwn === undefined ? UNSURE_TEXT : UNLISTED;
     else if (!choice.details) opening.caution = undefined;
     else if (caption(details) !== caption(choice.details)) opening.caution = CHANGED;
     opening.choice = { ...choice, snapshot, details };

@@ -7,17 +7,21 @@ import { detailsOf } from "./names.ts";
 /** The commits that came first are forgotten beyond this. */
 const MOST_CHANGES = 50_000;
 
-/** A document's details in the listing of some snapshot. */
-export interface DetailsAt {
+/** Which listing something is from. */
+export interface ListedAt {
   snapshot: number;
   /** As the listing has it. */
   since?: number;
+}
+
+/** A document's details in the listing of some snapshot. */
+export interface DetailsAt extends ListedAt {
   details: Details;
 }
 
 export class RecentCommits {
-  /** By snapshot, each changed name's line of details. */
-  readonly #commits = new Map<number, Map<string, string>>();
+  /** By snapshot, what became of each changed name. */
+  readonly #commits = new Map<number, Map<string, Change>>();
   #changes = 0;
   readonly #since: number;
 
@@ -28,7 +32,7 @@ export class RecentCommits {
 
   note(snapshot: number, changes: Change[]) {
     this.#forget(snapshot);
-    const commit = new Map(changes.map(({ name, details }) => [name, details]));
+    const commit = new Map(changes.map((change) => [change.name, change]));
     this.#commits.set(snapshot, commit);
     this.#changes += 1 + commit.size;
     for (const first of this.#commits.keys()) {
@@ -39,6 +43,18 @@ export class RecentCommits {
 
   /** Of a document that is in `snapshot`. It is `undefined` if commits are missing that could have changed them. */
   detailsAt(name: string, snapshot: number, listed?: DetailsAt): Details | undefined {
+    const source = this.#sourceOf(name, snapshot, listed);
+    return source === "listing" ? listed!.details : source && detailsOf(source.details);
+  }
+
+  /** Whether `name`, which was a long PDF's text in the listing, is that in `snapshot`. It is `undefined` as above. */
+  isTextAt(name: string, snapshot: number, listed?: ListedAt): boolean | undefined {
+    const source = this.#sourceOf(name, snapshot, listed);
+    return source === "listing" || (source && source.entry?.isText === true);
+  }
+
+  /** What speaks for a name as it is in `snapshot`, if anything does. */
+  #sourceOf(name: string, snapshot: number, listed?: ListedAt): Change | "listing" | undefined {
     // A listing from before a librarian was revoked may be a thief's, whatever its number.
     if ((listed?.since ?? 0) !== this.#since) listed = undefined;
     const leavesAlone = (number: number) => this.#commits.get(number)?.has(name) === false;
@@ -46,10 +62,8 @@ export class RecentCommits {
     let from = listed?.snapshot ?? Infinity;
     while (from > snapshot && leavesAlone(from)) from--;
     for (let number = snapshot; ; number--) {
-      if (number === from) return listed!.details;
-      if (leavesAlone(number)) continue;
-      const line = this.#commits.get(number)?.get(name);
-      return line === undefined ? undefined : detailsOf(line);
+      if (number === from) return "listing";
+      if (!leavesAlone(number)) return this.#commits.get(number)?.get(name);
     }
   }
 
