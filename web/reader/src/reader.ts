@@ -283,6 +283,8 @@ export class Reader {
     { details = {}, heading, clearDetails = false, text, provisional = false, seen }: PutOptions = {},
   ): Promise<Receipt> {
     this.#checkWrite(name);
+    // Anything else would be stored as other bytes. `instanceof` would refuse one that another frame had made.
+    if (bytes?.[Symbol.toStringTag] !== "Uint8Array") throw new ReaderError("input", "a document must be a Uint8Array");
     const line = lineOf(details);
     const document = await this.#network.pack(bytes as Bytes);
     const words = document.parts.length > 1 ? await text?.() : undefined;

@@ -54,6 +54,15 @@ test("a write that was decided on a snapshot is refused if its name has been wri
   assertFound(await reader.get("order"), bytes);
 });
 
+test("a document that is not an array of bytes is refused, and not stored as other bytes", async () => {
+  const { reader } = await library.reader("writer");
+  for (const other of [Uint16Array.of(300, 400), new ArrayBuffer(4), "text", [1, 2], undefined]) {
+    await assert.rejects(reader.put("wide", other as never), { kind: "input" });
+  }
+  await reader.put("buffer", Buffer.from(bytes));
+  assertFound(await reader.get("buffer"), bytes);
+});
+
 test("a write that is under way when its reader is closed is said to be in doubt", async () => {
   const { reader, librarians } = await library.reader("writer");
   // The writer turns to another if the first is late with its status.
