@@ -221,9 +221,9 @@ fn restores(log: &lanternfold_client::Log, unwanted: &[Logged]) -> Vec<(Option<u
     wanted
 }
 
-/// A PDF's text needs its name free and its PDF back.
-fn wave((entry, name): &(Option<u64>, Name)) -> Option<bool> {
-    entry.map(|_| name.of_pdf().is_some())
+/// A PDF's text needs its name free and its PDF back. That PDF's own name may end as a text's does.
+fn wave((entry, name): &(Option<u64>, Name)) -> Option<usize> {
+    entry.map(|_| std::iter::successors(name.of_pdf(), Name::of_pdf).count())
 }
 
 /// Prints the names that cannot be put back. Returns how many the entries touch, and a code for each that is lost or in doubt.
@@ -393,4 +393,17 @@ fn parse_end(text: &str) -> Result<LogEnd, &'static str> {
     let parse =
         |(entries, hash): (&str, &str)| Some(LogEnd { entries: entries.parse().ok()?, hash: hash.parse().ok()? });
     text.split_once(':').and_then(parse).ok_or("give it as `lanternfold log` printed it")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_text_is_restored_after_its_pdf_whatever_that_is_called() {
+        for pdf in ["scan.pdf", "scan.txt", "scan.txt.txt"] {
+            let wave_of = |name: &str| wave(&(Some(1), Name::new(name).unwrap()));
+            assert!(wave_of(pdf) < wave_of(&format!("{pdf}.txt")), "{pdf}");
+        }
+    }
 }

@@ -245,3 +245,34 @@ fn a_write_is_acknowledged_however_many_checkpoints_fall_due_while_it_settles() 
         tokio::join!(biased; writer.put(Name::new("ruling").unwrap(), "Dismissed."), import).0.unwrap();
     });
 }
+
+/// A long upload takes 4 s to arrive, while somebody imports small files.
+#[test]
+#[should_panic(expected = "the slow upload was refused")]
+fn known_bug_449_a_slow_upload_is_stored_beside_an_import() {
+    holds_once(Shape { librarians: 1, ..Shape::small() }, async |load| {
+        let (slow, importer) = (load.person(Role::Writer).client, load.person(Role::Writer).client.provisional());
+        let (name, arrived) = (Name::new("scan").unwrap(), Arc::new(tokio::sync::Semaphore::new(0)));
+        let (held, may_arrive) = (name.clone(), arrived.clone());
+        load.library.machine("librarian-0").misbehave(move |honest, request| {
+            let is_slow = matches!(&request, Request::Write(write) if write.name == held);
+            let may_arrive = may_arrive.clone();
+            async move {
+                if is_slow {
+                    _ = tokio::join!(biased; may_arrive.acquire(), sleep(Duration::from_secs(4)));
+                }
+                honest.handle(request).await
+            }
+        });
+        let import = async {
+            sleep(Duration::from_millis(200)).await;
+            for _ in 0..70 {
+                let writes = (0..64).map(|at| importer.delete(Name::new(&format!("absent-{at}")).unwrap()));
+                join_all(writes).await.into_iter().for_each(|receipt| _ = receipt.unwrap());
+            }
+            arrived.close();
+        };
+        let put = tokio::join!(biased; slow.put(name, "Dismissed."), import).0;
+        assert!(put.is_ok(), "the slow upload was refused: {put:?}");
+    });
+}
