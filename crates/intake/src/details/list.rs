@@ -65,6 +65,8 @@ pub enum EntryError {
     Unnamed,
     #[error("an earlier entry is for the same document")]
     Repeated,
+    #[error("an earlier entry has the same file; to store it under two names, make a copy of it")]
+    RepeatedFile,
     #[error("a date is written as 2012-03-21, or as 2012")]
     Date,
     #[error("`sha256` takes 64 hexadecimal digits")]
@@ -83,7 +85,8 @@ impl List {
         check_hash(path, &text, &entries)?;
         let is_exported = |entry: &Entry| entry.contains_key("stripes") && entry.contains_key("snapshot");
         // An index that was cut to nothing has only its name to show what it is.
-        if entries.iter().any(is_exported) || (entries.is_empty() && path.ends_with("index.jsonl")) {
+        let is_named_so = path.ends_with("index.jsonl") || path.ends_with("index.partial.jsonl");
+        if entries.iter().any(is_exported) || (entries.is_empty() && is_named_so) {
             list.export = resolved(path).and_then(|path| Some(path.parent()?.into()));
         }
         for (at, entry) in entries.into_iter().enumerate() {
@@ -94,7 +97,10 @@ impl List {
             if list.by_name.insert(key, at).is_some() {
                 return Err(wrong(EntryError::Repeated));
             }
-            list.by_file.extend(file.and_then(|file| Some((resolved(&path.with_file_name(file))?, at))));
+            let file = file.and_then(|file| resolved(&path.with_file_name(file)));
+            if file.is_some_and(|file| list.by_file.insert(file, at).is_some()) {
+                return Err(wrong(EntryError::RepeatedFile));
+            }
             list.rows.push(row);
         }
         Ok(list)
@@ -115,8 +121,15 @@ impl List {
     /// The row for the file at `path`, which would get `name` without a list.
     pub fn find(&self, path: &Path, name: Option<&str>) -> Option<&Row> {
         let by_file = || self.by_file.get(&resolved(path)?);
-        let at = (!self.by_file.is_empty()).then(by_file).flatten().or_else(|| self.by_name.get(name?))?;
+        let by_name = || self.by_name.get(name.filter(|name| self.file_to_be(name).is_none())?);
+        let at = (!self.by_file.is_empty()).then(by_file).flatten().or_else(by_name)?;
         Some(&self.rows[*at])
+    }
+
+    /// The one file that may get this name, if the list says. Where it gives a hash, any copy of that file will do.
+    pub fn file_to_be(&self, name: &str) -> Option<&str> {
+        let row = &self.rows[*self.by_name.get(name)?];
+        row.file.as_deref().filter(|_| row.name.is_some() && row.sha256.is_none())
     }
 
     /// Whether this is an export's index, and `path` lies in that export.
@@ -156,8 +169,7 @@ fn check_hash(path: &Path, text: &str, entries: &[Entry]) -> Result<(), ListErro
     let (file, is_exported) = (List::hash_file(path), |entry: &Entry| entry.contains_key("stripes"));
     let is_marked = entries.iter().any(|entry| is_exported(entry) && entry.contains_key("hashed"));
     let is_sound = match std::fs::read(&file) {
-        // An index with no entry vouches for no file.
-        Ok(hash) => entries.is_empty() || hash.starts_with(Digest::of(text.as_bytes()).to_string().as_bytes()),
+        Ok(hash) => hash.starts_with(Digest::of(text.as_bytes()).to_string().as_bytes()),
         Err(error) => error.kind() == std::io::ErrorKind::NotFound && !is_marked,
     };
     if is_sound { Ok(()) } else { Err(ListError::Altered(file)) }

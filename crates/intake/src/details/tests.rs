@@ -22,3 +22,13 @@ fn a_list_is_read_as_csv_as_json_and_as_json_lines() {
         assert!(read(text).is_err(), "{text}");
     }
 }
+
+#[test]
+fn an_exports_index_that_was_cut_to_nothing_is_still_an_exports() {
+    let folder = tempfile::tempdir().unwrap();
+    for (name, is_exports) in [("index.jsonl", true), ("index.partial.jsonl", true), ("list.jsonl", false)] {
+        std::fs::write(folder.path().join(name), "").unwrap();
+        let list = List::read(&folder.path().join(name)).unwrap();
+        assert_eq!(list.is_in_export(&folder.path().join("altered")), is_exports, "{name}");
+    }
+}

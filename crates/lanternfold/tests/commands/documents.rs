@@ -168,7 +168,27 @@ fn an_import_takes_nothing_damaged_from_a_backup_and_names_what_is_missing() {
     // An index that is cut to nothing, or to what a crash leaves of a file.
     for index in ["", "\0\0\0\0"] {
         user.write("backup/index.jsonl", index);
+        import(&["backup/documents"]).fails(2, &["the index is damaged"]);
+    }
+    fs::remove_file(user.path("backup/index.jsonl.sha256")).unwrap();
+    for index in ["", "\0\0\0\0"] {
+        user.write("backup/index.jsonl", index);
         import(&["backup/documents"]).fails(2, &["altered: the export's index does not list it", "5 of 5 failed"]);
+    }
+}
+
+#[test]
+fn a_list_that_names_a_file_has_that_file_and_no_other_stored_under_each_name() {
+    let user = User::with_library(0);
+    user.write("cases/smith.txt", "Draft.");
+    user.write("cases/z-final.txt", "Final.");
+    user.write("twice.csv", "file,name\ncases/z-final.txt,one\ncases/z-final.txt,other\n");
+    user.run(&["put", "cases", "--details", "twice.csv"]).fails(2, &["entry 2", "the same file"]);
+
+    user.write("list.csv", "file,name,title\ncases/z-final.txt,smith.txt,Smith\n");
+    for path in ["cases", "cases/smith.txt"] {
+        user.run(&["put", path, "--details", "list.csv"]).fails(2, &["gives its name to another file"]);
+        assert_eq!(user.run(&["get", "smith.txt"]).bytes(), b"Final.");
     }
 }
 

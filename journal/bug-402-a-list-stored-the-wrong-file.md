@@ -1,0 +1,15 @@
+# Bug 402: `put --details` dropped an entry, or stored another file under its name and title
+
+**Fixed.** Both now end with exit code 2, and nothing wrong is stored.
+
+**How it showed.** Found by a tester of the clients, in a review made within the project, apart from the code. Of two entries for one file only the last was stored, with exit code 0.
+And where the list gave `z-final.txt` the name `smith.txt`, an unlisted draft `smith.txt` was stored in its place, under its title. That breaks P87, and what [the guide](../docs/search.md) says of lists.
+
+**The cause.** Only a repeated name was caught. And a file that no entry named was matched by its own name, even to an entry that named another file.
+
+**The fix.** A list with one file twice is refused. An entry with both `name` and `file` is for that file alone, and any other file that would get its name is refused. If the entry has a `sha256`, as an export's have, any copy with that hash will do.
+
+**Test.** `a_list_that_names_a_file_has_that_file_and_no_other_stored_under_each_name`. It fails with the program from before the fix.
+In the first case the list with one file twice is now refused, and the listed file is stored in place of the draft.
+
+**Cost.** A list with both columns, whose files have been moved away from it, used to be matched by name. Now its paths must be mended, or that column left out.
