@@ -90,14 +90,18 @@ impl Tenant {
             }
             sleep(Duration::from_millis(200)).await;
         };
-        check_in_touch(old, gone, &statuses)?;
         let ahead = new.nodes().map(|(_, node)| node);
         let ahead = ahead.filter(|node| statuses.get(&node.key).is_some_and(|status| status.roster >= new.version));
-        self.holders(&network, ahead, &signed, new.version).await?;
+        let have_ours = self.holders(&network, ahead, &signed, new.version).await?;
         // An old copy of this folder may have signed so often that its versions have overtaken the real ones.
         let nodes = old.nodes().map(|(_, node)| node);
         let ahead = nodes.filter(|node| statuses.get(&node.key).is_some_and(|status| status.roster > old.version));
         self.holders(&network, ahead, &signed, old.version + 1).await?;
+        // A server in service that is ahead and shows no roster has a notice, and it is not from this folder.
+        let filed = published.last().map_or(new.version, |(_, roster)| roster.version);
+        let has_notice =
+            |key: &_, status: &Status| status.roster > filed && status.applied > 0 && !have_ours.contains(key);
+        check_in_touch(old, gone, |key| statuses.get(key).is_some_and(|status| !has_notice(key, status)))?;
         check_places(old, &new, &statuses)?;
         check_cells(old, &new, gone, &statuses)?;
         // This roster would also put in force what an interrupted command left undone.
@@ -216,10 +220,10 @@ pub(super) async fn ask_strangers<'a, T>(
 
 /// An old copy of this folder would file one roster after another, until its versions had overtaken the real ones. A few
 /// replies do not rule that out: [`Departures::check`] lets some servers leave untold, and no librarian is told.
-fn check_in_touch(old: &Roster, gone: bool, statuses: &BTreeMap<PublicKey, Status>) -> Result<()> {
+fn check_in_touch(old: &Roster, gone: bool, answers: impl Fn(&PublicKey) -> bool) -> Result<()> {
     let needed = old.scheme.pin_quorum() - old.scheme.colluders;
     let needed = if gone { needed.min(old.scheme.seats) } else { needed };
-    let heard = |cell: &Cell| cell.servers.iter().filter(|node| statuses.contains_key(&node.key)).count();
+    let heard = |cell: &Cell| cell.servers.iter().filter(|node| answers(&node.key)).count();
     let why = format!(
         "nothing was published: no cell has {needed} servers that answer this folder. If they are only down, run \
          `lanternfold tenant publish` when they are up. If you have retired them since this backup, leave them off"

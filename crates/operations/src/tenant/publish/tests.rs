@@ -73,7 +73,7 @@ impl Link for Nodes {
                 Err(Refusal::Broken)
             }
             Request::GetStatus(_) if let Some(&(roster, _)) = own => {
-                GetStatus::reply(Ok(Status { roster, ..Status::default() }))
+                GetStatus::reply(Ok(Status { roster, applied: 1, ..Status::default() }))
             }
             Request::GetRoster(GetRoster { newer_than }) if let Some((version, roster)) = own => {
                 GetRoster::reply(Ok((*version > newer_than).then(|| roster.clone())))
@@ -386,4 +386,27 @@ async fn a_cell_that_is_named_only_in_a_later_roster_is_asked_whether_ours_was_r
             assert_eq!(tenant.unknown_roster(&network, backup).await.unwrap().unheard, [1]);
         }
     }
+}
+
+/// They got a notice, and the roster that retired them never followed. A folder from before that must not bring them back.
+#[tokio::test(start_paused = true)]
+async fn a_folder_that_reaches_only_servers_with_a_notice_that_it_never_sent_files_no_roster() {
+    let dir = tempfile::tempdir().unwrap();
+    let (tenant, ours) = tenant_of(dir.path(), 40);
+    let holding = |roster: &Roster| {
+        let held = (roster.version, Signed::new(roster, tenant.key()));
+        let holding = Arc::new(ours.cells[0].servers.iter().map(|server| (server.key, held.clone())).collect());
+        Arc::new(Nodes { holding, stopped: keys_of(&ours.librarians), ..Nodes::committing_at(Instant::now()) })
+    };
+    let cells = tenant_of(tempfile::tempdir().unwrap().path(), 40).1.cells;
+    let moved = Roster { version: 4, cells, ..ours.clone() };
+    let notice = moved.notice_to(ours.cells[0].servers.iter().map(|server| server.key));
+    for version in 3..=5 {
+        tenant.draft(&Roster { version, ..ours.clone() }).unwrap();
+        assert!(tenant.publish_over(holding(&notice), false).await.is_err());
+        assert_eq!(tenant.in_force().unwrap().1.version, 2);
+    }
+
+    // A folder that is only signing again what they have goes on.
+    assert_eq!(tenant.publish_over(holding(&tenant.signed().unwrap()), false).await.unwrap().reached, 40);
 }
