@@ -18,4 +18,8 @@ If two looks are over a second apart, that time now begins anew (`Vigil`). This 
 Reading then showed that a relay which turns "busy" or "no answer in time" into an outage had no `Vigil`, so one that was held up for 3 s said "only 2 of 10 servers are available". It now has one, at no cost.
 `a_relay_that_is_held_up_does_not_take_that_for_an_outage` was seen to fail without that. Whether those 9 came about so is not known.
 
-**What remains.** Servers that get no processor for 2 s are silent like paused ones, and nobody can tell the two apart. And by reading, a gatherer that is held up just as servers say that they are full can still count the silent ones.
+**A third try.** Reading also showed that a gatherer which was held up just as servers said that they were full counted the ones that it had not heard yet. It now says that the library is overloaded.
+`a_reader_that_is_held_up_as_servers_say_that_they_are_full…` was seen to fail without that. If there is an outage as well, it is the next retrieval that says so.
+
+**What remains.** Servers that get no processor for 2 s are silent like paused ones. Nobody can tell the two apart within the 2 s in which an outage must be reported, so no fix is possible.
+`known_bug_51_servers_that_get_no_processor_for_some_seconds_are_not_taken_for_an_outage` shows it, and is expected to fail.

@@ -18,6 +18,7 @@ use lanternfold_protocol::trust::{Node, Role};
 use lanternfold_protocol::{Health, Link, Network, Peer, Refusal};
 use lanternfold_scheme::Settings;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, advance, sleep, timeout};
 
 use crate::attacks::holds_once;
@@ -348,6 +349,59 @@ fn a_relay_that_is_held_up_does_not_take_that_for_an_outage() {
         let said = said.lock();
         let outages = said.iter().flatten().filter(|refusal| matches!(refusal, Refusal::Unavailable(_))).count();
         assert!(!said.is_empty() && outages == 0, "{said:?}");
+    });
+}
+
+/// Every server runs and is full. When the reader runs again, it hears that from most, and from the rest a moment later.
+#[test]
+fn a_reader_that_is_held_up_as_servers_say_that_they_are_full_does_not_take_that_for_an_outage() {
+    holds_once(Shape { relays: 0, ..Shape::small() }, async |load| {
+        let (library, asked) = (&load.library, Arc::new(Notify::new()));
+        let (profile, network) = library.network_of(Role::Reader);
+        let machine = library.machine(&profile.credential.open(&profile.library).unwrap().holder);
+        let (reader, name) = (library.open(&profile, Options::default(), network), load.name(0));
+        reader.get(&name).await.unwrap();
+        let servers = library.cells().concat();
+        for server in &servers {
+            let asked = asked.clone();
+            server.misbehave(move |honest, request| match request {
+                Request::Ask(_) => {
+                    asked.notify_one();
+                    sleep(SECOND).map(|()| Err(Refusal::Busy)).boxed()
+                }
+                request => honest.handle(request),
+            });
+        }
+        let hold_up = async {
+            let heard_last = &servers[..=library.shape.scheme.silent];
+            asked.notified().then(|()| sleep(SECOND / 2)).await;
+            heard_last.iter().for_each(|server| server.set_paused(true));
+            sleep(SECOND / 4).await;
+            machine.set_paused(true);
+            advance(SECOND * 22 / 10).await;
+            sleep(SECOND / 20).await;
+            machine.set_paused(false);
+            sleep(SECOND / 5).await;
+            heard_last.iter().for_each(|server| server.set_paused(false));
+        };
+        let error = tokio::join!(biased; reader.get(&name), hold_up).0.expect_err("every server is full").to_string();
+        assert!(!error.contains("servers are available"), "overload was called an outage: {error}");
+    });
+}
+
+/// They run, but to others they look just like servers that have stopped, of which a reader must be told within 2 s.
+#[test]
+#[should_panic(expected = "overload was called an outage")]
+fn known_bug_51_servers_that_get_no_processor_for_some_seconds_are_not_taken_for_an_outage() {
+    holds_once(Shape { relays: 0, ..Shape::small() }, async |load| {
+        let (library, name) = (&load.library, load.name(0));
+        let (reader, servers) = (library.client(Role::Reader, Options::default()), library.cells().concat());
+        let starve = |is_starved| servers.iter().for_each(|server| server.set_paused(is_starved));
+        reader.get(&name).await.unwrap();
+        starve(true);
+        let read = tokio::join!(biased; reader.get(&name), sleep(3 * SECOND).map(|()| starve(false))).0;
+        let told = read.err().map(|error| error.to_string()).unwrap_or_default();
+        assert!(!told.contains("servers are available"), "overload was called an outage: {told}");
     });
 }
 
