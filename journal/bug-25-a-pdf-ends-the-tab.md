@@ -15,7 +15,11 @@ Reading PDF.js for this found more on a single page: a mask's size and a JPEG's 
 
 Seven more tests there show the pages in sight, the pieces, the notes, the mask, the header, the strings and the tags, and each was seen to fail without the fix. The limits on fonts, shared pictures, long glyphs, JPEG 2000 and the whole text have no test.
 
-**What is open.** We did not search all of PDF.js: not its functions, shadings or character maps, or the decoders in WebAssembly. We have no PDF that gets through, and so no test.
+**Fonts, functions and shadings.** A review made within the project, apart from the code, found four more: a font's widths, its heights and its character map are written out for each code of a range, and a function for each sample.
+Reading on found another four: a TrueType font whose segments overlap, and three kinds of shading that become a mesh. All eight are limited now. Each has a test in the same file, which was seen to fail in Chromium without the fix.
+A tester of the fixes also ended a tab with 24 such functions, in 7,514 bytes. That PDF is now given up. Samples count for the whole document, since functions are kept.
+
+**What is open.** We did not search all of PDF.js: not the programs in its fonts, or the decoders in WebAssembly, and each search so far has found more. We have no PDF that gets through, and so no test.
 Only a viewer in another process would close them all, and a page cannot ask for one on its own origin.
 
-**Cost.** A page of over 4 million values, such as a very detailed map, is not drawn. Zooming decodes a page again. An honest PDF is given up too if its pages are under about a twelfth of the window's height, or once over a million pieces of its text have been read.
+**Cost.** A page of over 4 million values, such as a very detailed map, is not drawn. Nor is one whose shadings have over 3 million corners, or a document with hundreds of fonts that each map every code. Zooming decodes a page again. An honest PDF is given up too if its pages are under about a twelfth of the window's height, or once over a million pieces of its text have been read.

@@ -9,7 +9,8 @@ import { RULINGS, appendixPdf, dictionariesPdf, stripsPdf, swellingPdfs } from "
 import { suite } from "./support/suite.js";
 
 const PDFS = { "appendix.pdf": appendixPdf(), "dictionaries.pdf": dictionariesPdf(), "strips.pdf": stripsPdf() };
-const { library, enter, proxy } = await suite({ ...RULINGS, ...PDFS, ...swellingPdfs() });
+const SWELLING = swellingPdfs();
+const { library, enter, proxy } = await suite({ ...RULINGS, ...PDFS, ...SWELLING });
 
 async function put(name, text, details) {
   writeFileSync(join(library.dir, name), text);
@@ -89,7 +90,7 @@ test("a PDF is given up if a later page parses to too much, and the next documen
   await sees(page, ".textLayer", "We reverse");
 });
 
-for (const name of Object.keys(swellingPdfs())) {
+for (const name of Object.keys(SWELLING)) {
   test(`${name} is given up, since too much is made of its few bytes`, async () => {
     const page = await enter();
     await open(page, name.replace(".pdf", ""));

@@ -60,6 +60,20 @@ const WORKER_PATCHES = [
     "textChunk.str.push(glyphUnicode);",
     "if (glyphUnicode.length > 8) globalThis.limitKeptBytes(16 * glyphUnicode.length);",
   ),
+  // A font's widths and its character maps are written out for each code of a range, and a function for each sample.
+  ...["glyphsWidths[j] = width;", "glyphsVMetrics[j] = vmetric;"].map((step, depth) => {
+    const loop = `for (let j = start; j <= code; j++) {\n${" ".repeat(14 + 2 * depth)}${step}`;
+    return [loop, `globalThis.limitRange(start, code); ${loop}`];
+  }),
+  ...["mapCidRange", "mapBfRange"].map((name) =>
+    after(`this.#consumeBudget(high - low + 1, "${name}");`, "globalThis.limitRange(low, high);"),
+  ),
+  after("    const array = new Array(length);\n    let codeSize = 0;\n", "globalThis.limitKeptBytes(16 * length);"),
+  after("offsetIndex = segment.offsetIndex;\n", "globalThis.limitPicture(16 * (end - start + 1));"),
+  // A shading becomes a mesh, whose corners are read from a few bits each, or worked out from none.
+  after("  readCoordinate() {\n", "globalThis.limitPicture(64);"),
+  after("const verticesPerRow = splitXBy + 1;\n", "globalThis.limitPicture(64 * (splitYBy + 1) * verticesPerRow);"),
+  after("const totalVertices = (stepsY + 1) * verticesPerRow;\n", "globalThis.limitPicture(32 * totalVertices);"),
   // A tree of tags in which each names the next twice is written out in full.
   [
     "    function nodeToSerializable(node, parent, level = 0) {\n",

@@ -181,6 +181,18 @@ export function stripsPdf() {
   return pages(Array(16).fill(strip), { page: "/CropBox [0 0 612 14]" });
 }
 
+/** A TrueType font whose character map names every code 8,000 times. */
+function overlappingFont(segments = 8000) {
+  const words = (...values) => Buffer.from(Uint16Array.from(values.flat()).buffer).swap16();
+  const each = (value) => Array(segments).fill(value);
+  const cmap = words(0, 1, 3, 1, 0, 12, 4, 0, 0, 2 * segments, 0, 0, 0, each(0xfffe), 0, each(0), each(0), each(0));
+  const [maxp, blank] = [words(0, 0x5000, 1), Buffer.alloc(56)];
+  const tables = Object.entries({ maxp, head: blank, hhea: blank, hmtx: blank, loca: words(0, 0), glyf: blank, cmap });
+  let end = 12 + 16 * tables.length;
+  const entries = tables.flatMap(([tag, { length }]) => [Buffer.from(tag), words(0, 0, 0, (end += length) - length, 0, length)]);
+  return Buffer.concat([words(1, 0, tables.length, 0, 0, 0), ...entries, ...tables.map(([, bytes]) => bytes)]);
+}
+
 /** Each makes far more of a few bytes than its streams and their values come to. */
 export function swellingPdfs() {
   const packed = (text, entries = "") => stream(deflateSync(text).toString("latin1"), `/Filter /FlateDecode ${entries}`);
@@ -192,7 +204,33 @@ export function swellingPdfs() {
   // Each names the next twice, and the last is on the page.
   const tags = Array.from({ length: 16 }, (_, at) => `<< /S /Div /P ${at + 3} 0 R /K [${at < 15 ? `${at + 5} 0 R `.repeat(2) : 0}] >>`);
   const tree = "<< /Type /StructTreeRoot /K [4 0 R] /ParentTree << /Nums [0 [19 0 R]] >> >>";
+  const descendant = (widths) => `<< /Subtype /CIDFontType2 /BaseFont /A /FontDescriptor << /FontName /A >> ${widths} >>`;
+  const composite = (encoding, widths) => `<< /Subtype /Type0 /BaseFont /A /Encoding /${encoding} /DescendantFonts [${descendant(widths)}] >>`;
+  const setIn = (fonts, ...more) =>
+    brief(fonts.map((_, at) => line(90, 700, "aa", `/F${at} 12`)).join(""), {
+      resources: `/Font << /R ${font("Times-Roman")} ${fonts.map((one, at) => `/F${at} ${one}`).join(" ")} >>`,
+      more,
+    });
+  const mapped = (_, at) => `<< /Subtype /Type1 /BaseFont /A${at} /ToUnicode 3 0 R >>`;
+  const sampled = stream("a", "/FunctionType 0 /Domain [0 1] /Range [0 1] /BitsPerSample 8 /Size [2000000000]");
+  const shaded = (count, dictionary, ...more) => {
+    const names = Array.from({ length: count }, (_, at) => `/S${at}`);
+    return brief(names.map((name) => `${name} sh `).join(""), { resources: `/Shading << ${names.map((name) => `${name} ${dictionary}`).join(" ")} >>`, more });
+  };
+  const mesh = (type, data) =>
+    packed(data, `/ShadingType ${type} /ColorSpace /DeviceGray /BitsPerCoordinate 8 /BitsPerComponent 8 /BitsPerFlag 8 /Decode [0 255 0 255 0 1]`);
+  // It covers the whole mesh, and so is split into 400.
+  const patch = Buffer.from("00" + "0000005500aa00ff55ffaaffffffffaaff55ff00aa005500" + "00000000", "hex");
+  const plane = "<< /ShadingType 1 /ColorSpace /DeviceGray /Matrix [600 0 0 600 0 0] /Function 3 0 R >>";
   return {
+    "segments.pdf": setIn(["<< /Subtype /TrueType /BaseFont /A /FontDescriptor << /FontName /A /FontFile2 3 0 R >> >>"], packed(overlappingFont())),
+    "triangles.pdf": shaded(1, "3 0 R", mesh(4, Buffer.alloc(60e6))),
+    "patches.pdf": shaded(1, "3 0 R", mesh(6, Buffer.alloc(300_000 * patch.length, patch))),
+    "planes.pdf": shaded(100, plane, stream("a", "/FunctionType 0 /Domain [0 1 0 1] /Range [0 1] /BitsPerSample 8 /Size [1 1]")),
+    "widths.pdf": setIn([composite("Identity-H", "/W [0 2000000000 500]")]),
+    "heights.pdf": setIn([composite("Identity-V", "/W2 [0 2000000000 500 250 880]")]),
+    "letters.pdf": setIn(Array.from({ length: 40 }, mapped), stream("1 beginbfrange <000000> <fffff0> <00410041> endbfrange")),
+    "samples.pdf": brief("/C cs 1 sc 0 0 9 9 re f", { resources: "/ColorSpace << /C [/Separation /A /DeviceGray 3 0 R] >>", more: [sampled] }),
     "tags.pdf": brief("", { root: "/StructTreeRoot 3 0 R /MarkInfo << /Marked true >>", page: "/StructParents 0", more: [tree, ...tags] }),
     "strings.pdf": brief("", { page: `/Annots [${"3 0 R ".repeat(600)}]`, more: [`<< /Subtype /Link /Contents (\xef\xbb\xbf${"a".repeat(100_000)}) >>`] }),
     "marks.pdf": brief("/A BMC EMC ".repeat(60_000) + line(90, 700, "Marked")),

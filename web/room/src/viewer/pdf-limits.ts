@@ -66,6 +66,11 @@ Object.assign(globalThis, {
   /** What is made from the file's objects, and kept like them. A file can name one object many times over. */
   limitKept: (values: number) => demand((keptValues += values) <= MAX_KEPT_VALUES),
   limitKeptBytes: (bytes = 0) => demand((keptBytes += bytes) <= MAX_KEPT_BYTES),
+  /** Codes of more than two bytes are rare, and take far more room. */
+  limitRange(low: number, high: number) {
+    if (low <= high)
+      demand((keptBytes += (high - low + 1) * (low >= 0 && high <= 0xffff ? 16 : 128)) <= MAX_KEPT_BYTES);
+  },
   limitTags: (tags: number) => demand(tags <= MAX_TAGS),
   /** What a decoder needs for one picture, by that picture's own header. */
   limitDecoding: (samples: number) => demand(2 * Math.abs(samples) <= MAX_PAGE_BYTES),
