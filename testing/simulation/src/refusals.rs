@@ -382,3 +382,25 @@ fn behind_a_relay_servers_see_no_reader_for_status_either() {
         assert_eq!((status.spare_failures, reader.count("relay", "")), (1, reader.count("", "")));
     });
 }
+
+/// As when it has just returned, and the relay's connection to it has yet to recover.
+#[test]
+fn status_reports_no_outage_for_a_server_that_its_relay_misses_for_a_moment() {
+    holds(with_relays(1), async |load| {
+        let (library, reader) = (&load.library, load.person(Role::Reader).client);
+        let servers = &library.cells()[0][..=library.shape.scheme.silent];
+        servers[1..].iter().for_each(|server| inject(library, server, MachineFault::Kill));
+        let recovered = Instant::now() + SECOND * 3 / 2;
+        servers[0].misbehave(move |honest, request| match request {
+            Request::GetStatus(_) if Instant::now() < recovered => ready(Err(Refusal::Broken)).boxed(),
+            request => honest.handle(request),
+        });
+        let status = reader.tried_status().await.unwrap();
+        assert_eq!((status.spare_failures, status.serves_retrievals), (0, true));
+
+        inject(library, &servers[0], MachineFault::Kill);
+        let (began, status) = (Instant::now(), reader.tried_status().await.unwrap());
+        assert_eq!((status.spare_failures, status.serves_retrievals), (-1, false));
+        assert!(began.elapsed() < 5 * SECOND, "{:?}", began.elapsed());
+    });
+}
