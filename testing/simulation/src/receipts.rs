@@ -122,6 +122,24 @@ fn a_revoked_librarians_word_that_a_write_was_refused_is_not_believed() {
     });
 }
 
+#[test]
+fn a_writer_whose_credential_expires_between_receipt_and_proof_is_told_of_that() {
+    holds_once(Shape { librarians: 1, ..Shape::small() }, async |load| {
+        let has_expired = Arc::new(Mutex::new(false));
+        load.library.machine("librarian-0").misbehave(move |honest, request| {
+            let mut has_expired = has_expired.lock();
+            *has_expired |= matches!(request, Request::GetProof(_));
+            let denial = Refusal::Denied("this credential has expired".into());
+            if *has_expired { ready(Err(denial)).boxed() } else { honest.handle(request) }
+        });
+        let put = load.person(Role::Writer).client.put(Name::new("ruling").unwrap(), "Dismissed.").await;
+        assert!(
+            matches!(&put, Err(doubt @ Error::UnknownOutcome(_)) if doubt.to_string().contains("expired")),
+            "{put:?}"
+        );
+    });
+}
+
 /// With `commits_it_first`, the receipt is true in every way, so that no closer check of it could fail.
 fn put_through_a_thief_of_other_bytes(commits_it_first: bool) {
     holds_once(Shape { librarians: 1, ..Shape::small() }, async |load| {
