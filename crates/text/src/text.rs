@@ -1,14 +1,14 @@
 //! What the index keeps of one document.
 
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::cases::{self, Mention};
 use crate::citations::Volume;
 use crate::hashes::{self, Term};
-use crate::words;
+use crate::words::{self, Word};
 
 /// A PDF with fewer is taken for a scan, which may still have a stamp on each page.
 const LEAST_WORDS_A_PAGE: usize = 30;
@@ -60,21 +60,20 @@ impl Text {
         let (volume, mentions) = cases::read(&words);
         words.retain(|word| !word.is_blank());
 
-        let mut stem_of = HashMap::default();
-        for word in &words {
-            if stem_of.len() < most_stems {
-                stem_of.entry(&*word.text).or_insert_with(|| words::stem(&word.text));
-            }
+        // Only the likeliest reading is counted. The others add what it lacks, so that no phrase is missed.
+        let mut terms = Terms { most_stems, ..Terms::default() };
+        terms.add(&words, 1);
+        for mut reading in words::other_readings(text) {
+            terms.is_cut |= reading.len() > most_words;
+            reading.truncate(most_words);
+            reading.retain(|word| !word.is_blank());
+            terms.add(&reading, 0);
         }
-        let stemmed = words.iter().filter_map(|word| Some((&*word.text, &**stem_of.get(&*word.text)?))).collect_vec();
-        let terms = stemmed.iter().map(|(_, stem)| Term::stem(stem)).sorted_unstable().dedup_with_count();
-        let stems = terms.flat_map(|(count, term)| (term.0 << 16 | count.min(0xffff) as u64).to_le_bytes()).collect();
+        let counts = terms.counts.into_iter().sorted_unstable();
+        let stems = counts.flat_map(|(term, count)| (term.0 << 16 | count.clamp(1, 0xffff)).to_le_bytes()).collect();
+        let pairs: Bytes = terms.pairs.into_iter().sorted_unstable().flat_map(u32::to_le_bytes).collect();
 
-        let uncommon = stemmed.iter().positions(|(word, _)| !words::is_common(word));
-        let pairs = uncommon.tuple_windows().map(|(from, to)| hashes::pair(stemmed[from..=to].iter().map(|it| it.1)));
-        let pairs: Bytes = pairs.sorted_unstable().dedup().flat_map(u32::to_le_bytes).collect();
-
-        let is_cut = has_too_many || stemmed.len() < words.len();
+        let is_cut = has_too_many || terms.is_cut;
         let lacks_text = is_cut || words.is_empty() || words.len() < pages * LEAST_WORDS_A_PAGE;
         let extent = Extent { words: words.len() as u32, pairs: pairs.len() as u32 / 4, lacks_text, volume };
         Self { extent, stems, pairs, mentions }
@@ -95,6 +94,35 @@ impl Text {
         let pairs = self.pairs.as_chunks().0;
         let from = pairs.partition_point(|&bytes| is_too_low(u32::from_le_bytes(bytes)));
         pairs[from..].iter().map(|&bytes| u32::from_le_bytes(bytes))
+    }
+}
+
+/// The stems and pairs of a document's readings so far.
+#[derive(Default)]
+struct Terms {
+    most_stems: usize,
+    is_cut: bool,
+    stem_of: HashMap<String, String>,
+    counts: HashMap<Term, u64>,
+    pairs: HashSet<u32>,
+}
+
+impl Terms {
+    fn add(&mut self, words: &[Word], weight: u64) {
+        for word in words {
+            if self.stem_of.len() < self.most_stems && !self.stem_of.contains_key(&word.text) {
+                self.stem_of.insert(word.text.clone(), words::stem(&word.text));
+            }
+        }
+        let stemmed =
+            words.iter().filter_map(|word| Some((&*word.text, &**self.stem_of.get(&word.text)?))).collect_vec();
+        self.is_cut |= stemmed.len() < words.len();
+        for (_, stem) in &stemmed {
+            *self.counts.entry(Term::stem(stem)).or_default() += weight;
+        }
+        let uncommon = stemmed.iter().positions(|(word, _)| !words::is_common(word));
+        let pairs = uncommon.tuple_windows().map(|(from, to)| hashes::pair(stemmed[from..=to].iter().map(|it| it.1)));
+        self.pairs.extend(pairs);
     }
 }
 

@@ -8,10 +8,14 @@ use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 
 const SOFT_HYPHEN: char = '\u{ad}';
+const FOOTNOTE_MARKS: [char; 10] = ['⁰', '¹', '²', '³', '⁴', '⁵', '⁶', '⁷', '⁸', '⁹'];
+/// Whether to make two joins.
+const WAYS: [[bool; 2]; 4] = [[false, false], [true, true], [false, true], [true, false]];
 /// A longer run is cut short. Nobody types one.
 const MOST_CHARACTERS: usize = 40;
 
 /// A run of letters and digits in lower case and without accents, or `_` for the blank in `566 U. S. ___`.
+#[derive(Clone)]
 pub struct Word {
     pub text: String,
     /// What lies between it and the next word.
@@ -76,27 +80,58 @@ pub fn split(text: &str) -> Vec<Word> {
     words
 }
 
-/// The words of a document. Its other words decide whether a line's end broke one, as in `ob-` `tained`, or lies
-/// between two, as in `well-` `known`.
-pub fn of_document(text: &str) -> Vec<Word> {
-    let words = split(text);
+/// Whether the next word is the rest of this one.
+#[derive(Clone, Copy)]
+struct Join {
+    is_likely: bool,
+    is_in_doubt: bool,
+}
+
+/// A document's other words decide whether a line's end broke one, as in `ob-` `tained`, or lies between two, as in
+/// `well-` `known`.
+fn joins(words: &[Word]) -> Vec<Join> {
     let breaks: Vec<_> = words.array_windows().map(|[word, next]| word.break_before(next)).chain([None]).collect();
     let is_whole = |at: usize| breaks[at].is_none() && at.checked_sub(1).is_none_or(|before| breaks[before].is_none());
     let whole: HashSet<&str> = (0..words.len()).filter(|&at| is_whole(at)).map(|at| &*words[at].text).collect();
 
-    let is_broken = |at: usize| {
-        let Some(kind) = &breaks[at] else { return false };
+    let join = |at: usize| {
+        let Some(kind) = &breaks[at] else { return Join { is_likely: false, is_in_doubt: false } };
         let (start, rest) = (&*words[at].text, &*words[at + 1].text);
         let are_two = whole.contains(start) && whole.contains(rest);
         let is_one = whole.contains(&*[start, rest].concat());
         match kind {
-            Break::SoftHyphen => true,
-            Break::Hyphen => is_one || !are_two,
-            Break::Bare => is_one && !are_two,
+            Break::SoftHyphen => Join { is_likely: true, is_in_doubt: false },
+            Break::Hyphen => Join { is_likely: is_one || !are_two, is_in_doubt: true },
+            Break::Bare => Join { is_likely: is_one && !are_two, is_in_doubt: is_one && !are_two },
         }
     };
-    let broken: Vec<bool> = (0..words.len()).map(is_broken).collect();
+    (0..words.len()).map(join).collect()
+}
 
+/// The words of a document, as it is likeliest to be meant.
+pub fn of_document(text: &str) -> Vec<Word> {
+    let words = split(text);
+    let joins = joins(&words);
+    mend(words, joins.iter().map(|join| join.is_likely))
+}
+
+/// The other ways to read it, if any: without its footnote marks, and with any two doubtful joins in a row taken each way.
+pub fn other_readings(text: &str) -> impl Iterator<Item = Vec<Word>> {
+    let words = split(&text.replace(FOOTNOTE_MARKS, " "));
+    let joins = joins(&words);
+    let readings = match joins.iter().filter(|join| join.is_in_doubt).count() {
+        0 => text.contains(FOOTNOTE_MARKS).into(),
+        1 => 2,
+        _ => WAYS.len(),
+    };
+    WAYS.into_iter().take(readings).map(move |way| {
+        let mut by_turns = way.into_iter().cycle();
+        let is_made = |join: &Join| if join.is_in_doubt { by_turns.next() == Some(true) } else { join.is_likely };
+        mend(words.clone(), joins.iter().map(is_made))
+    })
+}
+
+fn mend(words: Vec<Word>, broken: impl Iterator<Item = bool>) -> Vec<Word> {
     let (mut mended, mut goes_on) = (Vec::<Word>::with_capacity(words.len()), false);
     for (word, is_broken) in words.into_iter().zip(broken) {
         match mended.last_mut().filter(|_| goes_on) {

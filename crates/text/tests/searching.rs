@@ -118,6 +118,22 @@ fn a_word_that_a_line_broke_is_mended_and_two_words_are_not_joined() {
 }
 
 #[test]
+fn a_phrase_is_found_whichever_way_the_ends_of_its_lines_and_its_footnote_marks_are_meant() {
+    for (text, phrase) in [
+        ("It survives under the rational-\nbasis test.", "rational-basis test"),
+        ("He left with-\nout notice, with the lights out.", "left without notice"),
+        ("They ob-\ntained self-\nincriminating state-\nments.", "obtained self-incriminating statements"),
+        ("She found a\nway home, and went away.", "found a way home"),
+        ("He had a right to counsel² at trial.", "right to counsel at trial"),
+        ("It has 40 m² of floor.", "40 m² of floor"),
+    ] {
+        let mut shelf = opinions();
+        shelf.put("paper", text);
+        assert_eq!(shelf.search(&shelf.index(LAYOUT), &format!("\"{phrase}\"")), ["paper"], "{phrase}");
+    }
+}
+
+#[test]
 fn scores_are_those_of_bm25() {
     let mut shelf = Shelf::default();
     shelf.put("a", "plea plea court");

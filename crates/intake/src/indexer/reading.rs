@@ -60,10 +60,21 @@ fn as_text(document: &[u8]) -> String {
     let text = match document {
         [0xff, 0xfe, units @ ..] => utf16(units, u16::from_le_bytes),
         [0xfe, 0xff, units @ ..] => utf16(units, u16::from_be_bytes),
-        _ => str::from_utf8(document).map_or_else(|_| document.iter().copied().map(char::from).collect(), Into::into),
+        _ if is_utf8(document) => {
+            let runs = document.utf8_chunks();
+            runs.flat_map(|run| run.valid().chars().chain(run.invalid().iter().copied().map(char::from))).collect()
+        }
+        _ => document.iter().copied().map(char::from).collect(),
     };
     let controls = text.bytes().filter(|byte| byte.is_ascii_control() && !byte.is_ascii_whitespace()).count();
     if controls * 100 > text.len() { String::new() } else { text }
+}
+
+/// But for stray bytes. Latin-1 can look like UTF-8 here and there, though never like its quotation marks and dashes.
+fn is_utf8(document: &[u8]) -> bool {
+    let wide = || document.utf8_chunks().flat_map(|run| run.valid().chars()).filter(|character| !character.is_ascii());
+    let strays: usize = document.utf8_chunks().map(|run| run.invalid().len()).sum();
+    wide().take(strays).count() == strays || wide().any(|character| ('‐'..='…').contains(&character))
 }
 
 #[cfg(test)]
@@ -75,6 +86,9 @@ mod tests {
         assert_eq!(as_text("Peña\n".as_bytes()), "Peña\n");
         assert_eq!(as_text(b"Pe\xf1a"), "Peña");
         assert_eq!(as_text(b"\xff\xfeP\0e\0\xf1\0a\0"), "Peña");
+        assert_eq!(as_text(b"Pe\xc3\xb1a \xa7 1"), "Peña § 1");
+        assert_eq!(as_text(b"Dale\xe2\x80\x99s \xa7\xa7 1"), "Dale’s §§ 1");
+        assert_eq!(as_text(b"\xab\xa0lou\xe9\xa0\xbb"), "«\u{a0}loué\u{a0}»");
         assert_eq!(as_text(&(0..=255).collect::<Vec<u8>>()), "");
     }
 }
