@@ -144,7 +144,8 @@ impl TryFrom<String> for Years {
 }
 
 /// A place in the order of one search's results. A document's rank does not depend on the others, so paging by cursor
-/// neither repeats nor skips a document while others are added and deleted.
+/// neither repeats nor skips a document while others are added and deleted. In a search of the text it does depend on them,
+/// so there the cursor stands for all the results so far, and grows with them.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Cursor {

@@ -1,7 +1,9 @@
 //! Filters and orders what a search of the text has found.
 
 use std::cmp::Ordering;
+use std::collections::HashSet;
 
+use lanternfold_protocol::trust::Digest;
 use lanternfold_text::{Found, Identity};
 use serde::Serialize;
 
@@ -12,6 +14,8 @@ use crate::{Listed, Listing};
 
 /// Bounds the work that depends on the words. Nobody reads further.
 const MOST_RESULTS: usize = 1000;
+/// So much of the hash of its name stands for a result in a cursor.
+const MARK_DIGITS: usize = 12;
 
 /// One page of the results of a search of the text.
 #[derive(Serialize)]
@@ -53,15 +57,20 @@ pub(crate) fn page_of(mut found: Vec<Found>, documents: &[Listed], listing: &Lis
     }
     found.sort_unstable_by(best_first);
 
-    let start = query.offset.saturating_add(query.after.as_ref().map_or(0, |after| after.rank as usize));
+    // Every write changes the scores, so no place in their order lasts. A cursor lists the results so far instead.
+    let mark = |found: &Found| Digest::of(documents[found.position as usize].name.as_bytes()).to_string();
+    let mut marks = query.after.as_ref().map_or(String::new(), |after| after.name.clone());
+    let shown: HashSet<&[u8]> = marks.as_bytes().chunks(MARK_DIGITS).collect();
+    found.retain(|found| shown.is_empty() || !shown.contains(&mark(found).as_bytes()[..MARK_DIGITS]));
+
     let hit = |found: &Found| Hit {
         inferred: found.identity == Some(Identity::Inferred),
         ..Hit::new(listing, documents[found.position as usize].name, None, false)
     };
-    let hits: Vec<Hit> = found.iter().skip(start).take(query.limit).map(hit).collect();
-    let end = start.saturating_add(hits.len());
-    let next =
-        hits.last().filter(|_| end < found.len()).map(|last| Cursor { rank: end as u32, name: last.name.clone() });
+    let hits: Vec<Hit> = found.iter().skip(query.offset).take(query.limit).map(hit).collect();
+    let end = query.offset.saturating_add(hits.len());
+    found.iter().take(end).for_each(|found| marks += &mark(found)[..MARK_DIGITS]);
+    let next = (!hits.is_empty() && end < found.len()).then_some(Cursor { rank: 0, name: marks });
     Page { snapshot: listing.snapshot(), total, found: total, next, documents: hits }
 }
 

@@ -187,3 +187,28 @@ async fn documents_of_too_many_different_words_are_named_and_keep_no_others_out_
     assert!(indexer.update(Goal::Exact).await.unwrap().unwrap().without_text.is_empty());
     assert_eq!(small.found(&format!("{}w7", left_out[0].replace("case ", "c"))).await, left_out[..1]);
 }
+
+#[test]
+fn pages_of_a_search_of_the_text_neither_skip_nor_repeat_a_document_while_others_are_written() {
+    let user = User::with_library(0);
+    let index = || user.run(&["index", "--profile", &user.library("admin.toml"), "--state", "indexer"]).succeeds();
+    (1..=6).for_each(|number| user.write(&format!("cases/{number}"), "A notice of eviction."));
+    user.run(&["put", "cases"]).succeeds();
+    index();
+    let mut next: Option<String> = None;
+    let mut page = || {
+        let after = next.iter().flat_map(|next| ["--after", next]);
+        let words = Vec::from_iter(["search", "--text", "eviction", "--json", "--limit", "2"].into_iter().chain(after));
+        let page = user.run(&words).json();
+        next = page["next"].as_str().map(String::from);
+        page["documents"].as_array().unwrap().iter().map(|hit| hit["name"].as_str().unwrap()).collect::<String>()
+    };
+    assert_eq!(page(), "12");
+    user.run(&["rm", "2"]).succeeds();
+    assert_eq!(page(), "34");
+    user.run(&["put", "cases/1", "--name", "0"]).succeeds();
+    index();
+    let mut rest = Vec::from_iter([page(), page()].concat().chars());
+    rest.sort_unstable();
+    assert_eq!((rest, next), (vec!['0', '5', '6'], None));
+}
