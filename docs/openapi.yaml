@@ -187,7 +187,9 @@ paths:
     post:
       operationId: refresh
       summary: Bring the local catalog up to date now
-      description: The room also does so on a timer, after each write, and as part of each retrieval.
+      description: |
+        The room also does so on a timer, about every five minutes, and after each of its own writes. A retrieval never does, so
+        `/v1/search` can answer from an older snapshot than a retrieval has used. Each reply says which.
       responses:
         "200": { $ref: "#/components/responses/Overview" }
         default: { $ref: "#/components/responses/Problem" }
