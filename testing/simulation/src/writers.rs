@@ -103,3 +103,28 @@ fn a_writer_cannot_outgrow_the_servers_memory_and_a_few_servers_cannot_say_that_
         });
     }
 }
+
+/// Every server and librarian holds the catalog in its memory too.
+#[test]
+#[should_panic(expected = "the names alone outgrew the memory")]
+fn known_bug_30_a_writer_cannot_outgrow_the_memory_with_empty_documents() {
+    const MEMORY_KIB: u64 = 4;
+    holds_once(Shape { librarians: 1, ..Shape::small() }, async |load| {
+        for node in load.library.nodes() {
+            node.misbehave(|honest, request| async move {
+                let is_status = matches!(request, Request::GetStatus(_));
+                let reply = honest.handle(request).await?;
+                let vitals = Some(Vitals { memory_kib: Some(MEMORY_KIB), ..Vitals::default() });
+                if is_status { GetStatus::reply(Ok(Status { vitals, ..decode(&reply)? })) } else { Ok(reply) }
+            });
+        }
+        sleep(Duration::from_secs(3)).await;
+        let writer = load.person(Role::Writer).client;
+        for number in 0..=MEMORY_KIB {
+            if let Err(error) = writer.put(Name::new(&format!("{number:01024}")).unwrap(), Vec::new()).await {
+                return assert!(error.to_string().contains("memory"), "{error}");
+            }
+        }
+        panic!("the names alone outgrew the memory");
+    });
+}
