@@ -7,7 +7,7 @@ places in real opinions. `"right to counsel"` missed `counsel²`. And `"defendan
 
 **The causes.** The indexer guessed whether a line's end had broken a word, and kept only its guess. A raised digit became part of its word. One stray byte had a whole file read as Latin-1.
 
-**The fix.** The guess still gives the counts, and so the scores. But the stems and pairs of the other readings are indexed too: without footnote marks, and with any two doubtful breaks in a row taken each way.
+**The fix.** The guess still gives the counts, and so the scores. But the stems and pairs of the other readings are indexed too: without footnote marks, which in a PDF are plain digits at a word's end, and with any two doubtful breaks in a row taken each way.
 A file that is UTF-8 but for stray bytes is read so. What is typed is cut as before, so neither reader changes.
 
 **Tests.** `a_phrase_is_found_whichever_way_the_ends_of_its_lines_and_its_footnote_marks_are_meant`, and three more cases in `text_is_read_in_the_usual_encodings_and_other_files_have_none`.
@@ -15,5 +15,3 @@ They were not run without the fix. The first case failed on the program from bef
 
 **Cost.** A text with hyphens at its lines' ends is gone through five times where it was once, and each such hyphen adds up to two stems and three pairs. A search for `tenant` now also finds `lieu-` `tenant`.
 The index's format keeps its number, which is unpublished, so an index that an earlier commit made lacks these readings until it is built anew without the indexer's cache.
-
-**Not covered.** A PDF that draws its footnote mark as a small plain digit, right against a word, still has `counsel2` as its text.

@@ -117,10 +117,18 @@ pub fn of_document(text: &str) -> Vec<Word> {
 
 /// The other ways to read it, if any: without its footnote marks, and with any two doubtful joins in a row taken each way.
 pub fn other_readings(text: &str) -> impl Iterator<Item = Vec<Word>> {
-    let words = split(&text.replace(FOOTNOTE_MARKS, " "));
+    let (mut words, mut has_marks) = (split(&text.replace(FOOTNOTE_MARKS, " ")), text.contains(FOOTNOTE_MARKS));
+    // A PDF draws its marks as plain digits.
+    for word in &mut words {
+        let letters = word.text.trim_end_matches(|character: char| character.is_ascii_digit());
+        if (2..word.text.len()).contains(&letters.len()) && letters.chars().all(char::is_alphabetic) {
+            word.text.truncate(letters.len());
+            has_marks = true;
+        }
+    }
     let joins = joins(&words);
     let readings = match joins.iter().filter(|join| join.is_in_doubt).count() {
-        0 => text.contains(FOOTNOTE_MARKS).into(),
+        0 => has_marks.into(),
         1 => 2,
         _ => WAYS.len(),
     };

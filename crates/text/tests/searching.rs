@@ -125,6 +125,7 @@ fn a_phrase_is_found_whichever_way_the_ends_of_its_lines_and_its_footnote_marks_
         ("They ob-\ntained self-\nincriminating state-\nments.", "obtained self-incriminating statements"),
         ("She found a\nway home, and went away.", "found a way home"),
         ("He had a right to counsel² at trial.", "right to counsel at trial"),
+        ("He had a right to counsel12 at trial.", "right to counsel at trial"),
         ("It has 40 m² of floor.", "40 m² of floor"),
     ] {
         let mut shelf = opinions();
