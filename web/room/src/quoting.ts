@@ -26,11 +26,19 @@ export function quotation(name: string, details: Details | undefined, { sheets, 
   return { text: `“${words}” ${citation}${whose ? ` (${whose})` : ""} [${where} of the file]`, isQuoted: true };
 }
 
-/** A sentence that crosses the end of a page is quoted without the footnotes and the running head that lie between. */
+/**
+ * A sentence that crosses the end of a page is quoted without the footnotes and the running head that lie between.
+ * Which lines those are is a guess, so the gap is marked.
+ */
 function withoutAsides(range: Range): string {
   const selected = range.cloneContents();
   if (selected.querySelector(".block-paragraph, .block-quotation")) {
-    for (const aside of selected.querySelectorAll(".block-running, .block-note")) aside.remove();
+    for (const aside of selected.querySelectorAll(".block-running, .block-note")) {
+      if (aside.textContent.trim()) aside.replaceWith(" […] ");
+    }
   }
-  return selected.textContent.replace(/\s+/g, " ").trim();
+  return selected.textContent
+    .replace(/\s+/g, " ")
+    .replace(/(?: \[…\])+/g, " […]")
+    .trim();
 }

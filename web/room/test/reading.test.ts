@@ -152,3 +152,27 @@ test("a citation is taken for a case only if each party is on its own side, and 
     assert.equal(isSameCase(findCitations(`${cited} (2012)`)[0], { name: "a", details }), isSame, `${cited}: ${title}`);
   }
 });
+
+test("lines of the body are not taken for running heads because another page has their like", () => {
+  const running = (pages: string[]) => reflow(pages).flatMap((page) => page.filter(({ kind }) => kind === "running"));
+  const statute = [
+    "The loss is one that is caused by—\n(1) the first carrier;",
+    "(2) the last carrier; or\n(3) another.",
+  ];
+  const between = ["a", "b", "c", "d", "e"].map((letter) => `Part ${letter} is of something else.`);
+  assert.deepEqual(running([...statute, ...between, ...statute]), []);
+  assert.deepEqual(running(["We find this.\nCount 1: not liable", "And also this.\nCount 2: not liable"]), []);
+  assert.deepEqual(
+    running(["We heard it.\nWe weighed it.\nIt is so held.\nSee Rule 4", "See Rule 5\nIt is so ordered."]),
+    [],
+  );
+  assert.equal(running(between.map((text, at) => `${text}\nPage ${at + 1} of 5`)).length, 5);
+  assert.equal(running(["It is so held.\n1", "It is so ordered.\n2"]).length, 2);
+});
+
+test("no word is moved over a heading to the page before", () => {
+  assert.deepEqual(shown(["The court said only this—", "II\nNothing is owed."]), [
+    ["paragraph: The court said only this—"],
+    ["heading: II", "paragraph: Nothing is owed."],
+  ]);
+});

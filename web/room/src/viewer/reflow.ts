@@ -18,6 +18,8 @@ interface Line {
 /** Text with longer lines than this has a paragraph to a line, and text with shorter ones is a list. */
 const WIDEST_WRAPPED = 132;
 const NARROWEST_WRAPPED = 40;
+/** Left and right pages may have different heads, and the first page of a chapter has none. */
+const NEAR_PAGES = 4;
 const SENTENCE_END = /[.:?!][”"’')\]]*\d{0,2}$/;
 const ENDS_CAPTION = /Decided \w+ \d+, \d{4}\W?$/;
 const RULE = /^[—–_-]{5,40}$/;
@@ -29,10 +31,14 @@ export function reflow(pages: string[]): Block[][] {
   const lines = pages.map(linesOf);
   const lengths = lines.flat().map(({ text }) => text.length);
   const width = quantile(lengths, 0.9);
-  const [words, isRunning] = [new Words(lines.flat()), runningHeads(lines)];
-  const blocks = lines.map((page) => {
-    const head = page.splice(0, leading(page.slice(0, 4), isRunning));
-    const foot = page.splice(page.length - leading(page.slice(-2).reverse(), isRunning));
+  const words = new Words(lines.flat());
+  const [tops, bottoms] = [lines.map((page) => page.slice(0, 3)), lines.map((page) => page.slice(-1))];
+  // Many documents have no foot, so that their pages end in lines of the body, of which two may well be alike.
+  const [isHead, isFoot] = [runningAmong(tops, 2), runningAmong(bottoms, 3)];
+  const blocks = lines.map((page, number) => {
+    const headLines = leading(page.slice(0, 4), (line) => isHead(line, number));
+    const head = page.splice(0, headLines);
+    const foot = page.splice(page.length - leading(page.slice(-2).reverse(), (line) => isFoot(line, number)));
     const rule = page.findLastIndex(({ text }, at) => RULE.test(text) && at > 0 && text.length < 12);
     const notes = rule < 0 ? [] : page.splice(rule).slice(1);
     const body = page.filter(({ text }) => !RULE.test(text));
@@ -59,18 +65,20 @@ function linesOf(page: string): Line[] {
   return raw.map(line).filter(({ text }) => text);
 }
 
-/** A line is a running head if, but for its numbers, it is at the top or bottom of several pages. */
-function runningHeads(pages: Line[][]): (line: Line) => boolean {
+/**
+ * A line is a running head if, but for its numbers, it is at the same edge of several pages that are near each other.
+ * `edges` has the lines at that edge of each page. A page's number alone needs only two.
+ */
+function runningAmong(edges: Line[][], fewestPages: number): (line: Line, page: number) => boolean {
   const key = ({ text }: Line) => text.replace(/[\d\s]+/g, "");
-  const counts = new Map<string, number>();
-  for (const page of pages) {
-    for (const one of new Set([...page.slice(0, 3), ...page.slice(-1)].map(key))) {
-      counts.set(one, (counts.get(one) ?? 0) + 1);
-    }
-  }
+  const keys = edges.map((lines) => lines.map(key));
+  const isRepeated = (one: string, page: number) => {
+    const near = keys.slice(Math.max(0, page - NEAR_PAGES), page + NEAR_PAGES + 1);
+    return near.filter((edge) => edge.includes(one)).length >= (one ? fewestPages : 2);
+  };
   // A sentence that happens to end two pages does not make a footer.
   const looksLikeOne = ({ text }: Line) => text.length < 100 && !/\p{Ll}{2}\.$|^\p{Ll}.*\s.*\s|^[IVXA-F]+$/u.test(text);
-  return (line) => counts.get(key(line))! >= 2 && looksLikeOne(line) && !RULE.test(line.text) && !isCourt(line);
+  return (line, page) => isRepeated(key(line), page) && looksLikeOne(line) && !RULE.test(line.text) && !isCourt(line);
 }
 
 const isInCapitals = ({ text }: { text: string }) =>
@@ -145,8 +153,9 @@ function notesOf(lines: Line[], words: Words): Block[] {
 /** Moves the rest of a word that the end of a page broke to where the word begins. */
 function carryOver(earlier: Block[], later: Block[], words: Words) {
   const isBody = ({ kind }: Block) => kind === "paragraph" || kind === "quotation";
-  const [last, first] = [earlier.findLast(isBody), later.find(isBody)];
-  if (!last || !first || SENTENCE_END.test(last.text)) return;
+  const isInText = ({ kind }: Block) => kind !== "running" && kind !== "note";
+  const [last, first] = [earlier.findLast(isInText), later.find(isInText)];
+  if (!last || !first || !isBody(last) || !isBody(first) || SENTENCE_END.test(last.text)) return;
   const [rest] = first.text.match(/^\S*/)!;
   const joined = words.join([last, { text: rest }]);
   if (joined.endsWith(` ${rest}`)) return;
