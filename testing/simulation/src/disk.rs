@@ -28,6 +28,8 @@ struct Platter {
     /// The same for files that were written over, which only a sync of their own makes durable.
     overwritten: Files,
     ailment: Option<Ailment>,
+    /// How many pieces of stripes it has room for, if that is limited.
+    room: Option<usize>,
     /// The most that it adds to each operation, in milliseconds.
     delay: usize,
     /// The most that it adds to a read, in milliseconds.
@@ -65,6 +67,10 @@ impl Drive {
 
     pub fn ail(&self, ailment: Option<Ailment>) {
         self.0.lock().ailment = ailment;
+    }
+
+    pub fn limit_to(&self, pieces: usize) {
+        self.0.lock().room = Some(pieces);
     }
 
     pub fn slow_down_reads(&self, delay: usize) {
@@ -145,7 +151,7 @@ impl Drive {
 
     async fn write(self: Arc<Self>, files: Vec<(String, Bytes)>) -> io::Result<()> {
         self.take_time().await;
-        if self.ailment() == Some(Ailment::Full) {
+        if self.ailment() == Some(Ailment::Full) || !self.0.lock().has_room_for(&files) {
             return Err(io::ErrorKind::StorageFull.into());
         }
         for (name, bytes) in files {
@@ -181,6 +187,11 @@ impl Drive {
 }
 
 impl Platter {
+    fn has_room_for(&self, new: &[(String, Bytes)]) -> bool {
+        let pieces = self.files.keys().chain(new.iter().map(|(name, _)| name)).filter(|name| name.starts_with("piece"));
+        self.room.is_none_or(|room| BTreeSet::from_iter(pieces).len() <= room)
+    }
+
     fn set(&mut self, name: String, bytes: Option<Bytes>) {
         let before = match bytes {
             Some(bytes) => self.files.insert(name.clone(), bytes),

@@ -176,3 +176,32 @@ fn a_slice_from_old_copies_answers_nothing_stale_while_the_other_is_away_or_star
         assert_never_stale(load).await;
     });
 }
+
+/// More of them than may be down, up to as many as the code can spare. Every stripe was written since the copies were made.
+#[test]
+fn servers_from_old_copies_heal_on_disks_that_have_no_room_for_two_shards() {
+    for count in [3, 6] {
+        tell(2, Shape { replicas: 1, ..shape() }, async |load| {
+            let (library, writer) = (&load.library, load.person(Role::Writer).client);
+            let old = &library.cells()[0][..count];
+            let fill = async |byte: u8| {
+                for at in 0..40 {
+                    writer.put(format!("{at}").parse().unwrap(), vec![byte; 50]).await.unwrap();
+                }
+                sleep(20 * SECOND).await;
+            };
+            fill(1).await;
+            let copies: Vec<_> = old.iter().map(|server| server.drive.files()).collect();
+            fill(2).await;
+            for (server, copy) in old.iter().zip(copies) {
+                inject(library, server, MachineFault::Kill);
+                server.drive.limit_to(copy.keys().filter(|name| name.starts_with("piece")).count() + 3);
+                server.drive.replace(copy);
+            }
+            old.iter().for_each(|server| restore(library, server));
+            sleep(30 * SECOND).await;
+            assert!(old.iter().all(|server| status(server).state == State::Ready), "{:?}", status(&old[0]).trouble);
+            writer.put(load.name(0), vec![7]).await.unwrap();
+        });
+    }
+}
