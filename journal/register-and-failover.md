@@ -39,8 +39,8 @@ ca = "etcd-ca.crt"          # for https: the only authority trusted
 identity = "librarian.pem"  # if etcd asks for it: a certificate and its key
 ```
 
-The file register stays the default for one machine. It takes a lock, so a librarian that freezes while holding that
-stops the others' writes until it wakes or is killed. etcd has no such moment.
+The file register stays the default for one machine. It took a lock, so a librarian that froze while holding that
+stopped the others' writes. It [no longer does](bug-426-a-paused-librarian-held-the-file-register.md).
 
 ## A register that is lost or behind
 

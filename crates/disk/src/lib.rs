@@ -14,6 +14,8 @@ use bytes::Bytes;
 pub use folder::Folder;
 use rustix::fs::{Mode, OFlags};
 
+const MOST_TRIES: usize = 500;
+
 /// A flat folder of files.
 #[async_trait::async_trait]
 pub trait Disk: Send + Sync {
@@ -55,6 +57,33 @@ pub fn replace_for_owner(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = Draft::new(folder_of(path), &[bytes], 0o600)?;
     give_to_owner(&draft.file, &folder_of(path).metadata()?)?;
     draft.finish_durably(path)
+}
+
+/// As [`replace_for_owner`], if `check` agrees, with no other call's replacing in between. Returns whether it did.
+///
+/// It takes no lock, whose holder might be suspended. Each caller makes its draft, removes those of the others, and only then
+/// checks. So of two callers, the one with the earlier draft has either finished by then or must begin again.
+pub fn replace_if(path: &Path, bytes: &[u8], mut check: impl FnMut() -> io::Result<bool>) -> io::Result<bool> {
+    let (folder, prefix) = (folder_of(path), format!("{DRAFT_PREFIX}if-"));
+    let is_gone = |error: &io::Error| error.kind() == io::ErrorKind::NotFound;
+    for _ in 0..MOST_TRIES {
+        let draft = Draft::named(folder, &prefix, &[bytes], 0o600)?;
+        give_to_owner(&draft.file, &folder.metadata()?)?;
+        draft.file.sync_data()?;
+        for entry in fs::read_dir(folder)?.collect::<io::Result<Vec<_>>>()? {
+            if entry.file_name().as_encoded_bytes().starts_with(prefix.as_bytes()) && entry.path() != draft.path {
+                fs::remove_file(entry.path()).or_else(|error| if is_gone(&error) { Ok(()) } else { Err(error) })?;
+            }
+        }
+        if !check()? {
+            return Ok(false);
+        }
+        match draft.finish(path) {
+            Err(error) if is_gone(&error) => std::thread::sleep(Duration::from_micros(rand::random_range(0..4000))),
+            finished => return finished.and_then(|()| File::open(folder)?.sync_all()).map(|()| true),
+        }
+    }
+    Err(io::Error::new(io::ErrorKind::ResourceBusy, "other processes keep replacing it"))
 }
 
 /// As [`create_private_folder`], for a node's. If root makes it, it is for the owner of the folder that it is in.
@@ -121,7 +150,11 @@ struct Draft {
 
 impl Draft {
     fn new(folder: &Path, parts: &[&[u8]], mode: u32) -> io::Result<Self> {
-        let path = folder.join(format!("{DRAFT_PREFIX}{:016x}", rand::random::<u64>()));
+        Self::named(folder, DRAFT_PREFIX, parts, mode)
+    }
+
+    fn named(folder: &Path, prefix: &str, parts: &[&[u8]], mode: u32) -> io::Result<Self> {
+        let path = folder.join(format!("{prefix}{:016x}", rand::random::<u64>()));
         let mut draft = Self { file: File::options().write(true).create_new(true).mode(mode).open(&path)?, path };
         parts.iter().try_for_each(|part| draft.file.write_all(part))?;
         Ok(draft)

@@ -1,4 +1,4 @@
-//! What a register does with a file that it cannot read.
+//! What a register does with a file that it cannot read, and beside a librarian that is paused.
 
 use std::fs;
 
@@ -32,4 +32,33 @@ async fn a_flipped_bit_in_the_format_is_damage_and_what_recovery_replaces_is_set
     assert_eq!(register.read().await.unwrap(), None);
     assert!(register.swap(None, SnapshotId::default()).await.unwrap());
     assert_eq!(fs::read_to_string(folder.path().join("register.damaged")).unwrap(), flipped);
+}
+
+/// The first is held between its check and its rename, with the folder's lock too, while the second swaps.
+#[test]
+fn a_librarian_that_is_paused_in_its_swap_holds_up_nobody_and_does_not_win_afterwards() {
+    let (folder, runtime) =
+        (tempfile::tempdir().unwrap(), tokio::runtime::Builder::new_current_thread().build().unwrap());
+    let (path, register) = (folder.path().join("register"), FileRegister::new(folder.path()));
+    let _lock = lanternfold_disk::claim(folder.path()).unwrap();
+    let has_won = lanternfold_disk::replace_if(&path, line(3).as_bytes(), || {
+        let is_empty = !path.exists();
+        assert_eq!(runtime.block_on(register.swap(None, SnapshotId::default())).unwrap(), is_empty);
+        Ok(is_empty)
+    });
+    assert!(!has_won.unwrap());
+    assert_eq!(runtime.block_on(register.read()).unwrap(), Some(SnapshotId::default()));
+}
+
+#[tokio::test]
+async fn of_librarians_that_swap_at_once_exactly_one_wins() {
+    let folder = tempfile::tempdir().unwrap();
+    let (register, mut held) = (FileRegister::new(folder.path()), None);
+    for number in 1..=20 {
+        let ids = [1, 2, 3, 4].map(|byte| SnapshotId { number, manifest: Digest([byte; 32]) });
+        let outcomes = futures::future::join_all(ids.map(|id| register.swap(held, id))).await;
+        let winners = ids.into_iter().zip(outcomes).filter_map(|(id, won)| won.unwrap().then_some(id));
+        held = register.read().await.unwrap();
+        assert_eq!(Vec::from_iter(winners), [held.unwrap()]);
+    }
 }

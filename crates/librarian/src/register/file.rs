@@ -1,6 +1,6 @@
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use lanternfold_protocol::catalog::SnapshotId;
 
@@ -15,51 +15,49 @@ impl FileRegister {
         Self(folder.into())
     }
 
-    /// Runs `work` on the file and its value, while no other process can.
-    async fn alone<T: Send + 'static>(
+    /// Runs `work` on the file's path, where it may block.
+    async fn run<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Path, Option<SnapshotId>) -> io::Result<T> + Send + 'static,
+        work: impl FnOnce(&Path) -> io::Result<Result<T, RegisterError>> + Send + 'static,
     ) -> Result<T, RegisterError> {
         let folder = self.0.clone();
         let outcome = tokio::task::spawn_blocking(move || {
             lanternfold_disk::create_folder_for_owner(&folder)?;
-            // Not a blocking wait, as the holder may be paused for any length of time.
-            let claim = (0..500).find_map(|_| {
-                lanternfold_disk::claim(&folder).map_err(|_| std::thread::sleep(Duration::from_millis(2))).ok()
-            });
-            let claim = claim.ok_or_else(|| io::Error::other("another librarian holds its folder"))?;
-            // The last writer may have died between its rename and its sync.
-            claim.sync_all()?;
-            let path = folder.join("register");
-            match std::fs::read(&path) {
-                Ok(bytes) => match from_text(&bytes) {
-                    Ok(value) => work(&path, value).map(Ok),
-                    Err(other_format) => Ok(Err(other_format)),
-                },
-                Err(error) if error.kind() == ErrorKind::NotFound => work(&path, None).map(Ok),
-                Err(error) => Err(error),
-            }
+            let outcome = work(&folder.join("register"))?;
+            // Whoever wrote what was read may have died, or been paused, between its rename and its sync.
+            File::open(&folder)?.sync_all().map(|()| outcome)
         });
         let outcome = outcome.await.unwrap_or_else(|error| Err(error.into()));
         outcome.map_err(|error| RegisterError::Unavailable(error.to_string()))?
     }
 }
 
+fn contents(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        read => read.map(Some),
+    }
+}
+
 #[async_trait::async_trait]
 impl Register for FileRegister {
     async fn read(&self) -> Result<Option<SnapshotId>, RegisterError> {
-        self.alone(|_, value| Ok(value)).await
+        self.run(|path| Ok(contents(path)?.as_deref().map_or(Ok(None), from_text))).await
     }
 
     async fn swap(&self, from: Option<SnapshotId>, to: SnapshotId) -> Result<bool, RegisterError> {
-        self.alone(move |path, value| {
-            if value == from {
-                if value.is_none() && path.exists() {
-                    lanternfold_disk::replace_for_owner(&path.with_extension("damaged"), &std::fs::read(path)?)?;
+        self.run(move |path| {
+            let mut found = Ok(None);
+            let has_won = lanternfold_disk::replace_if(path, to_text(to).as_bytes(), || {
+                let bytes = contents(path)?;
+                found = bytes.as_deref().map_or(Ok(None), from_text);
+                let is_expected = found.as_ref().is_ok_and(|value| *value == from);
+                if let Some(damaged) = bytes.filter(|_| is_expected && from.is_none()) {
+                    lanternfold_disk::replace_for_owner(&path.with_extension("damaged"), &damaged)?;
                 }
-                lanternfold_disk::replace_for_owner(path, to_text(to).as_bytes())?;
-            }
-            Ok(value == from)
+                Ok(is_expected)
+            })?;
+            Ok(found.map(|_| has_won))
         })
         .await
     }
