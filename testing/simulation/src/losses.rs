@@ -574,3 +574,32 @@ fn known_bug_53_retrievals_complete_at_once_when_an_outage_moves() {
         assert!(wait_after_an_outage_moves(load).await.is_zero(), "retrievals were refused");
     });
 }
+
+/// Two servers are fetching what they missed, which a query waits for, when two others go.
+#[test]
+#[should_panic(expected = "status reports an outage, and reads are answered")]
+fn known_bug_427_status_reports_no_outage_while_servers_that_are_catching_up_answer() {
+    holds_once(Shape { documents: 40, ..Shape::small() }, async |load| {
+        let (library, servers, writer) =
+            (&load.library, load.library.cells().concat(), load.person(Role::Writer).client);
+        servers[..2].iter().for_each(|server| inject(library, server, MachineFault::Kill));
+        put(load, "missed", 1).await;
+        lose(load, &[], &[]).await;
+        for server in &servers[2..] {
+            server.misbehave(|honest, request| async move {
+                if matches!(request, lanternfold_protocol::messages::Request::GetPiece(_)) {
+                    sleep(3 * SECOND).await;
+                }
+                honest.handle(request).await
+            });
+        }
+        servers[..2].iter().for_each(|server| restore(library, server));
+        servers[2..4].iter().for_each(|server| inject(library, server, MachineFault::Kill));
+        sleep(2 * SECOND).await;
+        let (status, read) = tokio::join!(biased; writer.status(), read(&writer, "missed"));
+        assert!(
+            status.unwrap().serves_retrievals || read.is_none(),
+            "status reports an outage, and reads are answered"
+        );
+    });
+}
