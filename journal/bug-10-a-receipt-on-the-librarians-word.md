@@ -11,7 +11,7 @@ the write. More servers than may collude must hold that, and have settled it. `S
 The librarian brings the proof, so a write needs no relay. The writes of one commit share one.
 
 **What remains.** Until it is revoked, a thief can really commit a write's id with other bytes or none, as it can commit or destroy anything. It can also call a write refused and commit it.
-[No change to writers can stop either.](#why-the-rest-stays-open)
+[Writers cannot stop the thief, and what they could do about its word costs more than it gains.](#why-the-rest-stays-open)
 
 **The tests** are `a_receipt_for_a_write_that_the_servers_do_not_hold_is_not_believed` and `a_librarians_word_that_a_write_has_settled_is_not_believed`, and their twins in `web/reader/test/writing.test.ts`.
 The twins were seen to fail without the fix. The first case passes.
@@ -30,8 +30,8 @@ Three tests named `known_bug_10_…` in [`receipts.rs`](../testing/simulation/sr
 
 **A refusal.** The writer must hand over its document before it can be refused. Take two runs: in one an honest librarian is cut off from the servers and says so, and in the other a thief says the same
 and keeps the write. The writer gets the same bytes at the same moments, so it reports the same. The thief commits afterwards, and has the key to do so. To bind it, the servers would have to record the refusal,
-and a write is refused just when too few of them can be reached. Signing writes would not help, since this one is genuine. All that is left is to call every refusal unknown, which stops
-no thief and gives up the promise of a refusal.
+and a write is refused just when too few of them can be reached. Signing writes would not help, since this one is genuine. A writer could call refused only what it has never sent, asking for the librarian's
+state first. That would end the false refusal, and we chose not to: it stops no thief, and every write that an honest librarian turns down, as when an outage begins or a name has changed, would end as unknown.
 
 **Other bytes.** We worked out a closer proof, and did not build it. Manifests would carry each stripe's leaves, a commit would take one write to a name, and the writer would find the hash of its own bytes there.
 That catches the thief of the first test. The thief of the second commits the write faithfully, replaces it, and only then passes on the receipt. Every fact about that commit is true, so
@@ -44,4 +44,4 @@ Any path from the manifest to the writer's bytes passes, and so would 34 signatu
 23 other documents away. The writer could retrieve its document instead, at the price of a scan on every server for each upload, and the second thief passes that.
 
 All come from one thing: a librarian's key may write any document. Taking that away needs writers who sign documents and readers who check them, also for restores and
-sign-ins. That is another design, and even it would leave the false refusal.
+sign-ins. That is another design, and even it would not bind a refusal.
