@@ -35,15 +35,15 @@ CHECKS = {
     "prompt": "an operation waited over 5 s in an outage (a write without its librarian 17 s), or over 30 s",
     "alive": "a node or a reader ended by itself, or panicked",
     "heals": "a node was not ready in time, or the library did not work, after the faults had ended",
-    "status": "`status` did not exit with 4 over 2 s into an outage, or exited with 0 while no read worked",
-    "false-outage": "`status` exited with 4 though 34 of each cell, a librarian and a relay were up throughout",
+    "status": "`status` or `doctor` did not exit with 4 over 2 s into an outage, or exited with 0 while no read worked",
+    "false-outage": "`status` or `doctor` exited with 4 though 34 of each cell, a librarian and a relay were up throughout",
     "revoked": "a reader still read after a revocation that the tenant had reason to believe in force",
     "interrupted": "an export that was killed has part of its index",
     "restored": "a restore failed, or did not bring back the earlier version",
     "purged": "a purged document was retrieved, restored or exported",
     "paging": "paging through the catalog repeated a document, or skipped one that stayed",
     "creep": "in a long run, a node took more and more disk or memory",
-    "sigterm": "a node did not exit with 0 within 5 s of SIGTERM",
+    "sigterm": "a node did not exit with 0 within 4 s of SIGTERM",
 }
 ANSWERS = ("ok", "not_found", "long")
 
@@ -194,7 +194,7 @@ def check_progress(ops, statuses, troubles, shape, bad, figures):
         during = maybe(troubles, start, end)
         if line["status"] == 4 and worst(during) <= 6 and not none_left(during, "librarian") and not none_left(during, "relay"):
             bad("false-outage", line)
-        figures[f"status exited with {line['status']}"] += 1
+        figures[f"{line.get('command', 'status')} exited with {line['status']}"] += 1
 
     for op in ops:
         start, end, is_read = op["start"], op["end"], op["op"] == "get"

@@ -195,7 +195,8 @@ class Load:
             self.repeat("readers", 1.5 * pace, self.read, device)
         for device in self.rooms * 2 + self.scripts + self.commands[:1]:
             self.repeat("writers", 0.8 * pace, self.write, device)
-        self.repeat("readers", 4, self.status)
+        self.repeat("readers", 4, self.status, "status")
+        self.repeat("readers", 4, self.status, "doctor")
         self.repeat("writers", 3 * pace, lambda: self.folder(self.commands[0], 3))
         self.repeat("writers", 1.5 * pace, self.write_long)
         self.repeat("readers", 1.5 * pace, lambda: self.get(self.lots.choice(self.devices), self.lots.choice(self.long), self.lots.choice([1, 4, 16])))
@@ -270,10 +271,10 @@ class Load:
             line = note(op="put", device=device.name, name=name, slots=1, sha=sha(body), bytes=len(body), start=start, **result)
         self.witness(line)
 
-    def status(self):
+    def status(self, command):
         start = now()
-        ran = run(PROGRAM, "status", "--profile", self.library.home / "reader.toml", "--state", self.library.work / "watcher", timeout=PATIENCE)
-        note(status=ran.returncode, start=start, end=now(), message=ran.stderr[-600:])
+        ran = run(PROGRAM, command, "--profile", self.library.home / "reader.toml", "--state", self.library.work / f"watcher-{command}", timeout=PATIENCE)
+        note(status=ran.returncode, command=command, start=start, end=now(), message=ran.stderr[-600:])
 
     def export(self):
         library, start = self.library, now()

@@ -118,7 +118,7 @@ class Library:
         if any(node.rules for node, _ in troubles):
             self.firewall()
         for node, kind, process in dying:
-            if process.wait() != 0 and kind == "sigterm" or kind == "sigterm" and now() - began > 5:
+            if process.wait() != 0 and kind == "sigterm" or kind == "sigterm" and now() - began > 4:
                 note(broken="sigterm", at=began, node=f"{node.role} {node.index}", code=process.returncode, took=now() - began)
             if kind in ("wipe", "old disk"):
                 run("find", node.data, "-mindepth", 1, "-delete", check=True)
