@@ -5,12 +5,13 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { click, fill, linger, open, sees, settled, texts, until } from "./support/browser.js";
-import { RULINGS, appendixPdf, dictionariesPdf, stripsPdf, swellingPdfs } from "./support/documents.js";
+import { RULINGS, appendixPdf, dictionariesPdf, stripsPdf, swellingPdfs, turnedPdf } from "./support/documents.js";
 import { suite } from "./support/suite.js";
 
 const PDFS = { "appendix.pdf": appendixPdf(), "dictionaries.pdf": dictionariesPdf(), "strips.pdf": stripsPdf() };
 const SWELLING = swellingPdfs();
-const { library, enter, proxy } = await suite({ ...RULINGS, ...PDFS, ...SWELLING });
+const TURNED = { "right.pdf": turnedPdf(90), "inverted.pdf": turnedPdf(180), "left.pdf": turnedPdf(270) };
+const { library, enter, proxy } = await suite({ ...RULINGS, ...PDFS, ...TURNED, ...SWELLING });
 
 async function put(name, text, details) {
   writeFileSync(join(library.dir, name), text);
@@ -172,4 +173,33 @@ test("through `open`, documents open again once the command has gone back from a
   await sees(page, ".sheet, .notice[data-tone]");
   await sees(page, "#announcer", /is open|failed/);
   assert.deepEqual(await texts(page, ".notice"), []);
+});
+
+test("a quotation has every selected line of the body, and marks where a footnote or running head was left out", async () => {
+  const first = "1 FENN v. OAKES\nWe find as follows.\nCount 1: not liable\n-----\n1 A footnote.\n";
+  await put("verdict.txt", `${first}\f2 FENN v. OAKES\nSo ordered.\nCount 2: not liable\n`, "Fenn v. Oakes,,2020");
+  const page = await enter(library.page("reader"), { isNew: true });
+  await open(page, "fenn");
+  await sees(page, ".sheet", "So ordered");
+  await page.evaluate(() => {
+    navigator.clipboard.writeText = async (text) => void (window.copied = text);
+    const blocks = [...document.querySelectorAll(".block-paragraph")];
+    getSelection().setBaseAndExtent(blocks[0], 0, blocks.at(-1), 1);
+  });
+  await click(page, "Quote");
+  await sees(page, "#toast", "Quotation copied");
+  const [words] = (await page.evaluate(() => window.copied)).match(/“.*”/);
+  assert.equal(words, "“We find as follows. Count 1: not liable […] So ordered. Count 2: not liable”");
+});
+
+test("a page that is turned is reflowed in the order of its lines", async () => {
+  for (const name of Object.keys(TURNED)) {
+    const page = await enter(library.page("reader"), { isNew: true });
+    await open(page, name);
+    await click(page, "Reflow text");
+    await sees(page, ".reflowed", "The tenant withheld");
+    const paragraphs = await texts(page, ".block-paragraph");
+    assert.deepEqual(paragraphs.map((text) => text.slice(0, 9)), ["The tenan", "Every res", "On remand"], name);
+    assert.match(paragraphs[0], /failed for most of a winter.*entered judgment/);
+  }
 });

@@ -87,6 +87,10 @@ export function citingPdf() {
   return pages(Array.from({ length: 12 }, content), { title: "23-5 Ibarra v. Holt \\(03/21/2024\\)" });
 }
 
+/** A page whose text reads sideways or upside down when it is shown. */
+export const turnedPdf = (degrees) =>
+  pages([stream(OPINION.map((text, at) => line(90, 700 - 19 * at, text)).join(""))], { page: `/Rotate ${degrees}` });
+
 /** A scan's only text is a clerk's stamp. */
 export const scannedPdf = () => pages([stream(line(90, 770, "Case 1:19-cv-01234 Document 7 Filed 03/21/19 Page 1 of 1"))]);
 

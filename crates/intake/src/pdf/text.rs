@@ -7,7 +7,7 @@ use hayro::hayro_interpret::{
     TransformExt, interpret_page,
 };
 use hayro::hayro_syntax::page::Page;
-use hayro::kurbo::{BezPath, Point, Rect};
+use hayro::kurbo::{BezPath, Point, Rect, Vec2};
 
 /// Glyphs are measured in thousandths of their font's size.
 const GLYPH_UNITS: f64 = 1000.0;
@@ -22,9 +22,10 @@ struct PageText {
 /// Lengths are in points, from the top left corner.
 struct Line {
     text: String,
-    left: f64,
-    right: f64,
-    baseline: f64,
+    start: Point,
+    end: Point,
+    /// The way that it is written at its end, which need not be from left to right. Its length is 1.
+    direction: Vec2,
     size: f64,
 }
 
@@ -52,20 +53,21 @@ impl PageText {
 
     /// Adds one glyph to the line it goes on from, or starts a line with it.
     fn add(&mut self, glyph: Line) {
+        let gap = |line: &Line| line.direction.dot(glyph.start - line.end);
         let goes_on = |line: &&mut Line| {
             let size = line.size.max(glyph.size);
-            (glyph.baseline - line.baseline).abs() < size / 2.0
-                && (-size..size * COLUMN_GAP).contains(&(glyph.left - line.right))
+            line.direction.cross(glyph.start - line.end).abs() < size / 2.0
+                && (-size..size * COLUMN_GAP).contains(&gap(line))
         };
         let Some(line) = self.lines.last_mut().filter(goes_on) else {
             self.lines.extend((!glyph.text.trim().is_empty()).then_some(glyph));
             return;
         };
-        if glyph.left - line.right > glyph.size * WORD_GAP && !line.text.ends_with(' ') && glyph.text != " " {
+        if gap(line) > glyph.size * WORD_GAP && !line.text.ends_with(' ') && glyph.text != " " {
             line.text.push(' ');
         }
         line.text += &glyph.text;
-        line.right = glyph.right;
+        (line.end, line.direction) = (glyph.end, glyph.direction);
     }
 }
 
@@ -82,10 +84,12 @@ impl Device<'_> for PageText {
                 Glyph::Type3(glyph) => glyph.advance_width(),
             };
             let to_page = props.transform * glyph.transform();
-            let origin = to_page * Point::ZERO;
-            let right = (to_page * Point::new(advance.map_or(GLYPH_UNITS / 2.0, f64::from), 0.0)).x;
-            let size = (to_page * Point::new(0.0, GLYPH_UNITS)).distance(origin);
-            self.add(Line { text, left: origin.x, right, baseline: origin.y, size });
+            let start = to_page * Point::ZERO;
+            let end = to_page * Point::new(advance.map_or(GLYPH_UNITS / 2.0, f64::from), 0.0);
+            // Not from its start to its end, since an accent has no width.
+            let direction = Vec2::from_angle((to_page * Point::new(GLYPH_UNITS, 0.0) - start).atan2());
+            let size = (to_page * Point::new(0.0, GLYPH_UNITS)).distance(start);
+            self.add(Line { text, start, end, direction, size });
         }
     }
 
@@ -95,4 +99,30 @@ impl Device<'_> for PageText {
     fn pop_clip(&mut self) {}
     fn push_transparency_group(&mut self, _: f32, _: Option<SoftMask<'_>>, _: BlendMode, _: bool, _: bool) {}
     fn pop_transparency_group(&mut self) {}
+}
+
+#[cfg(test)]
+mod tests {
+    use hayro::hayro_syntax::Pdf;
+
+    #[test]
+    fn lines_are_read_whichever_way_the_text_or_its_page_is_turned() {
+        for matrix in ["1 0 0 1", "0 1 -1 0", "-1 0 0 -1", "0 -1 1 0", "0.8 0.6 -0.6 0.8", "1 0 0.3 1"] {
+            for rotate in [0, 90, 180, 270] {
+                let drawn = format!(
+                    "BT /F 11 Tf 14 TL {matrix} 300 400 Tm [(The land) 20 (lord) -300 (sued) -3000 (Page 2)] TJ (for rent.) ' ET"
+                );
+                let file = format!(
+                    "%PDF-1.4\n1 0 obj <</Type/Catalog/Pages 2 0 R>> endobj\n\
+                     2 0 obj <</Type/Pages/Kids[3 0 R]/Count 1>> endobj\n\
+                     3 0 obj <</Type/Page/Parent 2 0 R/MediaBox[0 0 612 792]/Rotate {rotate}/Contents 4 0 R\
+                     /Resources<</Font<</F<</Type/Font/Subtype/Type1/BaseFont/Helvetica>>>>>>>> endobj\n\
+                     4 0 obj <</Length {}>> stream\n{drawn}\nendstream endobj\ntrailer <</Root 1 0 R>>",
+                    drawn.len()
+                );
+                let pdf = Pdf::new(file.into_bytes()).unwrap();
+                assert_eq!(super::of(pdf.pages()), ["The landlord sued\nPage 2\nfor rent.\n"], "{matrix}, {rotate}");
+            }
+        }
+    }
 }

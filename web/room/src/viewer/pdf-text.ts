@@ -20,13 +20,20 @@ async function piecesOf(page: PDFPageProxy, viewport: Viewport) {
     });
 }
 
+/** The piece in the place that it has once the page is turned so that it can be read. */
+function upright(piece: Awaited<ReturnType<typeof piecesOf>>[number]) {
+  const { x, y, angle } = piece;
+  const turns = Math.round(angle / (Math.PI / 2)) & 3;
+  return { ...piece, turns, x: [x, y, -x, -y][turns], y: [y, -x, -y, x][turns] };
+}
+
 /** The page as a text file would have it, with indents and blank lines. */
 export async function laidOut(page: PDFPageProxy): Promise<string> {
-  type Piece = Awaited<ReturnType<typeof piecesOf>>[number];
+  type Piece = ReturnType<typeof upright>;
   const rows: Piece[][] = [];
-  for (const piece of await piecesOf(page, page.getViewport({ scale: 1 }))) {
+  for (const piece of (await piecesOf(page, page.getViewport({ scale: 1 }))).map(upright)) {
     const last = rows.at(-1)?.at(-1);
-    const isBeside = last && Math.abs(piece.y - last.y) < 0.7 * Math.max(piece.size, last.size);
+    const isBeside = last?.turns === piece.turns && Math.abs(piece.y - last.y) < 0.7 * Math.max(piece.size, last.size);
     if (isBeside) rows.at(-1)!.push(piece);
     else if (piece.text.trim()) rows.push([piece]);
   }
@@ -35,11 +42,14 @@ export async function laidOut(page: PDFPageProxy): Promise<string> {
     const pieces = row.filter(({ text }) => text).sort((one, other) => one.x - other.x);
     const gap = (at: number) => at > 0 && pieces[at].x - pieces[at - 1].x - pieces[at - 1].width > pieces[at].size / 3;
     const text = pieces.map(({ text }, at) => (gap(at) ? ` ${text}` : text)).join("");
-    return { text, x: pieces[0].x, y: row.at(-1)!.y, size: pieces.reduce((most, { size }) => Math.max(most, size), 0) };
+    const size = pieces.reduce((most, { size }) => Math.max(most, size), 0);
+    return { text, x: pieces[0].x, y: row.at(-1)!.y, size, turns: row[0].turns };
   });
-  const left = lines.reduce((least, { x }) => Math.min(least, x), Infinity);
-  const written = lines.map(({ text, x, y, size }, at) => {
-    const isApart = at > 0 && y - lines[at - 1].y > WIDEST_LEADING * size;
+  const margins = Array<number>(4).fill(Infinity);
+  for (const { x, turns } of lines) margins[turns] = Math.min(margins[turns], x);
+  const written = lines.map(({ text, x, y, size, turns }, at) => {
+    const left = margins[turns];
+    const isApart = at > 0 && (turns !== lines[at - 1].turns || y - lines[at - 1].y > WIDEST_LEADING * size);
     return `${isApart ? "\n" : ""}${" ".repeat(Math.min(Math.round((x - left) / SPACE_WIDTH), 100))}${text}\n`;
   });
   return written.join("");
