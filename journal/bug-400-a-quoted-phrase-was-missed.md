@@ -14,4 +14,4 @@ A file that is UTF-8 but for stray bytes is read so. What is typed is cut as bef
 They were not run without the fix. The first case failed on the program from before it, and now finds every phrase.
 
 **Cost.** A text with hyphens at its lines' ends is gone through five times where it was once, and each such hyphen adds up to two stems and three pairs. A search for `tenant` now also finds `lieu-` `tenant`.
-The index's format keeps its number, which is unpublished, so an index that an earlier commit made lacks these readings until it is built anew without the indexer's cache.
+The format of the index of the text is now 3, for this and for [bug 481](bug-481-sideways-text.md), so an indexer reads every document once more.

@@ -7,11 +7,12 @@ The text that `put` stores beside a long PDF was as unreadable. Found by a teste
 The text that the page extracts for an upload was right.
 
 **Fix.** The program measures from the end of the glyph before, along the way that glyph is written. The page turns each piece of text upright, by quarter turns, before it makes lines.
-The index's `FORMAT`, which is raised in this version, makes an indexer read every document again.
 
 **Tests.** `lines_are_read_whichever_way_the_text_or_its_page_is_turned`, in `crates/intake/src/pdf/text.rs`, and one in [`showing.test.js`](../testing/browser/showing.test.js).
-The page lays out all 676 pages of 36 real opinions as before, and now the same at each quarter turn, where none was.
+Both were seen to fail without the fix, and the tester's six PDFs are all found. Of 36 real opinions, the program reads and the page lays out all 676 pages exactly as before.
+The page now also lays each out the same at every quarter turn, which it did for none.
 
-**Cost.** A long PDF with such pages that is already stored keeps its garbled text until it is put again.
+**Cost.** The format of the index of the text is now 3, so an indexer reads every document once more, and the text cannot be searched until it has.
+A long PDF with such pages that is already stored keeps its garbled text until it is put again.
 
 **Limit.** Upright letters that stand one below the other, as in vertical Japanese, are by reading still a line each in the program. That was not tried.

@@ -32,7 +32,7 @@ pub use roll::Numbering;
 pub use text::{Extent, Text};
 
 /// Changes with anything that changes the blocks or a [`Text`], the stemmer too.
-pub const FORMAT: u8 = 2;
+pub const FORMAT: u8 = 3;
 
 /// Every search fetches this many blocks, whatever was typed.
 pub const BLOCKS_PER_SEARCH: usize = 16;

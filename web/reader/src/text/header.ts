@@ -4,7 +4,7 @@ import { ReaderError } from "../error.ts";
 import { type Bytes, check } from "../protocol/bytes.ts";
 import { decode, fixed, list, type Of, struct, u8, uint } from "../protocol/postcard.ts";
 
-const FORMAT = 2;
+const FORMAT = 3;
 const MOST_BUCKETS = 10_909;
 
 const Part = struct({ documents: uint, steps: list(uint), pairBlocks: uint });
