@@ -10,3 +10,5 @@ The next commit erased versions that `log` had called restorable for a year. Lon
 **Test.** `a_new_root_key_erases_no_version_that_was_kept_for_longer_after_the_backup`, which fails without the fix. The first case now passes.
 
 **Cost.** A thief's longer `restore_days` lasts until the tenant next signs, and long documents that a thief turned on stay on.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. It held, but `restore_gigabytes` went back, so that replacements could be refused. That now stays with the days.

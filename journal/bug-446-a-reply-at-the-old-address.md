@@ -9,3 +9,5 @@
 **Test.** `a_reply_at_a_servers_old_address_does_not_show_that_it_runs_at_its_new_one`, which fails without the fix. The first case is now refused before anything is published.
 
 **Cost.** No more than 6 servers of a cell can be published at addresses that do not work yet.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. It held with 6 and 7 mistyped, 8 swapped and 40 renamed. A mistyped address of the only librarian still draws only a warning.

@@ -9,3 +9,5 @@
 **Test.** `a_new_root_key_does_not_go_back_to_more_replaced_servers_than_may_be_down`, which fails without the fix. The first case is now refused, and reads go on.
 
 **Cost.** If a thief replaced those servers and they are down as well, the command takes `--abandon-writes`.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. Servers that had only changed their addresses were not counted. They now are: `a_new_root_key_does_not_go_back_to_more_old_addresses_than_servers_may_be_down`.

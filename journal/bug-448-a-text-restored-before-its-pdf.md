@@ -9,3 +9,5 @@
 **Test.** `a_text_is_restored_after_its_pdf_whatever_that_is_called`. The first case now keeps 30 of 30.
 
 **Cost.** One more reading of the log for each further `.txt` that some name has.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. It held in 6 random rounds of undoing, where the old program failed 2 of 3.

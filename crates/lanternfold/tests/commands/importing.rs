@@ -116,3 +116,20 @@ fn a_text_whose_document_is_short_here_or_was_lost_is_named_and_can_be_stored_al
     user.import(&["backup/texts"]).succeeds();
     assert_eq!(user.run(&["ls"]).lines(), ["lost.txt", "short", "short.txt"]);
 }
+
+#[test]
+#[should_panic(expected = "the import passed over a text in silence")]
+fn known_bug_452_a_text_whose_name_a_document_has_taken_comes_back_or_is_named() {
+    let user = long::with_long_documents();
+    user.as_a_program(async |client| {
+        let (scan, text) = (random_bytes(2 * SLOT_BYTES).into(), async { Some("Reversed.".into()) });
+        let (name, details) = ("scan".parse().unwrap(), Details::default());
+        client.put_with(name, scan, details, None, EarlierDetails::Keep, text).await.unwrap();
+    });
+    user.export_and_remove(&[]);
+    user.write("scan.txt", "Forged.");
+    user.run(&["put", "scan.txt"]).succeeds();
+    let is_named = String::from_utf8_lossy(&user.import(&[]).0.stderr).contains("scan.txt");
+    let is_back = user.run(&["get", "scan.txt"]).lines() == ["Reversed."];
+    assert!(is_named || is_back, "the import passed over a text in silence");
+}

@@ -84,5 +84,5 @@ fn a_new_root_key_erases_no_version_that_was_kept_for_longer_after_the_backup() 
     shell.run("lanternfold recover-register librarian; lanternfold node wait librarian");
     shell.run("lanternfold --profile clerk.toml put cases; lanternfold --profile keeper.toml restore ruling");
     shell.prints("lanternfold --profile ada.toml get ruling", "True.");
-    shell.run("grep 'restore_days = 365 stays' warned; grep 'long_documents = true stays' warned");
+    shell.run("grep 'restore_days = 365 stays' warned; grep 'long_documents = true stays' warned; grep restore_gigabytes warned");
 }

@@ -94,4 +94,8 @@ fn a_draft_that_a_revocation_displaced_does_not_pass_for_published() {
 
     shell.prints("lanternfold tenant sign; lanternfold tenant publish", "+ restore_days = 365");
     shell.run("lanternfold tenant revoke clerk; lanternfold tenant publish");
+
+    // No damage to the note of that holds up a revocation.
+    shell.run("lanternfold tenant issue ben -o ben.toml; : >tenant/intended; lanternfold tenant revoke ben");
+    shell.refuses("--profile ben.toml get iqbal.txt", 6, "");
 }

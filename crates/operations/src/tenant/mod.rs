@@ -23,7 +23,7 @@ pub use invitations::{Enrolled, Invitation, Proof};
 pub use key_file::RecoveryPlan;
 use lanternfold_front::site::Site;
 use lanternfold_node::genesis::Genesis;
-use lanternfold_node::settings::{create_folder, read_binary, read_roster, read_toml, write_binary, write_toml};
+use lanternfold_node::settings::{create_folder, read_roster, read_toml, write_binary, write_toml};
 use lanternfold_node::{bad_input, require};
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Charter, Charters, PublicKey, Roster, Signed, SigningKey};
@@ -37,7 +37,7 @@ use self::key_file::KeyFile;
 const KEYS: &str = "tenant.toml";
 /// The newest signed roster, for operators.
 const ROSTER: &str = "roster";
-/// The version of the roster that `sign` made last.
+/// The roster that `sign` made last, unsigned.
 const INTENDED: &str = "intended";
 /// Every roster that may have reached a running node.
 const PUBLISHED: &str = "published";
@@ -143,7 +143,7 @@ impl Tenant {
             same if encode(&same) == encode(&signed) && is_current => same,
             _ => follow(self.next_version()?)?,
         };
-        write_binary(&self.dir.join(INTENDED), &roster.version)?;
+        write_binary(&self.dir.join(INTENDED), &roster)?;
         // The file stays the published one if nothing has changed, since that is also of use to people.
         if roster.version > in_force.version {
             self.draft(&roster)?;
@@ -154,9 +154,9 @@ impl Tenant {
 
     /// Whether what [`Self::sign`] made last was never published, and a revocation or a new root key took its place.
     pub fn has_set_a_draft_aside(&self) -> Result<bool> {
-        let file = self.dir.join(INTENDED);
-        let Some(version) = file.exists().then(|| read_binary::<u64>(&file)).transpose()? else { return Ok(false) };
-        Ok(self.signed()?.version != version && self.published()?.iter().all(|(_, it)| it.version != version))
+        let Ok(intended) = std::fs::read(self.dir.join(INTENDED)) else { return Ok(false) };
+        let differs = |roster: &Roster| encode(roster)[..] != intended[..];
+        Ok(differs(&self.signed()?) && self.published()?.iter().all(|(_, roster)| differs(roster)))
     }
 
     /// Whether a roster was filed that retires servers, and too few of those were told.

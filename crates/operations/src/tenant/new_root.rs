@@ -110,11 +110,12 @@ impl Tenant {
         let undone = later.last().map(|unknown| succession::changes(&old, unknown));
         require!(
             left_behind.is_empty() || abandons_writes,
-            "nothing was changed: a later roster than this folder's has retired or replaced the servers of cells \
+            "nothing was changed: a later roster than this folder's has retired, replaced or moved the servers of cells \
              {left_behind:?}, and going back to them could lose everything that was written since, or leave too \
              few to serve.\n{}\n\
              If you made that change, use a newer backup, or copy the last roster that you published into {}: the \
-             `roster` file of a server that it retired is that one. Only if a thief made it, add --stolen --abandon-writes",
+             `roster` file of a server that it retired is that one, if that still ran then, and so is any node's if \
+             no thief has published since. Only if a thief made it, add --stolen --abandon-writes",
             undone.unwrap_or_default().join("\n"),
             dir.join(PUBLISHED).display()
         );
@@ -152,8 +153,10 @@ impl Tenant {
         let mut retained = Vec::new();
         let days = later.iter().map(|roster| roster.keeping.days()).fold(0.0, f64::max);
         if days > old.keeping.days() {
-            old.keeping.seconds = Keeping::new(days, 0.0).seconds;
+            let gigabytes = later.iter().chain([&old]).map(|roster| roster.keeping.gigabytes()).fold(0.0, f64::max);
+            old.keeping = Keeping::new(days, gigabytes);
             retained.push(format!("restore_days = {}", old.keeping.days()));
+            retained.push(format!("restore_gigabytes = {}", old.keeping.gigabytes()));
         }
         if !old.long_documents && later.iter().any(|roster| roster.long_documents) {
             old.long_documents = true;
@@ -227,10 +230,12 @@ impl Tenant {
             hides_its_roster || later.iter().any(|roster| roster.place_of(&node.key) != ours.place_of(&node.key))
         };
         let (seats, quorum) = (ours.scheme.seats, ours.scheme.write_quorum());
-        // Those that were replaced and switched off would count as down for good.
+        // Those that were replaced and switched off, or have moved, would count as down for good.
+        let has_moved = |node: &Node| later.iter().any(|roster| roster.nodes().all(|(_, listed)| listed != node));
+        let is_gone = |node: &&Node| (has_left(node) || has_moved(node)) && version_at(node).is_none();
         let is_left_behind = |cell: &&Cell| {
-            let left = || cell.servers.iter().filter(has_left);
-            left().count() + seats > quorum || left().filter(|it| version_at(it).is_none()).count() > ours.scheme.silent
+            cell.servers.iter().filter(has_left).count() + seats > quorum
+                || cell.servers.iter().filter(is_gone).count() > ours.scheme.silent
         };
         let left_behind = ours.cells.iter().filter(is_left_behind).map(|cell| cell.id).collect();
         let is_held = (0..ours.scheme.slices).all(|slice| {

@@ -235,6 +235,20 @@ async fn a_new_root_key_does_not_go_back_to_more_replaced_servers_than_may_be_do
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_new_root_key_does_not_go_back_to_more_old_addresses_than_servers_may_be_down() {
+    for (moved, left_behind) in [(6, vec![]), (7, vec![0])] {
+        let dir = tempfile::tempdir().unwrap();
+        let (tenant, mut ours) = tenant_of(dir.path(), 40);
+        let held = (4, Signed::new(&Roster { version: 4, ..ours.clone() }, tenant.key()));
+        let holding = Arc::new(ours.nodes().map(|(_, node)| (node.key, held.clone())).collect());
+        ours.cells[0].servers[..moved].iter_mut().for_each(|server| server.address = "former:1".into());
+        let nodes = Nodes { holding, vacant: "former:1", ..Nodes::committing_at(Instant::now()) };
+        let network: Arc<dyn Network> = Arc::new(nodes);
+        assert_eq!(tenant.unknown_roster(&network, &ours).await.unwrap().left_behind, left_behind);
+    }
+}
+
 fn keys_of(servers: &[Node]) -> Arc<BTreeSet<PublicKey>> {
     Arc::new(servers.iter().map(|server| server.key).collect())
 }
