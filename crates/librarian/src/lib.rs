@@ -22,7 +22,7 @@ mod stripes;
 mod text_index;
 mod watch;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -69,6 +69,8 @@ pub struct Librarian {
     undelivered: Mutex<Recent<(Digest, usize), Undelivered>>,
     /// How much memory each server last said that it has, in KiB.
     memories: Mutex<BTreeMap<PublicKey, u64>>,
+    /// The servers that denied it when they last replied, as all do once it is revoked.
+    denied_by: Mutex<BTreeSet<PublicKey>>,
 }
 
 /// A write and its waiting writer.
@@ -124,6 +126,7 @@ impl Librarian {
             register_asked: Mutex::default(),
             undelivered,
             memories: Mutex::default(),
+            denied_by: Mutex::default(),
         });
         let (committer, this) = (Committer::new(librarian.clone(), register, author, calendar), librarian.clone());
         (librarian, async move {
@@ -134,7 +137,7 @@ impl Librarian {
     /// What it replies to `GetStatus`.
     pub fn status(&self) -> Status {
         let members = self.membership.members();
-        let reaches_servers = watch::reaches_servers(&members);
+        let reaches_servers = self.reaches_servers(&members);
         let mut status = Status { roster: members.roster.version, reaches_servers, ..self.status.lock().clone() };
         // Or a writer whom another librarian has refused would come here, and wait for the same register again.
         if status.state == State::Ready

@@ -38,26 +38,37 @@ impl Librarian {
         loop {
             self.status_asked.notified().await;
             let members = self.membership.members();
-            self.look_at(members.servers().filter(|peer| peer.health().unheard > WATCH_PAUSE).collect()).await;
+            let is_due = |peer: &&Arc<Peer>| {
+                peer.health().unheard > WATCH_PAUSE || self.denied_by.lock().contains(&peer.node.key)
+            };
+            self.look_at(members.servers().filter(is_due).collect()).await;
         }
     }
 
     /// Takes a whole pause, and returns the snapshots of those that lack no piece. Who is up is kept by the links.
     async fn look_at(&self, servers: Vec<&Arc<Peer>>) -> BTreeMap<PublicKey, u64> {
         let look = async |peer: &Arc<Peer>| {
-            let status = timeout(WATCH_PAUSE, peer.call(GetStatus)).await.ok()?.ok()?;
+            let reply = timeout(WATCH_PAUSE, peer.call(GetStatus)).await.ok()?;
+            if matches!(reply, Err(Refusal::Denied(_))) {
+                self.denied_by.lock().insert(peer.node.key);
+            }
+            let status = reply.ok()?;
+            self.denied_by.lock().remove(&peer.node.key);
             self.memories.lock().extend(status.vitals.and_then(|vitals| Some((peer.node.key, vitals.memory_kib?))));
             (status.missing_pieces == 0).then_some((peer.node.key, status.applied))
         };
         let calls: Vec<_> = servers.into_iter().map(look).collect();
         tokio::join!(biased; join_all(calls), sleep(WATCH_PAUSE)).0.into_iter().flatten().collect()
     }
-}
 
-/// Whether enough servers of every cell were heard from lately. A connection that was reset since does not undo that.
-pub fn reaches_servers(members: &Members) -> bool {
-    let was_heard = |peer: &Peer| peer.health().unheard < LINK_PATIENCE * 3 / 4;
-    (0..members.cells.len()).all(|cell| shortfall(members, &[cell], was_heard).is_none())
+    /// Whether enough servers of every cell were heard from lately, and not just to deny it. A connection that was
+    /// reset since does not undo that.
+    pub(crate) fn reaches_servers(&self, members: &Members) -> bool {
+        let denied_by = self.denied_by.lock();
+        let was_heard =
+            |peer: &Peer| peer.health().unheard < LINK_PATIENCE * 3 / 4 && !denied_by.contains(&peer.node.key);
+        (0..members.cells.len()).all(|cell| shortfall(members, &[cell], was_heard).is_none())
+    }
 }
 
 /// Whether the latest calls leave too few of a cell's servers for a commit.

@@ -140,6 +140,27 @@ fn a_writer_whose_credential_expires_between_receipt_and_proof_is_told_of_that()
     });
 }
 
+/// A write that it had been sent could not leave its snapshot, which the others may no longer be able to look back to.
+#[test]
+fn a_revoked_librarian_that_is_left_running_is_sent_no_write() {
+    holds_once(Shape { librarians: 2, ..Shape::small() }, async |load| {
+        let (library, was_sent) = (&load.library, Arc::new(Mutex::new(false)));
+        revoke(load).await;
+        let note = was_sent.clone();
+        library.machine("librarian-0").misbehave(move |honest, request| {
+            *note.lock() |= matches!(request, Request::Write(_));
+            honest.handle(request)
+        });
+        // So that the writer hears from the librarian first.
+        let pause = |is_paused| library.cells()[0].iter().for_each(|server| server.set_paused(is_paused));
+        pause(true);
+        let (writer, resume) =
+            (load.person(Role::Writer).client, sleep(Duration::from_millis(200)).map(|()| pause(false)));
+        tokio::join!(biased; writer.put(Name::new("ruling").unwrap(), "Dismissed."), resume).0.unwrap();
+        assert!(!*was_sent.lock());
+    });
+}
+
 /// With `commits_it_first`, the receipt is true in every way, so that no closer check of it could fail.
 fn put_through_a_thief_of_other_bytes(commits_it_first: bool) {
     holds_once(Shape { librarians: 1, ..Shape::small() }, async |load| {

@@ -12,6 +12,7 @@ import { ROSTER_LIFETIME_MS } from "../src/limits.ts";
 import { loadProfile } from "../src/node/index.ts";
 import { type Bytes, concat, fromBase64, fromHex, hex, sha256 } from "../src/protocol/bytes.ts";
 import {
+  GetStatus,
   Issue,
   Load,
   Pin,
@@ -163,4 +164,20 @@ test("after a revocation, devices that stored a forged head read again, and a wr
   await refused.reader.status();
   (await sent).refuse({ kind: "invalid", why: "a thief says so" });
   assert.equal(await refusal, "unknown-outcome", "a revoked librarian's refusal was believed");
+});
+
+test("that librarian, left running, is sent no write although its status comes before the roster", async () => {
+  const probe = await library.reader("writer");
+  const probed = new Promise<Exchange>((resolve) => (probe.librarians[0].conduct = { GetStatus: resolve }));
+  const probing = assert.rejects(probe.reader.put("unsent", noise(10)));
+  for (let looks = 0; (await (await probed).honest(GetStatus)).reachesServers; await sleep(100)) {
+    assert.ok(++looks < 300, "it takes being denied for reaching the servers");
+  }
+  await probing;
+
+  const { reader, relays, librarians } = await library.reader("writer");
+  const told = new Promise((resolve) => (librarians[0].conduct = { GetStatus: (it) => it.pass().then(resolve) }));
+  relays[0].conduct = { GetRoster: (it) => told.then(() => sleep(50)).then(() => it.pass()) };
+  await assert.rejects(reader.put("unsent", noise(10)), { kind: "unavailable" });
+  assert.equal(librarians[0].count("Write"), 0);
 });
