@@ -223,8 +223,8 @@ impl Upload<'_> {
         };
         // Again, since it may have waited for its turn to be parsed.
         prospects.check()?;
-        let outcome = client.put_with(self.name.clone(), document.clone(), details, heading, earlier, text).await;
-        prospects.note(&outcome);
+        let put = client.put_with(self.name.clone(), document.clone(), details, heading, earlier, text);
+        let outcome = prospects.watch(put).await;
         let text = exported.and_then(|text| {
             require!(text.is_none() || is_long.get(), "its document is not long here, and so takes no text; {ALONE}");
             Ok(())

@@ -1,12 +1,13 @@
 //! Keeping an upload of many files from waiting out an outage once for each batch of them, and again for settling.
 
 use std::cell::Cell;
+use std::pin::pin;
 
 use lanternfold_client::{Cause, Error};
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::timing::WATCH_PAUSE;
+use lanternfold_protocol::timing::{LINK_PATIENCE, WATCH_PAUSE};
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 /// Whether the library still takes files.
 #[derive(Default)]
@@ -22,8 +23,24 @@ impl Prospects {
         if self.are_hopeless.get() { Err(refusal()) } else { Ok(()) }
     }
 
+    /// Runs a write, and notes its outcome. If this process was suspended meanwhile, a failure says nothing of the library.
+    pub async fn watch<T>(&self, write: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        let (mut write, mut was_suspended) = (pin!(write), false);
+        loop {
+            let began = Instant::now();
+            let outcome = timeout(WATCH_PAUSE, &mut write).await;
+            was_suspended |= began.elapsed() > LINK_PATIENCE;
+            if let Ok(outcome) = outcome {
+                if outcome.is_ok() || !was_suspended {
+                    self.note(&outcome);
+                }
+                return outcome;
+            }
+        }
+    }
+
     /// While others are being stored, a failure is that file's alone.
-    pub fn note<T>(&self, outcome: &Result<T, Error>) {
+    fn note<T>(&self, outcome: &Result<T, Error>) {
         let is_alone = self.last_stored.get().is_some_and(|at| at.elapsed() < WATCH_PAUSE);
         match outcome {
             Ok(_) => self.last_stored.set(Some(Instant::now())),
@@ -58,6 +75,7 @@ pub async fn settle_last<E>(
 mod tests {
     use std::time::Duration;
 
+    use lanternfold_client::Doubt;
     use tokio::time::sleep;
 
     use super::*;
@@ -74,6 +92,23 @@ mod tests {
         sleep(WATCH_PAUSE).await;
         prospects.note(&refused(Refusal::Unavailable("too few servers are available".into())));
         assert!(matches!(prospects.check(), Err(Error::Refused(_))));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_failure_holds_no_files_back_if_the_process_was_suspended_meanwhile() {
+        for is_suspended in [true, false] {
+            let prospects = Prospects::default();
+            let write = async {
+                // The clock jumps, and nothing runs meanwhile.
+                if is_suspended {
+                    tokio::time::advance(14 * SECOND).await;
+                }
+                sleep(4 * SECOND).await;
+                Err::<(), _>(Error::UnknownOutcome(Doubt::LastTry(Refusal::Broken)))
+            };
+            assert!(prospects.watch(write).await.is_err());
+            assert_eq!(prospects.check().is_ok(), is_suspended);
+        }
     }
 
     /// Snapshots come at these seconds, and the last file is refused at the fifth. Each settling fails after three.
