@@ -232,6 +232,35 @@ fn a_reader_without_a_relay_corrects_three_liars_although_an_honest_server_is_la
     }
 }
 
+/// To the reader, a distant server is one that is silent for a `round_trip` after each request.
+fn correct_three_liars_with_a_server_at(round_trip: Duration) {
+    story(Traffic { relays: 0, ..SPARSE }, async |cell| {
+        let (library, name) = (&cell.load.library, cell.load.name(0));
+        let (reader, distant) = (library.client(Role::Reader, Options::default()), &library.cells()[0][FOUR[3]]);
+        reader.get(&name).await.unwrap();
+        sleep(5 * SECOND).await;
+        FOUR[..3].iter().for_each(|&liar| cell.corrupt(liar, liar as u8, |_| true));
+        distant.set_paused(true);
+        let reply = async {
+            sleep(round_trip).await;
+            distant.set_paused(false);
+        };
+        let read = tokio::join!(biased; reader.get(&name), reply).0;
+        assert_eq!(read.map(|read| read.liars.len()).ok(), Some(3), "the liars were not corrected");
+    });
+}
+
+#[test]
+fn a_reader_without_a_relay_corrects_three_liars_although_an_honest_server_is_distant() {
+    correct_three_liars_with_a_server_at(450 * MILLISECOND);
+}
+
+#[test]
+#[should_panic(expected = "the liars were not corrected")]
+fn known_bug_464_a_reader_corrects_three_liars_although_an_honest_server_is_over_a_second_away() {
+    correct_three_liars_with_a_server_at(1200 * MILLISECOND);
+}
+
 #[test]
 fn the_wait_for_a_spare_answer_that_never_comes_is_short_and_never_takes_a_read_past_five_seconds() {
     for (others_take, limit) in [(Duration::ZERO, 2 * SECOND), (4 * SECOND, 5 * SECOND)] {
