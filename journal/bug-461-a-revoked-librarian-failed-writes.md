@@ -11,7 +11,7 @@ that their write might or might not have been applied. None was stored.
 
 **What failed.** That alone left 6 of the 10 failing. A revoked librarian said that it did reach the servers, since it heard their denials. It now leaves out those that deny it.
 
-**Tests.** `a_revoked_librarian_that_is_left_running_is_sent_no_write`, and the last of [`revocation.test.ts`](../web/reader/test/revocation.test.ts). The latter failed without either half of the fix. In the first case 10 of 10 are now stored.
+**Tests.** `a_revoked_librarian_that_is_left_running_is_sent_no_write`, and the last of [`revocation.test.ts`](../web/reader/test/revocation.test.ts). Both failed without the fix, and the latter also with only its first half. In the first case 10 of 10 are now stored.
 
 **Cost and limit.** In an outage a write may be sent up to a second later. A thief who lies about its status can still leave one write of each such device in doubt, as it can by hanging up.
 To prevent that, a first write would always have to wait for the roster.
