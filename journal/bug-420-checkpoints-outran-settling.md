@@ -9,5 +9,6 @@
 **Fix.** A librarian names no checkpoint until the third before it was named longer ago than settling can take.
 
 **Test.** `a_write_is_acknowledged_however_many_checkpoints_fall_due_while_it_settles` failed with that message without the fix.
+In the first case, on real processes, all 18 puts then succeeded. In a run with the whole library on one core, 9 of 9 did, and 12 files of one folder were refused, which was not traced.
 
 **Cost.** At most three checkpoints in `settling_ms` and 3.5 s, so a newcomer to a small library may fetch more manifests during an import.

@@ -9,5 +9,6 @@
 **Fix.** It waits for every other cell, or for one that runs.
 
 **Test.** `a_slice_from_old_copies_answers_nothing_stale_while_the_other_is_away_or_starting`, which failed without the fix.
+In the first case, on real processes, none of 105 answers was stale.
 
 **Cost.** While another slice is wholly down, such a cell no longer serves the catalog. No retrieval worked then anyway.

@@ -10,5 +10,6 @@ and after a power cut no read worked, with all 80 servers up.
 **Fix.** A server that its roster does not list refuses that request. It also makes no more keys, which it did where one cell was left, and which would compete with its sibling's.
 
 **Test.** `the_cell_that_stays_has_keys_though_only_the_other_has_heard_that_it_retires`, with and without a power cut. It failed without the fix.
+In the first case, on real processes with a power cut, reads and `publish` succeeded.
 
 **Cost.** None is known.

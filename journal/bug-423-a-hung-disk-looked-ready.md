@@ -9,5 +9,6 @@
 **Fix.** It is `blocked` while a write has been under way for twice a reader's deadline, 8.8 s.
 
 **Test.** `a_server_whose_disk_hangs_does_not_call_itself_ready`, which failed without the fix.
+In the first case, on real processes, none of the six is ready, and `status` says that no failure can be spared.
 
 **Cost.** A disk that is only very slow shows as blocked until its write returns. A hung disk that nothing writes to is not noticed.

@@ -9,5 +9,6 @@
 **Fix.** A server whose last write failed for want of room, and that has every piece of its newest snapshot in memory, lets old pieces go on the word of 24 servers, which is what it takes to rebuild.
 
 **Test.** `servers_from_old_copies_heal_on_disks_that_have_no_room_for_two_shards`, with one more than may be down and with as many as the code can spare. It failed without the fix.
+In the first case, on real processes on one core, all seven were ready in 3 s. One of the 25 puts after that was refused, which was not traced.
 
 **Cost.** Such a server has no margin for liars in that evidence. If some of the 24 lie and the new version is then lost, `give-up` may find no earlier one, provided that 17 servers had full disks.
