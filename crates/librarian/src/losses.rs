@@ -155,7 +155,8 @@ impl Losses {
                 None => {
                     texts.extend(name.of_text());
                     let earlier = salvaged.and_then(|it| Put::of_version(&members.roster.scheme, it.version));
-                    deeds.note_lost(by, name, earlier.map(|put| if is_stranded { put.alone() } else { put }));
+                    // If it is a text, the PDF that it was made from is not the one that stands.
+                    deeds.note_lost(by, name, earlier.map(Put::alone));
                 }
             }
         }

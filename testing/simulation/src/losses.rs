@@ -297,6 +297,32 @@ fn an_earlier_volume_is_found_however_much_is_written_before_giving_up() {
     });
 }
 
+/// For a moment after its start, a server takes whatever it lacks to be on its way.
+#[test]
+fn no_checkpoint_is_made_beside_a_loss_just_after_the_servers_have_started() {
+    for is_a_volume in [true, false] {
+        holds_once(with_two_widths(1), async |load| {
+            let (library, writer) = (&load.library, load.person(Role::Writer).client);
+            let servers = &library.cells()[0];
+            put(load, "replaced", 1).await;
+            put(load, "replaced", 2).await;
+            let (stripes, volumes) = last_written(load);
+            lose(load, &servers[..7], if is_a_volume { &volumes } else { &stripes }).await;
+            write_on(load).await;
+            for _ in 0..3 {
+                rest().await;
+                servers.iter().for_each(|server| inject(library, server, MachineFault::Kill));
+                servers.iter().for_each(|server| restore(library, server));
+                for _ in 0..20 {
+                    _ = writer.put(name("long-0"), dice::bytes(1500)).await;
+                }
+            }
+            rest().await;
+            assert_eq!(library.truth.lock().newest().checkpoint.number, 0, "a checkpoint was made");
+        });
+    }
+}
+
 #[test]
 fn restarts_beside_a_lost_volume_do_not_pile_up_leftovers() {
     holds_once(with_two_widths(1), async |load| {
@@ -512,6 +538,51 @@ fn the_text_of_a_lost_pdf_goes_with_it_and_can_be_restored_by_itself() {
             assert!(admin.admin().restore(text, Some(entry)).await.is_err(), "the version outlasted its PDF's purge");
         });
     }
+}
+
+/// Replaces a long PDF, whose four parts fill a stripe and whose text begins the next, and gives up these of the two.
+async fn replace_a_pdf_and_lose(load: &Load, stripes: std::ops::Range<usize>) -> Vec<u8> {
+    let writer = load.person(Role::Writer).client;
+    let pdfs = [2, 4].map(|text| [vec![text; 8], dice::bytes(340)].concat());
+    for pdf in &pdfs {
+        rest().await;
+        let upload = Change::Put(long::pack(&load.library, pdf));
+        Testing(&writer).change(WriteId(dice::array()), name("ruling.pdf"), upload).await.unwrap();
+    }
+    lose(load, &load.library.cells()[0][..7], &last_written(load).0[stripes]).await;
+    give_up(load).await.unwrap();
+    pdfs[0].clone()
+}
+
+async fn restore_last(admin: &Client, text: &str) {
+    let Undo::Restore(entry) = admin.admin().log().await.unwrap().0.undo_last(&name(text)) else {
+        panic!("none is kept")
+    };
+    admin.admin().restore(name(text), entry).await.unwrap();
+}
+
+#[test]
+fn the_older_version_of_a_lost_pdf_comes_back_with_its_own_text() {
+    for stripes in [0..1, 0..2] {
+        holds_once(Shape { long_documents: true, ..small() }, async |load| {
+            let (older, admin) = (replace_a_pdf_and_lose(load, stripes.clone()).await, load.person(Role::Admin).client);
+            restore_last(&admin, "ruling.pdf").await;
+            assert_eq!(admin.get_as(&name("ruling.pdf"), Class::Four).await.unwrap().bytes, Some(older));
+            assert_eq!(read(&admin, "ruling.pdf.txt").await, Some(vec![2; 8]));
+        });
+    }
+}
+
+#[test]
+fn the_older_version_of_a_lost_text_does_not_become_the_text_of_a_later_pdf() {
+    holds_once(Shape { long_documents: true, ..small() }, async |load| {
+        replace_a_pdf_and_lose(load, 1..2).await;
+        let admin = load.person(Role::Admin).client;
+        restore_last(&admin, "ruling.pdf.txt").await;
+        assert_eq!(read(&admin, "ruling.pdf.txt").await, Some(vec![2; 8]));
+        let catalog = admin.admin().catalog(None).await.unwrap();
+        assert!(catalog.get(&name("ruling.pdf")).is_some() && !catalog.get(&name("ruling.pdf.txt")).unwrap().is_text);
+    });
 }
 
 #[test]

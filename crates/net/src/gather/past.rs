@@ -25,7 +25,7 @@ pub struct Past {
 
 /// A document as an earlier stripe has it.
 pub struct Salvaged {
-    /// Without the text of a long PDF, which is salvaged by its own name.
+    /// An earlier version of a long PDF has the text that it had then. The present text is salvaged by its own name.
     pub version: Version,
     /// Whether no write has named it since.
     pub is_current: bool,
@@ -37,6 +37,8 @@ struct Place {
     found: Salvaged,
     /// Each part's stripe and seat.
     parts: Vec<(Stripe, usize)>,
+    /// Where its text lay at that time.
+    text: Option<Box<Place>>,
 }
 
 /// The seats of stripes by their roots, with `None` for one that is lost.
@@ -71,7 +73,7 @@ impl Past {
         let (mut read, mut salvaged) = (Read::new(), BTreeMap::new());
         for (name, places) in self.places(&members.roster.scheme, names) {
             for place in places.into_iter().rev() {
-                if let Some(outcome) = place.read(members, &mut read).await.transpose() {
+                if let Some(outcome) = place.read_with_text(members, &mut read).await.transpose() {
                     salvaged.insert(name, outcome);
                     break;
                 }
@@ -119,6 +121,7 @@ impl Past {
             }
             for tag in &manifest.archive.purged {
                 places.values_mut().for_each(|places| places.retain(|place| place.tag() != *tag));
+                places.values_mut().flatten().for_each(|place| _ = place.text.take_if(|text| text.tag() == *tag));
             }
             catalog.apply(manifest).expect("the chain of hashes was checked");
         }
@@ -133,16 +136,28 @@ impl Place {
         let parts = parts.map(|(stripe, seat)| Some((catalog.stripes().get(stripe)?.clone()?, seat)));
         let (parts, first) = (parts.collect::<Option<_>>()?, catalog.get(name)?);
         let details = catalog.listing().get(name.as_str()).map(|listed| listed.details.owned()).unwrap_or_default();
+        let text = name.of_text().filter(|text| catalog.get(text).is_some_and(|entry| entry.is_text));
+        let text = text.and_then(|text| Self::of(scheme, catalog, &text)).map(Box::new);
         let (name, length, is_text) = (name.clone(), first.length, first.is_text);
         let version = Version { name, details, length, is_text, parts: Vec::new(), text: None };
-        Some(Self { found: Salvaged { version, is_current: true }, parts })
+        Some(Self { found: Salvaged { version, is_current: true }, parts, text })
     }
 
-    /// The text of a long PDF is purged with that PDF.
+    /// The tag that it is purged by.
     fn tag(&self) -> NameTag {
         let Version { name, is_text, .. } = &self.found.version;
-        let pdf = name.as_str().strip_suffix(".txt").filter(|_| *is_text).and_then(|pdf| Name::new(pdf).ok());
-        NameTag::of(pdf.as_ref().unwrap_or(name))
+        if *is_text { NameTag::of_text(name) } else { NameTag::of(name) }
+    }
+
+    async fn read_with_text(mut self, members: &Members, read: &mut Read) -> Result<Option<Salvaged>, Refusal> {
+        let text = self.text.take().filter(|_| !self.found.is_current);
+        let Some(mut found) = self.read(members, read).await? else { return Ok(None) };
+        if let Some(text) = text
+            && let Some(Salvaged { mut version, .. }) = text.read(members, read).await?
+        {
+            found.version.text = version.parts.pop().map(|bytes| (version.length, bytes));
+        }
+        Ok(Some(found))
     }
 
     async fn read(mut self, members: &Members, read: &mut Read) -> Result<Option<Salvaged>, Refusal> {
