@@ -32,7 +32,7 @@ use lanternfold_protocol::messages::{
 };
 use lanternfold_protocol::timing::REGISTER_LIMIT;
 use lanternfold_protocol::trust::{Digest, PublicKey, SigningKey};
-use lanternfold_protocol::{Account, Membership, Recent, Refusal, Reservation, Service};
+use lanternfold_protocol::{Account, Members, Membership, Recent, Refusal, Reservation, Service};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::Instant;
@@ -80,6 +80,8 @@ struct Pending {
     /// See [`Write::after`].
     after: u64,
     subject: Subject,
+    /// The roster that its writer was checked against.
+    let_in_by: Arc<Members>,
     /// Whether it was in a manifest that we tried to put in the register.
     in_doubt: bool,
     /// Held until the write has left the queue, even if its writer takes it back.
@@ -160,7 +162,7 @@ impl Librarian {
             Change::Restore(entry) => Edit::Restore(entry),
             Change::Purge => Edit::Purge,
             Change::GiveUp(roots) => {
-                return self.enqueue(write.id, write.after, Subject::GiveUp { by, roots }, place).await;
+                return self.enqueue(members, write.id, write.after, Subject::GiveUp { by, roots }, place).await;
             }
             Change::Put(mut upload) => {
                 let put = account.offload(move || {
@@ -172,16 +174,23 @@ impl Librarian {
                 Edit::Put(put.await.map_err(|unfit| Refusal::Invalid(unfit.to_string()))?)
             }
         };
-        self.enqueue(write.id, write.after, Subject::Document { by, name: write.name, edit, seen: write.seen }, place)
-            .await
+        self.enqueue(
+            members,
+            write.id,
+            write.after,
+            Subject::Document { by, name: write.name, edit, seen: write.seen },
+            place,
+        )
+        .await
     }
 
     async fn write_index(self: &Arc<Self>, account: &Arc<Account>, write: WriteIndex) -> Result<Receipt, Refusal> {
         let WriteIndex { id, after, change } = write;
-        let (scheme, place) = (self.membership.members().roster.scheme, account.take_write()?);
+        let members = self.membership.members();
+        let (scheme, place) = (members.roster.scheme, account.take_write()?);
         let is_switch = matches!(change, IndexChange::Switch { .. });
         let change = account.offload(move || IndexWrite::new(&scheme, change)).await?;
-        let receipt = self.enqueue(id, after, Subject::Index(change), place).await?;
+        let receipt = self.enqueue(members, id, after, Subject::Index(change), place).await?;
         if is_switch {
             self.settle(receipt.snapshot).await?;
         }
@@ -189,9 +198,16 @@ impl Librarian {
     }
 
     /// Queues a write for the task that commits, and waits for its receipt.
-    async fn enqueue(&self, id: WriteId, after: u64, subject: Subject, place: Reservation) -> Result<Receipt, Refusal> {
+    async fn enqueue(
+        &self,
+        let_in_by: Arc<Members>,
+        id: WriteId,
+        after: u64,
+        subject: Subject,
+        place: Reservation,
+    ) -> Result<Receipt, Refusal> {
         let (reply, outcome) = oneshot::channel();
-        _ = self.queue.send(Pending { id: id.listed(), after, subject, in_doubt: false, place, reply });
+        _ = self.queue.send(Pending { id: id.listed(), after, subject, let_in_by, in_doubt: false, place, reply });
         outcome.await.unwrap_or(Err(Refusal::Broken))
     }
 }

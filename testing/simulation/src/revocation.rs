@@ -9,19 +9,20 @@ use futures::future::join_all;
 use lanternfold_client::Options;
 use lanternfold_history::Outcome;
 use lanternfold_net::gather::newest_held;
-use lanternfold_protocol::catalog::{Commit, Head, Manifest, SnapshotId};
+use lanternfold_protocol::Refusal;
+use lanternfold_protocol::catalog::{Change, Commit, Head, Manifest, SnapshotId, WriteId};
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Digest, Role, Roster};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::dice;
 use crate::faults::{MachineFault, inject, publish, restore};
 use crate::load::Load;
 use crate::machine::Step;
 use crate::regressions::holds;
 use crate::shape::Shape;
+use crate::{dice, long};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -62,6 +63,40 @@ fn a_revocation_that_races_with_commits_loses_no_write_and_fails_no_retrieval() 
             revoke_the_first_librarian(load).await;
         };
         tokio::join!(biased; join_all((0..4).map(keep_writing)), revoke);
+    });
+}
+
+/// Each server is silent in turn, so one of them is the first that the librarian asks for news.
+#[test]
+fn a_librarian_that_was_away_commits_nothing_for_a_writer_who_was_revoked_meanwhile() {
+    holds(Shape { librarians: 1, ..Shape::small() }, async |load| {
+        let (library, librarian) = (&load.library, load.library.machine("librarian-0"));
+        for silent in &library.cells()[0] {
+            let (thief, key) = library.client_and_key(Role::Writer, Options { direct: true, ..Options::default() });
+            let (honest, seen) = (load.person(Role::Writer), thief.refresh().await.unwrap());
+            inject(library, &librarian, MachineFault::Kill);
+            let mut roster = Roster { version: library.roster().version + 1, ..Roster::clone(&library.roster()) };
+            roster.revoked.insert(key);
+            publish(library, roster).await;
+            inject(library, silent, MachineFault::Pause);
+            restore(library, &librarian);
+
+            let upload = Change::Put(long::pack(library, b"forged"));
+            let (id, name) = (WriteId(dice::array()), "forged".parse().unwrap());
+            let write = Write { id, after: seen, name, change: upload, seen: None, by: None, is_provisional: false };
+            let steal = async {
+                loop {
+                    match thief.members().librarians[0].call(write.clone()).await {
+                        Ok(_) => panic!("a revoked writer's upload was committed"),
+                        Err(Refusal::Denied(_)) => break,
+                        Err(_) => sleep(SECOND / 200).await,
+                    }
+                }
+            };
+            tokio::join!(biased; steal, load.write(&honest, load.name(0), true));
+            restore(library, silent);
+            sleep(5 * SECOND).await;
+        }
     });
 }
 
