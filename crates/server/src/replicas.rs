@@ -6,14 +6,16 @@ use std::collections::BTreeSet;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use lanternfold_net::gather::history::{self, Progress};
 use lanternfold_net::gather::quorum::of_cell;
-use lanternfold_protocol::catalog::Head;
-use lanternfold_protocol::messages::{GetStatus, State};
+use lanternfold_protocol::catalog::{Head, Part, Summary};
+use lanternfold_protocol::messages::{GetStatus, Lacking, State};
 use lanternfold_protocol::timing::{CHORE_PAUSE, CONNECT_LIMIT, RETRY_PAUSE};
 use lanternfold_protocol::{Members, Peer, Refusal};
 use tokio::time::{sleep, timeout};
 
 use crate::Server;
+use crate::store::File;
 
 /// What a server, or a quorum of a cell, says.
 pub(crate) struct Word {
@@ -67,6 +69,27 @@ impl Server {
             sleep(CHORE_PAUSE.min(RETRY_PAUSE * round)).await;
         }
     }
+
+    /// What the disk lacks of its own head, while we wait for another replica and so apply nothing. The tenant must know
+    /// that before it retires the other.
+    pub(crate) async fn lacking_while_waiting(&self) -> Result<Lacking, Refusal> {
+        let head = {
+            let inventory = self.inventory.lock();
+            inventory.head.filter(|_| !inventory.informed && inventory.awaited_replica.is_some())
+        };
+        let (head, progress) = (head.ok_or(Refusal::Behind)?, Progress::default());
+        let update = history::fetch::<Summary>(&self.history(), None, head.id, &progress).await?;
+        let mut summary = update.checkpoint.expect("who has nothing gets a checkpoint");
+        update.manifests.iter().try_for_each(|manifest| summary.apply(manifest))?;
+
+        let on_disk = self.store.list().await.map_err(|_| Refusal::Behind)?;
+        let is_held = |file: &File| on_disk.binary_search(file).is_ok() && !self.store.is_set_aside(file);
+        let stripes = summary.stripes().iter().flatten().filter_map(|stripe| stripe.roots.get(self.slice));
+        let volumes = summary.archive().volumes().filter_map(|volume| volume.coded.roots.get(self.slice));
+        let stripes = stripes.filter(|&&root| !is_held(&File::Piece(root)));
+        let volumes = volumes.filter(|&&root| !is_held(&File::Volume(root)));
+        Ok(Lacking(stripes.chain(volumes).copied().take(Lacking::MOST).collect()))
+    }
 }
 
 /// The word of as many servers of `cell` as are `needed`. If they `must_run`, those that are starting do not count.
@@ -89,5 +112,6 @@ async fn word_of(members: &Members, server: &Peer) -> Result<Word, Refusal> {
     let status = server.call(GetStatus).await?;
     // It may be of a librarian that our roster, being as old as our disk, does not list yet.
     status.head.iter().try_for_each(|head| members.verify(head))?;
-    Ok(Word { head: status.head, is_running: status.state != State::Starting })
+    // One that is blocked may be starting too. It applies nothing before it has made sure.
+    Ok(Word { head: status.head, is_running: status.state != State::Starting && status.applied > 0 })
 }

@@ -4,12 +4,15 @@ use std::time::Duration;
 
 use lanternfold_client::Options;
 use lanternfold_protocol::Peer;
-use lanternfold_protocol::messages::{OfferRoster, State};
+use lanternfold_protocol::catalog::{Commit, Manifest};
+use lanternfold_protocol::messages::{GetLacking, Lacking, OfferRoster, Stage, State};
 use lanternfold_protocol::trust::{Role, Roster};
+use lanternfold_server::store::File;
 use tokio::time::sleep;
 
+use crate::disk::Ailment;
 use crate::faults::{MachineFault, inject, restore};
-use crate::late_heads::{status, tell};
+use crate::late_heads::{first_piece, status, tell};
 use crate::load::Load;
 use crate::shape::Shape;
 
@@ -97,6 +100,32 @@ fn two_replicas_from_old_copies_do_not_confirm_each_other_while_a_third_is_out_o
     });
 }
 
+/// A server whose disk fails says that it is blocked, though it has yet to make sure of its head.
+#[test]
+fn a_replica_from_old_copies_does_not_take_the_word_of_a_blocked_one_that_is_waiting_too() {
+    tell(6, Shape { replicas: 3, ..shape() }, async |load| {
+        let (library, cells) = (&load.library, load.library.cells());
+        let copies: Vec<_> = cells[1].iter().map(|server| server.drive.files()).collect();
+        come_back_from_old_copies(load, || inject(library, &library.machine("librarian-0"), MachineFault::Kill)).await;
+        cells[0].iter().for_each(|server| inject(library, server, MachineFault::Kill));
+        for (server, copy) in cells[1].iter().zip(copies) {
+            server.drive.replace(copy);
+            restore(library, server);
+        }
+        sleep(SECOND).await;
+        let manifest = Manifest::new(Commit { number: 100, ..Commit::default() }).bytes().clone();
+        for server in &cells[1] {
+            inject(library, server, MachineFault::Disk(Ailment::Full));
+            let service = server.state.lock().service.clone().unwrap();
+            _ = service.handle(Stage { manifest: manifest.clone(), pieces: Vec::new() }.into()).await;
+            assert_eq!(status(server).state, State::Blocked);
+        }
+        cells[0].iter().for_each(|server| restore(library, server));
+        sleep(10 * SECOND).await;
+        assert_never_stale(load).await;
+    });
+}
+
 /// Acknowledges a write, and then cuts the power of every node.
 async fn cut_all_power(load: &Load) {
     load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
@@ -118,6 +147,27 @@ fn the_replica_that_is_left_after_a_power_cut_answers_once_the_lost_one_is_retir
         }
         sleep(5 * SECOND).await;
         assert!(assert_never_stale(load).await);
+    });
+}
+
+/// The tenant asks this before it retires the replica that they wait for.
+#[test]
+fn servers_that_wait_for_another_replica_say_what_their_disks_lack() {
+    tell(2, shape(), async |load| {
+        let (library, servers, piece) = (&load.library, &load.library.cells()[0], first_piece(load).await);
+        sleep(5 * SECOND).await;
+        library.nodes().iter().for_each(|node| inject(library, node, MachineFault::Kill));
+        let mut files = servers[0].drive.files();
+        files.remove(&piece.to_string());
+        servers[0].drive.replace(files);
+        servers.iter().for_each(|server| restore(library, server));
+        sleep(10 * SECOND).await;
+        let network = library.network_of(Role::Admin).1;
+        for (server, expected) in servers.iter().zip([vec![piece], vec![]]) {
+            assert_eq!(status(server).state, State::Starting);
+            let Lacking(roots) = Peer::new(server.node(), network.clone()).call(GetLacking).await.unwrap();
+            assert_eq!(Vec::from_iter(roots.into_iter().map(File::Piece)), expected);
+        }
     });
 }
 

@@ -14,7 +14,7 @@ use lanternfold_net::gather::newest_held;
 use lanternfold_net::transport::Dialer;
 use lanternfold_node::bad_input;
 use lanternfold_protocol::catalog::Head;
-use lanternfold_protocol::messages::{GetRoster, GetStatus, OfferRoster, State, Status};
+use lanternfold_protocol::messages::{GetLacking, GetRoster, GetStatus, Lacking, OfferRoster, State, Status};
 use lanternfold_protocol::timing::{CONNECT_LIMIT, NODE_PATIENCE};
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{
@@ -83,7 +83,10 @@ impl Tenant {
             // A node that moves counts only if it replies at its new address.
             let leaving = old.nodes().filter(|(_, node)| !staying.contains(&node.key));
             let nodes = leaving.chain(new.nodes()).map(|(_, node)| node).chain(departures.untold());
-            let statuses = ask(&network, nodes, async |peer| peer.call(GetStatus).await).await;
+            let mut statuses = ask(&network, nodes, async |peer| peer.call(GetStatus).await).await;
+            if gone && old.cells.iter().any(|cell| cell_of(&new, cell.id).is_none()) {
+                note_unfilled(&network, &new, &mut statuses).await;
+            }
             // A cell that was just added is ready a moment before the librarian's first commit lets it speak for the library.
             if check_cells(old, &new, gone, &statuses).is_ok() || started.elapsed() > NODE_PATIENCE {
                 break statuses;
@@ -193,7 +196,7 @@ impl Tenant {
             charters: self.charters.clone(),
             holder: "the tenant".into(),
             key: key.public(),
-            role: Role::Reader,
+            role: Role::Admin,
             expires_unix_seconds: unix_seconds() + 3600,
             retrievals_per_second: 10,
         };
@@ -252,6 +255,31 @@ fn check_places(old: &Roster, new: &Roster, statuses: &BTreeMap<PublicKey, Statu
 fn fewest_running(old: &Roster, cell: &Cell, gone: bool) -> usize {
     let replaces_some = cell_of(old, cell.id).is_some_and(|before| departed(before, Some(cell)).next().is_some());
     if gone && replaces_some { old.scheme.seats } else { old.scheme.write_quorum() }
+}
+
+/// The status of a server that waits for another replica does not say what it holds. Those of a cell that could not rebuild
+/// all of its pieces alone are marked as catching up, which they would be if they ran.
+async fn note_unfilled(network: &Arc<dyn Network>, new: &Roster, statuses: &mut BTreeMap<PublicKey, Status>) {
+    for cell in &new.cells {
+        let is_starting = |node: &&Node| statuses.get(&node.key).is_some_and(|it| it.state == State::Starting);
+        let starting = Vec::from_iter(cell.servers.iter().filter(is_starting));
+        if starting.is_empty() {
+            continue;
+        }
+        let speaks =
+            |node: &&Node| statuses.get(&node.key).and_then(|it| it.head).is_some_and(|it| it.roster >= cell.since);
+        let lists = ask(network, cell.servers.iter().filter(speaks), async |peer| peer.call(GetLacking).await).await;
+        // A full list may have been cut short.
+        let lists =
+            Vec::from_iter(lists.into_values().map(|Lacking(roots)| roots).filter(|it| it.len() < Lacking::MOST));
+        let mut lacking = BTreeMap::<_, usize>::new();
+        lists.iter().flat_map(BTreeSet::from_iter).for_each(|root| *lacking.entry(root).or_default() += 1);
+        if lists.len() - lacking.into_values().max().unwrap_or(0) < new.scheme.seats {
+            for node in starting {
+                statuses.entry(node.key).and_modify(|status| status.state = State::CatchingUp);
+            }
+        }
+    }
 }
 
 /// Every commit will wait for each new cell, and a slice that loses one must have another that is whole.

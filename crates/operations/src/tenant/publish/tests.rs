@@ -2,6 +2,7 @@ use bytes::Bytes;
 use lanternfold_protocol::catalog::{Commit, Manifest};
 use lanternfold_protocol::messages::{Call, Request};
 use lanternfold_protocol::timing::LINK_PATIENCE;
+use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::{Health, Link};
 use parking_lot::Mutex;
@@ -19,6 +20,8 @@ struct Nodes {
     starting: Arc<BTreeSet<PublicKey>>,
     /// An address at which nobody listens.
     vacant: &'static str,
+    /// Those of them whose disks lack a piece.
+    unfilled: Arc<BTreeSet<PublicKey>>,
     /// Those whose packets vanish.
     cut_off: Arc<BTreeSet<PublicKey>>,
     /// Those that deny the tenant's credential.
@@ -42,6 +45,7 @@ impl Nodes {
             stopped: Arc::default(),
             starting: Arc::default(),
             vacant: "",
+            unfilled: Arc::default(),
             cut_off: Arc::default(),
             denying: Arc::default(),
             fading: Arc::default(),
@@ -86,6 +90,9 @@ impl Link for Nodes {
                 let head = Head::sign(&key.public(), &Manifest::new(Commit { roster, ..Commit::default() }), &key);
                 let state = if is_among(&self.starting) { State::Starting } else { State::Ready };
                 GetStatus::reply(Ok(Status { state, roster: 2, head: Some(head), ..Status::default() }))
+            }
+            Request::GetLacking(_) => {
+                GetLacking::reply(Ok(Lacking(vec![Digest::default(); is_among(&self.unfilled).into()])))
             }
             Request::OfferRoster(_) if is_among(&self.fading) => Err(Refusal::Unreachable),
             Request::OfferRoster(OfferRoster(roster)) => {
@@ -296,6 +303,22 @@ async fn a_lost_cell_can_be_retired_while_the_other_waits_to_hear_from_it() {
             Nodes { stopped, starting: keys_of(&both.cells[1].servers), ..Nodes::committing_at(Instant::now()) };
         tenant.draft(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both }).unwrap();
         assert_eq!(tenant.publish_over(Arc::new(nodes), gone).await.is_ok(), is_lost && gone);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_cell_is_not_retired_for_a_waiting_one_that_could_not_rebuild_its_pieces() {
+    for unfilled in [16, 17] {
+        let dir = tempfile::tempdir().unwrap();
+        let (tenant, both) = tenant_of(dir.path(), 80);
+        let nodes = Nodes {
+            stopped: keys_of(&both.cells[0].servers),
+            starting: keys_of(&both.cells[1].servers),
+            unfilled: keys_of(&both.cells[1].servers[..unfilled]),
+            ..Nodes::committing_at(Instant::now())
+        };
+        tenant.draft(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both }).unwrap();
+        assert_eq!(tenant.publish_over(Arc::new(nodes), true).await.is_ok(), unfilled == 16);
     }
 }
 
