@@ -10,3 +10,5 @@ A checkpoint was made each time, and `give-up` then destroyed an earlier version
 **Test.** `no_checkpoint_is_made_beside_a_loss_just_after_the_servers_have_started`, in the simulation, with a volume and with a stripe.
 
 **Cost.** A checkpoint may begin a little later, while pieces are on their way to more than 6 servers.
+
+The test was seen to fail without the fix, and the first case now passes on real processes.

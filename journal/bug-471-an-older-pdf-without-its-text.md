@@ -12,3 +12,5 @@ And salvaging heeded the purge of a text only if its PDF was purged too. That wa
 **Tests.** `the_older_version_of_a_lost_pdf_comes_back_with_its_own_text` and `the_older_version_of_a_lost_text_does_not_become_the_text_of_a_later_pdf`, in the simulation.
 
 **Cost.** `give-up` may read one more stripe for such a PDF, and the archive may keep its text twice.
+
+The tests were seen to fail without the fix, and the first case now passes on real processes.

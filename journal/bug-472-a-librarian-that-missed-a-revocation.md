@@ -12,3 +12,5 @@ Writes that were let in before a revocation or a new root key are sent back. The
 **Cost.** 5 calls after a missed roster, of which a silent one takes 2 s. At a revocation, each write in the queue takes one more try.
 
 **What is left.** A librarian that was only paused or cut off, and a relay, still hear within seconds, which is what is promised.
+
+The test was seen to fail without the fix, and the first case now passes on real processes.

@@ -12,4 +12,4 @@ The other then served replaced bytes, which [bug 14](bug-14-replica-from-old-cop
 **Cost.** None, but for the wait that was meant.
 
 **The audit.** Since bug 14's fix, its scenarios with many replicas let the emptied replicas stay up, rebuild and answer, so they no longer showed that 34 servers of one hold everything.
-The emptied ones are now killed before the reads, and get their own disks back.
+The emptied ones are now killed before the reads, and get their own disks back. One run on an overloaded machine got through that part, and was refused reads in others.

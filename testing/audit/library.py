@@ -174,6 +174,19 @@ class Library:
             shutil.rmtree(node["data"])
             node["data"].mkdir()
 
+    @contextlib.contextmanager
+    def emptied(self, **who):
+        """These nodes, which are down, have empty disks for a while. Then they are killed, and have their own again."""
+        disks = [node["data"] for node in self.pick(**who)]
+        for disk in disks:
+            disk.rename(f"{disk}.aside")
+            disk.mkdir()
+        yield
+        self.kill(**who)
+        for disk in disks:
+            shutil.rmtree(disk)
+            os.rename(f"{disk}.aside", disk)
+
     def roll_back(self, **who):
         self.wipe(**who)
         for node in self.pick(**who):

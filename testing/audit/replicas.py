@@ -33,14 +33,15 @@ def ordeal(record, folder, slices, replicas):
         library.kill(**library.everyone)
         first = slices * random.randrange(replicas)
         alone = [server for cell in cells[first:first + slices] for server in cell if server not in down]
-        library.start(wait=False, librarians=[0])  # it is not ready until every cell is
-        # It waits to hear from the other replicas, so those come back empty.
+        # It waits to hear from the other replicas. Those say their word with empty disks, and are gone before it is read.
         others = [server for cell in cells[:first] + cells[first + slices:] for server in cell]
-        library.wipe(servers=others)
-        library.start(servers=alone + others, relays=[0])
+        with library.emptied(servers=others):
+            library.start(servers=alone + others)
+        library.start(wait=False, librarians=[0])  # it is not ready until every cell is
+        library.start(relays=[0])
         sleep(SETTLE)
         load.read_all()
-        library.start(servers=[server for server in library.everyone["servers"] if server not in alone + others])
+        library.start(servers=[server for server in library.everyone["servers"] if server not in alone])
         sleep(SETTLE)
 
         # No cell could serve by itself, but every share is up somewhere.
