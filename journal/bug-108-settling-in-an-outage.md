@@ -20,3 +20,5 @@ Once a file is refused as unavailable, or left in doubt, and no other has been s
 
 That costs one `Settle` for each commit, most of them taken back. And an import now ends at an outage of a few seconds, or at a run of files for which there is no room, where it used to go on
 with the other files. Either way it failed, and had to be repeated.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. It held with 9 servers paused, and found bug 463.

@@ -25,3 +25,5 @@ A cell that starts all at once takes up to 1.4 s longer if a librarian or a sibl
 
 **Not taken.** Asking from every server every 10 s made a librarian's idle work grow with the number of cells. A librarian's word cannot end the wait, since its register may be from the same backup.
 Telling a copy by its files' inodes would miss a snapshot of the whole disk.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. It held with replicas. With slices it found bug 421.

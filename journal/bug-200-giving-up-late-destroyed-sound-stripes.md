@@ -16,3 +16,5 @@ A lost volume stops no reader, so it may be left for weeks, and all that time th
 
 **What else was weighed.** Volumes were first left out because of that cost, and lost versions and pages of the log that were on every disk. Each volume could list those that it took in, but when two in a row
 are lost the list must reach further back, and nothing in a manifest says when it may be cut. Servers could list their leftovers, but without history those cannot be told from a commit that was never made.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. It found bug 470.

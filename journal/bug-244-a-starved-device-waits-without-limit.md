@@ -16,3 +16,5 @@ While a device seals first, the reader looks for an outage as in [bug 222](bug-2
 
 **What is open.** The last test of [`slow-device.test.ts`](../web/reader/test/slow-device.test.ts) is still expected to fail. A device that needs 2 s for a set cannot both complete 16 and end within 30 s, and we let it complete.
 That is also why the fix of bug 106 stays: without it such a device can never read a long document. One that is a little quicker could keep both, if it gave up its first try sooner than after 15 s. That was not tried.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. It found bug 460, which this fix had brought in.

@@ -13,3 +13,5 @@ ten servers that refuse otherwise first, and the quorums of writes.
 [`quorum.rs`](../crates/net/tests/quorum.rs) has the review's cases on a simulated clock, and failed with the first fix.
 
 **The cost.** One false denial can hold up a refusal for 2 s, if other servers are slow too. Silent servers take as long to count as lost.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. 24 of 24 revoked reads exited with 6. Late denials were not tried.

@@ -10,3 +10,5 @@ And one with the server's own key and another address took the filed one's place
 **Test.** `an_invitation_changes_nothing_once_its_server_is_in_the_roster`, in `crates/lanternfold/tests/operators/disasters.rs`. Its first case was run by hand on the program from before the fix, which deleted the card.
 
 **Cost.** A later change of address is made in the filed card, as the guide says, and not by enrolling again.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. It held.

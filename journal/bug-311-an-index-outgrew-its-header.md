@@ -9,3 +9,5 @@ and `is:scan` name them. It tries them again at each purge of the index.
 **Test.** `documents_of_too_many_different_words_are_named_and_keep_no_others_out_of_the_index`, with a header of 100 bytes. It fails if nothing is left out. Nothing was run at the real limit.
 
 **Cost.** A full index is built twice or more at each purge. An honest document that is richer than the hostile ones goes first. The first build must still fit in the indexer's memory, as any library must.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. It held at the real limit, with 14,000 files.

@@ -9,3 +9,5 @@
 **Test.** `a_server_that_was_away_is_not_ready_before_it_has_the_roster_of_its_peers`, in the simulation. It fails without the fix.
 
 **Cost.** Nothing unless the server has missed a roster. Then 5 calls, of which a silent one puts its start off by 2 s.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. 36 of 36 servers were ready with the newest roster. A librarian had the same gap, which is bug 472.

@@ -17,3 +17,5 @@ If a disk returned between those commits, that stripe was rebuilt, and nobody ga
 and purge while the stripe is still lost. Holding back the checkpoint has no test of its own.
 
 **The cost.** Between the commits of such a `give-up`, each librarian asks the servers for one stripe every second.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. It held in 3 of 3 interrupted commands. A purge was not run.

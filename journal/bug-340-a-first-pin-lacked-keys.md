@@ -17,3 +17,5 @@ One that has just fallen silent adds 0.5 s. Without a relay, any silent one does
 **The limit.** The wait must end, so a key that comes later still is left out, as that of a server that is down. A later pin brings it.
 The wiretap met that once, at `953137a`, on 32 cores with a load of over 200: a query did not open, and `every_planted_leak_is_caught` stopped. That a key was late is inferred. Given the processor first, it passed.
 In the same run another test of planted leaks lacked the power to see its leak, with 28 ms of noise. Both need a quiet machine, and neither was changed.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. 48 of 48 new readers succeeded within 0.6 s, with all up or 6 down.

@@ -16,3 +16,5 @@ Until such a server has applied all that it has settled, it does not tell the te
 `what_a_new_cell_acknowledges_before_it_has_the_catalog_is_on_its_disks` counts the files, and then loses the first cell.
 
 **Cost.** While the new cell has no catalog, publishing and settling each take a second longer.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. With a slow new cell 27 of 27 puts succeeded, where none of 6 had.

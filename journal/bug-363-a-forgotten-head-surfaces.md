@@ -14,3 +14,5 @@ so no reader accepts anything new. Without such a quorum the fork is reported as
 
 **Its limit,** by reading. A relay that has not yet heard of that number takes its news from one server. If that is one of the six, in the quarter of a second before they stand aside,
 a device that follows the library from an earlier snapshot may take the forgotten head. It has then seen both sides of a real fork, and says so.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. In a real fork 0 of 847 reads failed, where 36 had.

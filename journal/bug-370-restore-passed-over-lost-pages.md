@@ -12,3 +12,5 @@ Or it said "It is restored already" of a name that had been deleted in those pag
 **The test** is `restoring_a_name_takes_no_entry_for_the_last_if_later_ones_are_lost`, which was seen to fail without the fix.
 
 **The cost.** After such a loss, a change from before it can be undone only with `--before`.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. It held.

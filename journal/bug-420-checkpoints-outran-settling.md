@@ -12,3 +12,5 @@
 In the first case, on real processes, all 18 puts then succeeded. In a run with the whole library on one core, 9 of 9 did, and 12 files of one folder were refused, which was not traced.
 
 **Cost.** At most three checkpoints in `settling_ms` and 3.5 s, so a newcomer to a small library may fetch more manifests during an import.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. It held under faults of librarians with 6 down, over 31 folders and 30 single writes.

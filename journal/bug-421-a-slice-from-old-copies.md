@@ -12,3 +12,5 @@
 In the first case, on real processes, none of 105 answers was stale.
 
 **Cost.** While another slice is wholly down, such a cell no longer serves the catalog. No retrieval worked then anyway.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. None of 436 reads was stale.

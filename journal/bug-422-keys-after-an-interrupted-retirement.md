@@ -13,3 +13,5 @@ and after a power cut no read worked, with all 80 servers up.
 In the first case, on real processes with a power cut, reads and `publish` succeeded.
 
 **Cost.** None is known.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. It held, also with 2 slices, 3 cells and a power cut.

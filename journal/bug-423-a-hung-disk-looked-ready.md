@@ -12,3 +12,6 @@
 In the first case, on real processes, none of the six is ready, and `status` says that no failure can be spared.
 
 **Cost.** A disk that is only very slow shows as blocked until its write returns. A hung disk that nothing writes to is not noticed.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. A disk that hung only in a read still looked ready, since the scrub holds the head's lock while it reads. The scrub's reads are now timed too: `a_server_whose_disk_hangs_only_in_reads_does_not_call_itself_ready`.
+With 8 hung disks, `doctor` said that retrievals were refused while they were answered.

@@ -21,3 +21,5 @@ appoint another while the command runs, and so stop reads until the second roste
 **Tried again.** A review made within the project, apart from the code, reran the first case. By reading, it found that a head which a root key itself had signed, as the genesis is and a thief's may be, still failed at the
 second key. Both readers now accept those keys for the same eras. `what_a_root_key_signed_stands_until_the_next_endorsement_however_many_keys_come_first`,
 in `crates/protocol/tests/roots.rs`, and its twin in `web/reader/test/roots.test.ts` show it.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. 715 of 715 reads succeeded over 3 replacements, 2 of them interrupted.

@@ -18,3 +18,5 @@ The first case had 0 of 20 refused in one run. In another, on a machine so loade
 
 **Still open in the page and the TypeScript reader,** which cannot reach a server. To them a slow relay looks like a silent one, and waiting for it would put off the refusal in every real outage.
 "Nor do they overrule one that takes 600 ms over its status", in `lateness.test.ts`, is expected to fail.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. In Rust, 32 of 32 reads succeeded with two relays cut off and the third slow.

@@ -12,3 +12,5 @@ With fewer pieces the citations came back split otherwise. Found by a tester of 
 **The test** is `citations_come_back_as_they_were_whatever_marks_are_in_them`. It fails with the program from before the fix. The first case now passes.
 
 **The cost.** A writer's own JSON list that has several citations in one element of an array now gets them as one.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. Two random libraries of 590 names came back the same.

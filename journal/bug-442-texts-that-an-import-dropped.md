@@ -14,3 +14,5 @@ Those are not stored alone unless they are added to the command, since deleting 
 
 **The cost.** A copy of an export without `texts/` now imports with exit code 2. As before, a long PDF of which the export lists no text gets one if it can be made,
 and a text never takes the place of a document that somebody has uploaded under its name.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. 140 texts came back. It found [bug 452](bug-452-an-import-passes-over-a-taken-name.md).

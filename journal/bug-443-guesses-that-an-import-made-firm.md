@@ -13,3 +13,5 @@ Without a heading, a wrong guess that somebody had removed is not made again, wh
 
 **The cost.** The index has one more key. An import into the same library drops details that were added since the export.
 An older program's export does not hold what was guessed, so its details still all count as given. The guide says so.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. Two random libraries of 590 names, 58 of them with guesses, came back the same.

@@ -31,3 +31,5 @@ That costs one more round of calls. Between notice and roster, so also after an 
 
 **Tried again.** A review made within the project, apart from the code, reran the first case, and read what an interruption at each step of `publish` leaves. That held. By running, it found that `replace-root` left the same
 kind of cell untold, which is fixed as [bug 190](bug-190-a-cell-the-backup-never-knew.md).
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. Nothing was stale. It found bug 422, which the notice had brought in.

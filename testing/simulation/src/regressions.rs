@@ -645,3 +645,13 @@ fn a_server_whose_disk_hangs_does_not_call_itself_ready() {
         assert_eq!(spare().await, 0);
     });
 }
+
+#[test]
+fn a_server_whose_disk_hangs_only_in_reads_does_not_call_itself_ready() {
+    holds(Shape::small(), async |load| {
+        let hung = &load.library.cells()[0][..2];
+        hung.iter().for_each(|server| server.drive.slow_down_reads(1 << 31));
+        sleep(30 * SECOND).await;
+        assert!(hung.iter().all(|server| crate::late_heads::status(server).state == State::Blocked));
+    });
+}
