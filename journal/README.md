@@ -174,7 +174,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 27 | [`purge` left a long PDF's text](bug-27-texts-that-a-purge-left.md) | Fixed |
 | 28 | [Signing out left documents on the screen](bug-28-signing-out.md) | Fixed |
 | 29 | [A librarian's thief stopped the library past its revocation](bug-29-a-thief-outlasted-the-revocation.md) | Fixed |
-| 30 | [A writer could fill the servers' memory, a card could block a revocation, and two smaller doors](bug-30-four-small-doors.md) | Fixed |
+| 30 | [A writer could fill the servers' memory, a card could block a revocation, and two smaller doors](bug-30-four-small-doors.md) | **Partly fixed** |
 | 31 | [One server stopped browsers from reading, with a number above 2^53](bug-31-one-servers-number.md) | Fixed |
 | 32 | [One commit that nobody settled had a TypeScript reader refused for good](bug-32-an-unsettled-commit.md) | Fixed |
 | 33 | [The page waited for ever after one failed file, or a new version](bug-33-the-page-waits-for-a-file.md) | Fixed |
@@ -248,18 +248,57 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 244 | [On a starved device a long retrieval has no limit, and plain reads wait behind it](bug-244-a-starved-device-waits-without-limit.md) | **Partly fixed** |
 | 245 | [A revoked person was told of an outage](bug-245-a-revocation-passed-for-an-outage.md) | Fixed |
 | 246 | [Behind a relay, servers saw the nonce of a reader's pin](bug-246-servers-saw-the-nonce-of-a-pin.md) | Fixed |
+| 300 | [`status` reported an outage for a moment, though never more than 6 were down](bug-300-status-says-outage-after-a-change.md) | Fixed |
+| 301 | [A write whose pass expired halfway was left in doubt, and the librarian was blamed](bug-301-an-expired-pass-blames-the-librarian.md) | Fixed |
 | 310 | [Whoever read a used invitation could delete or redirect its server's card](bug-310-a-used-invitation.md) | Fixed |
 | 311 | [One writer could make the index of the text too large to be updated](bug-311-an-index-outgrew-its-header.md) | Fixed |
 | 312 | [A server that had been away was ready before it had the newest roster](bug-312-ready-with-an-old-roster.md) | Fixed |
-| 320 | [Parts of a document that was given up can outlast its purge](bug-320-parts-left-in-a-stripe-that-came-back.md) | **Open** |
+| 320 | [Parts of a document that was given up could outlast its purge](bug-320-parts-left-in-a-stripe-that-came-back.md) | Fixed |
 | 340 | [A new reader lacked the keys of servers that were up](bug-340-a-first-pin-lacked-keys.md) | Fixed |
 | 341 | [One late answer left three liars uncorrected](bug-341-a-late-answer-left-liars-uncorrected.md) | Fixed |
 | 360 | [Older failures that the journal had left unmended](bug-360-older-entries.md) | **Partly fixed** |
 | 361 | [What a stolen librarian staged under a high number stayed for ever](bug-361-staged-for-ever.md) | Fixed |
-| 362 | [Writes are refused while a new cell fetches the catalog over a slow line](bug-362-writes-wait-for-a-new-cell.md) | **Open** |
-| 363 | [Reads fail for a moment when a head surfaces that a recovered register forgot](bug-363-a-forgotten-head-surfaces.md) | **Open** |
+| 362 | [Writes were refused while a new cell fetched the catalog over a slow line](bug-362-writes-wait-for-a-new-cell.md) | Fixed |
+| 363 | [Reads failed for a moment when a head surfaced that a recovered register forgot](bug-363-a-forgotten-head-surfaces.md) | Fixed |
 | 370 | [`restore NAME` brought back an older version than the last, if the log had lost pages](bug-370-restore-passed-over-lost-pages.md) | Fixed |
 | 380 | [A build of the tests copied a folder that Cargo was changing](bug-380-a-build-copied-a-changing-folder.md) | Fixed |
+| 400 | [A search of the text missed documents that had the quoted phrase](bug-400-a-quoted-phrase-was-missed.md) | Fixed |
+| 401 | [The pages of a search of the text skipped and repeated documents](bug-401-pages-of-a-text-search-skipped.md) | Fixed |
+| 402 | [`put --details` dropped an entry, or stored another file under its name and title](bug-402-a-list-stored-the-wrong-file.md) | Fixed |
+| 403 | [The API's description said that a retrieval refreshes the list of names](bug-403-a-retrieval-does-not-refresh-the-list.md) | Fixed |
+| 420 | [Beside a folder's upload, stored writes ended with an unknown outcome](bug-420-checkpoints-outran-settling.md) | Fixed |
+| 421 | [A slice that came back from old copies gave replaced bytes, and an old catalog](bug-421-a-slice-from-old-copies.md) | Fixed |
+| 422 | [After an interrupted retirement, the cell that stayed lost its sealing keys](bug-422-keys-after-an-interrupted-retirement.md) | Fixed |
+| 423 | [A server whose disk hung called itself ready](bug-423-a-hung-disk-looked-ready.md) | Fixed |
+| 424 | [Seven servers from old copies filled their disks and never healed](bug-424-full-disks-waited-for-each-other.md) | Fixed |
+| 425 | [With replicas and `settling_ms = 0`, two readers can differ over a write](bug-425-replicas-differ-over-a-write.md) | **Open** |
+| 426 | [A librarian that was paused with the file register's lock stopped all writes](bug-426-a-paused-librarian-held-the-file-register.md) | Fixed |
+| 427 | [`status` reports an outage while servers that are catching up answer](bug-427-status-calls-catching-up-an-outage.md) | **Open** |
+| 441 | [One corrected citation made a whole export refuse to import](bug-441-citations-that-refused-an-import.md) | Fixed |
+| 442 | [An import silently dropped a text that it could not make anew](bug-442-texts-that-an-import-dropped.md) | Fixed |
+| 443 | [After an import, a replaced document kept the other case's title](bug-443-guesses-that-an-import-made-firm.md) | Fixed |
+| 444 | [`replace-root --stolen` from an older backup erased kept versions](bug-444-a-new-root-key-erased-kept-versions.md) | Fixed |
+| 445 | [`publish` exited with 0 without the change that had been signed](bug-445-a-revocation-displaced-a-draft.md) | Fixed |
+| 446 | [`publish` took a reply at a server's old address for one at its new address](bug-446-a-reply-at-the-old-address.md) | Fixed |
+| 447 | [`replace-root --stolen` stopped a sound library if 7 to 10 servers had been replaced since the backup](bug-447-going-back-to-seven-replaced-servers.md) | Fixed |
+| 448 | [`restore --writer` dropped the text of a long PDF whose own name ends in `.txt`](bug-448-a-text-restored-before-its-pdf.md) | Fixed |
+| 449 | [A slow upload is refused while somebody imports small files](bug-449-a-slow-upload-beside-an-import.md) | **Open** |
+| 450 | [After a blackout, a reader on a slow line was refused for 8 s](bug-450-a-slow-line-after-a-blackout.md) | **Open** |
+| 451 | [A node's memory creeps in a long run](bug-451-memory-creeps.md) | **Open** |
+| 452 | [An import passes over a text in silence if a document has taken its name](bug-452-an-import-passes-over-a-taken-name.md) | **Open** |
+| 460 | [Plain reads starved a long one in the TypeScript reader](bug-460-plain-reads-starved-a-long-one.md) | Fixed |
+| 461 | [A revoked librarian that was left running made writes fail](bug-461-a-revoked-librarian-failed-writes.md) | Fixed |
+| 462 | [The page showed another upload as a long PDF's own text](bug-462-another-upload-as-a-pdfs-text.md) | Fixed |
+| 463 | [A suspended `put` of a folder blamed the library, and dropped the rest](bug-463-a-suspended-put-blamed-the-library.md) | Fixed |
+| 464 | [A server that was 300 ms away left three liars uncorrected](bug-464-a-distant-server-left-liars-uncorrected.md) | **Partly fixed** |
+| 465 | [The TypeScript `put` acknowledged other bytes than those of a `Uint16Array`](bug-465-put-of-a-wider-array.md) | Fixed |
+| 470 | [A checkpoint was made beside a lost volume just after a start](bug-470-a-checkpoint-just-after-a-start.md) | Fixed |
+| 471 | [After `give-up`, an `older` PDF was restored without its text](bug-471-an-older-pdf-without-its-text.md) | Fixed |
+| 472 | [A librarian that had missed a revocation committed the revoked writer's upload](bug-472-a-librarian-that-missed-a-revocation.md) | Fixed |
+| 473 | [A blocked server ended a replica's wait, though it was waiting too](bug-473-a-blocked-server-counted-as-running.md) | Fixed |
+| 474 | [`publish --gone` retired a cell for one that did not hold the documents](bug-474-retiring-for-an-unfilled-cell.md) | Fixed |
+| 480 | [Quote silently left out lines of the body, and the reflowed view put them out of order](bug-480-quote-dropped-lines.md) | Fixed |
+| 481 | [A PDF's sideways text was cut into letters, and never found](bug-481-sideways-text.md) | Fixed |
 
 ## Words that the entries use
 
