@@ -12,3 +12,5 @@
 In the first case, on real processes on one core, all seven were ready in 3 s. One of the 25 puts after that was refused, which was not traced.
 
 **Cost.** Such a server has no margin for liars in that evidence. If some of the 24 lie and the new version is then lost, `give-up` may find no earlier one, provided that 17 servers had full disks.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. 16 old copies on full disks healed in 3 s. Liars and slices were not tried.

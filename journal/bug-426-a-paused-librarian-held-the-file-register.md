@@ -10,3 +10,5 @@ or finds it gone and begins again. A read syncs the folder afterwards, so that n
 **Tests.** `a_librarian_that_is_paused_in_its_swap_holds_up_nobody_and_does_not_win_afterwards` holds the old lock too, and cannot be built without the fix. `of_librarians_that_swap_at_once_exactly_one_wins` guards the swap.
 
 **Cost.** A swap that loses now writes and syncs a draft. The file is the same, but an earlier program must not share it with this one, since they do not exclude each other.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. Of 306 puts with 3 librarians, paused or with delayed renames, none failed, was lost or was applied twice.

@@ -15,3 +15,5 @@ that their write might or might not have been applied. None was stored.
 
 **Cost and limit.** In an outage a write may be sent up to a second later. A thief who lies about its status can still leave one write of each such device in doubt, as it can by hanging up.
 To prevent that, a first write would always have to wait for the roster.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. 10 of 10 writes were stored.

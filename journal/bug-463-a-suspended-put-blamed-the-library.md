@@ -11,3 +11,5 @@
 **The test** is `a_failure_holds_no_files_back_if_the_process_was_suspended_meanwhile`, which failed without the fix. In three runs of the first case all 6,000 were stored.
 
 **Cost and limit.** A process that is starved of processor time may wait out an outage more than once. The files that were under way can still be reported as in doubt, as 256 were in one of those runs.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. 3 of 3 suspended imports stored all 6,000 files.

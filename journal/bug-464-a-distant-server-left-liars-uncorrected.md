@@ -16,3 +16,5 @@
 
 **What is open.** A server that is further away still counts as down, and 39 answers correct two liars. `known_bug_464_…` shows it. Links would have to know their round trips, and a new reader would have to wait
 longer than 0.8 s for a key ([bug 340](bug-340-a-first-pin-lacked-keys.md)). That was not tried.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. 36 of 36 reads succeeded with an honest server up to 0.35 s away.

@@ -12,3 +12,5 @@ A checkpoint was made each time, and `give-up` then destroyed an earlier version
 **Cost.** A checkpoint may begin a little later, while pieces are on their way to more than 6 servers.
 
 The test was seen to fail without the fix, and the first case now passes on real processes.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. No checkpoint was made in 3 restarts beside a loss.

@@ -14,3 +14,5 @@ Writes that were let in before a revocation or a new root key are sent back. The
 **What is left.** A librarian that was only paused or cut off, and a relay, still hear within seconds, which is what is promised.
 
 The test was seen to fail without the fix, and the first case now passes on real processes.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. Over 8 restarts, all 1,434 puts of revoked writers were denied.

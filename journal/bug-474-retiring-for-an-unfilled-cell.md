@@ -9,6 +9,8 @@
 
 **Tests.** `a_lost_cell_is_not_retired_for_a_waiting_one_that_could_not_rebuild_its_pieces` for the command, and `servers_that_wait_for_another_replica_say_what_their_disks_lack` in the simulation.
 
-**Cost.** One more round of calls. If the other cell really is lost too, its servers must be started with empty disks before the rest can be given up. That way out has not been run.
+**Cost.** One more round of calls.
 
 The tests were seen to fail without the fix, and the first case now passes on real processes.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. It found bugs [475](bug-475-no-way-to-retire-a-lost-cell.md) and [476](bug-476-a-waiting-cell-of-old-copies.md).

@@ -16,3 +16,5 @@ The page now also lays each out the same at every quarter turn, which it did for
 A long PDF with such pages that is already stored keeps its garbled text until it is put again.
 
 **Limit.** Upright letters that stand one below the other, as in vertical Japanese, are by reading still a line each in the program. That was not tried.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. 12 of 12 PDFs were found, mirrored and diagonal ones among them. The page was not tried.

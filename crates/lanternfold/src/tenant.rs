@@ -85,6 +85,12 @@ enum Action {
         /// The retired or replaced servers that cannot be reached will never run again
         #[arg(long)]
         gone: bool,
+        // It ends the outage of a cell that waits for a lost one; there is no gain to measure. Off because it can give
+        // up documents that the retired cell holds. Turn it on only when that cell cannot be brought back. See
+        // journal/bug-475-no-way-to-retire-a-lost-cell.md.
+        /// Even if the cell that stays cannot rebuild all that the retired one held
+        #[arg(long, requires = "gone")]
+        accept_losses: bool,
     },
     /// Give a person a credential
     Issue(Issue),
@@ -200,8 +206,8 @@ impl TenantArgs {
                 Ok(())
             }
             Action::Sign => sign(&tenant()?, &self.dir),
-            Action::Publish { gone } => {
-                let tenant = tenant()?;
+            Action::Publish { gone, accept_losses } => {
+                let tenant = tenant()?.accepting_losses(accept_losses);
                 publish(&tenant, gone)?;
                 require!(!tenant.has_set_a_draft_aside()?, "{SET_ASIDE}");
                 Ok(())
@@ -285,8 +291,8 @@ fn sign(tenant: &Tenant, dir: &Path) -> Result<()> {
     Ok(())
 }
 
-const SET_ASIDE: &str = "the change that you signed earlier is not in this roster, since a revocation or a new root \
-                         key took its place; run `lanternfold tenant sign`, and then `publish`";
+const SET_ASIDE: &str = "the change that you signed earlier is not in this roster, probably since a revocation or a \
+                         new root key took its place; run `lanternfold tenant sign`, and then `publish`";
 
 /// For a roster that goes out by itself, whatever change is being prepared.
 fn publish_alone(tenant: &Tenant) -> Result<()> {

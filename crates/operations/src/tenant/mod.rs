@@ -50,6 +50,8 @@ pub struct Tenant {
     charters: Charters,
     /// The root key, unless the folder was opened for something that signs nothing.
     key: Option<SigningKey>,
+    /// See [`Self::accepting_losses`].
+    accepts_losses: bool,
     /// Two commands at once could sign two rosters of one version.
     _turn: File,
 }
@@ -90,13 +92,18 @@ impl Tenant {
         );
         let _turn = take_turn(dir)?;
         let (library, charters) = read_toml::<KeyFile>(&dir.join(KEYS))?.public();
-        Ok(Self { dir: dir.into(), library, charters, key: None, _turn })
+        Ok(Self { dir: dir.into(), library, charters, key: None, accepts_losses: false, _turn })
     }
 
     /// Decrypts the root key.
     pub fn unlock(self, passphrase: impl FnOnce() -> Result<String>) -> Result<Self> {
         let key = read_toml::<KeyFile>(&self.dir.join(KEYS))?.decrypt(passphrase)?;
         Ok(Self { key: Some(key), ..self })
+    }
+
+    /// Lets a lost cell be retired even for one that cannot rebuild all that the library held.
+    pub fn accepting_losses(self, accepts_losses: bool) -> Self {
+        Self { accepts_losses, ..self }
     }
 
     /// The key that names the library.

@@ -68,8 +68,14 @@ impl Tenant {
             "{} is not a tenant's folder; restore it from your backup",
             dir.display()
         );
-        let mut tenant =
-            Self { dir: dir.into(), library, charters: Charters::default(), key: None, _turn: super::take_turn(dir)? };
+        let mut tenant = Self {
+            dir: dir.into(),
+            library,
+            charters: Charters::default(),
+            key: None,
+            accepts_losses: false,
+            _turn: super::take_turn(dir)?,
+        };
         let last_published = tenant.last_published()?.1;
         let advice = match last_published.has_a_new_root() {
             true => {

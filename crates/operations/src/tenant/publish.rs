@@ -84,7 +84,7 @@ impl Tenant {
             let leaving = old.nodes().filter(|(_, node)| !staying.contains(&node.key));
             let nodes = leaving.chain(new.nodes()).map(|(_, node)| node).chain(departures.untold());
             let mut statuses = ask(&network, nodes, async |peer| peer.call(GetStatus).await).await;
-            if gone && old.cells.iter().any(|cell| cell_of(&new, cell.id).is_none()) {
+            if gone && !self.accepts_losses && old.cells.iter().any(|cell| cell_of(&new, cell.id).is_none()) {
                 note_unfilled(&network, &new, &mut statuses).await;
             }
             // A cell that was just added is ready a moment before the librarian's first commit lets it speak for the library.
@@ -266,8 +266,12 @@ async fn note_unfilled(network: &Arc<dyn Network>, new: &Roster, statuses: &mut 
         if starting.is_empty() {
             continue;
         }
-        let speaks =
-            |node: &&Node| statuses.get(&node.key).and_then(|it| it.head).is_some_and(|it| it.roster >= cell.since);
+        // An old copy lacks nothing of its own snapshot. The newest is one that more servers have than may lie.
+        let head_of = |node: &Node| statuses.get(&node.key)?.head;
+        let mut numbers = Vec::from_iter(cell.servers.iter().filter_map(head_of).map(|head| head.number()));
+        numbers.sort();
+        let newest = numbers.into_iter().nth_back(new.scheme.colluders).unwrap_or(0);
+        let speaks = |node: &&Node| head_of(node).is_some_and(|it| it.roster >= cell.since && it.number() >= newest);
         let lists = ask(network, cell.servers.iter().filter(speaks), async |peer| peer.call(GetLacking).await).await;
         // A full list may have been cut short.
         let lists =
@@ -304,10 +308,17 @@ fn check_cells(old: &Roster, new: &Roster, gone: bool, statuses: &BTreeMap<Publi
     for retiring @ Cell { id, slice, .. } in old.cells.iter().filter(|cell| cell_of(new, cell.id).is_none()) {
         // A cell that has started all at once is not ready until it hears from this one, or this roster comes.
         let is_lost = gone && heard(retiring).len() < new.scheme.pin_quorum();
+        let other_way = match is_lost {
+            true => {
+                ". If the others run, they may lack what only this cell can rebuild. Only if it cannot be brought back, \
+                 add --accept-losses, and then run `lanternfold give-up`"
+            }
+            false => "",
+        };
         ensure!(
             new.cells.iter().any(|cell| cell.slice == *slice && is_whole(cell, is_lost)),
             crate::unavailable(format!(
-                "cell {id} cannot retire until another cell of slice {slice} has {quorum} ready servers"
+                "cell {id} cannot retire until another cell of slice {slice} has {quorum} ready servers{other_way}"
             ))
         );
     }

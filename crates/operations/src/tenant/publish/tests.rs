@@ -22,6 +22,8 @@ struct Nodes {
     vacant: &'static str,
     /// Those of them whose disks lack a piece.
     unfilled: Arc<BTreeSet<PublicKey>>,
+    /// Those that have a later head than the rest.
+    ahead: Arc<BTreeSet<PublicKey>>,
     /// Those whose packets vanish.
     cut_off: Arc<BTreeSet<PublicKey>>,
     /// Those that deny the tenant's credential.
@@ -46,6 +48,7 @@ impl Nodes {
             starting: Arc::default(),
             vacant: "",
             unfilled: Arc::default(),
+            ahead: Arc::default(),
             cut_off: Arc::default(),
             denying: Arc::default(),
             fading: Arc::default(),
@@ -87,7 +90,8 @@ impl Link for Nodes {
             }
             Request::GetStatus(_) => {
                 let (key, roster) = (SigningKey::generate(), if Instant::now() < self.commit { 1 } else { 2 });
-                let head = Head::sign(&key.public(), &Manifest::new(Commit { roster, ..Commit::default() }), &key);
+                let mut head = Head::sign(&key.public(), &Manifest::new(Commit { roster, ..Commit::default() }), &key);
+                head.id.number += u64::from(is_among(&self.ahead));
                 let state = if is_among(&self.starting) { State::Starting } else { State::Ready };
                 GetStatus::reply(Ok(Status { state, roster: 2, head: Some(head), ..Status::default() }))
             }
@@ -319,6 +323,25 @@ async fn a_lost_cell_is_not_retired_for_a_waiting_one_that_could_not_rebuild_its
         };
         tenant.draft(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both }).unwrap();
         assert_eq!(tenant.publish_over(Arc::new(nodes), true).await.is_ok(), unfilled == 16);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_cell_is_retired_for_one_of_old_copies_only_if_the_tenant_accepts_the_loss() {
+    // Four may lie.
+    for (current, accepts, goes_on) in [(24, false, true), (23, false, false), (23, true, true), (4, false, true)] {
+        let dir = tempfile::tempdir().unwrap();
+        let (tenant, both) = tenant_of(dir.path(), 80);
+        let nodes = Nodes {
+            stopped: keys_of(&both.cells[0].servers),
+            starting: keys_of(&both.cells[1].servers),
+            ahead: keys_of(&both.cells[1].servers[..current]),
+            ..Nodes::committing_at(Instant::now())
+        };
+        tenant.draft(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both }).unwrap();
+        let outcome = tenant.accepting_losses(accepts).publish_over(Arc::new(nodes), true).await;
+        assert_eq!(outcome.is_ok(), goes_on, "{current} are current");
+        assert!(outcome.err().is_none_or(|error| error.to_string().contains("--accept-losses")));
     }
 }
 
