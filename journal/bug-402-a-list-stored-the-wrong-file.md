@@ -13,3 +13,8 @@ And where the list gave `z-final.txt` the name `smith.txt`, an unlisted draft `s
 In the first case the list with one file twice is now refused, and the listed file is stored in place of the draft.
 
 **Cost.** A list with both columns, whose files have been moved away from it, used to be matched by name. Now its paths must be mended, or that column left out.
+
+**Tried again.** A tester of the fixes, in a review made within the project, apart from the code, found that a draft which was listed by `file` alone still took the name, with exit code 0 if it was put alone. The check ran only for files that had no entry. Now it runs for all, also where the name's entry has a hash.
+The fix had also brought in a refusal: a list by `name` with a `path` or `filename` column for other ends stored nothing, since those were taken for `file`. Beside a name they now count only if they lead to a file, and never in place of a `file`.
+`a_draft_that_is_listed_by_its_file_alone_does_not_take_the_name_of_another` and `a_column_of_paths_that_serves_other_ends_is_ignored` were seen to fail without that. The tester's cases pass.
+A column of those two names that leads to other files than the ones to be stored must still be renamed, as the guide now says.

@@ -173,7 +173,7 @@ impl Put {
         let name = name.ok_or_else(|| bad_input!("its name is not Unicode; give it one with --name"))?;
         let is_stray = row.is_none() && details.is_some_and(|list| list.is_in_export(path));
         require!(!is_stray, "the export's index does not list it, so it cannot be checked; the index may be cut short");
-        if let Some(file) = details.filter(|_| row.is_none()).and_then(|list| list.file_to_be(name)) {
+        if let Some(file) = details.and_then(|list| list.file_to_be(name, row)) {
             return Err(bad_input!("the list gives its name to another file, {file}").into());
         }
         let text = details.zip(row).and_then(|(list, row)| list.text_of(row));

@@ -91,7 +91,7 @@ impl List {
         }
         for (at, entry) in entries.into_iter().enumerate() {
             let wrong = |why| ListError::Entry(at + 1, why);
-            let row = row(entry).map_err(wrong)?;
+            let row = row(entry, path).map_err(wrong)?;
             let file = row.file.clone();
             let key = row.name.clone().or(file.clone()).ok_or(wrong(EntryError::Unnamed))?;
             if list.by_name.insert(key, at).is_some() {
@@ -121,15 +121,17 @@ impl List {
     /// The row for the file at `path`, which would get `name` without a list.
     pub fn find(&self, path: &Path, name: Option<&str>) -> Option<&Row> {
         let by_file = || self.by_file.get(&resolved(path)?);
-        let by_name = || self.by_name.get(name.filter(|name| self.file_to_be(name).is_none())?);
+        let by_name = || self.by_name.get(name.filter(|name| self.file_to_be(name, None).is_none())?);
         let at = (!self.by_file.is_empty()).then(by_file).flatten().or_else(by_name)?;
         Some(&self.rows[*at])
     }
 
-    /// The one file that may get this name, if the list says. Where it gives a hash, any copy of that file will do.
-    pub fn file_to_be(&self, name: &str) -> Option<&str> {
+    /// The other file that is to get this name, if the list refuses it to a file with the row `own`. Where it gives a
+    /// hash, any copy that has no row will do.
+    pub fn file_to_be(&self, name: &str, own: Option<&Row>) -> Option<&str> {
         let row = &self.rows[*self.by_name.get(name)?];
-        row.file.as_deref().filter(|_| row.name.is_some() && row.sha256.is_none())
+        let is_other = own.map_or(row.sha256.is_none(), |own| own.name != row.name);
+        row.file.as_deref().filter(|_| row.name.is_some() && is_other)
     }
 
     /// Whether this is an export's index, and `path` lies in that export.
@@ -196,15 +198,17 @@ fn entries(text: &str) -> Result<Vec<Entry>, ListError> {
 }
 
 /// Columns that mean nothing here are ignored, so a list may serve other ends too.
-fn row(entry: Entry) -> Result<Row, EntryError> {
+fn row(entry: Entry, list: &Path) -> Result<Row, EntryError> {
     let (mut name, mut file, mut sha256, mut fields) = (None, None, None, Fields::default());
+    let mut paths = Vec::new();
     let guessed = entry.get("guessed").filter(|_| entry.contains_key("stripes")).and_then(Value::as_array);
     let guessed = guessed.map(|names| names.iter().filter_map(text_of).collect());
     for (key, value) in entry {
         let Some(text) = text_of(&value).filter(|text| !text.is_empty()) else { continue };
         match &*key.trim().to_lowercase().replace([' ', '-'], "_") {
             "name" => name = Some(text),
-            "file" | "filename" | "path" => file = Some(text),
+            "file" => file = Some(text),
+            "filename" | "path" => paths.push(text),
             "sha256" => sha256 = Some(text.to_lowercase().parse().map_err(|_| EntryError::Hash)?),
             "title" | "case_name" => fields.title = Some(text),
             // A citation that a library holds may have commas and semicolons in it.
@@ -221,6 +225,8 @@ fn row(entry: Entry) -> Result<Row, EntryError> {
         }
     }
     Details::new(&fields)?;
+    // Beside a name, these columns may serve other ends, unless they lead to a file.
+    let file = file.or_else(|| paths.into_iter().rfind(|path| name.is_none() || list.with_file_name(path).is_file()));
     Ok(Row { name, fields, guessed, file, sha256 })
 }
 

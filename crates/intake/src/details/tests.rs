@@ -32,3 +32,21 @@ fn an_exports_index_that_was_cut_to_nothing_is_still_an_exports() {
         assert_eq!(list.is_in_export(&folder.path().join("altered")), is_exports, "{name}");
     }
 }
+
+#[test]
+fn a_column_of_paths_that_serves_other_ends_is_ignored() {
+    let folder = tempfile::tempdir().unwrap();
+    let (list, file) = (folder.path().join("list"), folder.path().join("civil/1.txt"));
+    std::fs::create_dir(folder.path().join("civil")).unwrap();
+    std::fs::write(&file, "").unwrap();
+    for (text, name) in [
+        ("name,path\n1.txt,civil\n2.txt,civil", "1.txt"),
+        ("name,filename\n1.txt,1.txt", "1.txt"),
+        ("name,file,path\none,civil/1.txt,list", "one"),
+        ("name,path\none,civil/1.txt", "one"),
+    ] {
+        std::fs::write(&list, text).unwrap();
+        let list = List::read(&list).unwrap();
+        assert_eq!(list.find(&file, Some("1.txt")).and_then(|row| row.name.as_deref()), Some(name), "{text}");
+    }
+}

@@ -193,6 +193,20 @@ fn a_list_that_names_a_file_has_that_file_and_no_other_stored_under_each_name() 
 }
 
 #[test]
+fn a_draft_that_is_listed_by_its_file_alone_does_not_take_the_name_of_another() {
+    let user = User::with_library(0);
+    user.write("cases/smith.txt", "Draft.");
+    user.write("cases/z-final.txt", "Final.");
+    for hash in [String::new(), lanternfold_protocol::trust::Digest::of(b"Final.").to_string()] {
+        user.write("list.csv", format!("file,name,sha256\ncases/z-final.txt,smith.txt,{hash}\ncases/smith.txt,,\n"));
+        for path in ["cases", "cases/smith.txt"] {
+            user.run(&["put", path, "--details", "list.csv"]).fails(2, &["gives its name to another file"]);
+            assert_eq!(user.run(&["get", "smith.txt"]).bytes(), b"Final.");
+        }
+    }
+}
+
+#[test]
 fn an_import_notices_a_name_that_was_altered_in_the_index() {
     let user = User::with_library(0);
     user.write("ruling", "The landlord shall pay 1000 dollars.");
