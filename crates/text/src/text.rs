@@ -44,15 +44,20 @@ pub struct Extent {
 impl Text {
     /// Of a plain text.
     pub fn new(text: &str) -> Self {
-        Self::of_file(text, 0, text.len())
+        Self::of_file(text, None, 0, text.len())
+    }
+
+    /// Of a plain text whose encoding is in doubt. The words of both are found, and those of the likelier are counted.
+    pub fn of_either(likelier: &str, other: &str) -> Self {
+        Self::of_file(likelier, Some(other), 0, likelier.len().max(other.len()))
     }
 
     /// Of the pages of a PDF that has so many bytes.
     pub fn of_pdf(pages: &[String], bytes: usize) -> Self {
-        Self::of_file(&pages.join("\x0c"), pages.len(), bytes)
+        Self::of_file(&pages.join("\x0c"), None, pages.len(), bytes)
     }
 
-    fn of_file(text: &str, pages: usize, bytes: usize) -> Self {
+    fn of_file(text: &str, other: Option<&str>, pages: usize, bytes: usize) -> Self {
         let (most_words, most_stems) = (LEAST_ROOM_FOR_WORDS.max(bytes), LEAST_ROOM_FOR_STEMS.max(bytes / 4));
         let mut words = words::of_document(text);
         let has_too_many = words.len() > most_words;
@@ -63,7 +68,8 @@ impl Text {
         // Only the likeliest reading is counted. The others add what it lacks, so that no phrase is missed.
         let mut terms = Terms { most_stems, ..Terms::default() };
         terms.add(&words, 1);
-        for mut reading in words::other_readings(text) {
+        let all_readings = |text| std::iter::once(words::of_document(text)).chain(words::other_readings(text));
+        for mut reading in words::other_readings(text).chain(other.into_iter().flat_map(all_readings)) {
             terms.is_cut |= reading.len() > most_words;
             reading.truncate(most_words);
             reading.retain(|word| !word.is_blank());

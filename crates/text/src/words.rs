@@ -9,6 +9,7 @@ use unicode_normalization::char::is_combining_mark;
 
 const SOFT_HYPHEN: char = '\u{ad}';
 const FOOTNOTE_MARKS: [char; 10] = ['⁰', '¹', '²', '³', '⁴', '⁵', '⁶', '⁷', '⁸', '⁹'];
+const BEFORE_A_MARK: [char; 12] = ['.', ',', ';', ':', '?', '!', ')', ']', '"', '\'', '”', '’'];
 /// Whether to make two joins.
 const WAYS: [[bool; 2]; 4] = [[false, false], [true, true], [false, true], [true, false]];
 /// A longer run is cut short. Nobody types one.
@@ -36,10 +37,17 @@ impl Word {
         self.gap.contains(')')
     }
 
+    /// Whether `next` may be a footnote's mark, as in `counsel,2`, and not a part of a number, as in `1,000`.
+    fn may_be_marked_by(&self, next: &Word) -> bool {
+        let is_one_number = self.number().is_some() && [".", ","].contains(&&*self.gap);
+        let is_close = !self.gap.contains(char::is_whitespace) && self.gap.ends_with(BEFORE_A_MARK);
+        is_close && !is_one_number && next.text.len() <= 3 && next.number().is_some()
+    }
+
     /// Whether `next` may be the rest of this word, and if so what stands at the end of the line.
     fn break_before(&self, next: &Word) -> Option<Break> {
         let are_letters = [self, next].iter().all(|word| word.text.chars().all(char::is_alphabetic));
-        if !are_letters || next.is_capitalised || !self.gap.contains('\n') {
+        if !are_letters || !self.gap.contains(['\n', '\r', '\x0c']) {
             return None;
         }
         match self.gap.trim() {
@@ -91,7 +99,8 @@ struct Join {
 /// `well-` `known`.
 fn joins(words: &[Word]) -> Vec<Join> {
     let breaks: Vec<_> = words.array_windows().map(|[word, next]| word.break_before(next)).chain([None]).collect();
-    let is_whole = |at: usize| breaks[at].is_none() && at.checked_sub(1).is_none_or(|before| breaks[before].is_none());
+    let ends = |at: usize| breaks[at].is_none() || words[at + 1].is_capitalised;
+    let is_whole = |at: usize| ends(at) && at.checked_sub(1).is_none_or(ends);
     let whole: HashSet<&str> = (0..words.len()).filter(|&at| is_whole(at)).map(|at| &*words[at].text).collect();
 
     let join = |at: usize| {
@@ -100,6 +109,8 @@ fn joins(words: &[Word]) -> Vec<Join> {
         let are_two = whole.contains(start) && whole.contains(rest);
         let is_one = whole.contains(&*[start, rest].concat());
         match kind {
+            Break::Bare if words[at + 1].is_capitalised => Join { is_likely: false, is_in_doubt: is_one },
+            _ if words[at + 1].is_capitalised => Join { is_likely: false, is_in_doubt: true },
             Break::SoftHyphen => Join { is_likely: true, is_in_doubt: false },
             Break::Hyphen => Join { is_likely: is_one || !are_two, is_in_doubt: true },
             Break::Bare => Join { is_likely: is_one && !are_two, is_in_doubt: is_one && !are_two },
@@ -126,9 +137,19 @@ pub fn other_readings(text: &str) -> impl Iterator<Item = Vec<Word>> {
             has_marks = true;
         }
     }
+    // One after punctuation may as well be meant, as in `Art.3`, so the text is read with those and without.
+    let is_mark = |at: usize| at > 0 && words[at - 1].may_be_marked_by(&words[at]);
+    let unmarked = (0..words.len()).any(is_mark).then(|| {
+        let kept = (0..words.len()).filter(|&at| !is_mark(at));
+        kept.map(|at| words[at].clone()).collect()
+    });
+    each_way(words, has_marks).chain(unmarked.into_iter().flat_map(|words| each_way(words, true)))
+}
+
+fn each_way(words: Vec<Word>, is_new: bool) -> impl Iterator<Item = Vec<Word>> {
     let joins = joins(&words);
     let readings = match joins.iter().filter(|join| join.is_in_doubt).count() {
-        0 => has_marks.into(),
+        0 => is_new.into(),
         1 => 2,
         _ => WAYS.len(),
     };

@@ -134,6 +134,41 @@ fn a_phrase_is_found_whichever_way_the_ends_of_its_lines_and_its_footnote_marks_
     }
 }
 
+fn missed<'a>(texts_and_phrases: &[(&str, &'a str)]) -> Vec<&'a str> {
+    let is_missed = |(text, phrase): &&(&str, &str)| {
+        let mut shelf = opinions();
+        shelf.put("paper", text);
+        shelf.search(&shelf.index(LAYOUT), &format!("\"{phrase}\"")) != ["paper"]
+    };
+    texts_and_phrases.iter().filter(is_missed).map(|(_, phrase)| *phrase).collect()
+}
+
+#[test]
+fn a_phrase_is_found_across_a_break_before_a_capital_a_form_feed_and_a_mark_after_punctuation() {
+    let missed = missed(&[
+        ("IT IS UNCONSTITU-\nTIONAL AS APPLIED.", "unconstitutional as applied"),
+        ("See Mc-\nDonald against Chicago.", "McDonald against Chicago"),
+        ("See Mc\u{ad}\nDonald against Boston.", "McDonald against Boston"),
+        ("A non-\nIndian ob-\ntained land.", "non-Indian obtained land"),
+        ("The guilty ver-\x0cdict stands.", "guilty verdict"),
+        ("He had counsel,2 but waived trial.", "counsel, but waived"),
+        ("It was “harmless.”12 Nobody ob-\njected.", "harmless. Nobody objected"),
+        ("Under the rational-\nbasis test of Art.3 courts defer.", "rational-basis test of Art.3 courts"),
+    ]);
+    assert!(missed.is_empty(), "{missed:?}");
+}
+
+/// Bug 400, which is open for these.
+#[test]
+#[should_panic(expected = r#"missed ["guilty verdict", "1984. Nobody objected"]"#)]
+fn a_phrase_is_found_across_a_running_head_and_a_mark_that_looks_like_a_decimal() {
+    let missed = missed(&[
+        ("The guilty ver-\n\x0c2 SMITH v. JONES\ndict stands.", "guilty verdict"),
+        ("It ended in 1984.2 Nobody objected.", "1984. Nobody objected"),
+    ]);
+    assert!(missed.is_empty(), "missed {missed:?}");
+}
+
 #[test]
 fn scores_are_those_of_bm25() {
     let mut shelf = Shelf::default();

@@ -42,7 +42,7 @@ pub async fn read(
             Some(pages) => Text::of_pdf(&pages, document.len()),
             // A text may speak of `%PDF-`, but the source of a PDF that cannot be read is no text.
             None if document.starts_with(b"%PDF-") => Text::new(""),
-            None => Text::new(&as_text(&document)),
+            None => of_plain(&document),
         };
         if text.extent().words > 0 {
             cache.put(content, &text)?;
@@ -50,6 +50,27 @@ pub async fn read(
         Ok(Reading { content, extent: text.extent().clone(), is_pdf })
     })
     .await
+}
+
+/// A file that is partly UTF-8 is read both as that and as Latin-1, since no guess is always right.
+fn of_plain(document: &[u8]) -> Text {
+    let text = as_text(document);
+    let is_utf16 = matches!(document, [0xff, 0xfe, ..] | [0xfe, 0xff, ..]);
+    let has_wide = || document.utf8_chunks().any(|run| !run.valid().is_ascii());
+    if text.is_empty() || is_utf16 || str::from_utf8(document).is_ok() || !has_wide() {
+        return Text::new(&text);
+    }
+    Text::of_either(&text, &if is_utf8(document) { as_latin1(document) } else { as_utf8(document) })
+}
+
+fn as_latin1(document: &[u8]) -> String {
+    document.iter().copied().map(char::from).collect()
+}
+
+/// Stray bytes are taken for Latin-1.
+fn as_utf8(document: &[u8]) -> String {
+    let runs = document.utf8_chunks();
+    runs.flat_map(|run| run.valid().chars().chain(run.invalid().iter().copied().map(char::from))).collect()
 }
 
 /// UTF-8, UTF-16 with its mark, or else Latin-1. It is empty if it has more control characters than a text would.
@@ -60,11 +81,8 @@ fn as_text(document: &[u8]) -> String {
     let text = match document {
         [0xff, 0xfe, units @ ..] => utf16(units, u16::from_le_bytes),
         [0xfe, 0xff, units @ ..] => utf16(units, u16::from_be_bytes),
-        _ if is_utf8(document) => {
-            let runs = document.utf8_chunks();
-            runs.flat_map(|run| run.valid().chars().chain(run.invalid().iter().copied().map(char::from))).collect()
-        }
-        _ => document.iter().copied().map(char::from).collect(),
+        _ if is_utf8(document) => as_utf8(document),
+        _ => as_latin1(document),
     };
     let controls = text.bytes().filter(|byte| byte.is_ascii_control() && !byte.is_ascii_whitespace()).count();
     if controls * 100 > text.len() { String::new() } else { text }

@@ -212,3 +212,14 @@ fn pages_of_a_search_of_the_text_neither_skip_nor_repeat_a_document_while_others
     rest.sort_unstable();
     assert_eq!((rest, next), (vec!['0', '5', '6'], None));
 }
+
+#[test]
+fn a_file_whose_encoding_is_in_doubt_is_found_by_the_words_of_either() {
+    let user = User::with_library(0);
+    user.write("cases/windows", b"NESTL\xc9\x92S brand and Mu\xf1oz.");
+    user.write("cases/strays", b"Pe\xc3\xb1a sued under \xa7\xa7 1983.");
+    user.run(&["put", "cases"]).succeeds();
+    user.run(&["index", "--profile", &user.library("admin.toml"), "--state", "indexer"]).succeeds();
+    let found = ["Nestlé", "\"Peña sued\""].map(|words| user.run(&["search", "--text", words]).lines());
+    assert_eq!(found, [["windows"], ["strays"]]);
+}
