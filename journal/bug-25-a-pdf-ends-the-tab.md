@@ -19,6 +19,9 @@ Seven more tests there show the pages in sight, the pieces, the notes, the mask,
 Reading on found another four: a TrueType font whose segments overlap, and three kinds of shading that become a mesh. All eight are limited now. Each has a test in the same file, which was seen to fail in Chromium without the fix.
 A tester of the fixes also ended a tab with 24 such functions, in 7,514 bytes. That PDF is now given up. Samples count for the whole document, since functions are kept.
 
+**Long letters in a range.** A tester of the fixes, in a review made within the project, apart from the code, then ended the tab with 1,554 bytes: one range of 65,536 codes, each of which stood for 50,000 letters. A code was counted as 16 bytes whatever it stood for.
+Now its letters count too. In Chromium the test of `targets.pdf`, in the same file, passes in a second, and without the fix it hung until we stopped it, twice. The tester's PDF is given up. The letters of codes that are mapped singly or from an array count as well, which has no test.
+
 **What is open.** We did not search all of PDF.js: not the programs in its fonts, or the decoders in WebAssembly, and each search so far has found more. We have no PDF that gets through, and so no test.
 Only a viewer in another process would close them all, and a page cannot ask for one on its own origin.
 

@@ -68,6 +68,19 @@ const WORKER_PATCHES = [
   ...["mapCidRange", "mapBfRange"].map((name) =>
     after(`this.#consumeBudget(high - low + 1, "${name}");`, "globalThis.limitRange(low, high);"),
   ),
+  // Each code gets its own copy of the letters that it stands for, and then a second one.
+  after(
+    "    const lastByte = dstLow.length - 1;\n",
+    "if (lastByte > 3 && low <= high) globalThis.limitKeptBytes(4 * dstLow.length * (high - low + 1));",
+  ),
+  after(
+    "  mapOne(src, dst) {\n    this.#map.set(src, dst);",
+    "if (dst?.length > 4) globalThis.limitKeptBytes(4 * dst.length);",
+  ),
+  after(
+    "      this.#map.set(low++, array[i++]);",
+    "if (array[i - 1]?.length > 4) globalThis.limitKeptBytes(4 * array[i - 1].length);",
+  ),
   after("    const array = new Array(length);\n    let codeSize = 0;\n", "globalThis.limitKeptBytes(16 * length);"),
   after("offsetIndex = segment.offsetIndex;\n", "globalThis.limitPicture(16 * (end - start + 1));"),
   // A shading becomes a mesh, whose corners are read from a few bits each, or worked out from none.

@@ -234,6 +234,7 @@ export function swellingPdfs() {
     "widths.pdf": setIn([composite("Identity-H", "/W [0 2000000000 500]")]),
     "heights.pdf": setIn([composite("Identity-V", "/W2 [0 2000000000 500 250 880]")]),
     "letters.pdf": setIn(Array.from({ length: 40 }, mapped), stream("1 beginbfrange <000000> <fffff0> <00410041> endbfrange")),
+    "targets.pdf": setIn([mapped(0, 0)], packed(`1 beginbfrange <0000> <ffff> <${"4e00".repeat(50_000)}> endbfrange`)),
     "samples.pdf": brief("/C cs 1 sc 0 0 9 9 re f", { resources: "/ColorSpace << /C [/Separation /A /DeviceGray 3 0 R] >>", more: [sampled] }),
     "tags.pdf": brief("", { root: "/StructTreeRoot 3 0 R /MarkInfo << /Marked true >>", page: "/StructParents 0", more: [tree, ...tags] }),
     "strings.pdf": brief("", { page: `/Annots [${"3 0 R ".repeat(600)}]`, more: [`<< /Subtype /Link /Contents (\xef\xbb\xbf${"a".repeat(100_000)}) >>`] }),
