@@ -23,3 +23,5 @@ Whoever edits an index must now write its hash anew. An older program's export h
 **Tried a third time.** A tester of the fixes, in a review made within the project, apart from the code, found that an index with no entry was never held against its hash, and that an empty `index.partial.jsonl` was not
 taken for an export's. So an altered file went in with exit code 0. Now every index must have the hash that lies beside it, and both names count. `an_exports_index_that_was_cut_to_nothing_is_still_an_exports` was seen to fail without that.
 The first test above now expects "the index is damaged" while the hash is there, and what it used to expect once that is gone too. So changed, it fails with the program from before. The tester's case passes.
+
+**Tried again.** A tester of the fixes, in a review made within the project, apart from the code, had five kinds of damaged index refused, and imported odd names and an export made with `--from`. The fix held.

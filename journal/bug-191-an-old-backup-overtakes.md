@@ -18,3 +18,5 @@ The way from there to a stale document was not run again. **It costs this:** wit
 **Tried a third time.** Another such review found that servers with a [notice](bug-60-interrupted-publish.md) counted among the 17, though they show no roster. If the roster that retired them never followed, an old folder
 could file rosters until one replaced the notice. Now a server does not count if it is in service, is ahead of every roster that the folder has filed, and does not hold the one that is being published. That costs nothing.
 `a_folder_that_reaches_only_servers_with_a_notice_that_it_never_sent_files_no_roster` was seen to fail without it. It was not run on real processes.
+
+**Tried again.** A tester of the fixes, in a review made within the project, apart from the code, killed a retirement after its notice, on 80 real servers. The old folder filed nothing in 4 revocations and 2 tries of `replace-root`, the real folder resumed, and replacing a stolen root worked.

@@ -14,3 +14,5 @@ On real processes we cut six servers off for 3.5 s, and killed six others as soo
 With the fix, none of 8 such rounds on real processes reported an outage, and 5 of them took over a second.
 
 **Cost.** In a real outage those commands take about 2 s longer. The page and the room's API still show each survey as it comes.
+
+**Tried again.** A tester of the fixes, in a review made within the project, apart from the code, saw all 18 calls exit with 0 while the six missing servers kept changing, and all 5 exit with 4 while seven were paused.

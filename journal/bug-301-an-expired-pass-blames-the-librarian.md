@@ -14,3 +14,5 @@ The only librarian's clock had jumped 30 days ahead 0.7 s before, and that devic
 [`clocks.test.ts`](../web/reader/test/clocks.test.ts). Both were seen to fail with the words above. `wrong_clocks` was not run again, and its checker does not excuse such a write.
 
 **Cost.** None.
+
+**Tried again.** A tester of the fixes, in a review made within the project, apart from the code, saw all 32 writes in doubt name the expiry, in TypeScript. The Rust client was not run.

@@ -13,3 +13,5 @@ The page for browsers was not affected: it lists its results anew when the catal
 In the first case nothing is skipped or repeated now. A document that is added between two pages comes on a later one, even if it would have ranked first.
 
 **Cost.** Such a cursor grows by 12 characters for each result, to about 12,000.
+
+**Tried again.** A tester of the fixes, in a review made within the project, apart from the code, paged through 900 results under writes with no skip or repeat. Of 1,100 results, 18 of the first 1,000 never came, probably because they fell past the documented cap; that was not confirmed.

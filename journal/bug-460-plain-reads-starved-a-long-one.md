@@ -11,3 +11,5 @@
 **Tests.** `a steady stream of reads of … does not starve one of 16 slots`, in [`lateness.test.ts`](../web/reader/test/lateness.test.ts), failed for both classes without the fix. In the first case the long read now took 2.7 s, and 1.8 s alone.
 
 **Cost.** On a starved device, each of several plain reads that are asked for at once waits for a step of the long one, where they all waited for the same.
+
+**Tried again.** A tester of the fixes, in a review made within the project, apart from the code, saw all 8 long reads complete beside four mixes of others, within 14.1 s. Outages were refused within 2.3 s.

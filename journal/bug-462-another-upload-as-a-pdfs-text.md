@@ -12,3 +12,5 @@
 
 **Cost and limit.** If commits are missing, as after a long sleep, the page cannot tell. It then shows the document under its name alone, and says that it may be another upload. That was not run in a browser.
 A program that uses `orText` has to ask `isTextAt` itself.
+
+**Tried again.** A tester of the fixes, in a review made within the project, apart from the code, found nine cases right in Chromium. That of a frozen tab timed out once, and passed after a change to the script's polling. The caution that it may be another upload never came up.

@@ -11,3 +11,5 @@
 **The test** is `a document that is not an array of bytes is refused…` in [`writing.test.ts`](../web/reader/test/writing.test.ts). It failed without the fix.
 
 **Cost.** None for a caller who keeps to the types.
+
+**Tried again.** A tester of the fixes, in a review made within the project, apart from the code, got 8 kinds of byte array back exactly, and had 6 other arguments refused.

@@ -17,3 +17,5 @@ In 144 real opinions as text, 16 lines of bodies and notes, in 5 opinions, are n
 
 **Cost.** A quotation that crosses a running head has a `[…]`, even where no word of the court's is missing. In those texts 2 true lines of heads are now shown as text,
 and 3 broken words stay in two parts because a garbled head lies between. A foot with words in it is shown as text in a document of two pages.
+
+**Tried again.** A tester of the fixes, in a review made within the project, apart from the code, found three quotations right in Chromium. Outside the browser, reflowing 144 opinions lost no letter.
