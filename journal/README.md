@@ -249,7 +249,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 245 | [A revoked person was told of an outage](bug-245-a-revocation-passed-for-an-outage.md) | Fixed |
 | 246 | [Behind a relay, servers saw the nonce of a reader's pin](bug-246-servers-saw-the-nonce-of-a-pin.md) | Fixed |
 | 300 | [`status` reported an outage for a moment, though never more than 6 were down](bug-300-status-says-outage-after-a-change.md) | Fixed |
-| 301 | [A write whose pass expired halfway was left in doubt, and the librarian was blamed](bug-301-an-expired-pass-blames-the-librarian.md) | Fixed |
+| 301 | [A write whose pass expired halfway was left in doubt, and the librarian was blamed](bug-301-an-expired-pass-blames-the-librarian.md) | **Partly fixed** |
 | 310 | [Whoever read a used invitation could delete or redirect its server's card](bug-310-a-used-invitation.md) | Fixed |
 | 311 | [One writer could make the index of the text too large to be updated](bug-311-an-index-outgrew-its-header.md) | Fixed |
 | 312 | [A server that had been away was ready before it had the newest roster](bug-312-ready-with-an-old-roster.md) | Fixed |
@@ -265,7 +265,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 400 | [A search of the text missed documents that had the quoted phrase](bug-400-a-quoted-phrase-was-missed.md) | **Partly fixed** |
 | 401 | [The pages of a search of the text skipped and repeated documents](bug-401-pages-of-a-text-search-skipped.md) | Fixed |
 | 402 | [`put --details` dropped an entry, or stored another file under its name and title](bug-402-a-list-stored-the-wrong-file.md) | Fixed |
-| 403 | [The API's description said that a retrieval refreshes the list of names](bug-403-a-retrieval-does-not-refresh-the-list.md) | Fixed |
+| 403 | [The API's description said that a retrieval refreshes the list of names](bug-403-a-retrieval-does-not-refresh-the-list.md) | **Open** |
 | 420 | [Beside a folder's upload, stored writes ended with an unknown outcome](bug-420-checkpoints-outran-settling.md) | Fixed |
 | 421 | [A slice that came back from old copies gave replaced bytes, and an old catalog](bug-421-a-slice-from-old-copies.md) | Fixed |
 | 422 | [After an interrupted retirement, the cell that stayed lost its sealing keys](bug-422-keys-after-an-interrupted-retirement.md) | Fixed |

@@ -1,6 +1,6 @@
 # Bug 301: a write whose pass expired halfway was left in doubt, and the librarian was blamed
 
-**Fixed.** The doubt is right, and now has the right reason. Nothing false was acknowledged or refused.
+**Partly fixed.** The doubt is right, and now has the right reason. Nothing false was acknowledged or refused.
 
 **How it showed.** Found by the tester who checks the promises, in a review made within the project, apart from the code, in `wrong_clocks` at `73becec`. The record of that run was not kept.
 One TypeScript upload ended in "the write may or may not have been applied (a librarian gave a receipt, but did not show that the servers hold it)". A librarian and 34 servers were up, and the write had been applied.
@@ -11,7 +11,7 @@ The only librarian's clock had jumped 30 days ahead 0.7 s before, and that devic
 **The fix.** If the last try was turned away for the writer's sign-in or credential, that is the reason given. The outcome is still unknown, since a receipt alone may be a thief's word.
 
 **Tests.** `a_writer_whose_credential_expires_between_receipt_and_proof_is_told_of_that` in the simulation, and "a write whose sign-in expires between receipt and proof is in doubt for that reason" in
-[`clocks.test.ts`](../web/reader/test/clocks.test.ts). Both were seen to fail with the words above. `wrong_clocks` was not run again, and its checker does not excuse such a write.
+[`clocks.test.ts`](../web/reader/test/clocks.test.ts). Both were seen to fail with the words above. `wrong_clocks` still failed at `d832f0b` for one such write, which its checker does not excuse. Keeping P33 there would take a proof that an expired pass may still fetch.
 
 **Cost.** None.
 

@@ -382,3 +382,13 @@ async fn a_search_follows_the_catalog_to_another_of_the_same_or_a_lower_number()
         assert!(found.body.contains(name) && found.json()["total"] == 3, "{name} in {}", found.body);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "the list is older than the document")]
+async fn known_bug_403_no_list_is_older_than_a_document_that_the_room_has_returned() {
+    let visit = Visit::start(true, 1).await;
+    assert_eq!(visit.ask("GET", "document?name=Reyes-v-Alder.txt", "").await.status, 200);
+    let found = visit.ask("GET", "search", "").await;
+    let is_older = found.status == 200 && found.json()["snapshot"].as_u64().unwrap() < 7;
+    assert!(!is_older, "the list is older than the document");
+}
