@@ -264,7 +264,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 380 | [A build of the tests copied a folder that Cargo was changing](bug-380-a-build-copied-a-changing-folder.md) | Fixed |
 | 400 | [A search of the text missed documents that had the quoted phrase](bug-400-a-quoted-phrase-was-missed.md) | **Partly fixed** |
 | 401 | [The pages of a search of the text skipped and repeated documents](bug-401-pages-of-a-text-search-skipped.md) | Fixed |
-| 402 | [`put --details` dropped an entry, or stored another file under its name and title](bug-402-a-list-stored-the-wrong-file.md) | Fixed |
+| 402 | [`put --details` dropped an entry, or stored another file under its name and title](bug-402-a-list-stored-the-wrong-file.md) | **Partly fixed** |
 | 403 | [The API's description said that a retrieval refreshes the list of names](bug-403-a-retrieval-does-not-refresh-the-list.md) | **Open** |
 | 420 | [Beside a folder's upload, stored writes ended with an unknown outcome](bug-420-checkpoints-outran-settling.md) | Fixed |
 | 421 | [A slice that came back from old copies gave replaced bytes, and an old catalog](bug-421-a-slice-from-old-copies.md) | Fixed |
@@ -298,7 +298,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 473 | [A blocked server ended a replica's wait, though it was waiting too](bug-473-a-blocked-server-counted-as-running.md) | Fixed |
 | 474 | [`publish --gone` retired a cell for one that did not hold the documents](bug-474-retiring-for-an-unfilled-cell.md) | Fixed |
 | 475 | [One lost volume kept `publish --gone` from ending an outage](bug-475-no-way-to-retire-a-lost-cell.md) | Fixed |
-| 476 | [`publish --gone` retired the only whole cell for one of old copies](bug-476-a-waiting-cell-of-old-copies.md) | Fixed |
+| 476 | [`publish --gone` retired the only whole cell for one of old copies](bug-476-a-waiting-cell-of-old-copies.md) | **Partly fixed** |
 | 480 | [Quote silently left out lines of the body, and the reflowed view put them out of order](bug-480-quote-dropped-lines.md) | Fixed |
 | 481 | [A PDF's sideways text was cut into letters, and never found](bug-481-sideways-text.md) | Fixed |
 

@@ -26,3 +26,6 @@ Now its letters count too. In Chromium the test of `targets.pdf`, in the same fi
 Only a viewer in another process would close them all, and a page cannot ask for one on its own origin.
 
 **Cost.** A page of over 4 million values, such as a very detailed map, is not drawn. Nor is one whose shadings have over 3 million corners, or a document with hundreds of fonts that each map every code. Zooming decodes a page again. An honest PDF is given up too if its pages are under about a twelfth of the window's height, or once over a million pieces of its text have been read.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried the last fix on real processes. It held, but **a PDF of 3,181 bytes still ends Chromium's tab** in 6 s, 3 times of 3. It chains 6 cross-reference streams of 30 million entries each, with numbers 300 million apart,
+and PDF.js's `readXRefStream` makes an object for each entry, which nothing counts. Calling `limitKept` there has not been tried, and this case has no test yet.

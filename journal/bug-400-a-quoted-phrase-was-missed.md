@@ -25,3 +25,6 @@ A text with such digits is gone through up to nine times, and one in doubt of it
 
 **What is open.** A phrase is missed if a running head, or anything else that is no part of it, lies within it at a page's end, or a plain mark that looks like a decimal, as in `1984.2`, or stands after a space.
 `a_phrase_is_found_across_a_running_head_and_a_mark_that_looks_like_a_decimal` is expected to fail. No fix was tried. The indexer does not know a page's head from its body, and dropping every decimal would have `1.5 acres` found as `1 acres`.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried the last fix on real processes. The first cases held. It brought in one miss, of a compound with a soft hyphen at a page's end. Still missed are two marks in a row, and a mark after a closing quote in Windows-1252.
+`known_bug_400_a_phrase_is_found_across_a_soft_hyphen_at_a_pages_end_and_two_marks` is expected to fail.

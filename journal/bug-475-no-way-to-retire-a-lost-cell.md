@@ -10,3 +10,5 @@ They waited for the lost cell, which could not be retired, so no document could 
 **Test.** `a_lost_cell_is_retired_for_one_of_old_copies_only_if_the_tenant_accepts_the_loss`. In the first case the new flag now publishes, and reads work.
 
 **Cost.** One more flag. It does not list what would be lost: `give-up` does that afterwards.
+
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried the last fix on real processes. The flag and then `give-up` restored service in 4 of 4 cases. After 5 power cuts under load it was not needed.

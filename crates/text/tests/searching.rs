@@ -338,3 +338,13 @@ fn the_shared_cases_hold() {
 fn a_word_that_goes_on_over_many_lines_is_cut_as_one_on_a_single_line_is() {
     assert_eq!(stems(&["bcd"; 1000].join("-\n")), stems(&"bcd".repeat(1000)));
 }
+
+#[test]
+#[should_panic(expected = r#"missed ["well-known facts", "counsel, but waived"]"#)]
+fn known_bug_400_a_phrase_is_found_across_a_soft_hyphen_at_a_pages_end_and_two_marks() {
+    let missed = missed(&[
+        ("These are well\u{ad}\x0cknown facts.", "well-known facts"),
+        ("He had counsel,2,3 but waived trial.", "counsel, but waived"),
+    ]);
+    assert!(missed.is_empty(), "missed {missed:?}");
+}

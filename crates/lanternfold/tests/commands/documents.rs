@@ -244,3 +244,14 @@ fn an_import_notices_an_index_that_has_lost_a_line_or_its_hash_and_takes_an_olde
     user.write("backup/index.jsonl", first.replace("\"hashed\":true,", ""));
     import().succeeds();
 }
+
+#[test]
+#[should_panic(expected = "the draft took the listed name")]
+fn known_bug_402_a_path_that_leads_nowhere_lets_no_draft_take_its_name() {
+    let user = User::with_library(0);
+    user.write("cases/smith.txt", "Draft.");
+    user.write("cases/z-final.txt", "Final.");
+    user.write("elsewhere/list.csv", "name,path\nsmith.txt,cases/z-final.txt\n");
+    user.run(&["put", "cases", "--details", "elsewhere/list.csv"]);
+    assert!(user.run(&["get", "smith.txt"]).0.stdout != b"Draft.", "the draft took the listed name");
+}

@@ -470,3 +470,19 @@ async fn a_folder_that_reaches_only_servers_with_a_notice_that_it_never_sent_fil
     // A folder that is only signing again what they have goes on.
     assert_eq!(tenant.publish_over(holding(&tenant.signed().unwrap()), false).await.unwrap().reached, 40);
 }
+
+/// All 40 servers of the cell that waits are from old copies. The librarian knows better.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the only current cell was retired")]
+async fn known_bug_476_a_lost_cell_is_not_retired_for_one_that_is_older_than_the_register() {
+    let dir = tempfile::tempdir().unwrap();
+    let (tenant, both) = tenant_of(dir.path(), 80);
+    let nodes = Nodes {
+        stopped: keys_of(&both.cells[0].servers),
+        starting: keys_of(&both.cells[1].servers),
+        ahead: keys_of(&both.librarians),
+        ..Nodes::committing_at(Instant::now())
+    };
+    tenant.draft(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both }).unwrap();
+    assert!(tenant.publish_over(Arc::new(nodes), true).await.is_err(), "the only current cell was retired");
+}
