@@ -11,5 +11,6 @@
 **Cost.** If the power failed just as a head had reached between 5 and 23 servers, the command refuses although nothing would be lost, and takes [`--accept-losses`](bug-475-no-way-to-retire-a-lost-cell.md).
 
 **Tried again.** Another tester, in a review made within the project, apart from the code, tried the last fix on real processes. It held with 17 and 35 old copies. **With 36 or more it is open:** the command exits with 0, and with 40 new devices then get replaced versions, although the librarian's register is current.
-The newest snapshot is taken from the waiting cell alone. It should count the librarians' heads, and any validly signed one, now that `--accept-losses` gets past a liar. That has not been tried.
+The newest snapshot is taken from the waiting cell alone. It should count the librarians' heads, and any validly signed one, now that `--accept-losses` gets past a liar. Counting the heads in the librarians' statuses was tried, and taken out again:
+on real processes the case with 40 still went ahead, probably because a librarian that is blocked from its start shows no head. It must first show its register's, and the test's stand-in for it is too kind in that.
 `known_bug_476_a_lost_cell_is_not_retired_for_one_that_is_older_than_the_register` is expected to fail.
