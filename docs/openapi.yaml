@@ -115,7 +115,7 @@ paths:
         - name: replace
           in: query
           schema: { type: boolean, default: true }
-          description: If false, a name that is taken gives 409. Two writers adding one name at once can both pass.
+          description: If false, a name that is taken gives 409. Of two writers who add one name at once, so does one.
       requestBody: { $ref: "#/components/requestBodies/Bytes" }
       responses:
         "200": { $ref: "#/components/responses/Receipt" }
@@ -188,8 +188,8 @@ paths:
       operationId: refresh
       summary: Bring the local catalog up to date now
       description: |
-        The room also does so on a timer, about every five minutes, and after each of its own writes. A retrieval never does, so
-        `/v1/search` can answer from an older snapshot than a retrieval has used. Each reply says which.
+        The room also does so on a timer, about every five minutes, and after each of its own writes. `/v1/search` never
+        answers from an older snapshot than a retrieval has used. Each reply says which it is.
       responses:
         "200": { $ref: "#/components/responses/Overview" }
         default: { $ref: "#/components/responses/Problem" }
@@ -225,7 +225,7 @@ components:
         | 500 | `internal` | Anything else |
         | 502 | `verification` | The answer was wrong. Do not retry on this by yourself |
         | 503 | `refused` | Too few servers, overload or the deadline. Safe to retry |
-        | 503 | `no_catalog` | The first catalog has not arrived yet |
+        | 503 | `no_catalog` | The first catalog has not arrived yet, or one as fresh as the last retrieval. The room is fetching it |
         | 504 | `unknown_outcome` | A write may or may not have been applied |
       content:
         application/json:

@@ -1,7 +1,7 @@
 // Following citations, going back and forward, and quoting.
 
 import assert from "node:assert/strict";
-import { existsSync, writeFileSync } from "node:fs";
+import { existsSync, mkdirSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { assertAccessible, click, fill, linger, open, sees, settled, texts, until } from "./support/browser.js";
@@ -176,4 +176,20 @@ test("a long scan does not open as its stamp, and on a phone its pages are shown
   await click(page, "Get the whole document");
   await sees(page, ".textLayer", "Filed 03/21/19");
   await sees(page, "#no-text", "is a scan");
+});
+
+test("what cites a case says how many documents it could not search", async () => {
+  const folder = join(library.dir, "notes");
+  // These have one key, and so share a bucket of the roll, which cannot tell two that have gone.
+  const names = ["i11qjsb1af6r", "i11qjsktwegf", "1fa29zb1af6r"].map((name) => `note-${name}.txt`);
+  mkdirSync(folder);
+  for (const name of names) writeFileSync(join(folder, name), MEMO);
+  await library.command("put", folder);
+  await library.index();
+  for (const name of names.slice(1)) await library.command("rm", name);
+  const page = await enter(undefined, { isNew: true });
+  await open(page, "lindqvist");
+  await isOpen(page, "Lindqvist");
+  await click(page, "Cited by");
+  await sees(page, "#cases-detail", "Not searched until the index is updated");
 });

@@ -5,13 +5,13 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { click, fill, linger, open, sees, settled, texts, until } from "./support/browser.js";
-import { RULINGS, appendixPdf, dictionariesPdf, stripsPdf, swellingPdfs, turnedPdf } from "./support/documents.js";
+import { RULINGS, appendixPdf, buttonsPdf, dictionariesPdf, stripsPdf, swellingPdfs, turnedPdf } from "./support/documents.js";
 import { suite } from "./support/suite.js";
 
 const PDFS = { "appendix.pdf": appendixPdf(), "dictionaries.pdf": dictionariesPdf(), "strips.pdf": stripsPdf() };
 const SWELLING = swellingPdfs();
 const TURNED = { "right.pdf": turnedPdf(90), "inverted.pdf": turnedPdf(180), "left.pdf": turnedPdf(270) };
-const { library, enter, proxy } = await suite({ ...RULINGS, ...PDFS, ...TURNED, ...SWELLING });
+const { library, enter, proxy } = await suite({ ...RULINGS, ...PDFS, ...TURNED, ...SWELLING, "buttons.pdf": buttonsPdf(1300) });
 
 async function put(name, text, details) {
   writeFileSync(join(library.dir, name), text);
@@ -98,6 +98,12 @@ for (const name of Object.keys(SWELLING)) {
     await sees(page, ".notice", "cannot be shown here");
   });
 }
+
+test("a form with one large group of radio buttons is drawn", async () => {
+  const page = await enter();
+  await open(page, "buttons");
+  await sees(page, ".textLayer", "Choose one");
+});
 
 test("pages that each keep within the limits do not add up to ever more of the tab's memory", async () => {
   const page = await enter();

@@ -46,6 +46,28 @@ const WORKER_PATCHES = [
     "    const fontData = this.font.exportData(),\n      transfers = fontData.buffer ? [fontData.buffer] : null;\n",
     "globalThis.limitKeptBytes(32768 + 2 * (this.font.data?.length ?? 0) + 16 * (this.font.toFontChar?.length ?? 0));",
   ),
+  // Many notes can name one array. Each pays for all that it reads, whatever it then makes of it.
+  [
+    "  static _create(xref, ref, annotationGlobals,",
+    `static _create(...given) { return globalThis.limitNote(() => this.makeNote(...given)); }
+    static makeNote(xref, ref, annotationGlobals,`,
+  ],
+  [
+    "  #getValue(isAsync, key1, key2) {\n    let value = this.#map.get(key1);\n",
+    "#getValue(isAsync, key1, key2) { let value = globalThis.limitReading(this.#map.get(key1));",
+  ],
+  after("    const cacheEntry = this.#cacheMap.get(num);\n", "globalThis.limitReading(cacheEntry);"),
+  // A button looks itself up in its group, and keeps nothing of that.
+  ...["this.data.exportValue", "this.data.buttonValue"].map((value) => {
+    const rest = `{\n      dict: params.dict,\n      key: "Opt"\n    });
+    const optInfo = this._getOptInfo(params.dict, onState, opt, params.xref);\n    ${value}`;
+    return [`getInheritableProperty(${rest}`, `globalThis.lookUp(getInheritableProperty, ${rest}`];
+  }),
+  ['fieldParent.get("Kids") : null', 'globalThis.lookUp((key) => fieldParent.get(key), "Kids") : null'],
+  // Each field of a form copies the dictionaries of its resources.
+  after("  getRawEntries() {\n", "globalThis.limitEntries(this.size);"),
+  // Whatever else goes through an array looks up each of its values, and may make an object of it.
+  after("  fetchIfRef(obj, suppressEncryption = false) {\n", "globalThis.limitPicture(32);"),
   after("  addByteSize(ref, byteSize) {\n", "globalThis.limitKeptBytes(byteSize);"),
   after(
     "  _sendImgData(objId, imgData, cacheGlobally = false) {\n",
@@ -54,7 +76,7 @@ const WORKER_PATCHES = [
   // One long string can be copied for each note that names it, or for each glyph that stands for it.
   after(
     "function stringToPDFString(str, keepEscapeSequence = false) {\n",
-    "globalThis.limitKeptBytes(16 * str.length);",
+    "globalThis.limitKeptBytes(64 + 16 * str.length);",
   ),
   after(
     "textChunk.str.push(glyphUnicode);",
@@ -83,6 +105,52 @@ const WORKER_PATCHES = [
   ),
   after("    const array = new Array(length);\n    let codeSize = 0;\n", "globalThis.limitKeptBytes(16 * length);"),
   after("offsetIndex = segment.offsetIndex;\n", "globalThis.limitPicture(16 * (end - start + 1));"),
+  // Each cross-reference becomes an object, and may be one byte of a stream.
+  after("        streamState.entryNum = i;\n", "globalThis.limitKept(4);"),
+  // These have parsers of their own: metadata, forms and functions, which are read as text, and character maps.
+  [
+    "    return bytesToString(this.getBytes(length));\n",
+    "const bytes = this.getBytes(length); globalThis.limitKeptBytes(32 + 32 * bytes.length); return bytesToString(bytes);",
+  ],
+  after("    const psCode = fn.getString();\n", "globalThis.limitPicture(64 * psCode.length);"),
+  after(
+    "async function parseCMap(cMap, lexer, fetchBuiltInCMap, useCMap) {\n",
+    `const next = lexer.getObj.bind(lexer);
+    lexer.getObj = (token = next()) => (globalThis.limitKeptBytes(32 + ((token?.name ?? token)?.length ?? 0)), token);`,
+  ),
+  after("  readCidToGidMap(glyphsData, toUnicode) {\n", "globalThis.limitRange(1, (glyphsData.length >> 1) - 1);"),
+  // So have the programs in fonts. Their parts can overlap, and glyphs call subroutines and each other.
+  after("  getToken() {\n    let comment = false;\n", "globalThis.limitPicture(32);"),
+  after("      token += String.fromCharCode(ch);\n      ch = this.nextChar();\n", "globalThis.limitPicture(8);"),
+  after("  readCharStrings(bytes, lenIV) {\n", "globalThis.limitPicture(64 + bytes.length / 4);"),
+  after(
+    "      const output = !error ? charString.output : [14];\n",
+    "globalThis.limitKeptBytes(256 + 16 * output.length);",
+  ),
+  after(
+    "      prevOffset = nextOffset;\n",
+    "globalThis.limitKeptBytes(256 + 16 * charstrings.at(-1).charstring.length);",
+  ),
+  after("  parseDict(dict) {\n", "globalThis.limitPicture(32 * dict.length);"),
+  after("      const offsetEnd = offsets[i + 1];\n", "globalThis.limitPicture(32);"),
+  after("        const nameIndex = record.name;\n", "globalThis.limitPicture(32 * record.length);"),
+  after("            const s = subHeaders[subHeaderKeys[i]];\n", "globalThis.limitPicture(16 * s.entryCount);"),
+  after("    function sanitizeTTProgram(table, ttContext) {\n", "globalThis.limitPicture(16 * table.data.length);"),
+  after("  add(cmd, args) {\n", "globalThis.limitKeptBytes(16 + 16 * (args?.length ?? 0));"),
+  // One long array is copied for each that names it: notes, strokes of ink, runs of widths, conditions for a layer.
+  after("      value = value.slice();\n", "if (value.length > 64) globalThis.limitKeptBytes(16 * value.length);"),
+  [
+    "      const inkList = new Float32Array(rawInkList.length);\n",
+    "globalThis.limitKeptBytes(256 + 16 * rawInkList.length); const inkList = new Float32Array(rawInkList.length);",
+  ],
+  ...["for (const c of code) {", "for (let j = 0, jj = code.length; j < jj; j++) {"].map((loop) => [
+    loop,
+    `globalThis.limitRange(start, start + code.length - 1); ${loop}`,
+  ]),
+  after(
+    "function _parseVisibilityExpression(xref, array, nestingCounter, currentResult) {\n",
+    "globalThis.limitPicture(64 + 32 * array.length);",
+  ),
   // A shading becomes a mesh, whose corners are read from a few bits each, or worked out from none.
   after("  readCoordinate() {\n", "globalThis.limitPicture(64);"),
   after("const verticesPerRow = splitXBy + 1;\n", "globalThis.limitPicture(64 * (splitYBy + 1) * verticesPerRow);"),

@@ -156,7 +156,9 @@ impl Log {
     pub fn undo_last(&self, name: &Name) -> Undo {
         let mut earlier = self.entries.iter().rev().filter(|one| one.write.name == *name).peekable();
         let restoring = earlier.next_if(|last| matches!(last.write.action, Action::Restore(Some(_))));
-        match restoring.or_else(|| earlier.find(|one| one.is_kept)) {
+        // If the last version is gone, the one before it is not what was asked for.
+        let displacing = || earlier.find(|one| one.write.existed).filter(|one| one.is_kept);
+        match restoring.or_else(displacing) {
             None => Undo::NotKept,
             Some(one) if one.number < self.last_lost() => Undo::Untold(one.number),
             Some(_) if restoring.is_some() => Undo::Done,
@@ -230,7 +232,17 @@ fn undo(
     for &one in history.iter().rev() {
         match one.write.action {
             _ if one.number >= before => {}
-            Action::Restore(entry) if !is_unwanted(one) => before = entry.unwrap_or(0),
+            Action::Restore(entry) if !is_unwanted(one) => {
+                // A removal goes back to when the name was last empty, which may have been a thief's doing.
+                // A text that arrives with its PDF has no entry, so only the deletion before it may show that.
+                let empty_before = |it: &&Logged| match it.write.action {
+                    _ if !it.write.existed => Some(it.number),
+                    Action::Delete => Some(it.number + 1),
+                    _ => None,
+                };
+                let last_empty = || history.iter().rev().filter(|it| it.number <= one.number).find_map(empty_before);
+                before = entry.or_else(last_empty).unwrap_or(0);
+            }
             Action::Purge if !is_unwanted(one) => break,
             _ => standing.push(one),
         }
@@ -257,4 +269,4 @@ fn undo(
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

@@ -59,6 +59,12 @@ impl<'a> Steps<'a> {
         _ = self.0.ask(|network| async move { network.tidy().await }).await;
     }
 
+    /// Brings the [listing](Client::listing) up to the [index](Self::snapshot) by the commits that this has taken in since
+    /// the first call. Sends nothing, so the listing stays behind if the index was downloaded anew.
+    pub async fn level_listing(self) {
+        _ = self.0.ask(|network| async move { network.level_listing().await }).await;
+    }
+
     /// Closes every connection, for all clones and for good. Blocks until they are closed.
     pub fn disconnect(self) {
         self.0.threads.disconnect();

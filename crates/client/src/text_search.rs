@@ -147,6 +147,7 @@ impl TextDelivery {
             page: search::page_of(found, &documents, &self.listing, &self.query),
             indexed: Some(header.snapshot),
             without_text: header.without_text,
+            unsearched: numbering.unnumbered(),
             left_out: plan.left_out.clone(),
         })
     }

@@ -79,7 +79,8 @@ impl Client {
 
     /// Returns once every retrieval that starts later sees the writes up to the snapshot that a receipt names.
     pub async fn settle(&self, snapshot: u64) -> Result<(), Error> {
-        let settled = self.ask(|network| async move { network.settle(snapshot).await }).await;
+        let newest = self.newest.clone();
+        let settled = self.ask(|network| async move { network.settle(snapshot, &newest).await }).await;
         settled.unwrap_or(Err(Error::UnknownOutcome(Doubt::Disconnected)))
     }
 
@@ -92,7 +93,8 @@ impl Client {
         self.require(change.role(), if change.role() == Role::Writer { "writing" } else { "restoring or purging" })?;
         let write =
             Write { id, after: 0, name, change, is_provisional: self.is_provisional, seen: self.seen, by: None };
-        let written = self.ask(|network| async move { network.write(write).await }).await;
+        let newest = self.newest.clone();
+        let written = self.ask(|network| async move { network.write(write, &newest).await }).await;
         written.unwrap_or(Err(Error::UnknownOutcome(Doubt::Disconnected)))
     }
 

@@ -6,7 +6,7 @@ use axum::response::Response;
 use bytes::{Buf, Bytes, BytesMut};
 use futures::StreamExt;
 use lanternfold_protocol::timing::{BODY_LIMIT, STRANGER_LIMIT};
-use lanternfold_protocol::trust::Pass;
+use lanternfold_protocol::trust::{Credential, Pass, unix_seconds};
 use lanternfold_protocol::{Caller, Incompatible, Refusal, Reservation, Versions};
 use tokio::time::timeout;
 
@@ -51,6 +51,9 @@ impl Front {
                 credential = self.passes.check(&pass, &connection.visitor) => credential,
                 refusal = upload.read_ahead(unchecked) => Err(refusal.into()),
             };
+            let is_out =
+                |it: &Credential| it.expires_unix_seconds <= unix_seconds() && !self.access.owes_a_proof(&it.key);
+            let credential = credential.and_then(|it| if is_out(&it) { Err(expired()) } else { Ok(it) });
             let credential = credential.inspect_err(|Rejection(_, refusal)| self.access.note_not_admitted(refusal))?;
             Ok::<_, Rejection>(self.access.admit_vouched(credential)?)
         };
@@ -65,8 +68,15 @@ impl Front {
             Ok::<_, Rejection>((request, reservation))
         };
         let (request, reservation) = timeout(BODY_LIMIT, read).await.map_err(|_| Refusal::Broken)??;
+        if caller.is_too_late_for(&request) {
+            return Err(expired());
+        }
         Ok((caller, request, reservation))
     }
+}
+
+fn expired() -> Rejection {
+    Rejection::expired("your sign-in has expired")
 }
 
 /// Checks the `wire=N` in a call's address. A call that names no version is of the first that had a front.

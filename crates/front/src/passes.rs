@@ -28,23 +28,17 @@ impl Passes {
         Self { node, membership, provider, checked: Mutex::new(Recent::new(CHECKED_BYTES)) }
     }
 
-    /// Only a pass that is new here costs a signature check.
+    /// Only a pass that is new here costs a signature check. The credential may have expired.
     pub async fn check(&self, pass: &[u8], visitor: &Visitor) -> Result<Credential, Rejection> {
         let members = self.membership.members();
         let id = (members.roster.version, self.provider.keys().version, Digest::of(pass));
         let known = self.checked.lock().get(&id);
-        let credential = match known {
-            Some(credential) => credential,
-            None => {
-                visitor.pay(1.0).await;
-                let credential = self.open(&members, decode(pass).map_err(Refusal::from)?).await?;
-                self.checked.lock().insert(id, credential.clone(), 256 + credential.holder.len());
-                credential
-            }
-        };
-        if credential.expires_unix_seconds <= unix_seconds() {
-            return Err(Rejection::expired("your sign-in has expired"));
+        if let Some(credential) = known {
+            return Ok(credential);
         }
+        visitor.pay(1.0).await;
+        let credential = self.open(&members, decode(pass).map_err(Refusal::from)?).await?;
+        self.checked.lock().insert(id, credential.clone(), 256 + credential.holder.len());
         Ok(credential)
     }
 

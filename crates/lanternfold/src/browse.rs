@@ -136,6 +136,13 @@ fn print_found(found: &TextPage, offset: usize) -> Result<()> {
     if !found.left_out.is_empty() {
         eprintln!("One search has no room for so many words. It left out: {}.", found.left_out.join(", "));
     }
+    if found.unsearched > 0 {
+        eprintln!(
+            "Not searched: up to {} older documents, since the library has changed much since it was indexed. \
+             Search again once the index has been updated.",
+            found.unsearched
+        );
+    }
     if found.without_text > 0 {
         eprintln!(
             "Not searched in full: {} scans or other files whose text could not all be read. `search --text is:scan` lists them.",

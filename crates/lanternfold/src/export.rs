@@ -120,13 +120,17 @@ impl Export {
 impl Copy<'_> {
     /// Makes the copy equal to one snapshot, and returns its catalog, with why some of it is missing if it is. Servers soon
     /// drop the stripes that writes replace, so if any could not be read, it moves on to the newest snapshot and fetches
-    /// what that changed.
+    /// what that changed. If that would gain too little, it first tries to finish the snapshot that it has.
     async fn fill(&mut self, client: &Client) -> Result<(Catalog, Option<Error>)> {
         let (mut fruitless, mut fewest, mut unread) = (0, usize::MAX, BTreeMap::<Name, Vec<Digest>>::new());
         loop {
             let catalog = with_catalog_bar(client, client.admin().catalog(None)).await?;
             self.drop_outdated(client, &catalog)?;
+            let wanted = self.missing(&catalog).count();
             let Some(failure) = self.fetch_missing(client, &catalog).await? else { return Ok((catalog, None)) };
+            if is_outrun(client, &catalog, wanted).await && self.finish_as_of(client, &catalog).await? {
+                return Ok((catalog, None));
+            }
             let place = |name: &str| Some((Name::new(name).ok()?, client.admin().stripes_of(&catalog, name)));
             let now: BTreeMap<_, _> = self.missing(&catalog).filter_map(|listed| place(listed.name)).collect();
             // New uploads are no progress, or they would keep this going for ever beside a stripe that is lost.
@@ -141,6 +145,22 @@ impl Copy<'_> {
             }
             tokio::time::sleep(Duration::from_millis(500) * fruitless.saturating_sub(1)).await;
         }
+    }
+
+    /// Fetches what is missing from where later writes have put it. Returns whether that was all.
+    async fn finish_as_of(&mut self, client: &Client, catalog: &Catalog) -> Result<bool> {
+        let missing: Vec<_> = self.missing(catalog).collect();
+        let progress = bar("Exporting", "{percent}%", missing.len() as u64);
+        let take = |listed, bytes| self.add(client, catalog, listed, bytes).map(|()| progress.inc(1));
+        client.admin().read_as_of(catalog, missing.into_iter(), take).await?;
+        Ok(self.missing(catalog).next().is_none())
+    }
+
+    fn add(&mut self, client: &Client, catalog: &Catalog, listed: Listed, bytes: Option<Vec<u8>>) -> Result<()> {
+        let Listed { name, is_text, .. } = listed;
+        let file = bytes.map(|bytes| save(self.dir, is_text, name, &bytes, None)).transpose()?;
+        self.saved.insert(name.into(), Saved { stripes: client.admin().stripes_of(catalog, name), file });
+        Ok(())
     }
 
     /// Takes what it can from the stripes that the unreadable ones replaced. An earlier version goes into older/.
@@ -190,16 +210,10 @@ impl Copy<'_> {
         let (mut documents, mut failure) =
             (std::pin::pin!(client.admin().read_openly(catalog, missing.into_iter())), None);
         while let Some(outcome) = documents.next().await {
-            let (Listed { name, is_text, .. }, bytes) = match outcome {
-                Ok(read) => read,
-                Err(error) => {
-                    failure = Some(error);
-                    continue;
-                }
-            };
-            let file = bytes.map(|bytes| save(self.dir, is_text, name, &bytes, None)).transpose()?;
-            self.saved.insert(name.into(), Saved { stripes: client.admin().stripes_of(catalog, name), file });
-            progress.inc(1);
+            match outcome {
+                Ok((listed, bytes)) => self.add(client, catalog, listed, bytes).map(|()| progress.inc(1))?,
+                Err(error) => failure = Some(error),
+            }
         }
         Ok(failure)
     }
@@ -207,6 +221,13 @@ impl Copy<'_> {
     /// Each document's name and file.
     fn files(&self) -> impl Iterator<Item = (&str, &Written)> {
         self.saved.iter().filter_map(|(name, saved)| Some((&**name, saved.file.as_ref()?)))
+    }
+
+    /// Whether the library has a text of this document that could not be saved. An import then makes one anew.
+    fn lacks_text_of(&self, name: &str, listing: &Listing) -> bool {
+        let Some(text) = Name::new(name).ok().and_then(|name| name.of_text()) else { return false };
+        listing.get(text.as_str()).is_some_and(|listed| listed.is_text)
+            && self.saved.get(text.as_str()).is_none_or(|saved| saved.file.is_none())
     }
 
     /// Written once everything else is durable, so a folder with index.jsonl is a whole export.
@@ -219,6 +240,9 @@ impl Copy<'_> {
             (line["name"], line["file"], line["bytes"]) = (json!(name), json!(path), json!(bytes));
             (line["sha256"], line["stripes"]) = (json!(sha256), json!(self.saved[name].stripes));
             (line["snapshot"], line["hashed"]) = (json!(listing.snapshot()), json!(true));
+            if self.lacks_text_of(name, listing) {
+                line["text_missing"] = json!(true);
+            }
             format!("{line}\n")
         };
         let (path, index) = (self.dir.join(file), self.files().map(line).collect::<String>());
@@ -226,6 +250,14 @@ impl Copy<'_> {
         lanternfold_disk::replace(&List::hash_file(&path), hash.as_bytes())?;
         lanternfold_disk::replace(&path, index.as_bytes())
     }
+}
+
+/// Whether the stripes that writes have changed since `catalog` hold more than half as many documents as were `wanted` of it.
+async fn is_outrun(client: &Client, catalog: &Catalog, wanted: usize) -> bool {
+    let Ok(newest) = client.admin().catalog(Some(catalog.clone())).await else { return false };
+    let digest = |catalog: &Catalog, at: usize| Some(catalog.stripes().get(at)?.as_ref()?.digest);
+    let changed = (0..newest.stripes().len()).filter(|&at| digest(&newest, at) != digest(catalog, at)).count();
+    2 * changed * client.members().roster.scheme.seats > wanted
 }
 
 /// The lines of a whole export's index.

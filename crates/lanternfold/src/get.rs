@@ -1,4 +1,5 @@
-use std::io::Write;
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
 
@@ -166,24 +167,98 @@ pub fn below(folder: &Path, name: &str) -> Result<PathBuf> {
     Ok(folder.join(name))
 }
 
-/// Writes a file that appears whole or not at all.
-pub fn save(path: &Path, bytes: &[u8], with_folders: bool) -> Result<()> {
+/// Writes a file that appears whole or not at all. If a document's name made the path, a link there is replaced, since
+/// nobody has named the file that it leads to.
+pub fn save(path: &Path, bytes: &[u8], is_from_name: bool) -> Result<()> {
     let write = || {
-        if let Some(folder) = path.parent().filter(|_| with_folders) {
+        if let Some(folder) = path.parent().filter(|_| is_from_name) {
             std::fs::create_dir_all(folder)?;
         }
-        match std::fs::metadata(path) {
-            // Such as /dev/null or a pipe, which must not be replaced.
-            Ok(existing) if !existing.is_file() => std::fs::write(path, bytes),
-            _ => lanternfold_disk::replace_with(path, &[bytes], 0o666),
-        }
+        if is_from_name && path.is_symlink() { replace(path, bytes) } else { write_through(path, bytes) }
     };
     write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// As a shell does, this leaves a link in place.
+fn write_through(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    match std::fs::metadata(path) {
+        // Such as /dev/null or a pipe, which must not be replaced.
+        Ok(existing) if !existing.is_file() => std::fs::write(path, bytes),
+        // Among these are a ring of links, and one that the system does not let us follow.
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => match path.read_link() {
+            Ok(_) if is_in_proc(path) => {
+                Err(io::Error::other("it stands for an open file; name that, or leave out -o"))
+            }
+            Ok(target) => write_through(&path.with_file_name(target), bytes),
+            Err(_) => replace(path, bytes),
+        },
+    }
+}
+
+/// Such a link, as /dev/stdout leads to, stands for a descriptor, whose holder would go on writing to the old file.
+fn is_in_proc(link: &Path) -> bool {
+    let device = |path: &Path| path.symlink_metadata().ok().map(|found| found.dev());
+    device(link) == device(Path::new("/proc/self"))
+}
+
+/// The new file has no permissions that the old one lacked.
+fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    lanternfold_disk::replace_with(path, &[bytes], path.metadata().map_or(0o666, |old| old.mode() & 0o666))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn saving_goes_through_links_and_keeps_a_private_file_private() {
+        let folder = tempfile::tempdir().unwrap();
+        let [file, link, outer, ring] = ["file", "link", "outer", "ring"].map(|name| folder.path().join(name));
+        for (target, link) in [(Path::new("file"), &link), (&link, &outer), (&ring, &ring)] {
+            std::os::unix::fs::symlink(target, link).unwrap();
+        }
+        save(&outer, b"first", false).unwrap();
+        assert!(outer.is_symlink() && link.is_symlink(), "a link was replaced");
+        assert_eq!(std::fs::read(&file).unwrap(), b"first");
+
+        std::fs::set_permissions(&file, std::os::unix::fs::PermissionsExt::from_mode(0o600)).unwrap();
+        for (path, bytes) in [(&file, b"one"), (&outer, b"two")] {
+            save(path, bytes, false).unwrap();
+            assert_eq!(std::fs::read(&file).unwrap(), bytes);
+            assert_eq!(file.metadata().unwrap().mode() & 0o777, 0o600);
+        }
+        assert!(save(&ring, b"", false).is_err() && outer.is_symlink());
+    }
+
+    #[test]
+    fn a_link_that_only_a_documents_name_leads_to_is_not_followed() {
+        let folder = tempfile::tempdir().unwrap();
+        let [notes, absent, link] = ["notes", "absent", "latest"].map(|name| folder.path().join(name));
+        std::fs::write(&notes, "notes").unwrap();
+        for target in [&notes, &absent] {
+            std::os::unix::fs::symlink(target, &link).unwrap();
+            save(&link, b"ruling", true).unwrap();
+            assert!(std::fs::read(&notes).unwrap() == b"notes" && !absent.exists(), "another file was written");
+            assert_eq!(std::fs::read(&link).unwrap(), b"ruling");
+            std::fs::remove_file(&link).unwrap();
+        }
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_file_is_not_replaced_by_way_of_its_descriptor() {
+        let folder = tempfile::tempdir().unwrap();
+        let [log, link] = ["log", "stdout"].map(|name| folder.path().join(name));
+        std::fs::write(&log, "earlier").unwrap();
+        let open = std::fs::File::options().append(true).open(&log).unwrap();
+        let descriptor = PathBuf::from(format!("/dev/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&open)));
+        std::os::unix::fs::symlink(&descriptor, &link).unwrap();
+        for path in [&descriptor, &link] {
+            assert!(save(path, b"ruling", false).is_err(), "the open file was replaced");
+            assert_eq!(std::fs::read(&log).unwrap(), b"earlier");
+        }
+    }
 
     #[test]
     fn only_an_outage_or_being_turned_away_twice_running_ends_a_list() {

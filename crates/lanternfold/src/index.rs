@@ -82,7 +82,8 @@ async fn update(indexer: &mut Indexer, goal: Goal) -> Result<Report> {
 pub fn follow_beside(dir: &Path) -> Result<()> {
     let mut indexer = indexer(&Profile::load(dir.join("admin.toml"))?, &dir.join("data/indexer"))?;
     let log = std::fs::File::options().create(true).append(true).open(dir.join("logs/indexer.log"))?;
-    let logger = tracing_subscriber::fmt().with_writer(log).json().flatten_event(true).finish();
+    let logger =
+        tracing_subscriber::fmt().log_internal_errors(false).with_writer(log).json().flatten_event(true).finish();
     std::thread::spawn(move || tracing::subscriber::with_default(logger, || online(indexer.follow())));
     Ok(())
 }

@@ -14,6 +14,7 @@ use lanternfold_intake::pdf::Sandbox;
 use lanternfold_node::{bad_input, require};
 use lanternfold_protocol::WRITES_UNDER_WAY;
 use lanternfold_protocol::catalog::{Limits, Packed};
+use lanternfold_protocol::timing::CLOSING_LIMIT;
 use lanternfold_protocol::trust::Digest;
 use tokio::sync::{Semaphore, watch};
 use walkdir::WalkDir;
@@ -21,7 +22,7 @@ use walkdir::WalkDir;
 use self::outage::{Prospects, settle_last};
 use crate::exit::{self, Code, Failure};
 use crate::open::pdf_command;
-use crate::session::{Session, online};
+use crate::session::{Session, online, runtime};
 use crate::terminal::bar;
 
 const PDFS_AT_ONCE: usize = 8;
@@ -85,6 +86,7 @@ impl Put {
         let pdfs = Sandbox::new(pdf_command()?, lanternfold_node::cores().min(PDFS_AT_ONCE));
         let (free_slots, mut stored) = (Semaphore::new(at_once), 0);
         let (prospects, (newest, to_settle)) = (Prospects::default(), watch::channel(0));
+        let mut texts = Vec::new();
         let send_all = async {
             let mut outcomes = futures::stream::iter(&uploads)
                 .map(async |upload| (upload, upload.send(&client, &pdfs, &free_slots, &prospects).await))
@@ -95,9 +97,15 @@ impl Put {
                 match outcome {
                     Ok((Receipt { snapshot, .. }, text)) => {
                         stored += 1;
-                        if let (Some((path, _)), Err(error)) = (&upload.text, text) {
-                            total += 1;
-                            codes.push(progress.suspend(|| complain(path, &error)));
+                        match (&upload.text, text) {
+                            (Some((path, _)), Ok(())) => {
+                                texts.extend(upload.name.of_text().map(|name| (path.as_path(), name)))
+                            }
+                            (Some((path, _)), Err(error)) => {
+                                total += 1;
+                                codes.push(progress.suspend(|| complain(path, &error)));
+                            }
+                            (None, _) => {}
                         }
                         if Some(snapshot) > last {
                             last = Some(snapshot);
@@ -112,8 +120,14 @@ impl Put {
             Ok(())
         };
         let settle = async { Ok(settle_last(to_settle, async |snapshot| client.settle(snapshot).await).await?) };
-        online(async { tokio::try_join!(biased; send_all, settle) })??;
+        let runtime = runtime()?;
+        let sent = runtime.block_on(async { tokio::try_join!(biased; send_all, settle) });
         drop(progress);
+        let left_out = sent.map(|_| runtime.block_on(left_out(&client, &texts)));
+        runtime.shutdown_timeout(CLOSING_LIMIT);
+        let left_out = left_out?;
+        total += left_out.len();
+        codes.extend(left_out);
         if stored > 0 || total == 0 {
             eprintln!("Stored {stored} document{}.", if stored == 1 { "" } else { "s" });
         }
@@ -218,6 +232,8 @@ impl Upload<'_> {
             is_long.set(true);
             match &exported {
                 Ok(Some(text)) => Some(text.clone()),
+                // It had none, perhaps because that was purged.
+                Ok(None) if self.row.is_some_and(|row| row.is_text_settled) => None,
                 Ok(None) | Err(_) => pdfs.text(document.clone()).await,
             }
         };
@@ -241,6 +257,23 @@ impl Upload<'_> {
         require!(fits, "it is too long for a text in this library; {ALONE}");
         Ok(Some(String::from_utf8(text).map_err(|_| bad_input!("it is not Unicode; {ALONE}"))?))
     }
+}
+
+/// Names those of an export's `texts` that were sent and not stored. A text never takes the place of a document that
+/// somebody has uploaded, and no receipt says so.
+async fn left_out(client: &Client, texts: &[(&Path, Name)]) -> Vec<Code> {
+    if texts.is_empty() {
+        return Vec::new();
+    }
+    let refreshed = client.refresh_listing().await.map_err(anyhow::Error::from);
+    let listing = refreshed.and_then(|_| client.listing().context("the list of names was dropped"));
+    let listing = match listing.context("cannot tell whether it was stored") {
+        Ok(listing) => listing,
+        Err(error) => return texts.iter().map(|(path, _)| complain(path, &error)).collect(),
+    };
+    let is_taken = |name: &Name| listing.get(name.as_str()).is_some_and(|listed| !listed.is_text);
+    let why = bad_input!("a document that somebody uploaded has its name; remove that, and repeat this command").into();
+    texts.iter().filter(|(_, name)| is_taken(name)).map(|(path, _)| complain(path, &why)).collect()
 }
 
 /// Reads a file, up to a byte more than any library with such slots takes.

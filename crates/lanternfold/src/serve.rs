@@ -21,6 +21,8 @@ impl Serve {
 /// To standard error, as JSON unless that is a terminal.
 pub fn start_logging() {
     let filter = EnvFilter::try_from_env("LANTERNFOLD_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // It would report a full disk on that same disk, and end the process when that fails too.
+    let logs =
+        tracing_subscriber::fmt().log_internal_errors(false).with_env_filter(filter).with_writer(std::io::stderr);
     if std::io::stderr().is_terminal() { logs.init() } else { logs.json().flatten_event(true).init() }
 }

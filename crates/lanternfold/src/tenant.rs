@@ -88,7 +88,7 @@ enum Action {
         // It ends the outage of a cell that waits for a lost one; there is no gain to measure. Off because it can give
         // up documents that the retired cell holds. Turn it on only when that cell cannot be brought back. See
         // journal/bug-475-no-way-to-retire-a-lost-cell.md.
-        /// Even if the cell that stays cannot rebuild all that the retired one held
+        /// Even if the servers that stay cannot rebuild all that the gone ones held, or may be from old copies
         #[arg(long, requires = "gone")]
         accept_losses: bool,
     },

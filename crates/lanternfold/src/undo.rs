@@ -140,7 +140,8 @@ async fn restore_one(client: &Client, name: Name, before: Option<u64>) -> Result
             return Err(Failure(Code::Other, why).into());
         }
         _ => {
-            let why = "no earlier version of that name is kept; `lanternfold log NAME` says what became of it";
+            let why = "no earlier version is kept from the last change of that name; `lanternfold log NAME` says what \
+                       became of it, and lists any older one for --before";
             return Err(Failure(Code::NotFound, why.into()).into());
         }
     }
@@ -382,7 +383,12 @@ fn as_json(one: &Logged) -> String {
 }
 
 fn parse_since(text: &str) -> Result<Since, &'static str> {
-    let at = |text: &str| humantime::parse_rfc3339_weak(text).ok()?.duration_since(UNIX_EPOCH).ok();
+    let at = |text: &str| {
+        // The parser passes over another zone, if that comes after a fraction or a Z.
+        let bare = text.strip_suffix('Z').or(text.strip_suffix("+00:00")).unwrap_or(text);
+        let bare = Some(bare).filter(|bare| !bare.contains(['+', 'Z']))?;
+        humantime::parse_rfc3339_weak(bare).ok()?.duration_since(UNIX_EPOCH).ok()
+    };
     let ago = || Some(unix_seconds().saturating_sub(humantime::parse_duration(text).ok()?.as_secs()));
     let seconds = || at(text).or_else(|| at(&format!("{text}T00:00:00"))).map(|at| at.as_secs()).or_else(ago);
     let since = text.parse().ok().map(Since::Entry).or_else(|| seconds().map(Since::UnixSeconds));
@@ -398,6 +404,18 @@ fn parse_end(text: &str) -> Result<LogEnd, &'static str> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_time_in_another_zone_is_not_taken_for_utc() {
+        for end in ["", "Z", "+00:00", ".000", ".5Z", ".123456+00:00"] {
+            assert_eq!(parse_since(&format!("1970-01-02T00:00:07{end}")), Ok(Since::UnixSeconds(86_407)), "{end}");
+        }
+        assert_eq!(parse_since("1970-01-02 00:00:07"), Ok(Since::UnixSeconds(86_407)));
+        assert_eq!(parse_since("1970-01-02"), Ok(Since::UnixSeconds(86_400)));
+        for end in [".000+02:00", ".000+00:30", "Z+0200", "Z-0200", "+02:00", ".000-02:00", ".000+0200"] {
+            assert!(parse_since(&format!("1970-01-02T00:00:07{end}")).is_err(), "{end}");
+        }
+    }
 
     #[test]
     fn a_text_is_restored_after_its_pdf_whatever_that_is_called() {

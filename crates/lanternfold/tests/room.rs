@@ -25,6 +25,8 @@ struct Recorder {
     has_catalog: bool,
     /// In place of the usual one.
     listing: Mutex<Option<Arc<Listing>>>,
+    /// Of the index.
+    snapshot: Mutex<u64>,
     calls: mpsc::UnboundedSender<&'static str>,
     /// Each call of `get_all` waits for a permit between its two records.
     answers: Semaphore,
@@ -48,6 +50,9 @@ impl Library for Recorder {
         let usual = || Catalog::founding(CATALOG.map(document).into(), Vec::new()).listing().clone().into();
         self.listing.lock().unwrap().clone().or_else(|| self.has_catalog.then(usual))
     }
+    fn snapshot(&self) -> Option<u64> {
+        self.has_catalog.then(|| *self.snapshot.lock().unwrap())
+    }
     fn progress(&self) -> Option<(u64, u64)> {
         (!self.has_catalog).then_some((1, 4))
     }
@@ -65,6 +70,7 @@ impl Library for Recorder {
         if self.has_catalog { Ok(0) } else { std::future::pending().await }
     }
     async fn tidy(&self) {}
+    async fn level_listing(&self) {}
     async fn status(&self) -> Result<Status, Error> {
         self.record("status");
         let library = LibraryStatus {
@@ -85,6 +91,9 @@ impl Library for Recorder {
             if name.as_str() == "spoiled.txt" {
                 return Err(Error::Verification(Mismatch::Answers));
             }
+            if name.as_str() == "refused.txt" {
+                return Err(Error::Refused(lanternfold_client::Cause::Deadline));
+            }
             if name.as_str() == "long.pdf" && class != Class::Sixteen {
                 return Err(Error::Long { snapshot: 7 });
             }
@@ -99,6 +108,7 @@ impl Library for Recorder {
         _: Bytes,
         _: Details,
         _: lanternfold_client::EarlierDetails,
+        _: Option<u64>,
         _: &Sandbox,
     ) -> Result<Receipt, Error> {
         self.record("put");
@@ -134,6 +144,7 @@ impl Visit {
         let library = Arc::new(Recorder {
             has_catalog,
             listing: Mutex::default(),
+            snapshot: Mutex::default(),
             calls: sender,
             answers: Semaphore::new(answers),
         });
@@ -384,11 +395,20 @@ async fn a_search_follows_the_catalog_to_another_of_the_same_or_a_lower_number()
 }
 
 #[tokio::test]
-#[should_panic(expected = "the list is older than the document")]
-async fn known_bug_403_no_list_is_older_than_a_document_that_the_room_has_returned() {
-    let visit = Visit::start(true, 1).await;
-    assert_eq!(visit.ask("GET", "document?name=Reyes-v-Alder.txt", "").await.status, 200);
-    let found = visit.ask("GET", "search", "").await;
-    let is_older = found.status == 200 && found.json()["snapshot"].as_u64().unwrap() < 7;
-    assert!(!is_older, "the list is older than the document");
+async fn a_list_that_stays_older_than_a_retrieval_is_withheld_and_fetched_anew_however_that_decoded() {
+    let case = async |name| {
+        let mut visit = Visit::start(true, 2).await;
+        *visit.library.snapshot.lock().unwrap() = 7;
+        assert_eq!(visit.ask("GET", "document?name=refused.txt", "").await.status, 503);
+        assert_eq!(visit.ask("GET", "search", "").await.status, 200);
+
+        visit.ask("GET", &format!("document?name={name}"), "").await;
+        assert_eq!(visit.ask("GET", "search", "").await.json()["error"], "no_catalog", "the list is older than {name}");
+        visit.expect(&["query", "answer", "query", "answer", "refresh", "status"]).await;
+
+        // As when a thief's snapshots are disowned.
+        *visit.library.snapshot.lock().unwrap() = 0;
+        assert_eq!(visit.ask("GET", "search", "").await.status, 200);
+    };
+    futures::future::join_all(["Reyes-v-Alder.txt", "gone", "spoiled.txt", "long.pdf"].map(case)).await;
 }

@@ -14,6 +14,7 @@ mod guessing;
 mod losses;
 mod memory;
 mod proving;
+mod receipts;
 mod recovery;
 pub mod register;
 mod seating;
@@ -67,7 +68,7 @@ pub struct Librarian {
     /// Pieces that did not reach their servers, by root and share. A server that returns can fetch one of these
     /// instead of a whole stripe's worth from its peers. Each goes once its server has caught up.
     undelivered: Mutex<Recent<(Digest, usize), Undelivered>>,
-    /// How much memory each server last said that it has, in KiB.
+    /// How much memory each server last said that it has, and how much we have, in KiB.
     memories: Mutex<BTreeMap<PublicKey, u64>>,
     /// The servers that denied it when they last replied, as all do once it is revoked.
     denied_by: Mutex<BTreeSet<PublicKey>>,
@@ -136,11 +137,17 @@ impl Librarian {
         })
     }
 
+    /// Tells it how much memory it may use. It takes no more uploads once the catalog needs half of that.
+    pub fn limit_memory(&self, kib: u64) {
+        self.memories.lock().insert(self.key.public(), kib);
+    }
+
     /// What it replies to `GetStatus`.
     pub fn status(&self) -> Status {
         let members = self.membership.members();
         let reaches_servers = self.reaches_servers(&members);
         let mut status = Status { roster: members.roster.version, reaches_servers, ..self.status.lock().clone() };
+        status.trouble = status.trouble.or_else(|| self.membership.trouble());
         // Or a writer whom another librarian has refused would come here, and wait for the same register again.
         if status.state == State::Ready
             && self.register_asked.lock().is_some_and(|at| at.elapsed() > REGISTER_LIMIT / 2)

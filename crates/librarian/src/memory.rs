@@ -1,5 +1,5 @@
-//! Keeping the library within its servers' memory. Each holds its whole shard there, so without a limit one writer could
-//! end all 40 together, and again at every start.
+//! Keeping the library within its nodes' memory. Each server holds its whole shard there, and servers and librarians the
+//! catalog, so without a limit one writer could end them all together, and again at every start.
 
 use std::collections::BTreeMap;
 
@@ -11,42 +11,67 @@ use crate::Subject;
 use crate::seating::Edit;
 use crate::text_index::IndexWrite;
 
-/// What a server needs apart from its shard, by docs/capacity.md.
+/// What a server needs apart from its shard, by docs/capacity.md. Half of it is for the catalog.
 const OTHER_NEEDS_BYTES: u64 = 1 << 30;
+/// While a node builds a checkpoint.
+const COPIES_OF_THE_CATALOG: u64 = 4;
 
-/// How large a shard is, and how large it may become.
+/// How large a shard and the catalog are, and how large they may become.
 pub struct Room {
-    shard_bytes: u64,
+    /// The shard and a quarter more, and what the catalog takes beyond its part of the other needs.
+    of_servers: Use,
+    /// Whether there is any of the latter.
+    catalog_takes_from_shard: bool,
+    /// The catalog, which may take half of the memory.
+    of_librarian: Use,
+}
+
+struct Use {
+    bytes: u64,
     most_bytes: u64,
 }
 
 impl Room {
-    /// `memories` has what servers say that they have, in KiB. The smallest of a cell do not count, up to as many as may be
-    /// down, and so neither do liars.
-    pub fn new(roster: &Roster, catalog: &Catalog, memories: &BTreeMap<PublicKey, u64>) -> Self {
+    /// `memories` has what servers say that they have, and what this `librarian` has, in KiB. The smallest of a cell do not
+    /// count, up to as many as may be down, and so neither do liars.
+    pub fn new(roster: &Roster, catalog: &Catalog, memories: &BTreeMap<PublicKey, u64>, librarian: &PublicKey) -> Self {
         let scheme = roster.scheme;
         let of_cells = roster.cells.iter().filter_map(|cell| {
             let mut known: Vec<u64> = cell.servers.iter().filter_map(|node| memories.get(&node.key).copied()).collect();
             known.sort_unstable();
             known.get(scheme.silent.max(scheme.colluders)).copied()
         });
-        let memory = of_cells.min().unwrap_or(u64::MAX).saturating_mul(1 << 10);
+        let in_bytes = |kib: Option<u64>| kib.unwrap_or(u64::MAX).saturating_mul(1 << 10);
+        let (memory, own_memory) = (in_bytes(of_cells.min()), in_bytes(memories.get(librarian).copied()));
         let widths: u64 = catalog.stripes().iter().flatten().map(|stripe| u64::from(stripe.width)).sum();
-        // A library that is sized by the guide, with a quarter more than its shard, is never refused.
+        let (shard_bytes, catalog_bytes) =
+            (widths * scheme.lanes as u64, COPIES_OF_THE_CATALOG * catalog.listed_bytes());
+        let other_needs = OTHER_NEEDS_BYTES.min(memory / 2);
+        let excess = catalog_bytes.saturating_sub(other_needs / 2);
+        // A library that is sized by the guide is never refused.
         Self {
-            shard_bytes: widths * scheme.lanes as u64,
-            most_bytes: (memory - OTHER_NEEDS_BYTES.min(memory / 2)) / 5 * 4,
+            of_servers: Use { bytes: shard_bytes / 4 * 5 + excess, most_bytes: memory - other_needs },
+            catalog_takes_from_shard: excess > 0,
+            of_librarian: Use { bytes: catalog_bytes, most_bytes: own_memory / 2 },
         }
     }
 
     /// Deleting and undoing go on, and so does the index of the text for a while, which must drop what was deleted.
     pub fn check(&self, subject: &Subject) -> Result<(), Refusal> {
-        let most_bytes = match subject {
-            Subject::Document { edit: Edit::Put(_), .. } => self.most_bytes,
-            Subject::Index(IndexWrite::Store { .. }) => self.most_bytes / 8 * 9,
-            _ => u64::MAX,
+        let (eighths, fills_servers) = match subject {
+            Subject::Document { edit: Edit::Put(_), .. } => (8, true),
+            Subject::Document { edit: Edit::Describe(_), .. } => (8, self.catalog_takes_from_shard),
+            Subject::Index(IndexWrite::Store { .. }) => (9, true),
+            _ => return Ok(()),
         };
-        let why = "the library fills its servers' memory; delete documents, or have the operators add memory";
-        if self.shard_bytes < most_bytes { Ok(()) } else { Err(Refusal::Unavailable(why.into())) }
+        let is_full = |it: &Use| it.bytes >= (it.most_bytes / 8).saturating_mul(eighths);
+        let why = if fills_servers && is_full(&self.of_servers) {
+            "the library fills its servers' memory; delete documents, or have the operators add memory"
+        } else if is_full(&self.of_librarian) {
+            "the library's names and details fill its librarian's memory; delete documents, or add memory"
+        } else {
+            return Ok(());
+        };
+        Err(Refusal::Unavailable(why.into()))
     }
 }

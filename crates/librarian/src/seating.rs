@@ -239,6 +239,29 @@ impl SeatingPlan<'_> {
         true
     }
 
+    /// Whether an edit needs no stripe but those that the plan writes anyway. A restored version is taken to be of the
+    /// same size as what it replaces.
+    pub fn has_stripes_for(&self, name: &Name, edit: &Edit) -> bool {
+        let scheme = self.seating.scheme;
+        let mut free = BTreeMap::<usize, usize>::new();
+        for row in self.rows.values() {
+            *free.entry(row.width).or_default() += scheme.seats.saturating_sub(row.seats.len());
+        }
+        let old = (0..MAX_PARTS).map_while(|number| self.seat_of(&name.part(number)));
+        for (stripe, _) in old.chain(name.of_text().and_then(|text| self.seat_of(&text))) {
+            let Some(row) = self.rows.get(&stripe) else { return false };
+            *free.entry(row.width).or_default() += 1;
+        }
+        match edit {
+            Edit::Put(put) => put.parts.iter().chain(&put.text).all(|new| {
+                let width = scheme.stripe_width(new.document.as_ref().map_or(0, |document| document.bytes.len()));
+                free.get_mut(&width).filter(|seats| **seats > 0).map(|seats| *seats -= 1).is_some()
+            }),
+            Edit::Restore(Some(_)) => free.values().any(|&seats| seats > 0),
+            _ => true,
+        }
+    }
+
     /// Whether readers could not tell a new name from another, whose hash begins alike. It takes a search to find two.
     pub fn clashes(&self, put: &Put) -> bool {
         let mut own = BTreeSet::new();

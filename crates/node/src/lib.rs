@@ -68,6 +68,7 @@ pub fn run(settings: &NodeSettings) -> Result<()> {
     } else {
         cores()
     });
+    limit_heaps(threads.max(1) + 1);
     // With one thread there is no work to steal, and the plain scheduler does less for each message.
     let mut runtime = if threads > 1 { Builder::new_multi_thread() } else { Builder::new_current_thread() };
     let runtime = runtime.worker_threads(threads.max(1)).max_blocking_threads(32).enable_all().build()?;
@@ -111,6 +112,25 @@ pub fn run(settings: &NodeSettings) -> Result<()> {
     runtime.shutdown_background();
     outcome.inspect(|()| tracing::info!("stopped"))
 }
+
+/// glibc gives every thread a heap of its own, and each heap keeps the most that it ever held. The threads that wait for
+/// the disk come and go, so a node would grow for hours. An operator's own `MALLOC_ARENA_MAX` stands.
+#[cfg(target_env = "gnu")]
+#[allow(unsafe_code)]
+fn limit_heaps(most: usize) {
+    use std::ffi::c_int;
+    const M_ARENA_MAX: c_int = -8;
+    unsafe extern "C" {
+        fn mallopt(parameter: c_int, value: c_int) -> c_int;
+    }
+    if std::env::var_os("MALLOC_ARENA_MAX").is_none() {
+        // SAFETY: it takes two numbers, and sets one of the allocator's own before the node's threads are started.
+        unsafe { mallopt(M_ARENA_MAX, most.try_into().unwrap_or(c_int::MAX)) };
+    }
+}
+
+#[cfg(not(target_env = "gnu"))]
+fn limit_heaps(_: usize) {}
 
 /// The node's roster, with links to the others in its name.
 pub fn membership(settings: &NodeSettings, keys: &NodeKeys) -> Result<Arc<Membership>> {
@@ -156,6 +176,9 @@ async fn start(
                 return Err(error.into());
             }
             let (librarian, work) = Librarian::new(key, membership, register, rand::random(), Box::new(unix_seconds));
+            if let Some(kib) = monitor::memory_kib() {
+                librarian.limit_memory(kib);
+            }
             (librarian, tokio::spawn(work), None)
         }
         Role::Relay => {

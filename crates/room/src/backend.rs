@@ -4,24 +4,26 @@
 //! retrieval and nothing else. None looks at a name that is read, or at how a retrieval ended.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use lanternfold_client::search::{Page, SearchRequest};
-use lanternfold_client::{Class, Details, EarlierDetails, Error, Fields, Name, Receipt, Retrieved};
+use lanternfold_client::{Cause, Class, Details, EarlierDetails, Error, Fields, Name, Receipt, Retrieved};
 use lanternfold_intake::pdf::Sandbox;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::{Instant, sleep_until};
 
 use crate::library::{Library, Status};
 use crate::problem::{Kind, Problem};
 use crate::search_index::{Indexed, SearchIndex};
 
-/// Until there is a catalog nothing can be searched, so the first one is tried for more often.
-const FIRST_CATALOG_RETRY: Duration = Duration::from_secs(5);
+/// Without a catalog that is fresh enough nothing can be searched, so one is tried for more often.
+const CATALOG_RETRY: Duration = Duration::from_secs(5);
 /// So that the page does not go on reporting an outage long after its end.
 const OUTAGE_RETRY: Duration = Duration::from_secs(30);
+const NO_CATALOG: &str = "The catalog has not arrived yet. Try again shortly.";
 
 pub struct Backend {
     library: Arc<dyn Library>,
@@ -29,6 +31,8 @@ pub struct Backend {
     search_index: SearchIndex,
     last_status: Mutex<Option<(Instant, Status)>>,
     refresh_problem: Mutex<Option<Problem>>,
+    /// Where the index stood after the last retrieval that was answered. No older list is searched.
+    retrieved_at: Mutex<Option<u64>>,
 }
 
 /// What the room knows without asking anyone.
@@ -53,25 +57,46 @@ struct Download {
 
 impl Backend {
     pub fn new(library: Arc<dyn Library>, pdfs: Sandbox) -> Arc<Self> {
-        let (last_status, refresh_problem) = Default::default();
-        Arc::new(Self { library, pdfs, search_index: SearchIndex::default(), last_status, refresh_problem })
+        let (search_index, last_status, refresh_problem, retrieved_at) = Default::default();
+        Arc::new(Self { library, pdfs, search_index, last_status, refresh_problem, retrieved_at })
     }
 
     /// Refreshes the catalog and the status now and at every `period`, whether or not a page is open. Never ends.
     pub async fn keep_current(self: Arc<Self>, period: Duration) {
         // A catalog kept from last time can be searched while the library is out of reach.
         self.update().await;
+        self.library.level_listing().await;
         loop {
             let (refreshed, status) = tokio::join!(self.refresh(), self.status());
             self.library.tidy().await;
             let answering = refreshed.is_ok() && status.is_ok_and(|status| status.shares_up >= status.shares_needed);
             let wait = match self.search_index.indexed() {
-                None => FIRST_CATALOG_RETRY,
+                None => CATALOG_RETRY,
                 Some(_) if !answering => OUTAGE_RETRY,
                 Some(_) => period,
             };
-            tokio::time::sleep(wait.min(period)).await;
+            self.rest(wait.min(period)).await;
         }
+    }
+
+    /// Ends sooner, though only at a tick of its clock, if the listing has missed commits that a retrieval has seen.
+    async fn rest(&self, wait: Duration) {
+        let (mut tick, end) = (Instant::now(), Instant::now() + wait);
+        while tick < end {
+            tick = end.min(tick + CATALOG_RETRY);
+            sleep_until(tick).await;
+            let least = self.least_snapshot();
+            self.library.level_listing().await;
+            if self.library.listing().map(|listing| listing.snapshot()) < least {
+                return;
+            }
+        }
+    }
+
+    /// The index goes back when a thief's snapshots are disowned.
+    fn least_snapshot(&self) -> Option<u64> {
+        let retrieved_at = *self.retrieved_at.lock();
+        retrieved_at.min(self.library.snapshot())
     }
 
     pub fn overview(&self) -> Overview {
@@ -90,8 +115,17 @@ impl Backend {
     }
 
     pub async fn search(self: Arc<Self>, query: SearchRequest) -> Result<Page, Problem> {
+        let least = self.least_snapshot();
+        let is_fresh = || self.search_index.indexed().map(|indexed| indexed.snapshot) >= least;
+        if !is_fresh() {
+            self.update().await;
+        }
+        if !is_fresh() {
+            let why = "The catalog has not caught up with the last retrieval yet. Try again shortly.";
+            return Err(Problem::new(Kind::NoCatalog, why));
+        }
         let results = spawn_blocking(move || self.search_index.search(&query)).await?;
-        results.ok_or_else(|| Problem::new(Kind::NoCatalog, "The catalog has not arrived yet. Try again shortly."))
+        results.ok_or_else(|| Problem::new(Kind::NoCatalog, NO_CATALOG))
     }
 
     pub async fn refresh(self: &Arc<Self>) -> Result<(), Problem> {
@@ -111,7 +145,17 @@ impl Backend {
     /// network may cut one short.
     pub fn get_all(self: &Arc<Self>, names: Vec<Name>, class: Class) -> JoinHandle<Vec<Result<Retrieved, Error>>> {
         let backend = self.clone();
-        tokio::spawn(async move { backend.library.get_all(&names, class).await })
+        tokio::spawn(async move {
+            let outcomes = backend.library.get_all(&names, class).await;
+            // Refusals come before any decoding, and the index is the same whatever was asked for.
+            if outcomes.iter().any(|outcome| !matches!(outcome, Err(Error::Refused(_) | Error::NotAuthorised(_)))) {
+                let snapshot = backend.library.snapshot();
+                backend.library.level_listing().await;
+                let mut retrieved_at = backend.retrieved_at.lock();
+                *retrieved_at = snapshot.max(*retrieved_at).min(backend.library.snapshot());
+            }
+            outcomes
+        })
     }
 
     pub async fn put(
@@ -124,13 +168,22 @@ impl Backend {
     ) -> Result<Receipt, Problem> {
         self.library.limits().admit(bytes.len() as u64).map_err(|unfit| Problem::new(Kind::TooLarge, unfit))?;
         let details = Details::new(&given).map_err(|why| Problem::new(Kind::BadInput, why))?;
-        if !may_replace {
-            self.library.refresh().await?;
-            if self.library.listing().is_some_and(|listing| listing.get(name.as_str()).is_some()) {
-                return Err(Problem::new(Kind::Exists, "The library already holds a document of this name."));
-            }
+        let seen = if may_replace { None } else { Some(self.free_at(&name).await?) };
+        let stored = self.library.put(name.clone(), bytes, details, earlier, seen, &self.pdfs).await;
+        if matches!(stored, Err(Error::Refused(Cause::Changed))) {
+            self.free_at(&name).await?;
         }
-        Ok(self.show(self.library.put(name, bytes, details, earlier, &self.pdfs).await?).await)
+        Ok(self.show(stored?).await)
+    }
+
+    /// A snapshot, as new as any, that lacks this name.
+    async fn free_at(&self, name: &Name) -> Result<u64, Problem> {
+        self.library.refresh().await?;
+        let listing = self.library.listing().ok_or_else(|| Problem::new(Kind::NoCatalog, NO_CATALOG))?;
+        match listing.get(name.as_str()) {
+            Some(_) => Err(Problem::new(Kind::Exists, "The library already holds a document of this name.")),
+            None => Ok(listing.snapshot()),
+        }
     }
 
     pub async fn delete(self: &Arc<Self>, name: Name) -> Result<Receipt, Problem> {

@@ -17,6 +17,8 @@ use serde::Serialize;
 pub trait Library: Send + Sync + 'static {
     /// See [`Client::listing`].
     fn listing(&self) -> Option<Arc<Listing>>;
+    /// See [`lanternfold_client::Steps::snapshot`].
+    fn snapshot(&self) -> Option<u64>;
     /// See [`Client::progress`].
     fn progress(&self) -> Option<(u64, u64)>;
     /// See [`Client::can_write`].
@@ -30,17 +32,20 @@ pub trait Library: Send + Sync + 'static {
     async fn refresh(&self) -> Result<u64, Error>;
     /// See [`lanternfold_client::Steps::tidy`].
     async fn tidy(&self);
+    /// See [`lanternfold_client::Steps::level_listing`].
+    async fn level_listing(&self);
     /// See [`Client::status`].
     async fn status(&self) -> Result<Status, Error>;
     /// See [`Client::get_all`].
     async fn get_all(&self, names: &[Name], class: Class) -> Vec<Result<Retrieved, Error>>;
-    /// Stores a document. The text of a PDF is extracted in `pdfs`.
+    /// Stores a document. The text of a PDF is extracted in `pdfs`. For `seen`, see [`Client::having_seen`].
     async fn put(
         &self,
         name: Name,
         bytes: Bytes,
         details: Details,
         earlier: EarlierDetails,
+        seen: Option<u64>,
         pdfs: &Sandbox,
     ) -> Result<Receipt, Error>;
     /// Removes a document.
@@ -65,6 +70,10 @@ pub struct Status {
 impl Library for Client {
     fn listing(&self) -> Option<Arc<Listing>> {
         self.listing()
+    }
+
+    fn snapshot(&self) -> Option<u64> {
+        self.steps().snapshot()
     }
 
     fn progress(&self) -> Option<(u64, u64)> {
@@ -93,6 +102,10 @@ impl Library for Client {
         self.steps().tidy().await;
     }
 
+    async fn level_listing(&self) {
+        self.steps().level_listing().await;
+    }
+
     async fn status(&self) -> Result<Status, Error> {
         let library = self.status().await?;
         let members = self.members();
@@ -119,10 +132,12 @@ impl Library for Client {
         bytes: Bytes,
         details: Details,
         earlier: EarlierDetails,
+        seen: Option<u64>,
         pdfs: &Sandbox,
     ) -> Result<Receipt, Error> {
         let heading = details::heading(&bytes, pdfs).await;
-        self.put_with(name, bytes.clone(), details, heading, earlier, pdfs.text(bytes)).await
+        let writer = seen.map_or_else(|| self.clone(), |seen| self.having_seen(seen));
+        writer.put_with(name, bytes.clone(), details, heading, earlier, pdfs.text(bytes)).await
     }
 
     async fn delete(&self, name: Name) -> Result<Receipt, Error> {

@@ -2,8 +2,8 @@
 //! So a device works the numbers out from its own listing, and one block, the *roll*, lets it check them.
 //!
 //! Names are put into buckets by their keys, and numbered by bucket and then by key. The roll has each bucket's count
-//! and the XOR of its keys. That shows whether the bucket has changed since, and if one name came or went, which.
-//! The documents of a bucket with more changes are not found until the indexer has caught up.
+//! and the XOR of its keys. That shows whether the bucket has changed since, and which names came, or which one went.
+//! The documents of a bucket with other changes are not found until the indexer has caught up, and are counted.
 
 use itertools::Itertools;
 
@@ -16,6 +16,8 @@ const BUCKET_BYTES: usize = 6;
 pub(crate) const MOST_BUCKETS: u32 = 10_909;
 /// A roll that claims more documents than this beyond twice the listing's is cut short.
 const MOST_VANISHED: usize = 1 << 20;
+/// So many sets of names are tried for each name of a bucket, to find those that came.
+const TRIES_A_NAME: usize = 32;
 
 /// Numbers the documents of a main part.
 pub struct Roll {
@@ -55,7 +57,7 @@ fn place(key: u32, buckets: u32) -> (u32, u32) {
 }
 
 /// For each part of an index and each of its numbers, the position in the device's listing of the document that has it.
-pub struct Numbering(pub(crate) [Vec<Option<u32>>; 2]);
+pub struct Numbering(pub(crate) [Vec<Option<u32>>; 2], usize);
 
 /// A name's key, and its position in the listing unless the main part's account of it is outdated.
 type Member = (u32, Option<u32>);
@@ -71,41 +73,70 @@ impl Numbering {
         main.extend(header.outdated.iter().map(|&key| (key, None)));
         main.sort_by_cached_key(|&(key, _)| place(key, header.buckets));
         recent.sort_unstable();
-        Self([of_main(&main, roll, header.buckets, most), of_recent(&recent, &header.recent)])
+        let (of_main, unnumbered) = of_main(&main, roll, header.buckets, most);
+        Self([of_main, of_recent(&recent, &header.recent)], unnumbered)
+    }
+
+    /// Up to so many documents are both indexed and listed, but cannot be found, since their buckets have changed too much.
+    pub fn unnumbered(&self) -> usize {
+        self.1
     }
 }
 
-fn of_main(mut members: &[Member], roll: &[u8], buckets: u32, most: usize) -> Vec<Option<u32>> {
-    let mut numbers = Vec::with_capacity(members.len());
+fn of_main(mut members: &[Member], roll: &[u8], buckets: u32, most: usize) -> (Vec<Option<u32>>, usize) {
+    let (mut numbers, mut unnumbered) = (Vec::with_capacity(members.len()), 0);
     for (bucket, &[low, high, xor @ ..]) in (0..buckets).zip(roll.as_chunks::<BUCKET_BYTES>().0) {
         let (here, rest) = members.split_at(members.partition_point(|(key, _)| key % buckets == bucket));
         let count = usize::from(u16::from_le_bytes([low, high]));
         let end = most.min(numbers.len() + count);
         let as_indexed = as_indexed(here, count, u32::from_le_bytes(xor), |key| key % buckets == bucket);
+        if as_indexed.is_none() && count > 1 {
+            unnumbered += count.min(here.iter().filter(|(_, at)| at.is_some()).count());
+        }
         numbers.extend(as_indexed.into_iter().flatten().map(|(_, at)| at));
         numbers.resize(end, None);
         members = rest;
     }
-    numbers
+    (numbers, unnumbered)
 }
 
 /// What a bucket held when the roll was made, if that can be told from what it holds now.
 fn as_indexed(now: &[Member], count: usize, xor: u32, belongs: impl Fn(u32) -> bool) -> Option<Vec<Member>> {
     let odd = now.iter().fold(xor, |xor, (key, _)| xor ^ key);
-    let only = |wanted: u32| now.iter().positions(|&(key, _)| key == wanted).exactly_one().ok();
     let mut then = now.to_vec();
     if now.len() == count && odd == 0 {
         // Nothing has changed.
-    } else if count == 1 {
-        then = vec![now[only(xor)?]];
-    } else if now.len() == count + 1 {
-        then.remove(only(odd)?);
+    } else if now.len() >= 2 * count {
+        then = only_set(now, count, xor)?.into_iter().map(|at| now[at]).collect();
+    } else if now.len() > count {
+        for at in only_set(now, now.len() - count, odd)?.into_iter().rev() {
+            then.remove(at);
+        }
     } else if now.len() + 1 == count && belongs(odd) && now.iter().all(|&(key, _)| key != odd) {
         then.insert(now.partition_point(|&(key, _)| key < odd), (odd, None));
     } else {
         return None;
     }
     Some(then)
+}
+
+/// The places of so many members whose keys have this XOR, if there are few enough sets to try and just one fits.
+fn only_set(members: &[Member], size: usize, xor: u32) -> Option<Vec<usize>> {
+    fn search(members: &[Member], size: usize, xor: u32, set: &mut Vec<usize>, fit: &mut Vec<Vec<usize>>) {
+        if set.len() == size {
+            return fit.extend((xor == 0).then(|| set.clone()));
+        }
+        for at in set.last().map_or(0, |last| last + 1)..=members.len() + set.len() - size {
+            set.push(at);
+            search(members, size, xor ^ members[at].0, set, fit);
+            set.pop();
+        }
+    }
+    let is_few = |sets: &usize| *sets <= TRIES_A_NAME * members.len();
+    (0..size).try_fold(1, |sets, at| Some(sets * (members.len() - at) / (at + 1)).filter(is_few))?;
+    let mut fit = Vec::new();
+    search(members, size, xor, &mut Vec::new(), &mut fit);
+    fit.into_iter().exactly_one().ok()
 }
 
 /// Names that share a key are told apart by their order, so only while none of them has come or gone.

@@ -35,7 +35,7 @@ pub struct Extent {
     pub words: u32,
     /// How many different pairs of neighbouring stems it has.
     pub pairs: u32,
-    /// It has no words, too few for its pages, or more than there is room for. Searches say so.
+    /// It has no words, too few for its pages, a scanned page, or more than there is room for. Searches say so.
     pub lacks_text: bool,
     /// As in `Cite as: 566 U. S. ____`.
     pub(crate) volume: Option<Volume>,
@@ -52,9 +52,14 @@ impl Text {
         Self::of_file(likelier, Some(other), 0, likelier.len().max(other.len()))
     }
 
-    /// Of the pages of a PDF that has so many bytes.
-    pub fn of_pdf(pages: &[String], bytes: usize) -> Self {
-        Self::of_file(&pages.join("\x0c"), None, pages.len(), bytes)
+    /// Of the pages of a PDF that has so many bytes. One page that is a picture with few words makes it a scan in part.
+    pub fn of_pdf(pages: &[String], are_pictures: &[bool], bytes: usize) -> Self {
+        let mut text = Self::of_file(&pages.join("\x0c"), None, pages.len(), bytes);
+        // Numbers do not count, since the stamps that courts put on a page are full of them.
+        let words_on = |page| words::split(page).iter().filter(|word| word.number().is_none()).count();
+        let is_scan = |(page, &is_picture)| is_picture && words_on(page) < LEAST_WORDS_A_PAGE;
+        text.extent.lacks_text |= pages.iter().map(String::as_str).zip(are_pictures).any(is_scan);
+        text
     }
 
     fn of_file(text: &str, other: Option<&str>, pages: usize, bytes: usize) -> Self {
@@ -63,11 +68,16 @@ impl Text {
         let has_too_many = words.len() > most_words;
         words.truncate(most_words);
         let (volume, mentions) = cases::read(&words);
+        let with_blanks = words.clone();
         words.retain(|word| !word.is_blank());
 
         // Only the likeliest reading is counted. The others add what it lacks, so that no phrase is missed.
         let mut terms = Terms { most_stems, ..Terms::default() };
         terms.add(&words, 1);
+        for mut seam in words::seams(&with_blanks) {
+            seam.retain(|word| !word.is_blank());
+            terms.add(&seam, 0);
+        }
         let all_readings = |text| std::iter::once(words::of_document(text)).chain(words::other_readings(text));
         for mut reading in words::other_readings(text).chain(other.into_iter().flat_map(all_readings)) {
             terms.is_cut |= reading.len() > most_words;
@@ -144,7 +154,7 @@ mod tests {
     fn a_word_at_the_end_of_a_very_long_text_is_indexed() {
         for start in ["court ".repeat(LEAST_ROOM_FOR_WORDS), different_words(LEAST_ROOM_FOR_STEMS)] {
             let whole = start + "estoppel";
-            for text in [Text::new(&whole), Text::of_pdf(std::slice::from_ref(&whole), whole.len() * 2 / 3)] {
+            for text in [Text::new(&whole), Text::of_pdf(std::slice::from_ref(&whole), &[], whole.len() * 2 / 3)] {
                 assert!(text.stems().any(|(term, _)| term == Term::stem("estoppel")), "the last word is not indexed");
                 assert!(!text.extent().lacks_text);
             }
@@ -154,8 +164,8 @@ mod tests {
     #[test]
     fn a_small_pdf_with_more_words_than_it_has_room_for_is_cut_and_marked() {
         for page in ["court ".repeat(LEAST_ROOM_FOR_WORDS), different_words(LEAST_ROOM_FOR_STEMS)] {
-            assert!(!Text::of_pdf(std::slice::from_ref(&page), 1000).extent().lacks_text);
-            let cut = Text::of_pdf(&[page, "estoppel".into()], 1000);
+            assert!(!Text::of_pdf(std::slice::from_ref(&page), &[], 1000).extent().lacks_text);
+            let cut = Text::of_pdf(&[page, "estoppel".into()], &[], 1000);
             assert!(cut.stems().all(|(term, _)| term != Term::stem("estoppel")) && cut.extent().lacks_text);
         }
     }

@@ -158,13 +158,120 @@ fn a_phrase_is_found_across_a_break_before_a_capital_a_form_feed_and_a_mark_afte
     assert!(missed.is_empty(), "{missed:?}");
 }
 
-/// Bug 400, which is open for these.
 #[test]
-#[should_panic(expected = r#"missed ["guilty verdict", "1984. Nobody objected"]"#)]
 fn a_phrase_is_found_across_a_running_head_and_a_mark_that_looks_like_a_decimal() {
     let missed = missed(&[
         ("The guilty ver-\n\x0c2 SMITH v. JONES\ndict stands.", "guilty verdict"),
+        ("A Wisconsin-\n\x0cCite as: 571 U. S. ____ (2014)\n3\nOpinion\n\nbased pilot.", "Wisconsin-based pilot"),
+        ("A breach of\n——————\n1 See\nthe\nnote\nabove.\n\x0cDissent\nthe warranty.", "breach of the warranty"),
+        ("It was un\u{ad}\n1See\nthe\nnote\nabove.\n\x0cDissent\nlawful entry.", "unlawful entry"),
+        ("The heating\n- 7 -\n\x0cfailed.", "heating failed"),
         ("It ended in 1984.2 Nobody objected.", "1984. Nobody objected"),
+        ("It ended in 1984,112 but nobody objected.", "1984, but nobody objected"),
+        ("The Acme™ boiler failed.", "Acme boiler"),
+    ]);
+    assert!(missed.is_empty(), "missed {missed:?}");
+}
+
+#[test]
+fn a_phrase_is_found_across_the_numbers_of_lines() {
+    let missed = missed(&[
+        ("11   He was denied effective\n12   assistance at trial.", "effective assistance"),
+        ("11\nHe was denied a\n12\nhearing.", "denied a hearing"),
+        ("1 He paid the se-\n2\n3 curity deposit of\n4 5 dollars.", "security deposit of 5 dollars"),
+        ("It has\n2 rooms and\n3 doors.", "2 rooms and 3 doors"),
+    ]);
+    assert!(missed.is_empty(), "missed {missed:?}");
+}
+
+#[test]
+fn a_phrase_is_found_across_a_mark_after_two_numbers() {
+    let missed = missed(&[
+        ("It rests on (Rules 12,13)4 alone.", "Rules 12,13 alone"),
+        ("See note,4 10.2 Payment.", "note, 10.2 Payment"),
+    ]);
+    assert!(missed.is_empty(), "missed {missed:?}");
+}
+
+#[test]
+fn a_phrase_is_found_across_a_lines_number_whatever_stands_beside_it() {
+    let missed = missed(&[
+        ("12 The privilege of\n13 “qualified immunity” fails.", "privilege of qualified immunity"),
+        ("12 He sues under section\n13 § 1983 of the code.", "section 1983"),
+        ("12 Plaintiff Acme Widgets\n13 (Acme) sued.", "Widgets Acme sued"),
+        ("12 The jury awarded\n13 $500 in damages.", "awarded 500"),
+        ("12 He moves under Rule 12(b)(6) seeking\n13 dismissal now.", "Rule 12(b)(6) seeking dismissal"),
+        ("12 He arrived at 10:30 wearing\n13 gloves.", "10:30 wearing gloves"),
+        ("12 It was unconsti-\n13 tutional conduct.", "unconstitutional conduct"),
+        ("12 It was wanton\r\n13 negligence indeed.", "wanton negligence"),
+        ("0012\n 1   Q.  Did you see the yellow\n 2   truck that day?\n 3   A.  Yes.", "yellow truck"),
+        ("A cottage,4 having\n2 bedrooms and\n3 porches.", "cottage having 2 bedrooms"),
+        ("12 | It was reckless\n13 | driving.", "reckless driving"),
+        ("12 He came at 9:17\n13 carrying hats.", "9:17 carrying hats"),
+        ("A chalet,4 with\n2 saunas and\n3 porches.", "chalet with 2 saunas"),
+    ]);
+    assert!(missed.is_empty(), "missed {missed:?}");
+}
+
+fn is_found_by(text: &str, citation: &str) -> bool {
+    let mut shelf = opinions();
+    shelf.put("paper", text);
+    shelf.search(&shelf.index(LAYOUT), citation).contains(&"paper")
+}
+
+#[test]
+fn a_citations_page_or_volume_is_not_taken_for_a_lines_number() {
+    for terry in [
+        "1 See Terry v. Ohio, 392 U.S.\n1 (1968).\n2 The State does not dispute this.",
+        "1 See Terry v. Ohio, 392 U.S. 1\n(1968).\n2 The State does not dispute this.",
+        "See Terry v. Ohio, 392 U.S.\n1, 21 (1968).\n\x0c2\nThe State does not dispute this.",
+        "See Terry v. Ohio, 392 U.S.\n1 (1968). The State does not dispute this, and the\n\x0c2\ncourt agreed.",
+        "See Terry v. Ohio, 392 U.S.\n1 (1968). The State does not dispute this, and the\n\x0c5\ncourt agreed.",
+    ] {
+        assert!(is_found_by(terry, "392 U.S. 1") && !is_found_by(terry, "392 U.S. 1968"), "{terry}");
+    }
+    for title in [18, 28] {
+        let harris = format!("See Harris v. Forklift, 510 U.S.\n17 (1993). The statute is\n{title} U.S.C. § 1001.");
+        assert!(is_found_by(&harris, "510 U.S. 17") && is_found_by(&harris, "\"510 U.S. 17\""), "{harris}");
+        assert!(!is_found_by(&harris, "510 U.S. 1993"), "{harris}");
+    }
+    let list = "12 U.S. 5, 9\n13 U.S. 7";
+    assert!(is_found_by(list, "12 U.S. 5") && is_found_by(list, "13 U.S. 7"));
+}
+
+#[test]
+#[should_panic(expected = "the citation is misread")]
+fn known_bug_400_a_lines_number_is_not_taken_for_a_citations_page() {
+    let pleading = "12 See Quagga v. Zebra, 384 U.S.\n13 436 (1966).";
+    assert!(is_found_by(pleading, "384 U.S. 436") && !is_found_by(pleading, "384 U.S. 13"), "the citation is misread");
+}
+
+#[test]
+#[should_panic(expected = "the citation is missed")]
+fn known_bug_400_a_lines_number_is_not_taken_for_a_citations_volume() {
+    assert!(is_found_by("12 See Quagga v. Zebra, 384\n13 U.S. 436 (1966).", "384 U.S. 436"), "the citation is missed");
+}
+
+#[test]
+fn no_phrase_is_made_of_a_part_of_a_number_of_a_broken_word_or_of_distant_lines() {
+    let cases = [
+        ("He owns 1.5 acres.", "1 acres"),
+        ("He paid 1,000 dollars.", "1 dollars"),
+        ("The lieu\u{ad}\ntenant left.", "tenant left"),
+        ("The heating\nworked\nand\nnever\nonce\x0cfailed.", "heating failed"),
+        ("The heating\n\x0cHead\nworked well through most winters but never\nfailed.", "heating failed"),
+        ("See Dale against the State,\n556 U. S. 1.\nSo\nwe\nhold the\x0claw void.", "State law"),
+    ];
+    assert_eq!(missed(&cases).len(), cases.len());
+}
+
+/// Bug 400, which is open for these.
+#[test]
+#[should_panic(expected = r#"missed ["counsel at trial", "hearsay rule"]"#)]
+fn known_bug_400_a_phrase_is_found_across_a_mark_after_a_space_and_in_a_footnote_that_goes_on() {
+    let missed = missed(&[
+        ("He had counsel 2 at trial.", "counsel at trial"),
+        ("We\nagree.\n1 On the hearsay\n\x0cSo\nthe\nbody\ngoes\non\nhere.\nrule, see above.", "hearsay rule"),
     ]);
     assert!(missed.is_empty(), "missed {missed:?}");
 }
@@ -245,6 +352,35 @@ fn a_listing_that_has_moved_on_never_gives_the_wrong_document_and_hides_few() {
 }
 
 #[test]
+fn an_import_hides_no_document_that_was_indexed() {
+    let index = numbered(0..700).index(Layout { block_bytes: 4096, ..LAYOUT });
+    let later = numbered(0..1400);
+    assert_eq!(later.search(&index, "law").len(), 700);
+    for number in 0..700 {
+        assert_eq!(later.search(&index, &format!("word{number}")), [format!("case {number}")]);
+    }
+}
+
+/// How many of the 600 that are left are found after 100 have gone, and how many are said not to have been searched.
+fn after_deletions() -> (usize, usize) {
+    let (index, later) = (numbered(0..700).index(Layout { block_bytes: 4096, ..LAYOUT }), numbered(100..800));
+    let numbering = Numbering::new(&index.header, index.parts[0].last().unwrap(), later.0.keys().map(String::as_str));
+    (later.search(&index, "law").len(), numbering.unnumbered())
+}
+
+#[test]
+fn documents_that_deletions_hide_are_counted() {
+    let (found, unsearched) = after_deletions();
+    assert!(found + unsearched >= 600 && unsearched < 60, "{found} and {unsearched}");
+}
+
+#[test]
+#[should_panic(expected = "deletions hid other documents")]
+fn known_bug_522_deletions_hide_no_other_document() {
+    assert_eq!(after_deletions().0, 600, "deletions hid other documents");
+}
+
+#[test]
 fn the_recent_part_has_what_was_added_or_replaced_and_the_main_part_keeps_the_rest() {
     let mut index = numbered(0..60).index(LAYOUT);
     let mut later = numbered(20..90);
@@ -310,6 +446,16 @@ fn the_shared_cases_hold() {
     shelf.put("newer", "plea");
     let parts: Vec<Vec<_>> = index.parts.iter().map(|part| part.iter().map(hex::encode).collect()).collect();
     cases["index"] = json!({"header": hex::encode(index.header.to_bytes()), "parts": parts});
+    // Another listing, to which many names have come, and from which some have gone.
+    let mut later = shelf.clone();
+    (0..30).for_each(|number| later.put(&format!("import {number}"), ""));
+    (10..15).for_each(|number| _ = later.0.remove(&format!("filler {number}")));
+    let roll = index.parts[0].last().unwrap();
+    cases["later"] = json!({
+        "listing": later.0.keys().cloned().collect::<Vec<_>>().join(","),
+        "unsearched": Numbering::new(&index.header, roll, later.0.keys().map(String::as_str)).unnumbered(),
+        "found": (0..250).flat_map(|number| later.search(&index, &number.to_string())).collect::<Vec<_>>().join(","),
+    });
     cases["listing"] = json!(shelf.0.keys().cloned().collect::<Vec<_>>().join(","));
 
     for case in cases["searches"].as_array_mut().unwrap() {
@@ -340,10 +486,10 @@ fn a_word_that_goes_on_over_many_lines_is_cut_as_one_on_a_single_line_is() {
 }
 
 #[test]
-#[should_panic(expected = r#"missed ["well-known facts", "counsel, but waived"]"#)]
-fn known_bug_400_a_phrase_is_found_across_a_soft_hyphen_at_a_pages_end_and_two_marks() {
+fn a_phrase_is_found_across_a_soft_hyphen_at_a_pages_end_and_two_marks() {
     let missed = missed(&[
         ("These are well\u{ad}\x0cknown facts.", "well-known facts"),
+        ("A self\u{ad}\nhelp remedy is no help to his self.", "self-help remedy"),
         ("He had counsel,2,3 but waived trial.", "counsel, but waived"),
     ]);
     assert!(missed.is_empty(), "missed {missed:?}");

@@ -185,16 +185,54 @@ export function stripsPdf() {
   return pages(Array(16).fill(strip), { page: "/CropBox [0 0 612 14]" });
 }
 
-/** A TrueType font whose character map names every code 8,000 times. */
-function overlappingFont(segments = 8000) {
-  const words = (...values) => Buffer.from(Uint16Array.from(values.flat()).buffer).swap16();
-  const each = (value) => Array(segments).fill(value);
-  const cmap = words(0, 1, 3, 1, 0, 12, 4, 0, 0, 2 * segments, 0, 0, 0, each(0xfffe), 0, each(0), each(0), each(0));
+const words = (...values) => Buffer.from(Uint16Array.from(values.flat()).buffer).swap16();
+
+/** A TrueType font of one empty glyph, with these tables besides. */
+function trueType(more) {
   const [maxp, blank] = [words(0, 0x5000, 1), Buffer.alloc(56)];
-  const tables = Object.entries({ maxp, head: blank, hhea: blank, hmtx: blank, loca: words(0, 0), glyf: blank, cmap });
+  const tables = Object.entries({ maxp, head: blank, hhea: blank, hmtx: blank, loca: words(0, 0), glyf: blank, ...more });
   let end = 12 + 16 * tables.length;
-  const entries = tables.flatMap(([tag, { length }]) => [Buffer.from(tag), words(0, 0, 0, (end += length) - length, 0, length)]);
+  const entry = (start, length) => words(0, 0, start >> 16, start, length >> 16, length);
+  const entries = tables.flatMap(([tag, { length }]) => [Buffer.from(tag), entry((end += length) - length, length)]);
   return Buffer.concat([words(1, 0, tables.length, 0, 0, 0), ...entries, ...tables.map(([, bytes]) => bytes)]);
+}
+
+/** Its character map names every code 8,000 times. */
+function overlappingFont(segments = 8000) {
+  const each = (value) => Array(segments).fill(value);
+  return trueType({ cmap: words(0, 1, 3, 1, 0, 12, 4, 0, 0, 2 * segments, 0, 0, 0, each(0xfffe), 0, each(0), each(0), each(0)) });
+}
+
+/** Each of its 5,000 names is the same 32,000 letters. */
+function wordyFont(names = 5000) {
+  const records = Array.from({ length: names }, (_, at) => words(3, 1, 0x409, at, 64_000, 0));
+  return trueType({ name: Buffer.concat([words(0, names, 6 + 12 * names), ...records, Buffer.alloc(64_000, 65)]) });
+}
+
+/** A Type 1 font with this text as its secret part. */
+function type1(secret) {
+  let key = 55665;
+  const encrypt = (plain) => ((cipher) => ((key = ((cipher + key) * 52845 + 22719) & 0xffff), cipher))(plain ^ (key >> 8));
+  return Buffer.concat([Buffer.from("%!PS-AdobeFont-1.0 eexec\n"), Buffer.from(`\0\0\0\0${secret}`, "latin1").map(encrypt)]);
+}
+
+/** Each of its glyphs calls one subroutine of 9,000 lines. */
+function callingFont(glyphs = 12_000) {
+  const lines = "\x8b\x8b\x05".repeat(9000);
+  const calls = Array.from({ length: glyphs }, (_, at) => `/g${at} 2 RD \x8b\x0a ND `).join("");
+  return type1(`/lenIV -1 def /Subrs 1 array dup 0 ${lines.length} RD ${lines} NP def /CharStrings 1 dict dup begin ${calls} end`);
+}
+
+/** Six updates, each with 30 million cross-references of one byte, whose numbers lie far apart. */
+function referencesPdf(entries = 30e6) {
+  let file = pages([stream(line(90, 700, "Brief for the appellee"))]).toString("latin1");
+  const data = deflateSync(deflateSync(Buffer.alloc(entries))).toString("latin1");
+  for (let at = 5; at >= 0; at--) {
+    const previous = file.match(/startxref\s+(\d+)\s+%%EOF\s+$/)[1];
+    const table = `/Type /XRef /Root 1 0 R /Prev ${previous} /Size 1000 /Index [${10 + at * 3e8} ${entries}] /W [1 0 0]`;
+    file += `${900 + at} 0 obj\n${stream(data, `${table} /Filter [/FlateDecode /FlateDecode]`)}\nendobj\nstartxref\n${file.length}\n%%EOF\n`;
+  }
+  return Buffer.from(file, "latin1");
 }
 
 /** Each makes far more of a few bytes than its streams and their values come to. */
@@ -226,8 +264,34 @@ export function swellingPdfs() {
   // It covers the whole mesh, and so is split into 400.
   const patch = Buffer.from("00" + "0000005500aa00ff55ffaaffffffffaaff55ff00aa005500" + "00000000", "hex");
   const plane = "<< /ShadingType 1 /ColorSpace /DeviceGray /Matrix [600 0 0 600 0 0] /Function 3 0 R >>";
+  // Packed twice, since once leaves a thousandth.
+  const vast = (text, entries = "") => stream(deflateSync(deflateSync(text)).toString("latin1"), `/Filter [/FlateDecode /FlateDecode] ${entries}`);
+  const embedding = (program) => setIn(["<< /Subtype /TrueType /BaseFont /A /FontDescriptor << /FontName /A /FontFile2 3 0 R >> >>"], vast(program));
+  const tinted = (tint) => brief("/C cs 1 sc 0 0 9 9 re f", { resources: "/ColorSpace << /C [/Separation /A /DeviceGray 3 0 R] >>", more: [tint] });
+  const numbers = `[${"1 ".repeat(16_000)}]`;
+  const noted = (count, note) => brief("", { page: `/Annots [${"3 0 R ".repeat(count)}]`, more: [`<< /Rect [0 0 9 9] /AP << /N 5 0 R >> ${note} >>`, numbers, stream("", "/BBox [0 0 9 9]")] });
+  const runs = Array.from({ length: 2000 }, (_, at) => `${at * 1e6} 3 0 R`).join(" ");
+  // A compact font whose first dictionary is 60 million operators.
+  const compact = Buffer.concat([Buffer.from("01000404" + "000101010241" + "000104" + "00000001" + "03938701", "hex"), Buffer.alloc(60e6 + 4)]);
   return {
-    "segments.pdf": setIn(["<< /Subtype /TrueType /BaseFont /A /FontDescriptor << /FontName /A /FontFile2 3 0 R >> >>"], packed(overlappingFont())),
+    "references.pdf": referencesPdf(),
+    "token.pdf": pages([stream(line(90, 700, "Brief for the appellee")), vast(`/${"a".repeat(70e6)} ri`)]),
+    "metadata.pdf": brief("", { root: "/Metadata 3 0 R", more: [vast(`<r>${"<a/>".repeat(30e6)}</r>`, "/Type /Metadata /Subtype /XML")] }),
+    "calculator.pdf": tinted(vast(`{${"1 ".repeat(60e6)}}`, "/FunctionType 4 /Domain [0 1] /Range [0 1]")),
+    "arrays.pdf": setIn([mapped(0, 0)], vast(`1 beginbfrange <00> <ff> [${"[".repeat(130e6)}] endbfrange`)),
+    "glyphs.pdf": setIn(Array.from({ length: 8 }, (_, at) => composite("Identity-H", `/CIDToGIDMap 3 0 R /DW ${at}`)), vast(Buffer.alloc(30e6, 1))),
+    "calls.pdf": embedding(callingFont()),
+    "operators.pdf": embedding(compact),
+    "names.pdf": embedding(wordyFont()),
+    "hints.pdf": embedding(trueType({ maxp: words(1, 0, 1, Array(13).fill(0)), fpgm: Buffer.alloc(130e6, Buffer.concat([Buffer.from([0x40, 255]), Buffer.alloc(255)])) })),
+    "corners.pdf": noted(3200, "/Subtype /Polygon /Vertices 4 0 R"),
+    "strokes.pdf": noted(55, `/Subtype /Ink /InkList [${"4 0 R ".repeat(60)}]`),
+    "choices.pdf": noted(500, "/Subtype /Widget /FT /Ch /T (a) /Opt 4 0 R"),
+    "values.pdf": noted(500, `/Subtype /Widget /FT /Ch /T (a) /V [${numbers}]`),
+    "resources.pdf": noted(500, `/Subtype /Widget /FT /Tx /T (a) /DR << ${Array.from({ length: 16_000 }, (_, at) => `/K${at} 1`).join(" ")} >>`),
+    "runs.pdf": setIn([composite("Identity-V", `/W [${runs}] /W2 [${runs}]`)], numbers),
+    "layers.pdf": brief("/OC /L BDC EMC", { resources: "/Properties << /L << /Type /OCMD /VE 3 0 R >> >>", more: [`[/And ${"3 0 R ".repeat(20)}]`] }),
+    "segments.pdf": embedding(overlappingFont()),
     "triangles.pdf": shaded(1, "3 0 R", mesh(4, Buffer.alloc(60e6))),
     "patches.pdf": shaded(1, "3 0 R", mesh(6, Buffer.alloc(300_000 * patch.length, patch))),
     "planes.pdf": shaded(100, plane, stream("a", "/FunctionType 0 /Domain [0 1 0 1] /Range [0 1] /BitsPerSample 8 /Size [1 1]")),
@@ -235,7 +299,7 @@ export function swellingPdfs() {
     "heights.pdf": setIn([composite("Identity-V", "/W2 [0 2000000000 500 250 880]")]),
     "letters.pdf": setIn(Array.from({ length: 40 }, mapped), stream("1 beginbfrange <000000> <fffff0> <00410041> endbfrange")),
     "targets.pdf": setIn([mapped(0, 0)], packed(`1 beginbfrange <0000> <ffff> <${"4e00".repeat(50_000)}> endbfrange`)),
-    "samples.pdf": brief("/C cs 1 sc 0 0 9 9 re f", { resources: "/ColorSpace << /C [/Separation /A /DeviceGray 3 0 R] >>", more: [sampled] }),
+    "samples.pdf": tinted(sampled),
     "tags.pdf": brief("", { root: "/StructTreeRoot 3 0 R /MarkInfo << /Marked true >>", page: "/StructParents 0", more: [tree, ...tags] }),
     "strings.pdf": brief("", { page: `/Annots [${"3 0 R ".repeat(600)}]`, more: [`<< /Subtype /Link /Contents (\xef\xbb\xbf${"a".repeat(100_000)}) >>`] }),
     "marks.pdf": brief("/A BMC EMC ".repeat(60_000) + line(90, 700, "Marked")),
@@ -253,4 +317,15 @@ export function nestedPatternsPdf(depth = 12) {
     stream(content, `/PatternType 1 /PaintType 1 /TilingType 1 /BBox [0 0 50 50] /XStep 50 /YStep 50 /Resources << ${resources} >>`);
   const tiles = Array.from({ length: depth }, (_, level) => tile(painted, uses(level + 4)));
   return pages([stream(painted)], { resources: uses(3), more: [...tiles, tile("0 0 9 9 re f", "")] });
+}
+
+/** An honest form: one group of so many radio buttons, each of which looks itself up in the group. */
+export function buttonsPdf(count) {
+  const each = (make) => Array.from({ length: count }, (_, at) => make(at));
+  const kids = each((at) => `${at + 5} 0 R`).join(" ");
+  const group = `<< /FT /Btn /Ff 49152 /T (pick) /Kids [${kids}] /Opt [${each((at) => `(Item ${at})`).join("")}] >>`;
+  const buttons = each((at) => `<< /Subtype /Widget /Parent 3 0 R /Rect [0 0 9 9] /AP << /N << /${at} 4 0 R >> >> >>`);
+  const more = [group, stream("", "/BBox [0 0 9 9]"), ...buttons];
+  const root = "/AcroForm << /Fields [3 0 R] >>";
+  return pages([stream(line(90, 700, "Choose one"))], { root, page: `/Annots [${kids}]`, more });
 }

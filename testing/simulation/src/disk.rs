@@ -50,6 +50,8 @@ pub enum Ailment {
     FailingRemoval,
     /// Pieces are there, and cannot be read, as with the wrong owner.
     UnreadablePieces,
+    /// The same for those of the archive.
+    UnreadableVolumes,
 }
 
 impl Drive {
@@ -268,7 +270,12 @@ impl Disk for Mounted {
 
     async fn read(&self, name: &str) -> io::Result<Vec<u8>> {
         self.process.awake().await;
-        if self.drive.0.lock().ailment == Some(Ailment::UnreadablePieces) && name.starts_with("piece") {
+        let is_unreadable = match self.drive.ailment() {
+            Some(Ailment::UnreadablePieces) => name.starts_with("piece"),
+            Some(Ailment::UnreadableVolumes) => name.starts_with("volume"),
+            _ => false,
+        };
+        if is_unreadable {
             return Err(io::ErrorKind::PermissionDenied.into());
         }
         let bytes = self.drive.0.lock().files.get(name).map(|bytes| bytes.to_vec());

@@ -61,3 +61,32 @@ fn disks_do_not_grow_for_ever_after_a_volume_was_lost() {
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "answered from before the deletion")]
+fn known_bug_546_a_restart_does_not_give_a_replaced_snapshot_its_time_again() {
+    use lanternfold_protocol::messages::{Ask, Request};
+
+    crate::attacks::holds_once(Shape::small(), async |load| {
+        let (library, writer) = (&load.library, load.person(Role::Writer).client);
+        let servers = &library.cells()[0];
+        writer.put(load.name(0), vec![7]).await.unwrap();
+        sleep(SECOND).await;
+        let head = crate::late_heads::status(&servers[0]).head.unwrap();
+        writer.delete(load.name(0)).await.unwrap();
+        servers.iter().for_each(|server| inject(library, server, MachineFault::Kill));
+        sleep(20 * SECOND).await;
+        servers.iter().for_each(|server| restore(library, server));
+        sleep(3 * SECOND).await;
+        for server in servers {
+            server.misbehave(move |honest, request| async move {
+                if let Request::Ask(ask) = &request {
+                    let earlier = honest.clone().handle(Ask { head, ..ask.clone() }.into()).await;
+                    assert!(earlier.is_err(), "a server answered from before the deletion");
+                }
+                honest.handle(request).await
+            });
+        }
+        _ = load.person(Role::Reader).client.get(&load.name(0)).await;
+    });
+}

@@ -19,10 +19,10 @@ use lanternfold_protocol::{Health, Link, Network, Peer, Refusal};
 use lanternfold_scheme::Settings;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, advance, sleep, timeout};
+use tokio::time::{Instant, advance, sleep, sleep_until, timeout};
 
 use crate::attacks::holds_once;
-use crate::faults::{MachineFault, inject};
+use crate::faults::{MachineFault, inject, restore};
 use crate::load::Load;
 use crate::regressions::holds;
 use crate::shape::Shape;
@@ -289,6 +289,42 @@ fn known_bug_48_several_reads_at_once_complete_on_a_slow_line() {
         let reads = join_all((0..3).map(|_| reader.get(&name))).await;
         assert!(reads.iter().all(Result::is_ok), "a read on a shared line was refused");
     });
+}
+
+/// A reply that has been sent waits in the line's queue, and takes its turn there even if its call is taken back.
+/// The line carries a fold in half a second, and all the servers' answers for one slot in under two.
+fn a_read_follows_one_that_found_no_relay(class: Class) {
+    holds_once(full_slots(1), async |load| {
+        let (library, name, free_at) = (&load.library, load.name(0), Arc::new(Mutex::new(Instant::now())));
+        let reader = crate::readers::tapped(load, false, move |_, _, reply| {
+            let free_at = free_at.clone();
+            async move {
+                let reply = reply.await?;
+                let arrival = Instant::now().max(*free_at.lock()) + SECOND.mul_f64(reply.len() as f64 / 500_000.0);
+                *free_at.lock() = arrival;
+                sleep_until(arrival).await;
+                Ok(reply)
+            }
+            .boxed()
+        });
+        reader.get(&name).await.unwrap();
+        let relay = library.machine("relay-0");
+        inject(library, &relay, MachineFault::Kill);
+        let restart = sleep(SECOND).map(|()| restore(library, &relay));
+        _ = tokio::join!(biased; reader.get_as(&name, class), restart);
+        assert!(reader.get(&name).await.is_ok(), "the line was still full of answers");
+    });
+}
+
+#[test]
+fn a_plain_read_that_found_no_relay_leaves_a_slow_line_free_for_the_next() {
+    a_read_follows_one_that_found_no_relay(Class::Plain);
+}
+
+#[test]
+#[should_panic(expected = "the line was still full of answers")]
+fn known_bug_450_so_does_a_long_one() {
+    a_read_follows_one_that_found_no_relay(Class::Sixteen);
 }
 
 #[test]

@@ -206,6 +206,9 @@ impl Library {
         let (keeper, dialer) =
             (machine.clone(), Dialer { library: self.clone(), process: process.clone(), credential: None });
         let keep = move |roster: &Signed<Roster>| {
+            if keeper.state.lock().cannot_store_rosters {
+                return Err(std::io::ErrorKind::StorageFull.into());
+            }
             keeper.state.lock().roster = Some(roster.clone());
             Ok(())
         };
@@ -247,6 +250,9 @@ impl Library {
                 let error = author % 1000 * 86_400;
                 let calendar = Box::new(move || error + (report::now() / SECOND) as u64);
                 let (librarian, work) = Librarian::new(key, membership.clone(), register, author, calendar);
+                if let Some(kib) = machine.state.lock().memory_kib {
+                    librarian.limit_memory(kib);
+                }
                 open(Arc::new(Watched { librarian, library: self.clone(), process }));
                 work.await;
             }

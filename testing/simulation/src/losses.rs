@@ -646,10 +646,23 @@ fn known_bug_53_retrievals_complete_at_once_when_an_outage_moves() {
     });
 }
 
+#[test]
+fn status_reports_an_outage_while_servers_have_too_much_to_catch_up_on() {
+    holds_once(with_a_backlog(), async |load| {
+        let reader = load.person(Role::Reader).client;
+        let status = async {
+            sleep(5 * SECOND).await;
+            let (began, status) = (Instant::now(), reader.status().await.unwrap());
+            assert!(status.nodes.iter().any(|node| node.state == "catching-up"));
+            assert!(!status.serves_retrievals && began.elapsed() < 8 * SECOND);
+        };
+        tokio::join!(biased; wait_after_an_outage_moves(load), status);
+    });
+}
+
 /// Two servers are fetching what they missed, which a query waits for, when two others go.
 #[test]
-#[should_panic(expected = "status reports an outage, and reads are answered")]
-fn known_bug_427_status_reports_no_outage_while_servers_that_are_catching_up_answer() {
+fn status_reports_no_outage_while_servers_that_are_catching_up_answer() {
     holds_once(Shape { documents: 40, ..Shape::small() }, async |load| {
         let (library, servers, writer) =
             (&load.library, load.library.cells().concat(), load.person(Role::Writer).client);
@@ -672,5 +685,41 @@ fn known_bug_427_status_reports_no_outage_while_servers_that_are_catching_up_ans
             status.unwrap().serves_retrievals || read.is_none(),
             "status reports an outage, and reads are answered"
         );
+    });
+}
+
+#[test]
+fn volumes_that_could_not_be_read_for_a_while_are_read_again() {
+    holds_once(small(), async |load| {
+        let (servers, admin) = (&load.library.cells()[0], load.person(Role::Admin).client);
+        put(load, "new", 1).await;
+        rest().await;
+        servers.iter().for_each(|server| server.drive.ail(Some(Ailment::UnreadableVolumes)));
+        rest().await;
+        assert!(admin.admin().log().await.is_err());
+        servers.iter().for_each(|server| server.drive.ail(None));
+        rest().await;
+        assert_eq!(admin.admin().log().await.unwrap().0.gap, None);
+        assert!(servers.iter().all(|server| crate::late_heads::status(server).missing_pieces == 0));
+    });
+}
+
+/// The scrub, which would also find that out, takes over an hour to get round a large shard.
+#[test]
+fn a_server_is_ready_as_soon_as_it_can_remove_files_again() {
+    holds_once(small(), async |load| {
+        let server = &load.library.cells()[0][0];
+        for version in 0..4 {
+            server.drive.ail(Some(Ailment::FailingRemoval));
+            put(load, "new", version).await;
+            put(load, "new", version + 10).await;
+            rest().await;
+            while crate::late_heads::status(server).state != State::Blocked {
+                sleep(SECOND / 10).await;
+            }
+            server.drive.ail(None);
+            sleep(SECOND).await;
+            assert_eq!(crate::late_heads::status(server).state, State::Ready);
+        }
     });
 }

@@ -43,6 +43,9 @@ pub struct State {
     /// Behind its conduct.
     pub service: Option<Arc<dyn Service>>,
     pub server: Option<Arc<Server>>,
+    pub cannot_store_rosters: bool,
+    /// What a librarian is told at its start.
+    pub memory_kib: Option<u64>,
     /// The roster that the node was set up with.
     pub given: Option<Signed<Roster>>,
     /// The newest that the node has stored.

@@ -14,6 +14,7 @@ use crate::disk::Ailment;
 use crate::faults::{MachineFault, inject, restore};
 use crate::late_heads::{first_piece, status, tell};
 use crate::load::Load;
+use crate::run::run;
 use crate::shape::Shape;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -254,4 +255,91 @@ fn servers_from_old_copies_heal_on_disks_that_have_no_room_for_two_shards() {
             writer.put(load.name(0), vec![7]).await.unwrap();
         });
     }
+}
+
+/// Nothing ties a checkpoint to the heads before it.
+#[test]
+#[should_panic(expected = "a device went back to replaced bytes")]
+fn known_bug_493_a_device_notices_a_fork_from_before_the_oldest_manifest() {
+    let story = async |load: &Load| {
+        sleep(SECOND).await;
+        let (library, device, name) = (&load.library, load.person(Role::Reader).client, load.name(0));
+        let nodes = [library.cells().concat(), vec![library.machine("librarian-0")]].concat();
+        let copies: Vec<_> = nodes.iter().map(|node| node.drive.files()).collect();
+        let register = library.register.lock().value;
+        load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
+        assert_eq!(device.get(&name).await.unwrap().bytes.as_deref(), Some(&[7][..]));
+
+        nodes.iter().for_each(|node| inject(library, node, MachineFault::Kill));
+        sleep(10 * SECOND).await;
+        library.register.lock().value = register;
+        for (node, copy) in nodes.iter().zip(copies) {
+            node.drive.replace(copy);
+            restore(library, node);
+        }
+        sleep(10 * SECOND).await;
+        let writer = load.person(Role::Writer).client;
+        for turn in 0..800_u32 {
+            writer.put(load.name(1), turn.to_le_bytes().to_vec()).await.unwrap();
+            sleep(SECOND / 4).await;
+        }
+        let read = device.get(&name).await;
+        assert!(
+            read.ok().is_none_or(|read| read.bytes.as_deref() == Some(&[7])),
+            "a device went back to replaced bytes"
+        );
+    };
+    // The rollback itself loses an acknowledged write, so only the story's own assertions count.
+    let mut violations = run(0, || Shape { replicas: 1, ..shape() }, story).violations;
+    violations.retain(|violation| violation.starts_with("Panic"));
+    assert!(violations.is_empty(), "{violations:#?}");
+}
+
+/// Adds a replica, replaces a document, and cuts all power. The first cell is put back to before that, and is not started.
+async fn go_back_to_before_a_replica(load: &Load) {
+    let (library, first) = (&load.library, &load.library.cells()[0]);
+    let copy = |server: &crate::machine::Machine| (server.drive.files(), server.state.lock().roster.clone());
+    let copies: Vec<_> = first.iter().map(|server| copy(server)).collect();
+    let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
+    roster.cells.push(library.new_cell(1, 0, 2));
+    crate::faults::publish(library, roster).await;
+    sleep(10 * SECOND).await;
+    cut_all_power(load).await;
+    for (server, (files, roster)) in first.iter().zip(copies) {
+        server.drive.replace(files);
+        server.state.lock().roster = roster;
+    }
+}
+
+#[test]
+fn a_cell_from_before_its_replica_was_added_hears_of_that_from_a_librarian_and_waits() {
+    tell(6, Shape { replicas: 1, ..shape() }, async |load| {
+        let library = &load.library;
+        go_back_to_before_a_replica(load).await;
+        library.machines_of(&library.roster().relays).iter().for_each(|relay| restore(library, relay));
+        restore(library, &library.machine("librarian-0"));
+        sleep(SECOND).await;
+        library.cells()[0].iter().for_each(|server| restore(library, server));
+        sleep(10 * SECOND).await;
+        assert_never_stale(load).await;
+        library.nodes().iter().for_each(|node| restore(library, node));
+        sleep(20 * SECOND).await;
+        assert!(assert_never_stale(load).await, "it heals from the other replica");
+    });
+}
+
+/// The servers are ready before anybody can tell them of the replica.
+#[test]
+#[should_panic(expected = "a reader got replaced bytes")]
+fn known_bug_512_a_cell_from_before_its_replica_was_added_stops_answering_when_a_librarian_starts() {
+    tell(1, Shape { replicas: 1, ..shape() }, async |load| {
+        let library = &load.library;
+        go_back_to_before_a_replica(load).await;
+        library.cells()[0].iter().for_each(|server| restore(library, server));
+        sleep(10 * SECOND).await;
+        library.machines_of(&library.roster().relays).iter().for_each(|relay| restore(library, relay));
+        restore(library, &library.machine("librarian-0"));
+        sleep(20 * SECOND).await;
+        assert_never_stale(load).await;
+    });
 }

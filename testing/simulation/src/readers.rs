@@ -1,6 +1,7 @@
 //! What a reader sends and when, seen from a tap on its own links.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,6 +14,7 @@ use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Node, Role};
 use lanternfold_protocol::{Health, Link, Network, Refusal};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::load::{Load, Person};
@@ -38,6 +40,31 @@ fn a_relay_whose_pins_stay_under_an_older_roster_is_left() {
             load.get(&Person { number: 100, client }, load.name(0)).await;
         });
     }
+}
+
+/// Its pin is then behind what the device has seen, as it is in a library that has gone back to a backup.
+#[test]
+fn a_refresh_is_not_refused_if_the_device_sees_a_later_snapshot_while_its_pin_is_under_way() {
+    holds(Shape { relays: 1, ..Shape::small() }, async |load| {
+        let (is_first, later_is_seen) = (AtomicBool::new(true), Arc::new(Notify::new()));
+        let awaited = later_is_seen.clone();
+        let reader = tapped(load, false, move |_, request, reply| match request {
+            Request::Pin(_) if is_first.swap(false, Relaxed) => {
+                let awaited = awaited.clone();
+                reply.then(async move |round| awaited.notified().map(|()| round).await).boxed()
+            }
+            _ => reply,
+        });
+        let see_a_later_one = async {
+            sleep(SECOND / 10).await;
+            let writer = load.person(Role::Writer);
+            let write = load.write(&writer, load.name(0), true);
+            let look = sleep(SECOND).then(|()| reader.refresh()).inspect(|_| later_is_seen.notify_one());
+            tokio::join!(biased; write, look).1.unwrap()
+        };
+        let (refreshed, later) = tokio::join!(biased; reader.refresh_listing(), see_a_later_one);
+        assert_eq!(refreshed.unwrap(), later);
+    });
 }
 
 #[test]

@@ -17,7 +17,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::attacks::{holds_once, real_code};
-use crate::faults::{MachineFault, inject};
+use crate::faults::{MachineFault, inject, restore};
 use crate::regressions::holds;
 use crate::shape::Shape;
 use crate::stolen_librarian::revoke;
@@ -247,6 +247,20 @@ fn settling_in_an_outage_ends_in_time_however_many_librarians_there_are() {
     }
 }
 
+#[test]
+fn writes_are_settled_although_each_librarian_is_away_when_it_is_first_asked() {
+    for librarians in [1, 2] {
+        holds(Shape { librarians, settling_ms: 1000, ..Shape::small() }, async |load| {
+            let (library, writer) = (&load.library, load.person(Role::Writer).client);
+            let stored = writer.provisional().put(Name::new("ruling").unwrap(), "Dismissed.").await.unwrap();
+            let all = library.machines_of(&library.roster().librarians);
+            all.iter().for_each(|librarian| inject(library, librarian, MachineFault::Kill));
+            let restart = sleep(Duration::from_secs(2)).map(|()| restore(library, &all[0]));
+            tokio::join!(biased; writer.settle(stored.snapshot), restart).0.unwrap();
+        });
+    }
+}
+
 /// Each call is taken back before the servers have answered the round that it began.
 #[test]
 fn a_writer_who_keeps_taking_back_calls_for_proofs_leaves_no_other_write_in_doubt() {
@@ -287,8 +301,7 @@ fn a_write_is_acknowledged_however_many_checkpoints_fall_due_while_it_settles() 
 
 /// A long upload takes 4 s to arrive, while somebody imports small files.
 #[test]
-#[should_panic(expected = "the slow upload was refused")]
-fn known_bug_449_a_slow_upload_is_stored_beside_an_import() {
+fn a_slow_upload_is_stored_beside_an_import() {
     holds_once(Shape { librarians: 1, ..Shape::small() }, async |load| {
         let (slow, importer) = (load.person(Role::Writer).client, load.person(Role::Writer).client.provisional());
         let (name, arrived) = (Name::new("scan").unwrap(), Arc::new(tokio::sync::Semaphore::new(0)));
@@ -313,5 +326,31 @@ fn known_bug_449_a_slow_upload_is_stored_beside_an_import() {
         };
         let put = tokio::join!(biased; slow.put(name, "Dismissed."), import).0;
         assert!(put.is_ok(), "the slow upload was refused: {put:?}");
+    });
+}
+
+/// The first try of a write is held up. A second is applied, the document is replaced, and an import goes by.
+#[test]
+fn a_try_that_arrives_after_an_import_is_not_applied_again() {
+    holds_once(Shape { librarians: 1, ..Shape::small() }, async |load| {
+        let (writer, name) = (load.person(Role::Writer).client, Name::new("ruling").unwrap());
+        let kept = Arc::new(Mutex::new(None));
+        let keep = kept.clone();
+        load.library.machine("librarian-0").misbehave(move |honest, request| {
+            if let Request::Write(write) = &request {
+                keep.lock().get_or_insert((honest.clone(), write.clone()));
+            }
+            honest.handle(request)
+        });
+        writer.put(name.clone(), "Dismissed.").await.unwrap();
+        writer.put(name.clone(), "Granted.").await.unwrap();
+        let importer = load.person(Role::Writer).client.provisional();
+        for _ in 0..70 {
+            let writes = (0..64).map(|at| importer.delete(Name::new(&format!("absent-{at}")).unwrap()));
+            join_all(writes).await.into_iter().for_each(|receipt| _ = receipt.unwrap());
+        }
+        let (librarian, first_try) = kept.lock().take().unwrap();
+        _ = librarian.handle(first_try.into()).await;
+        assert_eq!(writer.get(&name).await.unwrap().bytes.unwrap(), b"Granted.");
     });
 }

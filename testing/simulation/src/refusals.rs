@@ -404,3 +404,19 @@ fn status_reports_no_outage_for_a_server_that_its_relay_misses_for_a_moment() {
         assert!(began.elapsed() < 5 * SECOND, "{:?}", began.elapsed());
     });
 }
+
+#[test]
+fn status_does_not_call_a_relay_blocked_for_what_it_saw_before_the_servers_came_back() {
+    holds(Shape { relays: 1, ..Shape::small() }, async |load| {
+        let (library, second) = (&load.library, Duration::from_secs(1));
+        let (profile, network) = library.network_of(Role::Reader);
+        let reader =
+            library.open(&profile, lanternfold_client::Options { direct: true, ..Default::default() }, network);
+        let out = &library.cells()[0][..=library.shape.scheme.silent];
+        out.iter().for_each(|server| server.set_paused(true));
+        sleep(3 * second).await;
+        out.iter().for_each(|server| server.set_paused(false));
+        let status = reader.tried_status().await.unwrap();
+        assert!(status.nodes.iter().all(|node| node.state == "ready"), "{:?}", status.nodes);
+    });
+}

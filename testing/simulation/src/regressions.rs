@@ -655,3 +655,62 @@ fn a_server_whose_disk_hangs_only_in_reads_does_not_call_itself_ready() {
         assert!(hung.iter().all(|server| crate::late_heads::status(server).state == State::Blocked));
     });
 }
+
+#[test]
+fn a_server_that_cannot_write_does_not_keep_every_commit_in_memory() {
+    holds(Shape::small(), async |load| {
+        let (writer, ailing) = (load.person(Role::Writer).client, &load.library.cells()[0][0]);
+        writer.put(load.name(0), vec![0]).await.unwrap();
+        ailing.drive.ail(Some(Ailment::FailingSync));
+        for version in 1..=60 {
+            writer.put(load.name(0), vec![version]).await.unwrap();
+        }
+        let server = ailing.state.lock().server.clone().unwrap();
+        let mut kept = 0;
+        for file in load.library.cells()[0][1].drive.files().keys() {
+            if let Some(lanternfold_server::store::File::Manifest(newest)) =
+                lanternfold_server::store::File::parse(file)
+            {
+                let wanted =
+                    lanternfold_protocol::messages::GetManifests { newest, above: newest.number.saturating_sub(1) };
+                kept += usize::from(server.clone().handle(wanted.into()).await.is_ok());
+            }
+        }
+        assert!((1..30).contains(&kept), "it holds {kept} commits");
+
+        ailing.drive.ail(None);
+        sleep(15 * SECOND).await;
+        assert_eq!(crate::late_heads::status(ailing).state, State::Ready);
+    });
+}
+
+#[test]
+#[should_panic(expected = "it is behind, and calls itself ready")]
+fn known_bug_547_a_server_that_is_cut_off_does_not_call_itself_ready() {
+    crate::attacks::holds_once(Shape::small(), async |load| {
+        let (library, writer) = (&load.library, load.person(Role::Writer).client);
+        let server = &library.cells()[0][0];
+        writer.put(load.name(0), vec![1]).await.unwrap();
+        inject(library, server, MachineFault::Island);
+        for version in 2..10 {
+            writer.put(load.name(0), vec![version]).await.unwrap();
+        }
+        sleep(60 * SECOND).await;
+        let is_ready = crate::late_heads::status(server).state == State::Ready;
+        assert!(!is_ready, "it is behind, and calls itself ready");
+    });
+}
+
+#[test]
+fn status_through_a_relay_learns_of_a_roster_that_replaced_the_first_server() {
+    holds(Shape { relays: 1, ..Shape::small() }, async |load| {
+        let (library, mut roster) = (&load.library, Roster::clone(&load.library.roster()));
+        let monitor = load.person(Role::Reader).client;
+        assert_eq!(monitor.status().await.unwrap().roster, 1);
+        roster.version += 1;
+        roster.cells[0].servers[0] = library.add_machine("server-0.0-v2".into(), Role::Server).node();
+        publish(library, roster).await;
+        sleep(10 * SECOND).await;
+        assert_eq!(monitor.status().await.unwrap().roster, 2);
+    });
+}

@@ -210,3 +210,40 @@ fn a_thief_that_answers_late_settles_nothing() {
         assert!(settled.is_err());
     });
 }
+
+#[test]
+fn a_librarian_and_a_relay_with_full_disks_shut_out_whoever_is_revoked_and_store_that_later() {
+    holds(Shape { librarians: 1, relays: 1, ..Shape::small() }, async |load| {
+        let (library, (profile, network)) = (&load.library, load.library.network_of(Role::Writer));
+        let nodes = ["librarian-0", "relay-0"].map(|name| library.machine(name));
+        nodes.iter().for_each(|node| node.state.lock().cannot_store_rosters = true);
+        let mut roster = Roster::clone(&library.roster());
+        roster.version += 1;
+        roster.revoked.insert(profile.secret_key.public());
+        let signed = library.issue(roster);
+        let peer = |node: &crate::machine::Machine, network| lanternfold_protocol::Peer::new(node.node(), network);
+        let admin = library.network_of(Role::Admin).1;
+        for server in &library.cells()[0] {
+            peer(server, admin.clone()).call(OfferRoster(signed.clone())).await.unwrap();
+        }
+        sleep(5 * SECOND).await;
+        for node in &nodes {
+            let reply = peer(node, network.clone()).call(GetStatus).await;
+            assert!(matches!(reply, Err(Refusal::Denied(_))), "{} lets the revoked in", node.name);
+            let status = peer(node, admin.clone()).call(GetStatus).await.unwrap();
+            // A ready relay's trouble would say that retrievals fail.
+            let tells = status.trouble.is_some_and(|why| why.contains("cannot store the roster"));
+            assert_eq!(tells, node.role == Role::Librarian);
+            peer(node, admin.clone()).call(OfferRoster(signed.clone())).await.unwrap_err();
+        }
+        load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
+
+        nodes.iter().for_each(|node| node.state.lock().cannot_store_rosters = false);
+        sleep(3 * SECOND).await;
+        for node in &nodes {
+            let stored = node.state.lock().roster.clone().unwrap();
+            assert_eq!(stored.open(&library.root().public()).unwrap().version, 2);
+            assert_eq!(peer(node, admin.clone()).call(GetStatus).await.unwrap().trouble, None);
+        }
+    });
+}

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use lanternfold_client::{Change, Testing};
 use lanternfold_history::Outcome;
-use lanternfold_protocol::catalog::{Details, MAX_PARTS, Name, Packed, WriteId};
+use lanternfold_protocol::catalog::{Details, Fields, MAX_PARTS, Name, Packed, WriteId};
 use lanternfold_protocol::messages::{Call, GetStatus, Request, Status};
 use lanternfold_protocol::trust::Role;
 use lanternfold_protocol::trust::encoding::{decode, encode};
@@ -15,6 +15,7 @@ use tokio::time::sleep;
 
 use crate::attacks::holds_once;
 use crate::dice;
+use crate::faults::{MachineFault, inject, restore};
 use crate::regressions::holds;
 use crate::shape::Shape;
 
@@ -106,8 +107,7 @@ fn a_writer_cannot_outgrow_the_servers_memory_and_a_few_servers_cannot_say_that_
 
 /// Every server and librarian holds the catalog in its memory too.
 #[test]
-#[should_panic(expected = "the names alone outgrew the memory")]
-fn known_bug_30_a_writer_cannot_outgrow_the_memory_with_empty_documents() {
+fn a_writer_cannot_outgrow_the_memory_with_empty_documents() {
     const MEMORY_KIB: u64 = 4;
     holds_once(Shape { librarians: 1, ..Shape::small() }, async |load| {
         for node in load.library.nodes() {
@@ -126,5 +126,87 @@ fn known_bug_30_a_writer_cannot_outgrow_the_memory_with_empty_documents() {
             }
         }
         panic!("the names alone outgrew the memory");
+    });
+}
+
+/// Details can be added without an upload.
+#[test]
+fn a_writer_cannot_outgrow_a_librarians_memory_and_deleting_makes_room() {
+    const MEMORY_KIB: u64 = 16;
+    holds_once(Shape { librarians: 1, documents: 0, ..Shape::small() }, async |load| {
+        let (library, writer) = (&load.library, load.person(Role::Writer).client);
+        let name = |number: usize| Name::new(&format!("filler-{number}")).unwrap();
+        let librarian = library.machine("librarian-0");
+        inject(library, &librarian, MachineFault::Kill);
+        librarian.state.lock().memory_kib = Some(MEMORY_KIB);
+        restore(library, &librarian);
+        sleep(Duration::from_secs(3)).await;
+        for number in 0..20 {
+            writer.put(name(number), Vec::new()).await.unwrap();
+        }
+        let details = Details::new(&Fields { title: Some("a".repeat(200)), ..Fields::default() }).unwrap();
+        let mut described = 0;
+        while writer.describe(name(described), details.clone()).await.is_ok() {
+            described += 1;
+            assert!(described < 20, "the details outgrew the memory");
+        }
+        assert!(described > 0);
+        // It counts the same after a start.
+        inject(library, &librarian, MachineFault::Kill);
+        restore(library, &librarian);
+        sleep(Duration::from_secs(3)).await;
+        let refusal = writer.put(name(20), Vec::new()).await.unwrap_err().to_string();
+        assert!(refusal.contains("librarian's memory"), "{refusal}");
+        writer.delete(name(0)).await.unwrap();
+        writer.put(name(20), Vec::new()).await.unwrap();
+    });
+}
+
+/// The librarian's line takes a second for each stripe, and each correction lies in another.
+#[test]
+fn many_corrections_get_through_a_librarians_slow_line() {
+    const STRIPES: usize = 26;
+    let small = Shape::small();
+    let scheme = lanternfold_scheme::Settings { slot_bytes: 256 << 10, ..*small.scheme }.try_into().unwrap();
+    holds_once(Shape { scheme, librarians: 1, documents: 0, ..small }, async |load| {
+        let (scheme, writer) = (load.library.shape.scheme, load.person(Role::Writer).client);
+        let put = |at: usize| writer.put(Name::new(&format!("ruling-{at}")).unwrap(), dice::bytes(scheme.slot_bytes));
+        for at in 0..STRIPES * scheme.seats {
+            put(at).await.unwrap();
+        }
+        for server in &load.library.cells()[0] {
+            server.misbehave(move |honest, request| async move {
+                if let Request::Stage(stage) = &request {
+                    let bytes: usize = stage.pieces.iter().map(|piece| piece.data.len()).sum();
+                    sleep(Duration::from_secs_f64(bytes as f64 / scheme.slot_bytes as f64)).await;
+                }
+                honest.handle(request).await
+            });
+        }
+        put(0).await.unwrap();
+        for outcome in join_all((0..STRIPES).map(|stripe| put(stripe * scheme.seats))).await {
+            outcome.unwrap();
+        }
+    });
+}
+
+/// One stripe is already more than a commit has room for.
+#[test]
+fn writes_that_share_a_stripe_share_a_commit_on_a_slow_line() {
+    holds_once(Shape { documents: 0, ..crate::attacks::real_code(448 << 10, 0) }, async |load| {
+        let (scheme, writer) = (load.library.shape.scheme, load.person(Role::Writer).client);
+        for server in &load.library.cells()[0] {
+            server.misbehave(move |honest, request| async move {
+                sleep(Duration::from_secs(3) * u32::from(matches!(request, Request::Stage(_)))).await;
+                honest.handle(request).await
+            });
+        }
+        let put = |at: usize| writer.put(Name::new(&format!("ruling-{at}")).unwrap(), dice::bytes(scheme.slot_bytes));
+        // New documents, and then their replacements. The first to arrive may have a commit to itself.
+        for _ in 0..2 {
+            let receipts = join_all((0..scheme.seats).map(put)).await;
+            let commits = std::collections::BTreeSet::from_iter(receipts.into_iter().map(|it| it.unwrap().snapshot));
+            assert!(commits.len() <= 2, "{commits:?}");
+        }
     });
 }

@@ -28,6 +28,8 @@ export const RELAY_SILENCE_MS = 800;
 export const ATTEMPT_LATE_MS = 1500;
 // After catching up for longer than this, a reader pins again.
 export const LONG_CATCH_UP_MS = 4000;
+// How long a server keeps a snapshot after the next has come.
+export const RETENTION_MS = 8000;
 // How long a reader takes to check a relay's word that too few servers are up.
 export const OUTAGE_CHECK_LIMIT_MS = 400;
 // An open reader asks its relay for news this often.
@@ -119,6 +121,8 @@ export const LONGEST_REPLY_BYTES = 4 << 20;
 // From crates/client/src/state.rs.
 
 export const HEADS_REMEMBERED = 256;
+// So many of the last replaced heads are kept at least, and the first.
+export const REPLACED_KEPT = 1024;
 
 // From crates/client/src/network/failover.rs.
 

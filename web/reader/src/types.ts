@@ -89,6 +89,8 @@ export interface TextResults {
   indexed?: number;
   /** How many documents are not searched in full, as they are scans, have no text, or have far too much for their size. */
   withoutText: number;
+  /** Up to so many indexed documents were not searched, since many names have come and gone. The next update ends that. */
+  unsearched: number;
   /** Typed words that were ignored, since a search has room for only so many. */
   leftOut: string[];
 }

@@ -157,7 +157,7 @@ test("relays that have lost their way to some servers do not overrule one that h
   await simulated(t, () => run(steps));
 });
 
-test("nor do they overrule one that takes 600 ms over its status", { todo: "bug 44" }, async (t) => {
+test("nor do they overrule one that takes 600 ms over its status", async (t) => {
   const { fronts, run } = library(5);
   const isSound = (front: Front) => front === fronts[4];
   for (const front of fronts) {
@@ -177,6 +177,70 @@ test("nor do they overrule one that takes 600 ms over its status", { todo: "bug 
   };
   await simulated(t, () => run(steps));
 });
+
+/** Every relay but the last pins at once, and accuses after `failsAfter`. The last says in `callMs` that all is well. */
+function disputed(count: number, failsAfter: number, callMs: number, dissenting: (attempt: Attempt) => Promise<void>) {
+  const { fronts, run, context } = library(count, async () => shares(33));
+  const order = context.relays.inOrder(0);
+  report(fronts, () => true);
+  order.at(-1)!.call = (async () => (await sleep(callMs), { reachesServers: true, state: "ready" })) as Front["call"];
+  context.relays.notePin(10);
+  return run(async (attempt) => {
+    if (attempt.relay === order.at(-1)) return dissenting(attempt);
+    attempt.notePinned();
+    await sleep(failsAfter);
+    throw new Refused({ kind: "unavailable", why: "only 33 of 40 servers are available" });
+  });
+}
+
+for (const count of [3, 5]) {
+  for (const [failsAfter, callMs] of [
+    [1800, 200],
+    [1800, 500],
+    [100, 300],
+  ]) {
+    test(`nor do ${count - 1} that accuse after ${failsAfter} ms overrule one whose every call takes ${callMs} ms`, async (t) => {
+      const pinCatchUpAndRetrieve = async (attempt: Attempt) => {
+        await sleep(callMs);
+        attempt.notePinned();
+        await sleep(2 * callMs);
+      };
+      await simulated(t, () => disputed(count, failsAfter, callMs, pinCatchUpAndRetrieve));
+    });
+  }
+}
+
+for (const held of ["pin", "retrieval"]) {
+  for (const failsAfter of [100, 1800]) {
+    test(`an outage that shows after ${failsAfter} ms is called one in time, though a relay denies it and holds the ${held}`, async (t) => {
+      const hold = (attempt: Attempt) => (held === "pin" || attempt.notePinned(), new Promise<void>(() => {}));
+      await assert.rejects(
+        simulated(t, () => disputed(3, failsAfter, 10, hold)),
+        { kind: "unavailable" },
+      );
+      assert.ok(now() <= 4500, `the refusal came after ${now()} ms`);
+    });
+  }
+}
+
+for (const failsAfter of [1410, 2100, 3500]) {
+  test(`an outage that shows after ${failsAfter} ms is called one in time, though a relay never gives its status`, async (t) => {
+    const { fronts, run } = library(3);
+    report(fronts, () => true);
+    fronts[2].call = (_call, _request, signal) =>
+      new Promise((_, reject) => signal.addEventListener("abort", () => reject(refused("broken"))));
+    const steps = async (attempt: Attempt) => {
+      attempt.notePinned();
+      await sleep(failsAfter);
+      throw new Refused({ kind: "unavailable", why: "only 33 of 40 servers are available" });
+    };
+    await assert.rejects(
+      simulated(t, () => run(steps)),
+      { kind: "unavailable" },
+    );
+    assert.ok(now() <= 4400, `the refusal came after ${now()} ms`);
+  });
+}
 
 test("a relay that throttles a download cannot then hold the next pin for ever", async (t) => {
   const { fronts, run } = library(2);
@@ -260,6 +324,15 @@ function starved(sealingMs: number) {
     });
   return { ...made, delay, read };
 }
+
+test("the deadline waits for as long as a try may take over sealing", async (t) => {
+  await simulated(t, () =>
+    starved(9000)
+      .read(16)
+      .catch(() => {}),
+  );
+  assert.ok(now() > 18_000, `it ended after ${now()} ms`);
+});
 
 test("on a starved device a plain read goes ahead of the sealing of long ones", async (t) => {
   const { read } = starved(1500);

@@ -7,6 +7,7 @@ import { Listing, rankText, type Subject } from "../src/node/index.ts";
 import { fromHex, utf8 } from "../src/protocol/bytes.ts";
 import { keyOf } from "../src/text/hashes.ts";
 import { parseHeader } from "../src/text/header.ts";
+import { numbering } from "../src/text/numbering.ts";
 import { plan } from "../src/text/plan.ts";
 import { best, INFERRED, rank } from "../src/text/rank.ts";
 import { BLANK, citationsIn, split, stem } from "../src/text/words.ts";
@@ -28,7 +29,7 @@ test("a search takes the same blocks as in Rust, and ranks alike", () => {
   for (const { answer, ...subject } of cases.searches) {
     const made = plan(header, subject);
     const blocks = made.blocks.map(({ generation, block }) => fromHex(cases.index.parts[generation][block]));
-    const found = rank(header, made, blocks, keys);
+    const found = rank(header, made, blocks, numbering(header, blocks[0], keys));
     const first = best(found, 5).map(
       ({ position, score, identity }) =>
         `${names[position]} ${score.toFixed(4)}${identity === INFERRED ? " inferred" : ""}`,
@@ -43,6 +44,20 @@ test("a search takes the same blocks as in Rust, and ranks alike", () => {
       answer,
     );
   }
+});
+
+test("after an import and some deletions it finds the same documents as Rust, and counts the others alike", () => {
+  const header = parseHeader(fromHex(cases.index.header));
+  const names: string[] = cases.later.listing.split(",");
+  const keys = Uint32Array.from(names, (name) => keyOf(utf8(name)));
+  const numbered = numbering(header, fromHex(cases.index.parts[0].at(-1)), keys);
+  const found = Array.from({ length: 250 }, (_, number) => {
+    const made = plan(header, { text: String(number) });
+    const blocks = made.blocks.map(({ generation, block }) => fromHex(cases.index.parts[generation][block]));
+    return best(rank(header, made, blocks, numbered), 250).map(({ position }) => names[position]);
+  });
+  assert.equal(found.flat().join(), cases.later.found);
+  assert.equal(numbered.unnumbered, cases.later.unsearched);
 });
 
 const library = await Library.start(["--documents", "300", "--case-names", "--settling-ms", "0"]);

@@ -27,6 +27,29 @@ test("a librarian's word that a write has settled is not believed", async () => 
   await assert.rejects(reader.settle(snapshot), { kind: "unknown-outcome" });
 });
 
+test("writes are settled although each librarian is away when it is first asked", async () => {
+  const { reader, librarians } = await library.reader("writer");
+  const { snapshot } = await reader.put("in a restart", bytes, { provisional: true });
+  for (const librarian of librarians) {
+    librarian.conduct.Settle = (it) => (delete librarian.conduct.Settle, it.response.destroy());
+  }
+  await reader.settle(snapshot);
+});
+
+test("a call to settle that has waited for another does not go round for as long again", async () => {
+  const { reader, librarians } = await library.reader("writer");
+  const asked: number[] = [];
+  let beginTheSecond: (() => void) | undefined;
+  const second = new Promise<void>((resolve) => (beginTheSecond = resolve)).then(() => reader.settle(2));
+  for (const librarian of librarians) {
+    librarian.conduct.Settle = (it) => (asked.push(it.request[0]), beginTheSecond!(), it.response.destroy());
+  }
+  const outcomes = await Promise.allSettled([reader.settle(1), second]);
+  assert.ok(outcomes.every(({ status }) => status === "rejected"));
+  const [first, later] = [1, 2].map((snapshot) => asked.filter((it) => it === snapshot).length / librarians.length);
+  assert.ok(later <= Math.max(2, first / 2), `${first} rounds, and then ${later}`);
+});
+
 test("a proof is followed over several pages of manifests", async () => {
   const { reader, librarians } = await library.reader("writer");
   const cutShort = async (it: Exchange) => {

@@ -7,7 +7,7 @@
 
 import { ReaderError } from "@lanternfold/reader";
 import { type Child, button, byId, counted, fill, make, onClick, setText } from "./dom.ts";
-import type { Library } from "./library.ts";
+import type { Found, Library } from "./library.ts";
 import { describe } from "./names.ts";
 import type { Openings } from "./opening.ts";
 import { isSameCase } from "./same-case.ts";
@@ -44,7 +44,7 @@ export function startCiting(library: Library, openings: Openings) {
   }
 
   /** One private search of the text. Resolves to `undefined` if it failed or the person has moved on. */
-  async function search(title: string, ask: () => Promise<Hit[] | ReaderError>) {
+  async function search(title: string, ask: () => Promise<Found | ReaderError>) {
     // Not under its title, since some take longer to lay out, which could show in when the search leaves.
     const waiting = make("progress", { "aria-label": "Searching" });
     show("Searching privately", "The servers see a search, and not what it is for.", [], waiting);
@@ -55,11 +55,16 @@ export function startCiting(library: Library, openings: Openings) {
     show(title, `The search did not succeed: ${outcome.message}.`);
   }
 
+  function showFound(title: string, { hits, unsearched }: Found, some: string, none: string) {
+    const rest = ` Not searched until the index is updated: up to ${counted(unsearched, "older document")}.`;
+    show(title, (hits.length > 0 ? some : none) + (unsearched > 0 ? rest : ""), hits);
+  }
+
   async function infer(title: string, reported: string) {
-    const hits = await search(title, () => library.inferCitation(reported));
-    if (!hits) return;
-    const found = "Inferred: other documents in the library give this citation to a case of this name and year.";
-    show(title, hits.length > 0 ? found : "Nothing in the library shows that it holds this case.", hits);
+    const found = await search(title, () => library.inferCitation(reported));
+    if (!found) return;
+    const some = "Inferred: other documents in the library give this citation to a case of this name and year.";
+    showFound(title, found, some, "Nothing in the library shows that it holds this case.");
   }
 
   openings.onCitation = async (citation) => {
@@ -79,10 +84,10 @@ export function startCiting(library: Library, openings: Openings) {
   onClick("cited-by", async () => {
     const { name, details = {} } = openings.choice!;
     const title = `What cites ${describe(name, details).title}`;
-    const hits = await search(title, () => library.citedBy({ name, details }));
-    if (!hits) return;
-    const some = `${counted(hits.length, "document")} in the library. This does not say whether the case is still good law.`;
-    show(title, hits.length > 0 ? some : "No document in the library was found to cite it.", hits);
+    const found = await search(title, () => library.citedBy({ name, details }));
+    if (!found) return;
+    const some = `${counted(found.hits.length, "document")} in the library. This does not say whether the case is still good law.`;
+    showFound(title, found, some, "No document in the library was found to cite it.");
   });
 }
 

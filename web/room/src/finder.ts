@@ -38,13 +38,15 @@ export function summary(isSearch: boolean, { total, found, documents }: Page): s
   return documents[0].near === "beginning" ? `${counted(total, "document")} may match` : `No exact match. ${near}`;
 }
 
-function textSummary({ hasIndex, total, leftOut, withoutText }: TextPage): string {
+function textSummary({ hasIndex, total, leftOut, withoutText, unsearched }: TextPage): string {
   if (!hasIndex) return "This library’s text has not been indexed yet.";
   const found = total === 0 ? "No document’s text matches." : `Found in the text of ${counted(total, "document")}.`;
   const ignored = leftOut.length > 0 && `One search has no room for so many words. Left out: ${leftOut.join(", ")}.`;
   const scans =
     withoutText > 0 && `Not searched in full: ${counted(withoutText, "document")}, such as scans (search for is:scan).`;
-  return [found, ignored, scans].filter(Boolean).join(" ");
+  const behind =
+    unsearched > 0 && `Not searched until the index is updated: up to ${counted(unsearched, "older document")}.`;
+  return [found, ignored, behind, scans].filter(Boolean).join(" ");
 }
 
 export function startFinder(library: Library, openings: Openings) {

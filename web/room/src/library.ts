@@ -32,6 +32,12 @@ import type { Hit, Query } from "./search/index.ts";
 import type { Catalog } from "./search/worker.ts";
 import { startWorker } from "./workers.ts";
 
+/** What a search of the text found, and how many documents it may have had to pass over. */
+export interface Found {
+  hits: Hit[];
+  unsearched: number;
+}
+
 const REFRESH_SECONDS = 300;
 /** The first pages of an ordinary document are drawn well within this time, in which nothing is sent. */
 const QUIET_MS = 1000;
@@ -158,21 +164,22 @@ export class Library {
   }
 
   /** The documents that cite this one, those that do so most first. It takes one search of the text. */
-  citedBy({ name, details }: Pick<Hit, "name" | "details">): Promise<Hit[] | ReaderError> {
+  citedBy({ name, details }: Pick<Hit, "name" | "details">): Promise<Found | ReaderError> {
     return this.#found({ citing: name, citations: details.citations });
   }
 
   /** The case that other documents cite in this way, if the library has it. It takes one search of the text. */
-  async inferCitation(citation: string): Promise<Hit[] | ReaderError> {
+  async inferCitation(citation: string): Promise<Found | ReaderError> {
     const found = await this.#found({ text: citation });
-    return found instanceof ReaderError ? found : found.filter(({ inferred }) => inferred);
+    return found instanceof ReaderError ? found : { ...found, hits: found.hits.filter(({ inferred }) => inferred) };
   }
 
-  async #found(subject: Subject): Promise<Hit[] | ReaderError> {
+  async #found(subject: Subject): Promise<Found | ReaderError> {
     const delivery = await this.searchText(subject);
     if (delivery instanceof ReaderError) return delivery;
-    const { hasIndex, documents } = await this.rank(delivery, { limit: Infinity });
-    return hasIndex ? documents : new ReaderError("unavailable", "this library’s text has not been indexed yet");
+    const { hasIndex, documents: hits, unsearched } = await this.rank(delivery, { limit: Infinity });
+    if (!hasIndex) return new ReaderError("unavailable", "this library’s text has not been indexed yet");
+    return { hits, unsearched };
   }
 
   put(name: string, bytes: Uint8Array, options: PutOptions) {

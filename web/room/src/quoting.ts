@@ -2,13 +2,9 @@
 
 import type { Details } from "@lanternfold/reader";
 import { citationOf } from "./names.ts";
+import { whoseWords } from "./running-head.ts";
 import type { Shown } from "./viewer/index.ts";
 import { unwrap } from "./viewer/reflow.ts";
-
-/** A page's running head may say that these are not the court's words. A quotation must say so too. */
-const SEPARATE =
-  /\bSyllabus\b|\b[A-Z][A-Za-z’']+, (?:C\. ?)?J\., (?:dissenting|concurring)(?: in (?:part|(?:the )?judgment))?(?: and (?:dissenting|concurring) in (?:part|(?:the )?judgment))?/;
-const HEAD_CHARACTERS = 130;
 
 export function quotation(name: string, details: Details | undefined, { sheets, form }: Shown) {
   const [citation, selection] = [citationOf(name, details), getSelection()!];
@@ -19,8 +15,7 @@ export function quotation(name: string, details: Details | undefined, { sheets, 
   const drawn = () => sheets.map(({ innerText }) => innerText).join("\n");
   const words = form === "reflowed" ? withoutAsides(range) : unwrap(selection.toString(), drawn());
   const [first, last] = [pages[0], pages.at(-1)!];
-  const head = sheets[first].innerText.replace(/\s+/g, " ").slice(0, HEAD_CHARACTERS);
-  const whose = head.match(SEPARATE)?.[0].replace(/(?<=^.)[A-Z]+/, (rest) => rest.toLowerCase());
+  const whose = whoseWords(sheets[first].innerText);
   // A file's pages are not a reporter's, so they are not passed off as a pinpoint.
   const where = first === last ? `page ${first + 1}` : `pages ${first + 1}–${last + 1}`;
   return { text: `“${words}” ${citation}${whose ? ` (${whose})` : ""} [${where} of the file]`, isQuoted: true };

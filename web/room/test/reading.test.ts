@@ -3,6 +3,7 @@ import { test } from "node:test";
 import { reporterOf } from "@lanternfold/reader";
 import shared from "../../../crates/text/cases.json" with { type: "json" };
 import { citationOf, fileName } from "../src/names.ts";
+import { whoseWords } from "../src/running-head.ts";
 import { isSameCase } from "../src/same-case.ts";
 import { findCitations } from "../src/viewer/citations.ts";
 import { reflow } from "../src/viewer/reflow.ts";
@@ -175,4 +176,89 @@ test("no word is moved over a heading to the page before", () => {
     ["paragraph: The court said only this—"],
     ["heading: II", "paragraph: Nothing is owed."],
   ]);
+});
+
+test("a quotation is attributed by its page's running head, and not by what the body cites", () => {
+  for (const [head, whose] of [
+    [
+      "HOLT, C. J., concurring in part and dissenting in part",
+      "Holt, C. J., concurring in part and dissenting in part",
+    ],
+    ["Opinion of HOLT, J.", "opinion of Holt, J."],
+    ["Statement of HOLT, J.", "statement of Holt, J."],
+    ["Appendix B to opinion of HOLT, J.", "opinion of Holt, J."],
+    ["HOLT and VANCE, JJ., dissenting", "Holt and Vance, JJ., dissenting"],
+    ["Syllabus", "Syllabus"],
+    ["Opinion of H the , J. Court OLT", "separate opinion; see the page’s head"],
+    ["HOLT, J., dissenting\nand concurring in judgment), so", "Holt, J., dissenting"],
+    ["Opinion of the Court\nat 4 (HOLT, J., concurring in part). We hold", undefined],
+    ["Opinion of the Court\nHOLT, J., dissenting). We hold", undefined],
+  ]) {
+    assert.equal(whoseWords(`Cite as: 572 U. S. ____ (2014)    9\n\n${head}\n\nThe tenant withheld rent.`), whose);
+  }
+});
+
+test("another court's head, and a judge whom the body names, do not change whose words are quoted", () => {
+  for (const [head, whose] of [
+    ["Alder v. Reyes, No. 12. Opinion by Watts, J.", undefined],
+    ["Memorandum Opinion\nPratter, J.", undefined],
+    ["Opinion of the Court\nWe decline to follow the opinion of Holt, J., there.", undefined],
+    ["Opinion of the Court\n(HOLT, J., dissenting)", undefined],
+    ["No. 98765-4\n(Madsen, J., dissenting)", "Madsen, J., dissenting"],
+    ["ALDER v. REYES (IN RE ESTATE OF\nHOLT, J., dissenting", "Holt, J., dissenting"],
+    ["PEOPLE v. ALDER\nDissenting Opinion by Justice Liu", "Dissenting Opinion by Justice Liu"],
+  ]) {
+    assert.equal(whoseWords(`${head}\n\nThe tenant withheld rent (twice).`), whose, head);
+  }
+});
+
+const SEE_THE_HEAD = "separate opinion; see the page’s head";
+const under = (head: string) => whoseWords(`${head}\n\nThe tenant withheld the rent for three months.`);
+
+test("a separate opinion is marked however its judge is spelled, and wherever its head has the label", () => {
+  for (const [head, whose] of [
+    ["Alder v. Reyes, No. 12, September Term, 2019\nDissenting Opinion by Watts, J.", SEE_THE_HEAD],
+    ["Alder v. Reyes, No. 12, September Term, 2019\nConcurring Opinion by McDonald, J.", SEE_THE_HEAD],
+    ["Concurring and Dissenting Opinion\nWatts, C.J.", SEE_THE_HEAD],
+    ["State v. Alder, No. 98765-4\nGonzález, J., dissenting", "González, J., dissenting"],
+    ["State v. Alder, No. 98765-4\nGONZÁLEZ, J., dissenting", "González, J., dissenting"],
+    ["State v. Alder, No. 98765-4\nGonzalez, J., dissenting", "Gonzalez, J., dissenting"],
+    ["State v. Alder, No. 98765-4\nMontoya-Lewis, J., dissenting", "Montoya-Lewis, J., dissenting"],
+    ["PEOPLE v. ALDER\nDissenting Opinion by Justice Cuéllar", "Dissenting Opinion by Justice Cuéllar"],
+    ["State v. Alder, No. 98765-4 (Madsen, J., dissenting)", "Madsen, J., dissenting"],
+    ["No. 98765-4, State v. Alder (Madsen, J., dissenting)", "Madsen, J., dissenting"],
+    ["7 No. 98765-4 (consolidated)\nState v. Alder\n(Madsen, J., dissenting)", "Madsen, J., dissenting"],
+    ["OpinionofofHthe Opinion Court OLT , J.", SEE_THE_HEAD],
+    ["H Opinion OLT , J., of the dissenting Court", SEE_THE_HEAD],
+    ["Opinion of THOMAS, J.", "opinion of Thomas, J."],
+    ["Appendix A to opinion of BREYER, J.", "opinion of Breyer, J."],
+    ["BREYER and KAGAN, JJ., dissenting", "Breyer and Kagan, JJ., dissenting"],
+  ] as const) {
+    assert.equal(under(head), whose, head);
+  }
+});
+
+test("the court's words are not given to a judge who wrote them for it, or whom it cites at a line's end", () => {
+  for (const head of [
+    "Alder v. Reyes, No. 12, September Term, 2019\nOpinion by Watts, J.",
+    "Opinion by Watts, J.\nDissenting Opinion by McDonald, J.",
+    "Opinion and Order\nPratter, J.",
+    'No. 12-345   7\nMorrison v. Olson, 487 U.S. 654, 699 (1988)\n(Scalia, J., dissenting)\n("this wolf comes").',
+    "No. 12-345   7\nMorrison v. Olson, 487 U.S. 654, 699 (1988)\n(Scalia, J., dissenting).",
+    "No. 12-345   7\nMorrison, 487 U.S. at 699\n(Scalia, J., dissenting)",
+    "No. 12-345   7\nAlder v. Reyes, 12 F.3d 7, 9\n(Holt, J., dissenting)",
+    "No. 12-345   7\nAlder v. Reyes, No. 11-1, slip op. at 4 (Holt, J., dissenting)",
+    "No. 12-345   7\nas was said in Morrison (Scalia, J., dissenting)",
+  ]) {
+    assert.equal(under(head), undefined, head);
+  }
+});
+
+test("known bug 523, expected to fail: a dissent is marked under a head of another form", () => {
+  assert.throws(() => assert.ok(under("ALDER v. REYES\nHOLT, Circuit Judge, dissenting:")), assert.AssertionError);
+});
+
+test("known bug 523, expected to fail: the rest of a citation from the page before is not taken for a head", () => {
+  const rest = 'No. 12-345   7\n(Scalia, J., dissenting)\n("this wolf comes as a wolf").';
+  assert.throws(() => assert.equal(under(rest), undefined), assert.AssertionError);
 });

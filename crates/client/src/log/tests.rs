@@ -13,7 +13,7 @@ fn write(holder: &str, action: Action, existed: bool) -> LogEntry {
 /// a deletion, `~` for a change of details, `<` and an entry for a restoring or `!` for a purge.
 /// A closing `?` says that its version is no longer kept. A word that begins with `.` is a write to the name of its text,
 /// and one that ends with `*` displaces a text.
-fn log_of(words: &str) -> Log {
+pub(crate) fn log_of(words: &str) -> Log {
     let logged = |(number, word): (u64, &str)| {
         let (word, name) = word.strip_prefix('.').map_or((word, "a"), |word| (word, "a.txt"));
         let (action, existed) = match &word[1..2] {
@@ -70,6 +70,21 @@ fn undoing_a_thief_never_passes_over_a_forgery_in_silence() {
         ("h+ t= t- a<3", Undo::Restore(Some(2))),
         ("h+ t= t= a<3", Undo::Restore(Some(2))),
         ("h+ t= h~ t=", Undo::Overwritten(2)),
+    ] {
+        let log = log_of(words);
+        let undone = log.undo_all(log.by(|person| person.holder == "t", Since::Entry(1)));
+        assert_eq!(Vec::from_iter(undone.into_values()), [expected], "{words}");
+    }
+}
+
+#[test]
+fn removing_a_forgery_does_not_hide_the_deletion_that_made_room_for_it() {
+    for (words, expected) in [
+        ("h+ t- t+ a<", Undo::Restore(Some(2))),
+        ("h+ t- u+ u= a<", Undo::Restore(Some(2))),
+        ("h+ t- t+ a< a<2", Undo::Done),
+        ("h+ h- t+ t= a<", Undo::Done),
+        ("t+ t- t+ a<", Undo::Done),
     ] {
         let log = log_of(words);
         let undone = log.undo_all(log.by(|person| person.holder == "t", Since::Entry(1)));
@@ -153,6 +168,15 @@ fn undoing_a_thief_reports_a_deletion_of_what_may_have_come_in_lost_pages() {
 }
 
 #[test]
+fn restoring_a_name_brings_back_no_older_version_in_place_of_one_that_is_lost() {
+    for (words, expected) in
+        [("h+ h= h=?", Undo::NotKept), ("h+ h= h-? h+", Undo::NotKept), ("h+ h=? h=", Undo::Restore(Some(3)))]
+    {
+        assert_eq!(log_of(words).undo_last(&Name::new("a").unwrap()), expected, "{words}");
+    }
+}
+
+#[test]
 fn restoring_a_name_takes_no_entry_for_the_last_if_later_ones_are_lost() {
     for (words, expected) in [
         ("h+ h= x=", Undo::Untold(2)),
@@ -216,4 +240,20 @@ fn a_mark_of_loss_does_not_let_a_rewritten_log_pass_for_one_that_has_only_grown(
     let noted = verify(3, vec![page(1, "h"), mark(), page(3, "h")]).end();
     assert!(verify(4, vec![page(1, "h"), mark(), page(3, "h"), page(4, "h")]).continues(noted).is_ok());
     assert!(verify(4, vec![page(1, "t"), mark(), page(3, "h"), page(4, "h")]).continues(noted).is_err());
+}
+
+/// The forged text came with its PDF, and so has no entry that says that the name was empty.
+#[test]
+fn removing_a_forged_text_does_not_hide_the_deletion_of_the_true_one() {
+    for (words, expected) in [
+        ("h+ .t-* t= .t=* .a<", Undo::Restore(Some(2))),
+        ("h+ .t-* t= .t=* .a< a<3", Undo::Restore(Some(2))),
+        ("h+ .t-* t= .t=* .a< a<3 .a<2", Undo::Done),
+        ("h+ .t-* h= .t=* .a<", Undo::Done),
+        ("h+ .h-* t= .t=* .a<", Undo::Done),
+    ] {
+        let log = log_of(words);
+        let undone = log.undo_all(log.by(|person| person.holder == "t", Since::Entry(1)));
+        assert_eq!(undone[&Name::new("a.txt").unwrap()], expected, "{words}");
+    }
 }

@@ -1,5 +1,6 @@
 //! Keeping the reader's copy of a part of the catalog up to date. Every reader fetches all of the part, whatever it reads.
 
+use std::collections::VecDeque;
 use std::marker::PhantomData;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -18,6 +19,8 @@ const SHORT_CATCH_UP: u64 = 32;
 const LONGEST_LOG: usize = 4096;
 /// More manifests than this are applied to a copy, so that nobody waits for the lock meanwhile.
 const MOST_APPLIED_IN_PLACE: usize = 32;
+/// Manifests that are kept for another part to apply. One that falls further behind must fetch its own.
+const LONGEST_TRAIL: usize = 1024;
 
 pub struct Mirror<P> {
     /// Never changed while anyone else has the pointer. Nobody searches under this lock.
@@ -32,6 +35,8 @@ pub struct Mirror<P> {
     awaited: Mutex<SnapshotId>,
     /// How often the copy has been forgotten. An update that began before the last time may lead to a thief's head.
     generation: AtomicU64,
+    /// The manifests that came last, once another part [draws level](Self::draw_level) with this one.
+    trail: Arc<Mutex<Option<VecDeque<Arc<Manifest>>>>>,
     pub progress: Progress,
 }
 
@@ -53,6 +58,7 @@ impl<P: ReadersPart> Mirror<P> {
             updating,
             awaited: Mutex::default(),
             generation: AtomicU64::new(0),
+            trail: Arc::default(),
             progress: Progress::default(),
         }
     }
@@ -110,11 +116,33 @@ impl<P: ReadersPart> Mirror<P> {
         self.apply(update?, generation).await
     }
 
+    /// Applies the manifests that `leader` has fetched since the first call, as far as they lead on from this copy.
+    /// Sends nothing.
+    pub async fn draw_level(&self, leader: &Mirror<impl ReadersPart>) {
+        let (generation, mut manifests) = (self.generation.load(SeqCst), Vec::new());
+        {
+            let mut trail = leader.trail.lock();
+            let (trail, Some(mut reached)) = (trail.get_or_insert_default(), self.id()) else { return };
+            trail.retain(|manifest| manifest.number > reached.number);
+            for manifest in &*trail {
+                if manifest.parent_id() == reached {
+                    reached = manifest.id();
+                    manifests.push(manifest.clone());
+                }
+            }
+        }
+        if !manifests.is_empty() {
+            // A copy that stays behind is seen to be so, and its next advance reports why.
+            _ = self.apply(Update { checkpoint: None, sections: Vec::new(), manifests }, generation).await;
+        }
+    }
+
     /// Drops the copy, so that the next advance begins from a checkpoint.
     pub async fn forget(&self) {
         let _updating = self.updating.lock().await;
         self.generation.fetch_add(1, SeqCst);
         *self.awaited.lock() = SnapshotId::default();
+        self.trail.lock().iter_mut().for_each(VecDeque::clear);
         *self.current.lock() = None;
     }
 
@@ -128,9 +156,14 @@ impl<P: ReadersPart> Mirror<P> {
             update.checkpoint.take_if(|checkpoint| checkpoint.id().number <= have.number);
             update.manifests.retain(|manifest| manifest.number > have.number);
         }
-        let (current, state) = (self.current.clone(), self.state.clone());
+        let (current, state, trail) = (self.current.clone(), self.state.clone(), self.trail.clone());
         offload(move || {
             state.as_ref().map_or(Ok(()), |state| state.check_history(&update.manifests))?;
+            // First, so that whoever sees the copy move finds them there.
+            if let Some(trail) = &mut *trail.lock() {
+                trail.extend(update.manifests.iter().cloned());
+                trail.drain(..trail.len().saturating_sub(LONGEST_TRAIL));
+            }
             let is_anew = update.checkpoint.is_some();
             let apply = |part: &mut P| update.manifests.iter().try_for_each(|manifest| part.apply(manifest));
             // A reader that follows does this twice a second, so a few changes are made in place if nobody is reading.
@@ -269,6 +302,28 @@ mod tests {
             assert!(first.is_ok() && matches!(second, Ok(Ok(()))));
             assert_eq!(mirror.id(), Some(quick.chain[19].id()));
         }
+    }
+
+    #[tokio::test]
+    async fn a_part_draws_level_with_another_unless_it_has_missed_a_commit_or_that_one_was_forgotten() {
+        let (leader, other, source) = (new_mirror(), new_mirror(), twenty_commits(Duration::ZERO));
+        let advance = async |mirror: &Mirror<Index>, number: usize| {
+            mirror.advance(&source, source.chain[number - 1].id(), patience()).await.unwrap();
+        };
+        let draw_level = async || {
+            other.draw_level(&leader).await;
+            other.id().unwrap().number
+        };
+        advance(&leader, 2).await;
+        assert_eq!(draw_level().await, 0);
+        advance(&leader, 5).await;
+        assert_eq!(draw_level().await, 0);
+        advance(&other, 3).await;
+        assert_eq!(draw_level().await, 5);
+        advance(&leader, 9).await;
+        leader.forget().await;
+        assert_eq!(draw_level().await, 5);
+        assert_eq!(source.round_trips.load(Relaxed), 4);
     }
 
     /// It may be for a thief's head, and whoever began it may be gone before they can look.

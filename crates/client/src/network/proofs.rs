@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lanternfold_protocol::Recent;
-use lanternfold_protocol::catalog::Manifest;
+use lanternfold_protocol::catalog::{Head, Manifest};
 use lanternfold_protocol::trust::PublicKey;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -12,7 +12,8 @@ const PROOFS_KEPT: usize = 16;
 
 /// A librarian, a snapshot that it says the servers hold, and whether they must have settled it.
 pub type Claim = (PublicKey, u64, bool);
-pub type Proven = Arc<OnceCell<Option<Arc<Manifest>>>>;
+/// That snapshot's manifest, and the head that leads to it.
+pub type Proven = Arc<OnceCell<Option<(Arc<Manifest>, Head)>>>;
 
 /// The latest proofs and those under way, so that the writes of one commit share one.
 pub struct Proofs(Mutex<Recent<Claim, Proven>>);

@@ -28,6 +28,8 @@ pub struct TextPage {
     /// How many documents are not searched in full, as they are scans, have no text, or have far too much for their size.
     /// `is:scan` lists them.
     pub without_text: u32,
+    /// Up to so many indexed documents were not searched, since many names have come and gone. The next update ends that.
+    pub unsearched: usize,
     /// Typed words that were ignored, since a search has room for only so many.
     pub left_out: Vec<String>,
 }
@@ -35,7 +37,7 @@ pub struct TextPage {
 impl TextPage {
     pub(crate) fn without_index(listing: &Listing) -> Self {
         let page = Page { snapshot: listing.snapshot(), total: 0, found: 0, next: None, documents: Vec::new() };
-        Self { page, indexed: None, without_text: 0, left_out: Vec::new() }
+        Self { page, indexed: None, without_text: 0, unsearched: 0, left_out: Vec::new() }
     }
 }
 

@@ -221,3 +221,19 @@ fn storing_a_roster_gives_up_while_another_process_keeps_the_folder() {
     let roster = decode(&[0; 65]).unwrap();
     assert_eq!(state.keep_roster(&roster).unwrap_err().kind(), ErrorKind::ResourceBusy);
 }
+
+#[test]
+fn the_first_and_the_last_replaced_heads_are_kept_also_after_a_torn_record() {
+    let fixture = Fixture::new(3 * REPLACED_KEPT as u64);
+    let (state, ids) = (fixture.open(), fixture.manifests.iter().map(|manifest| manifest.id()).collect::<Vec<_>>());
+    state.note_replaced(ids[0]).unwrap();
+    File::options().append(true).open(state.folder.join(REPLACED)).unwrap().write_all(b"torn").unwrap();
+    state.note_replaced(ids[1]).unwrap();
+    assert_eq!(state.replaced(), (ids[..2].to_vec(), true));
+
+    ids[2..].iter().for_each(|&id| state.note_replaced(id).unwrap());
+    let (kept, _) = state.replaced();
+    assert!(kept.len() <= 2 * REPLACED_KEPT && kept[0] == ids[0] && kept.ends_with(&ids[2 * REPLACED_KEPT..]));
+    state.check_history(&fixture.manifests[..2]).unwrap();
+    assert_eq!(state.replaced().0, kept);
+}

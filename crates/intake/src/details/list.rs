@@ -32,6 +32,8 @@ pub struct Row {
     pub file: Option<String>,
     /// The hash that its bytes must have.
     pub sha256: Option<Digest>,
+    /// Whether an export says that it was long, and that any text it had is in the export too.
+    pub is_text_settled: bool,
 }
 
 /// Why a list cannot be used.
@@ -65,8 +67,16 @@ pub enum EntryError {
     Unnamed,
     #[error("an earlier entry is for the same document")]
     Repeated,
-    #[error("an earlier entry has the same file; to store it under two names, make a copy of it")]
+    #[error(
+        "an earlier entry has the same file; to store it under two names, make a copy of it, or if a column `path` or \
+         `filename` means something else, rename it"
+    )]
     RepeatedFile,
+    #[error(
+        "its `filename` leads to a file from the list's folder, but its `path` does not lead to that one; mend that, \
+         or rename the column that means something else"
+    )]
+    TwoFiles,
     #[error("a date is written as 2012-03-21, or as 2012")]
     Date,
     #[error("`sha256` takes 64 hexadecimal digits")]
@@ -126,12 +136,14 @@ impl List {
         Some(&self.rows[*at])
     }
 
-    /// The other file that is to get this name, if the list refuses it to a file with the row `own`. Where it gives a
+    /// Which other file is to get this name, if the list refuses it to a file with the row `own`. Where it gives a
     /// hash, any copy that has no row will do.
-    pub fn file_to_be(&self, name: &str, own: Option<&Row>) -> Option<&str> {
+    pub fn file_to_be(&self, name: &str, own: Option<&Row>) -> Option<String> {
         let row = &self.rows[*self.by_name.get(name)?];
         let is_other = own.map_or(row.sha256.is_none(), |own| own.name != row.name);
-        row.file.as_deref().filter(|_| row.name.is_some() && is_other)
+        let row = Some(row).filter(|row| row.name.is_some() && is_other)?;
+        let by_path = row.file.as_ref().map(|file| format!("at {file} from the list's folder"));
+        by_path.or_else(|| Some(format!("with the SHA-256 {}", row.sha256?)))
     }
 
     /// Whether this is an export's index, and `path` lies in that export.
@@ -200,15 +212,18 @@ fn entries(text: &str) -> Result<Vec<Entry>, ListError> {
 /// Columns that mean nothing here are ignored, so a list may serve other ends too.
 fn row(entry: Entry, list: &Path) -> Result<Row, EntryError> {
     let (mut name, mut file, mut sha256, mut fields) = (None, None, None, Fields::default());
-    let mut paths = Vec::new();
+    let (mut path, mut filename) = (None, None);
     let guessed = entry.get("guessed").filter(|_| entry.contains_key("stripes")).and_then(Value::as_array);
     let guessed = guessed.map(|names| names.iter().filter_map(text_of).collect());
+    let is_long = entry.get("stripes").and_then(Value::as_array).is_some_and(|of_parts| of_parts.len() > 1);
+    let is_text_settled = is_long && entry.contains_key("snapshot") && !entry.contains_key("text_missing");
     for (key, value) in entry {
         let Some(text) = text_of(&value).filter(|text| !text.is_empty()) else { continue };
         match &*key.trim().to_lowercase().replace([' ', '-'], "_") {
             "name" => name = Some(text),
             "file" => file = Some(text),
-            "filename" | "path" => paths.push(text),
+            "path" => path = Some(text),
+            "filename" => filename = Some(text),
             "sha256" => sha256 = Some(text.to_lowercase().parse().map_err(|_| EntryError::Hash)?),
             "title" | "case_name" => fields.title = Some(text),
             // A citation that a library holds may have commas and semicolons in it.
@@ -225,9 +240,48 @@ fn row(entry: Entry, list: &Path) -> Result<Row, EntryError> {
         }
     }
     Details::new(&fields)?;
-    // Beside a name, these columns may serve other ends, unless they lead to a file.
-    let file = file.or_else(|| paths.into_iter().rfind(|path| name.is_none() || list.with_file_name(path).is_file()));
-    Ok(Row { name, fields, guessed, file, sha256 })
+    let file = match (file, &name) {
+        (None, Some(name)) => file_beside(name, path, filename, list)?,
+        (file, _) => file.or(match (path, filename) {
+            (Some(folder), Some(filename)) if list.with_file_name(&folder).is_dir() => {
+                Some(format!("{folder}/{filename}"))
+            }
+            (path, filename) => path.or(filename),
+        }),
+    };
+    Ok(Row { name, fields, guessed, file, sha256, is_text_settled })
+}
+
+/// Beside a name these columns may serve other ends. But if one may mean a file that is not there, no other will do.
+fn file_beside(
+    name: &str,
+    path: Option<String>,
+    filename: Option<String>,
+    list: &Path,
+) -> Result<Option<String>, EntryError> {
+    let is_file = |path: &String| list.with_file_name(path).is_file();
+    let is_folder = |path: &String| list.with_file_name(path).is_dir();
+    let is_name = |path: &String| Path::new(".").join(path) == Path::new(".").join(name);
+    if let Some((path, filename)) = path.as_ref().zip(filename.as_ref().filter(|file| is_file(file))) {
+        let is_elsewhere = is_folder(path) && !is_file(&format!("{path}/{filename}"));
+        let are_two = resolved(&list.with_file_name(path)) != resolved(&list.with_file_name(filename));
+        let is_another = is_name(path) && is_file(path) && are_two && !Path::new(name).ends_with(filename);
+        if is_elsewhere || is_another {
+            return Err(EntryError::TwoFiles);
+        }
+    }
+    let path = match (path, &filename) {
+        (Some(folder), Some(filename)) if is_folder(&folder) || is_name(&format!("{folder}/{filename}")) => {
+            Some(format!("{folder}/{filename}"))
+        }
+        (path, _) => path,
+    };
+    let path = path.filter(|path| is_file(path) || !(is_folder(path) || is_name(path)));
+    let filename = filename.filter(|file| is_file(file) || !(is_folder(file) || Path::new(name).ends_with(file)));
+    if path.as_ref().is_some_and(|path| !is_file(path)) && filename.as_ref().is_some_and(is_file) {
+        return Err(EntryError::TwoFiles);
+    }
+    Ok(path.or(filename))
 }
 
 fn text_of(value: &Value) -> Option<String> {

@@ -36,10 +36,10 @@ pub async fn read(
     if let Some(text) = offload(move || own_cache.get(content)).await {
         return Ok(Reading { content, extent: text.extent().clone(), is_pdf });
     }
-    let pages = pdfs.inspect(document.clone(), pdf::MAX_PAGES).await.map(|pdf| pdf.pages);
+    let pdf = pdfs.inspect(document.clone(), pdf::MAX_PAGES).await;
     offload(move || {
-        let text = match pages {
-            Some(pages) => Text::of_pdf(&pages, document.len()),
+        let text = match pdf {
+            Some(pdf) => Text::of_pdf(&pdf.pages, &pdf.are_pictures, document.len()),
             // A text may speak of `%PDF-`, but the source of a PDF that cannot be read is no text.
             None if document.starts_with(b"%PDF-") => Text::new(""),
             None => of_plain(&document),
@@ -64,13 +64,19 @@ fn of_plain(document: &[u8]) -> Text {
 }
 
 fn as_latin1(document: &[u8]) -> String {
-    document.iter().copied().map(char::from).collect()
+    document.iter().copied().map(latin1).collect()
+}
+
+/// In fact Windows-1252, which has quotation marks, dashes and a few letters where Latin-1 has controls.
+fn latin1(byte: u8) -> char {
+    const FROM_0X80: &str = "€\u{81}‚ƒ„…†‡ˆ‰Š‹Œ\u{8d}Ž\u{8f}\u{90}‘’“”•–—˜™š›œ\u{9d}žŸ";
+    byte.checked_sub(0x80).and_then(|at| FROM_0X80.chars().nth(at.into())).unwrap_or(byte.into())
 }
 
 /// Stray bytes are taken for Latin-1.
 fn as_utf8(document: &[u8]) -> String {
     let runs = document.utf8_chunks();
-    runs.flat_map(|run| run.valid().chars().chain(run.invalid().iter().copied().map(char::from))).collect()
+    runs.flat_map(|run| run.valid().chars().chain(run.invalid().iter().copied().map(latin1))).collect()
 }
 
 /// UTF-8, UTF-16 with its mark, or else Latin-1. It is empty if it has more control characters than a text would.
@@ -107,6 +113,7 @@ mod tests {
         assert_eq!(as_text(b"Pe\xc3\xb1a \xa7 1"), "Peña § 1");
         assert_eq!(as_text(b"Dale\xe2\x80\x99s \xa7\xa7 1"), "Dale’s §§ 1");
         assert_eq!(as_text(b"\xab\xa0lou\xe9\xa0\xbb"), "«\u{a0}loué\u{a0}»");
+        assert_eq!(as_text(b"\x93harmless.\x9412 \x8cuvre \x80\x9f"), "“harmless.”12 Œuvre €Ÿ");
         assert_eq!(as_text(&(0..=255).collect::<Vec<u8>>()), "");
     }
 }

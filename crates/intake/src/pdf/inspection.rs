@@ -15,16 +15,16 @@ pub struct Inspection {
     pub title: Option<String>,
     /// The text of each page that was asked for, with a line break after every line.
     pub pages: Vec<String>,
+    /// For each of those, whether pictures cover so much of it that it may be a scan.
+    pub are_pictures: Vec<bool>,
 }
 
 impl Inspection {
     /// Runs in the sandbox only.
     pub(super) fn of(pdf: &Pdf, most_pages: usize) -> Self {
         let (metadata, pages) = (pdf.metadata(), pdf.pages());
-        Self {
-            title: metadata.title.as_deref().and_then(decode_field),
-            pages: text::of(&pages[..pages.len().min(most_pages)]),
-        }
+        let (pages, are_pictures) = text::of(&pages[..pages.len().min(most_pages)]);
+        Self { title: metadata.title.as_deref().and_then(decode_field), pages, are_pictures }
     }
 
     /// All pages as one text, a form feed between two. `None` if they have no words, as in a scan.

@@ -2,21 +2,26 @@
 
 use hayro::hayro_interpret::font::{Glyph, GlyphRun};
 use hayro::hayro_interpret::hayro_cmap::BfString;
+use hayro::hayro_interpret::pattern::Pattern;
 use hayro::hayro_interpret::{
-    BlendMode, ClipPath, Context, Device, DrawMode, DrawProps, Image, ImageDrawProps, InterpreterCache, SoftMask,
-    TransformExt, interpret_page,
+    BlendMode, ClipPath, Context, Device, DrawMode, DrawProps, Image, ImageDrawProps, InterpreterCache, Paint,
+    SoftMask, TransformExt, interpret_page,
 };
 use hayro::hayro_syntax::page::Page;
-use hayro::kurbo::{BezPath, Point, Rect, Vec2};
+use hayro::kurbo::{BezPath, Point, Rect, Shape, Vec2};
 
 /// Glyphs are measured in thousandths of their font's size.
 const GLYPH_UNITS: f64 = 1000.0;
 /// Gaps, as parts of the font's size: wider than the first is a space, wider than the second is another column.
 const WORD_GAP: f64 = 0.15;
 const COLUMN_GAP: f64 = 2.0;
+/// The part of a page that a scan covers at least. A seal or a signature covers less.
+const SCANNED_PART: f64 = 0.25;
 
 struct PageText {
     lines: Vec<Line>,
+    /// The area of its pictures.
+    pictured: f64,
 }
 
 /// Lengths are in points, from the top left corner.
@@ -29,15 +34,16 @@ struct Line {
     size: f64,
 }
 
-pub fn of<'pdf>(pages: &'pdf [Page<'pdf>]) -> Vec<String> {
+/// The text of each page, and whether it shows enough of pictures to be a scan.
+pub fn of<'pdf>(pages: &'pdf [Page<'pdf>]) -> (Vec<String>, Vec<bool>) {
     let cache = InterpreterCache::new();
     let text_of = |page: &'pdf Page<'pdf>| {
         let (width, height) = page.render_dimensions();
         let area = Rect::new(0.0, 0.0, width.into(), height.into());
         let to_page = page.initial_transform(true).to_kurbo();
-        let mut text = PageText { lines: Vec::new() };
+        let mut text = PageText { lines: Vec::new(), pictured: 0.0 };
         interpret_page(page, &mut Context::new(to_page, area, &cache, page.xref(), Default::default()), &mut text);
-        text.plain()
+        (text.plain(), text.pictured >= SCANNED_PART * area.area())
     };
     pages.iter().map(text_of).collect()
 }
@@ -93,8 +99,18 @@ impl Device<'_> for PageText {
         }
     }
 
-    fn draw_path(&mut self, _: &BezPath, _: DrawProps<'_>, _: &DrawMode) {}
-    fn draw_image(&mut self, _: Image<'_, '_>, _: ImageDrawProps<'_>) {}
+    fn draw_image(&mut self, image: Image<'_, '_>, props: ImageDrawProps<'_>) {
+        self.pictured += props.transform.determinant().abs() * f64::from(image.width()) * f64::from(image.height());
+    }
+
+    /// A picture may be painted as a pattern's tile.
+    fn draw_path(&mut self, path: &BezPath, props: DrawProps<'_>, mode: &DrawMode) {
+        let is_tiled = matches!(&props.paint, Paint::Pattern(pattern) if matches!(**pattern, Pattern::Tiling(_)));
+        if is_tiled && matches!(mode, DrawMode::Fill(_) | DrawMode::FillAndStroke(..)) {
+            self.pictured += (props.transform.determinant() * path.area()).abs();
+        }
+    }
+
     fn push_clip_path(&mut self, _: &ClipPath) {}
     fn pop_clip(&mut self) {}
     fn push_transparency_group(&mut self, _: f32, _: Option<SoftMask<'_>>, _: BlendMode, _: bool, _: bool) {}
@@ -121,7 +137,7 @@ mod tests {
                     drawn.len()
                 );
                 let pdf = Pdf::new(file.into_bytes()).unwrap();
-                assert_eq!(super::of(pdf.pages()), ["The landlord sued\nPage 2\nfor rent.\n"], "{matrix}, {rotate}");
+                assert_eq!(super::of(pdf.pages()).0, ["The landlord sued\nPage 2\nfor rent.\n"], "{matrix}, {rotate}");
             }
         }
     }

@@ -8,10 +8,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use lanternfold_node::settings::{NodeSettings, read_toml, write_toml};
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Blob, Contents, Manifest, Section};
+use lanternfold_protocol::catalog::{Blob, Change, Contents, Manifest, Section, WriteId};
 use lanternfold_protocol::messages::*;
+use lanternfold_protocol::timing::WRITER_PATIENCE_IN_DOUBT;
 use lanternfold_protocol::trust::encoding::{decode, encode};
-use lanternfold_protocol::trust::{Node, Pass, Role, Roster, Signed, SigningKey, Voucher};
+use lanternfold_protocol::trust::{Credential, Node, Pass, Role, Roster, Signed, SigningKey, Voucher};
 use lanternfold_testbed::local::{Process, Signal};
 use reqwest::{Certificate, Client, Version};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, copy_bidirectional};
@@ -390,4 +391,36 @@ async fn a_strangers_calls_that_never_begin_take_little_memory_however_many_head
         write_toml(&node.settings, &settings).unwrap();
     };
     Tenancy::start_with(3, two_threads).await.fronts_withstand(80, attack).await;
+}
+
+/// A credential that has run out stands for the same one a moment later.
+#[tokio::test]
+async fn a_writer_whose_credential_has_expired_since_its_receipt_gets_the_proof_and_nothing_else() {
+    let tenancy = Tenancy::start(3).await;
+    let (librarian, writer) = (tenancy.node(Role::Librarian), tenancy.caller(Role::Writer));
+    let credential = writer.credential.as_ref().unwrap().open(&tenancy.tenant.public()).unwrap();
+    let credential = Signed::new(&Credential { expires_unix_seconds: 1, ..credential }, &tenancy.tenant);
+    let expired = Caller { credential: Some(credential), ..writer.clone() };
+    let proof = || Request::from(GetProof { snapshot: None });
+    let status_of =
+        async |request: Request| tenancy.post(librarian, tenancy.body(&expired, librarian, request)).await.0;
+    let is_denied = async |request: Request| {
+        matches!(expired.link(librarian).call(encode(&request).into()).await, Err(Refusal::Denied(_)))
+    };
+    assert_eq!((status_of(proof()).await, is_denied(proof()).await), (401, true));
+
+    let (name, id) = ("a".parse().unwrap(), WriteId(rand::random()));
+    let write = Write { id, after: 0, name, change: Change::Delete, is_provisional: true, seen: None, by: None };
+    let receipt = writer.peer(librarian).call(write.clone()).await.unwrap();
+    assert_eq!((status_of(proof()).await, is_denied(proof()).await), (200, false));
+    assert_eq!(status_of(Settle(receipt.snapshot).into()).await, 200);
+    for other in [Request::from(write), GetStatus.into()] {
+        assert_eq!((status_of(other.clone()).await, is_denied(other).await), (401, true));
+    }
+
+    // Asking does not put the end off.
+    sleep(WRITER_PATIENCE_IN_DOUBT / 2).await;
+    status_of(proof()).await;
+    sleep(WRITER_PATIENCE_IN_DOUBT / 2).await;
+    assert_eq!((status_of(proof()).await, is_denied(proof()).await), (401, true));
 }

@@ -207,6 +207,17 @@ fn a_draft_that_is_listed_by_its_file_alone_does_not_take_the_name_of_another() 
 }
 
 #[test]
+fn a_draft_that_is_listed_by_its_file_does_not_take_a_name_that_is_listed_with_a_hash() {
+    let user = User::with_library(0);
+    user.write("cases/smith.txt", "Draft.");
+    let hash = lanternfold_protocol::trust::Digest::of(b"Final.");
+    user.write("list.csv", format!("file,name,sha256\n,smith.txt,{hash}\ncases/smith.txt,,\n"));
+    user.run(&["put", "cases", "--details", "list.csv"]).fails(2, &["gives its name to another file"]);
+    user.write("final/smith.txt", "Final.");
+    user.run(&["put", "final", "--details", "list.csv"]).succeeds();
+}
+
+#[test]
 fn an_import_notices_a_name_that_was_altered_in_the_index() {
     let user = User::with_library(0);
     user.write("ruling", "The landlord shall pay 1000 dollars.");
@@ -246,12 +257,90 @@ fn an_import_notices_an_index_that_has_lost_a_line_or_its_hash_and_takes_an_olde
 }
 
 #[test]
-#[should_panic(expected = "the draft took the listed name")]
-fn known_bug_402_a_path_that_leads_nowhere_lets_no_draft_take_its_name() {
+fn a_filename_beside_a_path_lets_no_draft_take_the_name() {
+    let user = User::with_library(0);
+    user.write("drafts/jones.txt", "Draft.");
+    user.write("final/jones.txt", "Final.");
+    user.run(&["put", "final/jones.txt"]).succeeds();
+    for list in [
+        "name,path,filename\njones.txt,final/jones.txt,jones.txt",
+        "name,path,filename\njones.txt,../final,jones.txt",
+        "name,path,filename\njones.txt,../final/jones.txt,jones.txt",
+        "name,filename,path\njones.txt,jones.txt,../final/jones.txt",
+    ] {
+        user.write("drafts/list.csv", list);
+        let put = user.run(&["put", "drafts/jones.txt", "--details", "drafts/list.csv"]);
+        assert!(user.run(&["get", "jones.txt"]).bytes() == b"Final.", "the draft took the listed name: {list}");
+        put.fails(2, &[]);
+    }
+}
+
+#[test]
+fn a_list_is_refused_if_a_path_that_spells_the_name_and_a_filename_may_mean_two_files() {
+    let user = User::with_library(0);
+    for file in ["jones.txt", "scan17.txt", "order.txt", "2023/other.txt"] {
+        user.write(file, file);
+    }
+    for (entry, file) in
+        [("jones.txt,jones.txt,scan17.txt", "jones.txt"), ("2023/order.txt,2023,order.txt", "order.txt")]
+    {
+        user.write("list.csv", format!("name,path,filename\n{entry}"));
+        user.run(&["put", file, "--details", "list.csv"]).fails(2, &["entry 1"]);
+    }
+    for (entry, file) in [
+        ("jones.txt,jones.txt,./jones.txt", "jones.txt"),
+        ("jones.txt,jones.txt,scan18.txt", "jones.txt"),
+        ("2024/order.txt,2024,order.txt", "order.txt"),
+    ] {
+        user.write("list.csv", format!("name,path,filename\n{entry}"));
+        user.run(&["put", file, "--details", "list.csv"]).succeeds();
+    }
+}
+
+#[test]
+fn a_folder_and_a_filename_are_joined_in_a_list_without_names() {
+    let user = User::with_library(0);
+    user.write("civil/1.txt", "First.");
+    user.write("civil/2.txt", "Second.");
+    user.write("list.csv", "path,filename,title\ncivil,1.txt,Quagga\ncivil,2.txt,Zebra");
+    user.run(&["put", "civil", "--details", "list.csv"]).succeeds();
+    assert!(matches!(&user.run(&["search", "zebra"]).lines()[..], [line] if line.contains("2.txt")));
+}
+
+#[test]
+fn a_path_or_filename_that_only_spells_the_name_again_is_ignored() {
+    let user = User::with_library(0);
+    user.write("cases/civil/1.txt", "Final.");
+    for list in [
+        "name,filename\ncivil/1.txt,1.txt",
+        "name,path\ncivil/1.txt,./civil/1.txt",
+        "name,path,filename\ncivil/1.txt,civil,1.txt",
+        "name,path,filename\ncivil/1.txt,cases/civil,1.txt",
+        "name,path,filename\ncivil/1.txt,cases/civil/1.txt,1.txt",
+    ] {
+        user.write("list.csv", list);
+        user.run(&["put", "cases", "--details", "list.csv"]).succeeds();
+    }
+}
+
+#[test]
+fn a_path_that_leads_nowhere_lets_no_draft_take_its_name() {
     let user = User::with_library(0);
     user.write("cases/smith.txt", "Draft.");
     user.write("cases/z-final.txt", "Final.");
-    user.write("elsewhere/list.csv", "name,path\nsmith.txt,cases/z-final.txt\n");
-    user.run(&["put", "cases", "--details", "elsewhere/list.csv"]);
-    assert!(user.run(&["get", "smith.txt"]).0.stdout != b"Draft.", "the draft took the listed name");
+    user.run(&["put", "cases/z-final.txt", "--name", "smith.txt"]).succeeds();
+    for list in [
+        "name,path\nsmith.txt,cases/z-final.txt",
+        "name,filename\nsmith.txt,z-final.txt",
+        "name,path\nsmith.txt,final/smith.txt",
+        "name,path,filename\nsmith.txt,final,smith.txt",
+        "name,path,filename\nsmith.txt,../cases,z-final.txt",
+    ] {
+        user.write("elsewhere/list.csv", list);
+        for path in ["cases", "cases/smith.txt"] {
+            let put = user.run(&["put", path, "--details", "elsewhere/list.csv"]);
+            assert!(user.run(&["get", "smith.txt"]).bytes() == b"Final.", "the draft took the listed name: {list}");
+            put.fails(2, &["gives its name to another file"]);
+        }
+    }
 }

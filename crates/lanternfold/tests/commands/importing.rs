@@ -118,8 +118,7 @@ fn a_text_whose_document_is_short_here_or_was_lost_is_named_and_can_be_stored_al
 }
 
 #[test]
-#[should_panic(expected = "the import passed over a text in silence")]
-fn known_bug_452_a_text_whose_name_a_document_has_taken_comes_back_or_is_named() {
+fn a_text_whose_name_a_document_has_taken_comes_back_or_is_named() {
     let user = long::with_long_documents();
     user.as_a_program(async |client| {
         let (scan, text) = (random_bytes(2 * SLOT_BYTES).into(), async { Some("Reversed.".into()) });
@@ -129,7 +128,42 @@ fn known_bug_452_a_text_whose_name_a_document_has_taken_comes_back_or_is_named()
     user.export_and_remove(&[]);
     user.write("scan.txt", "Forged.");
     user.run(&["put", "scan.txt"]).succeeds();
-    let is_named = String::from_utf8_lossy(&user.import(&[]).0.stderr).contains("scan.txt");
-    let is_back = user.run(&["get", "scan.txt"]).lines() == ["Reversed."];
-    assert!(is_named || is_back, "the import passed over a text in silence");
+    user.import(&[]).fails(2, &["scan.txt: a document that somebody uploaded has its name", "1 of 2 failed"]);
+    user.run(&["rm", "scan.txt"]).succeeds();
+    user.import(&[]).succeeds();
+    assert_eq!(user.run(&["get", "scan.txt"]).lines(), ["Reversed."]);
+}
+
+#[test]
+fn a_document_that_had_no_details_keeps_none_of_a_forgerys() {
+    let user = User::with_library(0);
+    user.write("a", "We reverse.");
+    user.run(&["put", "a"]).succeeds();
+    user.export_and_remove(&[]);
+    user.write("list.csv", "name,title,docket,citations\na,Forged,1-1,1 A. 2\n");
+    user.run(&["put", "a", "--details", "list.csv"]).succeeds();
+    user.import(&[]).succeeds();
+    assert_eq!(user.details(), json!([null, null, null]));
+}
+
+#[test]
+fn a_text_that_was_purged_is_not_made_anew_but_one_that_the_export_lost_is() {
+    let user = long::with_long_documents();
+    user.write("a.pdf", long::pdf("Sealed.", 2 * SLOT_BYTES));
+    user.run(&["put", "a.pdf"]).succeeds();
+    user.run(&["--profile", &user.library("admin.toml"), "purge", "a.pdf.txt"]).succeeds();
+    user.export_and_remove(&[]);
+    user.import(&[]).succeeds();
+    assert_eq!(user.run(&["ls"]).lines(), ["a.pdf"]);
+
+    // As if it had been short where it came from, or its text had been unreadable.
+    for (key, value) in [("stripes", json!(["one"])), ("text_missing", json!(true))] {
+        let mut line: Value = serde_json::from_slice(&user.read("backup/index.jsonl")).unwrap();
+        line.as_object_mut().unwrap().remove("hashed");
+        line[key] = value;
+        user.write("backup/other.jsonl", format!("{line}\n"));
+        user.run(&["rm", "a.pdf"]).succeeds();
+        user.run(&["put", "--details", "backup/other.jsonl", "backup/documents"]).succeeds();
+        assert_eq!(user.run(&["get", "a.pdf.txt"]).lines(), ["Sealed."], "{key}");
+    }
 }

@@ -81,6 +81,44 @@ fn nodes_json_lists_every_process_and_its_command_brings_back_a_wiped_server() {
     assert!(user.up.as_mut().unwrap().0.try_wait().unwrap().is_none());
 }
 
+/// glibc begins every heap but the first at a multiple of 64 MiB, and reserves the rest of that behind it.
+#[cfg(target_env = "gnu")]
+#[test]
+fn a_server_does_not_grow_a_heap_for_each_thread() {
+    let user = User::with_library(200);
+    let span = |line: &str| {
+        let (start, rest) = line.split_once('-')?;
+        let (end, access) = rest.split_once(' ')?;
+        Some((u64::from_str_radix(start, 16).ok()?, u64::from_str_radix(end, 16).ok()?, access.starts_with("---p")))
+    };
+    let server = &user.nodes()[0];
+    // At a start it reads many files at once. It has one thread for messages.
+    server.kill();
+    let again = server.start_again();
+    eventually("it is back", || user.status()["nodes"][0]["state"] == "ready");
+
+    let maps = fs::read_to_string(format!("/proc/{}/maps", again.0.id())).unwrap();
+    let spans: Vec<_> = maps.lines().filter_map(span).collect();
+    let is_heap = |pair: &&[(u64, u64, bool)]| {
+        pair[0].0.is_multiple_of(64 << 20) && !pair[0].2 && pair[1].2 && pair[1].1 == pair[0].0 + (64 << 20)
+    };
+    assert!(spans.windows(2).filter(is_heap).count() <= 1, "{maps}");
+}
+
+#[test]
+fn a_node_runs_though_its_log_cannot_be_written() {
+    let user = User::with_library(2);
+    let server = &user.nodes()[0];
+    server.kill();
+    let (mut command, full) = (std::process::Command::new(&server.command[0]), fs::File::create("/dev/full").unwrap());
+    let mut again =
+        Running(command.args(&server.command[1..]).env_remove("LANTERNFOLD_LOG").stderr(full).spawn().unwrap());
+    eventually("it is back", || {
+        assert_eq!(again.0.try_wait().unwrap(), None);
+        user.status()["nodes"][0]["state"] == "ready"
+    });
+}
+
 #[test]
 fn ctrl_c_and_sigterm_stop_every_node_and_the_library_resumes_as_it_was() {
     let mut user = User::with_library(2);

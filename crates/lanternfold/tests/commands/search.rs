@@ -89,19 +89,53 @@ fn details_that_were_given_outlast_a_plain_put_until_they_are_cleared() {
     assert_eq!(details(), json!(["Missouri v. Frye", "10-444", null]));
 }
 
-#[test]
-fn an_upload_through_the_api_gets_the_details_given_and_the_rest_from_its_pdf() {
-    let user = User::with_library(0);
+fn open_room(user: &User) -> (Running, impl Fn(&str, &str, &str) -> serde_json::Value) {
     let mut room = Running(user.command(&["open", "--no-browser"]).stdout(Stdio::piped()).spawn().unwrap());
     let address = BufReader::new(room.0.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
     let (host, root) = address.trim_start_matches("http://").split_once('/').unwrap();
-    let ask = |method: &str, path: &str, body: &str| {
-        let (mut stream, mut reply, length) = (TcpStream::connect(host).unwrap(), String::new(), body.len());
+    let (host, root) = (host.to_owned(), root.to_owned());
+    let ask = move |method: &str, path: &str, body: &str| {
+        let (mut stream, mut reply, length) = (TcpStream::connect(&host).unwrap(), String::new(), body.len());
         write!(stream, "{method} /{root}v1/{path} HTTP/1.0\r\nhost: {host}\r\ncontent-length: {length}\r\n\r\n{body}")
             .unwrap();
         stream.read_to_string(&mut reply).unwrap();
         serde_json::from_str::<serde_json::Value>(reply.split_once("\r\n\r\n").unwrap().1).unwrap()
     };
+    (room, ask)
+}
+
+#[test]
+fn the_list_of_the_api_is_at_once_as_fresh_as_a_document_that_it_has_returned() {
+    let user = User::with_library(0);
+    let (_room, ask) = open_room(&user);
+    assert_eq!(ask("POST", "refresh", "")["catalog"]["documents"], 0);
+    for count in 1..=3 {
+        user.write("number", count.to_string());
+        user.run(&["put", "number", "--name", &format!("ruling-{count}")]).succeeds();
+        assert_eq!(ask("GET", &format!("document?name=ruling-{count}"), ""), count);
+        assert_eq!(ask("GET", "search", "")["total"], count, "the list is older than the document");
+    }
+}
+
+#[test]
+fn of_uploads_through_the_api_that_may_not_replace_only_one_takes_a_name() {
+    let user = User::with_library(0);
+    let (_room, ask) = open_room(&user);
+    let add = |number: usize| (number, ask("PUT", "document?name=a&replace=false", &number.to_string()));
+    let replies = std::thread::scope(|scope| {
+        [0, 1, 2, 3].map(|number| scope.spawn(move || add(number))).map(|adding| adding.join().unwrap())
+    });
+    let stored: Vec<_> = replies.iter().filter(|(_, reply)| reply["error"] != "exists").collect();
+    assert!(stored.len() == 1 && stored[0].1["existed"] == false, "{replies:?}");
+    assert_eq!(ask("GET", "document?name=a", ""), stored[0].0);
+    ask("DELETE", "document?name=a", "");
+    assert_eq!(add(4).1["existed"], false);
+}
+
+#[test]
+fn an_upload_through_the_api_gets_the_details_given_and_the_rest_from_its_pdf() {
+    let user = User::with_library(0);
+    let (_room, ask) = open_room(&user);
     let document = pdf("10-209 Lafler v. Cooper (03/21/2012)", &[]);
     assert_eq!(ask("PUT", &format!("document?name=a&docket={}", "1".repeat(65)), &document)["error"], "bad_input");
     assert_eq!(ask("PUT", "document?name=a&citations=566+U.S.+156%3B132+S.+Ct.+1376", &document)["existed"], false);

@@ -56,6 +56,73 @@ fn up_indexes_what_is_put_and_a_search_finds_words_phrases_citations_and_scans()
     assert!(report[0].contains("the text of 2 documents") && report[2..] == ["scan.pdf", "torn.pdf"], "{report:?}");
 }
 
+#[test]
+fn a_pdf_with_a_scanned_page_is_listed_as_a_scan_however_many_words_its_other_pages_have() {
+    let user = User::with_library(0);
+    let words = |count| format!("BT /F 2 Tf 9 700 Td ({}) Tj ET ", "rent ".repeat(count));
+    let picture = |side| format!("q {side} 0 0 {side} 0 0 cm BI /W 8 /H 8 /BPC 8 /CS /G ID {} EI Q ", "x".repeat(64));
+    for (name, second) in [
+        ("scanned", picture(600) + &words(12)),
+        ("recognised", picture(600) + &words(40)),
+        ("sealed", picture(90) + &words(3)),
+        ("blank", String::new()),
+    ] {
+        let page = |at: usize, drawn: &str| {
+            format!(
+                "{at} 0 obj <</Type/Page/Parent 2 0 R/MediaBox[0 0 612 792]/Contents 1{at} 0 R\
+                 /Resources<</Font<</F<</Type/Font/Subtype/Type1/BaseFont/Helvetica>>>>>>>> endobj\n\
+                 1{at} 0 obj <</Length {}>> stream\n{drawn}\nendstream endobj\n",
+                drawn.len()
+            )
+        };
+        let start = "%PDF-1.4\n1 0 obj <</Type/Catalog/Pages 2 0 R>> endobj\n\
+                     2 0 obj <</Type/Pages/Kids[3 0 R 4 0 R]/Count 2>> endobj\n";
+        let pages = page(3, &words(100)) + &page(4, &second);
+        user.write(&format!("cases/{name}"), format!("{start}{pages}trailer <</Root 1 0 R>>"));
+    }
+    user.run(&["put", "cases"]).succeeds();
+    user.run(&["index", "--profile", &user.library("admin.toml")]).succeeds();
+    assert_eq!(user.run(&["search", "--text", "is:scan"]).lines(), ["scanned"]);
+    assert_eq!(user.run(&["search", "--text", "rent"]).lines().len(), 4);
+}
+
+#[test]
+fn a_scanned_page_is_listed_if_two_courts_have_stamped_it_or_it_is_painted_as_a_pattern() {
+    let user = User::with_library(0);
+    let text = |text: &str| format!("BT /F 2 Tf 9 700 Td ({text}) Tj ET ");
+    let picture = format!("q 600 0 0 600 0 0 cm BI /W 8 /H 8 /BPC 8 /CS /G ID {} EI Q ", "x".repeat(64));
+    let stamps = "Case 1:12-cv-01234-ABC-DEF Document 45-3 Filed 01/02/13 Page 2 of 10 PageID #: 123 \
+                  Case: 13-1234 Document: 22-1 Page: 87 Date Filed: 06/07/2013";
+    let stream = |at: usize, entries: &str, drawn: &str| {
+        format!("{at} 0 obj <<{entries}/Length {}>> stream\n{drawn}\nendstream endobj\n", drawn.len())
+    };
+    let tile = "/PatternType 1/PaintType 1/TilingType 1/XStep 600/YStep 600/BBox[0 0 600 600]/Resources<<>>";
+    for (name, second) in [
+        ("stamped", picture.clone() + &text(stamps)),
+        ("painted", "/Pattern cs /P scn 0 0 600 600 re f".into()),
+        ("sealed", "/Pattern cs /P scn 0 0 90 90 re f".into()),
+        ("framed", "/Pattern CS /P SCN 0 0 600 600 re S".into()),
+        ("tinted", "0.9 g 0 0 600 600 re f".into()),
+    ] {
+        let page = |at: usize, drawn: &str| {
+            format!(
+                "{at} 0 obj <</Type/Page/Parent 2 0 R/MediaBox[0 0 612 792]/Contents 1{at} 0 R/Resources\
+                 <</Pattern<</P 5 0 R>>/Font<</F<</Type/Font/Subtype/Type1/BaseFont/Helvetica>>>>>>>> endobj\n"
+            ) + &stream(10 + at, "", drawn)
+        };
+        let start = "%PDF-1.4\n1 0 obj <</Type/Catalog/Pages 2 0 R>> endobj\n\
+                     2 0 obj <</Type/Pages/Kids[3 0 R 4 0 R]/Count 2>> endobj\n";
+        let objects = page(3, &text(&"rent ".repeat(100))) + &page(4, &second) + &stream(5, tile, &picture);
+        user.write(&format!("cases/{name}"), format!("{start}{objects}trailer <</Root 1 0 R>>"));
+    }
+    user.run(&["put", "cases"]).succeeds();
+    user.run(&["index", "--profile", &user.library("admin.toml")]).succeeds();
+    let found = user.run(&["search", "--text", "is:scan"]);
+    let mut scans = found.lines();
+    scans.sort();
+    assert_eq!(scans, ["painted", "stamped"]);
+}
+
 /// A library without an indexer, whose blocks are so small that a few documents make a large index.
 struct Small {
     library: Library,

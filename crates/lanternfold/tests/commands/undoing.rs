@@ -210,6 +210,43 @@ fn a_purge_takes_every_version_off_every_disk_even_of_servers_that_were_down() {
 }
 
 #[test]
+fn an_earlier_snapshot_is_read_exactly_after_every_kind_of_write_or_not_at_all() {
+    use lanternfold_client::{Client, Options, Profile};
+
+    let user = long::with_long_documents();
+    let pdfs = ["replaced.pdf", "deleted.pdf", "untexted.pdf", "left.pdf"];
+    pdfs.iter().for_each(|name| user.put(name, pdf(name, 2 * SLOT_BYTES)));
+    ["twice", "restored", "left"].iter().for_each(|name| user.put(name, "zero"));
+    user.put("restored", "once");
+    user.admin(&["export", "before"]).succeeds();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _context = runtime.enter();
+    let client = Client::open(&Profile::load(user.library("admin.toml")).unwrap(), Options::default()).unwrap();
+    let then = runtime.block_on(client.admin().catalog(None)).unwrap();
+    let read = || {
+        let mut names = Vec::new();
+        let take = |listed: lanternfold_protocol::catalog::Listed, bytes| {
+            let folder = if listed.is_text { "texts" } else { "documents" };
+            assert!(bytes == Some(user.read(&format!("before/{folder}/{}", listed.name))), "{}", listed.name);
+            names.push(listed.name.to_owned());
+            Ok::<_, ()>(())
+        };
+        runtime.block_on(client.admin().read_as_of(&then, then.listing().iter(), take)).unwrap();
+        names
+    };
+
+    user.put("replaced.pdf", pdf("REPLACED.PDF", 2 * SLOT_BYTES));
+    ["deleted.pdf", "untexted.pdf.txt"].iter().for_each(|name| user.run(&["rm", name]).succeeds());
+    user.put("untexted.pdf", pdf("UNTEXTED.PDF", 2 * SLOT_BYTES));
+    ["once", "more"].iter().for_each(|bytes| user.put("twice", bytes));
+    user.admin(&["restore", "restored"]).succeeds();
+    assert_eq!(read().len(), 11);
+
+    user.admin(&["purge", "twice"]).succeeds();
+    assert_eq!(read(), [""; 0]);
+}
+
+#[test]
 fn an_export_takes_what_is_unchanged_and_sound_from_an_earlier_one() {
     let user = user_with(&["--documents", "120"]);
     user.admin(&["export", "monday"]).succeeds();

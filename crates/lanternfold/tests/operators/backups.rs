@@ -86,3 +86,19 @@ fn a_new_root_key_erases_no_version_that_was_kept_for_longer_after_the_backup() 
     shell.prints("lanternfold --profile ada.toml get ruling", "True.");
     shell.run("grep 'restore_days = 365 stays' warned; grep 'long_documents = true stays' warned; grep restore_gigabytes warned");
 }
+
+#[test]
+fn a_new_root_key_keeps_the_room_for_versions_that_was_added_after_the_backup() {
+    let mut shell = small_library(&[]);
+    let room = |gigabytes| {
+        let edit = format!("sed -i 's/^restore_gigabytes.*/restore_gigabytes = {gigabytes}/' tenant/library.toml");
+        format!("{edit}; lanternfold tenant sign; lanternfold tenant publish")
+    };
+    shell.run(&format!("{}; cp -a tenant backup; {}", room("0.000001"), room("10")));
+    shell
+        .run("for _ in 1 2 3; do head -c 3000 /dev/urandom >ruling; lanternfold --profile clerk.toml put ruling; done");
+
+    shell.run("lanternfold tenant --dir backup replace-root --stolen tenant-recovery/[12].toml 2>warned");
+    shell.run("lanternfold recover-register librarian; lanternfold node wait librarian");
+    shell.run("lanternfold --profile clerk.toml put ruling; grep 'restore_gigabytes = 10 stays' warned");
+}

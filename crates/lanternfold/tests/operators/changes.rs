@@ -154,3 +154,33 @@ fn a_replica_that_starts_alone_answers_once_the_tenant_has_declared_the_other_go
     shell.run("for node in replica-* relay; do lanternfold node wait $node; done");
     shell.prints("lanternfold --profile ada.toml get iqbal.txt", "New.");
 }
+
+const START_THE_REPLICA: &str = "for node in replica-*; do start $node; done; for node in replica-*; do
+    until [[ $(lanternfold node wait $node --for 1s 2>&1) = *'hear from cell 0'* ]]; do :; done; done";
+const SWAP_ITS_DISKS: &str =
+    "for node in replica-*; do mv $node/data $node/was; mv $node/copy $node/data; mv $node/was $node/copy; done";
+
+/// After a power cut only cell 1 has started, and from copies that lack the last write.
+fn with_a_replica_of_old_copies() -> Shell {
+    let mut shell = crate::mistakes::small_library(&["Add a replica"]);
+    shell.run("for node in replica-*; do stop $node; cp -a $node/data $node/copy; done");
+    shell.run("for node in replica-*; do start $node; done; for node in replica-* librarian; do lanternfold node wait $node; done");
+    shell.run(
+        "echo New. >iqbal.txt; for _ in $(seq 20); do lanternfold --profile clerk.toml put iqbal.txt && break; done",
+    );
+    shell.run("for node in librarian server-* replica-*; do stop $node; done");
+    shell.run(&format!("{SWAP_ITS_DISKS}; {START_THE_REPLICA}"));
+    shell
+}
+
+/// The librarian starts after the power cut, and so has nothing but its register to go by.
+#[test]
+fn a_lost_replica_is_not_retired_for_one_that_has_come_back_whole_from_old_copies() {
+    let mut shell = with_a_replica_of_old_copies();
+    shell.run("start librarian; sed -i '/cards.cell-0/d' tenant/library.toml; lanternfold tenant sign");
+    shell.refuses("tenant publish --gone", 4, "cell 0 cannot retire");
+
+    shell.run(&format!("for node in replica-*; do stop $node; done; {SWAP_ITS_DISKS}; {START_THE_REPLICA}"));
+    shell.run("lanternfold tenant publish --gone; for node in replica-* relay; do lanternfold node wait $node; done");
+    shell.prints("lanternfold --profile ada.toml get iqbal.txt", "New.");
+}

@@ -3,6 +3,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use lanternfold_client::{Client, Name, Options};
+use lanternfold_protocol::catalog::Keeping;
 use lanternfold_protocol::trust::Role;
 use lanternfold_scheme::Settings;
 use lanternfold_testbed::local::Plan;
@@ -115,5 +116,51 @@ fn an_export_that_outlasts_its_snapshot_ends_as_exactly_a_newer_one() {
         assert!(ended.success(), "the export ended with {ended}");
         let (snapshot, documents) = read(&copy);
         assert!(snapshot > 1 && documents == expected);
+    });
+}
+
+/// Moving on to the newest snapshot would begin it all again, and so for ever while such writes go on.
+#[test]
+fn an_export_that_writes_outrun_ends_as_exactly_the_snapshot_it_began_with() {
+    outrun_an_export(Keeping::default());
+}
+
+#[test]
+#[should_panic(expected = "it began again")]
+fn known_bug_510_an_export_that_writes_outrun_needs_no_earlier_versions() {
+    outrun_an_export(Keeping::new(0.0, 240.0));
+}
+
+fn outrun_an_export(keeping: Keeping) {
+    let (_turn, folder) = (turn(), tempfile::tempdir().unwrap());
+    let (dir, copy) = (folder.path().join("library"), folder.path().join("copy"));
+    block_on(async {
+        let scheme = Settings { slot_bytes: 8192, ..Settings::default() }.try_into().unwrap();
+        let library = start(Plan { scheme, keeping, ..Plan::new(&dir, 5000) }).await;
+        let (generated, writer) =
+            (library.plan.generated, Client::open(&library.writer().unwrap(), Options::default()).unwrap());
+        let mut export = begin(&dir, "admin", &copy);
+        let pid = Pid::from_raw(export.id().unwrap() as i32).unwrap();
+        while !copy.join("documents").exists() {
+            assert!(export.try_wait().unwrap().is_none());
+            sleep(Duration::from_millis(1)).await;
+        }
+        kill_process(pid, Signal::STOP).unwrap();
+
+        let (writer, indexes) = (writer.provisional(), Vec::from_iter((0..5000).step_by(10)));
+        for batch in indexes.chunks(20) {
+            let write = async |&index| match index % 100 {
+                0 => writer.delete(generated.name(index)).await,
+                _ => writer.put(generated.name(index), "new").await,
+            };
+            futures::future::try_join_all(batch.iter().map(write)).await.unwrap();
+        }
+        // Longer than the servers keep a snapshot.
+        sleep(Duration::from_secs(12)).await;
+        kill_process(pid, Signal::CONT).unwrap();
+        let ended = export.wait().await.unwrap();
+        assert!(ended.success(), "the export ended with {ended}");
+        let first = (0..5000).map(|index| (generated.name(index).as_str().into(), generated.document(&scheme, index)));
+        assert!(read(&copy).1 == first.collect(), "it began again");
     });
 }

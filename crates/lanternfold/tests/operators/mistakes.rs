@@ -146,6 +146,16 @@ fn no_slip_in_upgrading_or_going_back_loses_a_document() {
     no_slip_loses_a_document(&["Upgrade"], "Go back");
 }
 
+/// A server erases what is purged from its folder, but not from a folder inside that.
+#[test]
+fn a_second_upgrade_leaves_no_copy_inside_the_data_after_going_back() {
+    let mut shell = small_library(&["Upgrade"]);
+    // As at a terminal, where a command that fails does not end the recipe.
+    shell.run(&format!("set +e\n{}\nset -e", patient("Upgrade")));
+    shell.run(&patient("Go back"));
+    assert_eq!(shell.run("find server-*/data* -mindepth 1 -type d"), "");
+}
+
 #[test]
 fn no_slip_in_replacing_a_machine_loses_a_document() {
     no_slip_loses_a_document(&[], "Replace a machine");

@@ -1,5 +1,8 @@
 //! Folders that another user or another command has a claim on.
 
+use lanternfold_client::Profile;
+use lanternfold_node::settings::read_roster;
+
 use crate::guide::Shell;
 
 /// The unit runs a node as a user of its own, and its operator runs commands as root.
@@ -35,4 +38,29 @@ fn a_card_with_a_persons_key_is_refused_and_blocks_no_revocation() {
     shell.run("mv tenant/issued.toml .; lanternfold tenant sign; lanternfold tenant publish; mv issued.toml tenant");
     shell.run("lanternfold tenant revoke mallory");
     shell.refuses("--profile mallory.toml ls", 6, "revoked");
+}
+
+#[test]
+fn someone_who_was_revoked_by_subject_stays_out_when_the_provider_moves() {
+    let mut shell = Shell::new();
+    shell.follow("Set up across operators");
+    shell.run(
+        r#"cat >tenant/sign-in.toml <<END
+issuer = "https://login.quillmarsh.example"
+client_id = "lanternfold"
+scope = "openid"
+roles_claim = "roles"
+readers = ["caseworker"]
+writers = ["clerk"]
+retrievals_per_second = 10
+END
+        lanternfold tenant sign; lanternfold tenant publish; lanternfold tenant revoke --subject dora
+        lanternfold tenant issue keeper --role admin -o keeper.toml
+        sed -i s/login/accounts/ tenant/sign-in.toml; lanternfold tenant sign; lanternfold tenant publish"#,
+    );
+    let profile = Profile::load(shell.path("keeper.toml")).unwrap();
+    let roster = read_roster(&shell.path("tenant/roster"), &profile.library).unwrap().1;
+    let sign_in = roster.web.sign_in.unwrap();
+    assert!(!roster.is_draft && sign_in.issuer.contains("accounts"));
+    assert!(roster.revoked.contains(&sign_in.person("dora")) && !roster.revoked.contains(&sign_in.person("clara")));
 }

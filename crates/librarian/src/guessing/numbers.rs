@@ -46,8 +46,16 @@ pub fn date(head: &[String]) -> Option<Date> {
 pub fn citations(head: &[String], lines: &[String]) -> Vec<String> {
     let alone = pattern!(r"^(", CITATION, r")(?:\(U\)|-U)?(?: \([^)]*\d{4}\))?$");
     let cite_as = pattern!(r"(?i:^\W?cite as|may be cited as):? .*?\b(", CITATION, ")");
+    // A brief's table has those of other cases on lines of their own.
+    let table = pattern!(
+        r"(?i)^(?:(?:\d{1,2}\.?|[ivx]+\.|[a-z]\.) )?",
+        r"(?:(?:table|index|list) of (?:\w+ ){0,2}(?:authorit(?:y|ies)|cases|citations|contents)\b|",
+        r"(?:federal |state |supreme court |points and )?(?:authorities|cases|case law)",
+        r"(?: cited)?:?(?: pages?(?:\(s\))?)?$)",
+    );
     let found = head
         .iter()
+        .take_while(|line| !table.is_match(line))
         .filter_map(|line| alone.captures(line))
         .chain(lines.iter().filter_map(|line| cite_as.captures(line)));
     let mut citations = Vec::new();

@@ -73,6 +73,32 @@ fn what_a_template_left_in_a_title_is_not_offered() {
 }
 
 #[test]
+fn a_brief_does_not_take_the_citations_of_its_table_of_authorities() {
+    let cover = "SUPREME COURT OF OHIO\nAlder v. Reyes\n12 F.3d 7 (2012)\n";
+    for heading in ["TABLE OF AUTHORITIES", "\x0cIndex of Cited Authorities", "Federal Cases", "CASES CITED\tPage(s)"] {
+        let brief = format!("{cover}{heading}\nQuagga v. Zebra,\n384 U.S. 436 (1966)\t7, 12\n");
+        assert_eq!(of_text(&brief).citations, ["12 F.3d 7"], "{heading}");
+    }
+}
+
+#[test]
+fn a_table_of_authorities_is_known_by_a_numbered_or_less_usual_heading() {
+    let cover = "SUPREME COURT OF OHIO\nThe Civil Rights Cases\n12 F.3d 7 (2012)\n";
+    for heading in [
+        "II. TABLE OF AUTHORITIES",
+        "A. Cases",
+        "1 TABLE OF AUTHORITIES",
+        "POINTS AND AUTHORITIES",
+        "Supreme Court Cases",
+        "TABLE OF AUTHORITY",
+        "Case Law",
+    ] {
+        let brief = format!("{cover}{heading}\nQuagga v. Zebra,\n384 U.S. 436 (1966)\t7, 12\n");
+        assert_eq!(of_text(&brief).citations, ["12 F.3d 7"], "{heading}");
+    }
+}
+
+#[test]
 fn a_text_has_details_only_under_a_courts_heading() {
     assert!(of_text(SLIP_OPINION).title.is_some());
     assert_eq!(of_text("Notes on\nAlder v. Reyes\nMarch 21, 2012\n"), Fields::default());

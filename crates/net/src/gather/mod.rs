@@ -20,7 +20,7 @@ mod survey;
 
 pub use answers::{Breadth, Gathered, Gathering};
 pub use heads::{VerifiedPin, attestations, newest_head, newest_head_noting, verify_pin};
-pub use held::newest_held;
+pub use held::{newest_held, newest_held_by_any_cell};
 pub use keys::{fresh_offers, keeps_up, learn_keys};
 pub use loss::{is_lost, scarce_roots};
 pub use outage::{shortfall, until_enough_are_up};

@@ -31,6 +31,7 @@ use tokio::net::TcpListener;
 use crate::monitor::cell_health::CellHealth;
 use crate::monitor::requests::Requests;
 pub use crate::monitor::vitals::Gauges;
+pub(crate) use crate::monitor::vitals::memory_kib;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 

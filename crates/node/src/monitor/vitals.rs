@@ -63,7 +63,7 @@ fn disk_space(path: &Path) -> Option<DiskSpace> {
 }
 
 /// The least of the machine's memory, and the limits of this process and of its control groups.
-fn memory_kib() -> Option<u64> {
+pub(crate) fn memory_kib() -> Option<u64> {
     let field =
         |file, name| Some(read_to_string(file).ok()?.lines().find_map(|line| line.strip_prefix(name))?.to_owned());
     let machine = field("/proc/meminfo", "MemTotal:").and_then(|rest| rest.split_whitespace().next()?.parse().ok());

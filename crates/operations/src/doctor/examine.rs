@@ -1,6 +1,5 @@
 //! Gathers the facts to judge. It asks every node itself, so that no relay can speak for another.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -11,7 +10,7 @@ use lanternfold_net::gather::survey;
 use lanternfold_node::membership;
 use lanternfold_node::monitor::Gauges;
 use lanternfold_node::settings::NodeSettings;
-use lanternfold_protocol::messages::{GetStatus, GetSurvey};
+use lanternfold_protocol::messages::{GetStatus, GetSurvey, Survey};
 use lanternfold_protocol::timing::{CLIENT_DEADLINE, LINK_PATIENCE};
 use lanternfold_protocol::trust::{PublicKey, unix_seconds};
 use lanternfold_protocol::{Members, Refusal};
@@ -38,8 +37,8 @@ pub async fn examine_node(dir: &Path) -> Result<(LibraryStatus, Vec<Finding>)> {
     let role = members.role_of(&key).context("the roster no longer lists this node; it can be switched off")?;
 
     let own = own_node(&settings)?;
-    let (survey, own) = tokio::join!(survey(&members), timeout(LINK_PATIENCE, own.call(GetStatus)));
-    let survey = survey
+    let (first, own) = tokio::join!(survey(&members), timeout(LINK_PATIENCE, own.call(GetStatus)));
+    let first = first
         .map_err(|refusal| match refusal {
             Refusal::Denied(_) => Refusal::Unavailable(
                 "the other nodes do not know this one: the tenant has yet to publish its roster, or has taken it off"
@@ -48,16 +47,20 @@ pub async fn examine_node(dir: &Path) -> Result<(LibraryStatus, Vec<Finding>)> {
             other => other,
         })
         .map_err(Error::from)?;
-    let mut statuses: BTreeMap<_, _> = survey.0.into_iter().collect();
-    let mut unreached_by = Vec::new();
-    if let Ok(Ok(own)) = own {
+    let (own, mut unreached_by) = (own.ok().and_then(Result::ok), Vec::new());
+    if own.is_some() {
         unreached_by = relays_that_miss(&members, &key).await;
-        if statuses.insert(key, own).is_none() {
+        if first.0.iter().all(|(heard, _)| *heard != key) {
             unreached_by.push("this machine".into());
         }
     }
 
-    let mut status = LibraryStatus::new(&members, &statuses);
+    let with_own = |Survey(statuses)| {
+        let own = own.clone().map(|own| (key, own));
+        LibraryStatus::new(&members, &own.into_iter().chain(statuses).collect())
+    };
+    let again = || async { survey(&members).await.ok().map(with_own) };
+    let mut status = with_own(first).once_caught_up(again).await;
     // A full disk may be the very reason that the node does not run.
     let node = status.nodes.iter_mut().find(|node| node.key == key).expect("the roster lists it");
     node.vitals.get_or_insert_with(|| Gauges::new(&settings, role, None).read());

@@ -1,5 +1,6 @@
 //! Letting people in, and putting them out. Issuing needs no node's help; revoking takes a new roster.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -40,6 +41,9 @@ pub struct Grant {
 
 #[derive(Default, Serialize, Deserialize)]
 struct Issued {
+    /// A roster has only a hash of each with the issuer, which means nothing once the provider has another address.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    revoked_subjects: BTreeSet<String>,
     credential: Vec<Record>,
 }
 
@@ -89,7 +93,7 @@ impl Tenant {
     pub fn revoke(&self, who: &str) -> Result<()> {
         // First, since it tells a folder of another format from a damaged one.
         let (roster, record) = (self.in_force()?.1, self.dir.join(ISSUED));
-        let Issued { credential: issued } = read_toml_or_default(&record)?;
+        let Issued { credential: issued, .. } = read_toml_or_default(&record)?;
         let named = issued.iter().filter(|credential| credential.holder == who).map(|credential| credential.key);
         let keys: Vec<PublicKey> = named.chain(who.parse().ok()).collect();
         require!(!keys.is_empty(), "nothing was issued to {who:?}; see {}", record.display());
@@ -105,7 +109,17 @@ impl Tenant {
     pub fn revoke_subject(&self, subject: &str) -> Result<()> {
         let sign_in = self.in_force()?.1.web.sign_in;
         let sign_in = sign_in.ok_or_else(|| bad_input!("this library has no sign-in provider"))?;
+        let mut issued: Issued = read_toml_or_default(&self.dir.join(ISSUED))?;
+        issued.revoked_subjects.insert(subject.into());
+        write_toml(&self.dir.join(ISSUED), &issued)?;
         self.shut_out(vec![sign_in.person(subject)])
+    }
+
+    /// What stands for those who were revoked by their subjects, under the provider that `roster` names.
+    pub(super) fn revoked_subjects(&self, roster: &Roster) -> Result<Vec<PublicKey>> {
+        let Some(sign_in) = &roster.web.sign_in else { return Ok(Vec::new()) };
+        let issued: Issued = read_toml_or_default(&self.dir.join(ISSUED))?;
+        Ok(issued.revoked_subjects.iter().map(|subject| sign_in.person(subject)).collect())
     }
 
     fn shut_out(&self, keys: Vec<PublicKey>) -> Result<()> {

@@ -46,10 +46,10 @@ impl<'a> Departures<'a> {
         Ok(Self { file, untold, earlier, new })
     }
 
-    /// Adds the servers of `old` that the new roster lacks.
-    pub fn begin(&mut self, old: &Roster) {
+    /// Adds the servers of `old` that the new roster lacks, and that are `to_be_told`.
+    pub fn begin(&mut self, old: &Roster, to_be_told: impl Fn(&PublicKey) -> bool) {
         let keys = old.cells.iter().flat_map(|cell| &cell.servers).map(|node| node.key);
-        self.untold.servers.extend(keys.filter(|key| self.new.cell_and_share(key).is_none()));
+        self.untold.servers.extend(keys.filter(|key| self.new.cell_and_share(key).is_none() && to_be_told(key)));
     }
 
     pub fn save(&self) -> Result<()> {

@@ -139,7 +139,8 @@ impl Tenant {
             return Ok((described, Vec::new()));
         };
         let earlier: Vec<_> = published.iter().map(|(_, roster)| roster).collect();
-        let (signed, pending) = (self.signed()?, self.pending_revocations());
+        let (signed, mut pending) = (self.signed()?, self.pending_revocations());
+        pending.extend(self.revoked_subjects(&described)?);
         let follow = |version| {
             let mut roster = succession::follow(&earlier, described.clone(), version)?;
             roster.revoked.extend(&pending);

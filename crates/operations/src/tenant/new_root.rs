@@ -154,12 +154,13 @@ impl Tenant {
             ))
         );
 
-        // The tenant may have raised these after the backup. To lower the first would erase kept versions at once, and
-        // readers hide the time that expanding takes only where the roster has long documents.
+        // The tenant may have raised these after the backup. To lower the first would erase kept versions at once, a
+        // smaller archive may be full and refuse writes, and readers hide the time that expanding takes only where
+        // the roster has long documents.
         let mut retained = Vec::new();
-        let days = later.iter().map(|roster| roster.keeping.days()).fold(0.0, f64::max);
-        if days > old.keeping.days() {
-            let gigabytes = later.iter().chain([&old]).map(|roster| roster.keeping.gigabytes()).fold(0.0, f64::max);
+        let most = |of: fn(Keeping) -> f64| later.iter().chain([&old]).map(|it| of(it.keeping)).fold(0.0, f64::max);
+        let (days, gigabytes) = (most(|it| it.days()), most(|it| it.gigabytes()));
+        if days > old.keeping.days() || gigabytes > old.keeping.gigabytes() {
             old.keeping = Keeping::new(days, gigabytes);
             retained.push(format!("restore_days = {}", old.keeping.days()));
             retained.push(format!("restore_gigabytes = {}", old.keeping.gigabytes()));

@@ -10,11 +10,13 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::StreamExt;
-use lanternfold_net::gather::newest_held;
+use lanternfold_net::gather::{newest_held, newest_held_by_any_cell};
 use lanternfold_net::transport::Dialer;
 use lanternfold_node::bad_input;
-use lanternfold_protocol::catalog::Head;
-use lanternfold_protocol::messages::{GetLacking, GetRoster, GetStatus, Lacking, OfferRoster, State, Status};
+use lanternfold_protocol::catalog::{Head, SnapshotId};
+use lanternfold_protocol::messages::{
+    GetLacking, GetManifests, GetRoster, GetStatus, Lacking, OfferRoster, State, Status,
+};
 use lanternfold_protocol::timing::{CONNECT_LIMIT, NODE_PATIENCE};
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{
@@ -61,10 +63,14 @@ impl Tenant {
     async fn endorse(&self, network: Arc<dyn Network>) -> Result<()> {
         let (signed, roster) = self.in_force()?;
         let members = Membership::new(self.library(), signed, network, |_| Ok(()))?.members();
-        let held = newest_held(&members).await.ok_or_else(|| {
+        let held =
+            if self.accepts_losses { newest_held_by_any_cell(&members).await } else { newest_held(&members).await };
+        let held = held.ok_or_else(|| {
             crate::unavailable(
                 "the old key is shut out, but readers still accept what it signed, because too few servers say \
-                 which snapshot they hold; run `lanternfold tenant publish` when more are up",
+                 which snapshot they hold; run `lanternfold tenant publish` when more are up. A cell that waits for \
+                 another, or is behind it, does not count, since it may be from old copies. Only if the other cannot be \
+                 brought back, add --gone --accept-losses, which drops every write that only it holds",
             )
         })?;
         let head = Head::sign_for(&self.library(), held.id, held.committed_under, self.key());
@@ -84,11 +90,17 @@ impl Tenant {
             let leaving = old.nodes().filter(|(_, node)| !staying.contains(&node.key));
             let nodes = leaving.chain(new.nodes()).map(|(_, node)| node).chain(departures.untold());
             let mut statuses = ask(&network, nodes, async |peer| peer.call(GetStatus).await).await;
-            if gone && !self.accepts_losses && old.cells.iter().any(|cell| cell_of(&new, cell.id).is_none()) {
-                note_unfilled(&network, &new, &mut statuses).await;
+            let retiring = old.cells.iter().filter(|cell| cell_of(&new, cell.id).is_none());
+            if let Some(since) = retiring.map(|cell| cell.since).max().filter(|_| !self.accepts_losses) {
+                let newest = Newest::shown_in(&statuses, &self.library(), old, &new);
+                note_outdated(&network, &new, newest, since, &mut statuses).await;
+                if gone {
+                    note_unfilled(&network, &new, newest, &mut statuses).await;
+                }
             }
             // A cell that was just added is ready a moment before the librarian's first commit lets it speak for the library.
-            if check_cells(old, &new, gone, &statuses).is_ok() || started.elapsed() > NODE_PATIENCE {
+            if check_cells(old, &new, gone, self.accepts_losses, &statuses).is_ok() || started.elapsed() > NODE_PATIENCE
+            {
                 break statuses;
             }
             sleep(Duration::from_millis(200)).await;
@@ -106,12 +118,17 @@ impl Tenant {
             |key: &_, status: &Status| status.roster > filed && status.applied > 0 && !have_ours.contains(key);
         check_in_touch(old, gone, |key| statuses.get(key).is_some_and(|status| !has_notice(key, status)))?;
         check_places(old, &new, &statuses)?;
-        check_cells(old, &new, gone, &statuses)?;
+        let is_filed = published.iter().any(|(filed, _)| encode(filed) == encode(&signed));
+        if !is_filed {
+            check_librarians(&network, old, &new, &statuses).await?;
+        }
+        check_cells(old, &new, gone, self.accepts_losses, &statuses)?;
         // This roster would also put in force what an interrupted command left undone.
         if let Some(before) = departures.unfinished().filter(|_| !gone) {
-            check_cells(before, &new, gone, &statuses)?;
+            check_cells(before, &new, gone, self.accepts_losses, &statuses)?;
         }
-        departures.begin(old);
+        // The list was saved before the roster was filed. Whoever has come off it since may have been switched off.
+        departures.begin(old, |key| !is_filed || statuses.contains_key(key));
         departures.check(gone, |key| statuses.contains_key(key), "nothing was published")?;
 
         departures.save()?;
@@ -144,7 +161,9 @@ impl Tenant {
             let reached = servers.iter().filter(|node| holders.contains(&node.key)).count();
             let why = format!("only {reached} servers of cell {id} have roster {} so far", new.version);
             let again = crate::unavailable(format!("{why}; run `lanternfold tenant publish` when more are up"));
-            ensure!(reached >= fewest_running(old, cell, gone), again);
+            let ends_a_loss = gone && old.cells.iter().any(|cell| cell_of(&new, cell.id).is_none());
+            let needed = if ends_a_loss { new.scheme.seats } else { fewest_running(old, cell, gone) };
+            ensure!(reached >= needed, again);
         }
         let unreached = new.nodes().filter(|(_, node)| !holders.contains(&node.key));
         let unreached = unreached.map(|(role, node)| (role, node.address.clone())).collect();
@@ -250,6 +269,27 @@ fn check_places(old: &Roster, new: &Roster, statuses: &BTreeMap<PublicKey, Statu
     .into())
 }
 
+/// A mistyped address must not take the place of the only one at which a librarian answers.
+async fn check_librarians(
+    network: &Arc<dyn Network>,
+    old: &Roster,
+    new: &Roster,
+    statuses: &BTreeMap<PublicKey, Status>,
+) -> Result<()> {
+    let Some(added) = new.librarians.iter().find(|node| !old.librarians.contains(node)) else { return Ok(()) };
+    if new.librarians.iter().any(|node| statuses.contains_key(&node.key)) {
+        return Ok(());
+    }
+    let former = old.librarians.iter().filter(|node| !new.librarians.contains(node));
+    let why = format!(
+        "nothing was published: no librarian of this roster answers, so every write would fail. Start the one at {}, or \
+         mend its address and sign again",
+        added.address
+    );
+    ensure!(ask(network, former, async |peer| peer.call(GetStatus).await).await.is_empty(), crate::unavailable(why));
+    Ok(())
+}
+
 /// How many of a cell's servers must take a roster. One that has lost more machines than may be replaced at once comes
 /// back to a write quorum only over several rosters.
 fn fewest_running(old: &Roster, cell: &Cell, gone: bool) -> usize {
@@ -257,22 +297,86 @@ fn fewest_running(old: &Roster, cell: &Cell, gone: bool) -> usize {
     if gone && replaces_some { old.scheme.seats } else { old.scheme.write_quorum() }
 }
 
+/// The newest snapshot that anybody knows to be committed. A cell that is all old copies cannot say that it lacks it.
+#[derive(Clone, Copy)]
+struct Newest(SnapshotId);
+
+impl Newest {
+    /// By the librarians' registers and by every valid head. None unless a librarian has shown one or the other.
+    fn shown_in(
+        statuses: &BTreeMap<PublicKey, Status>,
+        library: &PublicKey,
+        old: &Roster,
+        new: &Roster,
+    ) -> Option<Self> {
+        let is_valid = |head: &Head| head.verify(library, old).is_ok() && !head.signer_is_revoked(new);
+        let signed = |status: &Status| status.head.filter(is_valid).map(|head| head.id);
+        let librarians = old.librarians.iter().filter(|node| !new.revoked.contains(&node.key));
+        let librarians = librarians.filter_map(|node| statuses.get(&node.key));
+        let known = librarians.filter_map(|status| status.committed.or_else(|| signed(status))).max()?;
+        Some(Self(statuses.values().filter_map(signed).fold(known, Ord::max)))
+    }
+
+    /// Whether a server with this `head` has it. The power may have failed when it was committed and not yet published.
+    async fn is_with(self, server: &Peer, head: Head) -> bool {
+        let Self(newest) = self;
+        match newest.number.saturating_sub(head.number()) {
+            0 => true,
+            1 => server.call(GetManifests { newest, above: head.number() }).await.is_ok(),
+            _ => false,
+        }
+    }
+}
+
+/// Servers from copies that are older than a cell do not wait for it, and say that they are ready. Those that lack the `newest`
+/// snapshot are marked as catching up. If nobody shows that, so are those with no commit `since` the retiring cells were added.
+async fn note_outdated(
+    network: &Arc<dyn Network>,
+    new: &Roster,
+    newest: Option<Newest>,
+    since: u64,
+    statuses: &mut BTreeMap<PublicKey, Status>,
+) {
+    let is_in_doubt = |head: Head| newest.map_or(head.roster < since, |Newest(id)| head.number() < id.number);
+    let is_doubted = |status: &Status| status.state == State::Ready && status.head.is_some_and(is_in_doubt);
+    let servers = new.cells.iter().flat_map(|cell| &cell.servers);
+    let doubted = Vec::from_iter(servers.filter(|node| statuses.get(&node.key).is_some_and(is_doubted)));
+    // Asked again, since any number of commits may have come between its status and the librarian's.
+    let has_it = async |peer: &Peer| match newest.zip(peer.call(GetStatus).await?.head) {
+        Some((newest, head)) if newest.is_with(peer, head).await => Ok(()),
+        _ => Err(Refusal::Behind),
+    };
+    let current = ask(network, doubted.iter().copied(), has_it).await;
+    for node in doubted.into_iter().filter(|node| !current.contains_key(&node.key)) {
+        statuses.entry(node.key).and_modify(|status| status.state = State::CatchingUp);
+    }
+}
+
 /// The status of a server that waits for another replica does not say what it holds. Those of a cell that could not rebuild
 /// all of its pieces alone are marked as catching up, which they would be if they ran.
-async fn note_unfilled(network: &Arc<dyn Network>, new: &Roster, statuses: &mut BTreeMap<PublicKey, Status>) {
+async fn note_unfilled(
+    network: &Arc<dyn Network>,
+    new: &Roster,
+    newest: Option<Newest>,
+    statuses: &mut BTreeMap<PublicKey, Status>,
+) {
     for cell in &new.cells {
         let is_starting = |node: &&Node| statuses.get(&node.key).is_some_and(|it| it.state == State::Starting);
         let starting = Vec::from_iter(cell.servers.iter().filter(is_starting));
         if starting.is_empty() {
             continue;
         }
-        // An old copy lacks nothing of its own snapshot. The newest is one that more servers have than may lie.
+        // An old copy lacks nothing of its own snapshot. One that more servers have than may lie counts whoever signed it.
         let head_of = |node: &Node| statuses.get(&node.key)?.head;
         let mut numbers = Vec::from_iter(cell.servers.iter().filter_map(head_of).map(|head| head.number()));
         numbers.sort();
-        let newest = numbers.into_iter().nth_back(new.scheme.colluders).unwrap_or(0);
-        let speaks = |node: &&Node| head_of(node).is_some_and(|it| it.roster >= cell.since && it.number() >= newest);
-        let lists = ask(network, cell.servers.iter().filter(speaks), async |peer| peer.call(GetLacking).await).await;
+        let usual = numbers.into_iter().nth_back(new.scheme.colluders).unwrap_or(0);
+        let speaks = |node: &&Node| head_of(node).is_some_and(|it| it.roster >= cell.since && it.number() >= usual);
+        let lacks = async |peer: &Peer| match newest.zip(head_of(&peer.node)) {
+            Some((newest, head)) if newest.is_with(peer, head).await => peer.call(GetLacking).await,
+            _ => Err(Refusal::Behind),
+        };
+        let lists = ask(network, cell.servers.iter().filter(speaks), lacks).await;
         // A full list may have been cut short.
         let lists =
             Vec::from_iter(lists.into_values().map(|Lacking(roots)| roots).filter(|it| it.len() < Lacking::MOST));
@@ -287,12 +391,18 @@ async fn note_unfilled(network: &Arc<dyn Network>, new: &Roster, statuses: &mut 
 }
 
 /// Every commit will wait for each new cell, and a slice that loses one must have another that is whole.
-fn check_cells(old: &Roster, new: &Roster, gone: bool, statuses: &BTreeMap<PublicKey, Status>) -> Result<()> {
+fn check_cells(
+    old: &Roster,
+    new: &Roster,
+    gone: bool,
+    accepts_losses: bool,
+    statuses: &BTreeMap<PublicKey, Status>,
+) -> Result<()> {
     let quorum = new.scheme.write_quorum();
     let heard = |cell: &Cell| cell.servers.iter().filter_map(|node| statuses.get(&node.key)).collect::<Vec<_>>();
     for cell in &new.cells {
         if let Some(before) = cell_of(old, cell.id) {
-            check_replacements(&new.scheme, before, cell, gone, statuses)?;
+            check_replacements(&new.scheme, before, cell, gone, accepts_losses, statuses)?;
         }
         let (id, running) = (cell.id, heard(cell).len());
         let why = format!("only {running} servers of cell {id} are running, and every write would wait for {quorum}");
@@ -300,25 +410,30 @@ fn check_cells(old: &Roster, new: &Roster, gone: bool, statuses: &BTreeMap<Publi
         let are_enough = !has_newcomers || running >= fewest_running(old, cell, gone);
         ensure!(are_enough, crate::unavailable(format!("{why}; start the new ones first")));
     }
-    let is_whole = |cell: &Cell, may_be_waiting: bool| {
+    let holders = |cell: &Cell, other_is_lost: bool| {
         let speaks = |status: &Status| status.head.is_some_and(|head| head.roster >= cell.since);
-        let holds = |status: &Status| holds_its_shard(status) || (may_be_waiting && status.state == State::Starting);
-        heard(cell).iter().filter(|status| holds(status) && speaks(status)).count() >= quorum
+        let will_do = |status: &Status| other_is_lost && (accepts_losses || status.state == State::Starting);
+        heard(cell).iter().filter(|status| (holds_its_shard(status) || will_do(status)) && speaks(status)).count()
     };
     for retiring @ Cell { id, slice, .. } in old.cells.iter().filter(|cell| cell_of(new, cell.id).is_none()) {
         // A cell that has started all at once is not ready until it hears from this one, or this roster comes.
-        let is_lost = gone && heard(retiring).len() < new.scheme.pin_quorum();
-        let other_way = match is_lost {
+        // And with too few to rebuild the rest, this one cannot be mended.
+        let is_lost = gone && heard(retiring).len() < new.scheme.pin_quorum().max(new.scheme.seats);
+        // So few can rebuild the others, but may be unable to begin until this roster comes.
+        let needed = if is_lost { new.scheme.seats } else { quorum };
+        let other_way = match is_lost && !accepts_losses {
             true => {
-                ". If the others run, they may lack what only this cell can rebuild. Only if it cannot be brought back, \
-                 add --accept-losses, and then run `lanternfold give-up`"
+                ". If the others run, they may lack what only this cell can rebuild, or be from old copies. It takes a \
+                 librarian that runs, with its register, to rule that out. Only if what is missing cannot be brought back, add \
+                 --accept-losses, and then run `lanternfold give-up`"
             }
+            false if !accepts_losses => ". Those that may be from old copies do not count",
             false => "",
         };
         ensure!(
-            new.cells.iter().any(|cell| cell.slice == *slice && is_whole(cell, is_lost)),
+            new.cells.iter().any(|cell| cell.slice == *slice && holders(cell, is_lost) >= needed),
             crate::unavailable(format!(
-                "cell {id} cannot retire until another cell of slice {slice} has {quorum} ready servers{other_way}"
+                "cell {id} cannot retire until another cell of slice {slice} has {needed} ready servers{other_way}"
             ))
         );
     }
@@ -332,16 +447,27 @@ fn check_replacements(
     before: &Cell,
     after: &Cell,
     gone: bool,
+    accepts_losses: bool,
     statuses: &BTreeMap<PublicKey, Status>,
 ) -> Result<()> {
     let leaving: Vec<_> = departed(before, Some(after)).collect();
-    let holding = after.servers.iter().filter(|node| statuses.get(&node.key).is_some_and(holds_its_shard)).count();
+    let staying = || after.servers.iter().filter_map(|node| statuses.get(&node.key));
+    let holding = staying().filter(|status| holds_its_shard(status)).count();
     let (quorum, seats) = (scheme.write_quorum(), scheme.seats);
-    let may_be_gone = holding >= seats && leaving.iter().all(|node| !statuses.contains_key(&node.key));
-    if leaving.is_empty() || holding >= quorum || (gone && may_be_gone) {
+    let are_silent = leaving.iter().all(|node| !statuses.contains_key(&node.key));
+    // A stripe can be given up only on the word of servers that lack it, so the gone ones must be replaced first.
+    let is_accepted = accepts_losses && staying().filter(|status| status.head.is_some()).count() >= seats;
+    if leaving.is_empty() || holding >= quorum || (gone && are_silent && (holding >= seats || is_accepted)) {
         return Ok(());
     }
-    let other_way = if may_be_gone { ". If the old servers' disks are lost already, publish with --gone" } else { "" };
+    let other_way = match are_silent {
+        true if holding >= seats => ". If the old servers' disks are lost already, publish with --gone",
+        true if !accepts_losses => {
+            ". Only if too many disks are lost for good, publish with --gone --accept-losses, and then run \
+             `lanternfold give-up`"
+        }
+        _ => "",
+    };
     Err(crate::unavailable(format!(
         "cell {} would be left with only {holding} servers that hold the documents, and with fewer than {seats} they \
          are lost for good. Keep the old servers' disks, and publish again when {quorum} of those that stay are \

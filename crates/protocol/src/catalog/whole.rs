@@ -1,6 +1,6 @@
 //! All that is known of a snapshot, as librarians and exports need it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,8 @@ use crate::trust::encoding::{Malformed, decode, encode};
 
 /// Writes remembered for their retries: several seconds even of a bulk import.
 const RECEIPTS_KEPT: usize = 4096;
+/// What the tables and indexes of one copy of the catalog take for a name, apart from its text.
+const BYTES_PER_ROW: usize = 48;
 
 /// A library at one snapshot.
 #[derive(Clone, Default)]
@@ -22,6 +24,8 @@ pub struct Catalog {
     /// With the slots, which a reader's listing lacks.
     listing: Listing,
     summary: Summary,
+    /// See [`Self::listed_bytes`].
+    listed_bytes: u64,
 }
 
 /// All of a snapshot but its names. It is what a server needs.
@@ -49,7 +53,16 @@ impl Catalog {
         let rows = documents.iter();
         let rows =
             rows.map(|(name, (entry, details))| Row { name: name.as_str(), entry: *entry, details: details.view() });
-        Self { listing: Listing::new((summary.id, Table::new(rows))), summary }
+        Self::new(Listing::new((summary.id, Table::new(rows))), summary)
+    }
+
+    fn new(listing: Listing, summary: Summary) -> Self {
+        Self { listed_bytes: listing.rows("").map(bytes_of).sum(), listing, summary }
+    }
+
+    /// About how much memory one copy of all the names and their details takes.
+    pub fn listed_bytes(&self) -> u64 {
+        self.listed_bytes
     }
 
     /// The snapshot that it describes.
@@ -125,7 +138,7 @@ impl Part for Catalog {
 
     fn parse(sections: &[Bytes]) -> Result<Self, Malformed> {
         let listing = Listing::new(Table::parse(&sections[1], Some(&sections[2]))?);
-        Ok(Self { listing, summary: Summary::parse(sections)? })
+        Ok(Self::new(listing, Summary::parse(sections)?))
     }
 
     fn id(&self) -> SnapshotId {
@@ -133,9 +146,18 @@ impl Part for Catalog {
     }
 
     fn apply(&mut self, manifest: &Manifest) -> Result<(), Fork> {
+        // A thief's manifest may have a name twice.
+        let names = BTreeSet::from_iter(manifest.names.iter().map(|(name, _)| name.as_str()));
+        let bytes_in = |listing: &Listing| names.iter().filter_map(|name| listing.row(name)).map(bytes_of).sum::<u64>();
+        let others = self.listed_bytes.saturating_sub(bytes_in(&self.listing));
         self.listing.apply(manifest)?;
+        self.listed_bytes = others + bytes_in(&self.listing);
         self.summary.apply(manifest)
     }
+}
+
+fn bytes_of(row: Row) -> u64 {
+    (row.name.len() + row.details.0.len() + BYTES_PER_ROW) as u64
 }
 
 impl Summary {

@@ -6,6 +6,7 @@ import {
   LONGEST_DOWNLOAD_MS,
   LONGEST_OVERRUN_MS,
   OUTAGE_CHECK_LIMIT_MS,
+  RELAY_SILENCE_MS,
   ROSTER_LIMIT_MS,
 } from "../limits.ts";
 import { GetStatus } from "../protocol/messages.ts";
@@ -71,10 +72,10 @@ export class Attempt extends Progress {
     super.reach(phase);
   }
 
-  /** The first attempt to pin carries the operation, and the others stand back unless it is late. */
+  /** The first attempt to pin carries the operation, and the others stand back unless it is late or they have dissented. */
   notePinned() {
     this.#plan.knowsRoster = true;
-    if (this.phase === "pinning" && this.#plan.hasALeader) throw new Overtaken();
+    if (this.phase === "pinning" && this.#plan.isOvertaken(this.relay)) throw new Overtaken();
     this.reach("working");
   }
 }
@@ -224,7 +225,9 @@ async function persist<T>(context: Context, attempt: Attempt, steps: Steps<T>): 
   }
   if (refusal.kind === "unavailable") {
     const failedAt = now();
-    const opinion = await secondOpinion(relays, attempt);
+    // At the deadline the caller would be told only that no answer came.
+    const patience = Math.min(ATTEMPT_LATE_MS, began + attempt.timeLeftMs - TIME_LEFT_STEP_MS - failedAt);
+    const opinion = await secondOpinion(relays, attempt, patience);
     // A status that is older than the retrieval may speak of an outage that has ended.
     if (opinion === "outage" && failedAt - began >= CONNECT_LIMIT_MS) throw errorOf(refusal);
     if (typeof opinion === "object") attempt.dissenter = opinion;
@@ -236,10 +239,14 @@ async function persist<T>(context: Context, attempt: Attempt, steps: Steps<T>): 
   return undefined;
 }
 
-/** A relay that finds enough servers, or else whether any finds too few. That is quicker than a second attempt. */
-function secondOpinion(relays: Relays, { relay, signal }: Attempt): Promise<Front | "outage" | undefined> {
-  return scoped(signal, OUTAGE_CHECK_LIMIT_MS, async (signal) => {
+/**
+ * A relay that finds enough servers, or else whether any finds too few. That is quicker than a second attempt.
+ * Before it speaks of an outage, it waits up to `patience` for those that are slow but show signs of life.
+ */
+function secondOpinion(relays: Relays, { relay, signal }: Attempt, patience: number) {
+  return scoped(signal, Math.max(OUTAGE_CHECK_LIMIT_MS, patience), async (signal) => {
     let agreement: "outage" | undefined;
+    const awaited = new Set(relays.inOrder(0).filter((other) => other !== relay));
     const dissents = async (other: Front) => {
       const status = await unlessRefused(other.call(GetStatus, {}, signal));
       // A relay that is cut off finds too few servers whatever the truth is.
@@ -247,7 +254,12 @@ function secondOpinion(relays: Relays, { relay, signal }: Attempt): Promise<Fron
       if (status?.reachesServers) agreement = "outage";
       return Promise.reject();
     };
-    const others = relays.inOrder(0).filter((other) => other !== relay);
-    return Promise.any(others.map(dissents)).catch(() => agreement);
+    // One that dissents stays awaited, so that its word is not lost if it comes just as a wait ends.
+    const ask = (other: Front) => dissents(other).catch(() => (awaited.delete(other), Promise.reject()));
+    const dissent = Promise.any([...awaited].map(ask)).catch(() => undefined);
+    const mayYetDissent = () => !signal.aborted && [...awaited].some(({ silence }) => silence < RELAY_SILENCE_MS);
+    let dissenter = await within(OUTAGE_CHECK_LIMIT_MS, dissent);
+    while (!dissenter && agreement && mayYetDissent()) dissenter = await within(TICK_MS, dissent);
+    return dissenter ?? agreement;
   });
 }

@@ -4,7 +4,15 @@
  */
 
 import { ReaderError } from "../error.ts";
-import { ATTEMPT_LATE_MS, CLIENT_DEADLINE_MS, RETRY_PAUSE_MS, WRITER_CALL_LIMIT_MS } from "../limits.ts";
+import {
+  ATTEMPT_LATE_MS,
+  CLIENT_DEADLINE_MS,
+  LONGEST_OVERRUN_MS,
+  LONG_CATCH_UP_MS,
+  RETENTION_MS,
+  RETRY_PAUSE_MS,
+  WRITER_CALL_LIMIT_MS,
+} from "../limits.ts";
 import { errorOf, Refused } from "../protocol/refusal.ts";
 import type { Attempt } from "./failover.ts";
 import { type Lookout, untilOutage } from "./outage.ts";
@@ -58,6 +66,27 @@ export function fetchAll<T>(
     await Promise.all(Array.from({ length: AT_ONCE }, () => work(signal)));
     return fetched;
   });
+}
+
+/** So long a try must have waited for its queries before the device can be blamed. */
+export const SLOW_SEALING_MS = LONG_CATCH_UP_MS / 2;
+
+/** How far a try has come that seals its sets as it goes. All of it shows in when its queries leave. */
+export interface Pace {
+  slots: number;
+  /** The sets whose turn has come, and whether any slot has. */
+  begun: number;
+  hasASlot: boolean;
+  /** How long it has waited for its queries. */
+  sealedMs: number;
+  /** For how long a later snapshot has been known, if one is. */
+  supersededMs?: number;
+}
+
+/** Whether the try has run out of time for sealing, or at this pace will, or will outlast its snapshot. */
+export function isTooSlow({ slots, begun, hasASlot, sealedMs, supersededMs = -Infinity }: Pace): boolean {
+  const left = hasASlot && sealedMs > SLOW_SEALING_MS ? (sealedMs / begun) * Math.max(0, slots - begun) : 0;
+  return sealedMs + left > LONGEST_OVERRUN_MS || (left > 0 && supersededMs + left > RETENTION_MS);
 }
 
 /**

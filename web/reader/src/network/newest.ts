@@ -4,15 +4,25 @@
  */
 
 import type { Manifest } from "../catalog/manifest.ts";
-import { HEADS_REMEMBERED } from "../limits.ts";
+import { HEADS_REMEMBERED, REPLACED_KEPT } from "../limits.ts";
+import { fromHex, hex } from "../protocol/bytes.ts";
 import { Head, isSame, SnapshotId } from "../protocol/messages.ts";
 import { decode, encode } from "../protocol/postcard.ts";
 import { errorOf, forked } from "../protocol/refusal.ts";
 import { raise } from "./membership.ts";
 import type { Store } from "./store.ts";
 
-/** A head that a later one has replaced in the store, until the manifests between them have been checked. */
-const REPLACED = "replaced";
+/**
+ * The heads that later ones have replaced in the store, until the manifests after them have been checked. A writer
+ * checks none. Each is a key of its own, with nothing under it, so that no tab can overwrite another's.
+ */
+const REPLACED = "replaced.";
+const keyOf = ({ number, manifest }: SnapshotId) => `${REPLACED}${String(number).padStart(16, "0")}.${hex(manifest)}`;
+
+function idIn(key: string): SnapshotId {
+  const [, number, manifest] = key.split(".");
+  return { number: Number(number), manifest: fromHex(manifest) };
+}
 /** A snapshot that the device had seen, and that a longer history left out. */
 const CONTRADICTED = "contradicted";
 
@@ -36,7 +46,8 @@ export class NewestHead {
     if (held.replaced) {
       const { id } = decode(Head, held.replaced);
       this.#remember(id);
-      if (!(await this.#read(REPLACED))) await this.#write(REPLACED, id);
+      await this.#store.put(keyOf(id), new Uint8Array()).catch(() => {});
+      await this.#forget((await this.#replaced()).slice(1, -REPLACED_KEPT));
     }
     this.#remember(stored.id);
 
@@ -56,13 +67,23 @@ export class NewestHead {
     if (this.#head) await this.raise(this.#head);
     const history = [manifests[0].parentId, ...manifests.map(({ id }) => id)];
     const isLeftOut = (seen: SnapshotId) => history.some((id) => id.number === seen.number && !isSame(id, seen));
-    const [contradicted, replaced] = await Promise.all([this.#read(CONTRADICTED), this.#read(REPLACED)]);
-    const leftOut = [contradicted, replaced, ...this.#found].find((seen) => seen && isLeftOut(seen));
+    const [contradicted, replaced] = await Promise.all([this.#read(CONTRADICTED), this.#replaced()]);
+    const leftOut = [contradicted, ...replaced, ...this.#found].find((seen) => seen && isLeftOut(seen));
     if (leftOut) {
       await this.#write(CONTRADICTED, leftOut);
       throw forked(leftOut.number);
     }
-    if (replaced && replaced.number < history.at(-1)!.number) await this.#store.delete(REPLACED).catch(() => {});
+    await this.#forget(replaced.filter(({ number }) => number < history.at(-1)!.number));
+  }
+
+  /** Oldest first. */
+  async #replaced(): Promise<SnapshotId[]> {
+    const keys = await this.#store.keys(REPLACED).catch(() => []);
+    return keys.filter((key) => /^\w+\.\d+\.[\da-f]{64}$/.test(key)).map(idIn);
+  }
+
+  async #forget(replaced: SnapshotId[]) {
+    await Promise.all(replaced.map((id) => this.#store.delete(keyOf(id)).catch(() => {})));
   }
 
   #remember(id: SnapshotId) {

@@ -4,6 +4,7 @@
  *
  * - No one relay's word is final. When an attempt is refused or late, another begins by another relay.
  * - A late attempt keeps running. An honest relay may hold a retrieval for seconds in a burst.
+ * - A relay that finds enough servers, where another did not, is tried at once. No number of accusers ends its attempt.
  * - Once two relays are full or at work on it, the trouble is the library's, and a third would only add to it.
  */
 
@@ -88,20 +89,21 @@ export class Attempts {
   }
 
   next(): Next {
+    if (this.attempts.some(({ phase }) => phase === "done")) return "wait";
     const relays = this.#relays;
     const attempts = this.attempts.filter(({ phase, relay }) => phase !== "overtaken" && relays.isListed(relay));
     const running = attempts.filter(({ isRunning }) => isRunning);
     const pinning = running.filter(({ phase }) => phase === "pinning");
     const patience = Math.max(relays.patience, pinning.length > 1 ? 2 * USUAL_CALL_MS : 0);
-    if (running.some((attempt) => !attempt.isLate(patience))) return "wait";
+    const isUntried = (relay: Front) => attempts.every((attempt) => attempt.relay !== relay);
+    const dissenters = this.#dissenters();
+    if (!dissenters.some(isUntried)) {
+      if (running.some((attempt) => !attempt.isLate(patience))) return "wait";
+      const outage = this.#outage();
+      if (outage) return running.some(({ relay }) => dissenters.includes(relay)) ? "wait" : { giveUp: outage };
+    }
 
-    const outages = this.#refusals().filter(({ kind }) => kind === "unavailable");
-    if (outages.length > 1) return { giveUp: outages[1] };
-
-    const dissenters = attempts.flatMap(({ dissenter }) => dissenter ?? []).filter((relay) => relays.isListed(relay));
-    const untried = [...dissenters, ...relays.inOrder(this.#turn)].find((relay) =>
-      attempts.every((attempt) => attempt.relay !== relay),
-    );
+    const untried = [...dissenters, ...relays.inOrder(this.#turn)].find(isUntried);
     const busy = attempts.filter((it) => (it.isFull || it.isAtWork) && !relays.servesNothing(it.relay));
     if (untried && attempts.length < MOST_RELAYS && busy.length < MOST_BUSY_RELAYS) return { try: untried };
     // No relay will pin, and they may no longer be on the roster.
@@ -109,14 +111,16 @@ export class Attempts {
     return running.length > 0 ? "wait" : { giveUp: this.reason() };
   }
 
-  /** Whether an attempt that has just pinned should leave the rest to another. */
-  get hasALeader(): boolean {
+  /** Whether an attempt that has just pinned by `relay` should leave the rest to another. */
+  isOvertaken(relay: Front): boolean {
+    if (this.#dissenters().includes(relay)) return false;
     return this.attempts.some((attempt) => attempt.hasPinned && !attempt.isLate(ATTEMPT_LATE_MS));
   }
 
   /** What to tell the caller, when every relay has refused or the deadline has come. */
   reason(): Reason {
-    const refusals = this.#refusals();
+    const [refusals, outage] = [this.#refusals(), this.#outage()];
+    if (outage) return outage;
     const full = refusals.find(({ kind }) => kind === "busy" || kind === "throttled");
     if (full) return full;
     if (this.attempts.some(({ isRunning }) => isRunning)) return { kind: "timed-out" };
@@ -127,6 +131,15 @@ export class Attempts {
     const votes = ({ kind }: Reason) =>
       words.filter((word) => word.kind === kind).length - (kind === "signed-out" ? 0.5 : 0);
     return words.toSorted((a, b) => votes(b) - votes(a))[0] ?? { kind: "unreachable" };
+  }
+
+  #dissenters(): Front[] {
+    return this.attempts.flatMap(({ dissenter }) => dissenter ?? []).filter((relay) => this.#relays.isListed(relay));
+  }
+
+  /** The word of a second relay that too few servers are up. */
+  #outage(): Reason | undefined {
+    return this.#refusals().filter(({ kind }) => kind === "unavailable")[1];
   }
 
   #refusals(): Reason[] {

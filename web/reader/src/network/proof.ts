@@ -3,7 +3,7 @@
 import { type Manifest, openChain } from "../catalog/manifest.ts";
 import { WRITER_CALL_LIMIT_MS, WRITER_SHORT_PATIENCE_MS } from "../limits.ts";
 import { type Bytes, check, equal, hex, sha256 } from "../protocol/bytes.ts";
-import { GetManifests, GetProof, type SnapshotId } from "../protocol/messages.ts";
+import { GetManifests, GetProof, type Head, type SnapshotId } from "../protocol/messages.ts";
 import { verifyAttestations, vouchesFor } from "../protocol/roster.ts";
 import type { Receipt } from "../types.ts";
 import type { Front } from "./front.ts";
@@ -13,32 +13,36 @@ import { scoped, unlessRefused } from "./waiting.ts";
 /** It need not be fresh, since the id of the write is. */
 const CHALLENGE = new Uint8Array(32);
 
+/** A snapshot's manifest, and the head that leads to it. */
+type Proven = { manifest: Manifest; head: Head };
+
 export class Proofs {
   readonly #membership: Membership;
   /** The last proof that was asked for, which the writes of one commit share. */
-  #last?: { claim: string; manifest: Promise<Manifest | undefined> };
+  #last?: { claim: string; proven: Promise<Proven | undefined> };
 
   constructor(membership: Membership) {
     this.#membership = membership;
   }
 
-  /** Whether the servers hold the commit that `receipt` names, and it lists this write. */
-  async confirm(librarian: Front, id: Bytes, { snapshot, existed }: Receipt, isSettled: boolean): Promise<boolean> {
+  /** A head that holds this write, if the servers hold the commit that `receipt` names, and that lists it. */
+  async confirm(librarian: Front, id: Bytes, { snapshot, existed }: Receipt, isSettled: boolean) {
     const claim = [hex(librarian.key), snapshot, isSettled].join();
     const prove = (signal: AbortSignal) => this.#manifest(librarian, snapshot, isSettled, signal);
     if (this.#last?.claim !== claim)
-      this.#last = { claim, manifest: unlessRefused(scoped(undefined, WRITER_CALL_LIMIT_MS, prove)) };
+      this.#last = { claim, proven: unlessRefused(scoped(undefined, WRITER_CALL_LIMIT_MS, prove)) };
     const proof = this.#last;
-    const [manifest, listed] = [await proof.manifest, (await sha256(id)).subarray(0, id.length)];
-    const isListed = manifest?.writes.some((write) => equal(write.id, listed) && write.existed === existed) ?? false;
+    const [proven, listed] = [await proof.proven, (await sha256(id)).subarray(0, id.length)];
+    const isListed = proven?.manifest.writes.some((write) => equal(write.id, listed) && write.existed === existed);
     if (!isListed && this.#last === proof) this.#last = undefined;
-    return isListed;
+    return isListed ? proven!.head : undefined;
   }
 
-  /** Throws unless `librarian` can show that the servers have settled this snapshot. */
-  async confirmSettled(librarian: Front, snapshot: number, signal: AbortSignal) {
+  /** Throws unless `librarian` can show that the servers have settled this snapshot. Returns their head. */
+  async confirmSettled(librarian: Front, snapshot: number, signal: AbortSignal): Promise<Head> {
     const { pin } = await this.#proof(librarian, undefined, signal);
     check(vouchesFor(this.#membership.roster, pin, snapshot));
+    return pin.head;
   }
 
   async #proof(librarian: Front, snapshot: number | undefined, signal: AbortSignal) {
@@ -48,8 +52,8 @@ export class Proofs {
     return { pin: await verifyAttestations(this.#membership.roster, proof, CHALLENGE), firstPage: proof.manifests };
   }
 
-  /** The manifest of a snapshot. Throws unless `librarian` can show that the servers hold it. */
-  async #manifest(librarian: Front, snapshot: number, isSettled: boolean, signal: AbortSignal): Promise<Manifest> {
+  /** Throws unless `librarian` can show that the servers hold the snapshot. */
+  async #manifest(librarian: Front, snapshot: number, isSettled: boolean, signal: AbortSignal): Promise<Proven> {
     const { pin, firstPage } = await this.#proof(librarian, snapshot, signal);
     const [above, heads] = [Math.max(0, snapshot - 1), [] as SnapshotId[]];
     for (let [newest, page] = [pin.head.id, firstPage]; ;) {
@@ -59,7 +63,7 @@ export class Proofs {
       newest = chain.at(-1)!.parentId;
       if (newest.number === above) {
         check(vouchesFor(this.#membership.roster, pin, isSettled ? snapshot : 0, heads));
-        return chain.at(-1)!;
+        return { manifest: chain.at(-1)!, head: pin.head };
       }
       page = await librarian.call(GetManifests, { newest, above }, signal);
     }

@@ -39,7 +39,7 @@ interface WantedDocument {
 type Wanted = WantedDocument | { blocks: string[] };
 
 /** A set that has yet to be aimed. Whoever takes it out may aim it, so it is aimed once. */
-type Waiting = { need: Need; prepared: PreparedSet; secrets: Secrets };
+type Waiting = { need: Need; prepared: PreparedSet; secrets: Secrets; queries: Bytes[] };
 
 class Retrieval {
   stock: Waiting[] = [];
@@ -100,7 +100,8 @@ export class SecretHalf implements Handover {
     if (isForDocuments) [this.#index, this.#ahead] = [index, undefined];
     const fits = ahead?.need.roster === order.roster && ahead.need.side === order.side && !order.isWaitingSetStale;
     const stocked = this.#retrieval(order.retrieval).stock.pop();
-    const waiting = stocked && isSameNeed(stocked.need, order) ? stocked : fits && ahead;
+    const isStocked = stocked?.need.roster === order.roster && stocked.need.side === order.side;
+    const waiting = isStocked ? await sealedTo(order.sealingKeys, stocked) : fits && ahead;
     const { prepared, secrets } = waiting || (await makeSet(order));
     this.#empty ??= await emptyDigest(order.scheme);
     const set = this.#retrieval(order.retrieval).sets.push({ order: { ...order, index }, ...secrets }) - 1;
@@ -147,9 +148,17 @@ export class SecretHalf implements Handover {
   }
 }
 
-function isSameNeed(one: Need, other: Need): boolean {
-  const hasSameKeys = equal(concat(one.sealingKeys), concat(other.sealingKeys));
-  return one.roster === other.roster && one.side === other.side && hasSameKeys;
+/**
+ * Seals a stocked set's query again for each share whose key has changed since. No part of such a set has left this half,
+ * so every query still goes out once, under one key.
+ */
+async function sealedTo(keys: Bytes[], { need, prepared, secrets, queries }: Waiting) {
+  const sealed = keys.map((key, share) =>
+    equal(key, need.sealingKeys[share])
+      ? prepared.sealed[share]
+      : seal(need.library, share, key, secrets.seeds[share], queries[share]),
+  );
+  return { prepared: { ...prepared, sealed: await Promise.all(sealed) }, secrets };
 }
 
 async function makeSet({ library, scheme, sealingKeys, span, side }: Need) {
@@ -160,7 +169,7 @@ async function makeSet({ library, scheme, sealingKeys, span, side }: Need) {
   const pads = bundle.map(({ pads }) => pads);
   const seeds = queries.map(() => randomBytes(SEED_BYTES));
   const sealed = queries.map((query, share) => seal(library, share, sealingKeys[share], seeds[share], query));
-  return { prepared: { id: randomBytes(16), sealed: await Promise.all(sealed) }, secrets: { pads, seeds } };
+  return { prepared: { id: randomBytes(16), sealed: await Promise.all(sealed) }, secrets: { pads, seeds }, queries };
 }
 
 /** The same work whether or not the text is wanted. */

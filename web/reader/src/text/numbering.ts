@@ -8,6 +8,7 @@ import type { Header } from "./header.ts";
 
 const BUCKET_BYTES = 6;
 const MOST_VANISHED = 2 ** 20;
+const TRIES_A_NAME = 32;
 /** In place of a position: the number is of no document that is listed now. */
 export const GONE = -1;
 
@@ -16,12 +17,19 @@ interface Member {
   position: number;
 }
 
-/** For each part of the index and each of its numbers, a position among `keys`, which are those of the listing's names. */
-export function numbering(header: Header, roll: Bytes, keys: Uint32Array): [Int32Array, Int32Array] {
+export interface Numbering {
+  /** For each part of the index and each of its numbers, a position in the listing. */
+  numbers: [Int32Array, Int32Array];
+  /** Up to so many documents are both indexed and listed, but cannot be found. */
+  unnumbered: number;
+}
+
+/** `keys` are those of the listing's names. */
+export function numbering(header: Header, roll: Bytes, keys: Uint32Array): Numbering {
   const { buckets } = header;
   const [outdated, recent] = [new Set(header.outdated), new Map(header.recent.map((key) => [key, [] as number[]]))];
   const [members, starts] = [new Int32Array(keys.length), new Int32Array(buckets + 1)];
-  let size = 0;
+  let [size, unnumbered] = [0, 0];
   for (let position = 0; position < keys.length; position++) {
     const key = keys[position];
     if (recent.size > 0 && recent.has(key)) recent.get(key)!.push(position);
@@ -49,11 +57,9 @@ export function numbering(header: Header, roll: Bytes, keys: Uint32Array): [Int3
     const belongs = (key: number) => key % buckets === bucket;
     const now = Array.from(here, (position) => ({ key: keys[position], position }));
     if (withGone.has(bucket)) now.push(...gone.filter(({ key }) => belongs(key)));
-    const then = asIndexed(now.sort(byKey), counts[bucket], xor, belongs) ?? [];
-    ofMain.set(
-      then.map(({ position }) => position),
-      at,
-    );
+    const then = asIndexed(now.sort(byKey), counts[bucket], xor, belongs);
+    if (!then && counts[bucket] > 1) unnumbered += Math.min(counts[bucket], here.length);
+    ofMain.set(then?.map(({ position }) => position) ?? [], at);
   }
 
   // Names that share a key are told apart by their order, so only while none of them has come or gone.
@@ -61,7 +67,7 @@ export function numbering(header: Header, roll: Bytes, keys: Uint32Array): [Int3
     const [first, last, now] = [header.recent.indexOf(key), header.recent.lastIndexOf(key), recent.get(key)!];
     return now.length === last + 1 - first ? now[at - first] : GONE;
   });
-  return [ofMain, ofRecent];
+  return { numbers: [ofMain, ofRecent], unnumbered };
 }
 
 const byKey = (one: Member, other: Member) => one.key - other.key;
@@ -94,9 +100,29 @@ function byBucket(positions: Int32Array, keys: Uint32Array, starts: Int32Array):
 function asIndexed(now: Member[], count: number, xor: number, belongs: (key: number) => boolean): Member[] | undefined {
   const odd = now.reduce((odd, { key }) => odd ^ key, xor) >>> 0;
   if (now.length === count && odd === 0) return now;
-  const having = (wanted: number) => now.filter(({ key }) => key === wanted >>> 0);
-  if (count === 1) return having(xor).length === 1 ? having(xor) : undefined;
-  if (now.length === count + 1 && having(odd).length === 1) return now.filter(({ key }) => key !== odd);
-  if (now.length + 1 === count && belongs(odd) && having(odd).length === 0)
+  if (now.length >= 2 * count) return onlySet(now, count, xor)?.map((at) => now[at]);
+  if (now.length > count) {
+    const added = onlySet(now, now.length - count, odd);
+    return added && now.filter((_, at) => !added.includes(at));
+  }
+  if (now.length + 1 === count && belongs(odd) && now.every(({ key }) => key !== odd))
     return [...now, { key: odd, position: GONE }].sort(byKey);
+}
+
+/** The places of so many members whose keys have this XOR, if there are few enough sets to try and just one fits. */
+function onlySet(members: Member[], size: number, xor: number): number[] | undefined {
+  for (let at = 0, sets = 1; at < size; at++) {
+    sets = (sets * (members.length - at)) / (at + 1);
+    if (sets > TRIES_A_NAME * members.length) return;
+  }
+  const [set, fit] = [new Array<number>(size), [] as number[][]];
+  const search = (depth: number, from: number, rest: number) => {
+    if (depth === size) return void (rest === 0 && fit.push([...set]));
+    for (let at = from; at <= members.length + depth - size; at++) {
+      set[depth] = at;
+      search(depth + 1, at + 1, rest ^ members[at].key);
+    }
+  };
+  search(0, 0, xor | 0);
+  return fit.length === 1 ? fit[0] : undefined;
 }

@@ -3,7 +3,7 @@
 import type { Bytes } from "../protocol/bytes.ts";
 import { findList, type List, mayHoldPair, readList } from "./blocks.ts";
 import type { Header } from "./header.ts";
-import { GONE, numbering } from "./numbering.ts";
+import { GONE, type Numbering } from "./numbering.ts";
 import type { SearchPlan } from "./plan.ts";
 
 /** How it is known that a typed citation is a document's own. A higher one comes first. */
@@ -16,9 +16,8 @@ export interface Found {
   identity: number;
 }
 
-/** The documents that are still listed and answer the question, in no order. `keys` are those of the listing's names. */
-export function rank(header: Header, plan: SearchPlan, blocks: Bytes[], keys: Uint32Array): Found[] {
-  const numbers = numbering(header, blocks[0], keys);
+/** The documents that are still listed and answer the question, in no order. */
+export function rank(header: Header, plan: SearchPlan, blocks: Bytes[], { numbers }: Numbering): Found[] {
   const terms = plan.needs.filter(({ kind }) => kind !== "pair");
   const pairs = plan.needs.filter(({ kind }) => kind === "pair");
   const lists = terms.map(({ hash, places }) => places.map((at) => findList(blocks[at], hash)));

@@ -6,6 +6,7 @@ import { type Bytes, utf8 } from "../protocol/bytes.ts";
 import type { Listed, Subject, TextResults } from "../types.ts";
 import { keyOf } from "./hashes.ts";
 import type { Header } from "./header.ts";
+import { numbering } from "./numbering.ts";
 import type { SearchPlan } from "./plan.ts";
 import { best, INFERRED, rank } from "./rank.ts";
 
@@ -26,9 +27,10 @@ export interface TextDelivery {
  * listing, and sends nothing.
  */
 export function rankText(delivery: TextDelivery, listing: Listing, filter?: (listed: Listed) => boolean): TextResults {
-  if (!delivery.fetched) return { total: 0, documents: [], withoutText: 0, leftOut: [] };
+  if (!delivery.fetched) return { total: 0, documents: [], withoutText: 0, unsearched: 0, leftOut: [] };
   const [{ header, plan, blocks }, { subject }, { keys, at }] = [delivery.fetched, delivery, inOrder(listing)];
-  let found = rank(header, plan, blocks, keys);
+  const numbered = numbering(header, blocks[0], keys);
+  let found = rank(header, plan, blocks, numbered);
   if ("citing" in subject) found = found.filter(({ position }) => at(position).name !== subject.citing);
   if (filter) found = found.filter(({ position }) => filter(at(position)));
   const documents = best(found, MOST_RESULTS).map(({ position, score, identity }) => ({
@@ -37,7 +39,14 @@ export function rankText(delivery: TextDelivery, listing: Listing, filter?: (lis
     inferred: identity === INFERRED,
   }));
   const { snapshot: indexed, withoutText } = header;
-  return { total: found.length, documents, indexed, withoutText, leftOut: plan.leftOut };
+  return {
+    total: found.length,
+    documents,
+    indexed,
+    withoutText,
+    unsearched: numbered.unnumbered,
+    leftOut: plan.leftOut,
+  };
 }
 
 /** The listing's documents in name order, without an object for each. */

@@ -20,6 +20,7 @@ interface Process {
   index: number;
   pid: number;
   front?: string;
+  data: string;
   command: string[];
 }
 
@@ -44,7 +45,9 @@ export class Library {
     const up = spawn(PROGRAM, ["up", "--no-indexer", "--dir", this.home, ...this.#options, ...more], {
       stdio: ["ignore", "pipe", "inherit"],
     });
-    process.on("exit", () => up.kill());
+    const stop = () => up.kill();
+    process.on("exit", stop);
+    up.on("exit", () => process.off("exit", stop));
     this.#up = up;
     const [said] = await Promise.race([once(up.stdout, "data"), once(up, "exit")]);
     return String(said).startsWith("ready");

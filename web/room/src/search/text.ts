@@ -6,11 +6,16 @@ import type { Index, Page, Query } from "./index.ts";
 export interface TextPage extends Page {
   hasIndex: boolean;
   withoutText: number;
+  unsearched: number;
   leftOut: string[];
 }
 
 export function textPage(delivery: TextDelivery, query: Omit<Query, "text">, listing: Listing, index: Index): TextPage {
-  const { total, documents, indexed, withoutText, leftOut } = rankText(delivery, listing, filterOf(query, index));
+  const { total, documents, indexed, withoutText, unsearched, leftOut } = rankText(
+    delivery,
+    listing,
+    filterOf(query, index),
+  );
   const start = query.after?.rank ?? 0;
   const end = start + query.limit;
   return {
@@ -20,6 +25,7 @@ export function textPage(delivery: TextDelivery, query: Omit<Query, "text">, lis
     documents: documents.slice(start, end).map(({ name, inferred }) => ({ ...index.get(name)!, inferred })),
     hasIndex: indexed !== undefined,
     withoutText,
+    unsearched,
     leftOut,
   };
 }

@@ -22,7 +22,7 @@ const MAX_TAGS = 20_000;
 let [pageBytes, keptValues, contentValues, keptBytes, characters, furtherPieces] = [0, 0, 0, 0, 0, 0];
 /** The most that each page's text has come to, since a page counts once however often it is read. */
 const texts = new Map<number, { characters: number; furtherPieces: number }>();
-let isOver = false;
+let [isOver, isMakingNote] = [false, false];
 
 function demand(isWithin: boolean) {
   if (isWithin && !isOver) return;
@@ -50,7 +50,38 @@ function limitText(page: number, sink: TextSink) {
   };
 }
 
+/** Each value of an array that is read for a note may become an object, however small it is. */
+function limitReading<T>(value: T) {
+  if (isMakingNote && Array.isArray(value)) {
+    demand((keptBytes += 128 * value.length) <= MAX_KEPT_BYTES);
+    value.forEach(limitReading);
+  }
+  return value;
+}
+
 Object.assign(globalThis, {
+  limitReading,
+  limitEntries(entries: number) {
+    if (isMakingNote) demand((keptBytes += 128 * entries) <= MAX_KEPT_BYTES);
+  },
+  /** For an array of which a note keeps nothing. Going through it still counts against the page. */
+  lookUp<K, T>(find: (key: K) => T, key: K) {
+    const was = isMakingNote;
+    isMakingNote = false;
+    try {
+      return find(key);
+    } finally {
+      isMakingNote = was;
+    }
+  },
+  limitNote<T>(make: () => T) {
+    isMakingNote = true;
+    try {
+      return make();
+    } finally {
+      isMakingNote = false;
+    }
+  },
   /** A stream that has room for `held` bytes needs it for so many. That room is doubled when it grows. */
   limitUnpacking(bytes: number, held: number) {
     demand(
@@ -58,9 +89,10 @@ Object.assign(globalThis, {
     );
   },
   limitPicture: (pixels: number) => demand((pageBytes += 4 * Math.abs(pixels)) <= MAX_PAGE_BYTES),
-  /** `token` begins the next value. A dictionary or a long string counts as several. */
-  limitParsing(token: string | { cmd?: string } | null, isKept: boolean) {
-    const values = typeof token === "string" ? 1 + (token.length >> 4) : token?.cmd === "<<" ? 8 : 1;
+  /** `token` begins the next value. A dictionary, or a long string or name, counts as several. */
+  limitParsing(token: string | { cmd?: string; name?: string } | null, isKept: boolean) {
+    const { cmd, name = "" } = typeof token === "string" ? { cmd: "", name: token } : (token ?? {});
+    const values = cmd === "<<" ? 8 : 1 + (name.length >> 4);
     demand(isKept ? (keptValues += values) <= MAX_KEPT_VALUES : (contentValues += values) <= MAX_CONTENT_VALUES);
   },
   /** What is made from the file's objects, and kept like them. A file can name one object many times over. */

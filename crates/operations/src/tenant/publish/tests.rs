@@ -1,6 +1,6 @@
 use bytes::Bytes;
 use lanternfold_protocol::catalog::{Commit, Manifest};
-use lanternfold_protocol::messages::{Call, Request};
+use lanternfold_protocol::messages::{Call, GetHeld, Held, Page, Request};
 use lanternfold_protocol::timing::LINK_PATIENCE;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::trust::encoding::decode;
@@ -24,6 +24,14 @@ struct Nodes {
     unfilled: Arc<BTreeSet<PublicKey>>,
     /// Those that have a later head than the rest.
     ahead: Arc<BTreeSet<PublicKey>>,
+    /// Librarians that have been blocked from their start, and so have signed nothing.
+    blocked: Arc<BTreeSet<PublicKey>>,
+    /// Those that have the manifest of the later head.
+    staged: Arc<BTreeSet<PublicKey>>,
+    /// Those that run, and lack a piece that they cannot rebuild.
+    stuck: Arc<BTreeSet<PublicKey>>,
+    /// Those that show this head.
+    showing: Arc<BTreeMap<PublicKey, Head>>,
     /// Those whose packets vanish.
     cut_off: Arc<BTreeSet<PublicKey>>,
     /// Those that deny the tenant's credential.
@@ -49,6 +57,10 @@ impl Nodes {
             vacant: "",
             unfilled: Arc::default(),
             ahead: Arc::default(),
+            blocked: Arc::default(),
+            staged: Arc::default(),
+            stuck: Arc::default(),
+            showing: Arc::default(),
             cut_off: Arc::default(),
             denying: Arc::default(),
             fading: Arc::default(),
@@ -93,8 +105,20 @@ impl Link for Nodes {
                 let mut head = Head::sign(&key.public(), &Manifest::new(Commit { roster, ..Commit::default() }), &key);
                 head.id.number += u64::from(is_among(&self.ahead));
                 let state = if is_among(&self.starting) { State::Starting } else { State::Ready };
-                GetStatus::reply(Ok(Status { state, roster: 2, head: Some(head), ..Status::default() }))
+                let state = if is_among(&self.stuck) { State::CatchingUp } else { state };
+                let committed = Some(head.id);
+                let head = self.key.and_then(|key| self.showing.get(&key).copied()).unwrap_or(head);
+                let (state, head) = if is_among(&self.blocked) { (State::Blocked, None) } else { (state, Some(head)) };
+                GetStatus::reply(Ok(Status { state, roster: 2, head, committed, ..Status::default() }))
             }
+            Request::GetManifests(_) if is_among(&self.staged) => GetManifests::reply(Ok(Page(vec![Bytes::new()]))),
+            Request::GetHeld(_) if is_among(&self.rebuilding) => Err(Refusal::Behind),
+            Request::GetHeld(_) => {
+                let id = SnapshotId { number: 1 + u64::from(is_among(&self.ahead)), ..SnapshotId::default() };
+                let committed_under = if Instant::now() < self.commit && !is_among(&self.ahead) { 1 } else { 2 };
+                GetHeld::reply(Ok(Held { id, committed_under, roster: 2, is_running: !is_among(&self.starting) }))
+            }
+            Request::GetManifests(_) => Err(Refusal::Missing),
             Request::GetLacking(_) => {
                 GetLacking::reply(Ok(Lacking(vec![Digest::default(); is_among(&self.unfilled).into()])))
             }
@@ -471,18 +495,221 @@ async fn a_folder_that_reaches_only_servers_with_a_notice_that_it_never_sent_fil
     assert_eq!(tenant.publish_over(holding(&tenant.signed().unwrap()), false).await.unwrap().reached, 40);
 }
 
-/// All 40 servers of the cell that waits are from old copies. The librarian knows better.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the only current cell was retired")]
-async fn known_bug_476_a_lost_cell_is_not_retired_for_one_that_is_older_than_the_register() {
+/// Whether `publish --gone` retires cell 0, which is lost, for cell 1, which waits for it.
+async fn retires_for_a_waiting_cell(change: impl FnOnce(&mut Nodes, &Roster, &Tenant)) -> bool {
     let dir = tempfile::tempdir().unwrap();
     let (tenant, both) = tenant_of(dir.path(), 80);
-    let nodes = Nodes {
+    let mut nodes = Nodes {
         stopped: keys_of(&both.cells[0].servers),
         starting: keys_of(&both.cells[1].servers),
-        ahead: keys_of(&both.librarians),
+        blocked: keys_of(&both.librarians),
         ..Nodes::committing_at(Instant::now())
     };
+    change(&mut nodes, &both, &tenant);
     tenant.draft(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both }).unwrap();
-    assert!(tenant.publish_over(Arc::new(nodes), true).await.is_err(), "the only current cell was retired");
+    let outcome = tenant.publish_over(Arc::new(nodes.clone()), true).await;
+    assert_eq!(outcome.is_ok(), nodes.offered.lock().is_some());
+    outcome.inspect_err(|error| assert!(error.to_string().contains("--accept-losses"))).is_ok()
+}
+
+/// All 40 servers of the cell that waits are from old copies, unless they have the register's commit staged.
+#[tokio::test(start_paused = true)]
+async fn a_lost_cell_is_not_retired_for_one_that_is_older_than_the_register() {
+    for (staged, goes_on) in [(0, false), (23, false), (24, true)] {
+        let retires = retires_for_a_waiting_cell(|nodes, both, _| {
+            (nodes.ahead, nodes.staged) = (keys_of(&both.librarians), keys_of(&both.cells[1].servers[..staged]));
+        });
+        assert_eq!(retires.await, goes_on, "{staged} have it staged");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_cell_is_not_retired_for_a_waiting_one_while_no_librarian_shows_its_register() {
+    assert!(retires_for_a_waiting_cell(|_, _, _| {}).await);
+    assert!(!retires_for_a_waiting_cell(|nodes, both, _| nodes.cut_off = keys_of(&both.librarians)).await);
+}
+
+/// The register is an old copy too.
+#[tokio::test(start_paused = true)]
+async fn one_valid_head_shows_that_a_waiting_cell_is_old_and_a_forged_one_does_not() {
+    for is_forged in [false, true] {
+        let retires = retires_for_a_waiting_cell(|nodes, both, tenant| {
+            let (id, forger) = (SnapshotId { number: 9, ..SnapshotId::default() }, SigningKey::generate());
+            let head = Head::sign_for(&tenant.library(), id, 2, if is_forged { &forger } else { tenant.key() });
+            nodes.showing = Arc::new([(both.cells[1].servers[0].key, head)].into());
+        });
+        assert_eq!(retires.await, is_forged);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_only_librarian_that_answers_is_not_moved_to_an_address_where_none_does() {
+    for (address, is_down, goes_on) in [("mistyped:1", false, false), ("other:1", false, true), ("other:1", true, true)]
+    {
+        let dir = tempfile::tempdir().unwrap();
+        let (tenant, mut roster) = tenant_of(dir.path(), 40);
+        roster.librarians[0].address = address.into();
+        let stopped = keys_of(if is_down { &roster.librarians } else { &[] });
+        tenant.draft(&Roster { version: 3, ..roster }).unwrap();
+        let nodes = Nodes { vacant: "mistyped:1", stopped, ..Nodes::committing_at(Instant::now()) };
+        assert_eq!(tenant.publish_over(Arc::new(nodes.clone()), false).await.is_ok(), goes_on);
+        assert_eq!(nodes.offered.lock().is_some(), goes_on);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retirement_can_be_published_again_with_its_cell_off_once_that_has_been_told() {
+    for was_told in [true, false] {
+        let dir = tempfile::tempdir().unwrap();
+        let (tenant, both) = tenant_of(dir.path(), 80);
+        let (retiring, all_up) = (keys_of(&both.cells[0].servers), || Nodes::committing_at(Instant::now()));
+        tenant.draft(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both }).unwrap();
+        let fading = if was_told { Arc::default() } else { retiring.clone() };
+        assert_eq!(tenant.publish_over(Arc::new(Nodes { fading, ..all_up() }), false).await.is_ok(), was_told);
+        let again = tenant.publish_over(Arc::new(Nodes { stopped: retiring, ..all_up() }), false).await;
+        assert_eq!(again.is_ok(), was_told);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_cell_is_retired_for_as_few_waiting_servers_as_can_rebuild_the_rest() {
+    for (lost, unfilled, goes_on) in [(7, 0, true), (16, 0, true), (17, 0, false), (7, 9, true), (7, 10, false)] {
+        let retires = retires_for_a_waiting_cell(|nodes, both, _| {
+            nodes.cut_off = keys_of(&both.cells[1].servers[..lost]);
+            nodes.unfilled = keys_of(&both.cells[1].servers[40 - unfilled..]);
+        });
+        assert_eq!(retires.await, goes_on, "{lost} are lost, and {unfilled} lack a piece");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tenant_who_accepts_losses_retires_a_lost_cell_for_one_that_runs_and_lacks_a_stripe() {
+    for (is_lost, accepts) in [(true, true), (true, false), (false, true)] {
+        let dir = tempfile::tempdir().unwrap();
+        let (tenant, both) = tenant_of(dir.path(), 80);
+        let stopped = keys_of(if is_lost { &both.cells[0].servers } else { &[] });
+        let stuck = keys_of(&both.cells[1].servers[..17]);
+        let nodes = Nodes { stopped, stuck, ..Nodes::committing_at(Instant::now()) };
+        tenant.draft(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both }).unwrap();
+        let outcome = tenant.accepting_losses(accepts).publish_over(Arc::new(nodes), true).await;
+        assert_eq!(outcome.is_ok(), is_lost && accepts);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tenant_who_accepts_losses_replaces_gone_servers_of_a_cell_that_lacks_a_stripe() {
+    for (are_gone, accepts) in [(true, true), (true, false), (false, true)] {
+        let dir = tempfile::tempdir().unwrap();
+        let (tenant, old) = tenant_of(dir.path(), 40);
+        let mut new = Roster { version: 3, ..old.clone() };
+        new.cells[0].servers[..6].iter_mut().for_each(|server| server.key = SigningKey::generate().public());
+        tenant.draft(&new).unwrap();
+        let nodes = Nodes {
+            stopped: keys_of(&old.cells[0].servers[if are_gone { 0 } else { 6 }..11]),
+            rebuilding: keys_of(&new.cells[0].servers[..6]),
+            stuck: keys_of(&new.cells[0].servers[34..]),
+            ..Nodes::committing_at(Instant::now())
+        };
+        let outcome = tenant.accepting_losses(accepts).publish_over(Arc::new(nodes), true).await;
+        assert_eq!(outcome.is_ok(), are_gone && accepts);
+    }
+}
+
+/// Cell 0 is a commit ahead, and 6 of it are down. With one empty disk more it cannot say so.
+#[tokio::test(start_paused = true)]
+async fn no_snapshot_is_endorsed_on_the_word_of_a_cell_that_waits_for_another() {
+    for (empty, waits, accepts, endorsed) in
+        [(0, true, false, Some(2)), (1, true, false, None), (1, true, true, Some(1)), (1, false, false, Some(1))]
+    {
+        let dir = tempfile::tempdir().unwrap();
+        let (tenant, both) = tenant_of(dir.path(), 80);
+        let (sound, other) = (&both.cells[0].servers, &both.cells[1].servers);
+        let nodes = Nodes {
+            ahead: keys_of(sound),
+            stopped: keys_of(&sound[..6]),
+            rebuilding: keys_of(&sound[40 - empty..]),
+            starting: Arc::new(&*keys_of(sound) | &*keys_of(if waits { other } else { &[] })),
+            ..Nodes::committing_at(Instant::now())
+        };
+        let tenant = tenant.accepting_losses(accepts);
+        assert_eq!(tenant.endorse(Arc::new(nodes)).await.is_ok(), endorsed.is_some());
+        assert_eq!(tenant.signed().unwrap().endorsement.map(|it| it.head.number()), endorsed);
+    }
+}
+
+/// Whether cell 1, which roster 2 added, is retired for cell 0, which says that it is ready.
+async fn retires_for_a_ready_cell(gone: bool, accepts: bool, change: impl FnOnce(&mut Nodes, &Roster)) -> bool {
+    let dir = tempfile::tempdir().unwrap();
+    let (tenant, mut both) = tenant_of(dir.path(), 80);
+    (both.cells[0].since, both.cells[1].since) = (1, 2);
+    tenant.release(&both).unwrap();
+    let stopped = keys_of(if gone { &both.cells[1].servers } else { &[] });
+    let mut nodes = Nodes { stopped, ..Nodes::committing_at(Instant::now()) };
+    change(&mut nodes, &both);
+    tenant.draft(&Roster { version: 3, cells: both.cells[..1].to_vec(), ..both }).unwrap();
+    let outcome = tenant.accepting_losses(accepts).publish_over(Arc::new(nodes.clone()), gone).await;
+    assert_eq!(outcome.is_ok(), nodes.offered.lock().is_some());
+    outcome.inspect_err(|error| assert!(error.to_string().contains("old copies"), "{error}")).is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cell_is_not_retired_for_a_ready_one_that_is_older_than_the_register() {
+    for (gone, accepts, staged, goes_on) in [
+        (true, false, 0, false),
+        (true, false, 23, false),
+        (true, false, 24, true),
+        (true, true, 0, true),
+        (false, false, 33, false),
+        (false, false, 34, true),
+    ] {
+        let retires = retires_for_a_ready_cell(gone, accepts, |nodes, both| {
+            (nodes.ahead, nodes.staged) = (keys_of(&both.librarians), keys_of(&both.cells[0].servers[..staged]));
+        });
+        assert_eq!(retires.await, goes_on, "{staged} have it staged");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cell_with_no_commit_since_the_lost_one_was_added_needs_a_librarians_word() {
+    for (has_commit, has_librarian) in [(false, false), (false, true), (true, false)] {
+        let retires = retires_for_a_ready_cell(true, false, |nodes, both| {
+            nodes.commit += Duration::from_secs(if has_commit { 0 } else { 3600 });
+            nodes.cut_off = keys_of(if has_librarian { &[] } else { &both.librarians });
+        });
+        assert_eq!(retires.await, has_commit || has_librarian);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cell_counts_as_lost_when_too_few_of_it_run_to_rebuild_the_rest() {
+    for (running, accepts, goes_on) in [(21, true, true), (23, true, true), (24, true, false), (23, false, false)] {
+        let dir = tempfile::tempdir().unwrap();
+        let (tenant, both) = tenant_of(dir.path(), 80);
+        let (stopped, stuck) = (keys_of(&both.cells[0].servers[running..]), keys_of(&both.cells[1].servers[..17]));
+        let nodes = Nodes { stopped, stuck, ..Nodes::committing_at(Instant::now()) };
+        tenant.draft(&Roster { version: 3, cells: both.cells[1..].to_vec(), ..both }).unwrap();
+        let outcome = tenant.accepting_losses(accepts).publish_over(Arc::new(nodes), true).await;
+        assert_eq!(outcome.is_ok(), goes_on, "{running} run");
+        assert!(accepts || outcome.is_err_and(|error| error.to_string().contains("--accept-losses")));
+    }
+}
+
+/// Cell 0 runs, and has no commit since cell 1 was added. Too few of that reply to say what it holds.
+#[tokio::test(start_paused = true)]
+async fn no_snapshot_from_before_a_cell_was_added_is_endorsed_while_that_cell_names_a_later_one() {
+    for (ahead, accepts, endorsed) in [(33, false, None), (5, false, None), (4, false, Some(1)), (33, true, Some(1))] {
+        let dir = tempfile::tempdir().unwrap();
+        let (tenant, mut both) = tenant_of(dir.path(), 80);
+        (both.cells[0].since, both.cells[1].since) = (1, 2);
+        tenant.release(&both).unwrap();
+        let added = &both.cells[1].servers;
+        let nodes = Nodes {
+            ahead: keys_of(&added[..ahead]),
+            stopped: keys_of(&added[33..]),
+            ..Nodes::committing_at(Instant::now() + Duration::from_secs(3600))
+        };
+        let tenant = tenant.accepting_losses(accepts);
+        assert_eq!(tenant.endorse(Arc::new(nodes)).await.is_ok(), endorsed.is_some(), "{ahead} are ahead");
+        assert_eq!(tenant.signed().unwrap().endorsement.map(|it| it.head.number()), endorsed);
+    }
 }

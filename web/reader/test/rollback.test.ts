@@ -1,0 +1,110 @@
+// A library that has gone back to its backup, and devices of both readers that know of what it has lost.
+
+import assert from "node:assert/strict";
+import { cpSync, mkdirSync, rmSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { Pin } from "../src/protocol/messages.ts";
+import { noise } from "./support/documents.ts";
+import { Library } from "./support/library.ts";
+
+const library = await Library.start(["--relays", "1"]);
+after(() => library.stop());
+const backup = join(library.dir, "backup");
+await library.pause();
+cpSync(library.home, backup, { recursive: true });
+
+/** Its servers then run, and know nothing of what any test has written. */
+async function goBack(copy = backup) {
+  await library.closeReaders();
+  await library.pause();
+  rmSync(library.home, { recursive: true });
+  cpSync(copy, library.home, { recursive: true });
+  assert.ok(await library.resume());
+}
+
+const device = async (name: string) => (await library.reader("writer", { state: join(library.dir, name) })).reader;
+const forgetTheCommandsState = () => rmSync(join(library.dir, "command"), { recursive: true, force: true });
+// Or that no answer came in time, on a busy machine.
+const REFUSED = { kind: /unavailable|deadline|overload/ };
+
+test("a device that has listed a lost snapshot is not given that list as the newest", async () => {
+  await goBack();
+  await library.put("lost", noise(10));
+  await library.command("ls");
+  await (await device("lister")).updateListing();
+
+  await goBack();
+  const refusals = [library.command("ls"), (await device("lister")).updateListing()];
+  const outcomes = (await Promise.allSettled(refusals)).map((it: any) => it.reason?.code ?? it.reason?.kind);
+  assert.match(outcomes.join(), /^4,(unavailable|deadline)$/);
+  await (await device("newcomer")).updateListing();
+});
+
+test("a refresh is not refused if the device sees a later snapshot while its pin is under way", async () => {
+  await goBack();
+  const { reader, relays } = await library.reader("writer", { deadlineMs: 60_000 });
+  await reader.refresh();
+  let written = 0;
+  relays[0].conduct.Pin = async (exchange) => {
+    delete relays[0].conduct.Pin;
+    const round = await exchange.honest(Pin);
+    exchange.hold();
+    written = (await reader.put("later", noise(10))).snapshot;
+    exchange.reply(Pin, round);
+  };
+  assert.equal(await reader.refresh(), written);
+});
+
+for (const isProvisional of [false, true]) {
+  const what = isProvisional ? "several writes that it has had settled" : "a write";
+
+  test(`this reader does not read a snapshot from before ${what}`, async () => {
+    await goBack();
+    const writer = await device(what);
+    const { snapshot } = await writer.put("lost", noise(10), { provisional: isProvisional });
+    if (isProvisional) await writer.settle(snapshot);
+    await goBack();
+    await assert.rejects((await device(what)).get("lost"), REFUSED);
+  });
+
+  test(`nor does the command, after ${what}`, async () => {
+    await goBack();
+    forgetTheCommandsState();
+    const folder = join(library.dir, "folder");
+    mkdirSync(folder, { recursive: true });
+    for (const name of ["lost", "also lost"]) writeFileSync(join(folder, name), noise(10));
+    await library.command("put", isProvisional ? folder : join(folder, "lost"));
+    await goBack();
+    await assert.rejects(library.command("get", "lost"), { code: 4 });
+  });
+}
+
+test("nor does a device that writes once more before it reads", async () => {
+  await goBack();
+  const [clerk, later] = [await device("clerk"), join(library.dir, "later backup")];
+  await clerk.put("ruling", noise(10));
+  await library.pause();
+  cpSync(library.home, later, { recursive: true });
+  assert.ok(await library.resume());
+  await clerk.put("ruling", noise(10));
+  await goBack(later);
+  await (await device("other")).put("another history", noise(10));
+  await (await device("clerk")).put("one more", noise(10));
+  await assert.rejects((await device("clerk")).get("ruling"), { name: "ReaderError" });
+});
+
+test("nor does the command, if it writes once more before it reads", async () => {
+  await goBack();
+  forgetTheCommandsState();
+  const later = join(library.dir, "the command's later backup");
+  await library.put("ruling", noise(10));
+  await library.pause();
+  cpSync(library.home, later, { recursive: true });
+  assert.ok(await library.resume());
+  await library.put("ruling", noise(10));
+  await goBack(later);
+  await (await device("another")).put("another history", noise(10));
+  await library.put("one more", noise(10));
+  await assert.rejects(library.command("get", "ruling"), { message: /two different snapshots/ });
+});

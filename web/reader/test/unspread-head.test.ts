@@ -1,0 +1,53 @@
+// A site with the librarian and 6 servers has published a head that the other 34 never got, and has then gone down.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { noise } from "./support/documents.ts";
+import { Library } from "./support/library.ts";
+
+const library = await Library.start(["--relays", "1"]);
+const ends: (() => Promise<unknown>)[] = [];
+after(async () => {
+  await library.closeReaders();
+  await Promise.all(ends.map((end) => end()));
+  await library.stop();
+});
+
+const device = async (name: string) => (await library.reader("reader", { state: join(library.dir, name) })).reader;
+
+test(
+  "a device lists with 34 servers that have staged its snapshot and lack the head",
+  { todo: "bug 572" },
+  async () => {
+    await library.put("old", noise(10));
+    await library.pause();
+    const others = library.nodes("server").slice(6);
+    const heads = others
+      .flatMap(({ data }) => ["head-0", "head-1"].map((name) => join(data, name)))
+      .map((path) => ({ path, bytes: existsSync(path) ? readFileSync(path) : undefined }));
+    assert.ok(await library.resume());
+    await library.put("new", noise(10));
+    await (await device("lister")).updateListing();
+    await library.closeReaders();
+    await library.pause();
+
+    for (const { path, bytes } of heads) bytes ? writeFileSync(path, bytes) : rmSync(path, { force: true });
+    for (const { command } of [...others, ...library.nodes("relay")]) {
+      const node = spawn(command[0], command.slice(1), { stdio: "ignore" });
+      const exited = once(node, "exit");
+      ends.push(() => (node.kill(), exited));
+    }
+    for (const end = Date.now() + 60_000; ; await new Promise((resolve) => setTimeout(resolve, 500))) {
+      const outcome = await device("newcomer")
+        .then((it) => it.get("old"))
+        .catch((error: Error) => error);
+      if (!(outcome instanceof Error)) break;
+      assert.ok(Date.now() < end, `the servers did not start: ${outcome}`);
+    }
+    await (await device("lister")).updateListing();
+  },
+);

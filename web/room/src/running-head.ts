@@ -1,0 +1,46 @@
+/** A page's running head may say that these are not the court's words. A quotation must say so too. */
+
+const NAME = String.raw`(?<![\p{L}\d])\p{Lu}(?:[\p{L}\p{M}’']|-(?=\p{Lu}))+`;
+const JUDGES = String.raw`${NAME}(?:(?:, |,? and )${NAME})*, (?:C\. ?)?JJ?\.`;
+const STANCE = "(?:dissenting|concurring)(?: in (?:part|(?:the )?judgment))?";
+/** A plurality, and a judge who agrees only in part, are both headed "Opinion of". */
+const SEPARATE = new RegExp(
+  [
+    String.raw`\bSyllabus\b|${JUDGES}, ${STANCE}(?: and ${STANCE})?`,
+    String.raw`\b(?:Opinion|(?<=Appendix.{0,60})opinion|Statement) of ${JUDGES}`,
+    String.raw`(?<!Opinion.*)(?:Concurring and )?(?:Concurring|Dissenting) Opinion by (?:Chief )?Justice ${NAME}`,
+  ].join("|"),
+  "u",
+);
+const OF_THE_COURT = /Opinion of the Court|Per Curiam/;
+/** One head that was printed over another comes out with their words shuffled. */
+const SHUFFLED = /(?:(?<!Memorandum )Opinion(?! by)(?= ?of|.{0,60}Court)|Appendix).{0,60}, (?:C\. ?)?J\./;
+const LABELLED = /(?<!Opinion.*)(?:Concurring|Dissenting|Plurality|Separate) (?:\w+ )?Opinion.{0,60}, (?:C\. ?)?J\./;
+/** Some courts put the head itself in parentheses, on a line of its own or at the end of the docket number's. */
+const ENCLOSED_HEAD = /^( *|.{0,80}\bNos?\. \d.{0,80} )\(([^()\n]*)\) *$/gm;
+/** From a citation's signal, reporter, pin page or year on, a parenthesis belongs to the body. */
+const CITING = /\b(?:[Ss]ee|[Ii]bid|[Ii]d|supra|at [\d_*]+)\b|\d (?!Nos?\.)(?:[A-Z][a-z]*\. ?){1,3}\d|[( ]\d{4}\)|$/;
+const PARENTHESIS = /\((?:[^()]|\([^()]*\))*\)/g;
+const HEAD_CHARACTERS = 150;
+
+export function whoseWords(page: string): string | undefined {
+  // Those characters reach into the body, which cites other opinions in parentheses.
+  const oneLine = (text: string) => text.replace(/[\s·]+/g, " ");
+  const isCourts = OF_THE_COURT.test(oneLine(page).slice(0, HEAD_CHARACTERS).replace(PARENTHESIS, ""));
+  const body = isCourts ? 0 : page.search(CITING);
+  const opened = page.replace(ENCLOSED_HEAD, (line, before: string, inside: string, at: number) =>
+    at + before.length < body && SEPARATE.test(inside) ? `${before}[${inside}]` : line,
+  );
+  const start = oneLine(opened).slice(0, 4 * HEAD_CHARACTERS);
+  const head = start.replace(PARENTHESIS, ({ length }) => "…".repeat(length)).slice(0, HEAD_CHARACTERS);
+  const found = SEPARATE.exec(head);
+  const isSeparate = !isCourts && (SHUFFLED.test(head) || LABELLED.test(head));
+  if (!found) return isSeparate ? "separate opinion; see the page’s head" : undefined;
+  // The body may begin within such a parenthesis.
+  const runsOn = head[found.index + found[0].length] === ")";
+  if (runsOn && isCourts) return;
+  return (runsOn ? found[0].replace(/(?<=dissenting|concurring) .*/, "") : found[0]).replace(
+    /^(?:Opinion|Statement)(?= of)|(?<=(?<![\p{L}\p{M}])\p{Lu})(?!J\.)[\p{Lu}\p{M}]+/gu,
+    (letters) => letters.toLowerCase(),
+  );
+}
