@@ -174,7 +174,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 27 | [`purge` left a long PDF's text](bug-27-texts-that-a-purge-left.md) | Fixed |
 | 28 | [Signing out left documents on the screen](bug-28-signing-out.md) | Fixed |
 | 29 | [A librarian's thief stopped the library past its revocation](bug-29-a-thief-outlasted-the-revocation.md) | Fixed |
-| 30 | [A writer could fill the servers' memory, a card could block a revocation, and two smaller doors](bug-30-four-small-doors.md) | **Partly fixed** |
+| 30 | [A writer could fill the servers' memory, a card could block a revocation, and two smaller doors](bug-30-four-small-doors.md) | Fixed |
 | 31 | [One server stopped browsers from reading, with a number above 2^53](bug-31-one-servers-number.md) | Fixed |
 | 32 | [One commit that nobody settled had a TypeScript reader refused for good](bug-32-an-unsettled-commit.md) | Fixed |
 | 33 | [The page waited for ever after one failed file, or a new version](bug-33-the-page-waits-for-a-file.md) | Fixed |
@@ -249,7 +249,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 245 | [A revoked person was told of an outage](bug-245-a-revocation-passed-for-an-outage.md) | Fixed |
 | 246 | [Behind a relay, servers saw the nonce of a reader's pin](bug-246-servers-saw-the-nonce-of-a-pin.md) | Fixed |
 | 300 | [`status` reported an outage for a moment, though never more than 6 were down](bug-300-status-says-outage-after-a-change.md) | Fixed |
-| 301 | [A write whose pass expired halfway was left in doubt, and the librarian was blamed](bug-301-an-expired-pass-blames-the-librarian.md) | **Partly fixed** |
+| 301 | [A write whose pass expired halfway was left in doubt, and the librarian was blamed](bug-301-an-expired-pass-blames-the-librarian.md) | Fixed |
 | 310 | [Whoever read a used invitation could delete or redirect its server's card](bug-310-a-used-invitation.md) | Fixed |
 | 311 | [One writer could make the index of the text too large to be updated](bug-311-an-index-outgrew-its-header.md) | Fixed |
 | 312 | [A server that had been away was ready before it had the newest roster](bug-312-ready-with-an-old-roster.md) | Fixed |
@@ -265,7 +265,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 400 | [A search of the text missed documents that had the quoted phrase](bug-400-a-quoted-phrase-was-missed.md) | **Partly fixed** |
 | 401 | [The pages of a search of the text skipped and repeated documents](bug-401-pages-of-a-text-search-skipped.md) | Fixed |
 | 402 | [`put --details` dropped an entry, or stored another file under its name and title](bug-402-a-list-stored-the-wrong-file.md) | **Partly fixed** |
-| 403 | [The API's description said that a retrieval refreshes the list of names](bug-403-a-retrieval-does-not-refresh-the-list.md) | **Open** |
+| 403 | [The API's description said that a retrieval refreshes the list of names](bug-403-a-retrieval-does-not-refresh-the-list.md) | Fixed |
 | 420 | [Beside a folder's upload, stored writes ended with an unknown outcome](bug-420-checkpoints-outran-settling.md) | Fixed |
 | 421 | [A slice that came back from old copies gave replaced bytes, and an old catalog](bug-421-a-slice-from-old-copies.md) | Fixed |
 | 422 | [After an interrupted retirement, the cell that stayed lost its sealing keys](bug-422-keys-after-an-interrupted-retirement.md) | Fixed |
@@ -273,7 +273,7 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 424 | [Seven servers from old copies filled their disks and never healed](bug-424-full-disks-waited-for-each-other.md) | Fixed |
 | 425 | [With replicas and `settling_ms = 0`, two readers can differ over a write](bug-425-replicas-differ-over-a-write.md) | **Open** |
 | 426 | [A librarian that was paused with the file register's lock stopped all writes](bug-426-a-paused-librarian-held-the-file-register.md) | Fixed |
-| 427 | [`status` reports an outage while servers that are catching up answer](bug-427-status-calls-catching-up-an-outage.md) | **Open** |
+| 427 | [`status` reported an outage while servers that were catching up answered](bug-427-status-calls-catching-up-an-outage.md) | Fixed |
 | 441 | [One corrected citation made a whole export refuse to import](bug-441-citations-that-refused-an-import.md) | Fixed |
 | 442 | [An import silently dropped a text that it could not make anew](bug-442-texts-that-an-import-dropped.md) | Fixed |
 | 443 | [After an import, a replaced document kept the other case's title](bug-443-guesses-that-an-import-made-firm.md) | Fixed |
@@ -282,10 +282,10 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 446 | [`publish` took a reply at a server's old address for one at its new address](bug-446-a-reply-at-the-old-address.md) | Fixed |
 | 447 | [`replace-root --stolen` stopped a sound library if 7 to 10 servers had been replaced since the backup](bug-447-going-back-to-seven-replaced-servers.md) | Fixed |
 | 448 | [`restore --writer` dropped the text of a long PDF whose own name ends in `.txt`](bug-448-a-text-restored-before-its-pdf.md) | Fixed |
-| 449 | [A slow upload is refused while somebody imports small files](bug-449-a-slow-upload-beside-an-import.md) | **Open** |
+| 449 | [A slow upload was refused while somebody imported small files](bug-449-a-slow-upload-beside-an-import.md) | Fixed |
 | 450 | [After a blackout, a reader on a slow line was refused for 8 s](bug-450-a-slow-line-after-a-blackout.md) | **Open** |
-| 451 | [A node's memory creeps in a long run](bug-451-memory-creeps.md) | **Open** |
-| 452 | [An import passes over a text in silence if a document has taken its name](bug-452-an-import-passes-over-a-taken-name.md) | **Open** |
+| 451 | [A node's memory creeps in a long run](bug-451-memory-creeps.md) | **Partly fixed** |
+| 452 | [An import passes over a text in silence if a document has taken its name](bug-452-an-import-passes-over-a-taken-name.md) | Fixed |
 | 460 | [Plain reads starved a long one in the TypeScript reader](bug-460-plain-reads-starved-a-long-one.md) | Fixed |
 | 461 | [A revoked librarian that was left running made writes fail](bug-461-a-revoked-librarian-failed-writes.md) | Fixed |
 | 462 | [The page showed another upload as a long PDF's own text](bug-462-another-upload-as-a-pdfs-text.md) | Fixed |
@@ -298,9 +298,58 @@ the bug showed, its cause, its fix, its test and what the fix cost. What is stil
 | 473 | [A blocked server ended a replica's wait, though it was waiting too](bug-473-a-blocked-server-counted-as-running.md) | Fixed |
 | 474 | [`publish --gone` retired a cell for one that did not hold the documents](bug-474-retiring-for-an-unfilled-cell.md) | Fixed |
 | 475 | [One lost volume kept `publish --gone` from ending an outage](bug-475-no-way-to-retire-a-lost-cell.md) | Fixed |
-| 476 | [`publish --gone` retired the only whole cell for one of old copies](bug-476-a-waiting-cell-of-old-copies.md) | **Partly fixed** |
+| 476 | [`publish --gone` retired the only whole cell for one of old copies](bug-476-a-waiting-cell-of-old-copies.md) | Fixed |
 | 480 | [Quote silently left out lines of the body, and the reflowed view put them out of order](bug-480-quote-dropped-lines.md) | Fixed |
 | 481 | [A PDF's sideways text was cut into letters, and never found](bug-481-sideways-text.md) | Fixed |
+| 490 | [The test of torn writes sometimes tore nothing that was needed](bug-490-torn-writes-that-harmed-nothing.md) | Fixed |
+| 491 | [A write is left in doubt after more than 5 s, if an outage begins just after its receipt](bug-491-a-late-doubt-after-a-receipt.md) | **Open** |
+| 492 | [A new address of the sign-in provider let revoked people back in](bug-492-a-new-issuer-undid-revocations.md) | Fixed |
+| 493 | [A device cannot notice a fork that lies behind the oldest manifest](bug-493-a-fork-behind-the-oldest-manifest.md) | **Open** |
+| 494 | [A hostile server can make a new device without a relay miss its deadline](bug-494-a-hostile-server-holds-up-a-newcomer.md) | **Open** |
+| 495 | [A relay that has just resumed answers for a second in an outage](bug-495-a-resumed-relay-reads-through-an-outage.md) | **Open** |
+| 496 | [A test waited for ever for a node that had ended](bug-496-a-test-waited-for-a-node-that-had-ended.md) | Fixed |
+| 497 | [A write was refused just after going back to servers that a thief had retired](bug-497-a-write-refused-after-going-back.md) | **Open** |
+| 500 | [`restore NAME` brought back an older version in place of a lost one](bug-500-restore-passed-over-a-lost-version.md) | Fixed |
+| 501 | [A mistyped address of the only librarian was published](bug-501-a-mistyped-librarian.md) | Fixed |
+| 502 | [Repeating a finished `publish` failed once the retired cell was off](bug-502-a-finished-retirement-could-not-be-repeated.md) | Fixed |
+| 503 | [`replace-root --stolen` took a raised `restore_gigabytes` back](bug-503-a-larger-archive-went-back.md) | Fixed |
+| 504 | [A waiting cell with 33 sound disks could never be read, exported or healed](bug-504-33-sound-disks-could-not-be-used.md) | Fixed |
+| 505 | [Gone machines could not be replaced once a stripe was lost, so it could not be given up](bug-505-gone-servers-of-a-cell-that-lost-a-stripe.md) | Fixed |
+| 506 | [`--accept-losses` did not retire a lost cell for one that runs and lacks something](bug-506-accept-losses-refused-a-running-cell.md) | Fixed |
+| 507 | [An export failed on a line of 10 Mbit/s](bug-507-an-export-failed-on-a-slow-line.md) | Fixed |
+| 508 | [Revoking a librarian endorsed a replica of old copies, and acknowledged writes were dropped](bug-508-a-revocation-endorsed-old-copies.md) | Fixed |
+| 509 | [`restore --writer` passed over a thief's deletion once a later forgery had been removed](bug-509-a-removal-hid-an-earlier-deletion.md) | Fixed |
+| 510 | [An export never ends while documents are replaced faster than its line carries their stripes](bug-510-an-export-never-ends-beside-replacements.md) | **Partly fixed** |
+| 511 | [`publish` retired the only current cell for one of old copies that said it was ready](bug-511-retiring-for-a-ready-cell-of-old-copies.md) | Fixed |
+| 512 | [A cell from copies older than its replica answers with replaced bytes, though a librarian knows better](bug-512-copies-from-before-a-replica.md) | **Partly fixed** |
+| 513 | [`--accept-losses` did not retire a lost cell of which 21 to 23 servers ran](bug-513-a-lost-cell-with-21-servers.md) | Fixed |
+| 514 | [Revoking a librarian endorsed copies that were older than the replica](bug-514-endorsing-copies-from-before-a-replica.md) | Fixed |
+| 515 | [A second `restore --writer` left a long PDF's text deleted](bug-515-a-deleted-text-behind-a-forged-one.md) | Fixed |
+| 516 | [Revoking a librarian drops the last acknowledged write, if the cell started under a head that it cannot follow](bug-516-a-revocation-drops-the-last-write.md) | **Open** |
+| 520 | [`get -o` replaced a link, and made a private file readable by all](bug-520-get-replaced-a-link.md) | Fixed |
+| 521 | [A PDF that is scanned in part was not listed by `is:scan`](bug-521-a-partly-scanned-pdf-was-not-listed.md) | Fixed |
+| 522 | [An import made a search of the text miss older documents](bug-522-an-import-hid-indexed-documents.md) | **Partly fixed** |
+| 523 | [Quote passed dissents off as the court's words, and one holding as a concurrence](bug-523-a-dissent-was-quoted-as-the-court.md) | **Partly fixed** |
+| 524 | [A brief took the citations in its table of authorities for its own](bug-524-a-brief-took-the-citations-of-its-table.md) | Fixed |
+| 525 | [An upload through the API with `replace=false` replaced another](bug-525-two-uploads-took-one-free-name.md) | Fixed |
+| 530 | [`get` of several names followed links, and overwrote files that nobody had named](bug-530-get-followed-links-that-nobody-named.md) | Fixed |
+| 540 | [A librarian or relay with a full disk never took a new roster](bug-540-a-full-disk-kept-out-a-roster.md) | Fixed |
+| 541 | [A server that could not write kept every later commit in memory](bug-541-a-dead-disk-filled-the-memory.md) | Fixed |
+| 542 | [A node ended when it could not write its log](bug-542-a-full-log-ended-a-node.md) | Fixed |
+| 543 | [A folder of corrections was refused if the librarian's line was slow](bug-543-a-commit-too-large-for-the-line.md) | Fixed |
+| 544 | [Volumes that could not be read for a moment were never read again](bug-544-volumes-were-not-read-again.md) | Fixed |
+| 545 | [A server stayed `blocked` long after it could remove files again](bug-545-blocked-after-a-failed-removal.md) | Fixed |
+| 546 | [After servers restart, a query can reach a deleted document for 8 s more](bug-546-a-restart-reopens-a-deleted-document.md) | **Open** |
+| 547 | [A server that is cut off from every node calls itself ready](bug-547-a-cut-off-server-says-ready.md) | **Open** |
+| 548 | [`status` never learned of a roster that replaced the first server](bug-548-status-missed-a-roster.md) | Fixed |
+| 560 | [After a rollback, a list of lost documents passed for the newest](bug-560-a-lost-list-passed-for-the-newest.md) | Fixed |
+| 561 | [A writer could read a snapshot from before its own write](bug-561-a-writer-forgot-its-receipt.md) | **Partly fixed** |
+| 562 | [`put` was left in doubt when librarians restarted in turn](bug-562-settling-asked-each-librarian-once.md) | **Partly fixed** |
+| 572 | [A device that has seen a head which never spread cannot list](bug-572-a-head-that-never-spread.md) | **Open** |
+| 580 | [`--since` took a time in another zone for UTC](bug-580-a-zone-after-a-fraction.md) | Fixed |
+| 581 | [An import made anew a text that had been purged](bug-581-an-import-remade-a-purged-text.md) | Fixed |
+| 583 | [A second upgrade by the guide put its copy inside the first one](bug-583-a-second-upgrade-nested-its-copy.md) | Fixed |
+| 584 | [An export in an earlier format unties the text of a long PDF whose name is no path](bug-584-an-old-export-unties-a-text.md) | **Open** |
 
 ## Words that the entries use
 

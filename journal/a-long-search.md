@@ -113,3 +113,14 @@ and only a download lets one of those pass its deadline by so much.
 
 That is one run each, side by side on a busy machine, and the first had other dice. On the separate machines a seed went from about 2.7 core-seconds to between 1.9 and 2.1. A third of what is left is
 signatures and sealing. We did not make those cheaper, since the product would then need a switch that weakens them.
+
+## Later searches
+
+Both were ended early, on a busy machine, and the product has changed since.
+
+| Commit | Seeds, from | Ran | Failed |
+| --- | --- | --- | --- |
+| `91614a8` | 700,000 | 13,203 | 701836 ([bug 491](bug-491-a-late-doubt-after-a-receipt.md)) and 711207 ([bug 494](bug-494-a-hostile-server-holds-up-a-newcomer.md)) |
+| `74c6559` | 720,000 | 2,436 | 721789 ([bug 495](bug-495-a-resumed-relay-reads-through-an-outage.md)), and 720530, in which a read took 5.1 s in the family of long documents. That was not traced |
+
+No seed read wrong bytes or a stale snapshot, or lost an acknowledged write.

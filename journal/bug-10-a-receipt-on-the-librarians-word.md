@@ -31,7 +31,10 @@ Three tests named `known_bug_10_…` in [`receipts.rs`](../testing/simulation/sr
 **A refusal.** The writer must hand over its document before it can be refused. Take two runs: in one an honest librarian is cut off from the servers and says so, and in the other a thief says the same
 and keeps the write. The writer gets the same bytes at the same moments, so it reports the same. The thief commits afterwards, and has the key to do so. To bind it, the servers would have to record the refusal,
 and a write is refused just when too few of them can be reached. Signing writes would not help, since this one is genuine. A writer could call refused only what it has never sent, asking for the librarian's
-state first. That would end the false refusal, and we chose not to: it stops no thief, and every write that an honest librarian turns down, as when an outage begins or a name has changed, would end as unknown.
+state first. We built that in the Rust writer, and ran it. The test of the false refusal then passed, and so did 60 seeds. But 4 of 62 stories failed, three of them those of `prompt.rs`: writes that met an honest outage
+ended as unknown, where they are promised a refusal within 5 s. No variant escapes that. An outage can begin between the question and the write, and the writer then has just the two runs above. It must give both the
+same outcome: refused is false in one, and unknown breaks that promise in the other. So while a key may be stolen, the two promises cannot both be kept. We took the change out, because it stops no thief, who stores
+the document all the same, and because every honest refusal, also that a name has changed, would leave its writer in doubt.
 
 **Other bytes.** We worked out a closer proof, and did not build it. Manifests would carry each stripe's leaves, a commit would take one write to a name, and the writer would find the hash of its own bytes there.
 That catches the thief of the first test. The thief of the second commits the write faithfully, replaces it, and only then passes on the receipt. Every fact about that commit is true, so
@@ -42,6 +45,10 @@ So the tenant would see the same as now, and would pay 768 bytes a stripe in eve
 that the writer's bytes give, with 40 pieces of noise. Every server checks its piece against the manifest, syncs it and settles the commit. The put is acknowledged, and the document is on no server.
 Any path from the manifest to the writer's bytes passes, and so would 34 signatures for the pieces. Only 24 pieces together tie a stripe's roots to its digest: no server has more than one, and they give
 23 other documents away. The writer could retrieve its document instead, at the price of a scan on every server for each upload, and the second thief passes that.
+
+**No check by the writer can work.** Whatever it checks, and whomever it asks, there is a last reply that it waits for. Let the thief be honest until that reply has been sent, and then replace or destroy the document
+before it arrives. The writer sees exactly what it sees of an honest librarian, so it must acknowledge, or else acknowledge nothing ever. And the servers must take the second commit, which they cannot tell from another writer's.
+So a closer proof would only make the other thieves do as this one does, with the same outcome for every later reader.
 
 All come from one thing: a librarian's key may write any document. Taking that away needs writers who sign documents and readers who check them, also for restores and
 sign-ins. That is another design, and even it would not bind a refusal.

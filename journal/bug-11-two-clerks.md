@@ -11,6 +11,6 @@ chose the document. If a colleague was quicker, the line says that the name is t
 
 **The tests** are the four about a colleague in `testing/browser/writing.test.js`, one in `web/reader/test/writing.test.ts` that was seen to fail without the fix, and `of_writers_who_all_found_a_name_free_one_takes_it`. The first case passes.
 
-**The cost.** The list may be five minutes old, so a change to a document that was written in that time is refused once. `put` and `rm`, and the room's API, decide on nothing and have no condition.
+**The cost.** The list may be five minutes old, so a change to a document that was written in that time is refused once. `put` and `rm`, and the room's API without `replace=false`, decide on nothing and have no condition.
 
 **Tried again.** A review made within the project, apart from the code, read which snapshot the page gives with each change and each button that repeats one. It is never later than the list that the person saw, or their own last write. The fix held.

@@ -9,4 +9,4 @@ It said `Missing`. The same wrong owner or limit on 17 servers made every stripe
 **The cost.** A disk with a bad sector may have to be replaced before a stripe can be given up. The command names its server.
 
 **Tried again.** A review made within the project, apart from the code, read what a server says of a piece while it loads, after a failed reading at its start or later, of a volume, and when it is misplaced, and ran the test. None of those says `Missing` of a file
-that is there and sound. A volume that once could not be read is not read again until the server restarts or has rebuilt it, which delays and destroys nothing.
+that is there and sound. A volume that once could not be read was not read again, which is [bug 544](bug-544-volumes-were-not-read-again.md).

@@ -1,12 +1,15 @@
 # Bug 30: a writer could fill the servers' memory, a card could block a revocation, and two smaller doors
 
-**Partly fixed.** The catalog still has no limit. All four were found by reading. None of their tests was run without its fix, so each paragraph says what was seen of the old program.
+**Fixed.** All four were found by reading. None of their first tests was run without its fix, so each paragraph says what was seen of the old program.
 
 **One writer could fill all 40 servers' memory.** The only limit was 2^20 stripes. A server now says in its vitals how much memory it may use: the least of its machine's, its control
 groups' and its own limit. Once the shard is more than 7 servers of a cell have room for, by [the guide's rule](../docs/capacity.md), the librarian turns uploads down. Deleting and restoring go on, and the
 index of the text gets an eighth more. Test: `a_writer_cannot_outgrow_the_servers_memory_and_a_few_servers_cannot_say_that_it_has`. A try at showing the crash with real processes under a small limit
-proved nothing: they died of their working memory first, or took too long to fill. Servers that share a machine each count all of it unless they have limits, and the catalog is not counted, at the servers or at the librarian.
-`known_bug_30_a_writer_cannot_outgrow_the_memory_with_empty_documents` shows that, and is expected to fail.
+proved nothing: they died of their working memory first, or took too long to fill. Servers that share a machine each count all of it unless they have limits.
+
+**The catalog was at first not counted,** so tiny documents with long names or details could still do it. A node holds about four copies of the names and details while it builds a checkpoint. (That is by reading, and was not measured.)
+Those now count against the servers' memory beyond 0.5 GB, and may take half of the memory of the librarian that commits. Beyond that it also refuses changes of details. A standby with less memory is not protected.
+`a_writer_cannot_outgrow_the_memory_with_empty_documents` and `a_writer_cannot_outgrow_a_librarians_memory_and_deleting_makes_room` failed without this. Libraries of over about 600,000 documents may need more memory than the guide used to ask for.
 
 **A card could carry a person's key,** and `tenant revoke` then took that key for a server's. The old `tenant sign` was seen to accept such a card. It now refuses it, and a person is revoked even if a roster
 lists their key. A proof of possession would not have done, since a thief has the key. Test: `a_card_with_a_persons_key_is_refused_and_blocks_no_revocation`.

@@ -1,6 +1,6 @@
 # Bug 402: `put --details` dropped an entry, or stored another file under its name and title
 
-**Partly fixed.** The first cases now end with exit code 2, and nothing wrong is stored. One case is open, at the end.
+**Partly fixed.** One case is left, at the end of this entry. The others now end with exit code 2.
 
 **How it showed.** Found by a tester of the clients, in a review made within the project, apart from the code. Of two entries for one file only the last was stored, with exit code 0.
 And where the list gave `z-final.txt` the name `smith.txt`, an unlisted draft `smith.txt` was stored in its place, under its title. That breaks P87, and what [the guide](../docs/search.md) says of lists.
@@ -19,5 +19,24 @@ The fix had also brought in a refusal: a list by `name` with a `path` or `filena
 `a_draft_that_is_listed_by_its_file_alone_does_not_take_the_name_of_another` and `a_column_of_paths_that_serves_other_ends_is_ignored` were seen to fail without that. The tester's cases pass.
 A column of those two names that leads to other files than the ones to be stored must still be renamed, as the guide now says.
 
-**Tried again.** Another tester, in a review made within the project, apart from the code, tried the last fix on real processes. That fix brought in one case, which is open. If a list has `name` and `path`, and lies where its paths lead nowhere, the column is ignored, and a draft of that name is stored with exit code 0.
-A column called `file` is safe. `known_bug_402_a_path_that_leads_nowhere_lets_no_draft_take_its_name` is expected to fail. The fix stays, since without it another draft was stored unasked, and sound lists were refused.
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried the last fix on real processes. That fix brought in one case. If a list had `name` and `path`, and lay where its paths led nowhere, the column was ignored, and a draft of that name was stored with exit code 0.
+
+**The rule now.** A path that leads nowhere may mean a file that is missing, and nothing can tell that from a column for other ends. So it counts as `file`, and no other file gets the name.
+The column is ignored only where it cannot mean another file: it leads to a folder, or repeats the name.
+`a_path_that_leads_nowhere_lets_no_draft_take_its_name` was seen to fail without that. The cost is that a list whose `path` holds labels, or the paths of another computer, stores nothing until the column is renamed.
+
+The last tester's script also showed a draft, listed by `file`, taking a name whose entry had a hash and no file. A hash now keeps a name from other entries as a path does, and `a_draft_that_is_listed_by_its_file_does_not_take_a_name_that_is_listed_with_a_hash` was seen to fail without that.
+
+**Both columns.** A tester of the fixes, in a review made within the project, apart from the code, found that a `filename` which led to a draft beside the list won over a `path` that led nowhere, or to the right folder.
+Now `path` comes first, and one that is a folder is joined with `filename`. If it then leads nowhere while `filename` leads to a file, either may be meant, and the list is refused: that is the cost.
+The last rule had also refused lists that only spell the name again, as `./civil/1.txt` or the `filename` `1.txt` do for `civil/1.txt`. Those are taken again.
+`a_filename_beside_a_path_lets_no_draft_take_the_name` and `a_path_or_filename_that_only_spells_the_name_again_is_ignored` were seen to fail without that.
+
+A file that has a name's listed hash is refused that name if the list also has it by `file` alone. We leave that so: it has two entries.
+
+**Two more lists that may mean two files.** Another tester of the fixes, in a review made within the project, apart from the code, stored a draft with exit code 0 in two more ways: a `path` that repeated the name won over a `filename` that led to another file,
+and a `filename` led to a file beside the list although its `path` was a folder without it. Both lists are now refused, which is the cost. And a folder and a `filename` are joined in a list without names too, as the guide said.
+`a_list_is_refused_if_a_path_that_spells_the_name_and_a_filename_may_mean_two_files` and `a_folder_and_a_filename_are_joined_in_a_list_without_names` were seen to fail without that.
+
+**What is left.** Another tester, in a review made within the project, apart from the code, showed that a draft still takes a listed name if `path` only repeats the name and `filename` leads nowhere.
+`file_beside` looks for two meanings only where `filename` is a file, and a test asserts that such a list is taken. It should be refused.

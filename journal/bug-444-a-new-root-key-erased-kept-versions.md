@@ -12,4 +12,4 @@ The next commit erased versions that `log` had called restorable for a year. Lon
 **Cost.** A thief's longer `restore_days` lasts until the tenant next signs, and long documents that a thief turned on stay on.
 
 **Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. It held, but `restore_gigabytes` went back, so that replacements could be refused. That now stays with the days.
-If only `restore_gigabytes` was raised, it still goes back. That erases nothing, and a refused write names the remedy.
+If only `restore_gigabytes` was raised, it still went back: that is [bug 503](bug-503-a-larger-archive-went-back.md).

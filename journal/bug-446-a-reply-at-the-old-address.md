@@ -10,4 +10,4 @@
 
 **Cost.** No more than 6 servers of a cell can be published at addresses that do not work yet.
 
-**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. It held with 6 and 7 mistyped, 8 swapped and 40 renamed. A mistyped address of the only librarian still draws only a warning.
+**Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. It held with 6 and 7 mistyped, 8 swapped and 40 renamed. A mistyped address of the only librarian still drew only a warning: that is [bug 501](bug-501-a-mistyped-librarian.md).

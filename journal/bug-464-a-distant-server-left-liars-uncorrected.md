@@ -18,3 +18,6 @@
 longer than 0.8 s for a key ([bug 340](bug-340-a-first-pin-lacked-keys.md)). That was not tried.
 
 **Tried again.** Another tester, in a review made within the project, apart from the code, tried to break this on real processes. 36 of 36 reads succeeded with an honest server up to 0.35 s away.
+
+**Looked at again,** by reading, and left open. A reader may not wait longer only after decoding has failed, since that would show. So it would have to wait at every read, and until a distant server's first reply nothing tells it from one that has stopped.
+Every `get --direct` would then take seconds longer while any server is paused or cut off, which the test named above forbids. Remembered round trips would help only a reader that stays open.

@@ -1,0 +1,12 @@
+# Bug 491: a write is left in doubt after more than 5 s, if an outage begins just after its receipt
+
+**Open.** The answer is true, and half a second late.
+
+**How it showed.** The developers' search of fresh seeds at `91614a8` found it in seed 701836. All ten servers failed in various ways within a millisecond of a receipt, and the write ended in doubt after 5.46 s.
+
+**Cause.** The proof of the receipt ([bug 10](bug-10-a-receipt-on-the-librarians-word.md)) waited for another writer's round of attestations and then for its own, which used up the librarian's 3 s.
+The writer takes any failed proof for a librarian that fell silent, and so gave the next librarian a try, and then looked for a third.
+
+**What is left to try.** A proof that is refused for want of servers could count as an undecided write does, which ends the search at 4.4 s.
+
+**Test.** None. Five stories swept the moment of the outage, with up to four writers and several kinds of fault, and the slowest write in them took 4.7 s. The seed shows it only at that commit.

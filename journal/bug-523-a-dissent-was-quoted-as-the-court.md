@@ -1,0 +1,28 @@
+# Bug 523: Quote passed dissents off as the court's words, and one holding as a concurrence
+
+**Partly fixed.** The Supreme Court's heads are read rightly, and some of other courts. What is left is at the end.
+
+**How it showed.** Found by a tester of the clients, in a review made within the project, apart from the code. In real opinions, about 300 of 4,022 pages that are not the Court's were quoted with no remark. One page of the Court's was given to a judge whom its first line cited.
+
+**The cause.** The heads `Opinion of THOMAS, J.` and `JJ., dissenting` were not known, and the characters that are taken for the head reach into the body.
+
+**The fix.** Those heads are known, and what stands in parentheses is passed over. A head that was printed over another, and so has its words shuffled, gives "separate opinion".
+Of 4,023 pages of real opinions as text, 344 gain a remark, and only that one page loses it. The four that have neither a remark nor the Court's head are its appendices.
+
+**Test.** "A quotation is attributed by its page's running head, and not by what the body cites", in [`reading.test.ts`](../web/room/test/reading.test.ts). It tries a function that is new, so it was not run without the fix. The figures above compare the old rule with the new.
+
+**Cost.** None. A page with no running head is still quoted with no remark.
+
+**Tried again.** A tester of the fixes, in a review made within the project, apart from the code, wrote heads after those of other courts, and found what this fix had brought in. `Opinion by Watts, J.` was marked as separate, `(Madsen, J., dissenting)` lost its remark, and a body that spoke of "the opinion of Stevens, J." was given to him.
+Now a parenthesis is passed over only if it is closed, and is not a line of its own on a page without the Court's head. "opinion of" in lower case counts only after "Appendix". `Dissenting Opinion by Justice Liu` is known too.
+"Another court's head, and a judge whom the body names, do not change whose words are quoted" was seen to fail without that. The tester's cases pass in Chromium, and none of 4,880 pages of real opinions changes. Other forms of head may still be unknown.
+
+**And again.** Another tester of the fixes, in a review made within the project, apart from the code, found that `Dissenting Opinion by Watts, J.` and `No. 98765-4 (Madsen, J., dissenting)` had lost their remarks, and that a citation's last line was taken for a head. Names with accents or a hyphen had never been read whole.
+Now an opinion that is labelled as separate is marked, and a name may have any letters. A parenthesis is a head only if no citation comes before it, and it has a line of its own or ends the docket number's. `Opinion and Order` above a judge's name is no longer taken for a shuffled head.
+"A separate opinion is marked however its judge is spelled…" and "The court's words are not given to a judge who wrote them for it…" were seen to fail without that. None of 4,879 pages of real opinions changes. Knowing a shuffled head by `Opinion of` alone lost 7 of them, and we gave that up.
+
+**What is open.** Courts share no form of head, and each of three attempts to know more forms misread others. `HOLT, Circuit Judge, dissenting` gives no remark.
+And if a citation begins on the page before, its `(Scalia, J., dissenting)` alone on a line is spelled just as some courts' heads are, and is taken for one. Two tests named "known bug 523" in `reading.test.ts` are expected to fail.
+
+**Tried again.** Another tester showed three heads that the last change made wrong, and that no test has yet. `(Madsen, J., dissenting)` loses its remark under the case's own citation, and so does
+`Opinion concurring in part … by Watts, J.`. A body's `No. 11-1 (Holt, J., dissenting)` gives the court's words to Holt.
