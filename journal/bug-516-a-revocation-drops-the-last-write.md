@@ -1,6 +1,6 @@
 # Bug 516: revoking a librarian drops the last acknowledged write, if the cell started under a head that it cannot follow
 
-**Open.** It loses a write that all 40 disks hold, and `tenant revoke` exits with 0.
+**Fixed.** It lost a write that all 40 disks held, and `tenant revoke` exited with 0.
 
 **How it showed.** Found by a tester of the fixes, in a review made within the project, apart from the code, on real processes at `f3cfd38`.
 
@@ -10,7 +10,9 @@
 
 **Cause.** A head's file names as `last_applied` the snapshot before it, and `Inventory::held` makes up for that only while the head's manifest is at hand. The unreachable head replaces it before anything is applied.
 
-**A fix that is not yet in.** `Server::write_head` in `catch_up.rs` stores what `held` gives, and should also keep it in `inventory.last_applied`. With that, both of the tester's cases endorsed snapshot 3, once each.
-It still needs a test, and a run of the whole suite. It does not stop the cell from being `blocked` until the revocation.
+**Fix.** `Server::write_head` in `catch_up.rs` already stored what `held` gives. It now also keeps that in memory. With that, both of the tester's cases endorsed snapshot 3.
+Such a cell is still `blocked` until the librarian is revoked, which is right: it has been shown that acknowledged writes are missing.
 
-**Test.** None yet.
+**Test.** `revocation::a_revocation_keeps_the_last_write_of_servers_that_started_under_a_head_which_they_cannot_follow`, in the simulation, fails without the fix.
+
+**Cost.** None.

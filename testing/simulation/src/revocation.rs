@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::faults::{MachineFault, inject, publish, restore};
+use crate::late_heads::{status, tell};
 use crate::load::Load;
 use crate::machine::Step;
 use crate::regressions::holds;
@@ -245,5 +246,58 @@ fn a_librarian_and_a_relay_with_full_disks_shut_out_whoever_is_revoked_and_store
             assert_eq!(stored.open(&library.root().public()).unwrap().version, 2);
             assert_eq!(peer(node, admin.clone()).call(GetStatus).await.unwrap().trouble, None);
         }
+    });
+}
+
+/// A head's file names the snapshot before it as the last that was applied. Here the head is replaced before anything is
+/// applied again, by one whose manifests are on no disk.
+#[test]
+fn a_revocation_keeps_the_last_write_of_servers_that_started_under_a_head_which_they_cannot_follow() {
+    tell(3, Shape { replicas: 1, librarians: 2, ..Shape::small() }, async |load| {
+        let (library, servers, writer) = (&load.library, &load.library.cells()[0], load.person(Role::Writer).client);
+        inject(library, &library.machine("librarian-1"), MachineFault::Kill);
+        writer.put(load.name(0), vec![7]).await.unwrap();
+        sleep(SECOND).await;
+        let copies: Vec<_> = servers.iter().map(|server| server.drive.files()).collect();
+        for byte in [8, 9] {
+            writer.put(load.name(1), vec![byte]).await.unwrap();
+        }
+        servers.iter().for_each(|server| inject(library, server, MachineFault::Kill));
+        for (server, copy) in servers.iter().zip(copies) {
+            server.drive.replace(copy);
+            restore(library, server);
+        }
+        sleep(10 * SECOND).await;
+        assert!(servers.iter().all(|server| status(server).state == State::Blocked));
+
+        revoke_the_first_librarian(load).await;
+        sleep(10 * SECOND).await;
+        let read = library.client(Role::Reader, Options::default()).get(&load.name(0)).await.unwrap();
+        assert_eq!(read.bytes.as_deref(), Some(&[7][..]), "the revocation dropped a write that every disk had");
+    });
+}
+
+/// Servers that have been told of a roster without them put a librarian off until its time is up. By then it has that
+/// roster too, and writers are waiting who came after.
+#[test]
+fn a_write_is_not_refused_for_the_sake_of_servers_that_the_librarian_knows_to_be_retired() {
+    tell(3, Shape { replicas: 2, librarians: 1, ..Shape::small() }, async |load| {
+        let library = &load.library;
+        let (early, late) = (load.person(Role::Writer).client, load.person(Role::Writer).client);
+        for server in &library.cells()[1] {
+            server.misbehave(|honest, request| match request {
+                Request::Publish(_) => ready(Err(Refusal::Behind)).boxed(),
+                request => honest.handle(request),
+            });
+        }
+        let retire = async {
+            sleep(SECOND).await;
+            let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
+            roster.cells.truncate(1);
+            publish(library, roster).await;
+            late.put(load.name(1), vec![8]).await
+        };
+        let (_, receipt) = tokio::join!(biased; early.put(load.name(0), vec![7]), retire);
+        receipt.expect("every server of the roster is up");
     });
 }
