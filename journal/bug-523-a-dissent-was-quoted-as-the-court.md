@@ -21,8 +21,14 @@ Now a parenthesis is passed over only if it is closed, and is not a line of its 
 Now an opinion that is labelled as separate is marked, and a name may have any letters. A parenthesis is a head only if no citation comes before it, and it has a line of its own or ends the docket number's. `Opinion and Order` above a judge's name is no longer taken for a shuffled head.
 "A separate opinion is marked however its judge is spelled…" and "The court's words are not given to a judge who wrote them for it…" were seen to fail without that. None of 4,879 pages of real opinions changes. Knowing a shuffled head by `Opinion of` alone lost 7 of them, and we gave that up.
 
+**Tried again.** Another tester showed three heads that the last change made wrong. `(Madsen, J., dissenting)` loses its remark under the case's own citation, and so does
+`Opinion concurring in part … by Watts, J.`. A body's `No. 11-1 (Holt, J., dissenting)` gives the court's words to Holt.
+The search also took time by the square of a line's length: 10 s for one of 70,000 characters.
+
+Now the page's first citation is its own if it stands at the very top, with no pin page, signal or sentence. A docket number is the page's own only if it is the first, and no sentence runs into it.
+A label after the word `Opinion` counts, and only the first 600 characters are searched. Four more tests in `reading.test.ts` were each seen to fail without that.
+Old and new agree on every page of the real opinions, whose PDFs were read in three ways, and on those pages cut off just above each judge that they cite: 22,695 cases. All are the Supreme Court's, so other courts' heads are tried only as we wrote them.
+
 **What is open.** Courts share no form of head, and each of three attempts to know more forms misread others. `HOLT, Circuit Judge, dissenting` gives no remark.
 And if a citation begins on the page before, its `(Scalia, J., dissenting)` alone on a line is spelled just as some courts' heads are, and is taken for one. Two tests named "known bug 523" in `reading.test.ts` are expected to fail.
-
-**Tried again.** Another tester showed three heads that the last change made wrong, and that no test has yet. `(Madsen, J., dissenting)` loses its remark under the case's own citation, and so does
-`Opinion concurring in part … by Watts, J.`. A body's `No. 11-1 (Holt, J., dissenting)` gives the court's words to Holt.
+So is one under a citation that has no pin page and fills the first line of a page with no head, since that is spelled as a case's own is.

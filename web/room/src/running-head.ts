@@ -16,25 +16,50 @@ const OF_THE_COURT = /Opinion of the Court|Per Curiam/;
 /** One head that was printed over another comes out with their words shuffled. */
 const SHUFFLED = /(?:(?<!Memorandum )Opinion(?! by)(?= ?of|.{0,60}Court)|Appendix).{0,60}, (?:C\. ?)?J\./;
 const LABELLED = /(?<!Opinion.*)(?:Concurring|Dissenting|Plurality|Separate) (?:\w+ )?Opinion.{0,60}, (?:C\. ?)?J\./;
+const QUALIFIED = /(?<!Opinion.*)Opinion,? (?:[Cc]oncurring|[Dd]issenting)\b[^.]{0,80} by .{0,60}, (?:C\. ?)?J\./;
 /** Some courts put the head itself in parentheses, on a line of its own or at the end of the docket number's. */
-const ENCLOSED_HEAD = /^( *|.{0,80}\bNos?\. \d.{0,80} )\(([^()\n]*)\) *$/gm;
+const ENCLOSED_HEAD = /^(|.{0,80}\bNos?\. \d.{0,80} )\(([^()\n]*)\)$/gm;
 /** From a citation's signal, reporter, pin page or year on, a parenthesis belongs to the body. */
 const CITING = /\b(?:[Ss]ee|[Ii]bid|[Ii]d|supra|at [\d_*]+)\b|\d (?!Nos?\.)(?:[A-Z][a-z]*\. ?){1,3}\d|[( ]\d{4}\)|$/;
+/** The page's first line, and its second if that is a citation. They may be the case's own name and citation. */
+const TOP = /^(?:\d+\n)?(?:.*[^,\n]\n(?=\[?Cite as|\d+ [A-Z]))?.*\n/;
+const CASE = / v\. |\bIn (?:re|the Matter) |\bCite as\b/i;
+/** A caption has no pin page, signal or sentence. */
+const PROSE = /\d, \d+\b(?! [A-Z])|\b(?:[Ss]ee|Cf|[Ii]bid|[Ii]d|at|in)\b|^[a-z]| (?!consolidated|with)[a-z]{4}/;
 const PARENTHESIS = /\((?:[^()]|\([^()]*\))*\)/g;
 const HEAD_CHARACTERS = 150;
 
-export function whoseWords(page: string): string | undefined {
+/** Where the body's first citation is. */
+function citationIn(page: string): number {
+  const top = TOP.exec(page)?.[0] ?? "";
+  const from = CASE.test(top) && !PROSE.test(top) ? top.length : 0;
+  return from + page.slice(from).search(CITING);
+}
+
+/** Whether a line's docket number is the page's own. A page has one caption, and no sentence runs on into it. */
+function isCaption(line: string, above: string): boolean {
+  const isSecond = /\bNos?\. \d/.test(above) || (CASE.test(above) && CASE.test(line));
+  return !isSecond && !PROSE.test(line.slice(0, line.search(/\bNos?\. \d/))) && !/(?:,| [a-z]+)\n$/.test(above);
+}
+
+export function whoseWords(whole: string): string | undefined {
+  // The patterns take time by the square of what they are given, and a document chooses how long its page is.
+  const page = whole
+    .replace(/[\s·]+/g, (gap) => (/[\n\r]/.test(gap) ? "\n" : " "))
+    .slice(0, 4 * HEAD_CHARACTERS)
+    .trim();
   // Those characters reach into the body, which cites other opinions in parentheses.
-  const oneLine = (text: string) => text.replace(/[\s·]+/g, " ");
+  const oneLine = (text: string) => text.replaceAll("\n", " ");
   const isCourts = OF_THE_COURT.test(oneLine(page).slice(0, HEAD_CHARACTERS).replace(PARENTHESIS, ""));
-  const body = isCourts ? 0 : page.search(CITING);
-  const opened = page.replace(ENCLOSED_HEAD, (line, before: string, inside: string, at: number) =>
-    at + before.length < body && SEPARATE.test(inside) ? `${before}[${inside}]` : line,
-  );
-  const start = oneLine(opened).slice(0, 4 * HEAD_CHARACTERS);
+  const body = isCourts ? 0 : citationIn(page);
+  const opened = page.replace(ENCLOSED_HEAD, (line, before: string, inside: string, at: number) => {
+    const isHead = at + before.length < body && (!before || isCaption(before, page.slice(0, at)));
+    return isHead && SEPARATE.test(inside) ? `${before}[${inside}]` : line;
+  });
+  const start = oneLine(opened);
   const head = start.replace(PARENTHESIS, ({ length }) => "…".repeat(length)).slice(0, HEAD_CHARACTERS);
   const found = SEPARATE.exec(head);
-  const isSeparate = !isCourts && (SHUFFLED.test(head) || LABELLED.test(head));
+  const isSeparate = !isCourts && [SHUFFLED, LABELLED, QUALIFIED].some((form) => form.test(head));
   if (!found) return isSeparate ? "separate opinion; see the page’s head" : undefined;
   // The body may begin within such a parenthesis.
   const runsOn = head[found.index + found[0].length] === ")";

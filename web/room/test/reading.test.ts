@@ -254,6 +254,63 @@ test("the court's words are not given to a judge who wrote them for it, or whom 
   }
 });
 
+test("a dissent is marked under the case's own citation, but not under one of the body's", () => {
+  for (const top of [
+    "State v. Alder, 190 Wn.2d 1 (2018)",
+    "State v. Alder, 190 Wn.2d 1, 400 P.3d 20 (2018)",
+    "State v. Alder, No. 98765-4 (Wash. 2019)",
+    "7\nIn re Estate of Alder\n190 Wn.2d 1 (2018)",
+    "Cite as 300 Or. 1 (2019)    7",
+  ]) {
+    assert.equal(under(`${top}\n(Madsen, J., dissenting)`), "Madsen, J., dissenting", top);
+  }
+  for (const top of [
+    "Morrison v. Olson, 487 U.S. 654, 699 (1988)",
+    "See Morrison v. Olson, 487 U.S. 654 (1988)",
+    "That was said of Morrison v. Olson, 487 U.S. 654 (1988)",
+    "Morrison v. Olson,\n487 U.S. 654 (1988)",
+    "ALDER v. REYES\nMorrison v. Olson, 487 U.S. 654 (1988)",
+    "ALDER v. REYES\n699 (1988)",
+    "No. 12-345   7\n487 U.S. 654 (1988)",
+    "State v. Alder, 190 Wn.2d 1 (2018)\nMorrison v. Olson, 487 U.S. 654 (1988)",
+  ]) {
+    assert.equal(under(`${top}\n(Scalia, J., dissenting)`), undefined, top);
+  }
+});
+
+test("an opinion is marked if its head says after the word that it concurs or dissents", () => {
+  const head = "Opinion concurring in part and dissenting in part by Watts, J.";
+  assert.equal(under(`Alder v. Reyes, No. 12, September Term, 2019\n${head}`), SEE_THE_HEAD);
+  assert.equal(under(`Opinion by McDonald, J.\n${head}`), undefined);
+});
+
+test("a docket number that the body cites is not taken for the page's own", () => {
+  for (const start of [
+    "No. 12-345   7\nAlder v. Reyes, ",
+    "No. 12-345   7\n",
+    "FENN v. OAKES   7\nAlder v. Reyes, ",
+    "7\nThe same was said of Alder, ",
+    "7\nThe same was said in\nAlder v. Reyes, ",
+    "7\nAlder v. Reyes,\n",
+  ]) {
+    assert.equal(under(`${start}No. 11-1 (Holt, J., dissenting)`), undefined, start);
+  }
+  for (const start of [
+    "State v. Alder\n",
+    "7\nState ex rel. Fenn v. Alder, ",
+    "This is a slip opinion.\nState v. Alder, ",
+  ]) {
+    assert.equal(under(`${start}No. 98765-4 (Madsen, J., dissenting)`), "Madsen, J., dissenting", start);
+  }
+});
+
+test("a very long line does not hold up a quotation", () => {
+  const before = process.cpuUsage();
+  assert.equal(whoseWords(`(${"Vance, ".repeat(10_000)})`), undefined);
+  // It takes a few milliseconds, and took many seconds. Other programs do not add to the processor's time.
+  assert.ok(process.cpuUsage(before).user < 1e6);
+});
+
 test("known bug 523, expected to fail: a dissent is marked under a head of another form", () => {
   assert.throws(() => assert.ok(under("ALDER v. REYES\nHOLT, Circuit Judge, dissenting:")), assert.AssertionError);
 });
