@@ -36,5 +36,18 @@ With 7 servers paused, all 48 reads were refused within 4.5 s, as before. In hal
 **The cost.** After an accusation the dissenter's scan may run beside another. A relay that denies a real outage and holds its attempt puts off the refusal until the deadline.
 The reads at 0.5 s took up to 4.1 s of the 4.4 s allowed, so a sound relay that is much slower still will not finish in time.
 
-**What is left.** Another tester, in a review made within the project, apart from the code, had 237 of 237 reads answered with the sound relay up to 0.5 s late. At 0.7 s, 3 of 12 were refused, and at 0.8 s 17 of 18,
-with a false word of an outage. That relay alone serves them all. No test shows this yet.
+**Further away.** Another tester, in a review made within the project, apart from the code, had 237 of 237 reads answered with the sound relay up to 0.5 s late. At 0.7 s, 3 of 12 were refused, and at 0.8 s 17 of 18,
+with a false word of an outage. That relay alone serves them all. There were three causes.
+
+- A relay that is 0.8 s away seems silent, so its status was not waited for. Now it is, for the same 1.5 s at most.
+- A second accuser ended the read if the dissenter did not dissent again in time. Now once is enough.
+- Each accuser in turn overtook the sound relay's pin. Now a relay that was overtaken, and is needed after all, has 1.5 s for its next pin. Mending only the first two gained nothing on real processes.
+
+Two more tests in `lateness.test.ts` cover them, and one failed without each of the three. On real processes, on a very busy machine, with a stand-in for the accusations, 9 reads were made at each distance.
+At 0.7, 0.8 and 1 s, 9, 7 and 7 were answered, against 1, 0 and 0 before. The Rust reader asks the servers itself, and is unchanged.
+
+**The cost.** With three relays or more, of which one is silent, the refusal in a real outage comes up to 1.1 s later, still within the deadline. If one relay is late and a second fails after a slow pin, a third is tried up to 1.5 s later.
+
+**What is left.** If both accusers are asked before the sound relay, the read needs 1.8 s for an accusation and then three calls, which do not fit into 4.4 s once a call takes about 0.8 s. The refusal then speaks of an outage.
+A longer deadline would let a relay that denies a real outage put off its refusal beyond the 5 s that are promised. Remembering a dissenter from one read to the next would give such a relay every turn, and we did not try it.
+"Nor do they overrule one that is asked last, and is 1.2 s away" is expected to fail.

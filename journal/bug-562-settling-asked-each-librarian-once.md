@@ -1,6 +1,6 @@
 # Bug 562: `put` was left in doubt when librarians restarted in turn
 
-**Partly fixed,** in both readers. Found by the tester who checks the promises, in a review made within the project, apart from the code, with seed 839847 and then on its own.
+**Fixed,** in both readers. Found by the tester who checks the promises, in a review made within the project, apart from the code, with seed 839847 and then on its own.
 
 **How it showed.** Two librarians were restarted one after the other, so that one was ready at every moment. 4 of 102 runs of `put` ended in "it is stored, but may not be visible yet". Nothing was lost.
 
@@ -14,5 +14,8 @@
 
 **Tried again.** Another tester, in a review made within the project, apart from the code, found that in TypeScript a second call waited out the first and then took its own 12 s. Those now count from when it was called, and it gets at least one round. `writing.test.ts` has a test for that.
 
-**What is left,** in TypeScript, as another tester showed. A `settle` that joins a waiting one gets only the rest of that one's 12 s, which this fix brought in. And with three librarians paused in an outage, a second `settle` failed after 18 s,
-where 17 are promised. A timer for each caller should mend both. Neither has a test.
+**And again,** in TypeScript, as another tester showed. A `settle` that joined a waiting one got only the rest of that one's 12 s, which this fix had brought in. And with three librarians paused in an outage, a second `settle` failed after 18 s,
+where 17 are promised. With librarians that hold the call it was 24.
+
+Now a call goes round until 12 s after the last who joined it, and each caller has a timer of its own, of 16.4 s. So one who has waited out another's whole call still has 4.4 s for a try.
+Three tests in [`lateness.test.ts`](../web/reader/test/lateness.test.ts) failed without that, on a simulated clock, and a fourth keeps that try. The cost is that a caller whom a later one joins may hear of its doubt after 16.4 s, and not 12.

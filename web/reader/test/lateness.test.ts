@@ -9,9 +9,12 @@ import { Front, type Traffic } from "../src/network/front.ts";
 import { FixedDelay } from "../src/network/fixed-delay.ts";
 import { Source } from "../src/network/history.ts";
 import { fetchAll, sealFirst } from "../src/network/long.ts";
+import type { Membership } from "../src/network/membership.ts";
+import { Proofs } from "../src/network/proof.ts";
 import { Quiet } from "../src/network/quiet.ts";
 import { Relays } from "../src/network/relays.ts";
 import { now, Queue, sleep } from "../src/network/waiting.ts";
+import { Writer } from "../src/network/writer.ts";
 import { sha256 } from "../src/protocol/bytes.ts";
 import { Refused, refused } from "../src/protocol/refusal.ts";
 import { compress, loadZstd } from "../src/protocol/zstd.ts";
@@ -209,6 +212,41 @@ for (const count of [3, 5]) {
     });
   }
 }
+
+/** The sound relay is so far away that it is silent until each reply comes. The reader's index is current. */
+async function farAway(t: TestContext, callMs: number, place: number) {
+  const { fronts, run, context } = library(3, async () => shares(33));
+  const sound = context.relays.inOrder(0)[place];
+  let [underWay, heardAt] = [0, 0];
+  const call = async (signal: AbortSignal) => {
+    if (underWay++ === 0) heardAt = now();
+    for (const began = now(); now() - began < callMs && !signal.aborted;) await sleep(5);
+    underWay--;
+    if (signal.aborted) throw refused("broken");
+    heardAt = now();
+  };
+  t.mock.getter(sound, "silence", () => (underWay > 0 ? now() - heardAt : 0));
+  report(fronts, () => true);
+  sound.call = (async (_call, _request, signal) => (
+    await call(signal),
+    { reachesServers: true, state: "ready" }
+  )) as Front["call"];
+  context.relays.notePin(10);
+  const steps = async (attempt: Attempt) => {
+    if (attempt.relay === sound) await call(attempt.signal);
+    attempt.notePinned();
+    if (attempt.relay === sound) return call(attempt.signal);
+    await sleep(1800);
+    throw new Refused({ kind: "unavailable", why: "only 33 of 40 servers are available" });
+  };
+  await simulated(t, () => run(steps));
+}
+
+test("nor do they overrule one that is so far away that it seems silent", (t) => farAway(t, 840, 2));
+
+test("nor do they take turns to overtake one that is asked first, and is 1.2 s away", (t) => farAway(t, 1200, 0));
+
+test("nor do they overrule one that is asked last, and is 1.2 s away", { todo: "bug 44" }, (t) => farAway(t, 1200, 2));
 
 for (const held of ["pin", "retrieval"]) {
   for (const failsAfter of [100, 1800]) {
@@ -424,4 +462,54 @@ test("long retrievals that pile up on a starved device are refused after two min
     ["found", "found", "deadline", "deadline"],
   );
   assert.ok(now() < 121_000);
+});
+
+/** Calls `settle` at each of these times, with three librarians that all do as `conduct` says. */
+function settling(t: TestContext, times: number[], conduct: (signal: AbortSignal) => Promise<unknown>) {
+  const librarians = library(3).fronts;
+  for (const front of librarians) front.call = ((_call, _request, signal) => conduct(signal)) as Front["call"];
+  t.mock.method(Proofs.prototype, "confirmSettled", async () => ({}));
+  const membership = { librarians, relays: [], roster: { settlingMs: 1000 }, async askGivenRelays() {} };
+  const writer = new Writer(membership as unknown as Membership, async () => {});
+  const one = async (at: number, snapshot: number) => {
+    await sleep(at);
+    const kind = await writer.settle(snapshot + 1).catch(({ kind }) => kind);
+    return { kind: kind ?? "settled", took: now() - at };
+  };
+  return simulated(t, () => Promise.all(times.map(one)));
+}
+
+test("a call to settle that joins a waiting one goes round for its own 12 s", async (t) => {
+  const outcomes = await settling(t, [0, 100, 11_000], async () => {
+    if (now() < 20_000) throw refused("broken");
+  });
+  assert.deepEqual(
+    outcomes.map(({ kind }) => kind),
+    ["unknown-outcome", "unknown-outcome", "settled"],
+  );
+});
+
+for (const [conduct, givenUpAfter] of [
+  ["are paused", 2000],
+  ["hold it", Infinity],
+] as const) {
+  test(`each call to settle ends within 17 s, though it waits for another and the librarians ${conduct}`, async (t) => {
+    const outcomes = await settling(t, [0, 100, 6000, 11_900, 12_500], async (signal) => {
+      for (const began = now(); !signal.aborted && now() - began < givenUpAfter;) await sleep(5);
+      throw refused("broken");
+    });
+    for (const { kind, took } of outcomes) {
+      assert.equal(kind, "unknown-outcome");
+      assert.ok(took >= 12_000 && took <= 17_000, `it took ${took} ms`);
+    }
+  });
+}
+
+test("a call to settle that has waited 12 s for another is still given a try", async (t) => {
+  const [, second] = await settling(t, [0, 10], async (signal) => {
+    if (now() >= 12_000) return sleep(1000);
+    while (!signal.aborted) await sleep(5);
+    throw refused("broken");
+  });
+  assert.equal(second.kind, "settled");
 });

@@ -6,7 +6,6 @@ import {
   LONGEST_DOWNLOAD_MS,
   LONGEST_OVERRUN_MS,
   OUTAGE_CHECK_LIMIT_MS,
-  RELAY_SILENCE_MS,
   ROSTER_LIMIT_MS,
 } from "../limits.ts";
 import { GetStatus } from "../protocol/messages.ts";
@@ -70,6 +69,11 @@ export class Attempt extends Progress {
   override reach(phase: Phase) {
     if (this.phase !== phase) this.awaitedSince = now();
     super.reach(phase);
+  }
+
+  /** Whether a relay has found enough servers during this operation. It need not say so again for each accuser. */
+  get isDisputed(): boolean {
+    return this.#plan.attempts.some(({ dissenter }) => dissenter);
   }
 
   /** The first attempt to pin carries the operation, and the others stand back unless it is late or they have dissented. */
@@ -229,7 +233,7 @@ async function persist<T>(context: Context, attempt: Attempt, steps: Steps<T>): 
     const patience = Math.min(ATTEMPT_LATE_MS, began + attempt.timeLeftMs - TIME_LEFT_STEP_MS - failedAt);
     const opinion = await secondOpinion(relays, attempt, patience);
     // A status that is older than the retrieval may speak of an outage that has ended.
-    if (opinion === "outage" && failedAt - began >= CONNECT_LIMIT_MS) throw errorOf(refusal);
+    if (opinion === "outage" && failedAt - began >= CONNECT_LIMIT_MS && !attempt.isDisputed) throw errorOf(refusal);
     if (typeof opinion === "object") attempt.dissenter = opinion;
   }
   attempt.reach("refused");
@@ -241,7 +245,7 @@ async function persist<T>(context: Context, attempt: Attempt, steps: Steps<T>): 
 
 /**
  * A relay that finds enough servers, or else whether any finds too few. That is quicker than a second attempt.
- * Before it speaks of an outage, it waits up to `patience` for those that are slow but show signs of life.
+ * Before it speaks of an outage, it waits up to `patience` for the rest. One that is far away seems silent.
  */
 function secondOpinion(relays: Relays, { relay, signal }: Attempt, patience: number) {
   return scoped(signal, Math.max(OUTAGE_CHECK_LIMIT_MS, patience), async (signal) => {
@@ -257,7 +261,7 @@ function secondOpinion(relays: Relays, { relay, signal }: Attempt, patience: num
     // One that dissents stays awaited, so that its word is not lost if it comes just as a wait ends.
     const ask = (other: Front) => dissents(other).catch(() => (awaited.delete(other), Promise.reject()));
     const dissent = Promise.any([...awaited].map(ask)).catch(() => undefined);
-    const mayYetDissent = () => !signal.aborted && [...awaited].some(({ silence }) => silence < RELAY_SILENCE_MS);
+    const mayYetDissent = () => !signal.aborted && awaited.size > 0;
     let dissenter = await within(OUTAGE_CHECK_LIMIT_MS, dissent);
     while (!dissenter && agreement && mayYetDissent()) dissenter = await within(TICK_MS, dissent);
     return dissenter ?? agreement;

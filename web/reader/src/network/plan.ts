@@ -1,9 +1,10 @@
 /**
  * Which relay to try next, and when. No I/O happens here. The rules are those of the Rust reader, except that a page
- * cannot reach the servers: where that reader would ask them itself, this one refuses.
+ * cannot reach the servers: where that reader would ask them itself, this one waits for a distant relay, or refuses.
  *
  * - No one relay's word is final. When an attempt is refused or late, another begins by another relay.
  * - A late attempt keeps running. An honest relay may hold a retrieval for seconds in a burst.
+ * - A relay that pinned too late once, and is needed after all, is given time for its next pin. It may only be far away.
  * - A relay that finds enough servers, where another did not, is tried at once. No number of accusers ends its attempt.
  * - Once two relays are full or at work on it, the trouble is the library's, and a third would only add to it.
  */
@@ -98,7 +99,8 @@ export class Attempts {
     const isUntried = (relay: Front) => attempts.every((attempt) => attempt.relay !== relay);
     const dissenters = this.#dissenters();
     if (!dissenters.some(isUntried)) {
-      if (running.some((attempt) => !attempt.isLate(patience))) return "wait";
+      const isInTime = (it: Progress) => !it.isLate(this.#wasOvertaken(it.relay) ? ATTEMPT_LATE_MS : patience);
+      if (running.some(isInTime)) return "wait";
       const outage = this.#outage();
       if (outage) return running.some(({ relay }) => dissenters.includes(relay)) ? "wait" : { giveUp: outage };
     }
@@ -131,6 +133,10 @@ export class Attempts {
     const votes = ({ kind }: Reason) =>
       words.filter((word) => word.kind === kind).length - (kind === "signed-out" ? 0.5 : 0);
     return words.toSorted((a, b) => votes(b) - votes(a))[0] ?? { kind: "unreachable" };
+  }
+
+  #wasOvertaken(relay: Front): boolean {
+    return this.attempts.some((attempt) => attempt.relay === relay && attempt.phase === "overtaken");
   }
 
   #dissenters(): Front[] {
