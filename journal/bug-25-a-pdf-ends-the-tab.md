@@ -22,7 +22,7 @@ A tester of the fixes also ended a tab with 24 such functions, in 7,514 bytes. T
 **Long letters in a range.** A tester of the fixes, in a review made within the project, apart from the code, then ended the tab with 1,554 bytes: one range of 65,536 codes, each of which stood for 50,000 letters. A code was counted as 16 bytes whatever it stood for.
 Now its letters count too. In Chromium the test of `targets.pdf`, in the same file, passes in a second, and without the fix it hung until we stopped it, twice. The tester's PDF is given up. The letters of codes that are mapped singly or from an array count as well, which has no test.
 
-**What is open.** We did not search all of PDF.js, and not the two decoders in WebAssembly, which may each take 2 GB. Each search so far has found more. We have no PDF that still gets through, and so no test, but expect that one can be made.
+**What is open.** We did not search all of PDF.js, and not the two decoders in WebAssembly, which may each take 2 GB. Each search so far has found more. We have no PDF that still ends the tab on a desktop, but expect that one can be made. The last section has a test of what a small device faces.
 Only a viewer in another process would close them all, and a page cannot ask for one on its own origin.
 
 **Cost.** A page of over 4 million values, such as a very detailed map, is not drawn. Nor is one whose shadings have over 3 million corners, or a document with hundreds of fonts that each map every code. Zooming decodes a page again. An honest PDF is given up too if its pages are under about a twelfth of the window's height, or once over a million pieces of its text have been read.
@@ -56,3 +56,13 @@ Now each entry of a dictionary that is gone through while a note is made counts 
 
 That tester also showed that counting arrays had brought in a refusal: an honest form with one group of 1,300 radio buttons was given up at page 22 of 26, since each button paid for the whole group.
 A button keeps nothing of its group, so looking itself up there now counts only against the page. "A form with one large group of radio buttons is drawn" was seen to fail without that, and the tester's form is drawn in full.
+
+**Strings that are copied for each use.** A tester suspected that many links could share one long address. They could: PDF.js makes an address for each, also from the document's base address, and nothing counted them.
+And a string is copied for each use whenever the worker sends it to the page, be it a note's kind, a tag's role or a layer's policy. So now we count what comes out, and not each way to it:
+the long strings of each note once it is made, and every message before it is sent.
+
+`links.pdf`, `base.pdf`, `kinds.pdf`, `roles.pdf` and `policies.pdf`, in `showing.test.js`, each make 400 MB or more of a string of 100,000 letters. In Chromium none was given up in 25 s without the fix, though the tab lived, and each is within 2 s with it.
+The 44 real PDFs that we have, of 1,321 pages, were read in full under Node by one worker, and together stayed within the limits. The cost is that each message is gone through once more, which we did not time, and that a PDF which sends about 200 million letters in long strings is given up.
+
+**The limits are those of a desktop.** They add up to over 1.5 GB, and a value may take more than the 32 bytes that it counts for. Three million nested arrays, in 6 MB, are well within them, and take 550 MB under Node.
+Limits that suit a phone would refuse honest scans, of which one picture may take 320 MB. The test in [`pdf-memory.test.js`](../testing/browser/pdf-memory.test.js) asks for at most 256 MB, and is expected to fail.

@@ -271,6 +271,10 @@ export function swellingPdfs() {
   const numbers = `[${"1 ".repeat(16_000)}]`;
   const noted = (count, note) => brief("", { page: `/Annots [${"3 0 R ".repeat(count)}]`, more: [`<< /Rect [0 0 9 9] /AP << /N 5 0 R >> ${note} >>`, numbers, stream("", "/BBox [0 0 9 9]")] });
   const runs = Array.from({ length: 2000 }, (_, at) => `${at * 1e6} 3 0 R`).join(" ");
+  const [address, longName] = [`https://a.example/${"a".repeat(100_000)}/`, `/${"a".repeat(100_000)}`];
+  const [links, link] = [`/Annots [${"3 0 R ".repeat(4000)}]`, (to) => `<< /Subtype /Link /Rect [0 0 9 9] /A << /S /URI /URI ${to} >> >>`];
+  // The first four of the tags name the next only once.
+  const roles = tags.map((tag, at) => (at < 4 ? tag.replace(/(\d+ 0 R ){2}/, "$1") : tag).replace("/Div", "20 0 R"));
   // A compact font whose first dictionary is 60 million operators.
   const compact = Buffer.concat([Buffer.from("01000404" + "000101010241" + "000104" + "00000001" + "03938701", "hex"), Buffer.alloc(60e6 + 4)]);
   return {
@@ -289,6 +293,11 @@ export function swellingPdfs() {
     "choices.pdf": noted(500, "/Subtype /Widget /FT /Ch /T (a) /Opt 4 0 R"),
     "values.pdf": noted(500, `/Subtype /Widget /FT /Ch /T (a) /V [${numbers}]`),
     "resources.pdf": noted(500, `/Subtype /Widget /FT /Tx /T (a) /DR << ${Array.from({ length: 16_000 }, (_, at) => `/K${at} 1`).join(" ")} >>`),
+    "links.pdf": brief("", { page: links, more: [link("4 0 R"), `(${address})`] }),
+    "base.pdf": brief("", { root: `/URI << /Base (${address}) >>`, page: links, more: [link("(a)")] }),
+    "kinds.pdf": brief("", { page: links, more: [`<< /Rect [0 0 9 9] /Subtype ${longName} >>`] }),
+    "roles.pdf": brief("", { root: "/StructTreeRoot 3 0 R /MarkInfo << /Marked true >>", page: "/StructParents 0", more: [tree, ...roles, longName] }),
+    "policies.pdf": brief("/OC /L BDC EMC ".repeat(4000), { resources: `/Properties << /L << /Type /OCMD /OCGs [3 0 R] /P ${longName} >> >>`, more: ["<< /Type /OCG /Name (a) >>"] }),
     "runs.pdf": setIn([composite("Identity-V", `/W [${runs}] /W2 [${runs}]`)], numbers),
     "layers.pdf": brief("/OC /L BDC EMC", { resources: "/Properties << /L << /Type /OCMD /VE 3 0 R >> >>", more: [`[/And ${"3 0 R ".repeat(20)}]`] }),
     "segments.pdf": embedding(overlappingFont()),
@@ -307,6 +316,12 @@ export function swellingPdfs() {
     "mask.pdf": picture(stream("a", `${gray(1)} /SMask 4 0 R`), stream("a", gray(15_000).replace("Component 8", "Component 1"))),
     "header.pdf": picture(stream(header, `${gray(1)} /Filter /DCTDecode`)),
   };
+}
+
+/** So many arrays, ten deep, that its page names. They are within every limit. */
+export function nestedArraysPdf(count) {
+  const nest = `${"[".repeat(10)}1${"]".repeat(10)}`;
+  return pages([stream(line(90, 700, "Brief for the appellee"))], { page: `/PieceInfo [${nest.repeat(count / 10)}]` });
 }
 
 /** A few kilobytes of patterns, each painted with the next, that would take years to draw. */

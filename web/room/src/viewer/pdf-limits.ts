@@ -18,17 +18,39 @@ const MAX_CHARACTERS = 24e6;
 const [PIECES_A_PAGE, MAX_FURTHER_PIECES] = [8000, 100_000];
 /** Of one page. They become elements too. */
 const MAX_TAGS = 20_000;
+/** A longer one counts as kept once it is sent. Shorter ones are held down by the limits on notes, tags and pieces. */
+const LONG_STRING_BYTES = 1024;
 
 let [pageBytes, keptValues, contentValues, keptBytes, characters, furtherPieces] = [0, 0, 0, 0, 0, 0];
 /** The most that each page's text has come to, since a page counts once however often it is read. */
 const texts = new Map<number, { characters: number; furtherPieces: number }>();
 let [isOver, isMakingNote] = [false, false];
 
+const send = postMessage.bind(globalThis) as (message: unknown, transfers?: Transferable[]) => void;
+
+function allows(isWithin: boolean): boolean {
+  if (!isWithin && !isOver) send("too large");
+  return !(isOver ||= !isWithin);
+}
+
 function demand(isWithin: boolean) {
-  if (isWithin && !isOver) return;
-  if (!isOver) postMessage("too large");
-  isOver = true;
-  throw new RangeError("the document unpacks to too much");
+  if (!allows(isWithin)) throw new RangeError("the document unpacks to too much");
+}
+
+/** The bytes of a copy of `value`, and those of its long strings. An object is copied once, but a string for each use. */
+function weigh(value: unknown) {
+  let [all, long] = [0, 0];
+  const objects = new Set<object>([[value]]);
+  for (const object of objects) {
+    const parts = object instanceof Map ? [...object].flat() : object instanceof Set ? object : Object.values(object);
+    for (const part of parts) {
+      const bytes = 8 + (typeof part === "string" ? 4 * part.length : 0);
+      all += bytes;
+      if (bytes > LONG_STRING_BYTES) long += bytes;
+      if (part && typeof part === "object" && !ArrayBuffer.isView(part)) objects.add(part);
+    }
+  }
+  return { all, long };
 }
 
 interface TextSink {
@@ -74,10 +96,13 @@ Object.assign(globalThis, {
       isMakingNote = was;
     }
   },
-  limitNote<T>(make: () => T) {
+  limitNote<T extends { data: unknown } | undefined>(make: () => T) {
     isMakingNote = true;
     try {
-      return make();
+      const note = make();
+      // Each link has an address of its own, though all are made from one string.
+      demand((keptBytes += weigh(note?.data).long) <= MAX_KEPT_BYTES);
+      return note;
     } finally {
       isMakingNote = false;
     }
@@ -109,6 +134,13 @@ Object.assign(globalThis, {
   notePage(request: string, { pageIndex }: { pageIndex: number }, sink: TextSink) {
     [pageBytes, contentValues] = [0, Math.max(0, contentValues - VALUES_A_PAGE)];
     if (request === "GetTextContent") limitText(pageIndex, sink);
+  },
+  /** All that the page gets comes through here. A short message, such as an error, goes even once the PDF is given up. */
+  postMessage(message: unknown, transfers?: Transferable[]) {
+    const { all, long } = weigh(message);
+    [pageBytes, keptBytes] = [pageBytes + all, keptBytes + long];
+    const isAllowed = allows(pageBytes <= MAX_PAGE_BYTES && keptBytes <= MAX_KEPT_BYTES);
+    if (isAllowed || all <= LONG_STRING_BYTES) send(message, transfers);
   },
   // The browser's own unpacking has no such limit, and PDF.js can do without it.
   DecompressionStream: undefined,
