@@ -23,5 +23,5 @@ It costs a device that only writes up to 100 KB, or in TypeScript 1,025 empty en
 **Limits.** A fork is found only in manifests that the reader fetches, which is [bug 493](bug-493-a-fork-behind-the-oldest-manifest.md). By reading, the lost head can also be forgotten if the device
 stores over 1,024 more heads before it reads, or loses power just as it replaces that one, since the list is not synced.
 
-**Tried a third time.** Another tester found no false fork in 3,200 calls in Rust, over 1,600 writes in TypeScript, and three tabs of Chromium. One way to the earlier version is **still open,** in both readers, and has no test.
-A device's first `ls` starts from the newest checkpoint, and then forgets the replaced heads from before it, unchecked. They could be kept until the index has caught up.
+**Tried a third time.** Another tester found no false fork in 3,200 calls in Rust, over 1,600 writes in TypeScript, and three tabs of Chromium. There was one more way to the earlier version, in both readers.
+A device's first `ls` starts from the newest checkpoint, and then forgot the replaced heads from before it, unchecked. They are now kept until the index has caught up. The forks have the case, which failed in both readers without that.

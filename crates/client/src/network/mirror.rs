@@ -158,7 +158,7 @@ impl<P: ReadersPart> Mirror<P> {
         }
         let (current, state, trail) = (self.current.clone(), self.state.clone(), self.trail.clone());
         offload(move || {
-            state.as_ref().map_or(Ok(()), |state| state.check_history(&update.manifests))?;
+            state.as_ref().map_or(Ok(()), |state| state.check_history::<P>(&update.manifests))?;
             // First, so that whoever sees the copy move finds them there.
             if let Some(trail) = &mut *trail.lock() {
                 trail.extend(update.manifests.iter().cloned());

@@ -234,6 +234,6 @@ fn the_first_and_the_last_replaced_heads_are_kept_also_after_a_torn_record() {
     ids[2..].iter().for_each(|&id| state.note_replaced(id).unwrap());
     let (kept, _) = state.replaced();
     assert!(kept.len() <= 2 * REPLACED_KEPT && kept[0] == ids[0] && kept.ends_with(&ids[2 * REPLACED_KEPT..]));
-    state.check_history(&fixture.manifests[..2]).unwrap();
+    state.check_history::<Index>(&fixture.manifests[..2]).unwrap();
     assert_eq!(state.replaced().0, kept);
 }

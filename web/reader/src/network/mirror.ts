@@ -134,7 +134,7 @@ export class Mirror {
 
   /** Applies as much of an update as is still new. */
   async #take({ checkpoint, manifests }: Update) {
-    await this.#newest.checkHistory(manifests);
+    await this.#newest.checkHistory(manifests, this.#part.name);
     if (this.id && this.id.number >= manifests.at(-1)!.number) return;
     this.#replaces = undefined;
     if (checkpoint) {

@@ -62,7 +62,7 @@ export class NewestHead {
    * Throws if `manifests`, oldest first, or the snapshot that they follow, stand in the place of a head that the device
    * has seen. Tabs that are opened later then throw too.
    */
-  async checkHistory(manifests: Manifest[]) {
+  async checkHistory(manifests: Manifest[], part: "index" | "listing") {
     // News comes without a pin, so we may not have looked at what other tabs have stored for a long time.
     if (this.#head) await this.raise(this.#head);
     const history = [manifests[0].parentId, ...manifests.map(({ id }) => id)];
@@ -73,7 +73,9 @@ export class NewestHead {
       await this.#write(CONTRADICTED, leftOut);
       throw forked(leftOut.number);
     }
-    await this.#forget(replaced.filter(({ number }) => number < history.at(-1)!.number));
+    // A listing that begins after some of them leaves those for the index, which may have further to come.
+    const first = part === "index" ? 0 : history[0].number;
+    await this.#forget(replaced.filter(({ number }) => number >= first && number < history.at(-1)!.number));
   }
 
   /** Oldest first. */
