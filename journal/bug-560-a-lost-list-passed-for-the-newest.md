@@ -15,4 +15,4 @@ No name is involved in a refresh.
 
 **Cost.** One more pin where the device saw a later snapshot while the first was under way. A device that has seen a head which has not spread, because those who hold it are down or cut off, cannot list until it has.
 
-**Tried again.** Another tester, in a review made within the project, apart from the code, brought that cost about on real processes. It is [bug 572](bug-572-a-head-that-never-spread.md).
+**Tried again.** Another tester, in a review made within the project, apart from the code, brought that cost about on real processes. It is [bug 572](bug-572-a-head-that-never-spread.md), whose fix has removed it.

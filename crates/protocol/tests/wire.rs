@@ -59,6 +59,7 @@ fn requests_keep_their_bytes() {
         (GetCatchUp { after: 9, part: 2 }.into(), "17 09 02"),
         (Settle(300).into(), "16 ac02"),
         (GetProof { snapshot: Some(300) }.into(), "1d 01 ac02"),
+        (OfferHead(head).into(), &format!("1f {HEAD}")),
         (AwaitPiece(digest).into(), "0f aa*32"),
     ];
     for (request, expected) in known {

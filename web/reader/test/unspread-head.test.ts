@@ -5,24 +5,25 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { after, test } from "node:test";
+import { test } from "node:test";
 import { noise } from "./support/documents.ts";
 import { Library } from "./support/library.ts";
 
-const library = await Library.start(["--relays", "1"]);
-const ends: (() => Promise<unknown>)[] = [];
-after(async () => {
-  await library.closeReaders();
-  await Promise.all(ends.map((end) => end()));
-  await library.stop();
-});
+for (const who of ["this reader", "the command", "the command without a relay"]) {
+  test(`${who} lists with 34 servers that have staged its snapshot and lack the head`, async (t) => {
+    const library = await Library.start(["--relays", "1"]);
+    const ends: (() => Promise<unknown>)[] = [];
+    t.after(async () => {
+      await library.closeReaders();
+      await Promise.all(ends.map((end) => end()));
+      await library.stop();
+    });
+    const device = async (name: string) => (await library.reader("reader", { state: join(library.dir, name) })).reader;
+    const list = async () => {
+      if (who === "this reader") return (await device("lister")).updateListing();
+      assert.match(String(await library.command("ls")), /new/);
+    };
 
-const device = async (name: string) => (await library.reader("reader", { state: join(library.dir, name) })).reader;
-
-test(
-  "a device lists with 34 servers that have staged its snapshot and lack the head",
-  { todo: "bug 572" },
-  async () => {
     await library.put("old", noise(10));
     await library.pause();
     const others = library.nodes("server").slice(6);
@@ -31,7 +32,7 @@ test(
       .map((path) => ({ path, bytes: existsSync(path) ? readFileSync(path) : undefined }));
     assert.ok(await library.resume());
     await library.put("new", noise(10));
-    await (await device("lister")).updateListing();
+    await list();
     await library.closeReaders();
     await library.pause();
 
@@ -48,6 +49,8 @@ test(
       if (!(outcome instanceof Error)) break;
       assert.ok(Date.now() < end, `the servers did not start: ${outcome}`);
     }
-    await (await device("lister")).updateListing();
-  },
-);
+    // The relay was the last to start.
+    if (who === "the command without a relay") await ends.pop()!();
+    await list();
+  });
+}

@@ -33,6 +33,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (Attest(digest).into(), &[Reader, Writer, Admin, Relay, Librarian]),
         (Ask::new(head, "".into(), "".into(), 0, [1].into_iter().collect()).into(), &[Reader, Writer, Admin, Relay]),
         (GetOffer([0; 16]).into(), &[Reader, Writer, Admin, Relay]),
+        (OfferHead(head).into(), &[Reader, Writer, Admin, Relay]),
         (Pin::new([0; 16]).into(), &[Reader, Writer, Admin]),
         (
             Retrieve {

@@ -19,7 +19,7 @@ mod spoiled;
 mod survey;
 
 pub use answers::{Breadth, Gathered, Gathering};
-pub use heads::{VerifiedPin, attestations, newest_head, newest_head_noting, verify_pin};
+pub use heads::{VerifiedPin, attestations, newest_head, newest_head_noting, offer_head, verify_pin};
 pub use held::{newest_held, newest_held_by_any_cell};
 pub use keys::{fresh_offers, keeps_up, learn_keys};
 pub use loss::{is_lost, scarce_roots};
