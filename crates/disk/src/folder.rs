@@ -1,6 +1,6 @@
 use std::fs::{self, File};
 use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -15,6 +15,15 @@ pub struct Folder(Arc<Held>);
 struct Held {
     path: PathBuf,
     handle: File,
+}
+
+impl Held {
+    /// Files go by the path, while the lock and the syncs of their names go by the handle.
+    fn check_in_place(&self) -> io::Result<()> {
+        let (held, there) = (self.handle.metadata()?, fs::metadata(&self.path)?);
+        let why = "another folder has taken the place of its data folder; put that back, or restart the server";
+        if (held.dev(), held.ino()) == (there.dev(), there.ino()) { Ok(()) } else { Err(io::Error::other(why)) }
+    }
 }
 
 impl Folder {
@@ -69,6 +78,7 @@ impl Disk for Folder {
 
     async fn write(&self, files: Vec<(String, Bytes)>) -> io::Result<()> {
         self.blocking(move |held| {
+            held.check_in_place()?;
             let folder = held.handle.metadata()?;
             for group in files.chunks(64) {
                 let mut drafts = Vec::new();
@@ -89,7 +99,8 @@ impl Disk for Folder {
 
     async fn overwrite(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         let path = self.0.path.join(name);
-        self.blocking(move |_| {
+        self.blocking(move |held| {
+            held.check_in_place()?;
             let file = File::options().write(true).open(path)?;
             file.write_all_at(&bytes, 0)?;
             file.sync_data()
@@ -99,6 +110,7 @@ impl Disk for Folder {
 
     async fn remove(&self, names: Vec<String>) -> io::Result<()> {
         self.blocking(move |held| {
+            held.check_in_place()?;
             // One that cannot be removed must not keep the others.
             let failures = names.iter().filter_map(|name| fs::remove_file(held.path.join(name)).err());
             let failures: Vec<_> = failures.filter(|error| error.kind() != io::ErrorKind::NotFound).collect();

@@ -78,3 +78,23 @@ fn a_file_that_is_being_replaced_is_always_seen_whole() {
         writers.into_iter().for_each(|writer| writer.join().unwrap().unwrap());
     });
 }
+
+/// As when a disk is unmounted. The names of files that were written there would never be synced.
+#[tokio::test]
+async fn nothing_is_written_into_a_folder_that_has_taken_the_place_of_ours() {
+    let home = tempdir().unwrap();
+    let (path, away) = (home.path().join("data"), home.path().join("away"));
+    let folder = Folder::open(&path).unwrap();
+    std::fs::rename(&path, &away).unwrap();
+    std::fs::create_dir(&path).unwrap();
+    std::fs::write(path.join("head"), "theirs").unwrap();
+    assert!(folder.write(vec![("piece".into(), "ours".into())]).await.is_err());
+    assert!(folder.overwrite("head", "ours".into()).await.is_err());
+    assert!(folder.remove(vec!["head".into()]).await.is_err());
+    assert_eq!(folder.list().await.unwrap(), ["head"]);
+    assert_eq!(folder.read("head").await.unwrap(), b"theirs");
+
+    std::fs::remove_dir_all(&path).unwrap();
+    std::fs::rename(&away, &path).unwrap();
+    folder.write(vec![("piece".into(), "ours".into())]).await.unwrap();
+}

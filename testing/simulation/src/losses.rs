@@ -71,6 +71,45 @@ fn a_server_that_lacks_a_volume_says_so_and_answers_all_the_same() {
     });
 }
 
+/// A stripe or two may be on their way to a server that keeps up. Here that is the whole library.
+#[test]
+fn a_replaced_disk_does_not_pass_for_whole_before_it_has_its_pieces() {
+    holds_once(Shape { documents: 3, ..real_code(100, 1) }, async |load| {
+        let (library, server) = (&load.library, &load.library.cells()[0][0]);
+        load.person(Role::Writer).client.put("new".parse().unwrap(), vec![1; 50]).await.unwrap();
+        sleep(20 * SECOND).await;
+        inject(library, server, MachineFault::Kill);
+        server.drive.replace(Default::default());
+        restore(library, server);
+        loop {
+            sleep(SECOND / 100).await;
+            let status = server.state.lock().server.as_ref().map(|server| server.status());
+            // As `/ready` decides it.
+            if let Some(status) = status.filter(|status| status.state == State::Ready && !status.lacks_volumes()) {
+                break assert_eq!(status.missing_pieces, 0, "it says that it is whole");
+            }
+        }
+    });
+}
+
+/// A folder with pieces and no head is refused at a start, as it may be another library's.
+#[test]
+fn a_running_server_that_loses_its_files_writes_its_head_back_first() {
+    holds_once(Shape { replicas: 1, ..Shape::small() }, async |load| {
+        let (server, writer) = (&load.library.cells()[0][0], load.person(Role::Writer).client);
+        // So many files that the scrub takes longer over them than a piece waits to be saved.
+        for turn in 0..200 {
+            writer.put(format!("{turn}").parse().unwrap(), vec![1; 50]).await.unwrap();
+        }
+        sleep(20 * SECOND).await;
+        server.drive.replace(Default::default());
+        while server.drive.files().is_empty() {
+            sleep(SECOND / 1000).await;
+        }
+        assert!(server.drive.files().keys().any(|name| matches!(File::parse(name), Some(File::Head(_)))));
+    });
+}
+
 /// As `lanternfold give-up --read-all --yes` does it. Returns the names that are gone.
 pub async fn give_up(load: &Load) -> Result<Vec<String>, Error> {
     let (client, mut named) = (load.person(Role::Admin).client, std::collections::BTreeSet::new());

@@ -96,7 +96,7 @@ impl Monitor {
             State::Blocked => format!("blocked: {}", status.trouble.as_deref().unwrap_or("see the log")),
             // It answers queries, but whoever waits for it before replacing the next disk must go on waiting.
             State::Ready if status.lacks_volumes() => {
-                format!("catching up, with {} pieces of the archive to go", status.missing_pieces)
+                format!("catching up, with {} pieces to go", status.missing_pieces)
             }
             State::Ready
                 if self.membership.members().role_of(&self.key) == Some(Role::Relay) && status.has_failing_probes() =>
