@@ -33,7 +33,7 @@ pub struct Incompatible {
 impl Versions {
     /// Of the frames and messages. A release that adds one keeps the one before, so that operators can take turns.
     pub fn wire() -> Self {
-        Self::only(3)
+        Self::only(4)
     }
 
     /// Of a server's files. It reads them all, and writes the newest.
