@@ -1,15 +1,18 @@
-# Bug 493: a device cannot notice a fork that lies behind the oldest manifest
+**The fix.** A librarian's first commit after each start begins a [term](../crates/protocol/src/catalog/terms.rs), and every manifest lists the last 32. No librarian follows the register back, so the first commit after a rollback begins one.
+A device notes the number and the term of the newest manifest that it has taken, in catching up or in a write's proof. A manifest that has another term for that number is a fork.
+Later commits only add later terms and drop the first, so no snapshot can contradict one that it descends from. A revocation makes a device forget the note with its catalog. No message changes.
 
-**Open.** No fix has been tried.
+**Tests.** `old_copies::a_device_notices_a_fork_from_before_the_oldest_manifest`, the one after it for a writer, and the last of [`rollback.test.ts`](../web/reader/test/rollback.test.ts), for both readers. Each failed without the fix,
+and each has a device that saw nothing after the backup, which is served. [The forks](../docs/vectors/forks.json) have three more cases.
 
-**How it showed.** Found by a tester of the clients, in a review made within the project, apart from the code. A device read a corrected document. Every server and the register were then put back to an earlier backup,
-and 30,000 files were imported before that device, or any other that knew better, came back. It then got the uncorrected document with exit 0, in both readers. After only six writes it reported the fork.
+**Cost.** Each term adds 6 to 9 bytes to every manifest. A device writes one small file, unsynced, whenever it takes a newer manifest. Manifests from before have no terms and are read as they are, but earlier builds cannot read the new ones.
+A device that has seen a lost snapshot used to be served again after four checkpoints. It now reports the fork until its folder is removed.
 
-**Cause.** Servers keep manifests back to the fourth newest checkpoint. A reader that is further behind starts afresh from a checkpoint, and nothing ties that to older heads.
-A device with no catalog, such as one that has only written, starts from the newest checkpoint, and one can be due after 128 changes. [The forks](../docs/vectors/forks.json) have that case.
-The correction is by then on no disk, so what is missing is the error.
+**What we did not do.** A tree over all snapshots' hashes would have neither of the first two limits below. But servers would have to keep it for good, heal it and prove from it, with new messages.
+A term for each change of librarian would use up the list in seconds where two take turns. Refusing every reader that is too far behind would shut out each device that was merely switched off.
 
-**What is left to try.** Each manifest could carry the root of a tree over all earlier snapshots' hashes, and servers could keep that tree for good, at 64 bytes a commit, to prove that a reader's head is in it.
-That changes the format, the wire, healing and both readers. Refusing every reader that is too far behind would shut out each device that was merely switched off.
+**Limits.** In these cases a fork is found only in the manifests that a reader fetches, as before. Each has a test, `known_bug_493_…` or `known_bug_561_…`, which is expected to fail.
 
-**Test.** `old_copies::known_bug_493_a_device_notices_a_fork_from_before_the_oldest_manifest`, which is expected to fail.
+- Librarians have started, and committed, over 32 times between the rollback and the device's return.
+- The first commit after the rollback is made by a librarian that has run since before the backup, and saw none of what was lost. The fork is then found only from the next term on.
+- The device lost power just after it saw the first of the lost snapshots, since the note is not synced. A device that has taken no manifest with terms has no note.

@@ -20,8 +20,9 @@ A device kept one replaced head until it had checked the manifests after it, and
 The last two tests of `rollback.test.ts`, one for each reader, failed without that. [The forks](../docs/vectors/forks.json) have a case for it too.
 It costs a device that only writes up to 100 KB, or in TypeScript 1,025 empty entries, which are listed at each write.
 
-**Limits.** A fork is found only in manifests that the reader fetches, which is [bug 493](bug-493-a-fork-behind-the-oldest-manifest.md). By reading, the lost head can also be forgotten if the device
-stores over 1,024 more heads before it reads, or loses power just as it replaces that one, since the list is not synced.
+**Limits.** That list finds a fork only in manifests that the reader fetches. It forgets the lost head if the device stores over 1,024 more before it reads, or loses power just as it replaces that one.
+So a writer now also notes the term of each write, which is the fix of [bug 493](bug-493-a-fork-behind-the-oldest-manifest.md), and no later write replaces a note that it contradicts. That bug's limits are what is left of this one.
+`known_bug_561_a_fork_behind_a_checkpoint_is_found_after_a_power_cut_…` shows the power cut, and is expected to fail.
 
 **Tried a third time.** Another tester found no false fork in 3,200 calls in Rust, over 1,600 writes in TypeScript, and three tabs of Chromium. There was one more way to the earlier version, in both readers.
 A device's first `ls` starts from the newest checkpoint, and then forgot the replaced heads from before it, unchecked. They are now kept until the index has caught up. The forks have the case, which failed in both readers without that.

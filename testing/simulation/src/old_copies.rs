@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lanternfold_client::Options;
+use lanternfold_client::{Error, Options};
 use lanternfold_protocol::Peer;
 use lanternfold_protocol::catalog::{Commit, Manifest};
 use lanternfold_protocol::messages::{GetLacking, Lacking, OfferRoster, Stage, State};
@@ -257,18 +257,31 @@ fn servers_from_old_copies_heal_on_disks_that_have_no_room_for_two_shards() {
     }
 }
 
-/// Nothing ties a checkpoint to the heads before it.
 #[test]
-#[should_panic(expected = "a device went back to replaced bytes")]
-fn known_bug_493_a_device_notices_a_fork_from_before_the_oldest_manifest() {
-    let story = async |load: &Load| {
+fn a_device_notices_a_fork_from_before_the_oldest_manifest() {
+    notice_an_old_fork(Role::Reader);
+}
+
+#[test]
+fn so_does_one_that_has_only_written_before_the_fork_and_ever_since() {
+    notice_an_old_fork(Role::Writer);
+}
+
+fn notice_an_old_fork(role: Role) {
+    let story = async move |load: &Load| {
         sleep(SECOND).await;
-        let (library, device, name) = (&load.library, load.person(Role::Reader).client, load.name(0));
+        let (library, device, name) = (&load.library, load.person(role).client, load.name(0));
+        let unharmed = load.person(Role::Reader).client;
+        unharmed.get(&name).await.unwrap();
         let nodes = [library.cells().concat(), vec![library.machine("librarian-0")]].concat();
         let copies: Vec<_> = nodes.iter().map(|node| node.drive.files()).collect();
         let register = library.register.lock().value;
-        load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
-        assert_eq!(device.get(&name).await.unwrap().bytes.as_deref(), Some(&[7][..]));
+        if role == Role::Writer {
+            device.put(load.name(0), vec![7]).await.unwrap();
+        } else {
+            load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
+            assert_eq!(device.get(&name).await.unwrap().bytes.as_deref(), Some(&[7][..]));
+        }
 
         nodes.iter().for_each(|node| inject(library, node, MachineFault::Kill));
         sleep(10 * SECOND).await;
@@ -278,16 +291,15 @@ fn known_bug_493_a_device_notices_a_fork_from_before_the_oldest_manifest() {
             restore(library, node);
         }
         sleep(10 * SECOND).await;
-        let writer = load.person(Role::Writer).client;
+        let other = load.person(Role::Writer).client;
+        let writer = if role == Role::Writer { &device } else { &other };
         for turn in 0..800_u32 {
             writer.put(load.name(1), turn.to_le_bytes().to_vec()).await.unwrap();
             sleep(SECOND / 4).await;
         }
-        let read = device.get(&name).await;
-        assert!(
-            read.ok().is_none_or(|read| read.bytes.as_deref() == Some(&[7])),
-            "a device went back to replaced bytes"
-        );
+        unharmed.get(&name).await.expect("a device that saw nothing after the backup is served");
+        let read = device.get(&name).await.map(|read| read.bytes);
+        assert!(matches!(read, Err(Error::Verification(_))), "a device was not told of the fork: {read:?}");
     };
     // The rollback itself loses an acknowledged write, so only the story's own assertions count.
     let mut violations = run(0, || Shape { replicas: 1, ..shape() }, story).violations;

@@ -96,6 +96,11 @@ export const MOST_PARTS = 16;
 // One slot expands to at most this many slots' worth. It bounds the time that a reader must allow for expanding.
 export const MOST_EXPANSION = 4;
 
+// From crates/protocol/src/catalog/terms.rs.
+
+// So many of the last terms are listed in a manifest.
+export const TERMS_KEPT = 32;
+
 // From crates/protocol/src/catalog/text_index.rs.
 
 // A search fetches this many blocks, however few it needs.

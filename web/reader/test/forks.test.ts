@@ -5,7 +5,7 @@ import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
-import { Commit, Contents } from "../src/catalog/manifest.ts";
+import { Commit, Contents, type Term, Terms } from "../src/catalog/manifest.ts";
 import type { Front } from "../src/network/front.ts";
 import { Source } from "../src/network/history.ts";
 import { Mirror } from "../src/network/mirror.ts";
@@ -13,7 +13,7 @@ import { NewestHead } from "../src/network/newest.ts";
 import { FolderStore } from "../src/node/folder.ts";
 import { type Bytes, concat, hex, sha256 } from "../src/protocol/bytes.ts";
 import { GetBlob, GetOutline, isSame, type SnapshotId } from "../src/protocol/messages.ts";
-import { decode, encode } from "../src/protocol/postcard.ts";
+import { encode, Input } from "../src/protocol/postcard.ts";
 import { refused } from "../src/protocol/refusal.ts";
 import { compress, loadZstd } from "../src/protocol/zstd.ts";
 
@@ -28,12 +28,12 @@ interface Step {
 
 await loadZstd();
 const FORMAT = Uint8Array.of(3);
-const cases: { name: string; checkpoint: number; steps: Step[] }[] = JSON.parse(
+const cases: { name: string; checkpoint: number; terms?: boolean; steps: Step[] }[] = JSON.parse(
   readFileSync("../../docs/vectors/forks.json", "utf8"),
 );
 
 /** The snapshots of both histories by their names in the cases, and a relay that serves them. */
-async function historiesWith(checkpointAt: number) {
+async function historiesWith(checkpointAt: number, hasTerms = false) {
   const snapshots = new Map<string, SnapshotId>();
   const files = new Map<string, Bytes>();
   const keep = async (plain: Bytes) => {
@@ -49,6 +49,7 @@ async function historiesWith(checkpointAt: number) {
   for (const names of ["1 2 3 4 5 6", "1 2 3 4b 5b 6b"]) {
     let id: SnapshotId = { number: 0, manifest: new Uint8Array(32) };
     let checkpoint = await checkpointOf(id);
+    const terms: Term[] = [];
     for (const name of names.split(" ")) {
       if (id.number === checkpointAt) checkpoint = await checkpointOf(id);
       const commit = encode(Commit, {
@@ -58,14 +59,16 @@ async function historiesWith(checkpointAt: number) {
         attempt: { author: Number(name.endsWith("b")), count: 0 },
         earlierCheckpoints: { first: 0, second: 0, third: 0 },
       });
-      id = { number: id.number + 1, manifest: await keep(concat([FORMAT, commit])) };
+      if (["1", "6", "4b"].includes(name)) terms.push({ first: id.number + 1, author: terms.length });
+      const manifest = concat([FORMAT, commit, ...(hasTerms ? [encode(Terms, terms)] : [])]);
+      id = { number: id.number + 1, manifest: await keep(manifest) };
       snapshots.set(name, id);
     }
   }
 
   const page = (digest: Bytes, count: number): Bytes[] => {
     const manifest = files.get(hex(digest))!;
-    return count === 0 ? [] : [manifest, ...page(decode(Commit, manifest.subarray(1)).parent, count - 1)];
+    return count === 0 ? [] : [manifest, ...page(Commit.read(new Input(manifest.subarray(1))).parent, count - 1)];
   };
   const call = async (request: unknown, asked: any) => {
     if (request === GetBlob) return compress(files.get(hex(asked.digest))!, 1);
@@ -103,12 +106,12 @@ test("a stored catalog in another version's format is downloaded anew, once", as
   }
 });
 
-for (const { name, checkpoint, steps } of cases) {
+for (const { name, checkpoint, terms, steps } of cases) {
   test(name, async (t) => {
     const folder = mkdtempSync(join(tmpdir(), "lanternfold-forks-"));
     t.after(() => rmSync(folder, { recursive: true }));
     const store = new FolderStore(folder);
-    const { snapshots, relay } = await historiesWith(checkpoint);
+    const { snapshots, relay } = await historiesWith(checkpoint, terms);
     const processes: ReturnType<typeof startProcess>[] = [];
     const outcomes = [];
     for (const step of steps) {

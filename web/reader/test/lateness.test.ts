@@ -470,7 +470,11 @@ function settling(t: TestContext, times: number[], conduct: (signal: AbortSignal
   for (const front of librarians) front.call = ((_call, _request, signal) => conduct(signal)) as Front["call"];
   t.mock.method(Proofs.prototype, "confirmSettled", async () => ({}));
   const membership = { librarians, relays: [], roster: { settlingMs: 1000 }, async askGivenRelays() {} };
-  const writer = new Writer(membership as unknown as Membership, async () => {});
+  const writer = new Writer(
+    membership as unknown as Membership,
+    async () => {},
+    async () => {},
+  );
   const one = async (at: number, snapshot: number) => {
     await sleep(at);
     const kind = await writer.settle(snapshot + 1).catch(({ kind }) => kind);

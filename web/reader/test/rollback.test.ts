@@ -108,3 +108,35 @@ test("nor does the command, if it writes once more before it reads", async () =>
   await library.put("one more", noise(10));
   await assert.rejects(library.command("get", "ruling"), { message: /two different snapshots/ });
 });
+
+test("nor does a device of either reader that has only written, once a checkpoint has passed its write", async () => {
+  await goBack();
+  forgetTheCommandsState();
+  const later = join(library.dir, "the backup before many writes");
+  await (await device("unharmed")).put("ruling", noise(10));
+  await library.pause();
+  cpSync(library.home, later, { recursive: true });
+  assert.ok(await library.resume());
+  await library.put("ruling", noise(10));
+  await (await device("scribe")).put("ruling", noise(10));
+  const bulk = await device("bulk");
+  await bulk.settle((await bulk.put("ruling", noise(10), { provisional: true })).snapshot);
+
+  await goBack(later);
+  const folder = join(library.dir, "many");
+  mkdirSync(folder);
+  for (let at = 0; at < 200; at++) writeFileSync(join(folder, String(at)), noise(10));
+  const importer = await device("importer");
+  for (let at = 0; at < 5; at++) await importer.put("another history", noise(10), { provisional: true });
+  await library.command("put", folder);
+  await library.put("one more", noise(10));
+  await (await device("scribe")).put("one more", noise(10));
+
+  const told = (error: Error) => (/two (different )?snapshots/.test(error.message) ? "fork" : error.message);
+  const outcomes = [await library.command("get", "ruling").then(() => "read", told)];
+  for (const name of ["scribe", "bulk", "unharmed"]) {
+    const { reader } = await library.reader("writer", { state: join(library.dir, name), deadlineMs: 60_000 });
+    outcomes.push(await reader.get("ruling").then(() => "read", told));
+  }
+  assert.deepEqual(outcomes, ["fork", "fork", "fork", "read"]);
+});

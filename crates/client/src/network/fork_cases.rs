@@ -11,6 +11,7 @@ use lanternfold_protocol::messages::{GetBlob, GetManifests};
 use lanternfold_protocol::trust::SigningKey;
 use serde::Deserialize;
 
+use super::lineage::Lineage;
 use super::mirror::Mirror;
 use super::newest::NewestHead;
 use crate::Error;
@@ -20,6 +21,8 @@ use crate::state::StateFolder;
 struct Case {
     name: String,
     checkpoint: u64,
+    #[serde(default)]
+    terms: bool,
     steps: Vec<Step>,
 }
 
@@ -43,10 +46,11 @@ struct Histories {
 }
 
 impl Histories {
-    fn new(checkpoint_at: u64) -> Self {
+    fn new(checkpoint_at: u64, has_terms: bool) -> Self {
         let mut histories = Self::default();
         for names in [["1", "2", "3", "4", "5", "6"], ["1", "2", "3", "4b", "5b", "6b"]] {
             let (mut catalog, mut checkpoint) = (Catalog::default(), Default::default());
+            let mut last = Commit::default();
             for name in names {
                 if [0, checkpoint_at].contains(&catalog.snapshot()) {
                     let (id, blobs) = catalog.to_checkpoint().to_blobs();
@@ -56,6 +60,10 @@ impl Histories {
                 let (number, parent) = (catalog.snapshot() + 1, catalog.id().manifest);
                 let mut commit = Commit { number, parent, checkpoint, ..Commit::default() };
                 commit.attempt.author = name.ends_with('b').into();
+                if has_terms {
+                    commit.terms = last.terms_of_next(if name == "6" { 2 } else { commit.attempt.author });
+                }
+                last = commit.clone();
                 let manifest = Manifest::new(commit);
                 catalog.apply(&manifest).unwrap();
                 histories.manifests.insert(name.into(), Arc::new(manifest));
@@ -85,7 +93,9 @@ struct Process {
 impl Process {
     fn new(state: StateFolder) -> Self {
         let state = Some(Arc::new(state));
-        Self { newest: NewestHead::new(state.clone()), index: Mirror::new(state.clone()), listing: Mirror::new(state) }
+        let lineage = Arc::new(Lineage::new(state.clone()));
+        let (index, listing) = (Mirror::new(state.clone(), lineage.clone()), Mirror::new(state.clone(), lineage));
+        Self { newest: NewestHead::new(state), index, listing }
     }
 
     async fn follow(&self, mirror: &Mirror<impl ReadersPart>, pinned: Head, source: &Histories) -> String {
@@ -107,7 +117,7 @@ async fn the_reader_refuses_the_forks_that_every_reader_must() {
     let (key, nothing) = (SigningKey::generate(), Histories::default());
     let mut failures = Vec::new();
     for case in cases {
-        let (folder, histories) = (tempfile::tempdir().unwrap(), Histories::new(case.checkpoint));
+        let (folder, histories) = (tempfile::tempdir().unwrap(), Histories::new(case.checkpoint, case.terms));
         let mut processes = HashMap::new();
         for (at, step) in case.steps.iter().enumerate() {
             if step.head_lost {

@@ -11,6 +11,7 @@ use lanternfold_protocol::messages::{GetBlob, GetManifests};
 use lanternfold_protocol::{Refusal, offload};
 use parking_lot::Mutex;
 
+use super::lineage::Lineage;
 use crate::state::StateFolder;
 
 /// Fetching up to this many commits is part of any retrieval. More is a download, which the deadline waits for.
@@ -26,6 +27,7 @@ pub struct Mirror<P> {
     /// Never changed while anyone else has the pointer. Nobody searches under this lock.
     current: Arc<Mutex<Option<Arc<P>>>>,
     state: Option<Arc<StateFolder>>,
+    lineage: Arc<Lineage>,
     /// Held by whoever fetches for all.
     fetching: tokio::sync::Mutex<()>,
     /// Held while the copy changes. Counts the changes since its checkpoint.
@@ -48,12 +50,13 @@ struct Resuming<'a, P> {
 }
 
 impl<P: ReadersPart> Mirror<P> {
-    pub fn new(state: Option<Arc<StateFolder>>) -> Self {
+    pub fn new(state: Option<Arc<StateFolder>>, lineage: Arc<Lineage>) -> Self {
         let (part, changes) = state.as_ref().and_then(|state| state.load()).unzip();
         let updating = Arc::new(changes.unwrap_or(0).into());
         Self {
             current: Arc::new(Mutex::new(part.map(Arc::new))),
             state,
+            lineage,
             fetching: Default::default(),
             updating,
             awaited: Mutex::default(),
@@ -157,8 +160,10 @@ impl<P: ReadersPart> Mirror<P> {
             update.manifests.retain(|manifest| manifest.number > have.number);
         }
         let (current, state, trail) = (self.current.clone(), self.state.clone(), self.trail.clone());
+        let lineage = self.lineage.clone();
         offload(move || {
             state.as_ref().map_or(Ok(()), |state| state.check_history::<P>(&update.manifests))?;
+            update.manifests.last().map_or(Ok(()), |newest| lineage.follow(newest))?;
             // First, so that whoever sees the copy move finds them there.
             if let Some(trail) = &mut *trail.lock() {
                 trail.extend(update.manifests.iter().cloned());
@@ -267,7 +272,7 @@ mod tests {
     }
 
     fn new_mirror() -> Mirror<Index> {
-        let mirror = Mirror::new(None);
+        let mirror = Mirror::new(None, Arc::new(Lineage::new(None)));
         *mirror.current.lock() = Some(Arc::default());
         mirror
     }

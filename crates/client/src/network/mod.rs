@@ -13,6 +13,7 @@ mod fork_cases;
 mod half;
 mod history;
 mod line;
+mod lineage;
 mod long;
 mod mirror;
 mod newest;

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use lanternfold_scheme::Slot;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{ArchiveChanges, CheckpointId, Details, Fork, Name, SnapshotId, Stripe, TextIndex};
+use crate::catalog::{
+    ArchiveChanges, CheckpointId, Details, Fork, Name, SnapshotId, Stripe, TERMS_KEPT, Term, TextIndex,
+};
 use crate::trust::Digest;
 use crate::trust::encoding::{FORMAT, Malformed, at_most, decode, encode_after};
 
@@ -63,7 +65,13 @@ pub struct Commit {
     pub text_index: Option<TextIndex>,
     /// What it adds to the log and to the earlier versions. Readers pass over this.
     pub archive: ArchiveChanges,
+    /// The last terms, oldest first. They follow the rest in a manifest, unless there are none.
+    #[serde(skip)]
+    pub terms: Vec<Term>,
 }
+
+#[derive(Deserialize)]
+struct Terms(#[serde(deserialize_with = "at_most::<TERMS_KEPT, _, _>")] Vec<Term>);
 
 /// One try at a commit. By making the next, a librarian gives up this one for good.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,7 +131,8 @@ impl Manifest {
 
     /// Encodes and hashes a commit.
     pub fn new(commit: Commit) -> Self {
-        let bytes = Bytes::from(encode_after(vec![FORMAT], &commit));
+        let bytes = encode_after(vec![FORMAT], &commit);
+        let bytes = Bytes::from(if commit.terms.is_empty() { bytes } else { encode_after(bytes, &commit.terms) });
         Self { commit, digest: Digest::of(&bytes), bytes }
     }
 
@@ -136,7 +145,10 @@ impl Manifest {
     /// Reads a manifest. The caller must compare its [id](Self::id) with one that it trusts.
     pub fn parse(bytes: Bytes) -> Result<Self, Malformed> {
         let body = bytes.strip_prefix(&[FORMAT]).filter(|_| bytes.len() <= Self::MAX_BYTES);
-        let commit: Commit = decode(body.ok_or(Malformed)?)?;
+        let (mut commit, rest) = postcard::take_from_bytes::<Commit>(body.ok_or(Malformed)?).map_err(|_| Malformed)?;
+        if !rest.is_empty() {
+            commit.terms = Some(decode::<Terms>(rest)?.0).filter(|terms| !terms.is_empty()).ok_or(Malformed)?;
+        }
         if commit.checkpoint.number >= commit.number || commit.stripe_count.max(commit.block_stripe_count) > MAX_STRIPES
         {
             return Err(Malformed);

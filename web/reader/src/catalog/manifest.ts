@@ -1,6 +1,6 @@
 /** One commit's changes, and the pieces of a checkpoint. Each is decoded only once it is known to have the right hash. */
 
-import { BLOB_BYTES, FORMAT, MOST_STRIPES } from "../limits.ts";
+import { BLOB_BYTES, FORMAT, MOST_STRIPES, TERMS_KEPT } from "../limits.ts";
 import { type Bytes, check, discard, equal, readU32, sha256 } from "../protocol/bytes.ts";
 import { digest, type SnapshotId } from "../protocol/messages.ts";
 import {
@@ -8,7 +8,7 @@ import {
   bytes,
   decode,
   fixed,
-  type Input,
+  Input,
   list,
   type Of,
   option,
@@ -64,7 +64,13 @@ export const Commit = struct({
   }),
 });
 
-export type Manifest = Of<typeof Commit> & { id: SnapshotId; parentId: SnapshotId; bytes: Bytes };
+/** The commits from one librarian's first after its start until the next such. */
+export const Term = struct({ first: uint, author: uint });
+export type Term = Of<typeof Term>;
+/** The last ones, oldest first. They follow the commit in a manifest, unless there are none. */
+export const Terms = list(Term, TERMS_KEPT);
+
+export type Manifest = Of<typeof Commit> & { terms: Term[]; id: SnapshotId; parentId: SnapshotId; bytes: Bytes };
 
 /** The hashes of the blobs of each section of a checkpoint. */
 export const Contents = struct({
@@ -81,9 +87,12 @@ export async function openChain(newest: SnapshotId, page: Bytes[]): Promise<Mani
   let id = newest;
   return page.map((bytes, at) => {
     check(equal(digests[at], id.manifest) && bytes[0] === FORMAT);
-    const commit = decode(Commit, bytes.subarray(1));
+    const input = new Input(bytes.subarray(1));
+    const [commit, rest] = [Commit.read(input), input.take(input.left)];
+    const terms = rest.length > 0 ? decode(Terms, rest) : [];
+    check(terms.length > 0 || rest.length === 0);
     check(commit.number === id.number && commit.checkpoint.number < id.number && commit.stripeCount <= MOST_STRIPES);
-    const manifest = { ...commit, id, parentId: { number: id.number - 1, manifest: commit.parent }, bytes };
+    const manifest = { ...commit, terms, id, parentId: { number: id.number - 1, manifest: commit.parent }, bytes };
     id = manifest.parentId;
     return manifest;
   });

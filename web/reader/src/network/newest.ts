@@ -3,11 +3,11 @@
  * include. docs/vectors/forks.json has the cases.
  */
 
-import type { Manifest } from "../catalog/manifest.ts";
+import { type Manifest, Term } from "../catalog/manifest.ts";
 import { HEADS_REMEMBERED, REPLACED_KEPT } from "../limits.ts";
 import { fromHex, hex } from "../protocol/bytes.ts";
 import { Head, isSame, SnapshotId } from "../protocol/messages.ts";
-import { decode, encode } from "../protocol/postcard.ts";
+import { type Codec, decode, encode, type Of, struct, uint } from "../protocol/postcard.ts";
 import { errorOf, forked } from "../protocol/refusal.ts";
 import { raise } from "./membership.ts";
 import type { Store } from "./store.ts";
@@ -25,6 +25,12 @@ function idIn(key: string): SnapshotId {
 }
 /** A snapshot that the device had seen, and that a longer history left out. */
 const CONTRADICTED = "contradicted";
+/** The newest snapshot whose manifest the device has taken, and its term. */
+const TERM = "term";
+const Sighting = struct({ number: uint, term: Term });
+
+/** All that descend from a snapshot say the same of it, or nothing. */
+const termOf = ({ terms }: Manifest, snapshot: number) => terms.findLast(({ first }) => first <= snapshot);
 
 export class NewestHead {
   readonly #store: Store;
@@ -32,6 +38,8 @@ export class NewestHead {
   #head?: Head;
   /** The last heads that were found in the store. Another tab may have stored one that our catalog has not reached. */
   #found: SnapshotId[] = [];
+  /** Of the newest manifest that this tab has taken. Another may have stored a later one. */
+  #seen?: Of<typeof Sighting>;
 
   constructor(store: Store) {
     this.#store = store;
@@ -67,15 +75,32 @@ export class NewestHead {
     if (this.#head) await this.raise(this.#head);
     const history = [manifests[0].parentId, ...manifests.map(({ id }) => id)];
     const isLeftOut = (seen: SnapshotId) => history.some((id) => id.number === seen.number && !isSame(id, seen));
-    const [contradicted, replaced] = await Promise.all([this.#read(CONTRADICTED), this.#replaced()]);
+    const [contradicted, replaced] = await Promise.all([this.#read(CONTRADICTED, SnapshotId), this.#replaced()]);
     const leftOut = [contradicted, ...replaced, ...this.#found].find((seen) => seen && isLeftOut(seen));
     if (leftOut) {
-      await this.#write(CONTRADICTED, leftOut);
+      await this.#write(CONTRADICTED, SnapshotId, leftOut);
       throw forked(leftOut.number);
     }
+    await this.followTerms(manifests.at(-1)!);
     // A listing that begins after some of them leaves those for the index, which may have further to come.
     const first = part === "index" ? 0 : history[0].number;
     await this.#forget(replaced.filter(({ number }) => number >= first && number < history.at(-1)!.number));
+  }
+
+  /**
+   * Throws if the history of `manifest` leaves out the newest snapshot that the device has seen, which then stays the
+   * newest. This needs none of the manifests between the two.
+   */
+  async followTerms(manifest: Manifest) {
+    const [{ number }, stored] = [manifest, await this.#read(TERM, Sighting)];
+    for (const seen of [stored, this.#seen]) {
+      if (!seen || seen.number > number) continue;
+      const { first, author } = termOf(manifest, seen.number) ?? seen.term;
+      if (first !== seen.term.first || author !== seen.term.author) throw forked(seen.number);
+    }
+    const term = termOf(manifest, number);
+    if (term && number > (this.#seen?.number ?? 0)) this.#seen = { number, term };
+    if (term && number > (stored?.number ?? 0)) await this.#write(TERM, Sighting, { number, term });
   }
 
   /** Oldest first. */
@@ -92,16 +117,16 @@ export class NewestHead {
     if (!this.#found.some((found) => isSame(found, id))) this.#found = [...this.#found, id].slice(-HEADS_REMEMBERED);
   }
 
-  async #read(key: string): Promise<SnapshotId | undefined> {
+  async #read<T>(key: string, codec: Codec<T>): Promise<T | undefined> {
     try {
       const bytes = await this.#store.get(key);
-      return bytes && decode(SnapshotId, bytes);
+      return bytes && decode(codec, bytes);
     } catch {
       return undefined;
     }
   }
 
-  #write(key: string, id: SnapshotId): Promise<void> {
-    return this.#store.put(key, encode(SnapshotId, id)).catch(() => {});
+  #write<T>(key: string, codec: Codec<T>, value: T): Promise<void> {
+    return this.#store.put(key, encode(codec, value)).catch(() => {});
   }
 }

@@ -14,7 +14,7 @@ import { scoped, unlessRefused } from "./waiting.ts";
 const CHALLENGE = new Uint8Array(32);
 
 /** A snapshot's manifest, and the head that leads to it. */
-type Proven = { manifest: Manifest; head: Head };
+export type Proven = { manifest: Manifest; head: Head };
 
 export class Proofs {
   readonly #membership: Membership;
@@ -25,7 +25,7 @@ export class Proofs {
     this.#membership = membership;
   }
 
-  /** A head that holds this write, if the servers hold the commit that `receipt` names, and that lists it. */
+  /** The proof of this write, if the servers hold the commit that `receipt` names, and that lists it. */
   async confirm(librarian: Front, id: Bytes, { snapshot, existed }: Receipt, isSettled: boolean) {
     const claim = [hex(librarian.key), snapshot, isSettled].join();
     const prove = (signal: AbortSignal) => this.#manifest(librarian, snapshot, isSettled, signal);
@@ -35,7 +35,7 @@ export class Proofs {
     const [proven, listed] = [await proof.proven, (await sha256(id)).subarray(0, id.length)];
     const isListed = proven?.manifest.writes.some((write) => equal(write.id, listed) && write.existed === existed);
     if (!isListed && this.#last === proof) this.#last = undefined;
-    return isListed ? proven!.head : undefined;
+    return isListed ? proven : undefined;
   }
 
   /** Throws unless `librarian` can show that the servers have settled this snapshot. Returns their head. */
