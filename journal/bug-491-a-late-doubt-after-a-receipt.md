@@ -9,4 +9,4 @@ The writer takes any failed proof for a librarian that fell silent, and so gave 
 
 **What is left to try.** A proof that is refused for want of servers could count as an undecided write does, which ends the search at 4.4 s.
 
-**Test.** None. Five stories swept the moment of the outage, with up to four writers and several kinds of fault, and the slowest write in them took 4.7 s. The seed shows it only at that commit.
+**Test.** `known_bug_491_…` in `prompt.rs` is expected to fail. Five earlier stories had found no write slower than 4.7 s. It also takes a second librarian with no work under way, which finds the outage only when the write comes.

@@ -9,4 +9,4 @@ which small libraries under many writes do within seconds. It asked every other 
 
 **What is left to try.** Starting afresh as soon as more servers than can lie have said that a blob is missing, and counting the time that the hostile server took as the download's.
 
-**Test.** None. The seed shows it only at that commit.
+**Test.** `known_bug_494_…` in `newcomers.rs` is expected to fail. One server never gives history, and checkpoints follow each other so fast that download after download loses its own.

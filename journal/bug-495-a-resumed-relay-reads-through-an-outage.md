@@ -6,7 +6,8 @@
 Four reads through it completed in the next 1.3 s, from the servers that were left.
 
 **Cause,** read from the seed's log. A relay must find an outage for itself, and one that was paused has not been looking. One server fewer than the limit is enough to decode.
+The test shows one way in which it is misled. Each reply that waited in a buffer counts as a sign of life from half a second after the one before, so many of them reach to the present.
 
 **What is left to try.** A relay that finds that it was paused could refuse reads until it has heard from the servers. That would cost sound reads after every stall.
 
-**Test.** None but the seed, at those commits.
+**Test.** `known_bug_495_…` in `relays.rs` is expected to fail. It pauses the relay while 30 reads are under way.

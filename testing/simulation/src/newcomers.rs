@@ -147,3 +147,31 @@ fn the_only_relay_cannot_drip_an_open_readers_first_retrieval_to_its_deadline() 
         load.person(Role::Reader).client.get(&load.name(0)).await.unwrap();
     });
 }
+
+/// The server holds up each download for half a second, and meanwhile the writes have its checkpoint removed.
+#[test]
+#[should_panic(expected = "the newcomer was refused")]
+fn known_bug_494_a_hostile_server_cannot_make_a_newcomer_without_a_relay_miss_its_deadline() {
+    holds(Shape::small(), async |load| {
+        let (library, writer) = (&load.library, load.person(Role::Writer).client);
+        library.cells()[0][0].misbehave(|honest, request| match request {
+            Request::GetOutline(_) | Request::GetBlob(_) | Request::GetManifests(_) => std::future::pending().boxed(),
+            request => honest.handle(request),
+        });
+        let writing = async {
+            for turn in 0_u32.. {
+                join_all((0..130).map(|at| writer.put(load.name(at), turn.to_le_bytes().to_vec()))).await;
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        let reading = async {
+            sleep(Duration::from_secs(1)).await;
+            for _ in 0..10 {
+                let newcomer = library.client(Role::Reader, Options { direct: true, home: 0, ..Options::default() });
+                let read = newcomer.get(&load.name(0)).await;
+                assert!(read.is_ok(), "the newcomer was refused");
+            }
+        };
+        tokio::select! { biased; () = reading => {} () = writing => {} }
+    });
+}

@@ -2,10 +2,14 @@
 //!
 //! Each part has a time limit of its own. These stories line the limits up one after another, which seeds seldom do.
 
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::{join, join_all};
+use lanternfold_client::Error;
 use lanternfold_history::Outcome;
+use lanternfold_protocol::messages::Request;
 use lanternfold_protocol::timing::REFUSAL_DUE;
 use lanternfold_protocol::trust::Role;
 use tokio::time::{Instant, sleep};
@@ -98,4 +102,31 @@ fn a_librarian_that_has_just_woken_does_not_put_off_the_refusal_of_a_write() {
             assert!(took <= Duration::from_secs(5), "the write was refused after {took:?}");
         });
     }
+}
+
+/// The proof of its receipt waits for another writer's round of attestations, and then for its own. Only then does the
+/// writer try the next librarian, and look for a third.
+#[test]
+#[should_panic(expected = "the write was left in doubt after")]
+fn known_bug_491_an_outage_just_after_a_receipt_does_not_put_off_the_doubt() {
+    // While the write settles the other librarian publishes it too, and so has no work under way to show it the outage.
+    holds(Shape::small().followed(), async |load| {
+        let (library, writer, outage) = (&load.library, load.person(Role::Writer).client, Arc::new(OnceLock::new()));
+        sleep(Duration::from_secs(2)).await;
+        for librarian in library.machines_of(&library.roster().librarians) {
+            let (library, outage) = (library.clone(), outage.clone());
+            librarian.misbehave(move |honest, request| {
+                if !matches!(request, Request::GetProof(_)) || outage.set(Instant::now()).is_err() {
+                    return honest.handle(request);
+                }
+                library.cells()[0].iter().for_each(|server| inject(&library, server, MachineFault::Pause));
+                let another_writers = honest.clone().handle(request.clone());
+                join(another_writers, honest.handle(request)).map(|(_, own)| own).boxed()
+            });
+        }
+        let outcome = writer.delete(load.name(0)).await;
+        assert!(matches!(outcome, Err(Error::UnknownOutcome(_))), "{outcome:?}");
+        let took = outage.get().expect("the outage began").elapsed();
+        assert!(took <= REFUSAL_DUE, "the write was left in doubt after {took:?}");
+    });
 }

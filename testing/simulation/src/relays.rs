@@ -142,3 +142,35 @@ fn relays_that_have_lost_their_way_to_some_servers_do_not_overrule_a_slow_one() 
         });
     }
 }
+
+/// The answers that a server sent before it went out are waiting for the relay. Each counts as a sign of life from half a
+/// second after the last, so enough of them seem to reach to the present.
+#[test]
+#[should_panic(expected = "a read was answered in an outage")]
+fn known_bug_495_a_relay_that_resumes_in_an_outage_refuses_at_once() {
+    holds(Shape { relays: 1, ..Shape::small() }, async |load| {
+        let (library, relay, servers) = (&load.library, load.library.machine("relay-0"), &load.library.cells()[0]);
+        let readers = join_all((0..30).map(|_| connected_reader(load))).await;
+        let (name, millis) = (load.name(0), Duration::from_millis);
+        for server in servers {
+            server.misbehave(move |honest, request| async move {
+                if matches!(request, Request::Ask(_)) {
+                    sleep(millis(200)).await;
+                }
+                honest.handle(request).await
+            });
+        }
+        let pause = async {
+            sleep(millis(100)).await;
+            inject(library, &relay, MachineFault::Pause);
+            sleep(millis(500)).await;
+        };
+        tokio::join!(biased; join_all(readers.iter().map(|reader| reader.client.get(&name))), pause);
+        servers.iter().for_each(|server| server.behave());
+        servers[..=library.shape.scheme.silent].iter().for_each(|server| inject(library, server, MachineFault::Pause));
+        sleep(millis(3000)).await;
+        restore(library, &relay);
+        let read = library.client(Role::Reader, Options::default()).get(&name).await;
+        assert!(read.is_err(), "a read was answered in an outage");
+    });
+}
