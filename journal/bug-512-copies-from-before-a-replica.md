@@ -1,16 +1,24 @@
 # Bug 512: a cell from copies older than its replica answers with replaced bytes, though a librarian knows better
 
-**Partly fixed.** Found by a tester of the fix of [bug 476](bug-476-a-waiting-cell-of-old-copies.md), in a review made within the project, apart from the code, on real processes.
+**Fixed as far as any node can tell.** Found by a tester of the fix of [bug 476](bug-476-a-waiting-cell-of-old-copies.md), in a review made within the project, apart from the code, on real processes.
 A cell came back from backups that were older than its replica, which was down. The relay and the librarian ran with the newer roster, but after 60 s the servers still lacked it, and new devices got replaced bytes.
 
 **Cause.** Nodes ask only the servers of their own roster for a newer one, and all of those were old. From a librarian a server took only a published head, and one that is blocked from its start has none.
 
-**Fix.** A cell that starts all at once already asks every librarian for its status. It now takes the roster of one that has a newer, and so waits for the replica as in [bug 14](bug-14-replica-from-old-copies.md).
+**The first fix.** A cell that starts all at once already asks every librarian for its status. It now takes the roster of one that has a newer, and so waits for the replica as in [bug 14](bug-14-replica-from-old-copies.md).
 
-**What is open.** If no librarian of the old roster is in reach at that start, the servers become ready and stay so. They also shut the replica out until they are given the roster.
-A fix for the rest has not been tried: a running server would have to take rosters from librarians and relays, and go back to `starting`
-when a roster lists a cell that it has not heard from. It must not do so when a replica is merely added, and its disk does not tell the two apart.
+That left the cell that starts before any librarian does. It became ready, stayed so, and shut the replica out.
 
-**Tests.** In `old_copies.rs`, `a_cell_from_before_its_replica_was_added_hears_of_that_from_a_librarian_and_waits` fails without the fix. `known_bug_512_…` shows the rest, and is expected to fail.
+**The second fix.** A running server takes a newer roster from the librarian that it asks in turn. A relay offers its own to a cell in which 21 servers are ready under a roster that lacks some cell.
+A server whose roster gains a cell goes back to `starting`, and attests to nothing, until it has made sure as at a start. Peers that do not know of every cell no longer count as running.
+It does not wait if the tenant itself offers it the very roster that adds the cell, since no write has gone there yet. So adding a replica stops no reads, even if the old cell cannot reach the new.
+
+**What no fix can reach.** Until a librarian or a relay that the old roster lists is in reach with a newer one, the cell answers from its copies. Its disks and messages are those of a library that never had a replica
+and has had a power cut, and that one must answer. It could wait for a librarian, but then no library could be read after a power cut until one was back, and that one may be from the same backup.
+
+**Tests.** In `old_copies.rs`, `a_cell_from_before_its_replica_was_added_hears_of_that_…` fails without the first fix. Without the second, three fail: `…_stops_answering_when_a_librarian_starts`, which was
+expected to fail, `…_when_a_relay_starts` and `…_waits_under_a_later_roster_…`. `a_cell_goes_on_answering_when_a_replica_is_added_…` shows that ordinary growth does not wait. `known_bug_512_…` shows what is left, and is expected to fail.
 
 **Cost.** One more call at such a start, if a librarian has a newer roster. One that then keeps silent holds the start up until that call times out.
+A server that missed the tenant's call when a cell was added attests to nothing until its sibling there, or 21 of its own cell, have replied. If most of a cell missed it and the new cell is down,
+reads are refused until that is back or retired. No format or message changes.

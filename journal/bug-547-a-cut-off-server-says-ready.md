@@ -1,12 +1,18 @@
 # Bug 547: a server that is cut off from every node calls itself ready
 
-**Open.** Found by a tester of the core on real processes, in a review made within the project, apart from the code.
+**Fixed.** Found by a tester of the core on real processes, in a review made within the project, apart from the code.
 
 **How it shows.** Over 20 s after the cut, `/ready` was 200 at snapshot 2, while the others were at 12. `doctor` and `node wait` do fail, and no read is stale, since a pin takes 21 servers.
 
 **Cause.** A server compares what it has applied only with its own head.
 
-**Not done.** It could be unready while it hears fewer than 21 of its cell. But then the first servers of a replica that is rebuilt one at a time would never be ready, though their siblings keep them current.
-A rule that allows for that has not been tried.
+**Fix.** A server is `catching-up`, and says why, if in the last 20 s it has heard from fewer than 6 others of its cell and from no sibling. Any 7 of a cell include one that has each acknowledged write.
+It goes on answering, so only what is reported changes.
 
-**Test.** `known_bug_547_a_server_that_is_cut_off_does_not_call_itself_ready` is expected to fail.
+**Not taken.** Asking for 21 of its cell. The first servers of a replica that is rebuilt one at a time would never be ready, though their siblings keep them current.
+So 7 or more that are cut off together, or two siblings, still call themselves ready. `doctor` shows that.
+
+**Tests.** In `regressions.rs`, `a_server_that_is_cut_off_does_not_call_itself_ready` was expected to fail. It and `of_a_cell_of_40_…` fail without the fix. The second also shows that 21 stay ready beside 19 silent ones,
+and `a_server_that_hears_only_from_another_replica_stays_ready` that a sibling is enough.
+
+**Cost.** After a cut or a pause of over 20 s, a server takes about 2 s to call itself ready, and until then relays ask it last.

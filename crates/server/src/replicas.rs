@@ -3,6 +3,7 @@
 //! Nothing on those disks tells that from a power cut. Every acknowledged head is in each cell, whatever its slice, so the others can.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -15,6 +16,7 @@ use lanternfold_protocol::{Members, Peer, Refusal};
 use tokio::time::{sleep, timeout};
 
 use crate::Server;
+use crate::inventory::Inventory;
 use crate::store::File;
 
 /// What a server, or a quorum of a cell, says.
@@ -34,8 +36,8 @@ impl Word {
 impl Server {
     /// Returns the newest head, once every other cell has shown its own, or one that runs has, or our cell
     /// runs. A replica that is lost for good must be retired first, which is the tenant's word that nothing newer is left.
-    pub(crate) async fn hear_the_other_replicas(&self, mut newest: Head) -> Head {
-        let (mut heard, mut round) = (BTreeSet::from([self.cell]), 0);
+    pub(crate) async fn hear_the_other_replicas(&self, mut newest: Head, mut heard: BTreeSet<u32>) -> Head {
+        let mut round = 0;
         loop {
             let members = &*self.members();
             let (own, id) = (self.own_cell(members), |at: usize| members.roster.cells[at].id);
@@ -67,6 +69,37 @@ impl Server {
             }
             round = u32::saturating_add(round, 1);
             sleep(CHORE_PAUSE.min(RETRY_PAUSE * round)).await;
+        }
+    }
+
+    /// The id of a cell that was added without our knowing, if there is one. The copies may be from before that, and
+    /// their roster gave us nobody to wait for. So we vouch for no head until we have made sure again.
+    pub(crate) fn unknown_cell(&self, members: &Members, inventory: &Inventory) -> Option<u32> {
+        let mut ids = members.roster.cells.iter().map(|cell| cell.id);
+        let unknown = ids.find(|&id| !inventory.known_cells.contains(&id) && !self.membership.saw_added(id));
+        unknown.filter(|_| inventory.informed && members.role_of(&self.key.public()).is_some())
+    }
+
+    /// Makes sure again, as at a start, whenever a roster brings such a cell.
+    pub(crate) async fn hear_unknown_cells(self: &Arc<Self>) {
+        loop {
+            let own = self.until(|inventory| inventory.head.filter(|_| inventory.informed)).await;
+            let members = self.members();
+            if self.unknown_cell(&members, &self.inventory.lock()).is_none() {
+                self.membership.until_replaced(&members).await;
+                continue;
+            }
+            let known = self.inventory.lock().known_cells.clone();
+            let newest = self.hear_the_other_replicas(own, known).await;
+            if self.learn(newest).await.is_err() {
+                sleep(CHORE_PAUSE).await;
+                continue;
+            }
+            self.change(|inventory| {
+                inventory.known_cells.extend(members.roster.cells.iter().map(|cell| cell.id));
+                // Or a pin would still admit the snapshot of the copies.
+                inventory.settled = inventory.head.map_or(0, |head| head.number());
+            });
         }
     }
 
@@ -113,5 +146,7 @@ async fn word_of(members: &Members, server: &Peer) -> Result<Word, Refusal> {
     // It may be of a librarian that our roster, being as old as our disk, does not list yet.
     status.head.iter().try_for_each(|head| members.verify(head))?;
     // One that is blocked may be starting too. It applies nothing before it has made sure.
-    Ok(Word { head: status.head, is_running: status.state != State::Starting && status.applied > 0 })
+    let is_running = status.state != State::Starting && status.applied > 0;
+    // One that has not heard of some cell has not waited for it either.
+    Ok(Word { head: status.head, is_running: is_running && members.are_all_cells_in(status.roster) })
 }

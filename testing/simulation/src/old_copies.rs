@@ -1,5 +1,6 @@
 //! A replica that comes back whole from old copies of its disks, while the other is out of reach.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use lanternfold_client::{Error, Options};
@@ -14,6 +15,7 @@ use crate::disk::Ailment;
 use crate::faults::{MachineFault, inject, restore};
 use crate::late_heads::{first_piece, status, tell};
 use crate::load::Load;
+use crate::machine::Machine;
 use crate::run::run;
 use crate::shape::Shape;
 
@@ -310,7 +312,7 @@ fn notice_an_old_fork(role: Role) {
 /// Adds a replica, replaces a document, and cuts all power. The first cell is put back to before that, and is not started.
 async fn go_back_to_before_a_replica(load: &Load) {
     let (library, first) = (&load.library, &load.library.cells()[0]);
-    let copy = |server: &crate::machine::Machine| (server.drive.files(), server.state.lock().roster.clone());
+    let copy = |server: &Machine| (server.drive.files(), server.state.lock().roster.clone());
     let copies: Vec<_> = first.iter().map(|server| copy(server)).collect();
     let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
     roster.cells.push(library.new_cell(1, 0, 2));
@@ -341,17 +343,90 @@ fn a_cell_from_before_its_replica_was_added_hears_of_that_from_a_librarian_and_w
 }
 
 /// The servers are ready before anybody can tell them of the replica.
+async fn start_alone_from_before_a_replica(load: &Load) {
+    go_back_to_before_a_replica(load).await;
+    load.library.cells()[0].iter().for_each(|server| restore(&load.library, server));
+    sleep(10 * SECOND).await;
+}
+
 #[test]
-#[should_panic(expected = "a reader got replaced bytes")]
-fn known_bug_512_a_cell_from_before_its_replica_was_added_stops_answering_when_a_librarian_starts() {
-    tell(1, Shape { replicas: 1, ..shape() }, async |load| {
+fn a_cell_from_before_its_replica_was_added_stops_answering_when_a_librarian_starts() {
+    tell(6, Shape { replicas: 1, ..shape() }, async |load| {
         let library = &load.library;
-        go_back_to_before_a_replica(load).await;
-        library.cells()[0].iter().for_each(|server| restore(library, server));
-        sleep(10 * SECOND).await;
+        start_alone_from_before_a_replica(load).await;
         library.machines_of(&library.roster().relays).iter().for_each(|relay| restore(library, relay));
         restore(library, &library.machine("librarian-0"));
         sleep(20 * SECOND).await;
+        assert_never_stale(load).await;
+        assert!(status(&library.cells()[0][0]).trouble.is_some_and(|why| why.contains("hear from cell 1")));
+        library.nodes().iter().for_each(|node| restore(library, node));
+        assert_never_stale(load).await;
+        sleep(20 * SECOND).await;
+        assert!(assert_never_stale(load).await, "it heals from the other replica");
+    });
+}
+
+/// One of its servers also restarts meanwhile, among peers that run.
+#[test]
+fn a_cell_from_before_its_replica_was_added_stops_answering_when_a_relay_starts() {
+    tell(6, Shape { replicas: 1, relays: 1, ..shape() }, async |load| {
+        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        start_alone_from_before_a_replica(load).await;
+        restore(library, &library.machine("relay-0"));
+        sleep(2 * SECOND).await;
+        inject(library, &servers[0], MachineFault::Kill);
+        restore(library, &servers[0]);
+        assert_never_stale(load).await;
+        assert!(servers.iter().all(|server| status(server).state == State::Starting));
+    });
+}
+
+async fn offer_as_the_tenant(load: &Load, roster: Roster, servers: &[Arc<Machine>]) {
+    let (signed, network) = (load.library.issue(roster), load.library.network_of(Role::Admin).1);
+    for server in servers {
+        Peer::new(server.node(), network.clone()).call(OfferRoster(signed.clone())).await.unwrap();
+    }
+}
+
+#[test]
+fn a_cell_from_before_its_replica_was_added_waits_under_a_later_roster_until_that_one_is_retired() {
+    tell(2, Shape { replicas: 1, ..shape() }, async |load| {
+        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        start_alone_from_before_a_replica(load).await;
+        let mut roster = Roster { version: 3, ..Roster::clone(&library.roster()) };
+        offer_as_the_tenant(load, roster.clone(), servers).await;
+        assert_never_stale(load).await;
+        roster.cells.truncate(1);
+        offer_as_the_tenant(load, Roster { version: 4, ..roster }, servers).await;
+        assert!(servers.iter().all(|server| status(server).state == State::Ready));
+    });
+}
+
+/// Two of the servers miss the tenant's call, and get the roster from their peers.
+#[test]
+fn a_cell_goes_on_answering_when_a_replica_is_added_that_it_cannot_reach() {
+    tell(6, Shape { replicas: 1, relays: 1, ..shape() }, async |load| {
+        let (library, servers) = (&load.library, &load.library.cells()[0]);
+        load.person(Role::Writer).client.put(load.name(0), vec![7]).await.unwrap();
+        let mut roster = Roster { version: 2, ..Roster::clone(&library.roster()) };
+        roster.cells.push(library.new_cell(1, 0, 2));
+        let added = library.machines_of(&roster.cells[1].servers);
+        added.iter().for_each(|server| inject(library, server, MachineFault::Cut));
+        offer_as_the_tenant(load, roster, &servers[2..]).await;
+        for _ in 0..50 {
+            library.client(Role::Reader, Options::default()).get(&load.name(0)).await.unwrap();
+            sleep(SECOND / 10).await;
+        }
+        assert!(servers.iter().map(|server| status(server)).all(|it| (it.state, it.roster) == (State::Ready, 2)));
+    });
+}
+
+/// Its disks and messages are those of a library that never had a replica, and has had a power cut.
+#[test]
+#[should_panic(expected = "a reader got replaced bytes")]
+fn known_bug_512_a_cell_from_before_its_replica_was_added_answers_nothing_stale_while_it_is_alone() {
+    tell(1, Shape { replicas: 1, ..shape() }, async |load| {
+        start_alone_from_before_a_replica(load).await;
         assert_never_stale(load).await;
     });
 }

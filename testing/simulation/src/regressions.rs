@@ -685,8 +685,7 @@ fn a_server_that_cannot_write_does_not_keep_every_commit_in_memory() {
 }
 
 #[test]
-#[should_panic(expected = "it is behind, and calls itself ready")]
-fn known_bug_547_a_server_that_is_cut_off_does_not_call_itself_ready() {
+fn a_server_that_is_cut_off_does_not_call_itself_ready() {
     crate::attacks::holds_once(Shape::small(), async |load| {
         let (library, writer) = (&load.library, load.person(Role::Writer).client);
         let server = &library.cells()[0][0];
@@ -698,6 +697,38 @@ fn known_bug_547_a_server_that_is_cut_off_does_not_call_itself_ready() {
         sleep(60 * SECOND).await;
         let is_ready = crate::late_heads::status(server).state == State::Ready;
         assert!(!is_ready, "it is behind, and calls itself ready");
+        restore(library, server);
+        sleep(5 * SECOND).await;
+        assert_eq!(crate::late_heads::status(server).state, State::Ready);
+    });
+}
+
+#[test]
+fn of_a_cell_of_40_those_cut_off_together_are_not_ready_and_the_rest_stay_so() {
+    for count in [6, 19] {
+        crate::attacks::holds_once(crate::attacks::real_code(100, 0), async |load| {
+            let (library, cells) = (&load.library, load.library.cells());
+            let (island, rest) = cells[0].split_at(count);
+            let is_ready = |server: &Arc<Machine>| crate::late_heads::status(server).state == State::Ready;
+            island.iter().for_each(|server| inject(library, server, MachineFault::Island));
+            for _ in 0..160 {
+                sleep(SECOND / 4).await;
+                assert!(rest.iter().all(is_ready));
+            }
+            assert!(count > 6 || !island.iter().any(is_ready));
+        });
+    }
+}
+
+#[test]
+fn a_server_that_hears_only_from_another_replica_stays_ready() {
+    crate::attacks::holds_once(Shape { replicas: 2, ..Shape::small() }, async |load| {
+        let (library, cell) = (&load.library, &load.library.cells()[1]);
+        cell[1..].iter().for_each(|server| inject(library, server, MachineFault::PowerLoss));
+        for _ in 0..240 {
+            sleep(SECOND / 4).await;
+            assert_eq!(crate::late_heads::status(&cell[0]).state, State::Ready);
+        }
     });
 }
 
