@@ -1,6 +1,6 @@
 # Bug 402: `put --details` dropped an entry, or stored another file under its name and title
 
-**Partly fixed.** One case is left, at the end of this entry. The others now end with exit code 2.
+**Fixed.** The rule that stands is at the end of this entry.
 
 **How it showed.** Found by a tester of the clients, in a review made within the project, apart from the code. Of two entries for one file only the last was stored, with exit code 0.
 And where the list gave `z-final.txt` the name `smith.txt`, an unlisted draft `smith.txt` was stored in its place, under its title. That breaks P87, and what [the guide](../docs/search.md) says of lists.
@@ -38,5 +38,9 @@ A file that has a name's listed hash is refused that name if the list also has i
 and a `filename` led to a file beside the list although its `path` was a folder without it. Both lists are now refused, which is the cost. And a folder and a `filename` are joined in a list without names too, as the guide said.
 `a_list_is_refused_if_a_path_that_spells_the_name_and_a_filename_may_mean_two_files` and `a_folder_and_a_filename_are_joined_in_a_list_without_names` were seen to fail without that.
 
-**What is left.** Another tester, in a review made within the project, apart from the code, showed that a draft still takes a listed name if `path` only repeats the name and `filename` leads nowhere.
-`file_beside` looks for two meanings only where `filename` is a file, and a test asserts that such a list is taken. It should be refused.
+**The last case.** Another tester, in a review made within the project, apart from the code, showed that a draft still takes a listed name if `path` only repeats the name and `filename` leads nowhere.
+Each fix so far had chosen between the two columns. Now none is chosen: `path` must end with `filename`, or be its folder, and together they stand for one `file`, with or without a `name`.
+The list is refused if `path` is a file or the name and `filename` is something else, or if `filename` leads to a file and the two together do not. A lone `path` that is a folder used to be ignored. Now no file outside it gets the name.
+
+`a_list_is_refused_if_a_path_that_spells_the_name_and_a_filename_may_mean_two_files` had asserted that two such lists are taken, and now that they are refused.
+It and `a_path_that_is_a_folder_lets_no_draft_from_elsewhere_take_the_name` were seen to fail without the fix. The cost is that a list whose `filename` is, say, what a file was once called needs that column renamed.

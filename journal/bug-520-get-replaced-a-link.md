@@ -8,7 +8,7 @@
 
 **The fix.** It is renamed over the file that the path leads to, and has that file's permissions, less the umask.
 
-**Test.** `saving_goes_through_links_and_keeps_a_private_file_private`. We did not run it without the fix, but saw both cases with the program from before, and neither with this one.
+**Test.** `saving_goes_through_links_and_keeps_a_private_file_private`. It was seen to fail with the fix undone. We saw both cases with the program from before, and neither with this one.
 
 **Cost.** The folder of a link's target must be writable. The file is still a new one, so it does not keep another owner or group, an access list or a hard link.
 

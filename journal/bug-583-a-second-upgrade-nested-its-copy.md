@@ -6,6 +6,8 @@
 
 **Fix.** The recipe first discards the earlier copy. It copies and moves with `-T`, so no folder can land inside another.
 
-**Test.** `a_second_upgrade_leaves_no_copy_inside_the_data_after_going_back` follows the guide.
+**Test.** `a_second_upgrade_leaves_no_copy_inside_the_data_after_going_back` follows the guide. It was seen to fail with the earlier recipe.
 
 **Cost.** None. An operator who has upgraded twice by the old recipe should delete any `data/data` or `data.before/data`.
+
+This fix discarded too much, which became [bug 601](bug-601-a-repeated-upgrade-discarded-its-copies.md).

@@ -138,13 +138,13 @@ impl<'a> Whereabouts<'a> {
     }
 }
 
-/// What an admin gives up is logged as deleted, with whatever older version was found. No admin uploads, but one may have
-/// been a writer once, so only the uploads `after` this entry vouch for a deletion.
+/// What an admin gives up is logged as deleted, with whatever older version was found. An earlier librarian does not mark
+/// that, so a deletion also needs an upload `after` this entry to vouch for it: no admin uploads.
 fn keeps_what_it_displaced(log: &Log, after: u64) -> impl Fn(&Logged) -> bool {
     let person = |Person { key, holder }: &Person| (*key, holder.clone());
     let uploads = log.entries.iter().filter(|one| one.number > after && matches!(one.write.action, Action::Put(_)));
     let writers: BTreeSet<_> = uploads.map(|one| person(&one.write.by)).collect();
-    move |one| one.write.action != Action::Delete || writers.contains(&person(&one.write.by))
+    move |one| one.write.action != Action::Delete || !one.is_given_up && writers.contains(&person(&one.write.by))
 }
 
 #[cfg(test)]

@@ -47,6 +47,8 @@ pub struct Logged {
     pub is_kept: bool,
     /// Whether that version is the text of a long PDF.
     pub is_text: bool,
+    /// Whether it is marked as a loss that an admin gave up. Earlier librarians marked none.
+    pub is_given_up: bool,
 }
 
 /// Where in the log to begin.
@@ -94,9 +96,14 @@ impl Log {
             let (before, count, page) = (log.committed_end(), entries.len() as u32, Digest::of(&bytes));
             log.ends.push(before.after(count, page));
             log.ends_as_read.push(log.end().after(count, page));
-            let logged = |(number, write): (u64, LogEntry)| {
+            let logged = |(number, mut write): (u64, LogEntry)| {
                 let is_text = kept.get(&number).is_some_and(|&tag| tag != NameTag::of(&write.name));
-                Logged { number, snapshot, unix_seconds, write, is_kept: kept.contains_key(&number), is_text }
+                let is_given_up = write.action == Action::Delete && write.by.holder.ends_with(LogEntry::GIVEN_UP);
+                if is_given_up {
+                    write.by.holder.truncate(write.by.holder.len() - LogEntry::GIVEN_UP.len());
+                }
+                let is_kept = kept.contains_key(&number);
+                Logged { number, snapshot, unix_seconds, write, is_kept, is_text, is_given_up }
             };
             log.entries.extend((before.entries + 1..).zip(entries).map(logged));
         }

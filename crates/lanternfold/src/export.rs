@@ -25,6 +25,8 @@ use crate::terminal::{bar, with_catalog_bar};
 
 /// Rounds in a row that may bring none of the documents that the round before could not read.
 const FRUITLESS_ROUNDS: u32 = 3;
+/// Rounds that writes may outrun before one leaves fewer documents missing than any before it.
+const OUTRUN_ROUNDS: u32 = 10;
 
 #[derive(clap::Args)]
 pub struct Export {
@@ -62,6 +64,30 @@ struct Written {
     path: PathBuf,
     bytes: usize,
     sha256: Digest,
+}
+
+/// How an export is getting on, from one snapshot to the next.
+#[derive(Default)]
+struct Rounds {
+    fruitless: u32,
+    outrun: u32,
+    fewest: Option<usize>,
+    /// What the last round left missing, and in which stripes.
+    unread: BTreeMap<Name, Vec<Digest>>,
+}
+
+impl Rounds {
+    /// Takes in what a round has left missing. Returns whether another is worth trying.
+    fn go_on(&mut self, now: BTreeMap<Name, Vec<Digest>>, is_outrun: bool) -> bool {
+        // New uploads are no progress, or they would keep this going for ever beside a stripe that is lost.
+        let has_gained = self.unread.keys().any(|name| !now.contains_key(name));
+        let has_stuck = self.unread.iter().any(|(name, stripes)| now.get(name) == Some(stripes));
+        let is_nearer = self.fewest.is_none_or(|fewest| now.len() < fewest);
+        self.fruitless = if has_gained && (is_nearer || !has_stuck) { 0 } else { self.fruitless + 1 };
+        self.outrun = if is_nearer { 0 } else { self.outrun + u32::from(is_outrun) };
+        (self.fewest, self.unread) = (if is_nearer { Some(now.len()) } else { self.fewest }, now);
+        self.fruitless <= FRUITLESS_ROUNDS && self.outrun < OUTRUN_ROUNDS
+    }
 }
 
 impl Export {
@@ -122,28 +148,32 @@ impl Copy<'_> {
     /// drop the stripes that writes replace, so if any could not be read, it moves on to the newest snapshot and fetches
     /// what that changed. If that would gain too little, it first tries to finish the snapshot that it has.
     async fn fill(&mut self, client: &Client) -> Result<(Catalog, Option<Error>)> {
-        let (mut fruitless, mut fewest, mut unread) = (0, usize::MAX, BTreeMap::<Name, Vec<Digest>>::new());
+        let mut rounds = Rounds::default();
         loop {
             let catalog = with_catalog_bar(client, client.admin().catalog(None)).await?;
             self.drop_outdated(client, &catalog)?;
             let wanted = self.missing(&catalog).count();
             let Some(failure) = self.fetch_missing(client, &catalog).await? else { return Ok((catalog, None)) };
-            if is_outrun(client, &catalog, wanted).await && self.finish_as_of(client, &catalog).await? {
+            let is_outrun = is_outrun(client, &catalog, wanted).await;
+            if is_outrun && self.finish_as_of(client, &catalog).await? {
                 return Ok((catalog, None));
             }
             let place = |name: &str| Some((Name::new(name).ok()?, client.admin().stripes_of(&catalog, name)));
             let now: BTreeMap<_, _> = self.missing(&catalog).filter_map(|listed| place(listed.name)).collect();
-            // New uploads are no progress, or they would keep this going for ever beside a stripe that is lost.
-            let has_gained = unread.keys().any(|name| !now.contains_key(name));
-            let has_stuck = unread.iter().any(|(name, stripes)| now.get(name) == Some(stripes));
-            fruitless = if has_gained && (now.len() < fewest || !has_stuck) { 0 } else { fruitless + 1 };
-            (fewest, unread) = (fewest.min(now.len()), now);
-            if fruitless > FRUITLESS_ROUNDS {
-                self.salvage(client, &catalog, unread.into_keys().collect()).await?;
+            if is_outrun {
+                eprintln!(
+                    "lanternfold: {} documents of snapshot {} could not be read, and writes have changed much since. If \
+                     this recurs, the export cannot keep up with them: pause the writers, or export nearer the servers",
+                    now.len(),
+                    catalog.snapshot()
+                );
+            }
+            if !rounds.go_on(now, is_outrun) {
+                self.salvage(client, &catalog, rounds.unread.into_keys().collect()).await?;
                 let is_whole = self.missing(&catalog).next().is_none();
                 return Ok((catalog, (!is_whole).then_some(failure)));
             }
-            tokio::time::sleep(Duration::from_millis(500) * fruitless.saturating_sub(1)).await;
+            tokio::time::sleep(Duration::from_millis(500) * rounds.fruitless.saturating_sub(1)).await;
         }
     }
 
@@ -287,4 +317,24 @@ fn save(dir: &Path, is_text: bool, name: &str, document: &[u8], same: Option<&Pa
     });
     let path = path.with_context(|| format!("cannot write into {}", dir.display()))?;
     Ok(Written { path, bytes: document.len(), sha256: Digest::of(document) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many of these rounds are followed by another. Each leaves so many other documents missing than the last.
+    fn rounds_after(missing: impl Iterator<Item = usize>, is_outrun: bool) -> usize {
+        let mut rounds = Rounds::default();
+        let left = |round, count| (0..count).map(move |at| (Name::new(&format!("{round}/{at}")).unwrap(), Vec::new()));
+        missing.enumerate().take_while(|&(round, count)| rounds.go_on(left(round, count).collect(), is_outrun)).count()
+    }
+
+    #[test]
+    fn an_export_that_writes_keep_outrunning_ends_unless_it_gets_nearer() {
+        assert_eq!(rounds_after([50, 60].into_iter().cycle().take(1000), true), OUTRUN_ROUNDS as usize);
+        assert_eq!(rounds_after((1..=100).rev(), true), 100);
+        // It is catching up with a large import.
+        assert_eq!(rounds_after([1].into_iter().chain((2..=100).rev()), false), 100);
+    }
 }

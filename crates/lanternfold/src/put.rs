@@ -161,7 +161,12 @@ impl Put {
                 match upload {
                     Ok(upload) if names.insert(upload.name.clone()) => uploads.push(upload),
                     Ok(_) => codes.push(complain(&path, &bad_input!("another of the files has the same name").into())),
-                    Err(error) => codes.push(complain(&path, &error)),
+                    Err(error) => {
+                        // It is not also missing.
+                        let row = details.and_then(|list| list.find(&path, None).filter(|row| list.may_be_text(row)));
+                        names.extend(row.and_then(|row| Name::new(row.name.as_ref()?).ok()));
+                        codes.push(complain(&path, &error));
+                    }
                 }
             }
         }
@@ -187,9 +192,15 @@ impl Put {
         let name = name.ok_or_else(|| bad_input!("its name is not Unicode; give it one with --name"))?;
         let is_stray = row.is_none() && details.is_some_and(|list| list.is_in_export(path));
         require!(!is_stray, "the export's index does not list it, so it cannot be checked; the index may be cut short");
-        if let Some(file) = details.and_then(|list| list.file_to_be(name, row)) {
+        if let Some(file) = details.and_then(|list| list.file_to_be(name, path, row)) {
             return Err(bad_input!("the list gives its name to another file, {file}").into());
         }
+        require!(
+            self.paths == [path] || !details.zip(row).is_some_and(|(list, row)| list.may_be_text(row)),
+            "this older export does not say whether {name:?} was the text of a long PDF, which is purged with it. If so, \
+             move this file into a folder other-texts beside index.jsonl, and repeat this command. If somebody uploaded \
+             it, put this file by itself"
+        );
         let text = details.zip(row).and_then(|(list, row)| list.text_of(row));
         let clears_details = self.clear_details;
         Ok(Upload {

@@ -149,3 +149,26 @@ fn of_recent(members: &[Member], keys: &[u32]) -> Vec<Option<u32>> {
     }
     numbers
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Of 100,000 indexed documents a tenth go, and as many others come.
+    #[test]
+    #[should_panic(expected = "got the number of")]
+    fn known_bug_600_no_document_gets_the_number_of_another() {
+        let roll = Roll::new(1 << 16);
+        for library in 0..40 {
+            let names = Vec::from_iter((0..110_000).map(|number| format!("{library}/{number}")));
+            let (mut indexed, listed) = (names[..100_000].to_vec(), &names[10_000..]);
+            let block = roll.call(&mut indexed, String::as_str);
+            let mut members = Vec::from_iter(listed.iter().zip(0..).map(|(name, at)| (name_key(name), Some(at))));
+            members.sort_by_key(|&(key, _)| place(key, roll.buckets));
+            for (at, then) in of_main(&members, &block, roll.buckets, usize::MAX).0.into_iter().zip(&indexed) {
+                let now = at.map_or(then, |at| &listed[at as usize]);
+                assert!(name_key(now) == name_key(then), "{now} got the number of {then}");
+            }
+        }
+    }
+}

@@ -266,7 +266,18 @@ impl Library {
 
     pub fn network_at_rate(self: &Arc<Self>, role: Role, retrievals_per_second: u32) -> (Profile, Arc<dyn Network>) {
         let name = format!("{role}-{}", self.machines.lock().len());
-        let machine = self.add_machine(name.clone(), role);
+        self.add_machine(name.clone(), role);
+        self.enrol(name, role, retrievals_per_second)
+    }
+
+    /// Starts a person's machine with a new credential for its key.
+    pub fn enrol(
+        self: &Arc<Self>,
+        name: String,
+        role: Role,
+        retrievals_per_second: u32,
+    ) -> (Profile, Arc<dyn Network>) {
+        let machine = self.machine(&name);
         let credential = Credential {
             charters: self.roster().charters.clone(),
             holder: name,

@@ -280,6 +280,37 @@ fn what_earlier_stripes_and_volumes_still_hold_is_saved() {
     });
 }
 
+/// As when a sign-in provider gives somebody another role.
+#[test]
+fn an_export_takes_no_older_version_that_a_writer_gave_up_as_an_admin() {
+    holds_once(small(), async |load| {
+        let (library, exporter) = (&load.library, load.person(Role::Admin).client);
+        let (profile, network) = library.network_of(Role::Writer);
+        let holder = profile.credential.open(&profile.library).unwrap().holder;
+        let writer = library.open(&profile, Default::default(), network);
+        put(load, "replaced", 1).await;
+        rest().await;
+        put(load, "replaced", 2).await;
+        let (then, stripes) = (exporter.admin().catalog(None).await.unwrap(), last_written(load).0);
+        writer.put(name("other"), vec![3; 50]).await.unwrap();
+        lose(load, &library.cells()[0][..7], &[stripes, last_written(load).0].concat()).await;
+        rest().await;
+
+        library.machine(&holder).kill();
+        let (profile, network) = library.enrol(holder.clone(), Role::Admin, 10_000);
+        let admin = library.open(&profile, Default::default(), network);
+        let catalog = admin.admin().catalog(None).await.unwrap();
+        admin.admin().give_up(admin.admin().losses(&catalog, &Default::default()).await.unwrap().roots).await.unwrap();
+        let log = exporter.admin().log().await.unwrap().0;
+        let given_up = log.entries.iter().rfind(|one| one.write.name == name("replaced")).unwrap();
+        assert!(given_up.is_kept && given_up.write.action == lanternfold_protocol::catalog::Action::Delete);
+        assert_eq!(given_up.write.by.holder, holder);
+
+        let take = |_, bytes| if bytes == Some(vec![2; 50]) { Ok(()) } else { Err(bytes) };
+        assert_eq!(exporter.admin().read_as_of(&then, then.listing().iter(), take).await, Ok(()));
+    });
+}
+
 /// Enough writes for several checkpoints, none of which touches the stripes of short documents.
 async fn write_on(load: &Load) {
     let writer = load.person(Role::Writer).client;

@@ -26,7 +26,15 @@ pub(crate) fn log_of(words: &str) -> Log {
         };
         let is_kept = existed && !word.ends_with(['?', '!']);
         let write = LogEntry { name: Name::new(name).unwrap(), ..write(&word[..1], action, existed) };
-        Logged { number, snapshot: number, unix_seconds: 0, write, is_kept, is_text: word.ends_with('*') }
+        Logged {
+            number,
+            snapshot: number,
+            unix_seconds: 0,
+            write,
+            is_kept,
+            is_text: word.ends_with('*'),
+            is_given_up: false,
+        }
     };
     Log {
         entries: (1..).zip(words.split(' ')).map(logged).collect(),

@@ -18,6 +18,8 @@ pub struct List {
     by_file: HashMap<PathBuf, usize>,
     /// The list's own folder, if it is an export's index.
     export: Option<PathBuf>,
+    /// Whether that is from a program that may have put texts into other/.
+    is_older: bool,
 }
 
 /// What a list says of one document.
@@ -30,6 +32,8 @@ pub struct Row {
     pub guessed: Option<Vec<String>>,
     /// Its file, as the list has it.
     pub file: Option<String>,
+    /// Or the folder that its file lies in or below.
+    folder: Option<PathBuf>,
     /// The hash that its bytes must have.
     pub sha256: Option<Digest>,
     /// Whether an export says that it was long, and that any text it had is in the export too.
@@ -73,8 +77,8 @@ pub enum EntryError {
     )]
     RepeatedFile,
     #[error(
-        "its `filename` leads to a file from the list's folder, but its `path` does not lead to that one; mend that, \
-         or rename the column that means something else"
+        "its `path` and its `filename` may mean two files; call the column that leads to the document `file`, or \
+         rename the one that means something else"
     )]
     TwoFiles,
     #[error("a date is written as 2012-03-21, or as 2012")]
@@ -99,9 +103,13 @@ impl List {
         if entries.iter().any(is_exported) || (entries.is_empty() && is_named_so) {
             list.export = resolved(path).and_then(|path| Some(path.parent()?.into()));
         }
+        list.is_older = list.export.is_some() && !entries.iter().any(|entry| entry.contains_key("hashed"));
         for (at, entry) in entries.into_iter().enumerate() {
             let wrong = |why| ListError::Entry(at + 1, why);
-            let row = row(entry, path).map_err(wrong)?;
+            let mut row = row(entry, path).map_err(wrong)?;
+            // That is how somebody says that it is a text.
+            let moved = list.in_other(&row).map(|hash| format!("other-texts/{hash}"));
+            row.file = moved.filter(|moved| path.with_file_name(moved).is_file()).or(row.file);
             let file = row.file.clone();
             let key = row.name.clone().or(file.clone()).ok_or(wrong(EntryError::Unnamed))?;
             if list.by_name.insert(key, at).is_some() {
@@ -131,24 +139,38 @@ impl List {
     /// The row for the file at `path`, which would get `name` without a list.
     pub fn find(&self, path: &Path, name: Option<&str>) -> Option<&Row> {
         let by_file = || self.by_file.get(&resolved(path)?);
-        let by_name = || self.by_name.get(name.filter(|name| self.file_to_be(name, None).is_none())?);
+        let by_name = || self.by_name.get(name.filter(|name| self.file_to_be(name, path, None).is_none())?);
         let at = (!self.by_file.is_empty()).then(by_file).flatten().or_else(by_name)?;
         Some(&self.rows[*at])
     }
 
-    /// Which other file is to get this name, if the list refuses it to a file with the row `own`. Where it gives a
-    /// hash, any copy that has no row will do.
-    pub fn file_to_be(&self, name: &str, own: Option<&Row>) -> Option<String> {
+    /// Which other file is to get this name, if the list refuses it to the one at `path`, with the row `own`. Where it
+    /// gives a hash, any copy that has no row will do.
+    pub fn file_to_be(&self, name: &str, path: &Path, own: Option<&Row>) -> Option<String> {
         let row = &self.rows[*self.by_name.get(name)?];
-        let is_other = own.map_or(row.sha256.is_none(), |own| own.name != row.name);
+        let is_inside = |folder: &PathBuf| resolved(path).is_some_and(|path| path.starts_with(folder));
+        let may_be = || row.sha256.is_some() || row.folder.as_ref().is_some_and(is_inside);
+        let is_other = own.map_or_else(|| !may_be(), |own| own.name != row.name);
         let row = Some(row).filter(|row| row.name.is_some() && is_other)?;
         let by_path = row.file.as_ref().map(|file| format!("at {file} from the list's folder"));
-        by_path.or_else(|| Some(format!("with the SHA-256 {}", row.sha256?)))
+        let by_folder = || Some(format!("in {}", row.folder.as_ref()?.display()));
+        by_path.or_else(by_folder).or_else(|| Some(format!("with the SHA-256 {}", row.sha256?)))
     }
 
     /// Whether this is an export's index, and `path` lies in that export.
     pub fn is_in_export(&self, path: &Path) -> bool {
         self.export.as_ref().zip(resolved(path)).is_some_and(|(export, path)| path.starts_with(export))
+    }
+
+    /// Whether this row may be the text of a long PDF as well as an upload, for all that an older export says.
+    pub fn may_be_text(&self, row: &Row) -> bool {
+        let pdf = || self.by_name.get(Name::new(row.name.as_ref()?).ok()?.of_pdf()?.as_str());
+        self.in_other(row).is_some() && pdf().is_some_and(|&pdf| self.rows[pdf].is_text_settled)
+    }
+
+    /// What its file is called in an older export's other/.
+    fn in_other<'a>(&self, row: &'a Row) -> Option<&'a str> {
+        row.file.as_ref().filter(|_| self.is_older)?.strip_prefix("other/")
     }
 
     /// The text that an export holds of this row's document: its file, and its own row.
@@ -240,48 +262,51 @@ fn row(entry: Entry, list: &Path) -> Result<Row, EntryError> {
         }
     }
     Details::new(&fields)?;
-    let file = match (file, &name) {
-        (None, Some(name)) => file_beside(name, path, filename, list)?,
-        (file, _) => file.or(match (path, filename) {
-            (Some(folder), Some(filename)) if list.with_file_name(&folder).is_dir() => {
-                Some(format!("{folder}/{filename}"))
+    let mut folder = None;
+    if file.is_none() {
+        let is_alone = path.is_none() || filename.is_none();
+        let is_filename = path.is_none();
+        file = one_file(name.as_deref(), path, filename, list)?;
+        if let Some((name, meant)) = name.as_deref().zip(file.clone()) {
+            let place = list.with_file_name(&meant);
+            if is_alone && place.is_dir() {
+                (file, folder) = (None, Some(place.canonicalize().unwrap_or(place)));
+            } else if !place.is_file() && (is_same(name, &meant) || is_filename && ends_with(name, &meant)) {
+                // It says no more than the name does. Any other may mean a file that is missing, and no other will do.
+                file = None;
             }
-            (path, filename) => path.or(filename),
-        }),
-    };
-    Ok(Row { name, fields, guessed, file, sha256, is_text_settled })
+        }
+    }
+    Ok(Row { name, fields, guessed, file, folder, sha256, is_text_settled })
 }
 
-/// Beside a name these columns may serve other ends. But if one may mean a file that is not there, no other will do.
-fn file_beside(
-    name: &str,
+/// What `path` and `filename` stand for. If there are both, the one must end with the other, or be the folder that has it.
+fn one_file(
+    name: Option<&str>,
     path: Option<String>,
     filename: Option<String>,
     list: &Path,
 ) -> Result<Option<String>, EntryError> {
-    let is_file = |path: &String| list.with_file_name(path).is_file();
-    let is_folder = |path: &String| list.with_file_name(path).is_dir();
-    let is_name = |path: &String| Path::new(".").join(path) == Path::new(".").join(name);
-    if let Some((path, filename)) = path.as_ref().zip(filename.as_ref().filter(|file| is_file(file))) {
-        let is_elsewhere = is_folder(path) && !is_file(&format!("{path}/{filename}"));
-        let are_two = resolved(&list.with_file_name(path)) != resolved(&list.with_file_name(filename));
-        let is_another = is_name(path) && is_file(path) && are_two && !Path::new(name).ends_with(filename);
-        if is_elsewhere || is_another {
-            return Err(EntryError::TwoFiles);
+    let (Some(path), Some(filename)) = (&path, &filename) else { return Ok(path.or(filename)) };
+    let [at_path, at_filename] = [path, filename].map(|cell| list.with_file_name(cell));
+    let meant = match () {
+        _ if at_path.is_dir() => format!("{path}/{filename}"),
+        _ if ends_with(path, filename) || at_path.is_file() && resolved(&at_path) == resolved(&at_filename) => {
+            path.clone()
         }
-    }
-    let path = match (path, &filename) {
-        (Some(folder), Some(filename)) if is_folder(&folder) || is_name(&format!("{folder}/{filename}")) => {
-            Some(format!("{folder}/{filename}"))
-        }
-        (path, _) => path,
+        _ if at_path.is_file() || name.is_none_or(|name| is_same(name, path)) => return Err(EntryError::TwoFiles),
+        _ => format!("{path}/{filename}"),
     };
-    let path = path.filter(|path| is_file(path) || !(is_folder(path) || is_name(path)));
-    let filename = filename.filter(|file| is_file(file) || !(is_folder(file) || Path::new(name).ends_with(file)));
-    if path.as_ref().is_some_and(|path| !is_file(path)) && filename.as_ref().is_some_and(is_file) {
-        return Err(EntryError::TwoFiles);
-    }
-    Ok(path.or(filename))
+    let is_another = at_filename.is_file() && !list.with_file_name(&meant).is_file();
+    if is_another { Err(EntryError::TwoFiles) } else { Ok(Some(meant)) }
+}
+
+fn is_same(one: &str, other: &str) -> bool {
+    Path::new(".").join(one) == Path::new(".").join(other)
+}
+
+fn ends_with(path: &str, end: &str) -> bool {
+    Path::new(path).ends_with(Path::new(end).strip_prefix(".").unwrap_or(end.as_ref()))
 }
 
 fn text_of(value: &Value) -> Option<String> {

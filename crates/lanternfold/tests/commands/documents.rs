@@ -281,20 +281,36 @@ fn a_list_is_refused_if_a_path_that_spells_the_name_and_a_filename_may_mean_two_
     for file in ["jones.txt", "scan17.txt", "order.txt", "2023/other.txt"] {
         user.write(file, file);
     }
-    for (entry, file) in
-        [("jones.txt,jones.txt,scan17.txt", "jones.txt"), ("2023/order.txt,2023,order.txt", "order.txt")]
-    {
+    for (entry, file) in [
+        ("jones.txt,jones.txt,scan17.txt", "jones.txt"),
+        ("2023/order.txt,2023,order.txt", "order.txt"),
+        // What leads nowhere may be the file that was meant.
+        ("jones.txt,jones.txt,scan18.txt", "jones.txt"),
+        ("jones.txt,./jones.txt,final/jones.txt", "jones.txt"),
+        ("jones.txt,scan17.txt,scan18.txt", "scan17.txt"),
+        ("2024/order.txt,2024,order.txt", "order.txt"),
+        ("2024/order.txt,2024/order.txt,order.txt", "order.txt"),
+    ] {
         user.write("list.csv", format!("name,path,filename\n{entry}"));
         user.run(&["put", file, "--details", "list.csv"]).fails(2, &["entry 1"]);
     }
-    for (entry, file) in [
-        ("jones.txt,jones.txt,./jones.txt", "jones.txt"),
-        ("jones.txt,jones.txt,scan18.txt", "jones.txt"),
-        ("2024/order.txt,2024,order.txt", "order.txt"),
-    ] {
+    for (entry, file) in
+        [("jones.txt,jones.txt,./jones.txt", "jones.txt"), ("other.txt,2023/other.txt,other.txt", "2023/other.txt")]
+    {
         user.write("list.csv", format!("name,path,filename\n{entry}"));
         user.run(&["put", file, "--details", "list.csv"]).succeeds();
     }
+}
+
+#[test]
+fn a_path_that_is_a_folder_lets_no_draft_from_elsewhere_take_the_name() {
+    let user = User::with_library(0);
+    user.write("drafts/jones.txt", "Draft.");
+    user.write("final/jones.txt", "Final.");
+    user.write("list.csv", "name,path\njones.txt,final");
+    user.run(&["put", "final", "--details", "list.csv"]).succeeds();
+    user.run(&["put", "drafts", "--details", "list.csv"]).fails(2, &["gives its name to another file"]);
+    assert_eq!(user.run(&["get", "jones.txt"]).bytes(), b"Final.");
 }
 
 #[test]

@@ -87,3 +87,45 @@ fn a_writer_whose_profile_is_older_than_the_setting_can_put_a_long_document() {
     user.run(&["put", "long", "--profile", "old.toml"]).succeeds();
     assert!(user.run(&["get", "long", "--long", "--profile", "old.toml"]).bytes() == user.read("long"));
 }
+
+#[test]
+fn an_older_export_that_does_not_tell_a_text_from_an_upload_has_it_settled_by_hand() {
+    let user = with_long_documents();
+    user.write("odd.pdf", pdf("Sealed.", 2 * SLOT_BYTES));
+    user.run(&["put", "odd.pdf", "--name", "../odd.pdf"]).succeeds();
+    let (admin, text) = (user.library("admin.toml"), user.run(&["get", "../odd.pdf.txt"]).bytes().to_vec());
+    let purge = |name| user.run(&["--profile", &admin, "purge", name]).succeeds();
+    user.run(&["--profile", &admin, "export", "backup"]).succeeds();
+    purge("../odd.pdf");
+
+    // As the older program wrote it.
+    let hash = lanternfold_protocol::trust::Digest::of(b"../odd.pdf.txt");
+    let [as_text, as_other] = ["other-texts", "other"].map(|folder| format!("backup/{folder}/{hash}"));
+    fs::rename(user.path(&as_text), user.path(&as_other)).unwrap();
+    fs::remove_file(user.path("backup/index.jsonl.sha256")).unwrap();
+    let index = String::from_utf8(user.read("backup/index.jsonl")).unwrap();
+    let older = index.replace("other-texts/", "other/").replace("\"hashed\":true,", "").replace("\"guessed\":[],", "");
+    user.write("backup/index.jsonl", older);
+
+    let import = |path: &str| user.run(&["put", "--details", "backup/index.jsonl", path]);
+    let first = import("backup/other");
+    purge("../odd.pdf");
+    user.run(&["get", "../odd.pdf.txt"]).fails(3, &[]);
+    first.fails(2, &["other-texts", "1 of 2 failed"]);
+
+    user.run(&["put", "--details", "backup/index.jsonl", &as_other, "odd.pdf"]).fails(2, &["other-texts"]);
+
+    // If it was an upload.
+    import("backup/other").fails(2, &["other-texts"]);
+    import(&as_other).succeeds();
+    purge("../odd.pdf");
+    assert_eq!(user.run(&["get", "../odd.pdf.txt"]).bytes(), text);
+    purge("../odd.pdf.txt");
+
+    // If it was the text.
+    fs::rename(user.path(&as_other), user.path(&as_text)).unwrap();
+    import("backup/other").succeeds();
+    assert_eq!(user.run(&["get", "../odd.pdf.txt"]).bytes(), text);
+    purge("../odd.pdf");
+    user.run(&["get", "../odd.pdf.txt"]).fails(3, &[]);
+}

@@ -146,14 +146,43 @@ fn no_slip_in_upgrading_or_going_back_loses_a_document() {
     no_slip_loses_a_document(&["Upgrade"], "Go back");
 }
 
+/// The same program as `NEW`, but for what it says of its version.
+const LATER_RELEASE: &str = r#"
+    NEW=$PWD/later; mkdir $NEW
+    printf '#!/bin/sh\n[ "$1" != --version ] || echo later\nexec %s "$@"\n' "$(command -v lanternfold)" >$NEW/lanternfold
+    chmod +x $NEW/lanternfold"#;
+/// A copy that is made anew has other permissions again.
+const MARK_COPIES: &str = "chmod +t server-*/data.before";
+const MARKED_COPIES: &str = "find server-* -name data.before -perm -1000 | wc -l";
+
 /// A server erases what is purged from its folder, but not from a folder inside that.
 #[test]
 fn a_second_upgrade_leaves_no_copy_inside_the_data_after_going_back() {
     let mut shell = small_library(&["Upgrade"]);
+    shell.run(&format!("{LATER_RELEASE}\n{MARK_COPIES}"));
     // As at a terminal, where a command that fails does not end the recipe.
     shell.run(&format!("set +e\n{}\nset -e", patient("Upgrade")));
+    let of_the_first = shell.run(MARKED_COPIES);
     shell.run(&patient("Go back"));
     assert_eq!(shell.run("find server-*/data* -mindepth 1 -type d"), "");
+    assert_eq!(of_the_first.trim(), "0");
+}
+
+/// A new copy would be in the new format, which the old program refuses.
+#[test]
+fn repeating_an_upgrade_keeps_the_copies_from_before_it() {
+    let mut shell = small_library(&[]);
+    shell.run(LATER_RELEASE);
+    shell.run(&patient("Upgrade").replace("for node in server-* relay librarian*", "for node in server-[0-4]"));
+    shell.run(MARK_COPIES);
+    // It was cut off just after this one's copy was made.
+    shell.run("stop server-5; cp -al server-5/data server-5/data.before");
+    // The second time in a shell that has forgotten which program is new.
+    for before in ["", "unset NEW"] {
+        shell.run(&format!("set +e; {before}\n{}\nset -e", patient("Upgrade")));
+        assert_eq!(shell.run(MARKED_COPIES).trim(), "5", "copies from before the upgrade were discarded");
+    }
+    assert_eq!(shell.run("ls -d server-*/data.before | wc -l; find server-*/data.before -name 'head-*'").trim(), "9");
 }
 
 #[test]

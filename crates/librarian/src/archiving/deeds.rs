@@ -110,7 +110,8 @@ impl Deeds {
     /// Logs a document that was given up as deleted, and keeps the `earlier` version of it that was found.
     pub fn note_lost(&mut self, by: &Person, name: Name, earlier: Option<Put>) {
         let number = self.first_entry + self.entries.len() as u64;
-        self.entries.push(LogEntry { by: by.clone(), name, action: Action::Delete, existed: true });
+        let by = Person { key: by.key, holder: format!("{}{}", by.holder, LogEntry::GIVEN_UP) };
+        self.entries.push(LogEntry { by, name, action: Action::Delete, existed: true });
         self.displaced.extend(earlier.filter(|_| self.keeps_versions).map(|earlier| (number, earlier)));
     }
 

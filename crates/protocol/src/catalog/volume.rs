@@ -56,6 +56,12 @@ pub struct LogEntry {
     pub existed: bool,
 }
 
+impl LogEntry {
+    /// Ends the holder in a page's entry for a document that was given up. What is kept under such a deletion may be older
+    /// than what went.
+    pub const GIVEN_UP: &str = "\0(give-up)";
+}
+
 /// Somebody whom a librarian let in.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Person {
