@@ -7,7 +7,7 @@ use futures::future::join_all;
 use lanternfold_client::{Cause, Change, Class, Client, Error, Name, Since, Testing, Undo};
 use lanternfold_net::gather::read_stripe;
 use lanternfold_protocol::catalog::WriteId;
-use lanternfold_protocol::messages::State;
+use lanternfold_protocol::messages::{State, Status};
 use lanternfold_protocol::trust::Role;
 use lanternfold_scheme::Settings;
 use lanternfold_server::store::File;
@@ -89,6 +89,28 @@ fn a_replaced_disk_does_not_pass_for_whole_before_it_has_its_pieces() {
                 break assert_eq!(status.missing_pieces, 0, "it says that it is whole");
             }
         }
+    });
+}
+
+/// As after a copy to a new machine that ran out of room.
+#[test]
+fn a_server_that_starts_on_damaged_volumes_mends_them_before_it_passes_for_whole() {
+    holds_once(Shape { replicas: 1, ..Shape::small() }, async |load| {
+        let (library, server) = (&load.library, &load.library.cells()[0][0]);
+        load.person(Role::Writer).client.put(load.name(0), vec![1; 50]).await.unwrap();
+        let volume = last_written(load).1[0].to_string();
+        sleep(20 * SECOND).await;
+        inject(library, server, MachineFault::Kill);
+        let mut files = server.drive.files();
+        let sound = files.insert(volume.clone(), Default::default());
+        server.drive.replace(files);
+        restore(library, server);
+        // As `node wait` decides it.
+        let is_whole = |status: Status| status.state == State::Ready && status.missing_pieces == 0;
+        while !server.state.lock().server.as_ref().is_some_and(|server| is_whole(server.status())) {
+            sleep(SECOND / 100).await;
+        }
+        assert!(server.drive.files().get(&volume) == sound.as_ref(), "it says that it is whole");
     });
 }
 
