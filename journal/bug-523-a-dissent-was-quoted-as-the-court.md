@@ -29,6 +29,11 @@ Now the page's first citation is its own if it stands at the very top, with no p
 A label after the word `Opinion` counts, and only the first 600 characters are searched. Four more tests in `reading.test.ts` were each seen to fail without that.
 Old and new agree on every page of the real opinions, whose PDFs were read in three ways, and on those pages cut off just above each judge that they cite: 22,695 cases. All are the Supreme Court's, so other courts' heads are tried only as we wrote them.
 
-**What is open.** Courts share no form of head, and each of three attempts to know more forms misread others. `HOLT, Circuit Judge, dissenting` gives no remark.
-And if a citation begins on the page before, its `(Scalia, J., dissenting)` alone on a line is spelled just as some courts' heads are, and is taken for one. Two tests named "known bug 523" in `reading.test.ts` are expected to fail.
-So is one under a citation that has no pin page and fills the first line of a page with no head, since that is spelled as a case's own is.
+**Partly taken back.** A tester, in a review made within the project, apart from the code, showed that the rule for docket numbers lost the remark under ordinary captions: `Citizens in Charge v. Husted`, joined cases, or any under a filing stamp.
+A lost remark on a dissent is the worse error, so that rule is gone. The rule for a citation at the top gave the court's words to a cited judge, where a citation ran on from the page before.
+That is spelled as a case's own is, so the rule now names nobody, and gives "perhaps a separate opinion; see the page’s head". The cost is that a real dissent gets no more than that there, and the court's words may get it too.
+"A dissent is marked after its docket number, whatever the caption" and "No judge is named under what may be a citation that runs on…" were seen to fail without this.
+
+**What is open.** Courts share no form of head, and each of four attempts to know more forms misread others. `HOLT, Circuit Judge, dissenting` gives no remark.
+And if a citation begins on the page before, its `(Scalia, J., dissenting)` alone on a line is spelled just as some courts' heads are, and is taken for one.
+So is a body's `No. 11-1 (Holt, J., dissenting)` that ends one of the first lines. Three tests named "known bug 523" in `reading.test.ts` are expected to fail.

@@ -29,17 +29,11 @@ const PROSE = /\d, \d+\b(?! [A-Z])|\b(?:[Ss]ee|Cf|[Ii]bid|[Ii]d|at|in)\b|^[a-z]|
 const PARENTHESIS = /\((?:[^()]|\([^()]*\))*\)/g;
 const HEAD_CHARACTERS = 150;
 
-/** Where the body's first citation is. */
+/** Where the body's first citation is, if one at the very top is the case's own. It may as well be the body's. */
 function citationIn(page: string): number {
   const top = TOP.exec(page)?.[0] ?? "";
   const from = CASE.test(top) && !PROSE.test(top) ? top.length : 0;
   return from + page.slice(from).search(CITING);
-}
-
-/** Whether a line's docket number is the page's own. A page has one caption, and no sentence runs on into it. */
-function isCaption(line: string, above: string): boolean {
-  const isSecond = /\bNos?\. \d/.test(above) || (CASE.test(above) && CASE.test(line));
-  return !isSecond && !PROSE.test(line.slice(0, line.search(/\bNos?\. \d/))) && !/(?:,| [a-z]+)\n$/.test(above);
 }
 
 export function whoseWords(whole: string): string | undefined {
@@ -51,16 +45,20 @@ export function whoseWords(whole: string): string | undefined {
   // Those characters reach into the body, which cites other opinions in parentheses.
   const oneLine = (text: string) => text.replaceAll("\n", " ");
   const isCourts = OF_THE_COURT.test(oneLine(page).slice(0, HEAD_CHARACTERS).replace(PARENTHESIS, ""));
-  const body = isCourts ? 0 : citationIn(page);
+  const [body, bodyAtLatest] = isCourts ? [0, 0] : [page.search(CITING), Math.min(citationIn(page), HEAD_CHARACTERS)];
+  let isInDoubt = false;
   const opened = page.replace(ENCLOSED_HEAD, (line, before: string, inside: string, at: number) => {
-    const isHead = at + before.length < body && (!before || isCaption(before, page.slice(0, at)));
-    return isHead && SEPARATE.test(inside) ? `${before}[${inside}]` : line;
+    if (!SEPARATE.test(inside)) return line;
+    if (at + before.length < body) return `${before}[${inside}]`;
+    isInDoubt ||= at + before.length < bodyAtLatest;
+    return line;
   });
   const start = oneLine(opened);
   const head = start.replace(PARENTHESIS, ({ length }) => "…".repeat(length)).slice(0, HEAD_CHARACTERS);
   const found = SEPARATE.exec(head);
   const isSeparate = !isCourts && [SHUFFLED, LABELLED, QUALIFIED].some((form) => form.test(head));
-  if (!found) return isSeparate ? "separate opinion; see the page’s head" : undefined;
+  if (!found && isSeparate) return "separate opinion; see the page’s head";
+  if (!found) return isInDoubt ? "perhaps a separate opinion; see the page’s head" : undefined;
   // The body may begin within such a parenthesis.
   const runsOn = head[found.index + found[0].length] === ")";
   if (runsOn && isCourts) return;
