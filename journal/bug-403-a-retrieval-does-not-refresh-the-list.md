@@ -9,6 +9,7 @@ its catalog up to date "as part of each retrieval".
 and the tests in `crates/lanternfold/tests/room.rs` hold the room to that: an opening is one retrieval and nothing else.
 
 **The fix.** The commits that a retrieval takes in for the index hold the names and details too. The client now keeps up to 1,024 of them, and the room applies them to its list, which sends nothing.
+At first it applied too many, which was [bug 620](bug-620-a-list-ran-ahead-of-the-head.md).
 If the index was downloaded anew, there are no such commits. Then `v1/search` answers `no_catalog`, and the room refreshes at the next tick of a clock of 5 s.
 Both follow from where the index stands after a retrieval that was not refused, and so neither from the name, nor from how it decoded, nor from a search.
 

@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use lanternfold_protocol::catalog::{BlockNumber, TextIndex};
+use lanternfold_protocol::catalog::{BlockNumber, Head, TextIndex};
 
 use crate::search::SearchRequest;
 use crate::{About, Blocks, Client, Delivery, Error, TextDelivery, Traffic, Wanted};
@@ -59,10 +59,11 @@ impl<'a> Steps<'a> {
         _ = self.0.ask(|network| async move { network.tidy().await }).await;
     }
 
-    /// Brings the [listing](Client::listing) up to the [index](Self::snapshot) by the commits that this has taken in since
+    /// Brings the [listing](Client::listing) up to [`Self::seen_snapshot`] by the commits that the index has taken in since
     /// the first call. Sends nothing, so the listing stays behind if the index was downloaded anew.
     pub async fn level_listing(self) {
-        _ = self.0.ask(|network| async move { network.level_listing().await }).await;
+        let limit = self.seen_snapshot().unwrap_or(0);
+        _ = self.0.ask(|network| async move { network.level_listing(limit).await }).await;
     }
 
     /// Closes every connection, for all clones and for good. Blocks until they are closed.
@@ -73,6 +74,30 @@ impl<'a> Steps<'a> {
     /// The snapshot of the local index, once there is one.
     pub fn snapshot(self) -> Option<u64> {
         self.0.network.index.id().map(|id| id.number)
+    }
+
+    /// The newest snapshot of the index that no later retrieval goes back behind. The index may be further by a relay's
+    /// news, and so must not be shown.
+    pub fn seen_snapshot(self) -> Option<u64> {
+        Some(self.snapshot()?.min(self.0.newest.seen()?.number()))
+    }
+
+    /// The newest head that the device has seen, for another reader on it to start from. It reads the state folder.
+    pub fn newest_head(self) -> Option<Head> {
+        let stored = self.0.network.state.as_ref().and_then(|state| state.head());
+        let members = self.0.members();
+        let heads = stored.into_iter().chain(self.0.newest.seen());
+        heads.filter(|head| !head.is_void(&members.roster)).max_by_key(Head::number)
+    }
+
+    /// Stores a head that another reader on this device has seen, if it is valid and the newest. Sends nothing.
+    pub async fn note_head(self, head: Head) {
+        let (members, newest) = (self.0.members(), self.0.newest.clone());
+        let is_known =
+            newest.seen().is_some_and(|seen| seen.number() >= head.number() && !seen.is_void(&members.roster));
+        if !is_known && head.verify(&members.library, &members.roster).is_ok() {
+            _ = self.0.ask(|network| async move { network.note_acknowledged(&newest, head).await }).await;
+        }
     }
 
     /// The bytes that the client has sent and received.

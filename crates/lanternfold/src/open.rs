@@ -52,7 +52,7 @@ impl Open {
         }
         // Another user can have prepared the browser for an address that is known beforehand, so no page is served there.
         let (host, page) = match is_for_browsers {
-            true => (unforeseeable_host(), site.router().merge(calls)),
+            true => (unforeseeable_host(), forward::files(site, client.clone()).merge(calls)),
             false => (Ipv4Addr::LOCALHOST, axum::Router::new()),
         };
         let settings = Settings {

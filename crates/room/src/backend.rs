@@ -31,7 +31,7 @@ pub struct Backend {
     search_index: SearchIndex,
     last_status: Mutex<Option<(Instant, Status)>>,
     refresh_problem: Mutex<Option<Problem>>,
-    /// Where the index stood after the last retrieval that was answered. No older list is searched.
+    /// [`Library::snapshot`] after the last retrieval that was answered. No older list is searched.
     retrieved_at: Mutex<Option<u64>>,
 }
 

@@ -14,17 +14,20 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use axum::routing::{get, post};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use lanternfold_client::{Client, Profile};
 use lanternfold_front::respond::{self, Rejection};
 use lanternfold_front::site::Site;
 use lanternfold_front::site::host::REQUEST_BYTES;
 use lanternfold_front::{Upload, check_version};
+use lanternfold_net::gather::verify_pin;
 use lanternfold_net::transport::Dialer;
-use lanternfold_protocol::messages::{GetRoster, Request};
+use lanternfold_protocol::catalog::Head;
+use lanternfold_protocol::messages::{GetRoster, PinRound, Proof, Request};
 use lanternfold_protocol::timing::BEAT;
-use lanternfold_protocol::trust::Pass;
-use lanternfold_protocol::trust::encoding::encode;
+use lanternfold_protocol::trust::encoding::{decode, encode};
+use lanternfold_protocol::trust::{Pass, Role};
 use lanternfold_protocol::{AccessControl, Caller, Membership, Peer, Refusal};
 use lanternfold_relay::Relay;
 
@@ -81,6 +84,16 @@ pub fn site(client: &Client, secret: Secret) -> Result<Site> {
     Ok(site)
 }
 
+/// Serves `site`. A page at a new address remembers nothing, so each starts from the newest head that the device has seen.
+pub fn files(site: Site, client: Arc<Client>) -> Router {
+    site.router_with(move |config| {
+        if let Some(head) = client.steps().newest_head() {
+            config["viaHead"] = BASE64_STANDARD.encode(encode(&head)).into();
+            config["roster"] = BASE64_STANDARD.encode(encode(&client.members().signed)).into();
+        }
+    })
+}
+
 /// The routes that [`site`] tells the page of. `client` must be that of `profile`.
 pub fn router(client: Arc<Client>, profile: Profile, direct: bool, secret: Secret) -> Router {
     let routes = Router::new().route("/nodes/{node}/v1/call", post(call)).route("/nodes/{node}/v1/alive", get(alive));
@@ -119,7 +132,7 @@ async fn call(
     };
     match read.await {
         Ok((request, callee)) => {
-            respond::stream(callee.clone().call(request), move || callee.is_alive(), (), Arc::default())
+            respond::stream(forwarder.pass_on(callee.clone(), request), move || callee.is_alive(), (), Arc::default())
         }
         Err(rejection) => upload.reject(rejection).await,
     }
@@ -134,6 +147,29 @@ async fn alive(State(forwarder): State<Arc<Forwarder>>, Path(node): Path<String>
 }
 
 impl Forwarder {
+    /// What the page sees must outlast its address, so the device stores the head before the page gets the reply.
+    async fn pass_on(self: Arc<Self>, callee: Callee, request: Bytes) -> Result<Bytes, Refusal> {
+        let reply = callee.call(request.clone()).await?;
+        if let Some(head) = self.head_seen(&request, &reply) {
+            self.client.steps().note_head(head).await;
+        }
+        Ok(reply)
+    }
+
+    /// The head that a call lets the page read at, list or take as a receipt. It is the same for every name.
+    fn head_seen(&self, request: &Bytes, reply: &Bytes) -> Option<Head> {
+        let (pinned, challenge) = match Request::decode_from(Role::Writer, request).ok()? {
+            Request::Retrieve(retrieve) => return Some(retrieve.head),
+            Request::Pin(_) => {
+                let PinRound { pinned, nonces, .. } = decode(reply).ok()?;
+                (pinned, PinRound::challenge(&nonces))
+            }
+            Request::GetProof(_) => (decode::<Proof>(reply).ok()?.pinned, Proof::CHALLENGE),
+            _ => return None,
+        };
+        Some(verify_pin(&self.client.members(), &pinned, challenge).ok()?.head)
+    }
+
     async fn callee(&self, node: &str) -> Result<Callee, Refusal> {
         let (members, key) = (self.client.members(), node.parse().ok());
         let among = |peers: &[Arc<Peer>]| peers.iter().find(|peer| Some(peer.node.key) == key).cloned();

@@ -17,7 +17,7 @@ use serde::Serialize;
 pub trait Library: Send + Sync + 'static {
     /// See [`Client::listing`].
     fn listing(&self) -> Option<Arc<Listing>>;
-    /// See [`lanternfold_client::Steps::snapshot`].
+    /// See [`lanternfold_client::Steps::seen_snapshot`].
     fn snapshot(&self) -> Option<u64>;
     /// See [`Client::progress`].
     fn progress(&self) -> Option<(u64, u64)>;
@@ -73,7 +73,7 @@ impl Library for Client {
     }
 
     fn snapshot(&self) -> Option<u64> {
-        self.steps().snapshot()
+        self.steps().seen_snapshot()
     }
 
     fn progress(&self) -> Option<(u64, u64)> {

@@ -18,6 +18,8 @@ export interface Config {
   viaSecret?: string;
   /** In hexadecimal. Writes to `via` are sealed with this, which is never sent either. */
   viaKey?: string;
+  /** In base64. The newest head that the device behind `via` has seen. The reader accepts no older one. */
+  viaHead?: string;
   /** The role of whoever is behind `via`. */
   role?: Role;
 }

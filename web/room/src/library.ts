@@ -240,7 +240,7 @@ export class Library {
     else if (!problem && this.overview.hasExpired) this.#note({ hasExpired: false });
   }
 
-  /** The command remembers heads across its starts, which a page at a new port cannot. Asking it sends nothing further. */
+  /** The command knows more of the past than the one head that the page starts from. Asking it sends nothing further. */
   async #askCommand(send: Fetch) {
     const overview = await send("v1/overview", { signal: AbortSignal.timeout(LOCAL_PATIENCE_MS) })
       .then((reply) => (reply.ok ? reply.json() : null))

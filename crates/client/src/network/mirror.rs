@@ -120,15 +120,15 @@ impl<P: ReadersPart> Mirror<P> {
     }
 
     /// Applies the manifests that `leader` has fetched since the first call, as far as they lead on from this copy.
-    /// Sends nothing.
-    pub async fn draw_level(&self, leader: &Mirror<impl ReadersPart>) {
+    /// It stops at snapshot `limit`, and sends nothing.
+    pub async fn draw_level(&self, leader: &Mirror<impl ReadersPart>, limit: u64) {
         let (generation, mut manifests) = (self.generation.load(SeqCst), Vec::new());
         {
             let mut trail = leader.trail.lock();
             let (trail, Some(mut reached)) = (trail.get_or_insert_default(), self.id()) else { return };
             trail.retain(|manifest| manifest.number > reached.number);
             for manifest in &*trail {
-                if manifest.parent_id() == reached {
+                if manifest.parent_id() == reached && manifest.number <= limit {
                     reached = manifest.id();
                     manifests.push(manifest.clone());
                 }
@@ -316,7 +316,7 @@ mod tests {
             mirror.advance(&source, source.chain[number - 1].id(), patience()).await.unwrap();
         };
         let draw_level = async || {
-            other.draw_level(&leader).await;
+            other.draw_level(&leader, u64::MAX).await;
             other.id().unwrap().number
         };
         advance(&leader, 2).await;
@@ -324,6 +324,8 @@ mod tests {
         advance(&leader, 5).await;
         assert_eq!(draw_level().await, 0);
         advance(&other, 3).await;
+        other.draw_level(&leader, 4).await;
+        assert_eq!(other.id().unwrap().number, 4);
         assert_eq!(draw_level().await, 5);
         advance(&leader, 9).await;
         leader.forget().await;

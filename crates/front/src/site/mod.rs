@@ -97,8 +97,17 @@ impl Site {
 
     /// Serves the files. They are read at each request, so the page can be built or rebuilt meanwhile.
     pub fn router(self) -> Router {
+        self.router_with(|_| {})
+    }
+
+    /// As [`Self::router`]. `amend` changes `config.json` each time that it is asked for.
+    pub fn router_with(self, amend: impl Fn(&mut Value) + Clone + Send + Sync + 'static) -> Router {
         let files = ServeDir::new(&self.folder).precompressed_br().precompressed_gzip();
-        let config = get(Json(self.config.clone()));
+        let mut config = self.config.clone();
+        let config = get(move || {
+            amend(&mut config);
+            std::future::ready(Json(config))
+        });
         Router::new()
             .route("/config.json", config)
             .fallback_service(files)

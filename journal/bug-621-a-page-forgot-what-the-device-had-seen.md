@@ -1,0 +1,19 @@
+# Bug 621: under `lanternfold open`, the page went back behind what the device had seen
+
+**Fixed.** Found by a tester of the clients, in a review made within the project, apart from the code, on real processes.
+
+**How it showed.** A device read a correction at snapshot 3, with `get` or in the page, and the library went back to a backup of snapshot 2.
+At the next `lanternfold open`, the page showed the replaced document as verified.
+
+**The causes.** The page has a new address at each start, and so remembers nothing. It was held only to the command's stored list of names, which `get`, `put` and `rm` do not move.
+And its own calls passed through the command unread, so what it had seen since the command's last refresh was lost when that stopped.
+
+**The fix.** `config.json` gives the page the device's newest head, as of each load, and the page's reader starts from that as from a head of its own.
+The command stores the head of each pin, retrieval and proof of a write that it passes on, before the page gets the reply. None of them depends on a name, and the command never learns how decoding went.
+
+**What we did not do.** A page that is open is not told of heads that other programs on the device see later. It would have to ask on the thread that draws, and what it then sent could show how long a document took.
+
+**Tests.** The last three of [`going-back.test.js`](../testing/browser/going-back.test.js) failed without the fix.
+
+**Cost.** The command checks the signatures of the page's pins too, and a reply that brings a new head waits for a write to the disk. We did not time that. `config.json` has the new `viaHead`.
+If the head cannot be stored, the page is answered all the same, and the command's next refresh reports it.
