@@ -189,7 +189,8 @@ paths:
       summary: Bring the local catalog up to date now
       description: |
         The room also does so on a timer, about every five minutes, and after each of its own writes. `/v1/search` never
-        answers from an older snapshot than a retrieval has used. Each reply says which it is.
+        answers from an older snapshot than a retrieval has used, than one of the room's writes, or than the device had seen
+        when the room started. Each reply says which it is.
       responses:
         "200": { $ref: "#/components/responses/Overview" }
         default: { $ref: "#/components/responses/Problem" }
@@ -225,7 +226,7 @@ components:
         | 500 | `internal` | Anything else |
         | 502 | `verification` | The answer was wrong. Do not retry on this by yourself |
         | 503 | `refused` | Too few servers, overload or the deadline. Safe to retry |
-        | 503 | `no_catalog` | The first catalog has not arrived yet, or one as fresh as the last retrieval. The room is fetching it |
+        | 503 | `no_catalog` | The first catalog has not arrived yet, or one as fresh as what the device has read or written. The room is fetching it |
         | 504 | `unknown_outcome` | A write may or may not have been applied |
       content:
         application/json:

@@ -55,6 +55,18 @@ test("the API gives no document from before a list that it has shown, though it 
   assert.ok(read >= listed, `it listed snapshot ${listed}, and then read ${read}`);
 });
 
+test("the API does not search a list from before what the command line has read", async () => {
+  await library.command("ls");
+  await correct();
+  await library.command("get", "ruling.txt");
+  await goBack();
+  const room = await library.room("writer", { state: "command-line" });
+  await fetch(`${room.address}v1/refresh`, { method: "POST" });
+  const reply = await (await fetch(`${room.address}v1/search`)).json();
+  await room.stop();
+  assert.equal(reply.error, "no_catalog");
+});
+
 test("the page does not go back behind what the command line has read", async () => {
   await correct();
   assert.match(String(await library.command("get", "ruling.txt")), /corrected/);

@@ -27,6 +27,7 @@ struct Recorder {
     listing: Mutex<Option<Arc<Listing>>>,
     /// Of the index.
     snapshot: Mutex<u64>,
+    refuses_refreshes: Mutex<bool>,
     calls: mpsc::UnboundedSender<&'static str>,
     /// Each call of `get_all` waits for a permit between its two records.
     answers: Semaphore,
@@ -53,6 +54,9 @@ impl Library for Recorder {
     fn snapshot(&self) -> Option<u64> {
         self.has_catalog.then(|| *self.snapshot.lock().unwrap())
     }
+    fn newest_seen(&self) -> Option<u64> {
+        None
+    }
     fn progress(&self) -> Option<(u64, u64)> {
         (!self.has_catalog).then_some((1, 4))
     }
@@ -66,7 +70,11 @@ impl Library for Recorder {
         true
     }
     async fn refresh(&self) -> Result<u64, Error> {
+        let is_refused = *self.refuses_refreshes.lock().unwrap();
         self.record("refresh");
+        if is_refused {
+            return Err(Error::Refused(lanternfold_client::Cause::Deadline));
+        }
         if self.has_catalog { Ok(0) } else { std::future::pending().await }
     }
     async fn tidy(&self) {}
@@ -145,6 +153,7 @@ impl Visit {
             has_catalog,
             listing: Mutex::default(),
             snapshot: Mutex::default(),
+            refuses_refreshes: Mutex::default(),
             calls: sender,
             answers: Semaphore::new(answers),
         });
@@ -392,6 +401,18 @@ async fn a_search_follows_the_catalog_to_another_of_the_same_or_a_lower_number()
         let found = visit.ask("GET", "search", "").await;
         assert!(found.body.contains(name) && found.json()["total"] == 3, "{name} in {}", found.body);
     }
+}
+
+#[tokio::test]
+async fn a_list_that_lacks_the_rooms_own_write_is_withheld_until_a_refresh_succeeds() {
+    let visit = Visit::start(true, 0).await;
+    *visit.library.refuses_refreshes.lock().unwrap() = true;
+    assert_eq!(visit.ask("PUT", "document?name=new", "text").await.status, 200);
+    assert_eq!(visit.ask("GET", "search", "").await.json()["error"], "no_catalog");
+
+    *visit.library.refuses_refreshes.lock().unwrap() = false;
+    assert_eq!(visit.ask("POST", "refresh", "").await.status, 200);
+    assert_eq!(visit.ask("GET", "search", "").await.status, 200);
 }
 
 #[tokio::test]

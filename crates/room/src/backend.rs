@@ -33,6 +33,8 @@ pub struct Backend {
     refresh_problem: Mutex<Option<Problem>>,
     /// [`Library::snapshot`] after the last retrieval that was answered. No older list is searched.
     retrieved_at: Mutex<Option<u64>>,
+    /// What the device had seen at the start, or has written, until a refresh succeeds. No older list is searched either.
+    owed: Mutex<Option<u64>>,
 }
 
 /// What the room knows without asking anyone.
@@ -58,12 +60,13 @@ struct Download {
 impl Backend {
     pub fn new(library: Arc<dyn Library>, pdfs: Sandbox) -> Arc<Self> {
         let (search_index, last_status, refresh_problem, retrieved_at) = Default::default();
-        Arc::new(Self { library, pdfs, search_index, last_status, refresh_problem, retrieved_at })
+        let owed = library.newest_seen().into();
+        Arc::new(Self { library, pdfs, search_index, last_status, refresh_problem, retrieved_at, owed })
     }
 
     /// Refreshes the catalog and the status now and at every `period`, whether or not a page is open. Never ends.
     pub async fn keep_current(self: Arc<Self>, period: Duration) {
-        // A catalog kept from last time can be searched while the library is out of reach.
+        // A catalog kept from last time can be searched while the library is out of reach, unless the device has seen more.
         self.update().await;
         self.library.level_listing().await;
         loop {
@@ -79,7 +82,7 @@ impl Backend {
         }
     }
 
-    /// Ends sooner, though only at a tick of its clock, if the listing has missed commits that a retrieval has seen.
+    /// Ends sooner, though only at a tick of its clock, if the listing has missed commits that the device has seen.
     async fn rest(&self, wait: Duration) {
         let (mut tick, end) = (Instant::now(), Instant::now() + wait);
         while tick < end {
@@ -96,7 +99,7 @@ impl Backend {
     /// The index goes back when a thief's snapshots are disowned.
     fn least_snapshot(&self) -> Option<u64> {
         let retrieved_at = *self.retrieved_at.lock();
-        retrieved_at.min(self.library.snapshot())
+        retrieved_at.min(self.library.snapshot()).max(*self.owed.lock())
     }
 
     pub fn overview(&self) -> Overview {
@@ -121,7 +124,7 @@ impl Backend {
             self.update().await;
         }
         if !is_fresh() {
-            let why = "The catalog has not caught up with the last retrieval yet. Try again shortly.";
+            let why = "The catalog has not caught up with what this device has read or written yet. Try again shortly.";
             return Err(Problem::new(Kind::NoCatalog, why));
         }
         let results = spawn_blocking(move || self.search_index.search(&query)).await?;
@@ -129,9 +132,12 @@ impl Backend {
     }
 
     pub async fn refresh(self: &Arc<Self>) -> Result<(), Problem> {
+        let owed = *self.owed.lock();
         let outcome = self.library.refresh().await.map(drop).map_err(Problem::from);
         *self.refresh_problem.lock() = outcome.clone().err();
         self.update().await;
+        // Even if the list is still older, for then that snapshot was a thief's.
+        self.owed.lock().take_if(|now| outcome.is_ok() && Some(*now) == owed);
         outcome
     }
 
@@ -192,7 +198,10 @@ impl Backend {
 
     /// Lets the next search see a write. It is acknowledged already, so a refresh that fails does not fail it.
     async fn show(self: &Arc<Self>, receipt: Receipt) -> Receipt {
-        let _kept_for_the_overview = self.refresh().await;
+        if self.refresh().await.is_err() {
+            let mut owed = self.owed.lock();
+            *owed = Some(receipt.snapshot).max(*owed);
+        }
         receipt
     }
 

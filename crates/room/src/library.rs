@@ -19,6 +19,8 @@ pub trait Library: Send + Sync + 'static {
     fn listing(&self) -> Option<Arc<Listing>>;
     /// See [`lanternfold_client::Steps::seen_snapshot`].
     fn snapshot(&self) -> Option<u64>;
+    /// The number of [`lanternfold_client::Steps::newest_head`].
+    fn newest_seen(&self) -> Option<u64>;
     /// See [`Client::progress`].
     fn progress(&self) -> Option<(u64, u64)>;
     /// See [`Client::can_write`].
@@ -74,6 +76,10 @@ impl Library for Client {
 
     fn snapshot(&self) -> Option<u64> {
         self.steps().seen_snapshot()
+    }
+
+    fn newest_seen(&self) -> Option<u64> {
+        self.steps().newest_head().map(|head| head.number())
     }
 
     fn progress(&self) -> Option<(u64, u64)> {

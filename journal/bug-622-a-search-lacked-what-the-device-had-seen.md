@@ -1,0 +1,16 @@
+# Bug 622: the API searched a list from before what the device had read or written
+
+**Fixed.** Found by a tester of the clients, in a review made within the project, apart from the code, on real processes.
+
+**How it showed.** After `put` and `get`, a room that had just started with the same state answered `v1/search` without that document, 10 times of 10.
+And after an upload through the API whose refresh failed, the list lacked it for up to five minutes. Each reply did name its snapshot.
+
+**The cause.** The room held its list only to its own retrievals ([bug 620](bug-620-a-list-ran-ahead-of-the-head.md) has how).
+
+**The fix.** It also holds it to the device's head at its start, and to a receipt whose refresh failed. Until the list is there, or a refresh has succeeded, `v1/search` answers `no_catalog`,
+and the room tries again every 5 s. No name that is read has a part in this.
+
+**Tests.** The second of [`going-back.test.js`](../testing/browser/going-back.test.js) and `a_list_that_lacks_the_rooms_own_write_is_withheld_until_a_refresh_succeeds` failed without the fix.
+
+**Cost.** If the stored list is older than the device's head, as it can be after `get` or `put`, searches are refused until the first refresh ends, and so for as long as the library is out of reach.
+`ls` and `search` do the same.
